@@ -1,0 +1,1 @@
+treecast_add_module(base fmt::fmt Threads::Threads)

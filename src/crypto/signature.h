@@ -1,0 +1,32 @@
+#pragma once
+
+#include <string_view>
+
+#include "base/bytes.h"
+
+namespace treecast {
+
+using Signature = std::array<uint8_t, 64>;
+
+/// An Ed25519 public key.
+using PublicKey = std::array<uint8_t, 32>;
+
+/// The sender's Ed25519 key. Copyable and thread-safe.
+class Signer {
+ public:
+  explicit Signer(const std::array<uint8_t, 32>& seed);
+
+  /// `context` names the kind of record, so that a signature is never valid for another kind.
+  Signature sign(std::string_view context, ByteView message) const;
+  PublicKey get_public_key() const;
+};
+
+/// The sender keys that a receiver trusts: several during a key rotation. Copyable and thread-safe.
+class Verifier {
+ public:
+  explicit Verifier(const std::vector<PublicKey>& public_keys);
+
+  [[nodiscard]] bool verify(std::string_view context, ByteView message, const Signature& signature) const;
+};
+
+}  // namespace treecast

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "protocol/counters.h"
+#include "protocol/transport.h"
+
+namespace treecast {
+
+enum class LogLevel : uint8_t { kDebug, kInfo, kWarning };
+
+/// What the runtime or the simulator supplies to one node. Outlives the node.
+struct Environment {
+  Transport& transport;
+  /// Returns 64 random bits, which must not repeat after a restart.
+  std::function<uint64_t()> generate_random;
+  /// `text` may contain names and details from other hosts, unescaped.
+  std::function<void(LogLevel level, const std::string& text)> write_log;
+  ProtocolCounters counters;
+};
+
+}  // namespace treecast

@@ -1,0 +1,126 @@
+#pragma once
+
+// The protocol's view of storage. Every call is made on the event loop and returns without blocking. State changes
+// only inside these calls and inside executor completions, after which the event loop polls the protocol.
+// All offsets are log offsets, which count frame headers, the roster and the manifest as well as content.
+
+#include <memory>
+#include <optional>
+
+#include "wire/announcement.h"
+
+namespace treecast {
+
+/// The bytes of a log that a node can send. The sender and the repair heads share this interface.
+class LogReader {
+ public:
+  virtual ~LogReader() = default;
+
+  /// Bytes in RAM, verified or not, and verified bytes on disk. Excludes trimmed bytes and, after a restart, stored
+  /// bytes that are not yet re-verified.
+  virtual const RangeSet& get_available() const = 0;
+  /// Bytes for which a Skip may be sent: at the sender, chunks that an earlier version has too; at a receiver, the
+  /// ranges passed to Replica::skip().
+  virtual const RangeSet& get_reusable() const = 0;
+  /// Returns true if `range`, which is available and at most one run long, is in RAM. Otherwise starts to load it,
+  /// unless it is being loaded or too many loads are pending; the caller asks again at its next poll.
+  virtual bool prefetch(Range range) = 0;
+  /// Copies bytes for which prefetch() has just returned true.
+  virtual void read(Offset offset, MutableByteView output) = 0;
+  /// Bytes at or above `offset` are likely to be requested soon; those below need not stay in RAM.
+  virtual void set_cache_begin(Offset offset) = 0;
+  /// Every member has confirmed the bytes below `offset`, so a stream spool may trim them. Never decreases.
+  virtual void release(Offset offset) = 0;
+};
+
+struct SourceStatus {
+  Offset produced_end = 0;             ///< The log is framed and signed, and for a stream durable, below this offset.
+  Offset release_offset = 0;           ///< A stream's release point, which survives a restart. Zero for a dataset.
+  std::optional<Digest> final_digest;  ///< Set once the log is complete; produced_end is then its size.
+  double buffer_usage = 0;             ///< A stream's unreleased bytes as a fraction of its buffer; 1 if it is full.
+  std::optional<std::string> error;    ///< Fails the send, for example because the source changed.
+};
+
+/// The sender's log.
+class LogSource : public LogReader {
+ public:
+  virtual const SourceStatus& get_status() const = 0;
+  /// A dataset source produces frames until produced_end reaches `offset`. Never decreases.
+  virtual void set_read_ahead_end(Offset offset) = 0;
+};
+
+/// The sender's durable record of membership decisions.
+class MembershipJournal {
+ public:
+  virtual ~MembershipJournal() = default;
+
+  virtual void append(const Notice& notice) = 0;
+  /// The notices that would survive a power loss, in order, those of the transfer's earlier runs included.
+  virtual const std::vector<Notice>& get_durable_notices() const = 0;
+  /// Set after a failed write or sync. Fails the send.
+  virtual const std::optional<std::string>& get_error() const = 0;
+};
+
+struct ReplicaFailure {
+  EjectionReason reason = EjectionReason::kStorageError;  ///< kStorageError or kVersionConflict.
+  std::string detail;
+};
+
+struct ReplicaStatus {
+  /// False until stored state is loaded and the announcement is durable. The protocol writes nothing before that.
+  bool is_open = false;
+  std::shared_ptr<const Topology> topology;  ///< Set once the roster is verified.
+  Offset retained_begin = 0;                 ///< A stream's trim point.
+  Offset consumed_end = 0;  ///< Bytes below this are written and need no RAM. The receive window starts here.
+  /// Bytes below this were verified by this process, or trimmed, and would survive a power loss. A frame boundary.
+  /// Decreases if damage is found.
+  Offset durable_end = 0;
+  uint64_t durable_content_size = 0;  ///< The content bytes below durable_end: the offset that users see.
+  Offset literal_end = 0;             ///< The end of the highest skipped range that was not found locally.
+  uint64_t corrupt_frame_count = 0;   ///< Received frames that failed verification.
+  uint64_t reused_byte_count = 0;
+  bool has_base = false;       ///< The receiver holds chunks of another version of this dataset.
+  bool is_spool_full = false;  ///< A stream's spool cannot take the next frame because of unread data.
+  /// The checksum of the whole log, set once a dataset is durably published or a stream's end is durable.
+  /// Cleared if damage is found.
+  std::optional<Digest> published_digest;
+  std::optional<ReplicaFailure> failure;  ///< Final for this object; the protocol opens the replica again later.
+};
+
+/// A receiver's copy of a log. Bytes arrive in any order, and are verified and stored in log order.
+/// May be destroyed at any time, with work pending.
+class Replica : public LogReader {
+ public:
+  virtual const ReplicaStatus& get_status() const = 0;
+  /// Bytes that need not be fetched: buffered, stored (re-verified or not), trimmed or skipped. The replica erases a
+  /// range that fails verification or is not found locally, and the protocol then fetches it again.
+  virtual const RangeSet& get_received() const = 0;
+  /// Buffers the bytes of `range` that are not yet received, and returns their count. The protocol bounds the
+  /// distance from consumed_end. `payload` is empty only with the simulator's virtual payloads.
+  virtual uint64_t write(Range range, ByteView payload) = 0;
+  /// Marks the missing bytes of `range` as received, to be filled from local chunks that have the signed digest.
+  virtual void skip(Range range) = 0;
+  /// Stores a later announcement of the same transfer. While the phase is kCancelled, the replica does not publish.
+  virtual void save_announcement(const Signed<Announcement>& announcement) = 0;
+  /// Stores this receiver's latest notice.
+  virtual void save_notice(const Signed<Notice>& notice) = 0;
+};
+
+struct StoredTransfer {
+  Signed<Announcement> announcement;
+  std::optional<Signed<Notice>> notice;
+};
+
+/// A receiver's data directory. It has one current transfer for each kind and name.
+class ReplicaStore {
+ public:
+  virtual ~ReplicaStore() = default;
+
+  /// The current transfers. Called once, at start-up; may block.
+  virtual std::vector<StoredTransfer> load_transfers() = 0;
+  /// Resumes the transfer if it is the current one of its name, and otherwise makes it the current one.
+  /// Any earlier Replica of that kind and name has been destroyed.
+  virtual std::unique_ptr<Replica> open_replica(const Signed<Announcement>& announcement) = 0;
+};
+
+}  // namespace treecast

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/time.h"
+
+namespace treecast {
+
+/// The sender's options that receivers need not know. The others are in the Announcement.
+struct SenderPolicy {
+  Duration eject_after = 60s;
+  uint32_t max_ejected_count = 0;
+  std::optional<Duration> deadline;
+  /// Streams: eject a small minority that falls a whole buffer behind. True unless --min-rate is given.
+  bool ejects_buffer_laggards = true;
+};
+
+}  // namespace treecast

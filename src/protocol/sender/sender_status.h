@@ -1,0 +1,43 @@
+#pragma once
+
+#include "wire/summary.h"
+
+namespace treecast {
+
+/// The sender's knowledge of one roster member. Offsets are log offsets.
+struct MemberRecord {
+  Offset confirmed_end = 0;                 ///< Reset when the member restarts.
+  std::optional<TimePoint> last_seen_time;  ///< When a report last named the member.
+  std::optional<TimePoint> published_time;  ///< When its claim of publication arrived. Reset when it restarts.
+  std::optional<Notice> notice;             ///< The latest journalled decision.
+  bool is_notice_acknowledged = false;
+
+  bool is_ejected() const { return notice && notice->reason; }
+};
+
+struct MemberEvent {
+  enum class Kind : uint8_t { kJoined, kRestarted, kPublished, kEjected, kReadmitted };
+
+  Kind kind = Kind::kJoined;
+  MemberIndex member = 0;
+};
+
+struct Verdict {
+  /// True if at least one member remains and all that remain have published. Member records no longer change,
+  /// except for is_notice_acknowledged.
+  bool is_delivered = false;
+  std::string failure;  ///< If not delivered: the phase and the likely causes.
+  TimePoint time;
+};
+
+struct SessionProgress {
+  Offset sent_end = 0;
+  Offset release_offset = 0;
+  Rate rate;  ///< The pacing rate.
+  RateLimitCause cause = RateLimitCause::kProbing;
+  std::optional<MemberIndex> limiting_member;
+  SubtreeStatistics statistics;  ///< Of the whole tree.
+  std::vector<ConditionSet> conditions;
+};
+
+}  // namespace treecast

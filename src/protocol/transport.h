@@ -1,0 +1,33 @@
+#pragma once
+
+#include "protocol/log_store.h"
+#include "wire/message.h"
+
+namespace treecast {
+
+struct Destination {
+  enum class Scope : uint8_t { kUnicast, kGroup, kSiteGroup };
+
+  Scope scope = Scope::kUnicast;
+  Address address;  ///< For kUnicast.
+  /// The transfer's current announcement, for the group, TTL and DSCP. Valid during the call.
+  const Announcement* announcement = nullptr;
+};
+
+/// The protocol's view of the network: unreliable datagrams, sealed by the implementation. No call blocks, and none
+/// calls back into the protocol.
+class Transport {
+ public:
+  virtual ~Transport() = default;
+
+  virtual void send_message(const Destination& destination, const Message& message) = 0;
+  /// Sends the `size` bytes at header.offset, at most one run, in packets of `payload_size` bytes. Packet i has the
+  /// timestamp header.timestamp + i. Returns false, having sent nothing, if the socket buffer is full.
+  [[nodiscard]] virtual bool send_data(const Destination& destination, const DataHeader& header, uint64_t size,
+                                       uint32_t payload_size, LogReader& log) = 0;
+  /// Calls alternate for each transfer. A failure to join is logged, and the member then receives by relay.
+  virtual void join_group(const Announcement& announcement) = 0;
+  virtual void leave_group(const Announcement& announcement) = 0;
+};
+
+}  // namespace treecast

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <limits>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/address.h"
+#include "base/bytes.h"
+
+namespace treecast {
+
+/// An index into Roster::members, or kSenderIndex.
+using MemberIndex = uint32_t;
+constexpr MemberIndex kSenderIndex = std::numeric_limits<MemberIndex>::max();
+
+constexpr size_t kMaxMemberCount = 100'000;
+constexpr size_t kMaxSiteCount = 32;
+constexpr size_t kMaxMemberNameSize = 128;
+
+struct Member {
+  std::string name;
+  Address address;
+  uint32_t site = 0;  ///< Index into Roster::site_names.
+  uint32_t rack = 0;  ///< Index into Roster::rack_names; unique across sites.
+  uint32_t host = 0;  ///< Equal for members with the same site, rack and IP address.
+};
+
+struct RosterRow {
+  std::string name;
+  Address address;
+  std::string site;
+  std::string rack;
+};
+
+/// The receivers of a transfer, sorted by site, rack, address and port, so that row order has no effect and each
+/// site, rack and host is one range of member indexes.
+struct Roster {
+  std::vector<Member> members;
+  std::vector<std::string> site_names;
+  std::vector<std::string> rack_names;
+
+  std::optional<MemberIndex> find_member(std::string_view name) const;
+};
+
+/// Throws UsageError for an empty roster, a duplicate name or address, or an exceeded limit.
+Roster build_roster(std::vector<RosterRow> rows);
+
+Bytes encode_roster(const Roster& roster);
+[[nodiscard]] std::optional<Roster> decode_roster(ByteView bytes);
+
+}  // namespace treecast

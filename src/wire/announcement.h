@@ -1,0 +1,136 @@
+#pragma once
+
+// The records that only the sender may create. Receivers store them and pass them on.
+
+#include <string>
+
+#include "base/address.h"
+#include "base/codec.h"
+#include "base/rate.h"
+#include "crypto/signature.h"
+#include "topology/plan.h"
+
+namespace treecast {
+
+/// Random. Names one log: equal identifiers mean equal bytes at equal offsets.
+using TransferId = uint64_t;
+
+constexpr size_t kMaxLabelSize = 64;
+constexpr uint32_t kMinPacketSize = 576;
+constexpr uint32_t kStandardPacketSize = 1500;
+constexpr uint32_t kMaxPacketSize = 65'000;
+
+/// True for a dataset name, stream name or version label: 1 to kMaxLabelSize characters of [A-Za-z0-9._:+-],
+/// the first alphanumeric. A valid label is safe as a file name.
+bool is_valid_label(std::string_view label);
+
+enum class TransferKind : uint8_t { kDataset, kStream, kMaxValue = kStream };
+
+/// The part of an announcement that is fixed for a TransferId.
+struct TransferIdentity {
+  TransferId id = 0;
+  TransferKind kind = TransferKind::kDataset;
+  std::string name;
+  std::string version;
+  PlanParameters plan;
+  Offset roster_end = 0;  ///< The log's first bytes, up to this offset, are the frames that hold the roster.
+
+  bool operator==(const TransferIdentity&) const = default;
+  void visit_fields(auto& visit) { visit(Fixed{id}, kind, name, version, plan, roster_end); }
+};
+
+enum class GroupKind : uint8_t { kNone, kMulticast, kSourceSpecificMulticast, kFanout, kMaxValue = kFanout };
+
+struct Group {
+  GroupKind kind = GroupKind::kNone;
+  Address address;  ///< Unused for kFanout, where the TransferId names the group.
+  uint8_t ttl = 1;
+
+  bool operator==(const Group&) const = default;
+  void visit_fields(auto& visit) { visit(kind, address, ttl); }
+};
+
+enum class TransferPhase : uint8_t {
+  kActive,
+  kConcluded,  ///< The verdict: members that lack data catch up from their neighbours.
+  kCancelled,  ///< Members stop, and do not publish.
+  kMaxValue = kCancelled
+};
+
+struct Announcement {
+  static constexpr std::string_view kSignatureContext = "treecast announcement 1";
+
+  TransferIdentity transfer;
+  /// Increases with every run of a sender for this name, resumed or new. A higher generation fences lower ones.
+  uint64_t generation = 0;
+  TransferPhase phase = TransferPhase::kActive;
+  Address sender_address;
+  Group group;
+  uint8_t dscp = 0;
+  uint32_t max_packet_size = kStandardPacketSize;  ///< IP packet size. Each path uses the largest that it carries.
+  uint32_t run_size = 0;                           ///< Consecutive log bytes per stripe; see compute_run_size().
+  Rate max_rate = kUnlimitedRate;
+  Rate max_site_rate = kUnlimitedRate;  ///< Cap on the data that enters a site from another.
+  Rate catch_up_rate = kUnlimitedRate;  ///< Cap for each receiver after the verdict.
+  Rate min_rate;                        ///< The rate floor; zero for none.
+  uint32_t rate_window_ms = 10'000;
+
+  /// True if every field is in its valid range.
+  bool is_valid() const;
+  /// Orders the announcements of one name: by generation, and the end of a run after its start.
+  uint64_t get_revision() const { return generation * 2 + (phase == TransferPhase::kActive ? 0 : 1); }
+  Duration get_rate_window() const { return std::chrono::milliseconds(rate_window_ms); }
+
+  void visit_fields(auto& visit) {
+    visit(transfer, generation, phase, sender_address, group, dscp, max_packet_size, run_size, max_rate, max_site_rate,
+          catch_up_rate, min_rate, rate_window_ms);
+  }
+};
+
+enum class EjectionReason : uint8_t {
+  kBelowRateFloor,
+  kUnreachable,
+  kNeverSeen,
+  kStorageError,
+  kSpoolFull,
+  kDataExpired,
+  kVersionConflict,  ///< The receiver holds different contents under the same version label.
+  kWrongName,        ///< The roster address answers with another name.
+  kOperator,
+  kMaxValue = kOperator
+};
+
+/// The name used in reports, such as "below_rate_floor".
+std::string_view to_string(EjectionReason reason);
+
+/// A change of membership.
+struct Notice {
+  static constexpr std::string_view kSignatureContext = "treecast notice 1";
+
+  TransferId transfer_id = 0;
+  MemberIndex member = 0;
+  uint64_t sequence_number = 0;          ///< Increases within a transfer, from 1. The member's highest notice holds.
+  std::optional<EjectionReason> reason;  ///< nullopt readmits the member.
+  Offset durable_offset = 0;             ///< The member's confirmed log offset at the decision.
+  std::string detail;
+
+  void visit_fields(auto& visit) { visit(Fixed{transfer_id}, member, sequence_number, reason, durable_offset, detail); }
+};
+
+template <typename T>
+struct Signed {
+  T value;
+  Signature signature{};
+
+  static Signed create(T record, const Signer& signer) {
+    const Signature record_signature = signer.sign(T::kSignatureContext, encode(record));
+    return {std::move(record), record_signature};
+  }
+  [[nodiscard]] bool verify(const Verifier& verifier) const {
+    return verifier.verify(T::kSignatureContext, encode(value), signature);
+  }
+
+  void visit_fields(auto& visit) { visit(value, signature); }
+};
+
+}  // namespace treecast

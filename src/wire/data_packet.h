@@ -1,0 +1,43 @@
+#pragma once
+
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/range_set.h"
+
+namespace treecast {
+
+/// The transmitting node's monotonic clock in microseconds, modulo 2^32. Strictly increasing on each binding, so it
+/// is also the binding's sequence number.
+using Timestamp = uint32_t;
+
+/// Bytes that sealing adds to a datagram: a 15-byte header and a 16-byte tag.
+constexpr uint32_t kDatagramOverhead = 31;
+constexpr uint32_t kDataHeaderSize = 17;
+constexpr uint8_t kPathTagCount = 64;
+
+/// Precedes the log bytes in the plaintext of a data packet.
+struct DataHeader {
+  bool is_from_group = false;
+  uint8_t path_tag = 0;       ///< Below kPathTagCount. Names the binding or the group source that sent the packet.
+  uint32_t transfer_tag = 0;  ///< The low 32 bits of the TransferId.
+  Timestamp timestamp = 0;
+  Offset offset = 0;
+};
+
+void encode_data_header(const DataHeader& header, std::span<uint8_t, kDataHeaderSize> output);
+/// Returns nullopt if `plaintext` is not a data packet; it may then be a control message.
+[[nodiscard]] std::optional<DataHeader> decode_data_header(ByteView plaintext);
+
+/// Log bytes in an IP packet of `packet_size` bytes, of which the IP and UDP headers take `ip_header_size`.
+constexpr uint32_t compute_payload_size(uint32_t packet_size, uint32_t ip_header_size) {
+  return packet_size - ip_header_size - kDatagramOverhead - kDataHeaderSize;
+}
+
+/// Log bytes in the largest GSO batch of full packets: at most 64 segments and 65,000 bytes.
+constexpr uint32_t compute_run_size(uint32_t packet_size, uint32_t ip_header_size) {
+  return std::clamp(65'000 / (packet_size - ip_header_size), 1U, 64U) *
+         compute_payload_size(packet_size, ip_header_size);
+}
+
+}  // namespace treecast

@@ -1,0 +1,198 @@
+#pragma once
+
+// Control messages. Each is one datagram: encode(message) and decode<Message>(plaintext) of base/codec.h.
+
+#include <variant>
+
+#include "wire/announcement.h"
+#include "wire/data_packet.h"
+#include "wire/summary.h"
+
+namespace treecast {
+
+/// A random value that ties a reply to its request, so that a replayed message has no effect.
+using Token = uint64_t;
+
+/// Invites a roster member to a transfer, or gives it a newer announcement.
+struct Offer {
+  Signed<Announcement> announcement;
+  MemberIndex recipient = 0;
+  std::string recipient_name;
+
+  void visit_fields(auto& visit) { visit(announcement, recipient, recipient_name); }
+};
+
+/// Answers an offer for another name, or one that a later generation has fenced.
+struct Refusal {
+  uint64_t offered_generation = 0;
+  uint64_t held_generation = 0;
+  std::string actual_name;
+
+  void visit_fields(auto& visit) { visit(offered_generation, held_generation, actual_name); }
+};
+
+/// Asks a candidate parent for a heartbeat, without binding to it.
+struct Probe {
+  StripeIndex stripe = 0;
+  Token child_token = 0;
+
+  void visit_fields(auto& visit) { visit(stripe, Fixed{child_token}); }
+};
+
+/// What a child receives from the group, for one stripe.
+enum class GroupReception : uint8_t { kUnknown, kSilent, kFromParent, kFromOther, kMaxValue = kFromOther };
+
+/// Child to parent: creates or renews a binding, and states all that the child needs in `scope`. Repair, relay and
+/// catch-up are the same request, for past or future bytes. Ranges are stripe positions (see StripeLayout).
+struct Request {
+  StripeIndex stripe = 0;
+  Token child_token = 0;
+  Token parent_token = 0;  ///< Zero until the first heartbeat.
+  uint64_t revision = 0;   ///< Of the child's announcement.
+  Timestamp timestamp = 0;
+  /// The latest timestamp received on this binding. Bytes sent up to it and still missing were lost.
+  Timestamp echoed_timestamp = 0;
+  Rate rate;                  ///< The parent paces this binding at this rate.
+  uint32_t packet_size = 0;   ///< The largest IP packet that arrived on this binding.
+  Offset received_end = 0;    ///< One past the highest log offset that the child holds.
+  Offset literal_end = 0;     ///< Below this log offset the child needs bytes, and cannot use a Skip.
+  bool is_relay = false;      ///< The child expects nothing of this stripe from the group.
+  bool is_bootstrap = false;  ///< The child only fetches the roster.
+  GroupReception reception = GroupReception::kUnknown;
+  Range scope;
+  RangeSet missing;
+
+  void visit_fields(auto& visit) {
+    visit(stripe, Fixed{child_token}, Fixed{parent_token}, revision, Fixed{timestamp}, Fixed{echoed_timestamp}, rate,
+          packet_size, received_end, literal_end, is_relay, is_bootstrap, reception, scope, missing);
+  }
+};
+
+/// The sender's state, passed down every tree.
+struct SenderState {
+  uint64_t generation = 0;
+  uint64_t tick = 0;  ///< Increases while the sender runs. A constant tick shows that a head is cut off upward.
+  uint64_t epoch = 0;
+  Offset sent_end = 0;
+  Offset release_offset = 0;
+  Rate rate;
+
+  void visit_fields(auto& visit) { visit(generation, tick, epoch, sent_end, release_offset, rate); }
+};
+
+/// What a node can do for a child, in one stripe.
+struct HeadState {
+  Range available;           ///< The node can serve all of the stripe in this log range.
+  Offset window_end = 0;     ///< The node is not yet fetching bytes above this offset.
+  bool is_attached = false;  ///< The node has a working path to the sender.
+  bool is_lagging = false;   ///< The node's own link or storage is slower than the sender.
+
+  void visit_fields(auto& visit) { visit(available, window_end, is_attached, is_lagging); }
+};
+
+/// Parent to child: answers a request or a probe, and marks the end of a burst.
+struct Heartbeat {
+  StripeIndex stripe = 0;
+  Token child_token = 0;
+  Token parent_token = 0;
+  bool is_accepting = false;  ///< False if the node refuses the child.
+  Timestamp timestamp = 0;
+  /// The latest request's timestamp plus the time since its arrival: the child's clock, one round trip ago.
+  Timestamp echoed_timestamp = 0;
+  bool is_reply = false;             ///< Proves that the path from the child to the parent works.
+  uint64_t sent_byte_count = 0;      ///< Payload sent on this binding, from which the child computes the path's loss.
+  Offset sent_end = 0;               ///< One past the highest log offset sent on this binding.
+  uint32_t request_interval_us = 0;  ///< Minimum interval between the child's requests.
+  HeadState head;
+  SenderState sender;
+
+  void visit_fields(auto& visit) {
+    visit(stripe, Fixed{child_token}, Fixed{parent_token}, is_accepting, Fixed{timestamp}, Fixed{echoed_timestamp},
+          is_reply, sent_byte_count, sent_end, request_interval_us, head, sender);
+  }
+};
+
+/// Parent to child: a datagram padded to an IP packet of `packet_size` bytes.
+struct MtuProbe {
+  StripeIndex stripe = 0;
+  Token child_token = 0;
+  uint32_t packet_size = 0;
+  Bytes padding;
+
+  void visit_fields(auto& visit) { visit(stripe, Fixed{child_token}, packet_size, padding); }
+};
+
+/// Child to parent: ends a binding.
+struct Unbind {
+  Token parent_token = 0;
+
+  void visit_fields(auto& visit) { visit(Fixed{parent_token}); }
+};
+
+/// Child to parent in stripe 0: one of the `part_count` datagrams of a summary. Each part is true by itself.
+struct Report {
+  Token parent_token = 0;
+  uint64_t generation = 0;
+  uint64_t sequence_number = 0;
+  uint32_t part_index = 0;
+  uint32_t part_count = 1;
+  bool is_urgent = false;
+  Summary summary;
+
+  void visit_fields(auto& visit) {
+    visit(Fixed{parent_token}, generation, sequence_number, part_index, part_count, is_urgent, summary);
+  }
+};
+
+/// Parent to child in stripe 0: the sender has recorded these incarnations, at or before `epoch`.
+struct Admission {
+  Token child_token = 0;
+  uint64_t generation = 0;
+  uint64_t epoch = 0;
+  std::vector<Registration> registrations;
+
+  void visit_fields(auto& visit) { visit(Fixed{child_token}, generation, epoch, registrations); }
+};
+
+/// Sent to the group by the sender, and by a site's root that does not receive the sender's beacons.
+struct Beacon {
+  uint64_t generation = 0;
+  uint64_t tick = 0;  ///< The latest SenderState::tick that the source knows.
+  uint8_t path_tag = 0;
+  Timestamp timestamp = 0;
+  uint32_t offered_stripes = 0;  ///< Bit mask of the stripes that the source could send to the group.
+  uint32_t active_stripes = 0;   ///< Bit mask of the stripes that it does send.
+  Offset sent_end = 0;
+  uint64_t sent_byte_count = 0;  ///< Payload sent to the group, from which members compute the path's loss.
+
+  void visit_fields(auto& visit) {
+    visit(generation, tick, path_tag, Fixed{timestamp}, offered_stripes, active_stripes, sent_end, sent_byte_count);
+  }
+};
+
+/// Sent instead of data: receivers probably hold the chunks in these log ranges in an earlier version.
+struct Skip {
+  RangeSet ranges;
+
+  void visit_fields(auto& visit) { visit(ranges); }
+};
+
+/// Member to sender: the member has received the notice with this sequence number.
+struct NoticeAcknowledgment {
+  uint64_t sequence_number = 0;
+
+  void visit_fields(auto& visit) { visit(sequence_number); }
+};
+
+using MessageBody = std::variant<Offer, Refusal, Probe, Request, Heartbeat, MtuProbe, Unbind, Report, Admission, Beacon,
+                                 Skip, Signed<Notice>, NoticeAcknowledgment>;
+
+struct Message {
+  MessageBody body;
+  TransferId transfer_id = 0;
+  MemberIndex origin = 0;  ///< The node that sent the datagram.
+
+  void visit_fields(auto& visit) { visit(body, Fixed{transfer_id}, origin); }
+};
+
+}  // namespace treecast

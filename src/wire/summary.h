@@ -1,0 +1,110 @@
+#pragma once
+
+// What a subtree tells the sender. Heads merge their children's summaries with their own, in stripe 0.
+
+#include "wire/announcement.h"
+
+namespace treecast {
+
+/// "Every member in `members` has verified and durably stored the log below `durable_end`."
+struct Claim {
+  RangeSet members;
+  Offset durable_end = 0;
+  /// The lowest sender epoch under which any of the members made the claim.
+  uint64_t epoch = 0;
+  /// If set, the members have also published the whole log, with this checksum.
+  std::optional<Digest> published_digest;
+
+  void visit_fields(auto& visit) { visit(members, durable_end, epoch, published_digest); }
+};
+
+/// A receiver takes a new random incarnation whenever it may hold less than it has claimed. It makes no claim until
+/// the sender has acknowledged that incarnation.
+struct Registration {
+  MemberIndex member = 0;
+  uint64_t incarnation = 0;
+
+  auto operator<=>(const Registration&) const = default;
+  void visit_fields(auto& visit) { visit(member, Fixed{incarnation}); }
+};
+
+constexpr size_t kMaxDetailSize = 160;
+
+/// A reason to eject a member, observed by the member or by its parent. Only the sender ejects.
+struct Fault {
+  MemberIndex member = 0;
+  EjectionReason reason = EjectionReason::kStorageError;
+  std::string detail;  ///< At most kMaxDetailSize bytes, not necessarily valid UTF-8.
+
+  void visit_fields(auto& visit) { visit(member, reason, detail); }
+};
+
+enum class RateLimitCause : uint8_t {
+  kProbing,   ///< No limit found yet; the rate is rising.
+  kQueueing,  ///< A link or the receiver's CPU is saturated.
+  kLoss,
+  kStorage,   ///< The receiver's hashing or disk.
+  kUpstream,  ///< The receiver's parents deliver too slowly.
+  kMaxRate,   ///< This and the following causes arise at the sender only.
+  kMinRate,
+  kSource,
+  kBufferFull,
+  kNoFeedback,
+  kMaxValue = kNoFeedback
+};
+
+/// The name used in status output, such as "max_rate".
+std::string_view to_string(RateLimitCause cause);
+
+/// `member_count` members can receive at `rate` or somewhat more.
+struct RateBucket {
+  Rate rate;
+  uint32_t member_count = 0;
+  MemberIndex slowest_member = 0;
+  RateLimitCause cause = RateLimitCause::kProbing;
+
+  void visit_fields(auto& visit) { visit(rate, member_count, slowest_member, cause); }
+};
+
+/// Advisory figures. Release and the verdict never depend on them.
+struct SubtreeStatistics {
+  std::vector<RateBucket> rates;  ///< Ascending.
+  uint32_t min_packet_size = kMaxPacketSize;
+  uint32_t base_holder_count = 0;  ///< Members that hold reusable chunks.
+  uint64_t repair_bytes_sent = 0;
+  uint64_t relay_bytes_sent = 0;
+
+  void visit_fields(auto& visit) {
+    visit(rates, min_packet_size, base_holder_count, repair_bytes_sent, relay_bytes_sent);
+  }
+};
+
+enum class Condition : uint8_t {
+  kNoGroupData,    ///< A group is configured, but the member receives nothing from it.
+  kLagging,        ///< The member is slower than the sender and catches up at its own rate.
+  kSmallPackets,   ///< A path to the member carries less than the transfer's packet size.
+  kDuplicateName,  ///< A host at another address also uses the member's name.
+  kMaxValue = kDuplicateName
+};
+
+/// The name used in status output, such as "no_group_data".
+std::string_view to_string(Condition condition);
+
+struct ConditionSet {
+  RangeSet members;
+  Condition condition = Condition::kNoGroupData;
+
+  void visit_fields(auto& visit) { visit(members, condition); }
+};
+
+struct Summary {
+  std::optional<SubtreeStatistics> statistics;  ///< Present in the first datagram of a summary.
+  std::vector<Claim> claims;
+  std::vector<Registration> registrations;
+  std::vector<Fault> faults;
+  std::vector<ConditionSet> conditions;
+
+  void visit_fields(auto& visit) { visit(statistics, claims, registrations, faults, conditions); }
+};
+
+}  // namespace treecast
