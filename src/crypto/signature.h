@@ -1,8 +1,11 @@
 #pragma once
 
+#include <memory>
 #include <string_view>
 
 #include "base/bytes.h"
+
+struct evp_pkey_st;
 
 namespace treecast {
 
@@ -10,15 +13,20 @@ using Signature = std::array<uint8_t, 64>;
 
 /// An Ed25519 public key.
 using PublicKey = std::array<uint8_t, 32>;
+/// An Ed25519 private key.
+using SigningSeed = std::array<uint8_t, 32>;
 
 /// The sender's Ed25519 key. Copyable and thread-safe.
 class Signer {
  public:
-  explicit Signer(const std::array<uint8_t, 32>& seed);
+  explicit Signer(const SigningSeed& seed);
 
   /// `context` names the kind of record, so that a signature is never valid for another kind.
   Signature sign(std::string_view context, ByteView message) const;
   PublicKey get_public_key() const;
+
+ private:
+  std::shared_ptr<evp_pkey_st> key_;
 };
 
 /// The sender keys that a receiver trusts: several during a key rotation. Copyable and thread-safe.
@@ -27,6 +35,9 @@ class Verifier {
   explicit Verifier(const std::vector<PublicKey>& public_keys);
 
   [[nodiscard]] bool verify(std::string_view context, ByteView message, const Signature& signature) const;
+
+ private:
+  std::vector<std::shared_ptr<evp_pkey_st>> keys_;
 };
 
 }  // namespace treecast

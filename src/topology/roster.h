@@ -46,6 +46,9 @@ struct Roster {
 /// Throws UsageError for an empty roster, a duplicate name or address, or an exceeded limit.
 Roster build_roster(std::vector<RosterRow> rows);
 
+/// Returns the site of the member whose IP address shares the longest prefix with `sender_address`.
+uint32_t infer_sender_site(const Roster& roster, const Address& sender_address);
+
 Bytes encode_roster(const Roster& roster);
 [[nodiscard]] std::optional<Roster> decode_roster(ByteView bytes);
 

@@ -1,0 +1,77 @@
+#pragma once
+
+// A sealed datagram (AES-256-GCM; integers are little-endian):
+//
+//   version (1) | key id (2) | session id (8) | counter (4) | ciphertext | tag (16)
+//
+// The 15 header bytes are authenticated, and the session id and counter are the nonce. The session id is random, and
+// the session key is HKDF-SHA-256 of the cluster key and the session id. Replays are not detected at this layer.
+
+#include <memory>
+
+#include "base/bytes.h"
+#include "crypto/keys.h"
+
+namespace treecast {
+
+constexpr size_t kDatagramHeaderSize = 15;
+constexpr size_t kDatagramTagSize = 16;
+constexpr size_t kDatagramOverhead = kDatagramHeaderSize + kDatagramTagSize;
+
+/// 2^32 AES blocks per key keep the distinguishing advantage below 2^-60.
+constexpr uint64_t kMaxSessionByteCount = uint64_t{1} << 36;
+/// A cached session takes about 1.2 KiB.
+constexpr size_t kDefaultSessionCacheCapacity = 1024;
+
+/// Encrypts datagrams under a session of its own. Movable; not thread-safe.
+class DatagramSealer {
+ public:
+  /// A new session starts whenever the datagrams of the current one exceed `max_session_byte_count`.
+  explicit DatagramSealer(const ClusterKey& key, uint64_t max_session_byte_count = kMaxSessionByteCount);
+  DatagramSealer(DatagramSealer&&) noexcept;
+  DatagramSealer& operator=(DatagramSealer&&) noexcept;
+  ~DatagramSealer();
+
+  /// `datagram` is kDatagramHeaderSize free bytes, the plaintext, and kDatagramTagSize free bytes.
+  /// Seals it in place. Allocates only when a session starts.
+  void seal(MutableByteView datagram);
+
+ private:
+  struct Session;
+
+  ClusterKey key_;
+  uint64_t max_session_byte_count_;
+  std::unique_ptr<Session> session_;
+};
+
+enum class OpenStatus : uint8_t { kOk, kTruncated, kUnknownVersion, kUnknownKey, kAuthenticationFailed };
+
+struct OpenResult {
+  OpenStatus status = OpenStatus::kOk;
+  size_t key_index = 0;       ///< With kOk: the index in the key ring of the key that opened the datagram.
+  MutableByteView plaintext;  ///< With kOk: a view into the datagram.
+};
+
+/// Decrypts datagrams of any session under any key of a key ring. Movable; not thread-safe.
+class DatagramOpener {
+ public:
+  /// Keeps the keys of the `cache_capacity` most recently used sessions. Only authenticated sessions enter the cache.
+  explicit DatagramOpener(const std::vector<ClusterKey>& keys, size_t cache_capacity = kDefaultSessionCacheCapacity);
+  DatagramOpener(DatagramOpener&&) noexcept;
+  DatagramOpener& operator=(DatagramOpener&&) noexcept;
+  ~DatagramOpener();
+
+  /// Opens `datagram` in place. After a failure its contents are unspecified. Allocates only for an uncached session.
+  [[nodiscard]] OpenResult open(MutableByteView datagram);
+
+  size_t get_cached_session_count() const;
+
+ private:
+  class SessionCache;
+
+  std::vector<ClusterKey> keys_;
+  std::vector<uint16_t> key_ids_;
+  std::unique_ptr<SessionCache> cache_;
+};
+
+}  // namespace treecast

@@ -1,0 +1,46 @@
+#pragma once
+
+// Key files hold one key per line, so that concatenated files form a key ring:
+//
+//   treecast-sender-key-v1 <cluster key> <Ed25519 seed>
+//   treecast-receiver-key-v1 <cluster key> <Ed25519 public key>
+//
+// Both values are 64 hexadecimal digits. Empty lines and lines that start with '#' are ignored.
+
+#include <string>
+
+#include "base/bytes.h"
+#include "crypto/signature.h"
+
+namespace treecast {
+
+/// The secret shared by the sender and all receivers, from which datagram keys are derived.
+using ClusterKey = std::array<uint8_t, 32>;
+
+struct ReceiverKey {
+  ClusterKey cluster_key{};
+  PublicKey public_key{};
+
+  bool operator==(const ReceiverKey&) const = default;
+};
+
+struct SenderKey {
+  ClusterKey cluster_key{};
+  SigningSeed signing_seed{};
+
+  bool operator==(const SenderKey&) const = default;
+};
+
+SenderKey generate_sender_key();
+ReceiverKey derive_receiver_key(const SenderKey& key);
+
+/// Returns one line, with its line feed.
+std::string format_sender_key(const SenderKey& key);
+std::string format_receiver_key(const ReceiverKey& key);
+
+/// Return at least one key, in file order. Throw UsageError with the line number and the cause, never with key
+/// material; the caller adds the path.
+std::vector<SenderKey> parse_sender_keys(std::string_view text);
+std::vector<ReceiverKey> parse_receiver_keys(std::string_view text);
+
+}  // namespace treecast
