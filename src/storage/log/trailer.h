@@ -1,0 +1,23 @@
+#pragma once
+
+#include "storage/log/frame.h"
+
+namespace treecast {
+
+/// The concatenated payload of the trailer frames, which end a log. Use encode() and decode<Trailer>().
+struct Trailer {
+  /// A dataset's checksum (see extend_checksum), or the digest of a stream's transfer id and content size.
+  /// It is the sender's final_digest and a receiver's published_digest.
+  Digest checksum{};
+  /// The SHA-256 of each regular file, empty ones included, in manifest order. Empty for a stream.
+  std::vector<Digest> file_digests;
+
+  bool operator==(const Trailer&) const = default;
+  void visit_fields(auto& visit) { visit(checksum, file_digests); }
+};
+
+/// A dataset's checksum is this function folded over its frames in log order, from an all-zero digest.
+/// Roster and trailer frames leave `checksum` unchanged.
+Digest extend_checksum(const Digest& checksum, const FrameHeader& header);
+
+}  // namespace treecast
