@@ -1,0 +1,86 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "net/datagram_reader.h"
+#include "net/event_loop.h"
+#include "net/send_queue.h"
+#include "protocol/transport.h"
+
+namespace treecast {
+
+class FanoutClient;
+class MulticastMemberships;
+
+struct EndpointOptions {
+  Address listen_address;      ///< Port 0 selects a free port.
+  std::string interface_name;  ///< For multicast. Empty: that of listen_address, else of the route to the sender.
+  std::optional<Address> fanout_address;  ///< The fan-out daemon on this machine.
+};
+
+/// A process's access to the network: unicast, and groups over IP multicast or the fan-out layer. It carries opaque
+/// datagrams, and backs the runtime's Transport. Use it on the event loop's thread only:
+///
+///   while (!is_done) {
+///     const TimePoint deadline = node.poll(now);
+///     loop.run_once(std::min(deadline, endpoint.flush(now)));
+///   }
+///
+/// A datagram for a kind of group that is not available here is discarded. The fan-out layer never returns a group
+/// datagram to its origin; IP multicast does.
+class Endpoint {
+ public:
+  /// `handler` runs inside loop.run_once() for every datagram, with its original source address, and may call any
+  /// method. Throws UsageError for an unknown interface or a remote fan-out address, and Error if binding fails.
+  Endpoint(EventLoop& loop, const EndpointOptions& options, DatagramHandler handler);
+  ~Endpoint();
+
+  /// Queues a copy of a control message or MTU probe. It is accepted even while data is refused.
+  void send_message(const Destination& destination, ByteView datagram);
+  /// Queues a batch of `size` bytes (at most 65,000), to be cut into at most 64 datagrams of `segment_size` bytes; the
+  /// last may be shorter. The caller writes the datagrams, back to back, into the returned buffer before its next
+  /// call. Returns an empty buffer, having queued nothing, under back-pressure.
+  [[nodiscard]] MutableByteView allocate_data(const Destination& destination, uint32_t size, uint32_t segment_size);
+  /// Sends what is queued. Call before each sleep. Returns the time by which it must be called again.
+  TimePoint flush(TimePoint now);
+
+  /// Does nothing if the announcement's kind of group is not available here. Throws Error if the kernel refuses.
+  void join_group(const Announcement& announcement);
+  /// Does nothing unless the transfer's group was joined.
+  void leave_group(const Announcement& announcement);
+
+  /// The unicast socket, for its address and buffer sizes.
+  const UdpSocket& get_socket() const { return socket_; }
+  /// Totals over the unicast socket and all group sockets.
+  const SocketCounters& get_counters() const { return counters_; }
+
+ private:
+  enum class Path : uint8_t { kDirect, kFanout, kUndecided, kUnavailable };
+  struct DeferredMessage {
+    Address destination;
+    Bytes datagram;
+  };
+
+  Path select_path(const Destination& destination) const;
+  SendOptions prepare_direct_send(const Destination& destination);
+  uint32_t select_interface(const Announcement& announcement) const;
+  void send_deferred_messages();
+  void read_unicast_socket();
+
+  EventLoop& loop_;
+  DatagramHandler handler_;
+  uint32_t interface_index_;
+  SocketCounters counters_;
+  UdpSocket socket_;
+  SendQueue send_queue_;
+  DatagramReader reader_;
+  std::unique_ptr<MulticastMemberships> memberships_;
+  std::unique_ptr<FanoutClient> fanout_;
+  std::optional<Address> multicast_route_target_;   ///< The sender address that selected the outgoing interface.
+  std::vector<DeferredMessage> deferred_messages_;  ///< Held until the daemon says whether it carries unicast.
+  Bytes discard_buffer_;
+};
+
+}  // namespace treecast

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "net/udp_socket.h"
+
+namespace treecast {
+
+/// `datagram` is valid during the call, and may be decrypted in place.
+using DatagramHandler = std::function<void(const Address& source, MutableByteView datagram)>;
+
+/// Receive buffers for recvmmsg, which all sockets of a thread can share. Pages become resident only when a datagram
+/// is written to them.
+class DatagramReader {
+ public:
+  DatagramReader();
+
+  /// Reads up to 1 MiB without blocking, and calls `handler` for each datagram of each GRO batch.
+  /// Returns true if the socket may hold more.
+  bool read_datagrams(UdpSocket& socket, const DatagramHandler& handler);
+
+ private:
+  std::unique_ptr<uint8_t[]> buffers_;
+};
+
+}  // namespace treecast

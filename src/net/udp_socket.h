@@ -1,0 +1,84 @@
+#pragma once
+
+#include <sys/uio.h>
+
+#include <atomic>
+#include <span>
+
+#include "base/address.h"
+#include "base/bytes.h"
+#include "net/descriptor.h"
+
+namespace treecast {
+
+/// Limits of one GSO batch. kMaxBatchSize also fits in one unfragmented IPv6 datagram on loopback.
+constexpr uint32_t kMaxSegmentCount = 64;
+constexpr uint32_t kMaxBatchSize = 65'487;
+
+struct SendOptions {
+  Address destination;
+  uint8_t dscp = 0;
+  uint8_t ttl = 0;  ///< 0 selects the system's default.
+};
+
+/// Datagrams for one destination: the concatenation of `buffers`, cut into segments of `segment_size` bytes. The last
+/// segment may be shorter.
+struct OutgoingBatch {
+  SendOptions options;
+  std::span<const iovec> buffers;
+  uint32_t segment_size = 0;
+};
+
+/// Readable from any thread.
+struct SocketCounters {
+  std::atomic<uint64_t> send_errors = 0;          ///< Batches dropped by ENETUNREACH, EPERM and the like.
+  std::atomic<uint64_t> oversized_sends = 0;      ///< Datagrams dropped for exceeding the interface's MTU.
+  std::atomic<uint64_t> blocked_sends = 0;        ///< Calls that met EAGAIN or ENOBUFS.
+  std::atomic<uint64_t> send_queue_drops = 0;     ///< Control messages dropped because the send queue was full.
+  std::atomic<uint64_t> gso_failures = 0;         ///< Batches that the kernel accepted only as single datagrams.
+  std::atomic<uint64_t> kernel_drops = 0;         ///< Receive buffer overflows (SO_RXQ_OVFL); a GRO batch counts once.
+  std::atomic<uint64_t> truncated_datagrams = 0;  ///< Received, but larger than the buffer.
+};
+
+struct SocketOptions {
+  Address address;  ///< Port 0 selects a free port. [::] also carries IPv4. Only a multicast address can be shared.
+  uint32_t receive_buffer_size = 32 * kMiB;
+  uint32_t send_buffer_size = 4 * kMiB;
+  bool allows_fragmentation = false;
+};
+
+/// A bound, non-blocking UDP socket with GRO enabled. DatagramReader reads from it.
+class UdpSocket {
+ public:
+  /// Throws Error if the address is in use or not local. `counters` must outlive the socket.
+  UdpSocket(const SocketOptions& options, SocketCounters& counters);
+
+  /// Sends with sendmmsg and GSO, and returns the number of leading batches consumed. The others met a full socket
+  /// buffer. A batch that fails for another reason is counted and consumed. Thread-safe.
+  [[nodiscard]] size_t send_batches(std::span<const OutgoingBatch> batches);
+
+  /// Joins the group that the socket is bound to, until it closes. `source` selects source-specific multicast.
+  /// An `interface_index` of 0 leaves the choice to the routing table. Throws Error.
+  void join_group(uint32_t interface_index, const std::optional<Address>& source);
+  /// Selects the interface for datagrams sent to groups. Throws Error.
+  void set_multicast_interface(uint32_t interface_index);
+
+  int get_descriptor() const { return descriptor_.get(); }
+  const Address& get_local_address() const { return local_address_; }
+  /// The sizes that the kernel granted, in the units of SocketOptions.
+  uint32_t get_receive_buffer_size() const;
+  uint32_t get_send_buffer_size() const;
+
+ private:
+  friend class DatagramReader;
+
+  void handle_send_error(const OutgoingBatch& batch, int error);
+  void send_without_gso(const OutgoingBatch& batch);
+
+  Descriptor descriptor_;
+  Address local_address_;
+  SocketCounters& counters_;
+  uint32_t last_overflow_count_ = 0;
+};
+
+}  // namespace treecast
