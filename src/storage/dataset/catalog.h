@@ -1,0 +1,60 @@
+#pragma once
+
+#include "storage/fs/file_system.h"
+#include "wire/announcement.h"
+
+namespace treecast {
+
+/// What a receiver records when it publishes a version.
+struct VersionRecord {
+  TransferIdentity transfer;  ///< Holds the dataset's name and the version label.
+  uint64_t sequence_number = 0;  ///< Orders the publications of one dataset at this receiver.
+  Digest checksum{};
+  Offset log_size = 0;
+  uint64_t content_size = 0;
+  uint64_t file_count = 0;
+
+  void visit_fields(auto& visit) { visit(transfer, sequence_number, checksum, log_size, content_size, file_count); }
+};
+
+struct PublishedVersion {
+  VersionRecord record;
+  Path directory;  ///< The immutable version directory, below the data directory as it was given.
+  bool is_current = false;
+  bool is_damaged = false;
+  bool is_hook_pending = false;  ///< The on-complete hook has not yet finished for this publication.
+};
+
+/// Protects a version from clean-up until it is destroyed.
+struct VersionHold {
+  PublishedVersion version;
+  std::unique_ptr<File> lock;
+};
+
+/// The published versions in a data directory. Works from any process and thread, with or without a running
+/// receiver. Functions block and throw Error; an invalid `name` or `label` is a UsageError. Only mark_damaged() and
+/// clear_pending_hook() need write access.
+class Catalog {
+ public:
+  Catalog(FileSystem& file_system, Path data_directory);
+
+  std::vector<std::string> list_datasets() const;
+  /// In order of publication, damaged versions included.
+  std::vector<PublishedVersion> list_versions(const std::string& name) const;
+  /// The job gate: returns the version if it is published and not damaged. Without a label, the current version.
+  std::optional<PublishedVersion> find_usable_version(const std::string& name,
+                                                      const std::optional<std::string>& label) const;
+  /// Like find_usable_version(), and holds the version.
+  std::optional<VersionHold> hold_version(const std::string& name, const std::optional<std::string>& label) const;
+
+  /// Durably closes the job gate for a version, until a receiver has re-verified and repaired it.
+  void mark_damaged(const std::string& name, const std::string& label) const;
+  /// Records that the on-complete hook has run.
+  void clear_pending_hook(const std::string& name, const std::string& label) const;
+
+ private:
+  FileSystem& file_system_;
+  Path data_directory_;
+};
+
+}  // namespace treecast

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "storage/dataset/catalog.h"
+
+namespace treecast {
+
+struct Damage {
+  std::string path;  ///< Relative to the version directory; empty for damaged metadata. Unescaped.
+  std::string description;
+
+  auto operator<=>(const Damage&) const = default;
+};
+
+class DatasetLog;
+
+/// Compares a published version with its manifest and chunk digests, which the version's checksum authenticates.
+/// Changes nothing: the caller passes any damage to Catalog::mark_damaged(). Unreadable data counts as damage.
+class VersionChecker {
+ public:
+  VersionChecker(FileSystem& file_system, const Path& data_directory, const PublishedVersion& version);
+
+  /// Finds damaged metadata, and entries that are missing, extra, resized or of another type or link target.
+  std::vector<Damage> check_structure() const;
+  /// The content is divided into pieces of a few MiB.
+  size_t get_piece_count() const;
+  /// Re-hashes one piece. Thread-safe. Several pieces may report the same Damage.
+  std::vector<Damage> check_piece(size_t piece_index) const;
+
+ private:
+  FileSystem& file_system_;
+  Path directory_;
+  std::shared_ptr<DatasetLog> log_;  ///< Null if the metadata is damaged.
+};
+
+}  // namespace treecast

@@ -1,0 +1,78 @@
+#include "storage/fs/file_operations.h"
+
+#include <boost/crc.hpp>
+
+namespace treecast {
+namespace {
+
+constexpr uint32_t kRecordMagic = 0x31524354;  // "TCR1": the last character is the disk format version.
+constexpr uint32_t kOwnerAccessMode = 0700;
+
+uint32_t compute_crc(ByteView bytes) {
+  boost::crc_32_type crc;
+  crc.process_bytes(bytes.data(), bytes.size());
+  return crc.checksum();
+}
+
+Path get_parent_directory(const Path& path) { return path.has_parent_path() ? path.parent_path() : Path("."); }
+
+}  // namespace
+
+void create_directories(FileSystem& file_system, const Path& path) {
+  if (file_system.get_status(path)) return;
+  const Path parent = get_parent_directory(path);
+  if (parent != path) create_directories(file_system, parent);
+  file_system.create_directory(path);
+  file_system.sync_directory(parent);
+}
+
+void remove_recursively(FileSystem& file_system, const Path& path) {
+  const std::optional<FileStatus> status = file_system.get_status(path);
+  if (!status) return;
+  if (status->type == FileType::kDirectory) {
+    if ((status->mode & kOwnerAccessMode) != kOwnerAccessMode) file_system.set_mode(path, kOwnerAccessMode);
+    for (const std::string& name : file_system.list_directory(path)) remove_recursively(file_system, path / name);
+  }
+  file_system.remove(path);
+}
+
+std::optional<Bytes> read_file(FileSystem& file_system, const Path& path) {
+  if (!file_system.get_status(path)) return std::nullopt;
+  const std::unique_ptr<File> file = file_system.open_file(path, OpenMode::kRead);
+  Bytes contents(file->get_status().size);
+  contents.resize(file->read(0, contents));
+  return contents;
+}
+
+void replace_file(FileSystem& file_system, const Path& path, ByteView contents) {
+  const Path directory = get_parent_directory(path);
+  const Path temporary_path = directory / ("." + path.filename().string() + ".tmp");
+  file_system.remove(temporary_path);
+  const std::unique_ptr<File> file = file_system.open_file(temporary_path, OpenMode::kWrite);
+  file->write(0, contents);
+  file->sync();
+  file_system.rename(temporary_path, path);
+  file_system.sync_directory(directory);
+}
+
+Bytes wrap_record(ByteView body) {
+  uint32_t magic = kRecordMagic;
+  uint32_t crc = compute_crc(body);
+  Bytes record;
+  Encoder{record}(Fixed{magic}, Fixed{crc}, body.size());
+  record.insert(record.end(), body.begin(), body.end());
+  return record;
+}
+
+std::optional<ByteView> unwrap_record(ByteView bytes) {
+  uint32_t magic = 0;
+  uint32_t crc = 0;
+  size_t body_size = 0;
+  Decoder decoder(bytes);
+  decoder(Fixed{magic}, Fixed{crc}, body_size);
+  if (!decoder.is_valid() || magic != kRecordMagic || body_size > decoder.get_remaining().size()) return std::nullopt;
+  const ByteView body = decoder.get_remaining().first(body_size);
+  return compute_crc(body) == crc ? std::optional(body) : std::nullopt;
+}
+
+}  // namespace treecast

@@ -1,0 +1,37 @@
+#pragma once
+
+// Operations composed from the FileSystem interface. All throw Error on an I/O failure.
+
+#include "base/codec.h"
+#include "storage/fs/file_system.h"
+
+namespace treecast {
+
+/// Creates `path` and its missing ancestors, and makes each new entry durable.
+void create_directories(FileSystem& file_system, const Path& path);
+/// Removes `path` and everything below it, read-only directories included. Never follows a symbolic link.
+void remove_recursively(FileSystem& file_system, const Path& path);
+/// Returns nullopt if `path` does not exist.
+std::optional<Bytes> read_file(FileSystem& file_system, const Path& path);
+/// Replaces `path` atomically and durably, through the temporary file ".NAME.tmp" beside it.
+void replace_file(FileSystem& file_system, const Path& path, ByteView contents);
+
+/// Prefixes `body` with the disk format version, its size and a checksum.
+Bytes wrap_record(ByteView body);
+/// Returns the body of the record at the start of `bytes`, or nullopt if it is damaged or of another format version.
+[[nodiscard]] std::optional<ByteView> unwrap_record(ByteView bytes);
+
+/// Replaces `path` atomically and durably with the checksummed encoding of `value`.
+void save_record(FileSystem& file_system, const Path& path, const auto& value) {
+  replace_file(file_system, path, wrap_record(encode(value)));
+}
+
+/// Reads a file written by save_record(). Returns nullopt if it is missing or damaged.
+template <typename T>
+[[nodiscard]] std::optional<T> load_record(FileSystem& file_system, const Path& path) {
+  const std::optional<Bytes> contents = read_file(file_system, path);
+  const std::optional<ByteView> body = contents ? unwrap_record(*contents) : std::nullopt;
+  return body ? decode<T>(*body) : std::nullopt;
+}
+
+}  // namespace treecast

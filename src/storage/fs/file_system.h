@@ -1,0 +1,91 @@
+#pragma once
+
+// The interface through which all storage code does its I/O. Every function may block, is thread-safe, and throws
+// Error, naming the path, on failure.
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/bytes.h"
+
+namespace treecast {
+
+/// Used for lexical operations only; std::filesystem's I/O functions would bypass the interface.
+using Path = std::filesystem::path;
+
+enum class FileType : uint8_t { kRegular, kDirectory, kSymlink, kOther };
+
+struct FileStatus {
+  FileType type = FileType::kRegular;
+  uint64_t size = 0;
+  uint32_t mode = 0;                 ///< Permission bits.
+  int64_t modification_time_ns = 0;  ///< Since the Unix epoch.
+  int64_t change_time_ns = 0;        ///< Advances with every write, and cannot be set.
+  uint64_t inode = 0;
+
+  bool operator==(const FileStatus&) const = default;
+};
+
+enum class OpenMode : uint8_t {
+  kRead,   ///< An existing regular file, or a directory to lock. Follows a symbolic link.
+  kWrite,  ///< Reads and writes. Creates a missing file, never truncates, and refuses a symbolic link.
+};
+
+enum class LockMode : uint8_t { kShared, kExclusive };
+
+/// An open file.
+class File {
+ public:
+  virtual ~File() = default;
+
+  virtual FileStatus get_status() = 0;
+  /// Returns the byte count, which is less than output.size() only at the end of the file.
+  virtual size_t read(uint64_t offset, MutableByteView output) = 0;
+  virtual void write(uint64_t offset, ByteView bytes) = 0;
+  /// Writes the concatenation of `pieces`, which will not be read soon. Large writes bypass the page cache where the
+  /// file system has direct I/O. Needs no alignment.
+  virtual void write_uncached(uint64_t offset, std::span<const ByteView> pieces) = 0;
+  /// Allocates disk space for the first `size` bytes, extending a shorter file with zeros.
+  virtual void allocate(uint64_t size) = 0;
+  virtual void resize(uint64_t size) = 0;
+  /// Makes contents and size durable, but not the directory entry. After a failure, unsynced contents are undefined.
+  virtual void sync() = 0;
+  /// Takes an advisory lock, held until this object is destroyed. Returns false if another File's lock conflicts.
+  [[nodiscard]] virtual bool try_lock(LockMode mode) = 0;
+};
+
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+
+  virtual std::unique_ptr<File> open_file(const Path& path, OpenMode mode) = 0;
+  /// Does not follow a final symbolic link. Returns nullopt if `path` does not exist.
+  virtual std::optional<FileStatus> get_status(const Path& path) = 0;
+  /// Returns the entries' names, sorted bytewise; none if `path` does not exist.
+  virtual std::vector<std::string> list_directory(const Path& path) = 0;
+  virtual std::string read_symlink(const Path& path) = 0;
+  /// The bytes that can still be allocated on the file system that holds `path`.
+  virtual uint64_t get_free_space(const Path& path) = 0;
+
+  /// Returns false if `path` exists. The parent must exist.
+  virtual bool create_directory(const Path& path) = 0;
+  virtual void create_symlink(const std::string& target, const Path& path) = 0;
+  /// Atomically replaces `to`, which must not be a non-empty directory.
+  virtual void rename(const Path& from, const Path& to) = 0;
+  /// Removes a file, a symbolic link or an empty directory. Does nothing if `path` does not exist.
+  virtual void remove(const Path& path) = 0;
+  /// `path` must not be a symbolic link.
+  virtual void set_mode(const Path& path, uint32_t mode) = 0;
+  /// Does not follow a final symbolic link.
+  virtual void set_modification_time(const Path& path, int64_t time_ns) = 0;
+
+  /// Makes the entries of the directory durable.
+  virtual void sync_directory(const Path& path) = 0;
+  /// Makes the contents, attributes and entries of the given files and directories durable. All are on one file
+  /// system. Far cheaper than one sync for each.
+  virtual void sync_paths(std::span<const Path> paths) = 0;
+};
+
+}  // namespace treecast

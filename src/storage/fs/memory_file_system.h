@@ -1,0 +1,62 @@
+#pragma once
+
+#include <functional>
+
+#include "storage/fs/file_system.h"
+
+namespace treecast {
+
+enum class FileOperation : uint8_t {
+  kRead,
+  kWrite,  ///< Any change of contents, attributes or directory entries.
+  kSync,
+};
+
+struct MemoryDisk;
+
+/// A file system in RAM that injects faults, for tests and the simulator. Not thread-safe. Relative paths start at
+/// the root. A copy is an independent snapshot, with the same unsynced state and without the fault injector.
+class MemoryFileSystem final : public FileSystem {
+ public:
+  /// Called before each operation; returning true fails it with an I/O error. After a failed File::sync(), the
+  /// unsynced writes stay readable but never become durable, as on Linux.
+  using FaultInjector = std::function<bool(FileOperation operation, const Path& path)>;
+
+  MemoryFileSystem();
+  MemoryFileSystem(const MemoryFileSystem& other);
+  /// Restores a snapshot. Files that are open keep referring to the replaced state.
+  MemoryFileSystem& operator=(const MemoryFileSystem& other);
+
+  /// Simulates a power loss. `seed` selects which unsynced writes, attributes and directory operations are kept,
+  /// dropped or torn. Releases all locks; files that are open no longer affect the file system.
+  void crash(uint64_t seed);
+  /// Returns the state after a power loss that drops everything unsynced.
+  MemoryFileSystem copy_durable_state() const;
+
+  void set_fault_injector(FaultInjector injector);
+  /// An operation that would raise the total size of all files above `byte_count` fails with ENOSPC.
+  void set_capacity(uint64_t byte_count);
+  /// Inverts one stored byte without changing the file's times. `offset` is below the file's size.
+  void corrupt_byte(const Path& path, uint64_t offset);
+  /// The paths of all regular files below `directory`, sorted.
+  std::vector<Path> list_files_recursively(const Path& directory);
+
+  std::unique_ptr<File> open_file(const Path& path, OpenMode mode) override;
+  std::optional<FileStatus> get_status(const Path& path) override;
+  std::vector<std::string> list_directory(const Path& path) override;
+  std::string read_symlink(const Path& path) override;
+  uint64_t get_free_space(const Path& path) override;
+  bool create_directory(const Path& path) override;
+  void create_symlink(const std::string& target, const Path& path) override;
+  void rename(const Path& from, const Path& to) override;
+  void remove(const Path& path) override;
+  void set_mode(const Path& path, uint32_t mode) override;
+  void set_modification_time(const Path& path, int64_t time_ns) override;
+  void sync_directory(const Path& path) override;
+  void sync_paths(std::span<const Path> paths) override;
+
+ private:
+  std::shared_ptr<MemoryDisk> disk_;
+};
+
+}  // namespace treecast
