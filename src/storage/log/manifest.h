@@ -40,6 +40,8 @@ struct Manifest {
   size_t count_files() const;
   /// Returns the index of the entry that holds the byte at `content_offset`, which is below get_content_size().
   size_t find_entry_index(uint64_t content_offset) const;
+  /// Returns the entry with exactly this path, or nullptr.
+  const ManifestEntry* find_entry(std::string_view path) const;
   /// Returns a symbolic link that is absolute or resolves outside the root, also through other links, or nullptr.
   const ManifestEntry* find_escaping_link() const;
 

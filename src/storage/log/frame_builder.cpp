@@ -1,0 +1,26 @@
+#include "storage/log/frame_builder.h"
+
+#include "crypto/sha256.h"
+
+namespace treecast {
+
+Bytes FrameBuilder::build_frames(FrameKind kind, ByteView payload, LogPosition& position) const {
+  Bytes frames;
+  frames.reserve(compute_framed_size(payload.size(), max_payload_size));
+  while (!payload.empty()) {
+    const ByteView part = payload.first(std::min<size_t>(payload.size(), max_payload_size));
+    payload = payload.subspan(part.size());
+    const FrameHeader header{.kind = kind,
+                             .is_section_end = kind != FrameKind::kContent && payload.empty(),
+                             .log_offset = position.log_offset,
+                             .content_offset = position.content_offset,
+                             .chunks = {{static_cast<uint32_t>(part.size()), compute_sha256(part)}}};
+    const Bytes header_bytes = sign_frame_header(header, transfer_id, signer);
+    frames.insert(frames.end(), header_bytes.begin(), header_bytes.end());
+    frames.insert(frames.end(), part.begin(), part.end());
+    position = {header.get_log_end(), header.get_content_end()};
+  }
+  return frames;
+}
+
+}  // namespace treecast

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "storage/log/frame.h"
+
+namespace treecast {
+
+/// A frame boundary.
+struct LogPosition {
+  Offset log_offset = 0;
+  uint64_t content_offset = 0;
+
+  bool operator==(const LogPosition&) const = default;
+  void visit_fields(auto& visit) { visit(Fixed{log_offset}, Fixed{content_offset}); }
+};
+
+/// Builds frames of one chunk each: the roster, the manifest, the trailer and a stream's content. Thread-safe.
+struct FrameBuilder {
+  TransferId transfer_id = 0;
+  Signer signer;
+  uint32_t max_payload_size = kMaxFramePayloadSize;
+
+  /// Returns the log bytes that start at `position` and carry `payload`, which is a whole section unless `kind` is
+  /// kContent. Advances `position` past them.
+  Bytes build_frames(FrameKind kind, ByteView payload, LogPosition& position) const;
+};
+
+/// The size of the result of FrameBuilder::build_frames().
+constexpr uint64_t compute_framed_size(uint64_t payload_size, uint32_t max_payload_size) {
+  return payload_size + (payload_size + max_payload_size - 1) / max_payload_size * compute_header_size(1);
+}
+
+}  // namespace treecast

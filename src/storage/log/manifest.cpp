@@ -1,0 +1,144 @@
+#include "storage/log/manifest.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/codec.h"
+
+namespace treecast {
+namespace {
+
+constexpr uint8_t kFormatVersion = 1;
+
+/// An entry as it is stored: relative to the previous entry.
+struct EncodedEntry {
+  uint16_t shared_prefix_size = 0;
+  std::string path_suffix;
+  EntryType type = EntryType::kFile;
+  uint16_t mode = 0;
+  uint64_t time_difference = 0;  ///< Zigzag-encoded, modulo 2^64.
+  uint64_t size = 0;
+  std::string link_target;
+
+  void visit_fields(auto& visit) {
+    visit(shared_prefix_size, path_suffix, type, mode, time_difference);
+    if (type == EntryType::kFile) visit(size);
+    if (type == EntryType::kSymlink) visit(link_target);
+  }
+};
+
+size_t count_shared_prefix(std::string_view left, std::string_view right) {
+  return std::mismatch(left.begin(), left.end(), right.begin(), right.end()).first - left.begin();
+}
+
+EncodedEntry compress_entry(const ManifestEntry& entry, const ManifestEntry& previous) {
+  const size_t shared_size = count_shared_prefix(entry.path, previous.path);
+  const uint64_t difference =
+      static_cast<uint64_t>(entry.modification_time_ns) - static_cast<uint64_t>(previous.modification_time_ns);
+  return {.shared_prefix_size = static_cast<uint16_t>(shared_size),
+          .path_suffix = entry.path.substr(shared_size),
+          .type = entry.type,
+          .mode = entry.mode,
+          .time_difference = (difference << 1) ^ -(difference >> 63),
+          .size = entry.size,
+          .link_target = entry.link_target};
+}
+
+ManifestEntry expand_entry(const EncodedEntry& encoded, const ManifestEntry& previous) {
+  const uint64_t difference = (encoded.time_difference >> 1) ^ -(encoded.time_difference & 1);
+  return {
+      .path = previous.path.substr(0, encoded.shared_prefix_size) + encoded.path_suffix,
+      .type = encoded.type,
+      .mode = encoded.mode,
+      .modification_time_ns = static_cast<int64_t>(static_cast<uint64_t>(previous.modification_time_ns) + difference),
+      .size = encoded.size,
+      .content_offset = previous.get_content_end(),
+      .link_target = encoded.link_target};
+}
+
+/// Depth-first order, which is bytewise order with '/' below every other byte.
+bool is_path_before(std::string_view left, std::string_view right) {
+  const size_t index = count_shared_prefix(left, right);
+  if (index == right.size()) return false;
+  if (index == left.size() || left[index] == '/') return true;
+  return right[index] != '/' && static_cast<uint8_t>(left[index]) < static_cast<uint8_t>(right[index]);
+}
+
+bool is_valid_path_text(std::string_view text) {
+  return !text.empty() && text.size() <= kMaxEntryPathSize && text.find('\0') == std::string_view::npos;
+}
+
+/// True if `entry` may be appended to `manifest`.
+bool is_valid_next_entry(const Manifest& manifest, const ManifestEntry& entry) {
+  if (entry.mode > 0777 || entry.size > kMaxContentSize - entry.content_offset) return false;
+  if (entry.type == EntryType::kSymlink && !is_valid_path_text(entry.link_target)) return false;
+  if (!is_valid_path_text(entry.path)) return false;
+  const size_t name_offset = entry.path.rfind('/') + 1;
+  const std::string_view name = std::string_view(entry.path).substr(name_offset);
+  if (name.empty() || name == "." || name == ".." || name.size() > kMaxEntryNameSize) return false;
+  if (manifest.entries.empty()) return name_offset == 0;
+
+  // In depth-first order, the parent is the previous entry or one of that entry's ancestors.
+  const ManifestEntry& previous = manifest.entries.back();
+  const std::string ancestors = previous.type == EntryType::kDirectory ? previous.path + '/' : previous.path;
+  return count_shared_prefix(ancestors, entry.path) >= name_offset && is_path_before(previous.path, entry.path);
+}
+
+}  // namespace
+
+size_t Manifest::count_files() const {
+  return std::count_if(entries.begin(), entries.end(),
+                       [](const ManifestEntry& entry) { return entry.type == EntryType::kFile; });
+}
+
+size_t Manifest::find_entry_index(uint64_t content_offset) const {
+  TREECAST_CHECK(content_offset < get_content_size());
+  const auto is_before = [&](const ManifestEntry& entry) { return entry.get_content_end() <= content_offset; };
+  return std::partition_point(entries.begin(), entries.end(), is_before) - entries.begin();
+}
+
+const ManifestEntry* Manifest::find_entry(std::string_view path) const {
+  const auto is_before = [&](const ManifestEntry& entry) { return is_path_before(entry.path, path); };
+  const auto entry = std::partition_point(entries.begin(), entries.end(), is_before);
+  return entry != entries.end() && entry->path == path ? &*entry : nullptr;
+}
+
+Bytes encode_manifest(const Manifest& manifest) {
+  Bytes bytes;
+  Encoder encoder(bytes);
+  encoder(kFormatVersion, manifest.entries.size());
+  const ManifestEntry root;
+  const ManifestEntry* previous = &root;
+  for (const ManifestEntry& entry : manifest.entries) {
+    encoder(compress_entry(entry, *previous));
+    previous = &entry;
+  }
+  return bytes;
+}
+
+std::optional<Manifest> decode_manifest(ByteView bytes) {
+  Decoder decoder(bytes);
+  uint8_t version = 0;
+  size_t entry_count = 0;
+  decoder(version, entry_count);
+  if (version != kFormatVersion || entry_count > std::min(kMaxManifestEntryCount, bytes.size())) return std::nullopt;
+
+  Manifest manifest;
+  manifest.entries.reserve(entry_count);
+  const ManifestEntry root;
+  uint64_t text_size = 0;
+  while (manifest.entries.size() < entry_count) {
+    const ManifestEntry& previous = manifest.entries.empty() ? root : manifest.entries.back();
+    EncodedEntry encoded;
+    decoder(encoded);
+    if (!decoder.is_valid() || encoded.shared_prefix_size > previous.path.size()) return std::nullopt;
+    ManifestEntry entry = expand_entry(encoded, previous);
+    text_size += entry.path.size() + entry.link_target.size();
+    if (text_size > kMaxManifestSize || !is_valid_next_entry(manifest, entry)) return std::nullopt;
+    manifest.entries.push_back(std::move(entry));
+  }
+  if (!decoder.is_valid() || !decoder.get_remaining().empty() || manifest.find_escaping_link()) return std::nullopt;
+  return manifest;
+}
+
+}  // namespace treecast

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "storage/log/manifest.h"
+#include "storage/source/sender_transfer.h"
+
+namespace treecast {
+
+/// A dataset's log, produced from the source files while it is sent.
+class DatasetSource : public SenderSource {
+ public:
+  /// Manifest::get_content_size() is the dataset's size.
+  virtual const Manifest& get_manifest() const = 0;
+  /// The SHA-256 of each regular file, in manifest order. Empty until SourceStatus::final_digest is set.
+  virtual const std::vector<Digest>& get_file_digests() const = 0;
+};
+
+struct DatasetRequest {
+  std::filesystem::path source_path;   ///< A file or a directory.
+  std::optional<std::string> version;  ///< --version.
+  std::string default_version;         ///< Used without `version`, unless an unfinished send has the same source.
+};
+
+/// Scans the source, and resumes the stored transfer or durably records a new one; docs/state-format.md has the rules.
+/// Blocks; call it on the event loop's thread. Throws UsageError for an invalid source or label, and for a label that
+/// names a different source.
+SenderTransfer<DatasetSource> open_dataset_transfer(SenderState& state, const TransferRequest& request,
+                                                    const DatasetRequest& dataset);
+
+}  // namespace treecast

@@ -1,0 +1,66 @@
+#pragma once
+
+// The sender's state directory. docs/state-format.md has the layout. Every function here blocks and throws Error.
+
+#include <filesystem>
+#include <memory>
+
+#include "storage/log/frame.h"
+
+namespace treecast {
+
+class FileSystem;
+
+enum class TransferOutcome : uint8_t { kUnfinished, kDelivered, kCancelled, kMaxValue = kCancelled };
+
+/// Identifies a dataset's source without reading its content.
+struct SourceFingerprint {
+  Digest manifest_digest{};
+  Digest change_digest{};  ///< Covers each file's inode number and status change time.
+
+  bool operator==(const SourceFingerprint&) const = default;
+  void visit_fields(auto& visit) { visit(manifest_digest, change_digest); }
+};
+
+/// The current transfer of one kind and name.
+struct TransferRecord {
+  TransferIdentity identity;
+  Digest configuration_digest{};  ///< Covers the roster, the plan, the sender key and the frame parameters.
+  TransferOutcome outcome = TransferOutcome::kUnfinished;
+  SourceFingerprint source;                ///< Datasets only.
+  std::optional<TransferId> delivered_id;  ///< The latest delivered dataset transfer, whose chunks are reusable.
+  std::optional<TransferId> abandoned_id;  ///< The preceding dataset transfer if it was not delivered.
+
+  void visit_fields(auto& visit) { visit(identity, configuration_digest, outcome, source, delivered_id, abandoned_id); }
+};
+
+/// The state of one dataset or stream, locked for the lifetime of this object.
+class SenderState {
+ public:
+  /// Throws UsageError if `name` is not a valid label or another process holds the lock.
+  SenderState(FileSystem& file_system, const std::filesystem::path& state_directory, TransferKind kind,
+              const std::string& name);
+
+  /// Durably stores and returns max(previous generation + 1, `floor`).
+  uint64_t advance_generation(uint64_t floor);
+  /// Records the verdict of the transfer that open_dataset_transfer() or open_stream_transfer() returned.
+  /// A failed send records nothing, and stays resumable.
+  void record_outcome(TransferOutcome outcome);
+  /// Stores the report of the run with this generation.
+  void save_report(uint64_t generation, std::string_view text);
+
+  /// The directory of this kind and name, where the runtime may keep files of its own.
+  const std::filesystem::path& get_directory() const;
+};
+
+struct SenderStateSummary {
+  std::filesystem::path directory;  ///< SenderState::get_directory().
+  TransferRecord record;
+  std::vector<std::filesystem::path> report_paths;  ///< Oldest first.
+};
+
+/// Lists every dataset and stream under `state_directory`, without taking locks.
+std::vector<SenderStateSummary> list_sender_states(FileSystem& file_system,
+                                                   const std::filesystem::path& state_directory);
+
+}  // namespace treecast

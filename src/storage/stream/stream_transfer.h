@@ -1,0 +1,36 @@
+#pragma once
+
+#include "base/time.h"
+#include "storage/source/sender_transfer.h"
+
+namespace treecast {
+
+/// A stream's log. The runtime feeds it on the event loop; bytes are durable before produced_end passes them.
+class StreamSource : public SenderSource {
+ public:
+  /// Takes a prefix of `input` and returns its size. After a short count, offer the rest in a later loop turn:
+  /// executor completions and release() make room. Bytes that an earlier run spooled are counted and discarded.
+  virtual size_t append(ByteView input) = 0;
+  /// Marks the end of the input, after append() has taken all of it.
+  virtual void finish() = 0;
+  /// Starts a group commit if one is due, and returns the next deadline. Call in every loop turn, after append().
+  virtual TimePoint poll(TimePoint now) = 0;
+  /// The content offset below which the stream is durable: the highest --input-offset that a resume accepts.
+  virtual uint64_t get_spooled_offset() const = 0;
+};
+
+struct StreamRequest {
+  uint64_t buffer_size = 2'000'000'000;  ///< --buffer: the limit on unreleased log bytes.
+  std::optional<uint64_t> input_offset;  ///< --input-offset.
+};
+
+/// Resumes the stored stream or durably records a new one; docs/state-format.md has the rules. Blocks; call it on the
+/// event loop's thread. Throws UsageError if a resume lacks input_offset or changes the roster, plan or key, and if
+/// input_offset leaves a gap.
+SenderTransfer<StreamSource> open_stream_transfer(SenderState& state, const TransferRequest& request,
+                                                  const StreamRequest& stream);
+
+/// Returns a stream's spooled offset for `status`, without taking the lock. Blocks.
+uint64_t read_spooled_offset(FileSystem& file_system, const SenderStateSummary& stream);
+
+}  // namespace treecast
