@@ -1,0 +1,54 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "treecast/error.h"
+
+namespace treecast {
+
+/// Addresses are "host:port" or "[v6]:port". An empty string selects the default.
+struct ReceiverOptions {
+  std::string name;  ///< The name in the roster. Default: the host name.
+  std::string listen_address = "0.0.0.0:7400";
+  std::filesystem::path key_file;
+  std::filesystem::path data_directory;
+  /// For multicast. Default: the interface that holds `listen_address`, or else that of the route to the sender.
+  std::string interface_name;
+  std::string fanout_address;
+  std::string metrics_address;
+  /// A shell command that runs asynchronously, at least once, after each dataset version is published.
+  std::string completion_command;
+  uint32_t kept_version_count = 2;
+  uint64_t stream_spool_size = 16'000'000'000;
+  /// Replaces the delivery-rate controller. Off because it treats random loss as congestion; turn it on only to compare
+  /// the controllers (journal/rate-control.md).
+  bool uses_loss_driven_rate_control = false;
+
+  /// If set, called on the network thread every `watchdog_interval`, which proves that the thread is not blocked.
+  std::function<void()> on_watchdog;
+  std::chrono::nanoseconds watchdog_interval = std::chrono::seconds(10);
+};
+
+/// A resident receiver: accepts every transfer that names it, and serves its neighbours in the trees.
+class Receiver {
+ public:
+  /// Locks the data directory and binds the sockets. Throws UsageError or Error.
+  explicit Receiver(ReceiverOptions options);
+  ~Receiver();
+
+  /// Serves on the calling thread until stop() is called.
+  void run();
+  /// Thread-safe and async-signal-safe.
+  void stop();
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace treecast

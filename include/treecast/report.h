@@ -1,0 +1,72 @@
+#pragma once
+
+// The outcome of a send. Field names equal the JSON names in docs/cli.md. All offsets count content bytes.
+
+#include "treecast/status.h"
+
+namespace treecast {
+
+enum class SendResult { kFailed, kDelivered, kDeliveredWithEjections };
+
+/// The name used in reports, such as "delivered_with_ejections".
+std::string to_string(SendResult result);
+
+struct ReportedFile {
+  std::string path;
+  uint64_t bytes = 0;
+  std::optional<std::string> sha256;  ///< In hexadecimal. Unset if the send ended before the dataset was read.
+};
+
+struct ReportedEjection {
+  std::string name;
+  std::string reason;
+  std::string detail;
+  uint64_t durable_offset = 0;
+  bool notice_acknowledged = false;
+};
+
+/// Bytes sent in addition to the sender's first transmission, by their origin.
+struct RepairOrigins {
+  uint64_t sender_repair_bytes = 0;
+  uint64_t head_repair_bytes = 0;
+  uint64_t head_relay_bytes = 0;
+};
+
+struct SendReport {
+  SendResult result = SendResult::kFailed;
+  std::optional<std::string> error;  ///< Explains kFailed.
+  std::string kind;                  ///< "dataset" or "stream".
+  std::string dataset;               ///< The name of the dataset or stream.
+  std::string version;
+  uint64_t bytes = 0;
+  std::optional<std::string> checksum;  ///< Of the whole transfer, in hexadecimal.
+  std::string started_at;               ///< RFC 3339, UTC.
+  std::string finished_at;
+  double duration_s = 0;
+  std::vector<ReportedFile> files;
+  /// Every roster name is in exactly one of `delivered`, `ejected` and `unconfirmed`.
+  std::vector<std::string> delivered;
+  std::vector<ReportedEjection> ejected;
+  std::vector<std::string> unconfirmed;
+  std::map<std::string, double> completion_s;                  ///< For each delivered member.
+  std::map<std::string, std::vector<std::string>> conditions;  ///< The members that were ever in each condition.
+  RepairOrigins repair_origins;
+  CounterValues counters;
+};
+
+/// A change of one member's state during a send.
+struct SendEvent {
+  std::string time;   ///< RFC 3339, UTC.
+  std::string event;  ///< "joined", "restarted", "published", "ejected" or "readmitted".
+  std::string dataset;
+  std::string version;
+  std::string member;
+  std::optional<std::string> reason;  ///< For "ejected".
+  double elapsed_s = 0;
+};
+
+/// Each result is one line. Invalid UTF-8 becomes U+FFFD.
+std::string format_json(const SendReport& report);
+std::string format_json(const SendEvent& event);
+
+}  // namespace treecast

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <functional>
+#include <memory>
+
+#include "treecast/error.h"
+#include "treecast/report.h"
+
+namespace treecast {
+
+/// Addresses are "host:port" or "[v6]:port". Rates are in bits per second. An empty string selects the default.
+struct SenderOptions {
+  std::filesystem::path roster_file;
+  std::filesystem::path key_file;
+  std::filesystem::path state_directory;  ///< Default: get_default_state_directory().
+  std::filesystem::path report_file;      ///< If set, the report is also written here, atomically.
+  std::string listen_address;             ///< Default: a free port.
+  std::string interface_name;             ///< For multicast. Default: the interface of the route to the roster.
+  std::string metrics_address;
+
+  /// At most one of `multicast_group` and `fanout_address` may be set. With neither, the heads relay all data.
+  std::string multicast_group;
+  std::string fanout_address;
+  bool is_source_specific = false;
+  uint32_t ttl = 16;
+  uint32_t dscp = 0;
+  std::optional<uint32_t> mtu;  ///< The largest IP packet. Default: the MTU of the route to the roster.
+
+  std::string site;  ///< The sender's site in the roster. Default: that of the member with the most similar address.
+  uint32_t stripe_count = 8;
+  uint32_t max_children = 0;  ///< Per head and stripe. 0 selects the default.
+
+  std::optional<uint64_t> max_rate;
+  std::optional<uint64_t> max_site_rate;  ///< Caps the data that enters a site from another.
+  uint64_t catch_up_rate = 200'000'000;   ///< Caps each receiver that catches up after the verdict.
+  /// Members that stay below this rate for `rate_window` are ejected. If unset, a dataset ejects nobody for slowness,
+  /// and a stream ejects a small minority that falls a whole buffer behind.
+  std::optional<uint64_t> min_rate;
+  std::chrono::nanoseconds rate_window = std::chrono::seconds(10);
+  std::chrono::nanoseconds eject_after = std::chrono::seconds(60);
+  double max_ejected_fraction = 0.5;
+  std::optional<uint32_t> max_ejected_count;  ///< Overrides `max_ejected_fraction`.
+  std::optional<std::chrono::nanoseconds> deadline;
+
+  /// The callbacks run in order on one worker thread, so a slow callback does not delay the transfer.
+  /// `on_progress` is called at the start, when the version is known, about five times a second, and at the end.
+  std::function<void(const SendStatus&)> on_progress;
+  std::function<void(const SendEvent&)> on_event;
+};
+
+struct DatasetInput {
+  std::filesystem::path path;  ///< A file or a directory.
+  std::string name;
+  std::string version;  ///< Default: the label of an unfinished send of the same source, or else a UTC timestamp.
+};
+
+struct StreamInput {
+  std::string name;
+  int descriptor = 0;  ///< Read until end of file. The caller keeps ownership.
+  uint64_t buffer_size = 2'000'000'000;
+  std::optional<uint64_t> input_offset;  ///< The stream offset of the first input byte. Required to resume a stream.
+};
+
+/// Sends datasets and streams to a roster of running receivers, one at a time.
+///
+/// Both send functions block until the verdict. They throw UsageError or Error if the send cannot start; any later
+/// failure is returned in the report. Repeating a failed or interrupted send resumes it.
+class Sender {
+ public:
+  explicit Sender(SenderOptions options);
+  ~Sender();
+
+  SendReport send_dataset(const DatasetInput& input);
+  SendReport send_stream(const StreamInput& input);
+
+  /// Makes the running send, and every later one, return a failed report. Thread-safe and async-signal-safe.
+  void stop();
+
+ private:
+  struct Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace treecast

@@ -1,0 +1,89 @@
+#pragma once
+
+// The state of receivers and senders. Field names equal the JSON names in docs/cli.md, which also lists the values of
+// `state`, `cause`, `ejection_reason` and `conditions`. All offsets count content bytes.
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace treecast {
+
+/// Totals since process start, by name.
+using CounterValues = std::map<std::string, uint64_t>;
+
+/// A dataset or a stream at a receiver.
+struct TransferStatus {
+  std::string kind;  ///< "dataset" or "stream".
+  std::string name;
+  std::string version;
+  std::string state;
+  uint64_t durable_offset = 0;        ///< Never more than what would survive a power loss.
+  uint64_t reused_bytes = 0;          ///< Taken from versions that the receiver already held.
+  std::vector<std::string> parents;   ///< Over all stripes. The sender is named "(sender)".
+  std::vector<std::string> children;  ///< Over all stripes.
+  std::optional<std::string> ejection_reason;
+  std::string detail;  ///< Explains the states "ejected" and "failed".
+  uint32_t relayed_stripes = 0;
+  uint64_t rate_bps = 0;
+  std::string limit_cause;
+  bool lagging = false;
+};
+
+struct ReceiverStatus {
+  std::string name;
+  bool running = false;  ///< False if no daemon answered, and the status was read from the data directory.
+  std::vector<TransferStatus> transfers;
+  std::vector<std::string> warnings;
+  CounterValues counters;
+};
+
+/// The sender's knowledge of one roster member.
+struct MemberStatus {
+  std::string name;
+  std::string site;
+  std::string rack;
+  std::string state;
+  uint64_t confirmed_offset = 0;
+  std::optional<double> completion_s;  ///< From the start of this run to the member's claim of publication.
+  std::optional<std::string> ejection_reason;
+  std::vector<std::string> conditions;
+};
+
+/// What limits the sender's rate.
+struct SendLimit {
+  std::string cause;
+  std::optional<std::string> member;
+};
+
+/// A dataset or a stream at its sender.
+struct SendStatus {
+  std::string kind;  ///< "dataset" or "stream".
+  std::string name;
+  std::string version;
+  std::string state;
+  bool running = false;  ///< False if no sender answered, and the status was read from the state directory.
+  double elapsed_s = 0;
+  uint64_t bytes = 0;                      ///< A dataset's size, or a stream's size so far.
+  uint64_t sent_offset = 0;                ///< The content below this offset was sent or reused.
+  uint64_t confirmed_offset = 0;           ///< Every remaining member has confirmed the content below this offset.
+  std::optional<uint64_t> spooled_offset;  ///< Streams: the input below this offset is durable at the sender.
+  uint64_t rate_bps = 0;                   ///< The pacing rate.
+  SendLimit limit;
+  uint32_t member_count = 0;
+  uint32_t joined_count = 0;
+  uint32_t complete_count = 0;
+  uint32_t ejected_count = 0;
+  std::vector<std::string> slowest;         ///< The incomplete members with the lowest offsets, lowest first.
+  std::vector<std::string> racks_in_relay;  ///< "SITE/RACK" of each rack with a member that gets no group data.
+  std::vector<MemberStatus> members;        ///< Empty in progress callbacks.
+  CounterValues counters;
+};
+
+/// Invalid UTF-8 becomes U+FFFD.
+std::string format_json(const ReceiverStatus& status);
+std::string format_json(const std::vector<SendStatus>& statuses);
+
+}  // namespace treecast
