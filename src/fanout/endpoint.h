@@ -6,13 +6,13 @@
 
 #include "net/datagram_reader.h"
 #include "net/event_loop.h"
+#include "net/multicast_memberships.h"
 #include "net/send_queue.h"
 #include "protocol/transport.h"
 
 namespace treecast {
 
 class FanoutClient;
-class MulticastMemberships;
 
 struct EndpointOptions {
   Address listen_address;      ///< Port 0 selects a free port.
@@ -76,7 +76,7 @@ class Endpoint {
   UdpSocket socket_;
   SendQueue send_queue_;
   DatagramReader reader_;
-  std::unique_ptr<MulticastMemberships> memberships_;
+  MulticastMemberships memberships_;
   std::unique_ptr<FanoutClient> fanout_;
   std::optional<Address> multicast_route_target_;   ///< The sender address that selected the outgoing interface.
   std::vector<DeferredMessage> deferred_messages_;  ///< Held until the daemon says whether it carries unicast.

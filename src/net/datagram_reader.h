@@ -10,6 +10,10 @@ namespace treecast {
 /// `datagram` is valid during the call, and may be decrypted in place.
 using DatagramHandler = std::function<void(const Address& source, MutableByteView datagram)>;
 
+/// Calls `handler` for each `segment_size` > 0 bytes of `batch`.
+void dispatch_segments(const Address& source, MutableByteView batch, size_t segment_size,
+                       const DatagramHandler& handler);
+
 /// Receive buffers for recvmmsg, which all sockets of a thread can share. Pages become resident only when a datagram
 /// is written to them.
 class DatagramReader {

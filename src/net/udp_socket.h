@@ -27,6 +27,8 @@ struct OutgoingBatch {
   SendOptions options;
   std::span<const iovec> buffers;
   uint32_t segment_size = 0;
+
+  bool is_segmented() const;
 };
 
 /// Readable from any thread.
@@ -45,6 +47,7 @@ struct SocketOptions {
   uint32_t receive_buffer_size = 32 * kMiB;
   uint32_t send_buffer_size = 4 * kMiB;
   bool allows_fragmentation = false;
+  uint32_t interface_index = 0;  ///< The scope of a link-local IPv6 address.
 };
 
 /// A bound, non-blocking UDP socket with GRO enabled. DatagramReader reads from it.
@@ -60,9 +63,12 @@ class UdpSocket {
   /// Joins the group that the socket is bound to, until it closes. `source` selects source-specific multicast.
   /// An `interface_index` of 0 leaves the choice to the routing table. Throws Error.
   void join_group(uint32_t interface_index, const std::optional<Address>& source);
+  /// Lets group sockets bind the port of this socket, which a wildcard address otherwise prevents.
+  void share_port_with_groups();
   /// Selects the interface for datagrams sent to groups. Throws Error.
   void set_multicast_interface(uint32_t interface_index);
 
+  SocketCounters& get_counters() { return counters_; }
   int get_descriptor() const { return descriptor_.get(); }
   const Address& get_local_address() const { return local_address_; }
   /// The sizes that the kernel granted, in the units of SocketOptions.
@@ -72,8 +78,9 @@ class UdpSocket {
  private:
   friend class DatagramReader;
 
-  void handle_send_error(const OutgoingBatch& batch, int error);
-  void send_without_gso(const OutgoingBatch& batch);
+  /// Each returns false if the batch was not consumed.
+  bool handle_send_error(const OutgoingBatch& batch, int error);
+  bool send_without_gso(const OutgoingBatch& batch);
 
   Descriptor descriptor_;
   Address local_address_;

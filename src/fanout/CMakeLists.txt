@@ -1,0 +1,1 @@
+treecast_add_module(fanout treecast_net)

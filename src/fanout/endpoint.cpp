@@ -1,0 +1,146 @@
+#include "fanout/endpoint.h"
+
+#include <utility>
+
+#include "fanout/fanout_client.h"
+#include "net/route.h"
+#include "treecast/error.h"
+
+namespace treecast {
+namespace {
+
+// A timer instead of EPOLLOUT, because no event announces the end of ENOBUFS.
+constexpr Duration kBlockedRetryInterval = 250us;
+constexpr size_t kMaxDeferredMessageCount = 256;
+
+bool is_ip_multicast(const Group& group) {
+  return group.kind == GroupKind::kMulticast || group.kind == GroupKind::kSourceSpecificMulticast;
+}
+
+}  // namespace
+
+Endpoint::Endpoint(EventLoop& loop, const EndpointOptions& options, DatagramHandler handler)
+    : loop_(loop),
+      handler_(std::move(handler)),
+      interface_index_(options.interface_name.empty() ? find_interface_index(options.listen_address)
+                                                      : get_interface_index(options.interface_name)),
+      socket_({options.listen_address}, counters_),
+      send_queue_(socket_),
+      memberships_(loop, counters_, [this](UdpSocket& socket) { reader_.read_datagrams(socket, handler_); }) {
+  if (options.fanout_address) {
+    fanout_ = std::make_unique<FanoutClient>(*options.fanout_address, socket_.get_local_address(), send_queue_);
+  }
+  loop_.watch_descriptor(socket_.get_descriptor(), [this] { read_unicast_socket(); });
+}
+
+Endpoint::~Endpoint() {
+  send_queue_.flush();
+  loop_.unwatch_descriptor(socket_.get_descriptor());
+}
+
+void Endpoint::send_message(const Destination& destination, ByteView datagram) {
+  MutableByteView buffer;
+  switch (select_path(destination)) {
+    case Path::kDirect:
+      buffer = send_queue_.allocate_message(prepare_direct_send(destination), datagram.size());
+      break;
+    case Path::kFanout:
+      buffer = fanout_->allocate_message(destination, datagram.size());
+      break;
+    case Path::kUndecided:
+      if (deferred_messages_.size() == kMaxDeferredMessageCount) {
+        ++counters_.send_queue_drops;
+      } else {
+        deferred_messages_.push_back({destination.address, Bytes(datagram.begin(), datagram.end())});
+      }
+      break;
+    case Path::kUnavailable:
+      break;
+  }
+  std::copy_n(datagram.begin(), buffer.size(), buffer.begin());
+}
+
+MutableByteView Endpoint::allocate_data(const Destination& destination, uint32_t size, uint32_t segment_size) {
+  const Path path = select_path(destination);
+  if (path == Path::kDirect) return send_queue_.allocate_data(prepare_direct_send(destination), size, segment_size);
+  if (path == Path::kFanout) return fanout_->allocate_data(destination, size, segment_size);
+  if (path == Path::kUndecided) return {};
+  discard_buffer_.resize(size);
+  return discard_buffer_;
+}
+
+TimePoint Endpoint::flush(TimePoint now) {
+  const TimePoint hello_time = fanout_ ? fanout_->poll(now) : kInfiniteFuture;
+  send_deferred_messages();
+  return send_queue_.flush() ? hello_time : now + kBlockedRetryInterval;
+}
+
+void Endpoint::join_group(const Announcement& announcement) {
+  const Group& group = announcement.group;
+  if (group.kind == GroupKind::kFanout && fanout_) fanout_->join_group(announcement.transfer.id);
+  if (!is_ip_multicast(group)) return;
+
+  const Address& local_address = socket_.get_local_address();
+  if (is_wildcard_address(local_address) && local_address.port == group.address.port) socket_.share_port_with_groups();
+  MulticastChannel channel{.group = group.address, .interface_index = select_interface(announcement)};
+  if (group.kind == GroupKind::kSourceSpecificMulticast) channel.source = Address{announcement.sender_address.ip};
+  memberships_.join_channel(announcement.transfer.id, channel);
+}
+
+void Endpoint::leave_group(const Announcement& announcement) {
+  if (fanout_) fanout_->leave_group(announcement.transfer.id);
+  memberships_.leave_channel(announcement.transfer.id);
+}
+
+Endpoint::Path Endpoint::select_path(const Destination& destination) const {
+  if (destination.scope != Destination::Scope::kUnicast) {
+    const Group& group = destination.announcement->group;
+    if (is_ip_multicast(group)) return Path::kDirect;
+    return group.kind == GroupKind::kFanout && fanout_ ? Path::kFanout : Path::kUnavailable;
+  }
+  const std::optional<bool> uses_daemon = fanout_ ? fanout_->carries_unicast() : false;
+  if (!uses_daemon.has_value()) return Path::kUndecided;
+  return *uses_daemon ? Path::kFanout : Path::kDirect;
+}
+
+SendOptions Endpoint::prepare_direct_send(const Destination& destination) {
+  const Announcement* const announcement = destination.announcement;
+  if (destination.scope == Destination::Scope::kUnicast) {
+    return {destination.address, announcement ? announcement->dscp : uint8_t{0}};
+  }
+  if (multicast_route_target_ != announcement->sender_address) {
+    send_queue_.flush();  // Queued datagrams must leave through the previous interface.
+    try {
+      socket_.set_multicast_interface(select_interface(*announcement));
+      multicast_route_target_ = announcement->sender_address;
+    } catch (const Error&) {
+      ++counters_.send_errors;  // The interface has been removed.
+    }
+  }
+  return {announcement->group.address, announcement->dscp, announcement->group.ttl};
+}
+
+uint32_t Endpoint::select_interface(const Announcement& announcement) const {
+  if (interface_index_ != 0 || is_wildcard_address(announcement.sender_address)) return interface_index_;
+  return find_route(announcement.sender_address).value_or(Route{}).interface_index;
+}
+
+void Endpoint::send_deferred_messages() {
+  if (deferred_messages_.empty() || select_path({}) == Path::kUndecided) return;
+  for (const DeferredMessage& message : std::exchange(deferred_messages_, {})) {
+    send_message({.address = message.destination}, message.datagram);
+  }
+}
+
+void Endpoint::read_unicast_socket() {
+  if (!fanout_) {
+    reader_.read_datagrams(socket_, handler_);
+    return;
+  }
+  reader_.read_datagrams(socket_, [this](const Address& source, MutableByteView datagram) {
+    fanout_->handle_datagram(source, datagram, handler_);
+    send_deferred_messages();
+  });
+}
+
+}  // namespace treecast

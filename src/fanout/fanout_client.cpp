@@ -1,0 +1,109 @@
+#include "fanout/fanout_client.h"
+
+#include <fmt/format.h>
+
+#include <random>
+
+#include "net/route.h"
+#include "treecast/error.h"
+
+namespace treecast {
+namespace {
+
+constexpr Duration kStartupHelloInterval = 100ms;
+constexpr Duration kStartupTimeout = 5s;
+
+void validate_daemon_address(const Address& daemon, const Address& local) {
+  const auto reject = [&](std::string_view reason) {
+    throw UsageError(fmt::format("fan-out address {} {}", daemon.to_string(), reason));
+  };
+  if (!is_local_address(daemon)) reject("is not an address of this machine");
+  const bool is_dual_stack = !local.is_ipv4() && is_wildcard_address(local);
+  if (daemon.is_ipv4() != local.is_ipv4() && !is_dual_stack) {
+    reject(fmt::format("and listen address {} have different IP versions", local.to_string()));
+  }
+  const std::optional<Route> route = find_route(daemon);
+  if (!route || route->mtu < kMaxBatchSize + daemon.get_header_size()) {
+    reject("needs the loopback interface to be up, with its default MTU of 65536");
+  }
+}
+
+}  // namespace
+
+FanoutClient::FanoutClient(const Address& daemon_address, const Address& local_address, SendQueue& send_queue)
+    : daemon_{daemon_address}, send_queue_(send_queue), reply_address_(daemon_address) {
+  validate_daemon_address(daemon_address, local_address);
+  std::random_device random_device;
+  hello_.token = std::uniform_int_distribution<uint64_t>()(random_device);
+  hello_.is_wildcard = is_wildcard_address(local_address);
+  send_hello();
+}
+
+void FanoutClient::join_group(TransferId group) {
+  std::erase(hello_.groups, group);
+  hello_.groups.push_back(group);
+  send_hello();
+}
+
+void FanoutClient::leave_group(TransferId group) {
+  if (std::erase(hello_.groups, group) > 0) send_hello();
+}
+
+TimePoint FanoutClient::poll(TimePoint now) {
+  if (now < next_hello_time_) return next_hello_time_;
+  send_hello();
+  if (!carries_unicast_) {
+    // Summing intervals, instead of reading the clock, keeps a pause of this process from counting as a timeout.
+    if (unanswered_duration_ >= kStartupTimeout) carries_unicast_ = false;
+    unanswered_duration_ += kStartupHelloInterval;
+  }
+  next_hello_time_ = now + (carries_unicast_ ? kHelloInterval : kStartupHelloInterval);
+  return next_hello_time_;
+}
+
+MutableByteView FanoutClient::allocate_data(const Destination& destination, uint32_t size, uint32_t segment_size) {
+  encode_header(destination, segment_size);
+  const auto datagram_size = static_cast<uint32_t>(header_.size() + size);
+  return write_header(send_queue_.allocate_data(daemon_, datagram_size, datagram_size));
+}
+
+MutableByteView FanoutClient::allocate_message(const Destination& destination, uint32_t size) {
+  encode_header(destination, size);
+  return write_header(send_queue_.allocate_message(daemon_, header_.size() + size));
+}
+
+void FanoutClient::handle_datagram(const Address& source, MutableByteView datagram, const DatagramHandler& handler) {
+  const auto decoded = source.port == reply_address_.port ? decode_envelope(datagram) : std::nullopt;
+  const auto* const welcome = decoded ? std::get_if<FanoutWelcome>(&decoded->envelope) : nullptr;
+  const auto* const data = decoded ? std::get_if<EndpointData>(&decoded->envelope) : nullptr;
+  if (welcome && welcome->token == hello_.token) {
+    reply_address_ = source;
+    carries_unicast_ = welcome->carries_unicast;
+  } else if (data && source == reply_address_) {
+    dispatch_segments(data->peer, decoded->packets, data->segment_size, handler);
+  } else {
+    handler(source, datagram);
+  }
+}
+
+void FanoutClient::send_hello() {
+  encode_envelope(hello_, header_);
+  write_header(send_queue_.allocate_message(daemon_, header_.size()));
+}
+
+void FanoutClient::encode_header(const Destination& destination, uint32_t segment_size) {
+  EndpointData header{.peer = destination.address, .segment_size = segment_size};
+  if (destination.scope != Destination::Scope::kUnicast) {
+    header.scope = destination.scope == Destination::Scope::kGroup ? FanoutScope::kGroup : FanoutScope::kSiteGroup;
+    header.group = destination.announcement->transfer.id;
+  }
+  encode_envelope(header, header_);
+}
+
+MutableByteView FanoutClient::write_header(MutableByteView buffer) const {
+  if (buffer.empty()) return buffer;
+  std::copy(header_.begin(), header_.end(), buffer.begin());
+  return buffer.subspan(header_.size());
+}
+
+}  // namespace treecast

@@ -1,0 +1,76 @@
+#include "net/datagram_reader.h"
+
+#include <netinet/udp.h>
+
+#include <cstring>
+#include <utility>
+
+#include "net/socket_address.h"
+
+namespace treecast {
+namespace {
+
+constexpr int kBufferCount = 16;
+constexpr size_t kBufferSize = 64 * kKiB;
+
+/// What a msghdr points to: the source, the buffer, and the GRO segment size and overflow count.
+struct MessageStorage {
+  SocketAddress source;
+  iovec buffer;
+  alignas(cmsghdr) std::array<uint8_t, 2 * CMSG_SPACE(sizeof(uint32_t))> control;
+};
+
+std::optional<uint32_t> find_control_value(msghdr& message, int level, int type) {
+  for (cmsghdr* header = CMSG_FIRSTHDR(&message); header; header = CMSG_NXTHDR(&message, header)) {
+    if (header->cmsg_level != level || header->cmsg_type != type) continue;
+    uint32_t value = 0;
+    std::memcpy(&value, CMSG_DATA(header), sizeof value);
+    return value;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+DatagramReader::DatagramReader() : buffers_(std::make_unique_for_overwrite<uint8_t[]>(kBufferCount * kBufferSize)) {}
+
+bool DatagramReader::read_datagrams(UdpSocket& socket, const DatagramHandler& handler) {
+  std::array<MessageStorage, kBufferCount> storage;
+  std::array<mmsghdr, kBufferCount> messages;
+  for (int index = 0; index < kBufferCount; ++index) {
+    MessageStorage& entry = storage[index];
+    entry.buffer = {&buffers_[index * kBufferSize], kBufferSize};
+    messages[index].msg_hdr = {.msg_name = &entry.source,
+                               .msg_namelen = sizeof entry.source,
+                               .msg_iov = &entry.buffer,
+                               .msg_iovlen = 1,
+                               .msg_control = entry.control.data(),
+                               .msg_controllen = entry.control.size()};
+  }
+
+  // An unconnected socket reports no ICMP errors, so a failure means that there is nothing to read.
+  const int message_count = recvmmsg(socket.get_descriptor(), messages.data(), kBufferCount, 0, nullptr);
+  for (int index = 0; index < message_count; ++index) {
+    msghdr& message = messages[index].msg_hdr;
+    if (const auto overflow_count = find_control_value(message, SOL_SOCKET, SO_RXQ_OVFL)) {
+      socket.counters_.kernel_drops += *overflow_count - std::exchange(socket.last_overflow_count_, *overflow_count);
+    }
+    if (message.msg_flags & (MSG_TRUNC | MSG_CTRUNC)) {
+      ++socket.counters_.truncated_datagrams;
+      continue;
+    }
+    const MutableByteView batch(&buffers_[index * kBufferSize], messages[index].msg_len);
+    const uint32_t segment_size = find_control_value(message, IPPROTO_UDP, UDP_GRO).value_or(kBufferSize);
+    dispatch_segments(storage[index].source.to_address(), batch, segment_size, handler);
+  }
+  return message_count == kBufferCount;
+}
+
+void dispatch_segments(const Address& source, MutableByteView batch, size_t segment_size,
+                       const DatagramHandler& handler) {
+  for (size_t offset = 0; offset < batch.size(); offset += segment_size) {
+    handler(source, batch.subspan(offset, std::min(segment_size, batch.size() - offset)));
+  }
+}
+
+}  // namespace treecast

@@ -1,0 +1,75 @@
+#include "net/route.h"
+
+#include <fmt/format.h>
+#include <ifaddrs.h>
+#include <net/if.h>
+
+#include <cstring>
+#include <memory>
+
+#include "net/descriptor.h"
+#include "net/socket_address.h"
+#include "treecast/error.h"
+
+namespace treecast {
+namespace {
+
+constexpr size_t kFirstIpv4Byte = 12;
+
+bool holds_address(const ifaddrs& entry, const Address& address) {
+  if (!entry.ifa_addr || entry.ifa_addr->sa_family != get_address_family(address)) return false;
+  SocketAddress entry_address{};
+  std::memcpy(&entry_address, entry.ifa_addr, address.is_ipv4() ? sizeof(sockaddr_in) : sizeof(sockaddr_in6));
+  return entry_address.to_address().ip == address.ip ||
+         (is_loopback_address(address) && (entry.ifa_flags & IFF_LOOPBACK));
+}
+
+}  // namespace
+
+std::optional<Route> find_route(const Address& peer) {
+  const int result = socket(get_address_family(peer), SOCK_DGRAM | SOCK_CLOEXEC, 0);
+  if (result < 0 && errno == EAFNOSUPPORT) return std::nullopt;
+  const Descriptor probe(result, "socket");
+  const SocketAddress peer_address = SocketAddress::from_address(peer);
+  if (connect(probe.get(), &peer_address.generic, sizeof peer_address) != 0) return std::nullopt;
+
+  const Address local_address{get_bound_address(probe.get()).ip};
+  const uint32_t mtu = peer.is_ipv4() ? get_socket_option(probe.get(), IPPROTO_IP, IP_MTU)
+                                      : get_socket_option(probe.get(), IPPROTO_IPV6, IPV6_MTU);
+  return Route{local_address, find_interface_index(local_address), mtu};
+}
+
+uint32_t get_interface_index(const std::string& name) {
+  const uint32_t index = if_nametoindex(name.c_str());
+  if (index == 0) throw UsageError(fmt::format("network interface \"{}\" does not exist", name));
+  return index;
+}
+
+uint32_t find_interface_index(const Address& address) {
+  ifaddrs* first_entry = nullptr;
+  check_system_call(getifaddrs(&first_entry), "getifaddrs");
+  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first_entry, freeifaddrs);
+  for (const ifaddrs* entry = first_entry; entry; entry = entry->ifa_next) {
+    if (holds_address(*entry, address)) return if_nametoindex(entry->ifa_name);
+  }
+  return 0;
+}
+
+bool is_wildcard_address(const Address& address) {
+  return address.ip == Address{}.ip || address.ip == Address::from_ipv4(INADDR_ANY, 0).ip;
+}
+
+bool is_loopback_address(const Address& address) {
+  return address.is_ipv4() ? address.ip[kFirstIpv4Byte] == IN_LOOPBACKNET
+                           : std::memcmp(address.ip.data(), &in6addr_loopback, sizeof(in6_addr)) == 0;
+}
+
+bool is_multicast_address(const Address& address) {
+  return address.is_ipv4() ? address.ip[kFirstIpv4Byte] >> 4 == 0xe : address.ip[0] == 0xff;
+}
+
+bool is_local_address(const Address& address) {
+  return is_loopback_address(address) || find_interface_index(address) != 0;
+}
+
+}  // namespace treecast

@@ -1,0 +1,65 @@
+#include "net/worker_thread.h"
+
+#include <pthread.h>
+
+namespace treecast {
+
+void WorkerThread::submit(std::function<void()> work, std::function<void()> completion) {
+  if (!self_) return;
+  {
+    const std::lock_guard lock(mutex_);
+    pending_jobs_.push_back({std::move(work), std::move(completion)});
+  }
+  if (!thread_.joinable()) thread_ = std::thread([this] { run_jobs(); });
+  condition_.notify_one();
+}
+
+void WorkerThread::stop() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopped_ = true;
+  }
+  condition_.notify_one();
+  if (thread_.joinable()) thread_.join();
+  self_.reset();
+  pending_jobs_.clear();
+  finished_jobs_.clear();
+}
+
+void WorkerThread::run_jobs() {
+  pthread_setname_np(pthread_self(), name_.c_str());
+  std::unique_lock lock(mutex_);
+  while (true) {
+    condition_.wait(lock, [this] { return is_stopped_ || !pending_jobs_.empty(); });
+    if (is_stopped_) return;
+    Job job = std::move(pending_jobs_.front());
+    pending_jobs_.pop_front();
+
+    lock.unlock();
+    job.work();
+    lock.lock();
+
+    finished_jobs_.push_back(std::move(job));
+    if (finished_jobs_.size() > 1) continue;
+    lock.unlock();
+    loop_.post([reference = std::weak_ptr(self_)] {
+      WorkerThread* const worker = reference.expired() ? nullptr : *reference.lock();
+      if (worker) worker->run_completions();
+    });
+    lock.lock();
+  }
+}
+
+void WorkerThread::run_completions() {
+  std::vector<Job> jobs;
+  {
+    const std::lock_guard lock(mutex_);
+    jobs.swap(finished_jobs_);
+  }
+  const std::weak_ptr reference(self_);  // A completion may stop or destroy this object.
+  for (const Job& job : jobs) {
+    if (job.completion && !reference.expired()) job.completion();
+  }
+}
+
+}  // namespace treecast
