@@ -13,6 +13,9 @@ namespace treecast {
 /// A random value that ties a reply to its request, so that a replayed message has no effect.
 using Token = uint64_t;
 
+/// The DataHeader::path_tag of a binding's packets, by which a child tells them from its previous parent's.
+constexpr uint8_t get_path_tag(Token child_token) { return child_token / 2 % kPathTagCount; }
+
 /// Invites a roster member to a transfer, or gives it a newer announcement.
 struct Offer {
   Signed<Announcement> announcement;
@@ -54,6 +57,7 @@ struct Request {
   Timestamp echoed_timestamp = 0;
   Rate rate;                  ///< The parent paces this binding at this rate.
   uint32_t packet_size = 0;   ///< The largest IP packet that arrived on this binding.
+  Offset needed_offset = 0;   ///< The lowest log offset of the stripe that the child lacks.
   Offset received_end = 0;    ///< One past the highest log offset that the child holds.
   Offset literal_end = 0;     ///< Below this log offset the child needs bytes, and cannot use a Skip.
   bool is_relay = false;      ///< The child expects nothing of this stripe from the group.
@@ -64,7 +68,7 @@ struct Request {
 
   void visit_fields(auto& visit) {
     visit(stripe, Fixed{child_token}, Fixed{parent_token}, revision, Fixed{timestamp}, Fixed{echoed_timestamp}, rate,
-          packet_size, received_end, literal_end, is_relay, is_bootstrap, reception, scope, missing);
+          packet_size, needed_offset, received_end, literal_end, is_relay, is_bootstrap, reception, scope, missing);
   }
 };
 
@@ -99,16 +103,15 @@ struct Heartbeat {
   Timestamp timestamp = 0;
   /// The latest request's timestamp plus the time since its arrival: the child's clock, one round trip ago.
   Timestamp echoed_timestamp = 0;
-  bool is_reply = false;             ///< Proves that the path from the child to the parent works.
-  uint64_t sent_byte_count = 0;      ///< Payload sent on this binding, from which the child computes the path's loss.
-  Offset sent_end = 0;               ///< One past the highest log offset sent on this binding.
-  uint32_t request_interval_us = 0;  ///< Minimum interval between the child's requests.
+  bool is_reply = false;         ///< Proves that the path from the child to the parent works.
+  uint64_t sent_byte_count = 0;  ///< Payload sent on this binding, from which the child computes the path's loss.
+  Offset sent_end = 0;           ///< One past the highest log offset sent on this binding.
   HeadState head;
   SenderState sender;
 
   void visit_fields(auto& visit) {
     visit(stripe, Fixed{child_token}, Fixed{parent_token}, is_accepting, Fixed{timestamp}, Fixed{echoed_timestamp},
-          is_reply, sent_byte_count, sent_end, request_interval_us, head, sender);
+          is_reply, sent_byte_count, sent_end, head, sender);
   }
 };
 

@@ -1,0 +1,1 @@
+treecast_add_module(wire treecast_base treecast_crypto treecast_topology)

@@ -1,0 +1,43 @@
+#include "wire/announcement.h"
+
+#include <algorithm>
+
+namespace treecast {
+namespace {
+
+constexpr uint32_t kMaxRunSize = 16 * kMiB;
+
+bool is_alphanumeric(char character) {
+  return (character >= '0' && character <= '9') || (character >= 'a' && character <= 'z') ||
+         (character >= 'A' && character <= 'Z');
+}
+
+bool is_valid_cap(Rate rate) { return !rate.is_zero() && rate <= kUnlimitedRate; }
+
+}  // namespace
+
+bool is_valid_label(std::string_view label) {
+  return !label.empty() && label.size() <= kMaxLabelSize && is_alphanumeric(label.front()) &&
+         std::all_of(label.begin(), label.end(), [](char character) {
+           return is_alphanumeric(character) || std::string_view("._:+-").find(character) != std::string_view::npos;
+         });
+}
+
+bool Announcement::is_valid() const {
+  const bool has_valid_labels =
+      is_valid_label(transfer.name) &&
+      (is_valid_label(transfer.version) || (transfer.kind == TransferKind::kStream && transfer.version.empty()));
+  return has_valid_labels && transfer.plan.stripe_count >= 1 && transfer.plan.stripe_count <= kMaxStripeCount &&
+         transfer.roster_end < kMaxOffset && generation < kMaxOffset && max_packet_size >= kMinPacketSize &&
+         max_packet_size <= kMaxPacketSize && run_size >= 1 && run_size <= kMaxRunSize && is_valid_cap(max_rate) &&
+         is_valid_cap(max_site_rate) && is_valid_cap(catch_up_rate) && min_rate <= kUnlimitedRate;
+}
+
+std::string_view to_string(EjectionReason reason) {
+  constexpr std::array kNames{"below_rate_floor", "unreachable",      "never_seen", "storage_error", "spool_full",
+                              "data_expired",     "version_conflict", "wrong_name", "operator"};
+  static_assert(kNames.size() == static_cast<size_t>(EjectionReason::kMaxValue) + 1);
+  return kNames.at(static_cast<size_t>(reason));
+}
+
+}  // namespace treecast

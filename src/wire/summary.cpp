@@ -1,0 +1,18 @@
+#include "wire/summary.h"
+
+namespace treecast {
+
+std::string_view to_string(RateLimitCause cause) {
+  constexpr std::array kNames{"probing",  "queueing", "loss",   "storage",     "upstream",
+                              "max_rate", "min_rate", "source", "buffer_full", "no_feedback"};
+  static_assert(kNames.size() == static_cast<size_t>(RateLimitCause::kMaxValue) + 1);
+  return kNames.at(static_cast<size_t>(cause));
+}
+
+std::string_view to_string(Condition condition) {
+  constexpr std::array kNames{"no_group_data", "lagging", "small_packets", "duplicate_name"};
+  static_assert(kNames.size() == static_cast<size_t>(Condition::kMaxValue) + 1);
+  return kNames.at(static_cast<size_t>(condition));
+}
+
+}  // namespace treecast
