@@ -7,7 +7,7 @@ namespace treecast {
 
 /// What a receiver records when it publishes a version.
 struct VersionRecord {
-  TransferIdentity transfer;  ///< Holds the dataset's name and the version label.
+  TransferIdentity transfer;     ///< Holds the dataset's name and the version label.
   uint64_t sequence_number = 0;  ///< Orders the publications of one dataset at this receiver.
   Digest checksum{};
   Offset log_size = 0;

@@ -74,6 +74,8 @@ class FileSystem {
   virtual void create_symlink(const std::string& target, const Path& path) = 0;
   /// Atomically replaces `to`, which must not be a non-empty directory.
   virtual void rename(const Path& from, const Path& to) = 0;
+  /// Atomically swaps two existing entries.
+  virtual void exchange(const Path& first, const Path& second) = 0;
   /// Removes a file, a symbolic link or an empty directory. Does nothing if `path` does not exist.
   virtual void remove(const Path& path) = 0;
   /// `path` must not be a symbolic link.

@@ -49,6 +49,7 @@ class MemoryFileSystem final : public FileSystem {
   bool create_directory(const Path& path) override;
   void create_symlink(const std::string& target, const Path& path) override;
   void rename(const Path& from, const Path& to) override;
+  void exchange(const Path& first, const Path& second) override;
   void remove(const Path& path) override;
   void set_mode(const Path& path, uint32_t mode) override;
   void set_modification_time(const Path& path, int64_t time_ns) override;

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <list>
+#include <map>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/bytes.h"
@@ -21,7 +24,8 @@ class ReadCache {
 
   /// Holds at most `capacity` bytes, allocated on demand, and evicts the least recently used.
   ReadCache(Executor& executor, uint64_t capacity, Loader loader, ErrorHandler error_handler);
-  ~ReadCache();
+  ReadCache(const ReadCache&) = delete;
+  ReadCache& operator=(const ReadCache&) = delete;
 
   /// Returns true if `range` is cached. Otherwise starts to load exactly its missing bytes, unless too many loads are
   /// pending. A caller reads ahead by prefetching several ranges.
@@ -32,8 +36,30 @@ class ReadCache {
   void clear();
 
  private:
-  struct State;
-  std::shared_ptr<State> state_;
+  /// The part of an entry that the executor writes.
+  struct Load {
+    Bytes bytes;
+    std::optional<std::string> error;
+  };
+  struct Entry {
+    Range range;
+    std::shared_ptr<Load> load;
+    bool is_loaded = false;
+  };
+  using EntryList = std::list<std::shared_ptr<Entry>>;
+
+  void start_load(Range range);
+  void finish_load(Entry& entry);
+  void erase_entry(Range range);
+
+  Executor& executor_;
+  uint64_t capacity_;
+  std::shared_ptr<Loader> loader_;
+  ErrorHandler error_handler_;
+  EntryList entries_;                            ///< Disjoint; the least recently used first.
+  std::map<Offset, EntryList::iterator> index_;  ///< By the end of the entry's range.
+  uint64_t size_ = 0;
+  size_t pending_load_count_ = 0;
 };
 
 }  // namespace treecast

@@ -1,0 +1,142 @@
+#include "storage/fs/posix_file.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/file.h>
+#include <sys/vfs.h>
+#include <unistd.h>
+
+#include "storage/fs/io_error.h"
+#include "storage/fs/pieces.h"
+
+namespace treecast {
+namespace {
+
+constexpr mode_t kCreationMode = 0644;
+constexpr uint64_t kDirectAlignment = 4 * kKiB;
+/// A direct write waits for the device, so smaller writes go through the page cache.
+constexpr uint64_t kMinDirectSize = 256 * kKiB;
+constexpr uint64_t kMaxDirectSize = kMiB;
+
+int64_t convert_to_nanoseconds(const timespec& time) { return time.tv_sec * 1'000'000'000 + time.tv_nsec; }
+
+FileType convert_type(mode_t mode) {
+  if (S_ISREG(mode)) return FileType::kRegular;
+  if (S_ISDIR(mode)) return FileType::kDirectory;
+  return S_ISLNK(mode) ? FileType::kSymlink : FileType::kOther;
+}
+
+}  // namespace
+
+FileStatus convert_status(const struct stat& status) {
+  return {.type = convert_type(status.st_mode),
+          .size = static_cast<uint64_t>(status.st_size),
+          .mode = status.st_mode & ALLPERMS,
+          .modification_time_ns = convert_to_nanoseconds(status.st_mtim),
+          .change_time_ns = convert_to_nanoseconds(status.st_ctim),
+          .inode = status.st_ino};
+}
+
+// O_NONBLOCK has no effect on a regular file, and keeps open() from waiting if a FIFO has replaced the file.
+PosixFile::PosixFile(Path path, int flags)
+    : path_(std::move(path)),
+      descriptor_(check_io_result(open(path_.c_str(), flags | O_CLOEXEC | O_NONBLOCK, kCreationMode), "open", path_)) {}
+
+PosixFile::~PosixFile() {
+  close(descriptor_);
+  if (direct_descriptor_ >= 0) close(*direct_descriptor_);
+}
+
+FileStatus PosixFile::get_status() {
+  struct stat status {};
+  check_io_result(fstat(descriptor_, &status), "stat", path_);
+  return convert_status(status);
+}
+
+size_t PosixFile::read(uint64_t offset, MutableByteView output) {
+  size_t total = 0;
+  while (total < output.size()) {
+    const ssize_t count = TEMP_FAILURE_RETRY(pread(descriptor_, &output[total], output.size() - total, offset + total));
+    if (check_io_result(count, "read", path_) == 0) break;
+    total += count;
+  }
+  return total;
+}
+
+void PosixFile::write(uint64_t offset, ByteView bytes) {
+  for (size_t total = 0; total < bytes.size();) {
+    const ssize_t count = TEMP_FAILURE_RETRY(pwrite(descriptor_, &bytes[total], bytes.size() - total, offset + total));
+    total += check_io_result(count, "write", path_);
+  }
+}
+
+// Whole pages are written directly, and the partial pages at both ends through the page cache.
+void PosixFile::write_uncached(uint64_t offset, std::span<const ByteView> pieces) {
+  const auto write_buffered = [&](Range range) {
+    for (const ByteView piece : slice_pieces(pieces, range)) {
+      write(offset + range.begin, piece);
+      range.begin += piece.size();
+    }
+  };
+  const uint64_t size = count_bytes(pieces);
+  const std::lock_guard lock(direct_mutex_);
+  if (size < kMinDirectSize || !prepare_direct_io()) return write_buffered({0, size});
+
+  const Range aligned{-offset % kDirectAlignment, size - (offset + size) % kDirectAlignment};
+  for (uint64_t begin = aligned.begin; begin < aligned.end; begin += kMaxDirectSize) {
+    const Range range = aligned.intersect({begin, begin + kMaxDirectSize});
+    const MutableByteView buffer = aligned_buffer_->get_bytes().first(range.size());
+    auto output = buffer.begin();
+    for (const ByteView piece : slice_pieces(pieces, range)) output = std::copy(piece.begin(), piece.end(), output);
+    write_direct(offset + begin, buffer);
+  }
+  write_buffered({0, aligned.begin});
+  write_buffered({aligned.end, size});
+}
+
+void PosixFile::allocate(uint64_t size) {
+  // On tmpfs, fallocate() takes time in proportion to the size, during which nothing could be written.
+  if (size > 0 && !is_memory_backed()) {
+    if (TEMP_FAILURE_RETRY(fallocate(descriptor_, 0, 0, size)) == 0) return;
+    if (const int error_number = errno; error_number != EOPNOTSUPP) {
+      throw_io_error(fmt::format("allocate {} bytes for", size), path_, error_number);
+    }
+  }
+  if (get_status().size < size) resize(size);
+}
+
+void PosixFile::resize(uint64_t size) {
+  check_io_result(TEMP_FAILURE_RETRY(ftruncate(descriptor_, size)), "resize", path_);
+}
+
+void PosixFile::sync() { check_io_result(fdatasync(descriptor_), "sync", path_); }
+
+bool PosixFile::try_lock(LockMode mode) {
+  if (flock(descriptor_, (mode == LockMode::kShared ? LOCK_SH : LOCK_EX) | LOCK_NB) == 0) return true;
+  if (errno != EWOULDBLOCK) throw_io_error("lock", path_, errno);
+  return false;
+}
+
+bool PosixFile::is_memory_backed() const {
+  struct statfs status {};
+  check_io_result(fstatfs(descriptor_, &status), "stat the file system of", path_);
+  return status.f_type == TMPFS_MAGIC;
+}
+
+bool PosixFile::prepare_direct_io() {
+  if (!direct_descriptor_) {
+    // tmpfs accepts O_DIRECT since Linux 6.6, but the aligned copy would gain nothing there.
+    direct_descriptor_ = is_memory_backed() ? -1 : open(path_.c_str(), O_WRONLY | O_DIRECT | O_NOFOLLOW | O_CLOEXEC);
+    if (direct_descriptor_ >= 0) aligned_buffer_.emplace(kMaxDirectSize);
+  }
+  return direct_descriptor_ >= 0;
+}
+
+void PosixFile::write_direct(uint64_t offset, ByteView bytes) {
+  const ssize_t result = TEMP_FAILURE_RETRY(pwrite(*direct_descriptor_, bytes.data(), bytes.size(), offset));
+  // EINVAL means that the device needs a larger alignment.
+  const size_t written_size = result < 0 && errno == EINVAL ? 0 : check_io_result(result, "write", path_);
+  write(offset + written_size, bytes.subspan(written_size));
+}
+
+}  // namespace treecast

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <sys/stat.h>
+
+#include <mutex>
+
+#include "storage/fs/file_system.h"
+#include "storage/fs/mapped_memory.h"
+
+namespace treecast {
+
+FileStatus convert_status(const struct stat& status);
+
+/// Owns a file descriptor.
+class PosixFile final : public File {
+ public:
+  /// `flags` are those of open(2).
+  PosixFile(Path path, int flags);
+  ~PosixFile() override;
+
+  int get_descriptor() const { return descriptor_; }
+
+  FileStatus get_status() override;
+  size_t read(uint64_t offset, MutableByteView output) override;
+  void write(uint64_t offset, ByteView bytes) override;
+  void write_uncached(uint64_t offset, std::span<const ByteView> pieces) override;
+  void allocate(uint64_t size) override;
+  void resize(uint64_t size) override;
+  void sync() override;
+  bool try_lock(LockMode mode) override;
+
+ private:
+  bool is_memory_backed() const;
+  /// Opens direct_descriptor_ on the first call. Returns false if the file system has no direct I/O.
+  bool prepare_direct_io();
+  /// `offset`, and the address and size of `bytes`, are aligned.
+  void write_direct(uint64_t offset, ByteView bytes);
+
+  Path path_;
+  int descriptor_;
+  std::mutex direct_mutex_;               ///< Guards the members below.
+  std::optional<int> direct_descriptor_;  ///< Negative if direct I/O is unavailable.
+  std::optional<MappedMemory> aligned_buffer_;
+};
+
+}  // namespace treecast

@@ -1,0 +1,129 @@
+#include "storage/fs/posix_file_system.h"
+
+#include <fcntl.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <chrono>
+#include <climits>
+
+#include "storage/fs/io_error.h"
+#include "storage/fs/posix_file.h"
+
+namespace treecast {
+namespace {
+
+/// Each fsync() flushes the device's cache. Above this many paths, one syncfs() is used, although it also waits for
+/// other processes' dirty pages.
+constexpr size_t kMaxSeparateSyncCount = 32;
+
+bool is_missing_error(int error_number) { return error_number == ENOENT || error_number == ENOTDIR; }
+
+class PosixFileSystem final : public FileSystem {
+ public:
+  std::unique_ptr<File> open_file(const Path& path, OpenMode mode) override {
+    return std::make_unique<PosixFile>(path, mode == OpenMode::kRead ? O_RDONLY : O_RDWR | O_CREAT | O_NOFOLLOW);
+  }
+
+  std::optional<FileStatus> get_status(const Path& path) override {
+    struct stat status {};
+    if (lstat(path.c_str(), &status) == 0) return convert_status(status);
+    if (!is_missing_error(errno)) throw_io_error("stat", path, errno);
+    return std::nullopt;
+  }
+
+  std::vector<std::string> list_directory(const Path& path) override {
+    std::vector<std::string> names;
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end; entry.increment(error)) {
+      names.push_back(entry->path().filename());
+    }
+    if (error && error.value() != ENOENT) throw_io_error("list", path, error.value());
+    std::sort(names.begin(), names.end());
+    return names;
+  }
+
+  std::string read_symlink(const Path& path) override {
+    std::array<char, PATH_MAX> target;
+    const ssize_t size = check_io_result(readlink(path.c_str(), target.data(), target.size()), "read the link", path);
+    return {target.data(), static_cast<size_t>(size)};
+  }
+
+  uint64_t get_free_space(const Path& path) override {
+    struct statvfs status {};
+    check_io_result(statvfs(path.c_str(), &status), "stat the file system of", path);
+    // A file system without a size limit, such as ramfs, reports no blocks at all.
+    return status.f_blocks == 0 ? std::numeric_limits<uint64_t>::max() : uint64_t{status.f_bavail} * status.f_frsize;
+  }
+
+  bool create_directory(const Path& path) override {
+    if (mkdir(path.c_str(), 0755) == 0) return true;
+    if (errno != EEXIST) throw_io_error("create the directory", path, errno);
+    return false;
+  }
+
+  void create_symlink(const std::string& target, const Path& path) override {
+    check_io_result(symlink(target.c_str(), path.c_str()), "create the link", path);
+  }
+
+  void rename(const Path& from, const Path& to) override {
+    const std::string action = "rename " + from.string() + " to";
+    check_io_result(::rename(from.c_str(), to.c_str()), action, to);
+  }
+
+  void exchange(const Path& first, const Path& second) override {
+    const std::string action = "exchange " + first.string() + " with";
+    check_io_result(renameat2(AT_FDCWD, first.c_str(), AT_FDCWD, second.c_str(), RENAME_EXCHANGE), action, second);
+  }
+
+  void remove(const Path& path) override {
+    if (std::remove(path.c_str()) != 0 && !is_missing_error(errno)) throw_io_error("remove", path, errno);
+  }
+
+  void set_mode(const Path& path, uint32_t mode) override {
+    check_io_result(chmod(path.c_str(), mode), "set the mode of", path);
+  }
+
+  void set_modification_time(const Path& path, int64_t time_ns) override {
+    const std::chrono::nanoseconds time(time_ns);
+    const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
+    const timespec times[] = {{0, UTIME_OMIT}, {seconds.count(), (time - seconds).count()}};
+    check_io_result(utimensat(AT_FDCWD, path.c_str(), times, AT_SYMLINK_NOFOLLOW), "set the time of", path);
+  }
+
+  void sync_directory(const Path& path) override { sync_paths({&path, 1}); }
+
+  void sync_paths(std::span<const Path> paths) override {
+    if (paths.size() <= kMaxSeparateSyncCount) {
+      // Writing all data out first lets one journal commit cover every file.
+      if (paths.size() > 1) apply_sync(paths, write_out_pages);
+      apply_sync(paths, fsync);
+    } else {
+      apply_sync(paths.first(1), syncfs);
+      // syncfs() omits write-back errors that another process has seen, and all of them before Linux 5.8.
+      apply_sync(paths, write_out_pages);
+    }
+  }
+
+ private:
+  static int write_out_pages(int descriptor) {
+    return sync_file_range(descriptor, 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE);
+  }
+
+  static void apply_sync(std::span<const Path> paths, int (*sync_descriptor)(int)) {
+    for (const Path& path : paths) {
+      const PosixFile file(path, O_RDONLY);
+      check_io_result(sync_descriptor(file.get_descriptor()), "sync", path);
+    }
+  }
+};
+
+}  // namespace
+
+FileSystem& get_posix_file_system() {
+  static PosixFileSystem file_system;
+  return file_system;
+}
+
+}  // namespace treecast

@@ -1,0 +1,86 @@
+#pragma once
+
+#include "storage/log/frame.h"
+#include "treecast/error.h"
+
+namespace treecast {
+
+/// What a sink holds when it is opened. Nothing in it is trusted: the pipeline re-verifies every stored byte, and
+/// fetches and rewrites the frames that fail.
+struct StoredLog {
+  /// The bytes that read() may be able to supply. The upper bound is a frame boundary.
+  RangeSet stored;
+  /// The frames that a stream has trimmed: from the roster's end to a frame boundary. Disjoint from `stored`.
+  Range trimmed;
+  uint64_t trimmed_content_size = 0;  ///< The content bytes below trimmed.end.
+  bool has_base = false;              ///< load_base() would find chunks.
+};
+
+/// The chunks that a receiver holds in other versions of a dataset. Immutable and thread-safe.
+class ChunkBase {
+ public:
+  using Location = uint64_t;
+
+  virtual ~ChunkBase() = default;
+
+  /// Returns where a chunk's bytes probably are; the caller verifies them. Byte N of the chunk is at location + N.
+  virtual std::optional<Location> find_chunk(const Digest& digest) const = 0;
+  /// Bytes that cannot be read leave `output` unchanged.
+  virtual void read(Location location, MutableByteView output) const = 0;
+};
+
+/// Thrown by FrameSink::publish() if the version label already names different contents.
+class VersionConflictError : public Error {
+ public:
+  using Error::Error;
+};
+
+/// The disk side of a replica: all that differs between a dataset and a stream.
+///
+/// Functions run on executors, may block, and throw Error, which fails the replica. They form three groups. Calls
+/// within the first or the second group never overlap, but the groups run concurrently:
+///   1. write, commit, mark_damaged
+///   2. sync, publish
+///   3. all others, which may also overlap each other
+/// open() overlaps only group 3, of this sink or of an earlier sink of the same name.
+class FrameSink {
+ public:
+  virtual ~FrameSink() = default;
+
+  /// Loads what is stored of this transfer. Called first, and again whenever the pipeline restarts verification after
+  /// finding damage; commit() then restarts at offset 0.
+  virtual StoredLog open() = 0;
+
+  struct WriteResult {
+    bool is_written = true;  ///< False if the spool is full. The pipeline retries about every 100 ms.
+    bool is_unread = false;  ///< The spool is full because of unread data, rather than unreleased data.
+    Range trimmed;           ///< As in StoredLog; may be empty if this call trimmed nothing.
+  };
+  /// Stores a verified frame, whose header and payload are the concatenation of `pieces`. Frames usually come in log
+  /// order, but during re-verification, rewrites of damaged frames interleave with appends of new content frames.
+  /// To make room, a stream may trim frames that end at or below `release_offset`.
+  virtual WriteResult write(const FrameHeader& header, std::span<const ByteView> pieces, Offset release_offset) = 0;
+  /// Called once for each untrimmed frame, strictly in log order, after it was written or re-verified: the log is now
+  /// correct up to the frame's end. If the frame ends a section, `section` is the section's concatenated payload.
+  virtual void commit(const FrameHeader& header, ByteView section) = 0;
+  /// Stored bytes failed re-verification.
+  virtual void mark_damaged() {}
+
+  /// Makes all committed frames below `end` durable, so that open() reports them after a power loss. That includes
+  /// re-verified frames, which a killed process may have left unsynced. `content_size` is the content below `end`.
+  virtual void sync(Offset end, uint64_t content_size) = 0;
+  /// Called once the whole log is committed and synced. Durably publishes the dataset or the stream's end. Idempotent.
+  virtual void publish() = 0;
+
+  /// Copies stored log bytes, headers included. Returns the ranges that could not be read; throwing Error means that
+  /// none could, and does not fail the replica.
+  virtual RangeSet read(Offset offset, MutableByteView output) = 0;
+  /// Returns true if another process has found damage in the published copy.
+  virtual bool has_damage_mark() { return false; }
+  /// Indexes the chunks of other versions. Returns nullptr if there are none.
+  virtual std::shared_ptr<const ChunkBase> load_base() { return nullptr; }
+  /// Deletes some obsolete files, and returns true if more remain. Called after open() and after publish().
+  virtual bool collect_garbage() { return false; }
+};
+
+}  // namespace treecast

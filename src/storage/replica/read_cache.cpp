@@ -1,0 +1,92 @@
+#include "storage/replica/read_cache.h"
+
+#include "base/check.h"
+
+namespace treecast {
+namespace {
+
+constexpr size_t kMaxPendingLoadCount = 64;
+
+}  // namespace
+
+ReadCache::ReadCache(Executor& executor, uint64_t capacity, Loader loader, ErrorHandler error_handler)
+    : executor_(executor),
+      capacity_(capacity),
+      loader_(std::make_shared<Loader>(std::move(loader))),
+      error_handler_(std::move(error_handler)) {}
+
+bool ReadCache::prefetch(Range range) {
+  bool is_cached = true;
+  while (!range.empty()) {
+    const auto next = index_.upper_bound(range.begin);
+    const Offset next_begin = next == index_.end() ? range.end : (*next->second)->range.begin;
+    if (next_begin > range.begin) {
+      start_load(range.intersect({0, next_begin}));
+      is_cached = false;
+      range.begin = next_begin;
+    } else {
+      entries_.splice(entries_.end(), entries_, next->second);
+      is_cached = is_cached && entries_.back()->is_loaded;
+      range.begin = next->first;
+    }
+  }
+  return is_cached;
+}
+
+void ReadCache::read(Offset offset, MutableByteView output) const {
+  for (auto next = index_.upper_bound(offset); !output.empty(); ++next) {
+    TREECAST_CHECK(next != index_.end());
+    const Entry& entry = **next->second;
+    TREECAST_CHECK(entry.is_loaded && entry.range.contains(offset));
+    const size_t size = std::min<uint64_t>(output.size(), entry.range.end - offset);
+    std::copy_n(entry.load->bytes.begin() + (offset - entry.range.begin), size, output.begin());
+    offset += size;
+    output = output.subspan(size);
+  }
+}
+
+void ReadCache::clear() {
+  entries_.clear();
+  index_.clear();
+  size_ = 0;
+  pending_load_count_ = 0;
+}
+
+void ReadCache::start_load(Range range) {
+  if (pending_load_count_ >= kMaxPendingLoadCount) return;
+  while (!entries_.empty() && size_ + range.size() > capacity_) {
+    if (!entries_.front()->is_loaded) return;
+    erase_entry(entries_.front()->range);
+  }
+  const auto entry = std::make_shared<Entry>(Entry{.range = range, .load = std::make_shared<Load>()});
+  index_[range.end] = entries_.insert(entries_.end(), entry);
+  size_ += range.size();
+  ++pending_load_count_;
+  executor_.submit(
+      [loader = loader_, load = entry->load, range] {
+        try {
+          load->bytes.resize(range.size());
+          (*loader)(range.begin, load->bytes);
+        } catch (const std::exception& error) {
+          load->error = error.what();
+        }
+      },
+      [this, weak_entry = std::weak_ptr(entry)] {
+        if (const std::shared_ptr<Entry> live_entry = weak_entry.lock()) finish_load(*live_entry);
+      });
+}
+
+void ReadCache::finish_load(Entry& entry) {
+  --pending_load_count_;
+  entry.is_loaded = true;
+  if (!entry.load->error) return;
+  erase_entry(entry.range);
+  error_handler_(entry.range, *entry.load->error);
+}
+
+void ReadCache::erase_entry(Range range) {
+  entries_.erase(index_.extract(range.end).mapped());
+  size_ -= range.size();
+}
+
+}  // namespace treecast
