@@ -13,6 +13,13 @@ struct LogPosition {
   void visit_fields(auto& visit) { visit(Fixed{log_offset}, Fixed{content_offset}); }
 };
 
+/// Returns a lower bound on the content bytes below `log_offset`, which is at or above `begin`. Exact within a frame
+/// that extends from `begin` to `end`.
+constexpr uint64_t interpolate_content_offset(LogPosition begin, LogPosition end, Offset log_offset) {
+  const uint64_t distance = Range{log_offset, end.log_offset}.size();
+  return end.content_offset - std::min(distance, end.content_offset - begin.content_offset);
+}
+
 /// Builds frames of one chunk each: the roster, the manifest, the trailer and a stream's content. Thread-safe.
 struct FrameBuilder {
   TransferId transfer_id = 0;

@@ -15,7 +15,7 @@ class DatasetSource : public SenderSource {
 };
 
 struct DatasetRequest {
-  std::filesystem::path source_path;   ///< A file or a directory.
+  Path source_path;                    ///< A file or a directory.
   std::optional<std::string> version;  ///< --version.
   std::string default_version;         ///< Used without `version`, unless an unfinished send has the same source.
 };

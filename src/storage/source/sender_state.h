@@ -2,14 +2,10 @@
 
 // The sender's state directory. docs/state-format.md has the layout. Every function here blocks and throws Error.
 
-#include <filesystem>
-#include <memory>
-
+#include "storage/fs/file_system.h"
 #include "storage/log/frame.h"
 
 namespace treecast {
-
-class FileSystem;
 
 enum class TransferOutcome : uint8_t { kUnfinished, kDelivered, kCancelled, kMaxValue = kCancelled };
 
@@ -38,8 +34,7 @@ struct TransferRecord {
 class SenderState {
  public:
   /// Throws UsageError if `name` is not a valid label or another process holds the lock.
-  SenderState(FileSystem& file_system, const std::filesystem::path& state_directory, TransferKind kind,
-              const std::string& name);
+  SenderState(FileSystem& file_system, const Path& state_directory, TransferKind kind, const std::string& name);
 
   /// Durably stores and returns max(previous generation + 1, `floor`).
   uint64_t advance_generation(uint64_t floor);
@@ -50,17 +45,35 @@ class SenderState {
   void save_report(uint64_t generation, std::string_view text);
 
   /// The directory of this kind and name, where the runtime may keep files of its own.
-  const std::filesystem::path& get_directory() const;
+  const Path& get_directory() const { return directory_; }
+  FileSystem& get_file_system() const { return file_system_; }
+  const std::optional<TransferRecord>& get_transfer() const { return transfer_; }
+  /// Durably makes `record` the current transfer, and deletes the files of the transfers that it does not refer to.
+  void begin_transfer(TransferRecord record);
+  TransferKind get_kind() const { return kind_; }
+  std::string get_name() const { return directory_.filename().string(); }
+
+ private:
+  FileSystem& file_system_;
+  TransferKind kind_;
+  Path directory_;
+  std::unique_ptr<File> lock_file_;
+  std::optional<TransferRecord> transfer_;
 };
 
+/// The directory for one transfer's files. `directory` is SenderState::get_directory().
+Path get_transfer_directory(const Path& directory, TransferId transfer_id);
+
+/// Throws UsageError, naming `parameter`, unless is_valid_label(label).
+void check_label(std::string_view parameter, std::string_view label);
+
 struct SenderStateSummary {
-  std::filesystem::path directory;  ///< SenderState::get_directory().
+  Path directory;  ///< SenderState::get_directory().
   TransferRecord record;
-  std::vector<std::filesystem::path> report_paths;  ///< Oldest first.
+  std::vector<Path> report_paths;  ///< Oldest first.
 };
 
 /// Lists every dataset and stream under `state_directory`, without taking locks.
-std::vector<SenderStateSummary> list_sender_states(FileSystem& file_system,
-                                                   const std::filesystem::path& state_directory);
+std::vector<SenderStateSummary> list_sender_states(FileSystem& file_system, const Path& state_directory);
 
 }  // namespace treecast

@@ -21,6 +21,9 @@ struct TransferRequest {
   const Signer& signer;
   TransferId new_transfer_id = 0;  ///< Random. Unused if a stored transfer is resumed.
   FrameParameters frame_parameters;
+
+  /// Returns the record that a new transfer for this request starts with.
+  TransferRecord build_record(const SenderState& state) const;
 };
 
 /// A LogSource that may be destroyed at any time, with work pending.

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <mutex>
+
+#include "storage/log/frame_builder.h"
+#include "storage/source/content_reader.h"
+
+namespace treecast {
+
+/// The content frames of a dataset's log on disk: the headers in one file of the state directory, and the payloads in
+/// the source files. One thread may append while another reads.
+class ContentLog {
+ public:
+  /// The first content frame starts at log offset `begin`. The file at `header_path` may hold an earlier run's headers.
+  ContentLog(FileSystem& file_system, const SourceTree& tree, const Path& header_path, const FrameBuilder& builder,
+             Offset begin);
+
+  /// Signs, stores and returns the next frame's header. Throws SourceChangedError if an earlier run signed another.
+  Bytes append_header(const FrameHeader& header);
+  void sync() { header_file_->sync(); }
+  /// Reads log bytes of appended frames. Throws SourceChangedError unless the chunks have their signed digests.
+  void read(Offset offset, MutableByteView output);
+  /// The number of appended content bytes below `log_offset`. Does not block.
+  uint64_t get_content_offset(Offset log_offset) const;
+
+ private:
+  /// The boundaries around `log_offset`. Beyond the last frame, both are its end.
+  std::pair<LogPosition, LogPosition> find_frame(Offset log_offset) const;
+  uint64_t get_header_file_offset(LogPosition frame) const { return frame.log_offset - begin_ - frame.content_offset; }
+  /// Reads the part of `output` that lies in the frame's payload.
+  void read_payload(const FrameHeader& header, Offset offset, MutableByteView output);
+  /// Throws SourceChangedError, naming the file, unless the chunks that start at `content_offset` are equal.
+  void check_chunks(uint64_t content_offset, const std::vector<Chunk>& actual,
+                    const std::vector<Chunk>& expected) const;
+
+  const SourceTree& tree_;
+  const FrameBuilder& builder_;
+  const Offset begin_;
+  const Path header_path_;
+  const std::unique_ptr<File> header_file_;
+  ContentReader reader_;
+  mutable std::mutex boundaries_mutex_;
+  std::vector<LogPosition> boundaries_;
+};
+
+}  // namespace treecast

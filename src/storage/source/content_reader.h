@@ -1,0 +1,27 @@
+#pragma once
+
+#include "storage/source/source_tree.h"
+
+namespace treecast {
+
+/// Reads a dataset's content from the source files, keeping one open. Throws SourceChangedError if a file that it
+/// reads differs from the scan. Blocks; not thread-safe.
+class ContentReader {
+ public:
+  ContentReader(FileSystem& file_system, const SourceTree& tree) : file_system_(file_system), tree_(tree) {}
+
+  /// Fills `output`, which may span files.
+  void read(uint64_t content_offset, MutableByteView output);
+
+  /// Reads the payload of the frame that starts at `content_offset` into a prefix of `buffer`, and returns its
+  /// chunks without digests. The frame ends at the last chunk boundary within `buffer`.
+  std::vector<Chunk> read_chunks(uint64_t content_offset, size_t average_chunk_size, MutableByteView buffer);
+
+ private:
+  FileSystem& file_system_;
+  const SourceTree& tree_;
+  std::unique_ptr<File> file_;
+  size_t entry_index_ = 0;  ///< Of file_.
+};
+
+}  // namespace treecast

@@ -1,0 +1,108 @@
+#include "storage/source/dataset_log.h"
+
+#include "base/check.h"
+#include "storage/source/source_cache.h"
+#include "storage/source/source_history.h"
+
+namespace treecast {
+namespace {
+
+Path get_header_path(const Path& state_directory, TransferId transfer_id) {
+  return get_transfer_directory(state_directory, transfer_id) / "headers";
+}
+
+std::vector<Path> list_base_header_paths(const Path& state_directory, const TransferRecord& record) {
+  std::vector<Path> paths;
+  for (const std::optional<TransferId>& id : {record.delivered_id, record.abandoned_id}) {
+    if (id && *id != record.identity.id) paths.push_back(get_header_path(state_directory, *id));
+  }
+  return paths;
+}
+
+Bytes build_leading_frames(const FrameBuilder& builder, const Roster& roster, const Manifest& manifest) {
+  LogPosition position;
+  Bytes frames = builder.build_frames(FrameKind::kRoster, encode_roster(roster), position);
+  const Bytes manifest_frames = builder.build_frames(FrameKind::kManifest, encode_manifest(manifest), position);
+  frames.insert(frames.end(), manifest_frames.begin(), manifest_frames.end());
+  return frames;
+}
+
+}  // namespace
+
+DatasetLog::DatasetLog(const SenderState& state, const TransferRequest& request, SourceTree tree)
+    : file_system_(state.get_file_system()),
+      state_directory_(state.get_directory()),
+      record_(state.get_transfer().value()),
+      parameters_(request.frame_parameters),
+      tree_(std::move(tree)),
+      builder_{record_.identity.id, request.signer, parameters_.max_payload_size},
+      leading_frames_(build_leading_frames(builder_, request.roster, tree_.manifest)),
+      reuse_index_(file_system_, list_base_header_paths(state_directory_, record_)),
+      content_(file_system_, tree_, get_header_path(state_directory_, record_.identity.id), builder_,
+               get_content_begin()),
+      reader_(file_system_, tree_),
+      read_buffer_(parameters_.max_payload_size),
+      read_position_{get_content_begin(), 0},
+      file_hasher_(tree_.manifest) {
+  TREECAST_CHECK(parameters_.average_chunk_size >= 4 &&
+                 parameters_.average_chunk_size <= parameters_.max_payload_size / 4);
+  for (Offset offset = 0; offset < leading_frames_.size();) {
+    const FrameHeader header = decode_frame_header(ByteView(leading_frames_).subspan(offset)).value();
+    trailer_.checksum = extend_checksum(trailer_.checksum, header);
+    offset = header.get_log_end();
+  }
+}
+
+void DatasetLog::read_next_frame(ContentFrame& frame) {
+  if (read_position_.content_offset == tree_.manifest.get_content_size()) return;
+  frame.header = {
+      .log_offset = read_position_.log_offset,
+      .content_offset = read_position_.content_offset,
+      .chunks = reader_.read_chunks(read_position_.content_offset, parameters_.average_chunk_size, read_buffer_)};
+  const ByteView payload = ByteView(read_buffer_).first(frame.header.get_payload_size());
+  frame.bytes.resize(frame.header.get_header_size());
+  frame.bytes.insert(frame.bytes.end(), payload.begin(), payload.end());
+  read_position_ = {frame.header.get_log_end(), frame.header.get_content_end()};
+}
+
+void DatasetLog::sign_frame(ContentFrame& frame) {
+  hash_chunks(frame.get_payload(), frame.header.chunks);
+  try {
+    copy_overlap(0, content_.append_header(frame.header), 0, frame.bytes);
+  } catch (const SourceChangedError&) {
+    mark_source_changed(file_system_, state_directory_, record_.identity.id);
+    throw;
+  }
+  trailer_.checksum = extend_checksum(trailer_.checksum, frame.header);
+  frame.reusable = reuse_index_.find_reusable(frame.header);
+}
+
+void DatasetLog::check_entries(Range entry_indexes) const {
+  for (size_t index = entry_indexes.begin; index < entry_indexes.end; ++index) {
+    if (tree_.manifest.entries[index].type != EntryType::kFile) continue;
+    tree_.check_unchanged(index, file_system_.get_status(tree_.get_path(index)));
+  }
+}
+
+void DatasetLog::finish() {
+  content_.sync();
+  const LabelBinding binding{record_.source.manifest_digest, trailer_.checksum};
+  if (!bind_label(file_system_, state_directory_, record_.identity.version, binding)) {
+    mark_source_changed(file_system_, state_directory_, record_.identity.id);
+    throw SourceChangedError(tree_.root);
+  }
+  trailer_.file_digests = file_hasher_.take_digests();
+  LogPosition position = read_position_;
+  trailer_frames_ = builder_.build_frames(FrameKind::kTrailer, encode(trailer_), position);
+  trailer_offset_ = read_position_.log_offset;
+}
+
+void DatasetLog::read(Offset offset, MutableByteView output) {
+  const Offset trailer_offset = trailer_offset_;
+  copy_overlap(0, leading_frames_, offset, output);
+  const Range content = Range{offset, offset + output.size()}.intersect({get_content_begin(), trailer_offset});
+  if (!content.empty()) content_.read(content.begin, output.subspan(content.begin - offset, content.size()));
+  if (trailer_offset != kMaxOffset) copy_overlap(trailer_offset, trailer_frames_, offset, output);
+}
+
+}  // namespace treecast

@@ -1,0 +1,91 @@
+#include "storage/source/dataset_pipeline.h"
+
+namespace treecast {
+namespace {
+
+/// Keeps the three stages busy although each hand-over waits for a turn of the event loop.
+constexpr uint64_t kMaxPendingFrameCount = 12;
+/// A few milliseconds of lstat calls.
+constexpr size_t kEntriesPerCheck = 2048;
+
+}  // namespace
+
+DatasetPipeline::DatasetPipeline(const SenderState& state, const TransferRequest& request, SourceTree tree)
+    : executors_(request.executors),
+      max_payload_size_(request.frame_parameters.max_payload_size),
+      log_(std::make_shared<DatasetLog>(state, request, std::move(tree))),
+      cache_(
+          executors_.read, max_payload_size_,
+          [log = log_](Offset offset, MutableByteView output) { log->read(offset, output); }, status_.error),
+      is_content_read_(log_->get_manifest().get_content_size() == 0) {
+  status_.produced_end = log_->get_content_begin();
+  cache_.get_available().insert({0, status_.produced_end});
+  if (is_content_read_) start_final_check(0);
+}
+
+void DatasetPipeline::set_read_ahead_end(Offset offset) {
+  read_ahead_end_ = offset;
+  start_reads();
+}
+
+const std::vector<Digest>& DatasetPipeline::get_file_digests() const {
+  static const std::vector<Digest> no_digests;
+  return status_.final_digest ? log_->get_trailer().file_digests : no_digests;
+}
+
+void DatasetPipeline::start_reads() {
+  while (!is_content_read_ && !status_.error && pending_frame_count_ < kMaxPendingFrameCount &&
+         status_.produced_end + pending_frame_count_ * max_payload_size_ < read_ahead_end_) {
+    ++pending_frame_count_;
+    const auto frame = std::make_shared<ContentFrame>(ContentFrame{.bytes = cache_.take_spare_buffer()});
+    jobs_.submit(
+        executors_.read, [this, frame] { log_->read_next_frame(*frame); }, [this, frame] { start_hashing(frame); });
+  }
+}
+
+void DatasetPipeline::start_hashing(const FramePointer& frame) {
+  if (frame->header.chunks.empty()) {
+    is_content_read_ = true;
+    return;
+  }
+  const auto start_signing = [this, frame] {
+    jobs_.submit(
+        executors_.hash, [this, frame] { log_->sign_frame(*frame); }, [this, frame] { publish_frame(*frame); });
+  };
+  jobs_.submit(
+      executors_.write, [this, frame] { log_->hash_files(*frame); }, start_signing);
+}
+
+void DatasetPipeline::publish_frame(ContentFrame& frame) {
+  --pending_frame_count_;
+  for (const Range range : frame.reusable.get_ranges()) reusable_.insert(range);
+  publish_bytes(std::move(frame.bytes));
+  if (frame.header.get_content_end() == get_manifest().get_content_size()) start_final_check(0);
+  start_reads();
+}
+
+void DatasetPipeline::start_final_check(size_t entry_index) {
+  const Range batch = Range{entry_index, entry_index + kEntriesPerCheck}.intersect({0, get_manifest().entries.size()});
+  if (batch.empty()) {
+    jobs_.submit(
+        executors_.sync, [this] { log_->finish(); }, [this] { publish_trailer(); });
+  } else {
+    jobs_.submit(
+        executors_.background, [this, batch] { log_->check_entries(batch); },
+        [this, batch] { start_final_check(batch.end); });
+  }
+}
+
+void DatasetPipeline::publish_trailer() {
+  if (status_.error) return;
+  publish_bytes(log_->get_trailer_frames());
+  status_.final_digest = log_->get_trailer().checksum;
+}
+
+void DatasetPipeline::publish_bytes(Bytes bytes) {
+  const Offset offset = status_.produced_end;
+  status_.produced_end += bytes.size();
+  cache_.append(offset, std::move(bytes));
+}
+
+}  // namespace treecast

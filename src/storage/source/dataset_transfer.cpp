@@ -1,0 +1,87 @@
+#include "storage/source/dataset_transfer.h"
+
+#include <fmt/format.h>
+
+#include "storage/source/dataset_pipeline.h"
+#include "storage/source/notice_journal.h"
+#include "storage/source/source_history.h"
+
+namespace treecast {
+namespace {
+
+std::optional<LabelBinding> find_binding(const SenderState& state, const std::string& label) {
+  return load_label_binding(state.get_file_system(), state.get_directory(), label);
+}
+
+/// True if the current transfer is unfinished and nothing shows that its source differs from `source`.
+bool is_unfinished_source(const SenderState& state, const SourceFingerprint& source) {
+  const std::optional<TransferRecord>& stored = state.get_transfer();
+  return stored && stored->outcome == TransferOutcome::kUnfinished && stored->source == source &&
+         !is_source_marked_changed(state.get_file_system(), state.get_directory(), stored->identity.id);
+}
+
+std::string select_label(const SenderState& state, const DatasetRequest& dataset, const SourceFingerprint& source) {
+  if (dataset.version) return *dataset.version;
+  const std::optional<TransferRecord>& stored = state.get_transfer();
+  if (is_unfinished_source(state, source)) return stored->identity.version;
+  // Two sends within the resolution of a timestamp get distinct labels.
+  std::string label = dataset.default_version;
+  for (int suffix = 2; find_binding(state, label) || (stored && stored->identity.version == label); ++suffix) {
+    label = fmt::format("{}.{}", dataset.default_version, suffix);
+  }
+  return label;
+}
+
+/// Throws UsageError if the label of `record` names another source. A bound label is compared by content later, while
+/// the log is produced, so that an identical copy of its source is accepted.
+void check_label_is_usable(const SenderState& state, const TransferRecord& record) {
+  const std::string& label = record.identity.version;
+  const std::optional<TransferRecord>& stored = state.get_transfer();
+  bool is_changed = false;
+  if (const std::optional<LabelBinding> binding = find_binding(state, label)) {
+    is_changed = binding->manifest_digest != record.source.manifest_digest;
+  } else if (stored && stored->identity.version == label && stored->outcome == TransferOutcome::kUnfinished) {
+    is_changed = !is_unfinished_source(state, record.source);
+  }
+  if (!is_changed) return;
+  throw UsageError(
+      fmt::format("the source changed after the send of version {:?} of dataset {:?} began; "
+                  "send it with a new --version",
+                  label, record.identity.name));
+}
+
+bool is_resumable(const SenderState& state, const TransferRecord& record) {
+  const std::optional<TransferRecord>& stored = state.get_transfer();
+  if (!stored || stored->identity.version != record.identity.version) return false;
+  if (stored->configuration_digest != record.configuration_digest) return false;
+  if (stored->source.manifest_digest != record.source.manifest_digest) return false;
+  if (stored->outcome != TransferOutcome::kUnfinished) return stored->outcome == TransferOutcome::kDelivered;
+  return is_unfinished_source(state, record.source);
+}
+
+}  // namespace
+
+SenderTransfer<DatasetSource> open_dataset_transfer(SenderState& state, const TransferRequest& request,
+                                                    const DatasetRequest& dataset) {
+  check_label("version", dataset.version.value_or(dataset.default_version));
+  SourceTree tree = scan_source(state.get_file_system(), dataset.source_path);
+  TransferRecord record = request.build_record(state);
+  record.source = tree.compute_fingerprint();
+  record.identity.version = select_label(state, dataset, record.source);
+  check_label_is_usable(state, record);
+
+  const bool is_resumed = is_resumable(state, record);
+  if (!is_resumed) {
+    if (const std::optional<TransferRecord>& previous = state.get_transfer()) {
+      record.delivered_id = previous->delivered_id;
+      if (previous->delivered_id != previous->identity.id) record.abandoned_id = previous->identity.id;
+    }
+    state.begin_transfer(std::move(record));
+  }
+  return {.identity = state.get_transfer()->identity,
+          .is_resumed = is_resumed,
+          .source = std::make_unique<DatasetPipeline>(state, request, std::move(tree)),
+          .journal = std::make_unique<NoticeJournal>(state, request.executors.sync)};
+}
+
+}  // namespace treecast

@@ -1,0 +1,72 @@
+#include "storage/source/notice_journal.h"
+
+#include <map>
+
+#include "storage/fs/file_operations.h"
+
+namespace treecast {
+namespace {
+
+/// `bytes` is a sequence of records, each holding the notices of one commit.
+std::vector<Notice> decode_notices(ByteView bytes) {
+  std::vector<Notice> notices;
+  while (const std::optional<ByteView> body = unwrap_record(bytes)) {
+    const auto batch = decode<std::vector<Notice>>(*body);
+    if (!batch) break;
+    notices.insert(notices.end(), batch->begin(), batch->end());
+    bytes = bytes.subspan(body->data() + body->size() - bytes.data());
+  }
+  return notices;
+}
+
+void append_readmissions(std::vector<Notice>& notices) {
+  std::map<MemberIndex, Notice> latest_notices;
+  for (const Notice& notice : notices) latest_notices[notice.member] = notice;
+  for (const auto& [member, latest] : latest_notices) {
+    if (!latest.reason) continue;
+    notices.push_back({.transfer_id = latest.transfer_id,
+                       .member = member,
+                       .sequence_number = notices.back().sequence_number + 1,
+                       .detail = "the send was repeated"});
+  }
+}
+
+}  // namespace
+
+NoticeJournal::NoticeJournal(const SenderState& state, Executor& sync_executor) : sync_executor_(sync_executor) {
+  FileSystem& file_system = state.get_file_system();
+  const TransferRecord& transfer = state.get_transfer().value();
+  const Path path = get_transfer_directory(state.get_directory(), transfer.identity.id) / "notices";
+  durable_notices_ = decode_notices(read_file(file_system, path).value_or(Bytes()));
+  if (transfer.outcome == TransferOutcome::kDelivered) append_readmissions(durable_notices_);
+  // Rewriting also makes durable the notices that a killed process wrote without a successful sync.
+  const Bytes contents = wrap_record(encode(durable_notices_));
+  replace_file(file_system, path, contents);
+  file_ = file_system.open_file(path, OpenMode::kWrite);
+  file_size_ = contents.size();
+}
+
+void NoticeJournal::append(const Notice& notice) {
+  queued_notices_.push_back(notice);
+  start_commit();
+}
+
+void NoticeJournal::start_commit() {
+  if (!committing_notices_.empty() || queued_notices_.empty()) return;
+  committing_notices_.swap(queued_notices_);
+  jobs_.submit(
+      sync_executor_,
+      [this] {
+        const Bytes record = wrap_record(encode(committing_notices_));
+        file_->write(file_size_, record);
+        file_->sync();
+        file_size_ += record.size();
+      },
+      [this] {
+        durable_notices_.insert(durable_notices_.end(), committing_notices_.begin(), committing_notices_.end());
+        committing_notices_.clear();
+        start_commit();
+      });
+}
+
+}  // namespace treecast

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "protocol/log_store.h"
+#include "storage/source/job_group.h"
+#include "storage/source/sender_state.h"
+
+namespace treecast {
+
+/// The current transfer's notices in an append-only file. Notices appended during a sync share the next one.
+class NoticeJournal final : public MembershipJournal {
+ public:
+  /// Loads the stored notices and drops a torn tail. If the transfer is delivered, readmits its ejected members.
+  /// Blocks, and throws Error.
+  NoticeJournal(const SenderState& state, Executor& sync_executor);
+
+  void append(const Notice& notice) override;
+  const std::vector<Notice>& get_durable_notices() const override { return durable_notices_; }
+  const std::optional<std::string>& get_error() const override { return error_; }
+
+ private:
+  void start_commit();
+
+  Executor& sync_executor_;
+  std::unique_ptr<File> file_;
+  uint64_t file_size_ = 0;
+  std::vector<Notice> durable_notices_;
+  std::vector<Notice> committing_notices_;
+  std::vector<Notice> queued_notices_;
+  std::optional<std::string> error_;
+  JobGroup jobs_{error_};
+};
+
+}  // namespace treecast

@@ -1,0 +1,105 @@
+#include "storage/source/sender_state.h"
+
+#include <fmt/format.h>
+
+#include "base/check.h"
+#include "storage/fs/file_operations.h"
+#include "treecast/error.h"
+
+namespace treecast {
+namespace {
+
+constexpr std::string_view kTransferFileName = "transfer";
+constexpr std::string_view kReportDirectoryName = "reports";
+
+Path get_kind_directory(const Path& state_directory, TransferKind kind) {
+  return state_directory / (kind == TransferKind::kDataset ? "datasets" : "streams");
+}
+
+}  // namespace
+
+SenderState::SenderState(FileSystem& file_system, const Path& state_directory, TransferKind kind,
+                         const std::string& name)
+    : file_system_(file_system), kind_(kind), directory_(get_kind_directory(state_directory, kind) / name) {
+  check_label("name", name);
+  create_directories(file_system_, directory_);
+  lock_file_ = file_system_.open_file(directory_ / "lock", OpenMode::kWrite);
+  if (!lock_file_->try_lock(LockMode::kExclusive)) {
+    throw UsageError(fmt::format("another sender of {:?} is running: {:?} is locked", name, directory_.string()));
+  }
+  file_system_.set_mode(directory_, 0700);  // A stream's spool holds its content unencrypted.
+  // A killed process may have renamed a record without syncing the directory.
+  file_system_.sync_directory(directory_);
+  transfer_ = load_record<TransferRecord>(file_system_, directory_ / kTransferFileName);
+  // A dataset's state can be recomputed, but a stream's spool may hold the only copy of its data.
+  if (!transfer_ && kind == TransferKind::kStream && file_system_.get_status(directory_ / kTransferFileName)) {
+    throw Error(fmt::format("the state in {:?} is damaged; remove it to start a new stream", directory_.string()));
+  }
+}
+
+uint64_t SenderState::advance_generation(uint64_t floor) {
+  const Path path = directory_ / "generation";
+  const uint64_t generation = std::max(load_record<uint64_t>(file_system_, path).value_or(0) + 1, floor);
+  save_record(file_system_, path, generation);
+  return generation;
+}
+
+void SenderState::begin_transfer(TransferRecord record) {
+  const Path transfer_directory = get_transfer_directory(directory_, record.identity.id);
+  create_directories(file_system_, transfer_directory);
+  save_record(file_system_, directory_ / kTransferFileName, record);
+  for (const std::string& name : file_system_.list_directory(transfer_directory.parent_path())) {
+    const Path path = transfer_directory.parent_path() / name;
+    const auto belongs_to = [&](std::optional<TransferId> id) {
+      return id && path == get_transfer_directory(directory_, *id);
+    };
+    if (path != transfer_directory && !belongs_to(record.delivered_id) && !belongs_to(record.abandoned_id)) {
+      remove_recursively(file_system_, path);
+    }
+  }
+  transfer_ = std::move(record);
+}
+
+void SenderState::record_outcome(TransferOutcome outcome) {
+  TREECAST_CHECK(transfer_.has_value());
+  transfer_->outcome = outcome;
+  if (outcome == TransferOutcome::kDelivered) transfer_->delivered_id = transfer_->identity.id;
+  save_record(file_system_, directory_ / kTransferFileName, *transfer_);
+}
+
+void SenderState::save_report(uint64_t generation, std::string_view text) {
+  const Path report_directory = directory_ / kReportDirectoryName;
+  create_directories(file_system_, report_directory);
+  replace_file(file_system_, report_directory / fmt::format("{:020}.json", generation), as_bytes(text));
+}
+
+Path get_transfer_directory(const Path& directory, TransferId transfer_id) {
+  return directory / "transfers" / fmt::format("{:016x}", transfer_id);
+}
+
+void check_label(std::string_view parameter, std::string_view label) {
+  if (is_valid_label(label)) return;
+  throw UsageError(
+      fmt::format("invalid {} {:?}: expected 1 to {} characters of [A-Za-z0-9._:+-], the first alphanumeric", parameter,
+                  label, kMaxLabelSize));
+}
+
+std::vector<SenderStateSummary> list_sender_states(FileSystem& file_system, const Path& state_directory) {
+  std::vector<SenderStateSummary> summaries;
+  for (const TransferKind kind : {TransferKind::kDataset, TransferKind::kStream}) {
+    const Path kind_directory = get_kind_directory(state_directory, kind);
+    for (const std::string& name : file_system.list_directory(kind_directory)) {
+      const Path directory = kind_directory / name;
+      const auto record = load_record<TransferRecord>(file_system, directory / kTransferFileName);
+      if (!record) continue;
+      summaries.push_back({directory, *record});
+      for (const std::string& report : file_system.list_directory(directory / kReportDirectoryName)) {
+        if (report.ends_with(".json"))
+          summaries.back().report_paths.push_back(directory / kReportDirectoryName / report);
+      }
+    }
+  }
+  return summaries;
+}
+
+}  // namespace treecast

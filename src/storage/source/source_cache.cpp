@@ -1,0 +1,82 @@
+#include "storage/source/source_cache.h"
+
+namespace treecast {
+namespace {
+
+// Sizes in units of max_payload_size, which is 1 MiB in production.
+constexpr uint64_t kLatestCapacity = 96;
+constexpr uint64_t kReadCacheCapacity = 64;
+constexpr uint64_t kReadAheadSize = 2;
+
+constexpr size_t kMaxSpareBufferCount = 8;
+/// Holds many runs even if frames are smaller than a run.
+constexpr uint64_t kMinReadCacheCapacity = 4 * kMiB;
+
+}  // namespace
+
+void copy_overlap(Offset input_offset, ByteView input, Offset output_offset, MutableByteView output) {
+  const Range overlap =
+      Range{input_offset, input_offset + input.size()}.intersect({output_offset, output_offset + output.size()});
+  if (overlap.empty()) return;
+  std::copy_n(&input[overlap.begin - input_offset], overlap.size(), &output[overlap.begin - output_offset]);
+}
+
+SourceCache::SourceCache(Executor& read_executor, uint32_t max_payload_size, ReadCache::Loader loader,
+                         std::optional<std::string>& error)
+    : max_payload_size_(max_payload_size),
+      read_cache_(read_executor, std::max(kReadCacheCapacity * max_payload_size_, kMinReadCacheCapacity),
+                  std::move(loader), [this, &error](Range range, const std::string& message) {
+                    // A load of bytes that were trimmed in the meantime may fail.
+                    if (!error && available_.contains(range)) error = message;
+                  }) {}
+
+void SourceCache::append(Offset offset, Bytes bytes) {
+  const Offset end = offset + bytes.size();
+  available_.insert({offset, end});
+  latest_buffers_.push_back({offset, std::move(bytes)});
+  set_cache_begin(end - std::min(end, kLatestCapacity * max_payload_size_));
+}
+
+bool SourceCache::prefetch(Range range) {
+  const Range old_part = get_old_part(range);
+  if (old_part.empty()) return true;
+  // Aligned blocks, because one load per run would read most chunks twice and leave the disk idle in between.
+  const Offset load_end = old_part.end + kReadAheadSize * max_payload_size_;
+  for (Offset begin = old_part.begin - old_part.begin % max_payload_size_; begin < load_end;
+       begin += max_payload_size_) {
+    const Range block = available_.find_first_overlap(get_old_part({begin, begin + max_payload_size_}));
+    if (!block.empty()) read_cache_.prefetch(block);
+  }
+  return read_cache_.prefetch(old_part);
+}
+
+void SourceCache::read(Offset offset, MutableByteView output) const {
+  const Range old_part = get_old_part({offset, offset + output.size()});
+  if (!old_part.empty()) read_cache_.read(offset, output.first(old_part.size()));
+  auto buffer = std::partition_point(latest_buffers_.begin(), latest_buffers_.end(),
+                                     [&](const Buffer& candidate) { return candidate.get_end() <= offset; });
+  for (; buffer != latest_buffers_.end() && buffer->offset < offset + output.size(); ++buffer) {
+    copy_overlap(buffer->offset, buffer->bytes, offset, output);
+  }
+}
+
+void SourceCache::set_cache_begin(Offset offset) {
+  while (!latest_buffers_.empty() && latest_buffers_.front().get_end() <= offset) {
+    if (spare_buffers_.size() < kMaxSpareBufferCount)
+      spare_buffers_.push_back(std::move(latest_buffers_.front().bytes));
+    latest_buffers_.pop_front();
+  }
+}
+
+Bytes SourceCache::take_spare_buffer() {
+  if (spare_buffers_.empty()) return {};
+  Bytes buffer = std::move(spare_buffers_.back());
+  spare_buffers_.pop_back();
+  return buffer;
+}
+
+Range SourceCache::get_old_part(Range range) const {
+  return latest_buffers_.empty() ? range : range.intersect({0, latest_buffers_.front().offset});
+}
+
+}  // namespace treecast

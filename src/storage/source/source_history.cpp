@@ -1,0 +1,37 @@
+#include "storage/source/source_history.h"
+
+#include "storage/fs/file_operations.h"
+
+namespace treecast {
+namespace {
+
+Path get_binding_path(const Path& directory, const std::string& label) { return directory / "labels" / label; }
+
+Path get_mark_path(const Path& directory, TransferId transfer_id) {
+  return get_transfer_directory(directory, transfer_id) / "source-changed";
+}
+
+}  // namespace
+
+std::optional<LabelBinding> load_label_binding(FileSystem& file_system, const Path& directory,
+                                               const std::string& label) {
+  return load_record<LabelBinding>(file_system, get_binding_path(directory, label));
+}
+
+bool bind_label(FileSystem& file_system, const Path& directory, const std::string& label, const LabelBinding& binding) {
+  if (load_label_binding(file_system, directory, label).value_or(binding) != binding) return false;
+  const Path path = get_binding_path(directory, label);
+  create_directories(file_system, path.parent_path());
+  save_record(file_system, path, binding);
+  return true;
+}
+
+void mark_source_changed(FileSystem& file_system, const Path& directory, TransferId transfer_id) {
+  replace_file(file_system, get_mark_path(directory, transfer_id), {});
+}
+
+bool is_source_marked_changed(FileSystem& file_system, const Path& directory, TransferId transfer_id) {
+  return file_system.get_status(get_mark_path(directory, transfer_id)).has_value();
+}
+
+}  // namespace treecast

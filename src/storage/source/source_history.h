@@ -1,0 +1,28 @@
+#pragma once
+
+// What the sender remembers about a dataset's sources. `directory` is SenderState::get_directory().
+
+#include "storage/source/sender_state.h"
+
+namespace treecast {
+
+/// The contents that a version label names. Durable before the trailer is sent, and so before any receiver publishes.
+struct LabelBinding {
+  Digest manifest_digest{};
+  Digest checksum{};
+
+  bool operator==(const LabelBinding&) const = default;
+  void visit_fields(auto& visit) { visit(manifest_digest, checksum); }
+};
+
+std::optional<LabelBinding> load_label_binding(FileSystem& file_system, const Path& directory,
+                                               const std::string& label);
+/// Returns false if `label` is bound to other contents.
+[[nodiscard]] bool bind_label(FileSystem& file_system, const Path& directory, const std::string& label,
+                              const LabelBinding& binding);
+
+/// Records that a transfer's source changed, which its fingerprint may not show.
+void mark_source_changed(FileSystem& file_system, const Path& directory, TransferId transfer_id);
+bool is_source_marked_changed(FileSystem& file_system, const Path& directory, TransferId transfer_id);
+
+}  // namespace treecast

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "storage/fs/file_system.h"
+#include "storage/log/manifest.h"
+#include "storage/source/sender_state.h"
+#include "treecast/error.h"
+
+namespace treecast {
+
+/// A source file differs from the scan, or from what an earlier run signed.
+class SourceChangedError : public Error {
+ public:
+  explicit SourceChangedError(const Path& path);
+};
+
+/// The result of scanning a dataset's source. Immutable.
+struct SourceTree {
+  /// The attributes that reveal a write which keeps the size and restores the modification time.
+  struct ChangeStamp {
+    uint64_t inode = 0;
+    uint64_t change_time_ns = 0;
+
+    bool operator==(const ChangeStamp&) const = default;
+    void visit_fields(auto& visit) { visit(inode, change_time_ns); }
+  };
+
+  Path root;  ///< The scanned file or directory.
+  bool is_single_file = false;
+  Manifest manifest;
+  std::vector<ChangeStamp> change_stamps;  ///< One per manifest entry; zero except for files.
+
+  Path get_path(size_t entry_index) const;
+  SourceFingerprint compute_fingerprint() const;
+  /// Throws SourceChangedError unless `status` is that of the file at the time of the scan.
+  void check_unchanged(size_t entry_index, const std::optional<FileStatus>& status) const;
+};
+
+/// Follows a symbolic link only at `path` itself. Throws UsageError, naming the entry, for a device, pipe or socket,
+/// a link that leaves the dataset, or an exceeded limit.
+SourceTree scan_source(FileSystem& file_system, const Path& path);
+
+}  // namespace treecast
