@@ -18,6 +18,8 @@ using Digest = std::array<uint8_t, 32>;
 constexpr uint64_t kKiB = 1024;
 constexpr uint64_t kMiB = 1024 * kKiB;
 
+constexpr std::string_view kUtf8ByteOrderMark = "\xef\xbb\xbf";
+
 inline ByteView as_bytes(std::string_view text) { return {reinterpret_cast<const uint8_t*>(text.data()), text.size()}; }
 inline std::string_view as_text(ByteView bytes) { return {reinterpret_cast<const char*>(bytes.data()), bytes.size()}; }
 

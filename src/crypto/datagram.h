@@ -61,7 +61,7 @@ class DatagramOpener {
   DatagramOpener& operator=(DatagramOpener&&) noexcept;
   ~DatagramOpener();
 
-  /// Opens `datagram` in place. After a failure its contents are unspecified. Allocates only for an uncached session.
+  /// Opens `datagram` in place. A failure leaves it unchanged. Allocates only for an uncached session.
   [[nodiscard]] OpenResult open(MutableByteView datagram);
 
   size_t get_cached_session_count() const;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "topology/roster.h"
+#include "topology/scope_tree.h"
 
 namespace treecast {
 
@@ -13,16 +14,25 @@ constexpr uint32_t kMaxStripeCount = 32;
 
 struct PlanParameters {
   uint32_t stripe_count = 8;
-  uint32_t max_children = 0;  ///< Per head and stripe, counting children on other hosts. 0 selects the default.
+  uint32_t max_children = 0;  ///< Per head and stripe. 0 selects stripe_count, or 2 for a single stripe.
   uint32_t sender_site = 0;   ///< The site that holds the root of every stripe.
+  /// Lets remote sites relay to each other. With three or more sites, this lowers the busiest host's load from at least
+  /// stripe_count + 1 children to stripe_count. Off by default because it adds a second WAN hop and makes remote sites
+  /// depend on each other; turn it on for relaying over a full WAN mesh. See journal/tree-planner.md.
+  bool chain_sites = false;
 
   bool operator==(const PlanParameters&) const = default;
-  void visit_fields(auto& visit) { visit(stripe_count, max_children, sender_site); }
+  void visit_fields(auto& visit) { visit(stripe_count, max_children, sender_site, chain_sites); }
 };
 
 /// One acknowledgment tree per stripe: a pure function of the roster and the parameters.
+///
+/// Each stripe enters each site, rack and host once. With the default max_children and at least two stripes, no host
+/// has more than stripe_count children on other hosts, summed over the stripes. The exception is a sender's site that
+/// feeds several remote sites: its hosts share stripe_count more children for each remote site after the first.
 class Plan {
  public:
+  /// Throws UsageError if stripe_count or sender_site is out of range.
   Plan(const Roster& roster, const PlanParameters& parameters);
 
   uint32_t get_stripe_count() const;
@@ -34,6 +44,19 @@ class Plan {
   /// loop can form. Members of the same host come first, then of the rack, the site and other sites; the last entry
   /// is kSenderIndex. Excludes the planned parent, and is empty for the stripe's root.
   std::vector<MemberIndex> get_backup_parents(StripeIndex stripe, MemberIndex member) const;
+
+ private:
+  /// The children of member i are children[offsets[i] .. offsets[i + 1]). The sender follows the last member.
+  struct ChildIndex {
+    explicit ChildIndex(const std::vector<MemberIndex>& parents);
+
+    std::vector<uint32_t> offsets;
+    std::vector<MemberIndex> children;
+  };
+
+  ScopeTree scopes_;
+  std::vector<StripeTree> trees_;
+  std::vector<ChildIndex> child_indexes_;
 };
 
 /// Immutable, and shared by all simulated nodes.

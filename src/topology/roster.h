@@ -16,6 +16,7 @@ constexpr MemberIndex kSenderIndex = std::numeric_limits<MemberIndex>::max();
 
 constexpr size_t kMaxMemberCount = 100'000;
 constexpr size_t kMaxSiteCount = 32;
+/// In bytes of UTF-8. Also limits the names of sites and racks.
 constexpr size_t kMaxMemberNameSize = 128;
 
 struct Member {
@@ -31,6 +32,7 @@ struct RosterRow {
   Address address;
   std::string site;
   std::string rack;
+  size_t line_number = 0;  ///< For error messages; 0 if the row is not from a file.
 };
 
 /// The receivers of a transfer, sorted by site, rack, address and port, so that row order has no effect and each
@@ -39,6 +41,7 @@ struct Roster {
   std::vector<Member> members;
   std::vector<std::string> site_names;
   std::vector<std::string> rack_names;
+  std::vector<MemberIndex> members_by_name;  ///< Sorted by name, for find_member.
 
   std::optional<MemberIndex> find_member(std::string_view name) const;
 };

@@ -12,8 +12,8 @@ namespace treecast {
 using AddressResolver = std::function<Address(const HostPort&)>;
 
 /// Parses UTF-8 CSV with the columns `name` and `address`, and optionally `site` and `rack`, in any order and case.
-/// The delimiter is a comma, a semicolon or a tab. Other columns, empty rows and rows above the header are ignored.
-/// Throws UsageError with the line number and the cause; the caller adds the path.
+/// The delimiter is a comma, semicolon, tab or vertical bar. Other columns, empty rows and rows above the header are
+/// ignored. Throws UsageError with the line number and the cause; the caller adds the path.
 Roster parse_roster_csv(std::string_view text, const AddressResolver& resolver = resolve_host_port);
 
 }  // namespace treecast

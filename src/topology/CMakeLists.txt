@@ -1,0 +1,1 @@
+treecast_add_module(topology treecast_base csv)

@@ -1,0 +1,99 @@
+// The entry of a scope is its first member in the stripe's order, and its uplink is the parent of that entry. The parts
+// of a group whose uplinks lie in the same part are siblings: they have consecutive ranks, and are orphaned together.
+
+#include "topology/backup_parents.h"
+
+#include <algorithm>
+
+namespace treecast {
+namespace {
+
+/// Selects backups in the earlier parts of one group, for a member of the part `scope`, whose rank is above 0.
+class GroupBackupSelector {
+ public:
+  GroupBackupSelector(const ScopeTree& scopes, const StripeTree& tree, ScopeIndex scope)
+      : scopes_(scopes),
+        tree_(tree),
+        container_(scopes.get_container(scope)),
+        group_(scopes.get_group(container_)),
+        rank_(tree.ranks[scope]),
+        uplink_(get_uplink(rank_)) {}
+
+  /// The uplink has a free slot if the scope's entry has failed. The preceding part ensures that only the earliest
+  /// surviving part binds outside the group.
+  std::array<MemberIndex, 4> select_candidates() const {
+    return {uplink_, select_member(select_adopting_rank()), select_member(rank_ - 1), get_entry(container_)};
+  }
+
+ private:
+  MemberIndex get_entry(ScopeIndex scope) const {
+    while (!scopes_.is_member(scope)) scope = tree_.get_part(scopes_.get_group(scope), 0);
+    return scope;
+  }
+
+  MemberIndex get_uplink(uint32_t rank) const { return tree_.parents[get_entry(tree_.get_part(group_, rank))]; }
+
+  /// Returns the part of `container` that holds `member`, or kNoScope.
+  ScopeIndex find_part(ScopeIndex container, MemberIndex member) const {
+    ScopeIndex part = member;
+    while (part != kNoScope && scopes_.get_container(part) != container) part = scopes_.get_container(part);
+    return part;
+  }
+
+  // The parts before the first sibling, except the uplink's, are outside the failed subtree: each adopts one sibling.
+  // The remaining siblings form binary trees below the adopted ones.
+  uint32_t select_adopting_rank() const {
+    const ScopeIndex uplink_part = find_part(container_, uplink_);
+    const uint32_t uplink_rank = tree_.ranks[uplink_part];
+    // A site keeps its WAN link as long as the site at the other end has live members.
+    if (rank_ == 1 || group_.level == ScopeTree::Level::kFleet) return uplink_rank;
+
+    uint32_t first_sibling = rank_;
+    while (first_sibling > 1 && find_part(container_, get_uplink(first_sibling - 1)) == uplink_part) --first_sibling;
+    const uint32_t sibling_index = rank_ - first_sibling;
+    const uint32_t unaffected_count = first_sibling - 1;
+    if (sibling_index >= unaffected_count) return first_sibling + (sibling_index - std::max(unaffected_count, 1U)) / 2;
+    const uint32_t rank = unaffected_count - sibling_index;
+    return rank > uplink_rank ? rank : rank - 1;
+  }
+
+  // Selects from the later half of each group, where the stripe's leaves are, and avoids the uplink's rack and host.
+  // The choice depends on rank_, so that siblings that select the same part select different members.
+  MemberIndex select_member(uint32_t part_rank) const {
+    ScopeIndex scope = tree_.get_part(group_, part_rank);
+    while (!scopes_.is_member(scope)) {
+      const ScopeTree::Group& group = scopes_.get_group(scope);
+      const uint32_t rank = group.part_count - 1 - rank_ % ((group.part_count + 1) / 2);
+      const bool holds_uplink = tree_.get_part(group, rank) == find_part(scope, uplink_);
+      scope = tree_.get_part(group, holds_uplink ? rank - 1 : rank);
+    }
+    return scope;
+  }
+
+  const ScopeTree& scopes_;
+  const StripeTree& tree_;
+  ScopeIndex container_;
+  const ScopeTree::Group& group_;
+  uint32_t rank_;
+  MemberIndex uplink_;
+};
+
+}  // namespace
+
+std::vector<MemberIndex> select_backup_parents(const ScopeTree& scopes, const StripeTree& tree, MemberIndex member) {
+  std::vector<MemberIndex> backups;
+  const auto add_backup = [&](MemberIndex candidate) {
+    const bool is_listed = std::find(backups.begin(), backups.end(), candidate) != backups.end();
+    if (!is_listed && candidate != tree.parents[member]) backups.push_back(candidate);
+  };
+  for (ScopeIndex scope = member; scope != kNoScope; scope = scopes.get_container(scope)) {
+    if (tree.ranks[scope] == 0) continue;
+    for (const MemberIndex candidate : GroupBackupSelector(scopes, tree, scope).select_candidates()) {
+      add_backup(candidate);
+    }
+  }
+  add_backup(kSenderIndex);
+  return backups;
+}
+
+}  // namespace treecast

@@ -1,0 +1,161 @@
+#include "topology/roster.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/locale/encoding_utf.hpp>
+#include <numeric>
+#include <tuple>
+
+#include "base/codec.h"
+#include "treecast/error.h"
+
+namespace treecast {
+namespace {
+
+/// A member on the wire. The site and rack names are present only in the first member of each.
+struct EncodedMember {
+  std::string name;
+  Address address;
+  std::optional<std::string> site;
+  std::optional<std::string> rack;
+
+  void visit_fields(auto& visit) { visit(name, address, site, rack); }
+};
+
+[[noreturn]] void throw_row_error(const RosterRow& row, const std::string& cause) {
+  throw UsageError(row.line_number > 0 ? fmt::format("line {}: {}", row.line_number, cause) : cause);
+}
+
+void validate_text(const RosterRow& row, std::string_view column, const std::string& text) {
+  if (text.size() > kMaxMemberNameSize) {
+    throw_row_error(row, fmt::format("the {} has {} bytes; the limit is {}", column, text.size(), kMaxMemberNameSize));
+  }
+  // The conversion drops invalid sequences.
+  if (boost::locale::conv::utf_to_utf<char>(text) != text || text.find('\0') != std::string::npos) {
+    throw_row_error(row, fmt::format("the {} is not UTF-8 text; save the roster as UTF-8", column));
+  }
+}
+
+void validate_row(const RosterRow& row) {
+  if (row.name.empty()) throw_row_error(row, fmt::format("the name of {} is empty", row.address.to_string()));
+  validate_text(row, "name", row.name);
+  validate_text(row, "site", row.site);
+  validate_text(row, "rack", row.rack);
+  if (row.address.port == 0) throw_row_error(row, fmt::format("the port of '{}' is 0", row.name));
+}
+
+/// Returns the row indexes sorted by `field`, whose values must be unique.
+template <typename Field>
+std::vector<MemberIndex> build_unique_index(const std::vector<RosterRow>& rows, Field RosterRow::*field,
+                                            std::string_view column) {
+  std::vector<MemberIndex> indexes(rows.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  std::stable_sort(indexes.begin(), indexes.end(), [&](MemberIndex left, MemberIndex right) {
+    return std::tie(rows[left].*field, rows[left].line_number) < std::tie(rows[right].*field, rows[right].line_number);
+  });
+  for (size_t index = 1; index < indexes.size(); ++index) {
+    const RosterRow& first = rows[indexes[index - 1]];
+    const RosterRow& second = rows[indexes[index]];
+    if (first.*field != second.*field) continue;
+    throw_row_error(second, fmt::format("duplicate {}: '{}' at {} and '{}' at {}", column, first.name,
+                                        first.address.to_string(), second.name, second.address.to_string()));
+  }
+  return indexes;
+}
+
+void append_member(Roster& roster, RosterRow row) {
+  const bool is_first = roster.members.empty();
+  const bool is_new_site = is_first || row.site != roster.site_names.back();
+  const bool is_new_rack = is_new_site || row.rack != roster.rack_names.back();
+  const bool is_new_host = is_new_rack || row.address.ip != roster.members.back().address.ip;
+  if (is_new_site) roster.site_names.push_back(std::move(row.site));
+  if (is_new_rack) roster.rack_names.push_back(std::move(row.rack));
+  roster.members.push_back({.name = std::move(row.name),
+                            .address = row.address,
+                            .site = static_cast<uint32_t>(roster.site_names.size() - 1),
+                            .rack = static_cast<uint32_t>(roster.rack_names.size() - 1),
+                            .host = is_first ? 0 : roster.members.back().host + (is_new_host ? 1 : 0)});
+}
+
+}  // namespace
+
+std::optional<MemberIndex> Roster::find_member(std::string_view name) const {
+  const auto position = std::partition_point(members_by_name.begin(), members_by_name.end(),
+                                             [&](MemberIndex member) { return members[member].name < name; });
+  if (position == members_by_name.end() || members[*position].name != name) return std::nullopt;
+  return *position;
+}
+
+Roster build_roster(std::vector<RosterRow> rows) {
+  if (rows.empty()) throw UsageError("the roster has no members");
+  if (rows.size() > kMaxMemberCount) {
+    throw UsageError(fmt::format("the roster has {} members; the limit is {}", rows.size(), kMaxMemberCount));
+  }
+  for (const RosterRow& row : rows) validate_row(row);
+  const auto is_before = [](const RosterRow& left, const RosterRow& right) {
+    return std::tie(left.site, left.rack, left.address) < std::tie(right.site, right.rack, right.address);
+  };
+  // The rows of a decoded roster are already sorted.
+  if (!std::is_sorted(rows.begin(), rows.end(), is_before)) std::sort(rows.begin(), rows.end(), is_before);
+
+  Roster roster{.members_by_name = build_unique_index(rows, &RosterRow::name, "name")};
+  build_unique_index(rows, &RosterRow::address, "address");
+  roster.members.reserve(rows.size());
+  for (RosterRow& row : rows) append_member(roster, std::move(row));
+  if (roster.site_names.size() > kMaxSiteCount) {
+    throw UsageError(fmt::format("the roster has {} sites; the limit is {}", roster.site_names.size(), kMaxSiteCount));
+  }
+  return roster;
+}
+
+uint32_t infer_sender_site(const Roster& roster, const Address& sender_address) {
+  // A longer common prefix gives a lexicographically smaller exclusive-or.
+  const auto get_distance = [&](const Member& member) {
+    auto distance = member.address.ip;
+    std::transform(distance.begin(), distance.end(), sender_address.ip.begin(), distance.begin(), std::bit_xor<>());
+    return distance;
+  };
+  const auto is_closer = [&](const Member& left, const Member& right) {
+    return get_distance(left) < get_distance(right);
+  };
+  return std::min_element(roster.members.begin(), roster.members.end(), is_closer)->site;
+}
+
+Bytes encode_roster(const Roster& roster) {
+  std::vector<EncodedMember> encoded_members;
+  const Member* previous = nullptr;
+  for (const Member& member : roster.members) {
+    EncodedMember& encoded = encoded_members.emplace_back(EncodedMember{member.name, member.address});
+    if (previous == nullptr || previous->site != member.site) encoded.site = roster.site_names[member.site];
+    if (previous == nullptr || previous->rack != member.rack) encoded.rack = roster.rack_names[member.rack];
+    previous = &member;
+  }
+  return encode(encoded_members);
+}
+
+std::optional<Roster> decode_roster(ByteView bytes) {
+  Decoder decoder(bytes);
+  size_t member_count = 0;
+  decoder(member_count);
+  if (member_count > std::min(kMaxMemberCount, bytes.size())) return std::nullopt;
+  std::vector<RosterRow> rows;
+  rows.reserve(member_count);
+  RosterRow row;
+  while (rows.size() < member_count) {
+    EncodedMember member;
+    decoder(member);
+    row = {std::move(member.name), member.address, member.site.value_or(row.site), member.rack.value_or(row.rack)};
+    // Later rows copy these two names, so their size is checked first.
+    if (!decoder.is_valid() || std::max(row.site.size(), row.rack.size()) > kMaxMemberNameSize) return std::nullopt;
+    rows.push_back(row);
+  }
+  if (!decoder.get_remaining().empty()) return std::nullopt;
+  try {
+    return build_roster(std::move(rows));
+  } catch (const UsageError&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace treecast

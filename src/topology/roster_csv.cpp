@@ -1,0 +1,155 @@
+#include "topology/roster_csv.h"
+
+#include <fmt/format.h>
+
+#include <atomic>
+#include <boost/algorithm/string/predicate.hpp>
+#include <thread>
+#include <unordered_map>
+
+#include "topology/csv_reader.h"
+#include "treecast/error.h"
+
+namespace treecast {
+namespace {
+
+constexpr std::string_view kDelimiters = ",;\t|";
+constexpr size_t kMaxHeaderLineNumber = 100;
+constexpr size_t kMaxResolverThreadCount = 64;
+
+struct Header {
+  CsvRecord record;
+  char delimiter;
+};
+
+struct Columns {
+  std::optional<size_t> name;
+  std::optional<size_t> address;
+  std::optional<size_t> site;
+  std::optional<size_t> rack;
+};
+
+/// A host name and the rows that use it.
+struct Lookup {
+  std::string host;
+  std::vector<RosterRow*> rows;
+  std::optional<std::string> error;
+};
+
+[[noreturn]] void throw_line_error(size_t line_number, std::string_view cause) {
+  throw UsageError(fmt::format("line {}: {}", line_number, cause));
+}
+
+std::optional<size_t> find_column(const CsvRecord& header, std::string_view title) {
+  std::optional<size_t> column;
+  for (size_t index = 0; index < header.fields.size(); ++index) {
+    if (!boost::iequals(header.fields[index], title)) continue;
+    if (column) throw_line_error(header.line_number, fmt::format("duplicate column '{}'", title));
+    column = index;
+  }
+  return column;
+}
+
+/// Removes the header and the lines above it from `text`.
+Header take_header(std::string_view& text) {
+  for (size_t line_number = 1; line_number <= kMaxHeaderLineNumber; ++line_number) {
+    const std::string_view line = take_line(text);
+    for (const char delimiter : kDelimiters) {
+      const auto record = CsvReader(line, delimiter, line_number).read_record();
+      if (record && find_column(*record, "name") && find_column(*record, "address")) return {*record, delimiter};
+    }
+  }
+  throw_line_error(1, "expected a header with the columns 'name' and 'address', such as name,address,site,rack");
+}
+
+/// Returns the row, without its IP address, and the row's host.
+std::pair<RosterRow, std::string> parse_row(const CsvRecord& record, const Columns& columns) {
+  const auto get_field = [&](std::optional<size_t> column) {
+    return column && *column < record.fields.size() ? record.fields[*column] : std::string();
+  };
+  try {
+    HostPort host_port = split_host_port(get_field(columns.address));
+    return {{get_field(columns.name),
+             {.port = host_port.port},
+             get_field(columns.site),
+             get_field(columns.rack),
+             record.line_number},
+            std::move(host_port.host)};
+  } catch (const UsageError& error) {
+    throw_line_error(record.line_number, error.what());
+  }
+}
+
+// Look-ups start in file order and stop at the first failure, so the error is always that of the earliest line.
+void run_lookups(std::vector<Lookup>& lookups, const AddressResolver& resolver) {
+  std::atomic<size_t> next_index = 0;
+  const auto run_worker = [&] {
+    for (size_t index = next_index++; index < lookups.size(); index = next_index++) {
+      Lookup& lookup = lookups[index];
+      try {
+        const Address address = resolver({lookup.host, lookup.rows.front()->address.port});
+        for (RosterRow* row : lookup.rows) row->address.ip = address.ip;
+      } catch (const std::exception& error) {
+        lookup.error = error.what();
+        next_index = lookups.size();
+      }
+    }
+  };
+  std::vector<std::jthread> threads(std::min(lookups.size(), kMaxResolverThreadCount));
+  for (std::jthread& thread : threads) thread = std::jthread(run_worker);
+  for (std::jthread& thread : threads) thread.join();
+  for (const Lookup& lookup : lookups) {
+    if (lookup.error) throw_line_error(lookup.rows.front()->line_number, *lookup.error);
+  }
+}
+
+/// Sets the IP address of rows[i] to that of hosts[i].
+void resolve_hosts(std::vector<RosterRow>& rows, const std::vector<std::string>& hosts,
+                   const AddressResolver& resolver) {
+  std::vector<Lookup> lookups;
+  std::unordered_map<std::string_view, size_t> lookup_indexes;
+  for (size_t index = 0; index < rows.size(); ++index) {
+    if (const auto numeric = Address::parse_ip(hosts[index], rows[index].address.port)) {
+      rows[index].address = *numeric;
+      continue;
+    }
+    const auto [position, is_new] = lookup_indexes.emplace(hosts[index], lookups.size());
+    if (is_new) lookups.push_back({hosts[index]});
+    lookups[position->second].rows.push_back(&rows[index]);
+  }
+  run_lookups(lookups, resolver);
+}
+
+}  // namespace
+
+Roster parse_roster_csv(std::string_view text, const AddressResolver& resolver) {
+  if (text.find('\0') != std::string_view::npos) {
+    throw UsageError("the roster contains NUL bytes, as UTF-16 text and workbooks do; save it as UTF-8 CSV");
+  }
+  if (text.starts_with(kUtf8ByteOrderMark)) text.remove_prefix(kUtf8ByteOrderMark.size());
+  const auto [header, delimiter] = take_header(text);
+  const Columns columns{find_column(header, "name"), find_column(header, "address"), find_column(header, "site"),
+                        find_column(header, "rack")};
+
+  std::vector<RosterRow> rows;
+  std::vector<std::string> hosts;
+  CsvReader reader(text, delimiter, header.line_number + 1);
+  while (const auto record = reader.read_record()) {
+    if (record->fields == header.fields) continue;  // Concatenated rosters repeat the header.
+    if (rows.size() == kMaxMemberCount) {
+      throw_line_error(record->line_number, fmt::format("the roster exceeds the limit of {} members", kMaxMemberCount));
+    }
+    if (record->fields.size() > header.fields.size()) {
+      throw_line_error(record->line_number, fmt::format("the row has {} fields, but the header has {}",
+                                                        record->fields.size(), header.fields.size()));
+    }
+    std::tie(rows.emplace_back(), hosts.emplace_back()) = parse_row(*record, columns);
+  }
+  if (const auto line_number = reader.get_error_line_number()) {
+    throw_line_error(*line_number, "unbalanced quotation mark; quote the whole field, and double the marks inside it");
+  }
+  resolve_hosts(rows, hosts, resolver);
+  return build_roster(std::move(rows));
+}
+
+}  // namespace treecast
