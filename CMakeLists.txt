@@ -44,3 +44,7 @@ foreach(module_file ${module_files})
   cmake_path(GET module_file PARENT_PATH module_directory)
   add_subdirectory(${module_directory})
 endforeach()
+
+if(TREECAST_BUILD_TESTS AND TARGET treecast_protocol)
+  add_subdirectory(sim)
+endif()

@@ -1,0 +1,9 @@
+find_package(CLI11 REQUIRED)
+find_package(nlohmann_json REQUIRED)
+
+treecast_add_module(sim treecast_protocol treecast_fanout nlohmann_json::nlohmann_json)
+target_include_directories(treecast_sim PUBLIC ${PROJECT_SOURCE_DIR})
+
+add_executable(treecast-sim main.cpp)
+target_link_libraries(treecast-sim PRIVATE treecast_sim CLI11::CLI11)
+set_target_properties(treecast-sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

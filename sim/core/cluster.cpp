@@ -1,0 +1,124 @@
+#include "sim/core/cluster.h"
+
+#include <fmt/format.h>
+
+#include "treecast/error.h"
+
+namespace treecast::sim {
+namespace {
+
+constexpr uint32_t kFirstHostIp = 0x0a000000;
+constexpr uint32_t kGroupIp = 0xefff0001;
+constexpr uint16_t kFirstPort = 7400;
+
+}  // namespace
+
+Cluster::Cluster(ClusterOptions options)
+    : options_(std::move(options)),
+      random_(options_.seed),
+      scheduler_(options_.thread_count, options_.rack_round_trip / 4),
+      network_(scheduler_, options_.rack_round_trip / 4, random_.draw_bits()),
+      signer_(SigningSeed{1}),
+      verifier_({signer_.get_public_key()}) {
+  if (options_.site_count > options_.receiver_count) {
+    throw UsageError(
+        fmt::format("site count {} exceeds receiver count {}", options_.site_count, options_.receiver_count));
+  }
+  // Site 0 comes last, so that its node indexes and the sender's form one range.
+  std::vector<RosterRow> rows;
+  for (uint32_t number = options_.site_count; number-- > 0;) add_site(number, rows);
+  degrade_links();
+  add_sender_host();
+  options_.plan.sender_site = options_.site_count - 1;
+  topology_ = build_topology(build_roster(std::move(rows)), options_.plan);
+}
+
+void Cluster::add_site(uint32_t number, std::vector<RosterRow>& rows) {
+  network_.add_domain(Level::kSite, scheduler_.get_shard(0)).update_links([&](LinkParameters& link) {
+    link.queue_size = options_.host_link.queue_size;
+    if (number == 0) return;
+    link.delay = options_.site_round_trips[(number - 1) % options_.site_round_trips.size()] / 2;
+    link.rate = options_.site_rate;
+    link.loss = options_.site_loss;
+    link.burst_length = options_.host_link.burst_length;
+  });
+
+  const std::string site_name = fmt::format("from{:06}", nodes_.size());
+  const size_t site_end = uint64_t{options_.receiver_count} * (options_.site_count - number) / options_.site_count;
+  while (nodes_.size() < site_end) {
+    const size_t rack_index = network_.get_domains(Level::kRack).size();
+    // Interleaving the racks gives each shard a part of every site, and so equal work in every window.
+    Shard& shard = scheduler_.get_shard(rack_index % scheduler_.get_shard_count());
+    network_.add_domain(Level::kRack, shard).update_links([&](LinkParameters& link) {
+      link.rate = options_.rack_rate;
+      link.queue_size = options_.host_link.queue_size;
+    });
+    const double size_factor = 1 + options_.rack_size_spread * (2 * random_.draw_fraction() - 1);
+    const size_t host_count = std::max(1L, std::lround(options_.mean_rack_size * size_factor));
+    for (size_t index = 0; index < host_count * options_.receivers_per_host && nodes_.size() < site_end; ++index) {
+      if (index % options_.receivers_per_host == 0) add_host(shard);
+      const Node& node = add_node(fmt::format("n{}", nodes_.size()), shard);
+      rows.push_back({node.get_name(), node.get_address(), site_name, fmt::format("r{:06}", rack_index)});
+    }
+  }
+}
+
+Domain& Cluster::add_host(Shard& shard) {
+  Domain& host = network_.add_domain(Level::kHost, shard);
+  host.update_links([&](LinkParameters& link) {
+    link = options_.host_link;
+    link.mtu += kEthernetHeaderSize;
+  });
+  host.uplink.update_parameters([](LinkParameters& link) { link.loss = link.reorder = link.duplicate = 0; });
+  return host;
+}
+
+Node& Cluster::add_node(std::string name, Shard& shard) {
+  const std::deque<Domain>& hosts = network_.get_domains(Level::kHost);
+  const Address address = Address::from_ipv4(kFirstHostIp + hosts.size(), kFirstPort + hosts.back().nodes.size());
+  return nodes_.emplace_back(network_, network_.add_node(address, shard), std::move(name), address, options_.node,
+                             random_.draw_bits());
+}
+
+void Cluster::add_sender_host() {
+  Shard& shard = scheduler_.get_shard(0);
+  network_.add_domain(Level::kRack, shard);
+  add_host(shard).update_links([&](LinkParameters& link) { link.rate = options_.sender_rate.value_or(link.rate); });
+  for (uint32_t index = 0; index < options_.sender_count; ++index) add_node(fmt::format("sender{}", index), shard);
+}
+
+void Cluster::degrade_links() {
+  std::deque<Domain>& hosts = network_.get_domains(Level::kHost);
+  std::set<size_t> lossy_hosts;
+  while (lossy_hosts.size() < std::min<size_t>(options_.lossy_host_count, hosts.size())) {
+    lossy_hosts.insert(random_.draw_integer(0, hosts.size() - 1));
+  }
+  for (const size_t index : lossy_hosts) {
+    hosts[index].downlink.update_parameters([&](LinkParameters& link) { link.loss = options_.lossy_host_loss; });
+  }
+
+  for (Domain& site : network_.get_domains(Level::kSite)) {
+    site.forwards_multicast = options_.data_path == DataPath::kMulticast;
+  }
+  std::deque<Domain>& racks = network_.get_domains(Level::kRack);
+  for (size_t index = 0; index < racks.size(); ++index) {
+    racks[index].forwards_multicast = index + options_.unicast_rack_count < racks.size();
+  }
+}
+
+Announcement Cluster::complete_announcement(Announcement announcement, const Node& sender) const {
+  announcement.sender_address = sender.get_address();
+  if (options_.data_path != DataPath::kRelay) {
+    announcement.group = {GroupKind::kMulticast, Address::from_ipv4(kGroupIp, kFirstPort), 16};
+  }
+  if (announcement.run_size == 0) {
+    announcement.run_size = compute_run_size(announcement.max_packet_size, kIpAndUdpHeaderSize);
+  }
+  if (!announcement.is_valid()) {
+    throw UsageError(fmt::format("invalid announcement: check the rates, the packet size {} and the run size {}",
+                                 announcement.max_packet_size, announcement.run_size));
+  }
+  return announcement;
+}
+
+}  // namespace treecast::sim

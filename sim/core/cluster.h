@@ -1,0 +1,88 @@
+#pragma once
+
+#include "protocol/receiver/receiver_node.h"
+#include "sim/core/node.h"
+
+namespace treecast::sim {
+
+enum class DataPath : uint8_t {
+  kMulticast,
+  kIslands,  ///< Multicast works within each site only.
+  kRelay,    ///< The announcement names no group.
+};
+
+struct ClusterOptions {
+  uint64_t seed = 1;
+  uint32_t thread_count = 1;
+
+  uint32_t receiver_count = 32;
+  uint32_t site_count = 1;
+  uint32_t mean_rack_size = 30;   ///< In hosts.
+  double rack_size_spread = 0.6;  ///< Rack sizes are uniform within this fraction of the mean.
+  uint32_t receivers_per_host = 1;
+  uint32_t sender_count = 1;  ///< Nodes on the sender's host, which has its own rack in site 0.
+
+  /// Both directions of each host's link, except that loss, reordering and duplication apply to its input only.
+  /// Its MTU is an IP packet size.
+  LinkParameters host_link{.delay = 25us, .rate = Rate::from_mbit(1000), .mtu = kMaxPacketSize};
+  std::optional<Rate> sender_rate;
+  Rate rack_rate = kUnlimitedRate;
+  Rate site_rate = kUnlimitedRate;  ///< This and site_loss apply to each site except site 0.
+  double site_loss = 0;
+  uint32_t lossy_host_count = 0;
+  double lossy_host_loss = 0.03;
+  Duration rack_round_trip = 1ms;                ///< Between two racks of a site.
+  std::vector<Duration> site_round_trips{40ms};  ///< From site 0 to site 1, 2 and so on; repeats if too short.
+
+  DataPath data_path = DataPath::kMulticast;
+  uint32_t unicast_rack_count = 0;  ///< This many racks, the last ones, have no multicast.
+  PlanParameters plan;
+  RateControllerKind rate_controller = RateControllerKind::kDeliveryRate;
+  NodeOptions node;
+};
+
+/// The simulated machines, their network, the roster and the keys. Nodes start without a process.
+class Cluster {
+ public:
+  explicit Cluster(ClusterOptions options);
+
+  ClusterOptions& get_options() { return options_; }
+  Scheduler& get_scheduler() { return scheduler_; }
+  TimePoint get_time() const { return scheduler_.get_time(); }
+  Network& get_network() { return network_; }
+  std::deque<Node>& get_nodes() { return nodes_; }
+  Node& get_node(NodeIndex index) { return nodes_[index]; }
+  Node& get_sender(uint32_t index = 0) { return nodes_[options_.receiver_count + index]; }
+  uint32_t get_receiver_count() const { return options_.receiver_count; }
+  /// Site 0 holds the sender.
+  Domain& get_site(uint32_t number) { return network_.get_domains(Level::kSite)[options_.site_count - 1 - number]; }
+  const std::shared_ptr<const Topology>& get_topology() const { return topology_; }
+  const Signer& get_signer() const { return signer_; }
+  const Verifier& get_verifier() const { return verifier_; }
+
+  /// Drops the packets from `nodes` to all other nodes.
+  void block_output(Range nodes) { network_.add_partition({nodes}, get_complement(nodes)); }
+  /// Drops the packets from all other nodes to `nodes`.
+  void block_input(Range nodes) { network_.add_partition(get_complement(nodes), {nodes}); }
+  /// Returns `announcement` with the sender's address, the group and, if it is zero, the run size filled in.
+  Announcement complete_announcement(Announcement announcement, const Node& sender) const;
+
+ private:
+  static RangeSet get_complement(Range nodes) { return {{0, nodes.begin}, {nodes.end, kMaxOffset}}; }
+  void add_site(uint32_t number, std::vector<RosterRow>& rows);
+  Domain& add_host(Shard& shard);
+  Node& add_node(std::string name, Shard& shard);
+  void add_sender_host();
+  void degrade_links();
+
+  ClusterOptions options_;
+  Random random_;
+  Scheduler scheduler_;
+  Network network_;
+  Signer signer_;
+  Verifier verifier_;
+  std::shared_ptr<const Topology> topology_;
+  std::deque<Node> nodes_;
+};
+
+}  // namespace treecast::sim

@@ -1,0 +1,166 @@
+#include "sim/core/network.h"
+
+namespace treecast::sim {
+namespace {
+
+Level get_child_level(Level level) { return static_cast<Level>(static_cast<int>(level) + 1); }
+
+void change_member_count(Domain& domain, TransferId group, int change) {
+  if ((domain.group_member_counts[group] += change) == 0) domain.group_member_counts.erase(group);
+}
+
+}  // namespace
+
+PacketRun PacketBatch::get_wire_sizes() const {
+  const PacketRun& whole = transmission->wire_sizes;
+  return {count, whole.packet_size, first_index + count == whole.count ? whole.last_packet_size : whole.packet_size};
+}
+
+void Link::update_parameters(const std::function<void(LinkParameters&)>& update) {
+  LinkParameters parameters = model.get_parameters();
+  update(parameters);
+  parameters.coalescing_interval = 1h;
+  model.set_parameters(parameters);
+  const bool enters_site = from->level == Level::kWan;
+  is_transparent = !enters_site && parameters == LinkParameters{.delay = parameters.delay,
+                                                                .queue_size = parameters.queue_size,
+                                                                .coalescing_interval = 1h};
+}
+
+void Domain::update_links(const std::function<void(LinkParameters&)>& update) {
+  uplink.update_parameters(update);
+  downlink.update_parameters(update);
+}
+
+Network::Network(Scheduler& scheduler, Duration rack_delay, uint64_t seed) : rack_delay_(rack_delay), random_(seed) {
+  add_domain(Level::kWan, scheduler.get_shard(0));
+}
+
+Domain& Network::add_domain(Level level, Shard& shard) {
+  Domain* parent = level == Level::kWan ? nullptr : &domains_[static_cast<size_t>(level) - 1].back();
+  Domain& domain = get_domains(level).emplace_back(
+      Domain{.level = level,
+             .parent = parent,
+             .shard = &shard,
+             .nodes = {ancestors_.size(), ancestors_.size()},
+             .uplink = {.model = {{}, random_.draw_bits()}, .to = parent, .shard = &shard},
+             .downlink = {.model = {{}, random_.draw_bits()}, .from = parent, .shard = &shard}});
+  domain.uplink.from = domain.downlink.to = &domain;
+  if (parent) parent->children.push_back(&domain);
+  return domain;
+}
+
+Domain& Network::add_node(const Address& address, Shard& shard) {
+  Domain& node = add_domain(Level::kNode, shard);
+  nodes_by_address_[address] = ancestors_.size();
+  auto& ancestors = ancestors_.emplace_back();
+  for (Domain* domain = &node; domain; domain = domain->parent) {
+    ancestors[static_cast<size_t>(domain->level)] = domain;
+    ++domain->nodes.end;
+  }
+  return node;
+}
+
+std::optional<NodeIndex> Network::find_node(const Address& address) const {
+  const auto entry = nodes_by_address_.find(address);
+  return entry == nodes_by_address_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+void Network::send(std::shared_ptr<const Transmission> transmission) {
+  Domain& node = get_ancestor(transmission->source, Level::kNode);
+  const uint32_t packet_count = transmission->wire_sizes.count;
+  cross_link(*node.shard, node.uplink, {std::move(transmission), 0, packet_count}, node.shard->get_time());
+}
+
+void Network::change_membership(NodeIndex node, TransferId group, int change) {
+  change_member_count(get_ancestor(node, Level::kNode), group, change);
+  change_member_count(get_ancestor(node, Level::kHost), group, change);
+  Domain& rack = get_ancestor(node, Level::kRack);
+  rack.shard->schedule_on(*rack.parent->shard, rack.shard->get_time() + rack_delay_, [&rack, group, change] {
+    change_member_count(rack, group, change);
+    change_member_count(*rack.parent, group, change);
+  });
+}
+
+void Network::add_partition(RangeSet sources, RangeSet destinations) {
+  partitions_.emplace_back(std::move(sources), std::move(destinations));
+}
+
+bool Network::is_partitioned(NodeIndex source, NodeIndex destination) const {
+  return std::any_of(partitions_.begin(), partitions_.end(), [&](const auto& partition) {
+    return partition.first.contains_value(source) && partition.second.contains_value(destination);
+  });
+}
+
+void Network::enter_domain(Shard& shard, const Link& link, PacketBatch batch, TimePoint time) {
+  Domain& domain = *link.to;
+  const Transmission& transmission = *batch.transmission;
+  if (domain.level == Level::kNode) {
+    if (is_partitioned(transmission.source, domain.nodes.begin)) return;
+    shard.schedule_on(*domain.shard, time, [&domain, batch = std::move(batch)] { domain.receive(batch); });
+  } else if (transmission.scope == Destination::Scope::kUnicast) {
+    Link& next_link = domain.nodes.contains(transmission.destination)
+                          ? get_ancestor(transmission.destination, get_child_level(domain.level)).downlink
+                          : domain.uplink;
+    cross_link(shard, next_link, std::move(batch), time);
+  } else if (domain.level == Level::kHost) {
+    replicate_batch(shard, link, batch, time);
+  } else {
+    // A copy for each rack keeps the shards from contending for one reference count.
+    if (domain.shard != &shard) batch.transmission = std::make_shared<Transmission>(transmission);
+    shard.schedule_on(*domain.shard, time, [this, &link, batch = std::move(batch), time] {
+      replicate_batch(*link.to->shard, link, batch, time);
+    });
+  }
+}
+
+void Network::replicate_batch(Shard& shard, const Link& link, const PacketBatch& batch, TimePoint time) {
+  Domain& domain = *link.to;
+  const Transmission& transmission = *batch.transmission;
+  for (Domain* child : domain.children) {
+    if (child != link.from && child->forwards_multicast && child->group_member_counts.contains(transmission.group)) {
+      cross_link(shard, child->downlink, batch, time);
+    }
+  }
+  const Level top_level = transmission.scope == Destination::Scope::kSiteGroup ? Level::kSite : Level::kWan;
+  if (domain.level > top_level && link.from != domain.parent && domain.forwards_multicast) {
+    cross_link(shard, domain.uplink, batch, time);
+  }
+}
+
+void Network::cross_link(Shard& shard, Link& link, PacketBatch batch, TimePoint time) {
+  // The rack delay lies on the site's side of a rack's links, where packets move between shards.
+  if (link.from->level == Level::kSite && link.to->level == Level::kRack) time += rack_delay_;
+  if (link.is_transparent) {
+    enter_domain(shard, link, std::move(batch), time + link.model.get_parameters().delay + get_exit_delay(link));
+  } else if (link.shard == &shard && time == shard.get_time()) {
+    transmit_batch(link, batch);
+  } else {
+    shard.schedule_on(*link.shard, time, [this, &link, batch = std::move(batch)] { transmit_batch(link, batch); });
+  }
+}
+
+Duration Network::get_exit_delay(const Link& link) const {
+  return link.from->level == Level::kRack && link.to->level == Level::kSite ? rack_delay_ : 0ns;
+}
+
+void Network::transmit_batch(Link& link, const PacketBatch& batch) {
+  const TimePoint now = link.shard->get_time();
+  const PacketRun run = batch.get_wire_sizes();
+  const uint64_t previous_overflow_count = link.counters.overflow_packets;
+  std::vector<LinkDelivery> deliveries;
+  link.model.transmit(now, run, deliveries, link.counters);
+  if (deliveries.empty()) return;
+
+  // The model gives the arrival time of the last packet that the queue accepted; forward at that of the first.
+  const uint32_t accepted_count = run.count - (link.counters.overflow_packets - previous_overflow_count);
+  const Duration tail_duration = link.model.get_parameters().rate.get_transmission_time(
+      run.get_prefix_size(accepted_count) - run.get_prefix_size(1));
+  for (const LinkDelivery& delivery : deliveries) {
+    if (delivery.is_corrupted) continue;  // It would fail authentication.
+    enter_domain(*link.shard, link, {batch.transmission, batch.first_index + delivery.first_index, delivery.count},
+                 std::max(now, delivery.arrival_time - tail_duration) + get_exit_delay(link));
+  }
+}
+
+}  // namespace treecast::sim

@@ -1,0 +1,206 @@
+#include "sim/core/node.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "base/check.h"
+#include "sim/core/trace.h"
+
+namespace treecast::sim {
+namespace {
+
+Duration scale_duration(Duration duration, double factor) {
+  return Duration(static_cast<int64_t>(static_cast<double>(duration.count()) * factor));
+}
+
+}  // namespace
+
+Node::Node(Network& network, Domain& domain, std::string name, const Address& address, const NodeOptions& options,
+           uint64_t seed)
+    : network_(network),
+      domain_(domain),
+      shard_(*domain.shard),
+      options_(options),
+      name_(std::move(name)),
+      address_(address),
+      random_(std::make_unique<Random>(seed)),
+      clock_offset_(random_->draw_duration(10s, 1000h)),
+      clock_drift_((2 * random_->draw_fraction() - 1) * options.max_clock_drift),
+      environment_{*this, [this] { return random_->draw_bits(); },
+                   [this](LogLevel level, const std::string& text) { write_log(level, text); }} {
+  domain.receive = [this](const PacketBatch& batch) { receive_batch(batch); };
+}
+
+void Node::kill() {
+  process_.reset();
+  ++kill_count_;
+  for (const TransferId group : std::exchange(groups_, {})) network_.change_membership(get_index(), group, -1);
+  deadline_ = kInfiniteFuture;
+  is_paused_ = is_send_blocked_ = false;
+  deferred_callbacks_.clear();
+  buffered_byte_count_ = 0;
+}
+
+void Node::resume() {
+  if (!std::exchange(is_paused_, false)) return;
+  buffered_byte_count_ = 0;
+  // A process may be stopped just before it polls, and then sees the new time before the buffered packets.
+  if (random_->draw_boolean(0.5)) poll_process();
+  for (const Callback& callback : std::exchange(deferred_callbacks_, {})) callback();
+  set_deadline(get_virtual_time());
+}
+
+void Node::schedule(TimePoint time, Callback callback) {
+  shard_.schedule(time, [this, kill_count = kill_count_, callback = std::move(callback)]() mutable {
+    if (kill_count != kill_count_) return;
+    if (is_paused_) return deferred_callbacks_.push_back(std::move(callback));
+    callback();
+    request_poll();
+  });
+}
+
+TimePoint Node::get_local_time() const {
+  const TimePoint now = get_virtual_time();
+  return now + clock_offset_ + scale_duration(now.time_since_epoch(), clock_drift_);
+}
+
+void Node::write_log(LogLevel level, std::string_view text) const {
+  if (options_.log_level && level >= *options_.log_level) print_line(text);
+}
+
+void Node::print_line(std::string_view text) const {
+  fmt::print(stderr, "{:11.6f} {}: {}\n", to_seconds(get_virtual_time()), name_, text);
+}
+
+void Node::trace_batch(std::string_view direction, const PacketBatch& batch) const {
+  if (options_.traced_nodes.empty() || !options_.traced_nodes.contains(get_index())) return;
+  print_line(fmt::format("{} {}", direction, format_batch(batch)));
+}
+
+void Node::request_poll() { set_deadline(std::min(deadline_, get_virtual_time() + options_.wakeup_latency)); }
+
+void Node::set_deadline(TimePoint deadline) {
+  deadline_ = std::max(deadline, get_virtual_time());
+  if (!timer_times_.empty() && timer_times_.back() <= deadline_) return;
+  timer_times_.push_back(deadline_);
+  shard_.schedule(deadline_, [this] { handle_timer(); });
+}
+
+void Node::handle_timer() {
+  timer_times_.pop_back();
+  if (!process_ || is_paused_) return;
+  if (deadline_ > get_virtual_time()) return set_deadline(deadline_);
+  poll_process();
+}
+
+void Node::poll_process() {
+  const TimePoint local_time = get_local_time();
+  const Duration timeout = std::min<Duration>(process_->poll(local_time) - local_time, 24h);
+  ++counters_.polls;
+  if (timeout <= 0ns) ++counters_.busy_polls;
+  // The extra microsecond covers rounding, so that the local clock has passed the deadline at the next poll.
+  const Duration virtual_timeout = scale_duration(timeout, 1 / (1 + clock_drift_)) + 1us;
+  set_deadline(get_virtual_time() + std::max(virtual_timeout, options_.wakeup_latency));
+}
+
+void Node::receive_batch(const PacketBatch& batch) {
+  if (!process_) return;
+  if (!is_paused_) {
+    dispatch_batch(batch);
+    request_poll();
+  } else if (buffered_byte_count_ < options_.receive_buffer_size) {
+    buffered_byte_count_ += batch.get_wire_sizes().get_prefix_size(batch.count);
+    deferred_callbacks_.push_back([this, batch] { dispatch_batch(batch); });
+  }
+}
+
+void Node::dispatch_batch(const PacketBatch& batch) {
+  trace_batch("receive", batch);
+  counters_.packets_received += batch.count;
+  if (const auto* message = std::get_if<Message>(&batch.transmission->content)) {
+    ++counters_.messages_received;
+    return process_->handle_message(*message, batch.transmission->source_address, get_local_time());
+  }
+  const auto& run = std::get<DataRun>(batch.transmission->content);
+  const uint64_t run_offset = uint64_t{batch.first_index} * run.payload_size;
+  const uint64_t size = std::min(uint64_t{batch.count} * run.payload_size, run.size - run_offset);
+  DataHeader header = run.header;
+  header.offset += run_offset;
+  header.timestamp += batch.first_index + batch.count - 1;
+  const ByteView payload = run.payload.empty() ? ByteView() : ByteView(run.payload).subspan(run_offset, size);
+  process_->handle_data(header, size, payload, get_local_time());
+}
+
+void Node::send_message(const Destination& destination, const Message& message) {
+  thread_local Bytes plaintext;
+  plaintext.clear();
+  Encoder{plaintext}(message);
+  auto transmission = std::make_shared<Transmission>();
+  transmission->wire_sizes = {1, static_cast<uint32_t>(plaintext.size()) + kWireOverhead};
+  transmission->content = options_.has_real_payloads ? decode<Message>(plaintext).value() : message;
+  send_transmission(destination, std::move(transmission));
+}
+
+bool Node::send_data(const Destination& destination, const DataHeader& header, uint64_t size, uint32_t payload_size,
+                     LogReader& log) {
+  TREECAST_CHECK(size > 0 && log.get_available().contains({header.offset, header.offset + size}));
+  const LinkModel& uplink = domain_.parent->uplink.model;
+  const Duration queue_delay = uplink.get_queue_delay(get_virtual_time());
+  if (uplink.get_parameters().rate.get_byte_count(queue_delay) > options_.send_buffer_size) {
+    // Linux reports a socket as writable once half of its buffer is free.
+    if (!std::exchange(is_send_blocked_, true)) {
+      schedule(get_virtual_time() + queue_delay / 2, [this] { is_send_blocked_ = false; });
+    }
+    return false;
+  }
+
+  auto transmission = std::make_shared<Transmission>();
+  DataRun& run = transmission->content.emplace<DataRun>(DataRun{header, size, payload_size});
+  if (options_.has_real_payloads) {
+    run.payload.resize(size);
+    log.read(header.offset, run.payload);
+    std::array<uint8_t, kDataHeaderSize + 1> plaintext{};
+    encode_data_header(header, std::span(plaintext).first<kDataHeaderSize>());
+    run.header = decode_data_header(plaintext).value();
+  }
+  constexpr uint32_t kPacketOverhead = kWireOverhead + kDataHeaderSize;
+  const auto packet_count = static_cast<uint32_t>((size - 1) / payload_size + 1);
+  const auto last_payload_size = static_cast<uint32_t>((size - 1) % payload_size + 1);
+  transmission->wire_sizes = {packet_count, payload_size + kPacketOverhead, last_payload_size + kPacketOverhead};
+  send_transmission(destination, std::move(transmission));
+  return true;
+}
+
+void Node::send_transmission(const Destination& destination, std::shared_ptr<Transmission> transmission) {
+  transmission->source = get_index();
+  transmission->source_address = address_;
+  transmission->scope = destination.scope;
+  if (destination.scope == Destination::Scope::kUnicast) {
+    transmission->destination = network_.find_node(destination.address).value();
+  } else {
+    TREECAST_CHECK(destination.announcement->group.kind != GroupKind::kNone);
+    transmission->group = destination.announcement->transfer.id;
+  }
+  for (const auto& filter : options_.send_filters) {
+    if (!filter(*transmission)) return;
+  }
+  const PacketRun& wire_sizes = transmission->wire_sizes;
+  counters_.wire_bytes_sent += wire_sizes.get_prefix_size(wire_sizes.count);
+  if (const auto* message = std::get_if<Message>(&transmission->content))
+    ++counters_.messages_sent[message->body.index()];
+  trace_batch("send", {transmission, 0, wire_sizes.count});
+  network_.send(std::move(transmission));
+}
+
+void Node::join_group(const Announcement& announcement) {
+  TREECAST_CHECK(groups_.insert(announcement.transfer.id).second);
+  network_.change_membership(get_index(), announcement.transfer.id, 1);
+}
+
+void Node::leave_group(const Announcement& announcement) {
+  TREECAST_CHECK(groups_.erase(announcement.transfer.id) == 1);
+  network_.change_membership(get_index(), announcement.transfer.id, -1);
+}
+
+}  // namespace treecast::sim

@@ -1,0 +1,128 @@
+#pragma once
+
+#include <set>
+
+#include "protocol/environment.h"
+#include "sim/core/network.h"
+
+namespace treecast::sim {
+
+/// What runs on a node between a start and a kill. Times are those of the node's own clock.
+class Process {
+ public:
+  virtual ~Process() = default;
+
+  virtual void handle_message(const Message& message, const Address& source_address, TimePoint now) = 0;
+  virtual void handle_data(const DataHeader& /*header*/, uint64_t /*size*/, ByteView /*payload*/, TimePoint /*now*/) {}
+  /// Returns the next deadline.
+  virtual TimePoint poll(TimePoint now) = 0;
+};
+
+/// Shared by all nodes. May be changed between runs of the scheduler.
+struct NodeOptions {
+  /// Data packets carry bytes, and messages pass through encode() and decode().
+  bool has_real_payloads = false;
+  uint64_t receive_buffer_size = 4 * kMiB;  ///< Holds the packets that arrive during a pause.
+  uint64_t send_buffer_size = 4 * kMiB;     ///< send_data() fails while the host's uplink queues more than this.
+  Duration wakeup_latency = 20us;           ///< From a datagram or a completion to the poll that follows it.
+  double max_clock_drift = 50e-6;
+  std::optional<LogLevel> log_level;  ///< Lines at or above this level go to stderr.
+  std::set<NodeIndex> traced_nodes;   ///< The packets that these nodes send and receive go to stderr.
+  /// Called for each transmission before it is sent. May change it, and drops it by returning false.
+  std::vector<std::function<bool(Transmission&)>> send_filters;
+};
+
+/// Totals over all processes of a node.
+struct NodeCounters {
+  uint64_t packets_received = 0;
+  uint64_t messages_received = 0;
+  uint64_t wire_bytes_sent = 0;
+  uint64_t polls = 0;
+  uint64_t busy_polls = 0;  ///< Polls that returned a deadline that had already passed.
+  std::array<uint64_t, std::variant_size_v<MessageBody>> messages_sent{};  ///< By index in MessageBody.
+};
+
+/// A socket, a clock and an event loop, for one process at a time.
+class Node final : private Transport {
+ public:
+  Node(Network& network, Domain& domain, std::string name, const Address& address, const NodeOptions& options,
+       uint64_t seed);
+  Node(const Node&) = delete;
+  ~Node() override { kill(); }
+
+  /// Kills the current process and starts a T, constructed from this node and `arguments`.
+  template <typename T, typename... Arguments>
+  T& start(Arguments&&... arguments) {
+    kill();
+    process_ = std::make_unique<T>(*this, std::forward<Arguments>(arguments)...);
+    request_poll();
+    return *get_process<T>();
+  }
+  /// Destroys the process, if any, and cancels its callbacks.
+  void kill();
+  void pause() { is_paused_ = is_started(); }
+  void resume();
+  bool is_started() const { return process_ != nullptr; }
+  bool is_paused() const { return is_paused_; }
+  /// Returns nullptr unless a T is started.
+  template <typename T>
+  T* get_process() const {
+    return dynamic_cast<T*>(process_.get());
+  }
+
+  /// Runs `callback` in the current process at the virtual time `time`, or after a pause, and then polls.
+  void schedule(TimePoint time, Callback callback);
+  /// Passes packets to the process, as the network does.
+  void receive_batch(const PacketBatch& batch);
+  void write_log(LogLevel level, std::string_view text) const;
+
+  NodeIndex get_index() const { return domain_.nodes.begin; }
+  const std::string& get_name() const { return name_; }
+  const Address& get_address() const { return address_; }
+  TimePoint get_virtual_time() const { return shard_.get_time(); }
+  /// The virtual time with this node's offset and drift.
+  TimePoint get_local_time() const;
+  Environment& get_environment() { return environment_; }
+  Random& get_random() { return *random_; }
+  const NodeCounters& get_counters() const { return counters_; }
+
+ private:
+  void send_message(const Destination& destination, const Message& message) override;
+  bool send_data(const Destination& destination, const DataHeader& header, uint64_t size, uint32_t payload_size,
+                 LogReader& log) override;
+  void join_group(const Announcement& announcement) override;
+  void leave_group(const Announcement& announcement) override;
+
+  void send_transmission(const Destination& destination, std::shared_ptr<Transmission> transmission);
+  void dispatch_batch(const PacketBatch& batch);
+  void trace_batch(std::string_view direction, const PacketBatch& batch) const;
+  void print_line(std::string_view text) const;
+  void request_poll();
+  void set_deadline(TimePoint deadline);
+  void handle_timer();
+  void poll_process();
+
+  Network& network_;
+  Domain& domain_;
+  Shard& shard_;
+  const NodeOptions& options_;
+  std::string name_;
+  Address address_;
+  std::unique_ptr<Random> random_;  ///< On the heap, because its 2.5 kB are rarely used.
+  Duration clock_offset_;
+  double clock_drift_;
+  Environment environment_;
+  NodeCounters counters_;
+
+  std::unique_ptr<Process> process_;
+  uint64_t kill_count_ = 0;
+  TimePoint deadline_ = kInfiniteFuture;  ///< Of the next poll, in virtual time.
+  std::vector<TimePoint> timer_times_;    ///< Of the pending timer events, descending.
+  std::set<TransferId> groups_;
+  bool is_paused_ = false;
+  bool is_send_blocked_ = false;
+  std::vector<Callback> deferred_callbacks_;
+  uint64_t buffered_byte_count_ = 0;
+};
+
+}  // namespace treecast::sim

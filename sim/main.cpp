@@ -1,0 +1,21 @@
+#include <CLI/CLI.hpp>
+#include <iostream>
+
+#include "sim/scale/run_command.h"
+
+int main(int argc, char** argv) {
+  constexpr int kUsageExitCode = 2;
+  CLI::App application("Runs treecast's protocol in virtual time.");
+  application.require_subcommand(1);
+  int exit_code = 0;
+  treecast::sim::add_run_command(application, exit_code);
+  try {
+    application.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return application.exit(error) == 0 ? 0 : kUsageExitCode;
+  } catch (const std::exception& error) {
+    std::cerr << "treecast-sim: " << error.what() << "\n";
+    return kUsageExitCode;
+  }
+  return exit_code;
+}

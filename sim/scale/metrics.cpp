@@ -1,0 +1,225 @@
+#include "sim/scale/metrics.h"
+
+#include "sim/core/trace.h"
+
+namespace treecast::sim {
+namespace {
+
+/// Rounds to four decimal places, to keep the output short. Returns 0 if `denominator` is 0.
+double divide(double numerator, double denominator) {
+  return denominator == 0 ? 0 : std::round(numerator / denominator * 1e4) / 1e4;
+}
+
+Json describe_distribution(std::vector<double> values) {
+  if (values.empty()) return Json::object();
+  std::sort(values.begin(), values.end());
+  return {{"p50", values[values.size() / 2]}, {"p99", values[values.size() * 99 / 100]}, {"max", values.back()}};
+}
+
+uint64_t sum_over_nodes(Cluster& cluster, const std::function<uint64_t(Node&)>& get_value) {
+  uint64_t sum = 0;
+  for (Node& node : cluster.get_nodes()) sum += get_value(node);
+  return sum;
+}
+
+uint64_t sum_counter(Cluster& cluster, uint64_t ProtocolCounters::*field) {
+  return sum_over_nodes(cluster, [&](Node& node) { return node.get_environment().counters.*field; });
+}
+
+uint64_t count_messages(Cluster& cluster, size_t body_index) {
+  return sum_over_nodes(cluster, [&](Node& node) { return node.get_counters().messages_sent[body_index]; });
+}
+
+}  // namespace
+
+Metrics::Metrics(VirtualTransfer& transfer)
+    : transfer_(transfer), cluster_(transfer.cluster), stalls_(transfer.disks.size()) {}
+
+void Metrics::add_sample() {
+  const uint64_t packet_count = cluster_.get_sender().get_counters().packets_received;
+  const VirtualSender* sender = transfer_.get_sender();
+  const bool is_sending = sender && !sender->get_verdict_time();
+  if (is_sending || packet_count > sender_packet_count_) {
+    sender_packet_rates_.push_back(divide(packet_count - sender_packet_count_, to_seconds(kSampleInterval)));
+  }
+  sender_packet_count_ = packet_count;
+
+  const TimePoint now = cluster_.get_time();
+  const Offset expected_end = is_sending ? transfer_.sender_disk.source_status.produced_end : 0;
+  for (MemberIndex member = 0; member < stalls_.size(); ++member) {
+    MemberStalls& stalls = stalls_[member];
+    const Offset durable_end = transfer_.disks[member].durable_end;
+    const Offset confirmed_end = sender ? sender->get_session().get_members()[member].confirmed_end : 0;
+    const Duration stall = std::max(stalls.durable.add_sample(now, durable_end, durable_end < expected_end),
+                                    stalls.confirmed.add_sample(now, confirmed_end, confirmed_end < expected_end));
+    if (stall <= stalls.longest) continue;
+    stalls.longest = stall;
+    stalls.longest_end_time = now;
+  }
+}
+
+Json Metrics::describe_progress() const {
+  Json row = {{"time_s", to_seconds(cluster_.get_time())}};
+  const VirtualSender* sender = transfer_.get_sender();
+  if (!sender) return row;
+  const SessionProgress progress = sender->get_session().get_progress();
+  const auto [slowest, fastest] =
+      std::minmax_element(transfer_.disks.begin(), transfer_.disks.end(),
+                          [](const auto& left, const auto& right) { return left.durable_end < right.durable_end; });
+  row.update({{"rate_mbit", std::lround(progress.rate.to_mbit())},
+              {"cause", to_string(progress.cause)},
+              {"limiting_member", progress.limiting_member ? Json(*progress.limiting_member) : Json()},
+              {"sent_end", progress.sent_end},
+              {"release_offset", progress.release_offset},
+              {"min_durable_end", slowest->durable_end},
+              {"max_durable_end", fastest->durable_end},
+              {"packets_received", sender_packet_count_}});
+  return row;
+}
+
+Json Metrics::build_result() const {
+  Json result = describe_verdict();
+  result.update({{"ejections", describe_ejections()},
+                 {"completion_s", describe_completion({})},
+                 {"survivor_completion_s", describe_completion(transfer_.faulted_nodes)},
+                 {"longest_survivor_stall", describe_longest_stall()},
+                 {"sender", describe_sender()},
+                 {"direct_feedback_model", model_direct_feedback()},
+                 {"busiest_head", describe_busiest_head()},
+                 {"links", describe_links()}});
+  result.update(describe_totals());
+  return result;
+}
+
+Json Metrics::describe_verdict() const {
+  const VirtualSender* sender = transfer_.get_sender();
+  const Verdict verdict = (sender ? sender->get_session().get_verdict() : std::nullopt)
+                              .value_or(Verdict{.failure = "no verdict within the time limit"});
+  return {{"is_delivered", verdict.is_delivered},
+          {"failure", verdict.failure},
+          {"t1_s", get_t1()},
+          {"verdict_s", divide(get_duration(), 1)},
+          {"verdict_over_t1", divide(get_duration(), get_t1())}};
+}
+
+Json Metrics::describe_ejections() const {
+  std::map<std::string, std::vector<MemberIndex>> members_by_reason;
+  uint32_t ejection_count = 0;
+  uint32_t survivor_count = 0;
+  for (const Notice& notice : transfer_.sender_disk.notices) {
+    if (!notice.reason) continue;
+    members_by_reason[std::string(to_string(*notice.reason))].push_back(notice.member);
+    ++ejection_count;
+    survivor_count += !transfer_.faulted_nodes.contains_value(notice.member);
+  }
+  return {{"count", ejection_count}, {"survivor_count", survivor_count}, {"members", members_by_reason}};
+}
+
+Json Metrics::describe_completion(const RangeSet& excluded_nodes) const {
+  std::vector<double> times;
+  uint32_t member_count = 0;
+  for (MemberIndex member = 0; member < transfer_.disks.size(); ++member) {
+    if (excluded_nodes.contains_value(member)) continue;
+    ++member_count;
+    if (const auto& time = transfer_.disks[member].completion_time) times.push_back(divide(to_seconds(*time), 1));
+  }
+  Json completion = describe_distribution(times);
+  completion["incomplete_count"] = member_count - times.size();
+  return completion;
+}
+
+Json Metrics::describe_longest_stall() const {
+  Json longest = {{"duration_s", 0}};
+  for (MemberIndex member = 0; member < stalls_.size(); ++member) {
+    const double seconds = to_seconds(stalls_[member].longest);
+    if (transfer_.faulted_nodes.contains_value(member) || seconds <= longest["duration_s"].get<double>()) continue;
+    longest = {{"duration_s", seconds}, {"member", member}, {"end_s", to_seconds(stalls_[member].longest_end_time)}};
+  }
+  return longest;
+}
+
+Json Metrics::describe_sender() const {
+  Node& sender = cluster_.get_sender();
+  Json packet_rates = describe_distribution(sender_packet_rates_);
+  packet_rates["mean"] = divide(sender_packet_count_, sender_packet_rates_.size() * to_seconds(kSampleInterval));
+  return {{"packets_received_per_s", packet_rates},
+          {"wire_bytes_sent_over_size", divide_by_content_size(sender.get_counters().wire_bytes_sent)},
+          {"share_of_repairs", divide(sender.get_environment().counters.repair_bytes_sent,
+                                      sum_counter(cluster_, &ProtocolCounters::repair_bytes_sent))}};
+}
+
+Json Metrics::model_direct_feedback() const {
+  const uint64_t report_count = count_messages(cluster_, MessageBody(Report{}).index());
+  const uint64_t request_count = count_messages(cluster_, MessageBody(Request{}).index());
+  const double seconds = to_seconds(cluster_.get_time());
+  return {{"reports_per_s", divide(report_count, seconds)}, {"requests_per_s", divide(request_count, seconds)}};
+}
+
+Json Metrics::describe_busiest_head() const {
+  uint64_t wire_byte_count = 0;
+  uint64_t message_count = 0;
+  for (MemberIndex member = 0; member < cluster_.get_receiver_count(); ++member) {
+    const NodeCounters& counters = cluster_.get_node(member).get_counters();
+    wire_byte_count = std::max(wire_byte_count, counters.wire_bytes_sent);
+    message_count = std::max(message_count, counters.messages_received);
+  }
+  return {{"wire_bytes_sent_over_size", divide_by_content_size(wire_byte_count)},
+          {"messages_received_per_s", divide(message_count, to_seconds(cluster_.get_time()))}};
+}
+
+Json Metrics::describe_links() const {
+  Json links;
+  for (uint32_t number = 0; number < transfer_.options.cluster.site_count; ++number) {
+    links["site_input_over_size"].push_back(
+        divide_by_content_size(cluster_.get_site(number).downlink.counters.offered_bytes));
+  }
+  for (const auto& [name, level] : {std::pair{"site", Level::kSite}, {"rack", Level::kRack}, {"host", Level::kHost}}) {
+    uint64_t input_count = 0;
+    uint64_t output_count = 0;
+    for (const Domain& domain : cluster_.get_network().get_domains(level)) {
+      input_count += domain.downlink.counters.overflow_packets;
+      output_count += domain.uplink.counters.overflow_packets;
+    }
+    links["input_overflow_packets"][name] = input_count;
+    links["output_overflow_packets"][name] = output_count;
+  }
+  return links;
+}
+
+Json Metrics::describe_totals() const {
+  Json totals = {{"duplicate_fraction", divide(sum_counter(cluster_, &ProtocolCounters::duplicate_bytes_received),
+                                               sum_counter(cluster_, &ProtocolCounters::payload_bytes_received))}};
+  for (const CounterDescriptor& counter : kProtocolCounterDescriptors) {
+    totals["counters"][std::string(counter.name)] = sum_counter(cluster_, counter.field);
+  }
+  for (size_t index = 0; index < std::variant_size_v<MessageBody>; ++index) {
+    totals["messages_sent"][get_message_name(index)] = count_messages(cluster_, index);
+  }
+  totals["simulator"] = {
+      {"virtual_time_s", to_seconds(cluster_.get_time())},
+      {"events", cluster_.get_scheduler().get_event_count()},
+      {"polls", sum_over_nodes(cluster_, [](Node& node) { return node.get_counters().polls; })},
+      {"busy_polls", sum_over_nodes(cluster_, [](Node& node) { return node.get_counters().busy_polls; })}};
+  return totals;
+}
+
+double Metrics::get_t1() const {
+  const VirtualTransferOptions& options = transfer_.options;
+  const ClusterOptions& cluster = options.cluster;
+  const Rate bottleneck =
+      std::min({cluster.host_link.rate, cluster.sender_rate.value_or(kUnlimitedRate), cluster.rack_rate,
+                cluster.site_count > 1 ? cluster.site_rate : kUnlimitedRate, options.sender.announcement.max_rate,
+                options.sender.stream_rate.value_or(kUnlimitedRate)});
+  return to_seconds(bottleneck.get_transmission_time(options.content_size));
+}
+
+double Metrics::get_duration() const {
+  const VirtualSender* sender = transfer_.get_sender();
+  return to_seconds((sender ? sender->get_verdict_time() : std::nullopt).value_or(cluster_.get_time()));
+}
+
+double Metrics::divide_by_content_size(uint64_t byte_count) const {
+  return divide(byte_count, transfer_.options.content_size);
+}
+
+}  // namespace treecast::sim

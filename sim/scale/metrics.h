@@ -1,0 +1,54 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "sim/core/stall_meter.h"
+#include "sim/scale/virtual_transfer.h"
+
+namespace treecast::sim {
+
+using Json = nlohmann::ordered_json;
+
+/// Samples a transfer while it runs, and builds the result that docs/simulator.md describes.
+class Metrics {
+ public:
+  static constexpr Duration kSampleInterval = 100ms;
+
+  explicit Metrics(VirtualTransfer& transfer);
+
+  /// Call every kSampleInterval.
+  void add_sample();
+  /// One row of the time series.
+  Json describe_progress() const;
+  Json build_result() const;
+
+ private:
+  struct MemberStalls {
+    StallMeter durable;
+    StallMeter confirmed;
+    Duration longest{};
+    TimePoint longest_end_time;
+  };
+
+  Json describe_verdict() const;
+  Json describe_ejections() const;
+  Json describe_completion(const RangeSet& excluded_nodes) const;
+  Json describe_longest_stall() const;
+  Json describe_sender() const;
+  Json describe_busiest_head() const;
+  Json describe_links() const;
+  Json describe_totals() const;
+  Json model_direct_feedback() const;
+  double get_t1() const;
+  /// Seconds until the verdict, or until now if there is none.
+  double get_duration() const;
+  double divide_by_content_size(uint64_t byte_count) const;
+
+  VirtualTransfer& transfer_;
+  Cluster& cluster_;
+  std::vector<MemberStalls> stalls_;
+  uint64_t sender_packet_count_ = 0;
+  std::vector<double> sender_packet_rates_;  ///< One per sample.
+};
+
+}  // namespace treecast::sim

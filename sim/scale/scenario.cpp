@@ -1,0 +1,48 @@
+#include "sim/scale/scenario.h"
+
+#include <iostream>
+
+#include "sim/scale/named_fault.h"
+
+namespace treecast::sim {
+namespace {
+
+bool is_finished(VirtualTransfer& transfer, Duration catch_up_time) {
+  const VirtualSender* sender = transfer.get_sender();
+  if (!sender || !sender->get_session().is_finished()) return false;
+  return transfer.cluster.get_time() >= *sender->get_verdict_time() + catch_up_time ||
+         std::all_of(transfer.disks.begin(), transfer.disks.end(),
+                     [](const VirtualDisk& disk) { return disk.completion_time.has_value(); });
+}
+
+}  // namespace
+
+Json run_scenario(const Scenario& scenario) {
+  VirtualTransfer transfer(scenario.transfer);
+  std::multimap<TimePoint, Callback> faults;
+  for (const std::string& text : scenario.faults) {
+    NamedFault fault = parse_fault(text, transfer);
+    faults.emplace(fault.time, std::move(fault.apply));
+  }
+
+  Metrics metrics(transfer);
+  Scheduler& scheduler = transfer.cluster.get_scheduler();
+  TimePoint series_time{};
+  while (scheduler.get_time() < TimePoint(scenario.time_limit) && !is_finished(transfer, scenario.catch_up_time)) {
+    const TimePoint sample_time = scheduler.get_time() + Metrics::kSampleInterval;
+    for (auto fault = faults.begin(); fault != faults.end() && fault->first < sample_time;
+         fault = faults.erase(fault)) {
+      scheduler.run_until(fault->first);
+      fault->second();
+    }
+    scheduler.run_until(sample_time);
+    metrics.add_sample();
+    if (scenario.series_interval > 0ns && sample_time >= series_time + scenario.series_interval) {
+      std::cerr << metrics.describe_progress().dump() + "\n";
+      series_time = sample_time;
+    }
+  }
+  return metrics.build_result();
+}
+
+}  // namespace treecast::sim

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "base/check.h"
+#include "protocol/log_store.h"
+
+namespace treecast::sim {
+
+/// The layout of a log without bytes: the roster, then frames of equal size.
+struct VirtualLog {
+  static constexpr Digest kDigest{1};
+
+  std::shared_ptr<const Topology> topology;
+  Offset roster_end = 0;
+  Offset end = 0;
+  uint64_t frame_size = 0;
+
+  /// The highest frame boundary at or below `offset`.
+  Offset round_down_to_frame(Offset offset) const {
+    if (offset >= end) return end;
+    return offset < roster_end ? 0 : offset - (offset - roster_end) % frame_size;
+  }
+};
+
+/// The LogReader part of `Interface` for virtual payloads. Reads never wait, and nothing is reusable.
+template <typename Interface>
+class VirtualLogReader : public Interface {
+ public:
+  const RangeSet& get_available() const override { return available_; }
+  const RangeSet& get_reusable() const override { return reusable_; }
+  bool prefetch(Range range) override {
+    TREECAST_CHECK(available_.contains(range));
+    return true;
+  }
+  void read(Offset, MutableByteView output) override { std::fill(output.begin(), output.end(), 0); }
+  void set_cache_begin(Offset) override {}
+  void release(Offset) override {}
+
+ protected:
+  RangeSet available_;
+
+ private:
+  RangeSet reusable_;
+};
+
+}  // namespace treecast::sim

@@ -1,0 +1,96 @@
+#include "sim/scale/virtual_receiver.h"
+
+#include <utility>
+
+namespace treecast::sim {
+namespace {
+
+/// Writes whole frames in order at the disk's rate, and syncs them. Stored bytes need no re-verification.
+class VirtualReplica final : public VirtualLogReader<Replica> {
+ public:
+  VirtualReplica(Node& node, const VirtualLog& log, VirtualDisk& disk) : node_(node), log_(log), disk_(disk) {
+    schedule(disk.sync_latency, [this] {
+      status_.is_open = true;
+      available_.insert({0, disk_.durable_end});
+      finish_write(disk_.durable_end);
+      finish_sync(disk_.durable_end);
+    });
+  }
+
+  const ReplicaStatus& get_status() const override { return status_; }
+  const RangeSet& get_received() const override { return available_; }
+  uint64_t write(Range range, ByteView) override {
+    TREECAST_CHECK(status_.is_open && range.end <= log_.end);
+    const uint64_t new_byte_count = available_.insert(range);
+    start_write();
+    return new_byte_count;
+  }
+  void skip(Range range) override { status_.literal_end = std::max(status_.literal_end, range.end); }
+  void save_announcement(const Signed<Announcement>& announcement) override {
+    disk_.transfer->announcement = announcement;
+  }
+  void save_notice(const Signed<Notice>& notice) override { disk_.transfer->notice = notice; }
+
+ private:
+  void schedule(Duration delay, auto callback) {
+    node_.schedule(node_.get_virtual_time() + delay, [lifetime = std::weak_ptr(lifetime_), callback] {
+      if (!lifetime.expired()) callback();
+    });
+  }
+
+  void start_write() {
+    if (is_writing_) return;
+    const Offset begin = status_.consumed_end;
+    const Offset frame_end = begin == 0 ? log_.roster_end : std::min(begin + log_.frame_size, log_.end);
+    if (frame_end == begin || !available_.contains({begin, frame_end})) return;
+    is_writing_ = true;
+    schedule(disk_.write_rate.get_transmission_time(frame_end - begin), [this, frame_end] { finish_write(frame_end); });
+  }
+
+  void finish_write(Offset end) {
+    is_writing_ = false;
+    status_.consumed_end = end;
+    if (!status_.topology && end >= log_.roster_end) status_.topology = log_.topology;
+    start_write();
+    if (end == log_.end) return start_sync();
+    if (std::exchange(is_sync_scheduled_, true)) return;
+    schedule(std::max(last_sync_time_ + disk_.sync_interval - node_.get_virtual_time(), 0ns), [this] { start_sync(); });
+  }
+
+  void start_sync() {
+    is_sync_scheduled_ = false;
+    last_sync_time_ = node_.get_virtual_time();
+    schedule(disk_.sync_latency, [this, end = status_.consumed_end] { finish_sync(end); });
+  }
+
+  void finish_sync(Offset end) {
+    status_.durable_end = disk_.durable_end = end;
+    status_.durable_content_size = Range{log_.roster_end, end}.size();
+    if (end < log_.end) return;
+    status_.published_digest = VirtualLog::kDigest;
+    if (!disk_.completion_time) disk_.completion_time = node_.get_virtual_time();
+  }
+
+  Node& node_;
+  const VirtualLog& log_;
+  VirtualDisk& disk_;
+  ReplicaStatus status_;
+  bool is_writing_ = false;
+  bool is_sync_scheduled_ = false;
+  TimePoint last_sync_time_ = kInfinitePast;
+  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+};
+
+}  // namespace
+
+std::vector<StoredTransfer> VirtualStorage::load_transfers() {
+  return disk_.transfer ? std::vector{*disk_.transfer} : std::vector<StoredTransfer>();
+}
+
+std::unique_ptr<Replica> VirtualStorage::open_replica(const Signed<Announcement>& announcement) {
+  if (!disk_.transfer) disk_.transfer.emplace();
+  disk_.transfer->announcement = announcement;
+  return std::make_unique<VirtualReplica>(node_, log_, disk_);
+}
+
+}  // namespace treecast::sim

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "sim/core/receiver_process.h"
+#include "sim/scale/virtual_log.h"
+
+namespace treecast::sim {
+
+/// A receiver's disk speed, and its state that survives a restart.
+struct VirtualDisk {
+  Rate write_rate = Rate::from_mbit(5000);
+  Duration sync_latency = 5ms;
+  Duration sync_interval = 100ms;  ///< Between the starts of syncs, except for the last one.
+
+  std::optional<StoredTransfer> transfer;
+  Offset durable_end = 0;
+  std::optional<TimePoint> completion_time;
+};
+
+/// Storage for one transfer with virtual payloads.
+class VirtualStorage final : public ReplicaStore {
+ public:
+  VirtualStorage(Node& node, const VirtualLog& log, VirtualDisk& disk) : node_(node), log_(log), disk_(disk) {}
+
+  std::vector<StoredTransfer> load_transfers() override;
+  std::unique_ptr<Replica> open_replica(const Signed<Announcement>& announcement) override;
+
+  ReplicaStore& get_store() { return *this; }
+  TimePoint poll(TimePoint) { return kInfiniteFuture; }
+
+ private:
+  Node& node_;
+  const VirtualLog& log_;
+  VirtualDisk& disk_;
+};
+
+using VirtualReceiver = ReceiverProcess<VirtualStorage>;
+
+}  // namespace treecast::sim

@@ -1,0 +1,84 @@
+#include "sim/scale/virtual_sender.h"
+
+namespace treecast::sim {
+namespace {
+
+constexpr TransferId kTransferId = 0x1122334455667788;
+constexpr Duration kJournalLatency = 5ms;
+
+Announcement build_announcement(Cluster& cluster, const VirtualLog& log, const VirtualSenderOptions& options,
+                                uint64_t generation) {
+  Announcement announcement = options.announcement;
+  announcement.transfer = {.id = kTransferId,
+                           .kind = options.stream_rate ? TransferKind::kStream : TransferKind::kDataset,
+                           .name = "simulated",
+                           .version = "1",
+                           .plan = cluster.get_options().plan,
+                           .roster_end = log.roster_end};
+  announcement.generation = generation;
+  return cluster.complete_announcement(announcement, cluster.get_sender());
+}
+
+}  // namespace
+
+VirtualSource::VirtualSource(Node& node, const VirtualLog& log, const VirtualSenderOptions& options,
+                             SourceStatus& status)
+    : node_(node), log_(log), options_(options), status_(status) {
+  extend_log(log.roster_end);
+  if (options.stream_rate) produce_stream_frame();
+}
+
+void VirtualSource::set_read_ahead_end(Offset offset) {
+  if (options_.stream_rate || status_.produced_end >= std::min(offset, log_.end)) return;
+  node_.schedule(node_.get_virtual_time(), [this, offset] { extend_log(offset + log_.frame_size - 1); });
+}
+
+void VirtualSource::release(Offset offset) {
+  if (!options_.stream_rate) return;
+  TREECAST_CHECK(offset >= status_.release_offset);
+  status_.release_offset = offset;
+  available_.erase({log_.roster_end, offset});
+  update_buffer_usage();
+}
+
+void VirtualSource::produce_stream_frame() {
+  if (status_.buffer_usage < 1) extend_log(status_.produced_end + log_.frame_size);
+  if (status_.final_digest) return;
+  node_.schedule(node_.get_virtual_time() + options_.stream_rate->get_transmission_time(log_.frame_size),
+                 [this] { produce_stream_frame(); });
+}
+
+void VirtualSource::extend_log(Offset end) {
+  status_.produced_end = std::max(status_.produced_end, log_.round_down_to_frame(end));
+  available_ = {{0, log_.roster_end}, {status_.release_offset, status_.produced_end}};
+  if (status_.produced_end == log_.end) status_.final_digest = VirtualLog::kDigest;
+  if (options_.stream_rate) update_buffer_usage();
+}
+
+void VirtualSource::update_buffer_usage() {
+  const auto unreleased_size = static_cast<double>(status_.produced_end - status_.release_offset);
+  status_.buffer_usage = std::min(1.0, unreleased_size / static_cast<double>(options_.stream_buffer_size));
+}
+
+VirtualSender::VirtualSender(Node& node, Cluster& cluster, const VirtualLog& log, const VirtualSenderOptions& options,
+                             VirtualSenderDisk& disk)
+    : node_(node),
+      disk_(disk),
+      source_(node, log, options, disk.source_status),
+      session_(node.get_environment(),
+               {build_announcement(cluster, log, options, ++disk.generation), options.policy, log.topology,
+                cluster.get_signer(), source_, *this},
+               node.get_local_time()) {}
+
+TimePoint VirtualSender::poll(TimePoint now) {
+  const TimePoint deadline = session_.is_finished() ? kInfiniteFuture : session_.poll(now);
+  session_.take_events();
+  if (!verdict_time_ && session_.get_verdict()) verdict_time_ = node_.get_virtual_time();
+  return deadline;
+}
+
+void VirtualSender::append(const Notice& notice) {
+  node_.schedule(node_.get_virtual_time() + kJournalLatency, [this, notice] { disk_.notices.push_back(notice); });
+}
+
+}  // namespace treecast::sim

@@ -1,0 +1,70 @@
+#pragma once
+
+#include "protocol/sender/sender_session.h"
+#include "sim/core/cluster.h"
+#include "sim/scale/virtual_log.h"
+
+namespace treecast::sim {
+
+struct VirtualSenderOptions {
+  Announcement announcement;  ///< The sender fills in the transfer, the generation and the addresses.
+  SenderPolicy policy;
+  std::optional<Rate> stream_rate;  ///< The producer's rate. Unset for a dataset.
+  uint64_t stream_buffer_size = 2'000'000'000;
+};
+
+/// The sender's state that survives a restart.
+struct VirtualSenderDisk {
+  uint64_t generation = 0;
+  SourceStatus source_status;
+  std::vector<Notice> notices;
+};
+
+/// A dataset that can be read at any rate, or a stream whose producer writes one frame at a time.
+class VirtualSource final : public VirtualLogReader<LogSource> {
+ public:
+  VirtualSource(Node& node, const VirtualLog& log, const VirtualSenderOptions& options, SourceStatus& status);
+
+  const SourceStatus& get_status() const override { return status_; }
+  void set_read_ahead_end(Offset offset) override;
+  void release(Offset offset) override;
+
+ private:
+  void produce_stream_frame();
+  void extend_log(Offset end);
+  void update_buffer_usage();
+
+  Node& node_;
+  const VirtualLog& log_;
+  const VirtualSenderOptions& options_;
+  SourceStatus& status_;
+};
+
+/// The production sender on a virtual source and journal.
+class VirtualSender final : public Process, private MembershipJournal {
+ public:
+  VirtualSender(Node& node, Cluster& cluster, const VirtualLog& log, const VirtualSenderOptions& options,
+                VirtualSenderDisk& disk);
+
+  void handle_message(const Message& message, const Address& source_address, TimePoint now) override {
+    if (!session_.is_finished()) session_.handle_message(message, source_address, now);
+  }
+  TimePoint poll(TimePoint now) override;
+
+  const SenderSession& get_session() const { return session_; }
+  /// In virtual time.
+  std::optional<TimePoint> get_verdict_time() const { return verdict_time_; }
+
+ private:
+  void append(const Notice& notice) override;
+  const std::vector<Notice>& get_durable_notices() const override { return disk_.notices; }
+  const std::optional<std::string>& get_error() const override { return disk_.source_status.error; }
+
+  Node& node_;
+  VirtualSenderDisk& disk_;
+  VirtualSource source_;
+  SenderSession session_;
+  std::optional<TimePoint> verdict_time_;
+};
+
+}  // namespace treecast::sim
