@@ -28,7 +28,9 @@ struct PublishedVersion {
 /// Protects a version from clean-up until it is destroyed.
 struct VersionHold {
   PublishedVersion version;
-  std::unique_ptr<File> lock;
+  std::unique_ptr<File> label_lock;
+  /// Keeps the directory that a job may be working in, should a new transfer of the same contents replace it.
+  std::unique_ptr<File> directory_lock;
 };
 
 /// The published versions in a data directory. Works from any process and thread, with or without a running
@@ -41,6 +43,8 @@ class Catalog {
   std::vector<std::string> list_datasets() const;
   /// In order of publication, damaged versions included.
   std::vector<PublishedVersion> list_versions(const std::string& name) const;
+  /// Returns a published version, damaged or not. Without a label, the current version.
+  std::optional<PublishedVersion> find_version(const std::string& name, const std::optional<std::string>& label) const;
   /// The job gate: returns the version if it is published and not damaged. Without a label, the current version.
   std::optional<PublishedVersion> find_usable_version(const std::string& name,
                                                       const std::optional<std::string>& label) const;

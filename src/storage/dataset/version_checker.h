@@ -1,6 +1,7 @@
 #pragma once
 
 #include "storage/dataset/catalog.h"
+#include "storage/dataset/content_tree.h"
 
 namespace treecast {
 
@@ -10,8 +11,6 @@ struct Damage {
 
   auto operator<=>(const Damage&) const = default;
 };
-
-class DatasetLog;
 
 /// Compares a published version with its manifest and chunk digests, which the version's checksum authenticates.
 /// Changes nothing: the caller passes any damage to Catalog::mark_damaged(). Unreadable data counts as damage.
@@ -27,9 +26,13 @@ class VersionChecker {
   std::vector<Damage> check_piece(size_t piece_index) const;
 
  private:
-  FileSystem& file_system_;
-  Path directory_;
-  std::shared_ptr<DatasetLog> log_;  ///< Null if the metadata is damaged.
+  /// Throws Error if the frame file does not match the version's record.
+  void load_metadata(FileSystem& file_system, const PublishedVersion& version);
+
+  std::unique_ptr<File> frame_file_;
+  std::optional<ContentTree> tree_;  ///< Unset if the metadata is damaged.
+  std::string metadata_error_;
+  std::vector<Range> pieces_;  ///< Ranges of the frame file that hold content headers.
 };
 
 }  // namespace treecast

@@ -36,6 +36,11 @@ void remove_recursively(FileSystem& file_system, const Path& path) {
   file_system.remove(path);
 }
 
+std::unique_ptr<File> try_lock_path(FileSystem& file_system, const Path& path, LockMode mode) {
+  std::unique_ptr<File> file = file_system.open_file(path, OpenMode::kRead);
+  return file->try_lock(mode) ? std::move(file) : nullptr;
+}
+
 std::optional<Bytes> read_file(FileSystem& file_system, const Path& path) {
   if (!file_system.get_status(path)) return std::nullopt;
   const std::unique_ptr<File> file = file_system.open_file(path, OpenMode::kRead);

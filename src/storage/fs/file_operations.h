@@ -11,6 +11,8 @@ namespace treecast {
 void create_directories(FileSystem& file_system, const Path& path);
 /// Removes `path` and everything below it, read-only directories included. Never follows a symbolic link.
 void remove_recursively(FileSystem& file_system, const Path& path);
+/// Locks an existing file or directory until the result is destroyed. Returns nullptr if another lock conflicts.
+std::unique_ptr<File> try_lock_path(FileSystem& file_system, const Path& path, LockMode mode);
 /// Returns nullopt if `path` does not exist.
 std::optional<Bytes> read_file(FileSystem& file_system, const Path& path);
 /// Replaces `path` atomically and durably, through the temporary file ".NAME.tmp" beside it.

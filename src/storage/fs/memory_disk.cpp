@@ -130,6 +130,10 @@ void MemoryDisk::sync_attributes(InodeNumber number) {
 
 void MemoryDisk::sync_entries(InodeNumber directory) {
   sync_operations([&](const EntryChange& change) { return change.directory == directory; });
+  // A symbolic link cannot be opened, so syncing its directory is the only way to sync it.
+  for (const auto& entry : inodes.at(directory).visible.entries) {
+    if (inodes.at(entry.second).type == FileType::kSymlink) sync_attributes(entry.second);
+  }
 }
 
 void MemoryDisk::sync_operations(const std::function<bool(const EntryChange&)>& is_selected) {

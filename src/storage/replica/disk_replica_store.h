@@ -4,18 +4,20 @@
 #include "base/time.h"
 #include "protocol/log_store.h"
 #include "storage/fs/file_system.h"
+#include "storage/replica/frame_writer.h"
+#include "storage/replica/transfer_records.h"
 
 namespace treecast {
 
-class ReplicaPipeline;
+class DiskReplica;
 
 struct ReplicaStoreOptions {
   Path data_directory;
   uint32_t kept_version_count = 2;              ///< Per dataset, the current version included. At least 1.
   uint64_t stream_spool_size = 16'000'000'000;  ///< Per stream.
-  /// Returns the topology for an encoded roster, or nullptr if it is malformed. Runs on an executor. Empty selects
-  /// decode_roster() and build_topology(); the simulator supplies one topology for all its nodes.
-  std::function<std::shared_ptr<const Topology>(ByteView roster, const PlanParameters& parameters)> load_topology;
+  /// Runs on an executor. Empty selects decode_roster() and build_topology(); the simulator supplies one topology
+  /// for all its nodes.
+  TopologyLoader load_topology;
 };
 
 /// A receiver's data directory. Used on the event loop only. The caller ensures that one process uses the directory.
@@ -28,19 +30,23 @@ class DiskReplicaStore final : public ReplicaStore {
   std::vector<StoredTransfer> load_transfers() override;
   std::unique_ptr<Replica> open_replica(const Signed<Announcement>& announcement) override;
 
-  /// Starts the syncs that are due and frees idle memory; without it, durable_end does not advance. Call it after
-  /// every poll of the protocol, and no later than the returned deadline. Cheap, and changes no ReplicaStatus.
+  /// Starts to verify and store the bytes written since the last call, starts the syncs that are due, and frees idle
+  /// memory. Call it after every poll of the protocol, and no later than the returned deadline. Cheap, and changes no
+  /// ReplicaStatus.
   TimePoint poll(TimePoint now);
   /// Looks, in the background, for marks left by Catalog::mark_damaged(), and re-verifies and repairs the replicas
   /// concerned. Call it about once a second.
   void check_damage_marks();
 
  private:
+  std::shared_ptr<FrameSink> create_sink(const TransferIdentity& transfer) const;
+
   FileSystem& file_system_;
   Executors executors_;
   Verifier verifier_;
   ReplicaStoreOptions options_;
-  std::vector<std::weak_ptr<ReplicaPipeline>> pipelines_;
+  TransferRecords records_;
+  std::vector<std::weak_ptr<DiskReplica>> replicas_;
 };
 
 }  // namespace treecast

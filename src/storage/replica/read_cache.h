@@ -32,6 +32,7 @@ class ReadCache {
   bool prefetch(Range range);
   /// Copies bytes for which prefetch() has just returned true.
   void read(Offset offset, MutableByteView output) const;
+  bool has_pending_loads() const { return pending_load_count_ > 0; }
   /// Frees all cached bytes and discards the results of pending loads.
   void clear();
 

@@ -1,0 +1,94 @@
+#include "storage/dataset/catalog.h"
+
+#include "storage/dataset/dataset_layout.h"
+#include "storage/fs/file_operations.h"
+
+namespace treecast {
+namespace {
+
+std::optional<std::string> read_current_label(FileSystem& file_system, const DatasetLayout& layout) {
+  const std::optional<FileStatus> status = file_system.get_status(layout.get_current_link());
+  if (!status || status->type != FileType::kSymlink) return std::nullopt;
+  const std::string target = file_system.read_symlink(layout.get_current_link());
+  const std::string label = Path(target).filename();
+  return is_valid_label(label) && target == DatasetLayout::get_link_target(label) ? std::optional(label) : std::nullopt;
+}
+
+}  // namespace
+
+Catalog::Catalog(FileSystem& file_system, Path data_directory)
+    : file_system_(file_system), data_directory_(std::move(data_directory)) {}
+
+std::vector<std::string> Catalog::list_datasets() const {
+  std::vector<std::string> names = file_system_.list_directory(DatasetLayout::get_datasets_directory(data_directory_));
+  std::erase_if(names, [](const std::string& name) { return !is_valid_label(name); });
+  return names;
+}
+
+std::vector<PublishedVersion> Catalog::list_versions(const std::string& name) const {
+  const DatasetLayout layout(data_directory_, name);
+  std::vector<PublishedVersion> versions;
+  for (const std::string& label : file_system_.list_directory(layout.get_versions_directory())) {
+    if (!is_valid_label(label)) continue;
+    if (std::optional<PublishedVersion> version = find_version(name, label)) versions.push_back(std::move(*version));
+  }
+  std::sort(versions.begin(), versions.end(), [](const PublishedVersion& left, const PublishedVersion& right) {
+    return left.record.sequence_number < right.record.sequence_number;
+  });
+  return versions;
+}
+
+std::optional<PublishedVersion> Catalog::find_version(const std::string& name,
+                                                      const std::optional<std::string>& label) const {
+  const DatasetLayout layout(data_directory_, name);
+  const std::optional<std::string> current_label = read_current_label(file_system_, layout);
+  if (!label && !current_label) return std::nullopt;
+  const std::string& selected_label = label ? *label : *current_label;
+  const Path directory = layout.get_version_directory(selected_label);
+  if (!file_system_.get_status(directory)) return std::nullopt;
+  const auto record = load_record<VersionRecord>(file_system_, layout.get_record_path(selected_label));
+  if (!record || record->transfer.version != selected_label) return std::nullopt;
+  return PublishedVersion{
+      .record = *record,
+      .directory = directory,
+      .is_current = selected_label == current_label,
+      .is_damaged = file_system_.get_status(layout.get_damage_mark_path(selected_label)).has_value(),
+      .is_hook_pending = file_system_.get_status(layout.get_hook_mark_path(selected_label)).has_value()};
+}
+
+std::optional<PublishedVersion> Catalog::find_usable_version(const std::string& name,
+                                                             const std::optional<std::string>& label) const {
+  const std::optional<PublishedVersion> version = find_version(name, label);
+  return version && !version->is_damaged ? version : std::nullopt;
+}
+
+std::optional<VersionHold> Catalog::hold_version(const std::string& name,
+                                                 const std::optional<std::string>& label) const {
+  std::optional<PublishedVersion> version = find_usable_version(name, label);
+  if (!version) return std::nullopt;
+  const std::string selected_label = version->record.transfer.version;
+  const Path label_directory = DatasetLayout(data_directory_, name).get_label_directory(selected_label);
+  std::unique_ptr<File> label_lock = try_lock_path(file_system_, label_directory, LockMode::kShared);
+  // Clean-up may have removed the version before the lock was taken.
+  version = find_usable_version(name, selected_label);
+  if (!label_lock || !version) return std::nullopt;
+  return VersionHold{*version, std::move(label_lock),
+                     try_lock_path(file_system_, version->directory, LockMode::kShared)};
+}
+
+// Each call extends the mark, so that a repair in progress can tell that new damage was reported.
+void Catalog::mark_damaged(const std::string& name, const std::string& label) const {
+  const Path path = DatasetLayout(data_directory_, name).get_damage_mark_path(label);
+  create_directories(file_system_, path.parent_path());
+  const std::unique_ptr<File> file = file_system_.open_file(path, OpenMode::kWrite);
+  file->resize(file->get_status().size + 1);
+  file_system_.sync_paths(std::array{path, path.parent_path()});
+}
+
+void Catalog::clear_pending_hook(const std::string& name, const std::string& label) const {
+  const Path path = DatasetLayout(data_directory_, name).get_hook_mark_path(label);
+  file_system_.remove(path);
+  file_system_.sync_directory(path.parent_path());
+}
+
+}  // namespace treecast

@@ -1,0 +1,162 @@
+#include "storage/dataset/content_tree.h"
+
+#include <set>
+#include <unordered_set>
+
+#include "storage/fs/file_operations.h"
+#include "storage/fs/io_error.h"
+
+namespace treecast {
+namespace {
+
+constexpr uint64_t kMinAllocatedFileSize = 256 * kKiB;
+
+FileType get_file_type(EntryType type) {
+  if (type == EntryType::kFile) return FileType::kRegular;
+  return type == EntryType::kDirectory ? FileType::kDirectory : FileType::kSymlink;
+}
+
+}  // namespace
+
+ContentTree::ContentTree(FileSystem& file_system, Path root, std::shared_ptr<const Manifest> manifest)
+    : file_system_(&file_system), root_(std::move(root)), manifest_(std::move(manifest)) {}
+
+std::vector<FileExtent> ContentTree::find_extents(Range content_range) const {
+  std::vector<FileExtent> extents;
+  for (Range rest = content_range.intersect({0, manifest_->get_content_size()}); !rest.empty();) {
+    const size_t index = manifest_->find_entry_index(rest.begin);
+    const ManifestEntry& entry = manifest_->entries[index];
+    extents.push_back({index, rest.begin - entry.content_offset, rest.intersect({0, entry.get_content_end()})});
+    rest.begin = entry.get_content_end();
+  }
+  return extents;
+}
+
+std::vector<Path> ContentTree::list_sync_paths(const RangeSet& entry_indexes) const {
+  std::vector<Path> paths;
+  std::set<std::string_view> directories;
+  for (const Range range : entry_indexes.get_ranges()) {
+    for (size_t index = range.begin; index < range.end; ++index) {
+      const ManifestEntry& entry = manifest_->entries[index];
+      if (entry.type == EntryType::kFile) paths.push_back(get_path(index));
+      if (entry.type == EntryType::kDirectory) directories.insert(entry.path);
+      const size_t separator = entry.path.rfind('/');
+      directories.emplace(entry.path.data(), separator == std::string::npos ? 0 : separator);
+    }
+  }
+  for (const std::string_view directory : directories) paths.push_back(root_ / directory);
+  return paths;
+}
+
+RangeSet ContentTree::read(uint64_t content_offset, MutableByteView output) const {
+  RangeSet unreadable{{0, output.size()}};
+  for (const FileExtent& extent : find_extents({content_offset, content_offset + output.size()})) {
+    const uint64_t begin = extent.content_range.begin - content_offset;
+    try {
+      const std::unique_ptr<File> file = file_system_->open_file(get_path(extent.entry_index), OpenMode::kRead);
+      unreadable.erase(
+          {begin, begin + file->read(extent.file_offset, output.subspan(begin, extent.content_range.size()))});
+    } catch (const Error&) {
+      // The extent stays in `unreadable`.
+    }
+  }
+  return unreadable;
+}
+
+std::optional<TreeDifference> ContentTree::compare_entry(const ManifestEntry& entry) const {
+  using Kind = TreeDifference::Kind;
+  const Path path = root_ / entry.path;
+  const std::optional<FileStatus> status = file_system_->get_status(path);
+  if (!status) return TreeDifference{Kind::kMissing, entry.path};
+  if (status->type != get_file_type(entry.type)) return TreeDifference{Kind::kWrongType, entry.path};
+  if (entry.type == EntryType::kSymlink && file_system_->read_symlink(path) != entry.link_target) {
+    return TreeDifference{Kind::kWrongTarget, entry.path};
+  }
+  if (entry.type != EntryType::kFile || status->size == entry.size) return std::nullopt;
+  return TreeDifference{status->size < entry.size ? Kind::kTooShort : Kind::kTooLong, entry.path, entry.size,
+                        status->size};
+}
+
+std::vector<TreeDifference> ContentTree::find_differences() const {
+  std::unordered_set<std::string_view> expected_paths;
+  for (const ManifestEntry& entry : manifest_->entries) expected_paths.insert(entry.path);
+  std::vector<TreeDifference> differences;
+  const auto add_extra_entries = [&](const std::string& prefix) {
+    for (const std::string& name : file_system_->list_directory(root_ / prefix)) {
+      if (!expected_paths.contains(prefix + name)) differences.push_back({TreeDifference::Kind::kExtra, prefix + name});
+    }
+  };
+  add_extra_entries("");
+  // A link that has replaced a directory must not be followed: it could lead out of the tree.
+  std::string skipped_prefix = "/";
+  for (const ManifestEntry& entry : manifest_->entries) {
+    if (entry.path.starts_with(skipped_prefix)) continue;
+    if (std::optional<TreeDifference> difference = compare_entry(entry)) {
+      differences.push_back(std::move(*difference));
+      skipped_prefix = entry.path + "/";
+    } else if (entry.type == EntryType::kDirectory) {
+      add_extra_entries(entry.path + "/");
+    }
+  }
+  return differences;
+}
+
+uint64_t ContentTree::remove_differences(const std::vector<TreeDifference>& differences) const {
+  using Kind = TreeDifference::Kind;
+  for (const TreeDifference& difference : differences) {
+    const Path path = root_ / difference.path;
+    add_permissions(path.parent_path(), 0700);
+    if (difference.kind == Kind::kTooLong) {
+      add_permissions(path, 0600);
+      file_system_->open_file(path, OpenMode::kWrite)->resize(difference.expected_size);
+    } else if (difference.kind != Kind::kTooShort) {
+      remove_recursively(*file_system_, path);
+    }
+  }
+  uint64_t missing_size = manifest_->get_content_size();
+  for (const ManifestEntry& entry : manifest_->entries) {
+    if (entry.size == 0) continue;
+    if (const auto status = file_system_->get_status(root_ / entry.path))
+      missing_size -= std::min(entry.size, status->size);
+  }
+  return missing_size;
+}
+
+void ContentTree::create_entries() const {
+  for (size_t index = 0; index < manifest_->entries.size(); ++index) {
+    const ManifestEntry& entry = manifest_->entries[index];
+    if ((entry.size > 0 && entry.size < kMinAllocatedFileSize) || !compare_entry(entry)) continue;
+    if (entry.type == EntryType::kFile) open_for_writing(index)->allocate(entry.size);
+    if (entry.type == EntryType::kDirectory) file_system_->create_directory(get_path(index));
+    if (entry.type == EntryType::kSymlink) file_system_->create_symlink(entry.link_target, get_path(index));
+  }
+}
+
+std::unique_ptr<File> ContentTree::open_for_writing(size_t entry_index) const {
+  const Path path = get_path(entry_index);
+  try {
+    return file_system_->open_file(path, OpenMode::kWrite);
+  } catch (const Error&) {
+    add_permissions(path, 0600);
+    return file_system_->open_file(path, OpenMode::kWrite);
+  }
+}
+
+void ContentTree::apply_attributes(size_t entry_index) const {
+  const ManifestEntry& entry = manifest_->entries[entry_index];
+  const Path path = get_path(entry_index);
+  const std::optional<FileStatus> status = file_system_->get_status(path);
+  if (!status) throw_io_error("set the attributes of", path, ENOENT);
+  const uint32_t mode = entry.mode | (entry.type == EntryType::kDirectory ? 0500 : 0400);
+  if (entry.type != EntryType::kSymlink && status->mode != mode) file_system_->set_mode(path, mode);
+  if (status->modification_time_ns != entry.modification_time_ns) {
+    file_system_->set_modification_time(path, entry.modification_time_ns);
+  }
+}
+
+void ContentTree::add_permissions(const Path& path, uint32_t mode) const {
+  const std::optional<FileStatus> status = file_system_->get_status(path);
+  if (status && (status->mode & mode) != mode) file_system_->set_mode(path, status->mode | mode);
+}
+
+}  // namespace treecast

@@ -1,0 +1,63 @@
+#pragma once
+
+#include "base/range_set.h"
+#include "storage/fs/file_system.h"
+#include "storage/log/manifest.h"
+
+namespace treecast {
+
+/// A difference between a directory tree and its manifest.
+struct TreeDifference {
+  enum class Kind : uint8_t { kMissing, kExtra, kWrongType, kWrongTarget, kTooShort, kTooLong };
+
+  Kind kind = Kind::kMissing;
+  std::string path;  ///< Relative to the root.
+  uint64_t expected_size = 0;
+  uint64_t actual_size = 0;
+};
+
+/// The part of one file that holds a range of the content.
+struct FileExtent {
+  size_t entry_index = 0;
+  uint64_t file_offset = 0;
+  Range content_range;
+};
+
+/// The directory tree that holds a manifest's entries. Cheap to copy, and thread-safe. Throws Error on I/O failures.
+class ContentTree {
+ public:
+  ContentTree(FileSystem& file_system, Path root, std::shared_ptr<const Manifest> manifest);
+
+  const Manifest& get_manifest() const { return *manifest_; }
+  Path get_path(size_t entry_index) const { return root_ / manifest_->entries[entry_index].path; }
+  /// Ignores the part of `content_range` that is beyond the content.
+  std::vector<FileExtent> find_extents(Range content_range) const;
+  /// The paths to sync so that the given entries are durable, provided that their ancestors are.
+  std::vector<Path> list_sync_paths(const RangeSet& entry_indexes) const;
+
+  /// Returns the ranges of `output`, counted from its start, that could not be read.
+  RangeSet read(uint64_t content_offset, MutableByteView output) const;
+  /// Omits the descendants of a directory that is missing or of another type. Does not compare attributes.
+  std::vector<TreeDifference> find_differences() const;
+
+  /// Removes extra and mismatched entries and the excess of long files, and makes their directories writable.
+  /// Returns the number of content bytes for which the tree has no space yet.
+  uint64_t remove_differences(const std::vector<TreeDifference>& differences) const;
+  /// Creates the missing directories, links and empty files, and allocates the large files. Small files are created
+  /// when they are written.
+  void create_entries() const;
+  /// Creates the file if it is missing, and makes it writable if it is not.
+  std::unique_ptr<File> open_for_writing(size_t entry_index) const;
+  /// Sets the entry's mode and modification time. The owner always keeps read access, to verify and serve the entry.
+  void apply_attributes(size_t entry_index) const;
+
+ private:
+  std::optional<TreeDifference> compare_entry(const ManifestEntry& entry) const;
+  void add_permissions(const Path& path, uint32_t mode) const;
+
+  FileSystem* file_system_;
+  Path root_;
+  std::shared_ptr<const Manifest> manifest_;
+};
+
+}  // namespace treecast

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include "storage/fs/file_system.h"
+#include "treecast/error.h"
+#include "wire/announcement.h"
+
+namespace treecast {
+
+/// The paths of one dataset in a data directory; see docs/disk-format.md. Throws UsageError for an invalid name or
+/// label, so no path leaves the directory.
+class DatasetLayout {
+ public:
+  DatasetLayout(const Path& data_directory, const std::string& name)
+      : root_(get_datasets_directory(data_directory) / validate_label("dataset name", name)) {}
+
+  static Path get_datasets_directory(const Path& data_directory) { return data_directory / "datasets"; }
+  const Path& get_root() const { return root_; }
+  Path get_current_link() const { return root_ / "current"; }
+  Path get_trash_directory() const { return root_ / "trash"; }
+
+  Path get_versions_directory() const { return root_ / "versions"; }
+  /// The target of the `current` link.
+  static std::string get_link_target(const std::string& label) {
+    return "versions/" + validate_label("version", label);
+  }
+  Path get_version_directory(const std::string& label) const { return root_ / get_link_target(label); }
+
+  Path get_labels_directory() const { return root_ / "labels"; }
+  Path get_label_directory(const std::string& label) const {
+    return get_labels_directory() / validate_label("version", label);
+  }
+  Path get_record_path(const std::string& label) const { return get_label_directory(label) / "record"; }
+  Path get_damage_mark_path(const std::string& label) const { return get_label_directory(label) / "damaged"; }
+  Path get_hook_mark_path(const std::string& label) const { return get_label_directory(label) / "hook-pending"; }
+
+  Path get_logs_directory() const { return root_ / "logs"; }
+  Path get_log_directory(TransferId id) const { return get_logs_directory() / fmt::format("{:016x}", id); }
+  static Path get_frame_file_path(const Path& log_directory) { return log_directory / "frames"; }
+  static Path get_staging_directory(const Path& log_directory) { return log_directory / "staging"; }
+
+ private:
+  static const std::string& validate_label(std::string_view parameter, const std::string& label) {
+    if (is_valid_label(label)) return label;
+    throw UsageError(
+        fmt::format("invalid {} \"{}\": expected 1 to {} characters of [A-Za-z0-9._:+-], the first alphanumeric",
+                    parameter, label, kMaxLabelSize));
+  }
+
+  Path root_;
+};
+
+}  // namespace treecast

@@ -1,0 +1,256 @@
+#include "storage/dataset/dataset_sink.h"
+
+#include <utility>
+
+#include "storage/fs/io_error.h"
+#include "storage/fs/pieces.h"
+#include "storage/log/trailer.h"
+
+namespace treecast {
+
+DatasetSink::DatasetSink(FileSystem& file_system, const Path& data_directory, const TransferIdentity& transfer,
+                         Verifier verifier, uint32_t kept_version_count)
+    : file_system_(file_system),
+      data_directory_(data_directory),
+      layout_(data_directory, transfer.name),
+      transfer_(transfer),
+      verifier_(std::move(verifier)),
+      kept_version_count_(kept_version_count),
+      frame_file_path_(DatasetLayout::get_frame_file_path(layout_.get_log_directory(transfer.id))),
+      publisher_(file_system, data_directory, transfer),
+      cleaner_(file_system, data_directory, transfer) {}
+
+StoredLog DatasetSink::open() {
+  const std::scoped_lock lock(location_mutex_, state_mutex_);
+  is_installed_ = publisher_.is_installed();
+  manifest_.reset();
+  write_state_ = {.record = {.transfer = transfer_}, .repaired_mark_size = publisher_.get_damage_mark_size()};
+  dirty_.entry_indexes.clear();
+  create_directories();
+  frame_file_ = file_system_.open_file(frame_file_path_, OpenMode::kWrite);
+  load_frame_index();
+  cleaner_.retire_logs(1);
+  bases_ = cleaner_.list_bases();
+
+  StoredLog log{.has_base = !bases_.empty()};
+  for (const FrameLocation& frame : frame_index_.find_frames()) log.stored.insert(frame.log_range);
+  const std::optional<VersionRecord> record = publisher_.load_version_record();
+  if (record && !log.stored.contains({0, record->log_size})) mark_damaged();
+  return log;
+}
+
+void DatasetSink::create_directories() {
+  std::vector<Path> chain{data_directory_, DatasetLayout::get_datasets_directory(data_directory_), layout_.get_root(),
+                          layout_.get_logs_directory(), layout_.get_log_directory(transfer_.id)};
+  for (const Path& directory : chain) file_system_.create_directory(directory);
+  file_system_.create_directory(layout_.get_versions_directory());
+  file_system_.create_directory(layout_.get_labels_directory());
+  if (!is_installed_) file_system_.create_directory(publisher_.get_staging_directory());
+  dirty_.directories = std::move(chain);
+}
+
+void DatasetSink::load_frame_index() {
+  frame_index_ = {};
+  scan_frame_file(*frame_file_,
+                  [&](const FrameHeader& header, ByteView) { frame_index_.insert(FrameLocation(header)); });
+  // The end of the last frame must be a true frame boundary.
+  while (!frame_index_.find_frames().empty() && !has_valid_signature(frame_index_.find_frames().back())) {
+    frame_index_.remove_last();
+  }
+}
+
+bool DatasetSink::has_valid_signature(const FrameLocation& location) const {
+  Bytes bytes(location.get_file_range().size());
+  frame_file_->read(location.get_file_range().begin, bytes);
+  return verify_frame_header(bytes, transfer_.id, location.log_range.begin, verifier_).has_value();
+}
+
+ContentTree DatasetSink::get_tree() const {
+  if (!manifest_) throw Error(fmt::format("the log of dataset {} has no manifest before its content", transfer_.name));
+  return {file_system_, is_installed_ ? publisher_.get_version_directory() : publisher_.get_staging_directory(),
+          manifest_};
+}
+
+FrameSink::WriteResult DatasetSink::write(const FrameHeader& header, std::span<const ByteView> pieces, Offset) {
+  mark_damaged();
+  if (header.kind == FrameKind::kContent) write_content(header, pieces);
+  const FrameLocation location(header);
+  const Range file_range = location.get_file_range();
+  Bytes metadata;
+  append_pieces(slice_pieces(pieces, {0, file_range.size()}), metadata);
+
+  const std::lock_guard lock(state_mutex_);
+  if (has_sync_failed_) throw Error(fmt::format("cannot write {} after a failed sync", frame_file_path_.string()));
+  dirty_.first_written_position = std::min(dirty_.first_written_position, file_range.begin);
+  frame_file_->write(file_range.begin, metadata);
+  frame_index_.insert(location);
+  return {};
+}
+
+void DatasetSink::write_content(const FrameHeader& header, std::span<const ByteView> pieces) {
+  const ContentTree tree = get_tree();
+  uint64_t position = header.get_header_size();
+  for (const FileExtent& extent : tree.find_extents({header.content_offset, header.get_content_end()})) {
+    if (!write_state_.open_file || write_state_.open_entry_index != extent.entry_index) {
+      write_state_.open_file = tree.open_for_writing(extent.entry_index);
+      write_state_.open_entry_index = extent.entry_index;
+    }
+    const uint64_t end = position + extent.content_range.size();
+    write_state_.open_file->write_uncached(extent.file_offset, slice_pieces(pieces, {position, end}));
+    position = end;
+  }
+}
+
+void DatasetSink::commit(const FrameHeader& header, ByteView section) {
+  VersionRecord& record = write_state_.record;
+  record.checksum = extend_checksum(record.checksum, header);
+  record.log_size = header.get_log_end();
+  record.content_size = header.get_content_end();
+  if (header.kind == FrameKind::kManifest && header.is_section_end) commit_manifest(section);
+  if (header.kind == FrameKind::kContent) finish_entries(record.content_size);
+  if (header.kind == FrameKind::kTrailer && header.is_section_end) commit_trailer(section);
+}
+
+void DatasetSink::commit_manifest(ByteView section) {
+  std::optional<Manifest> manifest = decode_manifest(section);
+  if (!manifest) {
+    throw Error(
+        fmt::format("the manifest of dataset {} is malformed, or has a path that leaves the dataset", transfer_.name));
+  }
+  {
+    const std::lock_guard lock(location_mutex_);
+    manifest_ = std::make_shared<Manifest>(std::move(*manifest));
+  }
+  const ContentTree tree = get_tree();
+  if (!is_installed_ && file_system_.list_directory(publisher_.get_staging_directory()).empty()) {
+    require_free_space(manifest_->get_content_size());
+  } else if (const std::vector<TreeDifference> differences = tree.find_differences(); !differences.empty()) {
+    mark_damaged();
+    require_free_space(tree.remove_differences(differences));
+  }
+  tree.create_entries();
+  mark_directories_dirty();
+}
+
+void DatasetSink::require_free_space(uint64_t byte_count) {
+  const auto is_short = [&] { return file_system_.get_free_space(layout_.get_root()) < byte_count; };
+  if (is_short()) cleaner_.retire_logs(0);
+  for (bool has_trash = true; is_short(); has_trash = cleaner_.empty_trash()) {
+    if (!has_trash) throw_io_error(fmt::format("reserve {} bytes in", byte_count), layout_.get_root(), ENOSPC);
+  }
+}
+
+void DatasetSink::finish_entries(uint64_t content_end) {
+  const ContentTree tree = get_tree();
+  const std::vector<ManifestEntry>& entries = manifest_->entries;
+  size_t& index = write_state_.finished_entry_count;
+  const size_t first_index = index;
+  for (; index < entries.size() && entries[index].get_content_end() <= content_end; ++index) {
+    if (entries[index].type != EntryType::kDirectory) tree.apply_attributes(index);
+  }
+  const bool has_partial_file = index < entries.size() && entries[index].content_offset < content_end;
+  const std::lock_guard lock(state_mutex_);
+  dirty_.entry_indexes.insert({first_index, index + (has_partial_file ? 1 : 0)});
+}
+
+void DatasetSink::commit_trailer(ByteView section) {
+  const ContentTree tree = get_tree();
+  VersionRecord& record = write_state_.record;
+  const std::optional<Trailer> trailer = decode<Trailer>(section);
+  if (!trailer || trailer->checksum != record.checksum || record.content_size != manifest_->get_content_size()) {
+    throw Error(fmt::format("the checksum or size of dataset {}, version {}, differs from the sender's", transfer_.name,
+                            transfer_.version));
+  }
+  record.file_count = manifest_->count_files();
+  write_state_.open_file.reset();
+  finish_entries(record.content_size);
+  for (size_t index = 0; index < manifest_->entries.size(); ++index) {
+    if (manifest_->entries[index].type == EntryType::kDirectory) tree.apply_attributes(index);
+  }
+  mark_directories_dirty();
+}
+
+void DatasetSink::mark_directories_dirty() {
+  const std::lock_guard lock(state_mutex_);
+  for (size_t index = 0; index < manifest_->entries.size(); ++index) {
+    if (manifest_->entries[index].type == EntryType::kDirectory) dirty_.entry_indexes.insert_value(index);
+  }
+  // The root is synced as the parent of the first entry, if there is one.
+  if (manifest_->entries.empty() && is_installed_) dirty_.directories.push_back(publisher_.get_version_directory());
+}
+
+void DatasetSink::mark_damaged() {
+  if (is_installed_ && !write_state_.repaired_mark_size) write_state_.repaired_mark_size = publisher_.mark_damaged();
+}
+
+void DatasetSink::sync(Offset, uint64_t) {
+  std::unique_lock lock(state_mutex_);
+  const DirtyState dirty = std::exchange(dirty_, {});
+  lock.unlock();
+
+  std::vector<Path> paths;
+  if (!dirty.entry_indexes.empty()) paths = get_tree().list_sync_paths(dirty.entry_indexes);
+  paths.push_back(frame_file_path_);
+  paths.insert(paths.end(), dirty.directories.begin(), dirty.directories.end());
+  try {
+    file_system_.sync_paths(paths);
+  } catch (const Error&) {
+    forget_unsynced_frames(dirty.first_written_position);
+    throw;
+  }
+}
+
+// After a failed sync, the page cache can hold pages that are marked clean but are not on the disk. They would pass
+// re-verification, so the frames concerned are removed, to be fetched and written again.
+void DatasetSink::forget_unsynced_frames(uint64_t first_position) {
+  const std::lock_guard lock(state_mutex_);
+  has_sync_failed_ = true;
+  frame_file_->resize(std::min({first_position, dirty_.first_written_position, frame_file_->get_status().size}));
+}
+
+void DatasetSink::publish() {
+  if (!is_installed_) {
+    publisher_.prepare_installation(write_state_.record);
+    const std::lock_guard lock(location_mutex_);
+    publisher_.install_directory();
+    is_installed_ = true;
+    write_state_.repaired_mark_size = publisher_.get_damage_mark_size();
+  }
+  publisher_.activate_version(write_state_.record, write_state_.repaired_mark_size);
+  cleaner_.retire_versions(kept_version_count_);
+  cleaner_.retire_logs(0);
+}
+
+RangeSet DatasetSink::read(Offset offset, MutableByteView output) {
+  const Range range{offset, offset + output.size()};
+  const std::shared_lock location_lock(location_mutex_);
+  std::unique_lock state_lock(state_mutex_);
+  const std::span<const FrameLocation> indexed_frames = frame_index_.find_frames(range);
+  const std::vector<FrameLocation> frames(indexed_frames.begin(), indexed_frames.end());
+  state_lock.unlock();
+
+  RangeSet unreadable{range};
+  const auto get_output = [&](Range part) { return output.subspan(part.begin - offset, part.size()); };
+  for (const FrameLocation& frame : frames) {
+    if (const Range part = range.intersect(frame.get_metadata_range()); !part.empty()) {
+      unreadable.erase(
+          {part.begin, part.begin + frame_file_->read(part.begin - frame.content_offset, get_output(part))});
+    }
+    if (const Range part = range.intersect(frame.get_content_range()); !part.empty() && manifest_) {
+      const RangeSet failed =
+          get_tree().read(frame.content_offset + (part.begin - frame.content_begin), get_output(part));
+      unreadable.erase(part);
+      for (const Range gap : failed.get_ranges()) unreadable.insert({part.begin + gap.begin, part.begin + gap.end});
+    }
+  }
+  return unreadable;
+}
+
+std::shared_ptr<const ChunkBase> DatasetSink::load_base() {
+  std::shared_lock lock(location_mutex_);
+  const std::vector<BaseVersion> bases = bases_;
+  lock.unlock();
+  return std::make_shared<ChunkIndex>(file_system_, bases);
+}
+
+}  // namespace treecast

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <shared_mutex>
+
+#include "storage/dataset/frame_file.h"
+#include "storage/dataset/version_cleaner.h"
+#include "storage/dataset/version_publisher.h"
+
+namespace treecast {
+
+/// Stores a dataset's log as a frame file and a directory tree. The tree is in the staging directory until it is
+/// published; a published tree is repaired in place, with the job gate closed.
+class DatasetSink final : public FrameSink {
+ public:
+  /// Does no I/O.
+  DatasetSink(FileSystem& file_system, const Path& data_directory, const TransferIdentity& transfer, Verifier verifier,
+              uint32_t kept_version_count);
+
+  StoredLog open() override;
+  WriteResult write(const FrameHeader& header, std::span<const ByteView> pieces, Offset release_offset) override;
+  void commit(const FrameHeader& header, ByteView section) override;
+  void mark_damaged() override;
+  void sync(Offset end, uint64_t content_size) override;
+  void publish() override;
+  RangeSet read(Offset offset, MutableByteView output) override;
+  bool has_damage_mark() override { return publisher_.get_damage_mark_size().has_value(); }
+  std::shared_ptr<const ChunkBase> load_base() override;
+  bool collect_garbage() override { return cleaner_.empty_trash(); }
+
+ private:
+  /// What the next sync must cover, apart from the frame file.
+  struct DirtyState {
+    RangeSet entry_indexes;
+    std::vector<Path> directories;
+    uint64_t first_written_position = kMaxOffset;  ///< In the frame file.
+  };
+  /// Used by write(), commit() and mark_damaged(), and after the last of them by publish().
+  struct WriteState {
+    VersionRecord record;  ///< Describes the committed frames.
+    size_t finished_entry_count = 0;
+    size_t open_entry_index = 0;
+    std::unique_ptr<File> open_file;
+    std::optional<uint64_t> repaired_mark_size;
+  };
+
+  void create_directories();
+  void load_frame_index();
+  bool has_valid_signature(const FrameLocation& location) const;
+  /// Throws Error before the manifest is committed.
+  ContentTree get_tree() const;
+  void write_content(const FrameHeader& header, std::span<const ByteView> pieces);
+  void commit_manifest(ByteView section);
+  void require_free_space(uint64_t byte_count);
+  /// Applies the attributes of the files and links that end at or below `content_end`.
+  void finish_entries(uint64_t content_end);
+  void commit_trailer(ByteView section);
+  void mark_directories_dirty();
+  void forget_unsynced_frames(uint64_t first_position);
+
+  FileSystem& file_system_;
+  Path data_directory_;
+  DatasetLayout layout_;
+  TransferIdentity transfer_;
+  Verifier verifier_;
+  uint32_t kept_version_count_;
+  Path frame_file_path_;
+  VersionPublisher publisher_;
+  VersionCleaner cleaner_;
+  WriteState write_state_;
+
+  /// Held exclusively to change the members below, and shared by read() and load_base(). The other
+  /// functions need no lock to read them, because the pipeline orders them with every change.
+  std::shared_mutex location_mutex_;
+  std::unique_ptr<File> frame_file_;
+  std::shared_ptr<const Manifest> manifest_;
+  bool is_installed_ = false;
+  std::vector<BaseVersion> bases_;
+
+  std::mutex state_mutex_;  ///< Guards the members below.
+  FrameIndex frame_index_;
+  DirtyState dirty_;
+  bool has_sync_failed_ = false;
+};
+
+}  // namespace treecast

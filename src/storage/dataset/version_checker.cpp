@@ -1,0 +1,114 @@
+#include "storage/dataset/version_checker.h"
+
+#include "storage/dataset/dataset_layout.h"
+#include "storage/dataset/frame_file.h"
+#include "storage/log/trailer.h"
+
+namespace treecast {
+namespace {
+
+/// The headers of about 256 chunks.
+constexpr uint64_t kPieceHeaderSize = compute_header_size(256);
+
+std::string describe_difference(const TreeDifference& difference) {
+  switch (difference.kind) {
+    case TreeDifference::Kind::kMissing:
+      return "is missing";
+    case TreeDifference::Kind::kExtra:
+      return "is not in the manifest";
+    case TreeDifference::Kind::kWrongType:
+      return "has another file type than in the manifest";
+    case TreeDifference::Kind::kWrongTarget:
+      return "has another link target than in the manifest";
+    default:
+      return fmt::format("has {} bytes, expected {}", difference.actual_size, difference.expected_size);
+  }
+}
+
+void check_frame(const ContentTree& tree, const FrameHeader& header, Bytes& payload, std::vector<Damage>& damages) {
+  payload.resize(header.get_payload_size());
+  const RangeSet unreadable = tree.read(header.content_offset, payload);
+  std::vector<Chunk> chunks = header.chunks;
+  hash_chunks(payload, chunks);
+  Range range;
+  for (size_t index = 0; index < chunks.size(); ++index) {
+    range = {range.end, range.end + chunks[index].size};
+    const bool is_readable = unreadable.find_first_overlap(range).empty();
+    if (is_readable && chunks[index] == header.chunks[index]) continue;
+    for (const FileExtent& extent :
+         tree.find_extents({header.content_offset + range.begin, header.content_offset + range.end})) {
+      const Damage damage{tree.get_manifest().entries[extent.entry_index].path,
+                          is_readable ? "differs from the signed digests" : "cannot be read completely"};
+      if (damages.empty() || damages.back() != damage) damages.push_back(damage);
+    }
+  }
+}
+
+}  // namespace
+
+VersionChecker::VersionChecker(FileSystem& file_system, const Path& data_directory, const PublishedVersion& version) {
+  const DatasetLayout layout(data_directory, version.record.transfer.name);
+  const Path path = DatasetLayout::get_frame_file_path(layout.get_log_directory(version.record.transfer.id));
+  try {
+    frame_file_ = file_system.open_file(path, OpenMode::kRead);
+    load_metadata(file_system, version);
+  } catch (const Error& error) {
+    metadata_error_ = fmt::format("the frame file {} is damaged: {}", path.string(), error.what());
+    pieces_.clear();
+  }
+}
+
+void VersionChecker::load_metadata(FileSystem& file_system, const PublishedVersion& version) {
+  Offset log_end = 0;
+  Digest checksum{};
+  Bytes encoded_manifest;
+  scan_frame_file(*frame_file_, [&](const FrameHeader& header, ByteView bytes) {
+    const ByteView payload = bytes.subspan(header.get_header_size());
+    const bool is_content = header.kind == FrameKind::kContent;
+    if (header.log_offset != log_end || !(is_content || verify_frame_payload(header, payload))) {
+      throw Error(fmt::format("no valid frame at log offset {}", log_end));
+    }
+    log_end = header.get_log_end();
+    checksum = extend_checksum(checksum, header);
+    if (header.kind == FrameKind::kManifest)
+      encoded_manifest.insert(encoded_manifest.end(), payload.begin(), payload.end());
+    if (!is_content) return;
+    const Range file_range = FrameLocation(header).get_file_range();
+    if (pieces_.empty() || pieces_.back().size() >= kPieceHeaderSize) pieces_.push_back(file_range);
+    pieces_.back().end = file_range.end;
+  });
+  std::optional<Manifest> manifest = decode_manifest(encoded_manifest);
+  if (!manifest || log_end != version.record.log_size || checksum != version.record.checksum) {
+    throw Error("its frames do not have the version's checksum");
+  }
+  tree_.emplace(file_system, version.directory, std::make_shared<Manifest>(std::move(*manifest)));
+}
+
+std::vector<Damage> VersionChecker::check_structure() const {
+  if (!tree_) return {{"", metadata_error_}};
+  std::vector<Damage> damages;
+  for (const TreeDifference& difference : tree_->find_differences()) {
+    damages.push_back({difference.path, describe_difference(difference)});
+  }
+  return damages;
+}
+
+size_t VersionChecker::get_piece_count() const { return pieces_.size(); }
+
+std::vector<Damage> VersionChecker::check_piece(size_t piece_index) const {
+  const Range piece = pieces_.at(piece_index);
+  std::vector<Damage> damages;
+  Bytes payload;
+  uint64_t scanned_size = 0;
+  const auto visit = [&](const FrameHeader& header, ByteView bytes) {
+    check_frame(*tree_, header, payload, damages);
+    scanned_size += bytes.size();
+  };
+  scan_frame_file(*frame_file_, visit, piece);
+  if (scanned_size != piece.size()) {
+    damages.push_back({"", fmt::format("the frame file cannot be read at position {}", piece.begin)});
+  }
+  return damages;
+}
+
+}  // namespace treecast

@@ -1,0 +1,136 @@
+#include "storage/dataset/version_cleaner.h"
+
+#include <map>
+#include <set>
+
+#include "storage/fs/file_operations.h"
+
+namespace treecast {
+namespace {
+
+constexpr size_t kMaxBaseVersionCount = 4;
+constexpr size_t kDeletionBatchSize = 256;
+
+/// Returns false if `action` threw Error.
+bool try_action(const auto& action) {
+  try {
+    action();
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+}  // namespace
+
+VersionCleaner::VersionCleaner(FileSystem& file_system, const Path& data_directory, const TransferIdentity& transfer)
+    : file_system_(file_system),
+      catalog_(file_system, data_directory),
+      layout_(data_directory, transfer.name),
+      transfer_(transfer) {}
+
+void VersionCleaner::retire_versions(uint32_t kept_count) {
+  try_action([&] {
+    std::multimap<uint64_t, std::string, std::greater<>> older_labels;
+    for (const std::string& label : file_system_.list_directory(layout_.get_versions_directory())) {
+      if (!is_valid_label(label) || label == transfer_.version) continue;
+      // A version whose record is damaged counts as the oldest.
+      const std::optional<PublishedVersion> version = catalog_.find_version(transfer_.name, label);
+      older_labels.emplace(version ? version->record.sequence_number : 0, label);
+    }
+    size_t version_count = 1;
+    for (const auto& entry : older_labels) {
+      const Path label_directory = layout_.get_label_directory(entry.second);
+      if (++version_count <= kept_count || !file_system_.get_status(label_directory)) continue;
+      if (const auto lock = try_lock_path(file_system_, label_directory, LockMode::kExclusive)) {
+        const Path directory = layout_.get_version_directory(entry.second);
+        retire_unless_held(directory, directory);
+      }
+    }
+  });
+}
+
+void VersionCleaner::retire_logs(size_t kept_count) {
+  try_action([&] {
+    const std::vector<Path> logs = list_abandoned_logs();
+    for (size_t index = kept_count; index < logs.size(); ++index) {
+      retire_unless_held(logs[index], DatasetLayout::get_staging_directory(logs[index]));
+    }
+    // A published log's staging directory is the earlier copy of the same contents that it replaced.
+    for (const PublishedVersion& version : catalog_.list_versions(transfer_.name)) {
+      const Path replaced = DatasetLayout::get_staging_directory(layout_.get_log_directory(version.record.transfer.id));
+      retire_unless_held(replaced, replaced);
+    }
+  });
+}
+
+std::vector<BaseVersion> VersionCleaner::list_bases() const {
+  std::vector<BaseVersion> bases;
+  const std::vector<PublishedVersion> versions = catalog_.list_versions(transfer_.name);
+  for (auto version = versions.rbegin(); version != versions.rend() && bases.size() < kMaxBaseVersionCount; ++version) {
+    const TransferId id = version->record.transfer.id;
+    if (id == transfer_.id || version->record.content_size == 0) continue;
+    bases.push_back({DatasetLayout::get_frame_file_path(layout_.get_log_directory(id)), version->directory});
+  }
+  for (const Path& log : list_abandoned_logs()) {
+    const Path staging = DatasetLayout::get_staging_directory(log);
+    if (!file_system_.list_directory(staging).empty())
+      bases.push_back({DatasetLayout::get_frame_file_path(log), staging});
+  }
+  return bases;
+}
+
+std::vector<Path> VersionCleaner::list_abandoned_logs() const {
+  std::set<Path> used_logs{layout_.get_log_directory(transfer_.id)};
+  for (const PublishedVersion& version : catalog_.list_versions(transfer_.name)) {
+    used_logs.insert(layout_.get_log_directory(version.record.transfer.id));
+  }
+  std::multimap<uint64_t, Path, std::greater<>> logs_by_size;
+  for (const std::string& name : file_system_.list_directory(layout_.get_logs_directory())) {
+    const Path log = layout_.get_logs_directory() / name;
+    const std::optional<FileStatus> status = file_system_.get_status(DatasetLayout::get_frame_file_path(log));
+    if (!used_logs.contains(log)) logs_by_size.emplace(status ? status->size : 0, log);
+  }
+  std::vector<Path> logs;
+  for (const auto& entry : logs_by_size) logs.push_back(entry.second);
+  return logs;
+}
+
+void VersionCleaner::retire_unless_held(const Path& path, const Path& lock_path) {
+  const std::optional<FileStatus> status = file_system_.get_status(path);
+  if (!status) return;
+  if (file_system_.get_status(lock_path) && !try_lock_path(file_system_, lock_path, LockMode::kExclusive)) return;
+  file_system_.create_directory(layout_.get_trash_directory());
+  file_system_.rename(path, layout_.get_trash_directory() / std::to_string(status->inode));
+}
+
+bool VersionCleaner::empty_trash() {
+  const std::lock_guard lock(trash_mutex_);
+  size_t step_count = 0;
+  const bool has_succeeded = try_action([&] {
+    if (deletion_stack_.empty()) {
+      const Path trash = layout_.get_trash_directory();
+      for (const std::string& name : file_system_.list_directory(trash)) deletion_stack_.push_back(trash / name);
+      // Otherwise a power loss could bring a version back with some of its files deleted.
+      if (!deletion_stack_.empty())
+        file_system_.sync_paths(std::array{layout_.get_versions_directory(), layout_.get_root()});
+    }
+    for (; step_count < kDeletionBatchSize && !deletion_stack_.empty(); ++step_count) delete_next_path();
+  });
+  if (!has_succeeded) deletion_stack_.clear();
+  return has_succeeded && step_count > 0;
+}
+
+void VersionCleaner::delete_next_path() {
+  const Path path = deletion_stack_.back();
+  const size_t stack_size = deletion_stack_.size();
+  if (const auto status = file_system_.get_status(path); status && status->type == FileType::kDirectory) {
+    file_system_.set_mode(path, 0700);
+    for (const std::string& name : file_system_.list_directory(path)) deletion_stack_.push_back(path / name);
+  }
+  if (deletion_stack_.size() > stack_size) return;
+  file_system_.remove(path);
+  deletion_stack_.pop_back();
+}
+
+}  // namespace treecast

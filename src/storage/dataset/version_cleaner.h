@@ -1,0 +1,42 @@
+#pragma once
+
+#include <mutex>
+
+#include "storage/dataset/catalog.h"
+#include "storage/dataset/chunk_index.h"
+#include "storage/dataset/dataset_layout.h"
+
+namespace treecast {
+
+/// Removes a dataset's old versions and abandoned transfers: first, atomically, into the trash directory, and from
+/// there in small steps. Clean-up never fails a transfer: what cannot be removed now is tried again next time.
+class VersionCleaner {
+ public:
+  /// `transfer` is the current transfer, whose log is always kept.
+  VersionCleaner(FileSystem& file_system, const Path& data_directory, const TransferIdentity& transfer);
+
+  /// Retires the versions beyond the newest `kept_count`, except the current one and those that a job holds.
+  void retire_versions(uint32_t kept_count);
+  /// Retires the logs that belong to no version, except the `kept_count` abandoned transfers with the most frames.
+  void retire_logs(size_t kept_count);
+  /// The newest versions and the abandoned transfers, without the current transfer. Throws Error.
+  std::vector<BaseVersion> list_bases() const;
+  /// Deletes a bounded number of retired files, and returns true if more may remain. Thread-safe.
+  bool empty_trash();
+
+ private:
+  /// The log directories that belong neither to a version nor to the current transfer, the largest first.
+  std::vector<Path> list_abandoned_logs() const;
+  /// Moves `path` to the trash, unless a job holds `lock_path`.
+  void retire_unless_held(const Path& path, const Path& lock_path);
+  void delete_next_path();
+
+  FileSystem& file_system_;
+  Catalog catalog_;
+  DatasetLayout layout_;
+  TransferIdentity transfer_;
+  std::mutex trash_mutex_;
+  std::vector<Path> deletion_stack_;  ///< A directory is below its entries.
+};
+
+}  // namespace treecast

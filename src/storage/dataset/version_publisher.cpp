@@ -1,0 +1,95 @@
+#include "storage/dataset/version_publisher.h"
+
+#include "storage/fs/file_operations.h"
+#include "storage/replica/frame_sink.h"
+
+namespace treecast {
+
+VersionPublisher::VersionPublisher(FileSystem& file_system, const Path& data_directory,
+                                   const TransferIdentity& transfer)
+    : file_system_(file_system),
+      catalog_(file_system, data_directory),
+      layout_(data_directory, transfer.name),
+      transfer_(transfer),
+      log_directory_(layout_.get_log_directory(transfer.id)) {}
+
+bool VersionPublisher::is_installed() const {
+  if (!file_system_.get_status(get_version_directory())) return false;
+  if (const std::optional<VersionRecord> record = load_version_record()) return record->transfer.id == transfer_.id;
+  // The record is damaged. A log has frames but no staging directory only after its installation.
+  return file_system_.get_status(DatasetLayout::get_frame_file_path(log_directory_)) &&
+         !file_system_.get_status(get_staging_directory());
+}
+
+uint64_t VersionPublisher::mark_damaged() const {
+  if (const std::optional<uint64_t> size = get_damage_mark_size()) return *size;
+  catalog_.mark_damaged(transfer_.name, transfer_.version);
+  return 1;
+}
+
+std::optional<uint64_t> VersionPublisher::get_damage_mark_size() const {
+  const std::optional<FileStatus> status = file_system_.get_status(layout_.get_damage_mark_path(transfer_.version));
+  return status ? std::optional(status->size) : std::nullopt;
+}
+
+void VersionPublisher::prepare_installation(const VersionRecord& record) const {
+  if (const auto previous = load_version_record(); previous && previous->checksum != record.checksum) {
+    throw VersionConflictError(fmt::format("version {} of dataset {} was already published with different contents",
+                                           transfer_.version, transfer_.name));
+  }
+  // While an earlier copy occupies the version directory, the record must keep naming that copy's transfer.
+  if (!file_system_.get_status(get_version_directory())) save_version_record(record);
+}
+
+void VersionPublisher::install_directory() const {
+  if (file_system_.get_status(get_version_directory())) {
+    file_system_.exchange(get_staging_directory(), get_version_directory());
+  } else {
+    file_system_.rename(get_staging_directory(), get_version_directory());
+  }
+}
+
+void VersionPublisher::activate_version(const VersionRecord& record, std::optional<uint64_t> repaired_mark_size) const {
+  file_system_.sync_directory(layout_.get_versions_directory());
+  const std::optional<PublishedVersion> version = catalog_.find_version(transfer_.name, transfer_.version);
+  if (!version || version->record.transfer.id != transfer_.id ||
+      version->record.sequence_number < find_next_sequence_number()) {
+    save_version_record(record);
+  }
+  if (repaired_mark_size && repaired_mark_size == get_damage_mark_size()) {
+    file_system_.remove(layout_.get_damage_mark_path(transfer_.version));
+  }
+  if (!version || !version->is_current) switch_current_link();
+  // Unconditional, because a process that was killed may have made these changes without syncing them.
+  file_system_.sync_paths(std::array{layout_.get_label_directory(transfer_.version), layout_.get_root()});
+}
+
+std::optional<VersionRecord> VersionPublisher::load_version_record() const {
+  return load_record<VersionRecord>(file_system_, layout_.get_record_path(transfer_.version));
+}
+
+void VersionPublisher::save_version_record(VersionRecord record) const {
+  record.sequence_number = find_next_sequence_number();
+  const Path label_directory = layout_.get_label_directory(transfer_.version);
+  file_system_.create_directory(label_directory);
+  file_system_.open_file(layout_.get_hook_mark_path(transfer_.version), OpenMode::kWrite);
+  file_system_.sync_paths(std::array{label_directory, layout_.get_labels_directory()});
+  save_record(file_system_, layout_.get_record_path(transfer_.version), record);
+}
+
+uint64_t VersionPublisher::find_next_sequence_number() const {
+  uint64_t highest_number = 0;
+  for (const PublishedVersion& version : catalog_.list_versions(transfer_.name)) {
+    if (version.record.transfer.version != transfer_.version) highest_number = version.record.sequence_number;
+  }
+  return highest_number + 1;
+}
+
+void VersionPublisher::switch_current_link() const {
+  const Path temporary_link = layout_.get_root() / ".current.tmp";
+  file_system_.remove(temporary_link);
+  file_system_.create_symlink(DatasetLayout::get_link_target(transfer_.version), temporary_link);
+  file_system_.rename(temporary_link, layout_.get_current_link());
+}
+
+}  // namespace treecast

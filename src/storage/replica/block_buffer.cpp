@@ -1,0 +1,91 @@
+#include "storage/replica/block_buffer.h"
+
+#include <cstring>
+#include <mutex>
+
+namespace treecast {
+
+/// Thread-safe, because a worker thread may drop the last reference to a block.
+class BlockBuffer::Pool : public std::enable_shared_from_this<Pool> {
+ public:
+  std::shared_ptr<MappedMemory> acquire_block() {
+    const std::lock_guard lock(mutex_);
+    if (free_blocks_.empty()) free_blocks_.push_back(std::make_unique<MappedMemory>(kBlockSize));
+    MappedMemory* const block = free_blocks_.back().release();
+    free_blocks_.pop_back();
+    unused_count_ = std::min(unused_count_, free_blocks_.size());
+    return {block, [pool = shared_from_this()](MappedMemory* released) { pool->recycle_block(released); }};
+  }
+
+  void free_unused_blocks() {
+    const std::lock_guard lock(mutex_);
+    free_blocks_.erase(free_blocks_.begin(), free_blocks_.begin() + unused_count_);
+    unused_count_ = free_blocks_.size();
+  }
+
+  size_t get_block_count() const {
+    const std::lock_guard lock(mutex_);
+    return free_blocks_.size();
+  }
+
+ private:
+  void recycle_block(MappedMemory* block) {
+    const std::lock_guard lock(mutex_);
+    free_blocks_.emplace_back(block);
+  }
+
+  mutable std::mutex mutex_;
+  std::vector<std::unique_ptr<MappedMemory>> free_blocks_;
+  size_t unused_count_ = 0;  ///< The minimum size of free_blocks_ since free_unused_blocks().
+};
+
+BlockBuffer::BlockBuffer() : pool_(std::make_shared<Pool>()) {}
+
+void BlockBuffer::write(Offset offset, ByteView bytes) {
+  for (size_t copied_size = 0; copied_size < bytes.size();) {
+    const MutableByteView piece = get_first_piece({offset + copied_size, offset + bytes.size()});
+    std::memcpy(piece.data(), &bytes[copied_size], piece.size());
+    copied_size += piece.size();
+  }
+}
+
+void BlockBuffer::read(Offset offset, MutableByteView output) const {
+  while (!output.empty()) {
+    const ByteView piece = blocks_.at(offset / kBlockSize).memory->get_bytes().subspan(offset % kBlockSize);
+    const size_t size = std::min(piece.size(), output.size());
+    std::memcpy(output.data(), piece.data(), size);
+    offset += size;
+    output = output.subspan(size);
+  }
+}
+
+PinnedRange BlockBuffer::pin_range(Range range) {
+  PinnedRange pinned;
+  for (; !range.empty(); range.begin += pinned.pieces.back().size()) {
+    pinned.pieces.push_back(get_first_piece(range));
+    pinned.owners.push_back(blocks_.at(range.begin / kBlockSize).memory);
+  }
+  return pinned;
+}
+
+void BlockBuffer::evict_blocks(TimePoint now, const std::function<bool(Range, Duration)>& should_evict) {
+  for (auto entry = blocks_.begin(); entry != blocks_.end();) {
+    const Range range{entry->first * kBlockSize, (entry->first + 1) * kBlockSize};
+    TimePoint& first_visit_time = entry->second.first_visit_time;
+    first_visit_time = std::min(first_visit_time, now);
+    entry = should_evict(range, now - first_visit_time) ? blocks_.erase(entry) : std::next(entry);
+  }
+}
+
+void BlockBuffer::shrink_pool() { pool_->free_unused_blocks(); }
+
+uint64_t BlockBuffer::get_allocated_size() const { return (blocks_.size() + pool_->get_block_count()) * kBlockSize; }
+
+MutableByteView BlockBuffer::get_first_piece(Range range) {
+  Block& block = blocks_[range.begin / kBlockSize];
+  if (!block.memory) block.memory = pool_->acquire_block();
+  const MutableByteView rest = block.memory->get_bytes().subspan(range.begin % kBlockSize);
+  return rest.first(std::min<uint64_t>(rest.size(), range.size()));
+}
+
+}  // namespace treecast

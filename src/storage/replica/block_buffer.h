@@ -1,0 +1,57 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "base/time.h"
+#include "storage/fs/mapped_memory.h"
+#include "storage/fs/pieces.h"
+
+namespace treecast {
+
+/// The memory that holds a range of the log. It stays valid, on any thread, whatever happens to the buffer.
+struct PinnedRange {
+  std::vector<MutableByteView> pieces;
+  std::vector<std::shared_ptr<MappedMemory>> owners;
+
+  Pieces get_pieces() const { return {pieces.begin(), pieces.end()}; }
+};
+
+/// Sparse memory addressed by log offset, in blocks that are allocated on first use and recycled through a pool.
+/// It does not record which bytes are valid.
+class BlockBuffer {
+ public:
+  static constexpr uint64_t kBlockSize = kMiB;
+
+  BlockBuffer();
+
+  void write(Offset offset, ByteView bytes);
+  /// The blocks concerned must be allocated.
+  void read(Offset offset, MutableByteView output) const;
+  /// Allocates the blocks of `range` if necessary.
+  PinnedRange pin_range(Range range);
+
+  /// Visits the blocks in descending order, and frees those for which `should_evict(range, age)` returns true.
+  /// A block's age counts from the first call that visits it.
+  void evict_blocks(TimePoint now, const std::function<bool(Range range, Duration age)>& should_evict);
+  /// Returns the pooled blocks that no allocation has needed since the previous call to the operating system.
+  void shrink_pool();
+  /// Includes pooled blocks.
+  uint64_t get_allocated_size() const;
+
+ private:
+  class Pool;
+  struct Block {
+    std::shared_ptr<MappedMemory> memory;
+    TimePoint first_visit_time = kInfiniteFuture;
+  };
+
+  /// The memory for the longest prefix of `range` that lies in one block.
+  MutableByteView get_first_piece(Range range);
+
+  std::shared_ptr<Pool> pool_;
+  std::map<uint64_t, Block, std::greater<>> blocks_;  ///< By offset / kBlockSize.
+};
+
+}  // namespace treecast

@@ -1,0 +1,163 @@
+#include "storage/replica/disk_replica.h"
+
+#include <fmt/core.h>
+
+#include <utility>
+
+namespace treecast {
+namespace {
+
+constexpr uint64_t kReadCacheSize = 8 * kMiB;
+constexpr Duration kMemoryCheckInterval = 500ms;
+
+ReadCache::Loader create_loader(std::shared_ptr<FrameSink> frame_sink) {
+  return [sink = std::move(frame_sink)](Offset offset, MutableByteView output) {
+    if (!sink->read(offset, output).empty()) {
+      throw Error(fmt::format("cannot read {} bytes at log offset {}", output.size(), offset));
+    }
+  };
+}
+
+ReplicaFailure convert_to_failure(const std::exception_ptr& exception) {
+  try {
+    std::rethrow_exception(exception);
+  } catch (const VersionConflictError& error) {
+    return {EjectionReason::kVersionConflict, error.what()};
+  } catch (const std::exception& error) {
+    return {EjectionReason::kStorageError, error.what()};
+  }
+}
+
+}  // namespace
+
+DiskReplica::DiskReplica(PipelineContext context, const Signed<Announcement>& announcement, TransferRecords records,
+                         TopologyLoader load_topology)
+    : context_(std::move(context)),
+      records_(std::move(records)),
+      load_topology_(std::move(load_topology)),
+      read_cache_(context_.executors.read, kReadCacheSize, create_loader(context_.sink),
+                  [this](Range range, const std::string&) { handle_read_error(range); }),
+      jobs_([this](const std::exception_ptr& error) { handle_job_error(error); }),
+      self_(this, [](DiskReplica*) {}) {
+  save_announcement(announcement);
+  open_sink();
+}
+
+TimePoint DiskReplica::poll(TimePoint now) {
+  if (pipeline_ && context_.status.published_digest) {
+    pipeline_.reset();
+    collect_garbage();
+  }
+  if (now >= memory_check_time_) free_idle_memory(now);
+  may_hold_memory_ = may_hold_memory_ || pipeline_ || is_read_cache_used_;
+  const bool may_publish = announcement_.value.phase != TransferPhase::kCancelled;
+  return std::min(pipeline_ ? pipeline_->poll(now, release_offset_, may_publish) : kInfiniteFuture,
+                  may_hold_memory_ ? memory_check_time_ : kInfiniteFuture);
+}
+
+void DiskReplica::check_damage_mark() {
+  if (!context_.status.published_digest) return;
+  jobs_.submit(
+      context_.executors.background, [sink = context_.sink] { return sink->has_damage_mark(); },
+      [this](bool has_damage_mark) {
+        if (has_damage_mark && context_.status.published_digest) restart_verification();
+      });
+}
+
+bool DiskReplica::prefetch(Range range) {
+  bool is_cached = true;
+  for (Range gap; !(gap = context_.window.get_resident().find_first_gap(range)).empty(); range.begin = gap.end) {
+    is_read_cache_used_ = true;
+    is_cached = read_cache_.prefetch(gap) && is_cached;
+  }
+  return is_cached;
+}
+
+void DiskReplica::read(Offset offset, MutableByteView output) {
+  for (Range rest{offset, offset + output.size()}; !rest.empty();) {
+    const Range gap = context_.window.get_resident().find_first_gap(rest);
+    if (gap.empty()) return context_.window.read(rest.begin, output.last(rest.size()));
+    context_.window.read(rest.begin, output.subspan(rest.begin - offset, gap.begin - rest.begin));
+    read_cache_.read(gap.begin, output.subspan(gap.begin - offset, gap.size()));
+    rest.begin = gap.end;
+  }
+}
+
+void DiskReplica::skip(Range range) {
+  if (pipeline_) pipeline_->skip(range);
+}
+
+void DiskReplica::save_announcement(const Signed<Announcement>& announcement) {
+  announcement_ = announcement;
+  const auto save = [records = records_, announcement] { records.save_announcement(announcement); };
+  jobs_.submit(context_.executors.sync, save, [] {});
+}
+
+void DiskReplica::save_notice(const Signed<Notice>& notice) {
+  const StoredTransfer transfer{announcement_, notice};
+  const auto save = [records = records_, transfer] { records.save_transfer(transfer); };
+  jobs_.submit(context_.executors.sync, save, [] {});
+}
+
+// Passing through the write and sync executors in turn waits for all jobs of earlier pipelines that change the disk.
+void DiskReplica::open_sink() {
+  const auto submit_open = [this] {
+    jobs_.submit(
+        context_.executors.sync, [sink = context_.sink] { return sink->open(); },
+        [this](const StoredLog& log) { start_pipeline(log); });
+  };
+  const auto do_nothing = [] {};
+  jobs_.submit(context_.executors.write, do_nothing, submit_open);
+}
+
+void DiskReplica::start_pipeline(const StoredLog& log) {
+  if (context_.status.failure) return;
+  pipeline_ = std::make_unique<ReplicaPipeline>(context_, log, load_topology_,
+                                                [this](const std::exception_ptr& error) { handle_job_error(error); });
+  context_.status.has_base = log.has_base;
+  context_.status.is_open = true;
+  collect_garbage();
+}
+
+void DiskReplica::restart_verification() {
+  pipeline_.reset();
+  read_cache_.clear();
+  context_.window.mark_unavailable({0, kMaxOffset});
+  context_.status.durable_end = 0;
+  context_.status.durable_content_size = 0;
+  context_.status.published_digest.reset();
+  if (!context_.status.failure) open_sink();
+}
+
+void DiskReplica::handle_read_error(Range range) {
+  // A concurrent write may have trimmed released bytes, which is no damage.
+  const Range released = range.intersect({context_.transfer.roster_end, release_offset_});
+  if (context_.transfer.kind == TransferKind::kStream && !released.empty()) {
+    context_.window.mark_unavailable(released);
+  } else {
+    restart_verification();
+  }
+}
+
+void DiskReplica::handle_job_error(const std::exception_ptr& error) {
+  if (!error || context_.status.failure) return;
+  context_.status.failure = convert_to_failure(error);
+  pipeline_.reset();
+}
+
+void DiskReplica::collect_garbage() {
+  jobs_.submit(
+      context_.executors.background, [sink = context_.sink] { return sink->collect_garbage(); },
+      [this](bool has_more) {
+        if (has_more) collect_garbage();
+      });
+}
+
+void DiskReplica::free_idle_memory(TimePoint now) {
+  memory_check_time_ = now + kMemoryCheckInterval;
+  if (!is_read_cache_used_) read_cache_.clear();
+  may_hold_memory_ = context_.window.free_idle_memory(now) || is_read_cache_used_;
+  is_read_cache_used_ = read_cache_.has_pending_loads();
+}
+
+}  // namespace treecast

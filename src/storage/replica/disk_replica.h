@@ -1,0 +1,61 @@
+#pragma once
+
+#include "storage/replica/read_cache.h"
+#include "storage/replica/replica_pipeline.h"
+#include "storage/replica/transfer_records.h"
+
+namespace treecast {
+
+/// The Replica of datasets and streams. It serves reads, and runs a ReplicaPipeline until the log is published:
+///
+///   opening --> receiving --> published        any state --I/O error or version conflict--> failed
+///      ^------------+-------------+  on a damage mark, or if verified bytes cannot be read
+class DiskReplica final : public Replica {
+ public:
+  DiskReplica(PipelineContext context, const Signed<Announcement>& announcement, TransferRecords records,
+              TopologyLoader load_topology);
+
+  /// Expires when this object is destroyed.
+  std::weak_ptr<DiskReplica> get_weak_pointer() const { return self_; }
+  /// See DiskReplicaStore.
+  TimePoint poll(TimePoint now);
+  void check_damage_mark();
+
+  const RangeSet& get_available() const override { return context_.window.get_available(); }
+  const RangeSet& get_reusable() const override { return context_.window.get_reusable(); }
+  bool prefetch(Range range) override;
+  void read(Offset offset, MutableByteView output) override;
+  void set_cache_begin(Offset offset) override { context_.window.set_cache_begin(offset); }
+  void release(Offset offset) override { release_offset_ = offset; }
+
+  const ReplicaStatus& get_status() const override { return context_.status; }
+  const RangeSet& get_received() const override { return context_.window.get_received(); }
+  uint64_t write(Range range, ByteView payload) override { return pipeline_ ? pipeline_->write(range, payload) : 0; }
+  void skip(Range range) override;
+  void save_announcement(const Signed<Announcement>& announcement) override;
+  void save_notice(const Signed<Notice>& notice) override;
+
+ private:
+  void open_sink();
+  void start_pipeline(const StoredLog& log);
+  void restart_verification();
+  void handle_read_error(Range range);
+  void handle_job_error(const std::exception_ptr& error);
+  void collect_garbage();
+  void free_idle_memory(TimePoint now);
+
+  PipelineContext context_;
+  Signed<Announcement> announcement_;
+  TransferRecords records_;
+  TopologyLoader load_topology_;
+  ReadCache read_cache_;
+  std::unique_ptr<ReplicaPipeline> pipeline_;  ///< Null unless receiving.
+  Offset release_offset_ = 0;
+  bool is_read_cache_used_ = false;  ///< Since the last free_idle_memory().
+  bool may_hold_memory_ = false;
+  TimePoint memory_check_time_ = kInfinitePast;
+  JobScope jobs_;
+  std::shared_ptr<DiskReplica> self_;  ///< Does not own this object.
+};
+
+}  // namespace treecast

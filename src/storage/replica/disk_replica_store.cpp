@@ -1,0 +1,73 @@
+#include "storage/replica/disk_replica_store.h"
+
+#include "base/check.h"
+#include "storage/dataset/dataset_sink.h"
+#include "storage/replica/disk_replica.h"
+
+namespace treecast {
+namespace {
+
+std::shared_ptr<const Topology> decode_topology(ByteView encoded_roster, const PlanParameters& parameters) {
+  std::optional<Roster> roster = decode_roster(encoded_roster);
+  return roster ? build_topology(std::move(*roster), parameters) : nullptr;
+}
+
+Executors select_executors(const Executors& all, TransferKind kind) {
+  if (kind == TransferKind::kDataset) return all;
+  return {.hash = all.stream,
+          .write = all.stream,
+          .sync = all.sync,
+          .read = all.read,
+          .background = all.background,
+          .stream = all.stream};
+}
+
+}  // namespace
+
+DiskReplicaStore::DiskReplicaStore(FileSystem& file_system, const Executors& executors, Verifier verifier,
+                                   ReplicaStoreOptions options)
+    : file_system_(file_system),
+      executors_(executors),
+      verifier_(std::move(verifier)),
+      options_(std::move(options)),
+      records_(file_system, options_.data_directory) {
+  if (!options_.load_topology) options_.load_topology = decode_topology;
+}
+
+std::vector<StoredTransfer> DiskReplicaStore::load_transfers() {
+  std::vector<StoredTransfer> transfers = records_.load_all();
+  // Re-verifying a transfer whose key was retired would mistake its signatures for damage.
+  std::erase_if(transfers, [&](const StoredTransfer& transfer) { return !transfer.announcement.verify(verifier_); });
+  return transfers;
+}
+
+std::unique_ptr<Replica> DiskReplicaStore::open_replica(const Signed<Announcement>& announcement) {
+  const TransferIdentity& transfer = announcement.value.transfer;
+  PipelineContext context{transfer, verifier_, select_executors(executors_, transfer.kind), create_sink(transfer)};
+  auto replica = std::make_unique<DiskReplica>(std::move(context), announcement, records_, options_.load_topology);
+  std::erase_if(replicas_, [](const std::weak_ptr<DiskReplica>& other) { return other.expired(); });
+  replicas_.push_back(replica->get_weak_pointer());
+  return replica;
+}
+
+TimePoint DiskReplicaStore::poll(TimePoint now) {
+  TimePoint deadline = kInfiniteFuture;
+  for (const std::weak_ptr<DiskReplica>& entry : replicas_) {
+    if (const auto replica = entry.lock()) deadline = std::min(deadline, replica->poll(now));
+  }
+  return deadline;
+}
+
+void DiskReplicaStore::check_damage_marks() {
+  for (const std::weak_ptr<DiskReplica>& entry : replicas_) {
+    if (const auto replica = entry.lock()) replica->check_damage_mark();
+  }
+}
+
+std::shared_ptr<FrameSink> DiskReplicaStore::create_sink(const TransferIdentity& transfer) const {
+  TREECAST_CHECK(is_valid_label(transfer.name));
+  return std::make_shared<DatasetSink>(file_system_, options_.data_directory, transfer, verifier_,
+                                       options_.kept_version_count);
+}
+
+}  // namespace treecast

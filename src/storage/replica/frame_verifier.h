@@ -1,0 +1,74 @@
+#pragma once
+
+#include <deque>
+
+#include "storage/replica/pipeline_context.h"
+
+namespace treecast {
+
+/// A frame whose header is verified.
+struct PendingFrame {
+  enum class State : uint8_t { kIncomplete, kHashing, kVerified };
+
+  FrameHeader header;
+  Range range;  ///< Header and payload.
+  State state = State::kIncomplete;
+
+  Range get_payload_range() const { return {header.get_payload_offset(), range.end}; }
+};
+
+/// Finds and verifies the frames in one range of the log, as their bytes become resident. Headers are verified in
+/// order, without waiting for payloads; payloads are verified in any order. Bytes that fail are discarded.
+class FrameVerifier {
+ public:
+  /// Called for each frame that failed verification.
+  using FailureHandler = std::function<void(ByteSource source)>;
+
+  /// `bounds.begin` is a frame boundary.
+  FrameVerifier(PipelineContext& context, Range bounds, JobScope::Observer observer, FailureHandler failure_handler);
+
+  /// Starts the jobs whose input is resident. Discards nothing.
+  void start_jobs();
+
+  /// Consecutive frames, apart from a trimmed range. The owner removes verified frames from the front.
+  std::deque<PendingFrame>& get_frames() { return frames_; }
+  Range get_bounds() const { return bounds_; }
+  /// The offset of the first frame that was not removed.
+  Offset get_begin() const { return frames_.empty() ? next_header_offset_ : frames_.front().range.begin; }
+  /// The bytes that are known to belong to the first unverified header. Empty after the last header.
+  Range get_next_header_range() const { return find_header_range(next_header_offset_); }
+
+ private:
+  struct HeaderCandidate {
+    Offset offset = 0;
+    Bytes bytes;
+    std::optional<FrameHeader> verified_header;
+  };
+  struct PayloadCheck {
+    Range range;
+    std::vector<Chunk> chunks;
+    PinnedRange memory;
+    RangeSet failed;
+  };
+
+  Offset skip_trimmed(Offset offset) const;
+  Range find_header_range(Offset offset) const;
+  /// Follows the chain of resident headers, trusting their sizes before their signatures are checked.
+  std::vector<HeaderCandidate> collect_header_candidates() const;
+  void start_header_job();
+  void finish_header_job(std::vector<HeaderCandidate> candidates);
+  void start_payload_job();
+  static void hash_payloads(std::vector<PayloadCheck>& checks);
+  void finish_payload_check(const PayloadCheck& check);
+
+  PipelineContext& context_;
+  Range bounds_;
+  FailureHandler failure_handler_;
+  std::deque<PendingFrame> frames_;
+  Offset next_header_offset_;
+  bool is_header_job_pending_ = false;
+  size_t payload_job_count_ = 0;
+  JobScope jobs_;
+};
+
+}  // namespace treecast

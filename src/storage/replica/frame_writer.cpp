@@ -1,0 +1,51 @@
+#include "storage/replica/frame_writer.h"
+
+#include <fmt/core.h>
+
+#include <utility>
+
+#include "storage/log/trailer.h"
+
+namespace treecast {
+
+FrameWriter::FrameWriter(std::shared_ptr<FrameSink> sink, PlanParameters plan, TopologyLoader load_topology)
+    : sink_(std::move(sink)), plan_(plan), load_topology_(std::move(load_topology)) {}
+
+FrameWriter::Result FrameWriter::write_batch(const std::vector<Frame>& frames, bool is_in_order,
+                                             Offset release_offset) {
+  Result result;
+  for (const Frame& frame : frames) {
+    if (!frame.is_stored) {
+      const FrameSink::WriteResult written = sink_->write(frame.header, frame.memory.get_pieces(), release_offset);
+      if (!written.trimmed.empty()) result.trimmed = written.trimmed;
+      if (!written.is_written) {
+        result.is_spool_unread = written.is_unread;
+        break;
+      }
+    }
+    if (is_in_order) commit_frame(frame, result);
+    ++result.frame_count;
+  }
+  return result;
+}
+
+void FrameWriter::commit_frame(const Frame& frame, Result& result) {
+  const FrameHeader& header = frame.header;
+  if (header.kind != FrameKind::kContent) {
+    append_pieces(slice_pieces(frame.memory.get_pieces(), {header.get_header_size(), kMaxFrameSize}), section_);
+  }
+  if (!header.is_section_end) return sink_->commit(header, {});
+
+  const Bytes section = std::exchange(section_, {});
+  if (header.kind == FrameKind::kRoster) {
+    result.topology = load_topology_(section, plan_);
+    if (!result.topology) throw Error(fmt::format("the signed roster of {} bytes is malformed", section.size()));
+  } else if (header.kind == FrameKind::kTrailer) {
+    const std::optional<Trailer> trailer = decode<Trailer>(section);
+    if (!trailer) throw Error(fmt::format("the signed trailer of {} bytes is malformed", section.size()));
+    result.checksum = trailer->checksum;
+  }
+  sink_->commit(header, section);
+}
+
+}  // namespace treecast

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "storage/replica/block_buffer.h"
+#include "storage/replica/frame_sink.h"
+
+namespace treecast {
+
+/// Returns the topology for an encoded roster, or nullptr if it is malformed.
+using TopologyLoader =
+    std::function<std::shared_ptr<const Topology>(ByteView roster, const PlanParameters& parameters)>;
+
+/// Passes verified frames to a sink, and decodes the roster and the trailer. Runs on the write executor.
+class FrameWriter {
+ public:
+  struct Frame {
+    FrameHeader header;
+    PinnedRange memory;      ///< Header and payload. Empty for a stored content frame.
+    bool is_stored = false;  ///< The sink already holds the frame.
+  };
+  struct Result {
+    size_t frame_count = 0;  ///< Less than the batch's size if the spool is full.
+    bool is_spool_unread = false;
+    Range trimmed;
+    std::shared_ptr<const Topology> topology;  ///< Set if the batch completed the roster.
+    std::optional<Digest> checksum;            ///< Set if the batch completed the log.
+  };
+
+  FrameWriter(std::shared_ptr<FrameSink> sink, PlanParameters plan, TopologyLoader load_topology);
+
+  /// Writes the frames that are not stored. If `is_in_order`, the batch follows the last committed frame, and is
+  /// committed too. Throws Error.
+  Result write_batch(const std::vector<Frame>& frames, bool is_in_order, Offset release_offset);
+
+ private:
+  void commit_frame(const Frame& frame, Result& result);
+
+  std::shared_ptr<FrameSink> sink_;
+  PlanParameters plan_;
+  TopologyLoader load_topology_;
+  Bytes section_;  ///< The payloads of the current section's committed frames.
+};
+
+}  // namespace treecast

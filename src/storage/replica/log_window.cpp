@@ -1,0 +1,94 @@
+#include "storage/replica/log_window.h"
+
+#include "base/check.h"
+
+namespace treecast {
+namespace {
+
+constexpr uint64_t kMaxCacheSize = 48 * kMiB;
+/// Repairs are requested within a few round trips. The limit makes the cache's size proportional to the rate.
+constexpr Duration kMaxCacheAge = 600ms;
+
+}  // namespace
+
+void LogWindow::reset(const StoredLog& log) {
+  const uint64_t reused_byte_count = reused_byte_count_;
+  *this = LogWindow();
+  reused_byte_count_ = reused_byte_count;
+  received_ = stored_ = unloaded_ = log.stored;
+  mark_trimmed(log.trimmed);
+}
+
+uint64_t LogWindow::write(Range range, ByteView payload) {
+  TREECAST_CHECK(payload.size() == range.size());
+  uint64_t new_byte_count = 0;
+  for (Range gap = received_.find_first_gap(range); !gap.empty();) {
+    buffer_.write(gap.begin, payload.subspan(gap.begin - range.begin, gap.size()));
+    for (RangeSet* set : {&received_, &available_, &resident_}) set->insert(gap);
+    new_byte_count += gap.size();
+    gap = received_.find_first_gap({gap.end, range.end});
+  }
+  return new_byte_count;
+}
+
+void LogWindow::skip(Range range) {
+  reusable_.insert(range);
+  for (Range gap = received_.find_first_gap(range); !gap.empty();) {
+    const Range accepted = rejected_.find_first_gap(gap);
+    for (RangeSet* set : {&received_, &skipped_, &unresolved_}) set->insert(accepted);
+    gap = received_.find_first_gap({accepted.empty() ? gap.end : accepted.end, range.end});
+  }
+}
+
+void LogWindow::mark_verified(Range range) {
+  reused_byte_count_ += skipped_.count_values(range);
+  for (RangeSet* set : {&verified_, &stored_, &available_}) set->insert(range);
+  for (RangeSet* set : {&skipped_, &rejected_}) set->erase(range);
+}
+
+void LogWindow::mark_trimmed(Range range) {
+  if (range.empty()) return;
+  trimmed_ = range;
+  for (RangeSet* set : {&received_, &stored_, &verified_}) set->insert(range);
+  available_.erase(range);
+}
+
+void LogWindow::discard(Range range) {
+  for (Range overlap; !(overlap = skipped_.find_first_overlap(range)).empty(); skipped_.erase(overlap)) {
+    rejected_.insert(overlap);
+    literal_end_ = std::max(literal_end_, overlap.end);
+  }
+  for (RangeSet* set : {&received_, &available_, &resident_, &stored_, &unloaded_, &unresolved_}) set->erase(range);
+}
+
+ByteSource LogWindow::discard_suspect_bytes(Range range) {
+  if (discard_overlap(range, stored_)) return ByteSource::kDisk;
+  if (discard_overlap(range, skipped_)) return ByteSource::kBase;
+  discard(range);
+  return ByteSource::kNetwork;
+}
+
+bool LogWindow::discard_overlap(Range range, const RangeSet& set) {
+  const bool has_overlap = !set.find_first_overlap(range).empty();
+  for (Range overlap; !(overlap = set.find_first_overlap(range)).empty();) discard(overlap);
+  return has_overlap;
+}
+
+void LogWindow::evict_cache(TimePoint now) {
+  uint64_t cache_size = 0;
+  buffer_.evict_blocks(now, [&](Range block, Duration age) {
+    if (received_.count_values(block) > verified_.count_values(block)) return false;
+    cache_size += block.size();
+    if (block.end > cache_begin_ && age < kMaxCacheAge && cache_size <= kMaxCacheSize) return false;
+    resident_.erase(block);
+    return true;
+  });
+}
+
+bool LogWindow::free_idle_memory(TimePoint now) {
+  evict_cache(now);
+  buffer_.shrink_pool();
+  return buffer_.get_allocated_size() > 0;
+}
+
+}  // namespace treecast

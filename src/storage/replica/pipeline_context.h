@@ -1,0 +1,20 @@
+#pragma once
+
+#include "protocol/log_store.h"
+#include "storage/replica/job_scope.h"
+#include "storage/replica/log_window.h"
+
+namespace treecast {
+
+/// What the stages of one replica's pipeline share. Outlives them.
+struct PipelineContext {
+  TransferIdentity transfer;
+  Verifier verifier;
+  /// For a stream, `hash` and `write` both refer to the stream executor.
+  Executors executors;
+  std::shared_ptr<FrameSink> sink;
+  LogWindow window;
+  ReplicaStatus status;
+};
+
+}  // namespace treecast

@@ -1,0 +1,178 @@
+#include "storage/replica/replica_pipeline.h"
+
+#include <utility>
+
+namespace treecast {
+namespace {
+
+constexpr uint64_t kMaxWriteBatchSize = 8 * kMiB;
+/// Bounds a job's duration when each chunk is a file of its own.
+constexpr size_t kMaxWriteBatchChunkCount = 1024;
+constexpr Duration kWriteRetryDelay = 100ms;
+
+}  // namespace
+
+ReplicaPipeline::ReplicaPipeline(PipelineContext& context, const StoredLog& log, TopologyLoader load_topology,
+                                 ErrorHandler error_handler)
+    : context_(context),
+      error_handler_(std::move(error_handler)),
+      trimmed_content_size_(log.trimmed_content_size),
+      loader_(context, create_observer(), create_failure_handler()),
+      reuser_(context, create_observer()),
+      writer_(std::make_shared<FrameWriter>(context.sink, context.transfer.plan, std::move(load_topology))),
+      sync_scheduler_(context, create_observer()),
+      is_content_accessible_(context.transfer.kind == TransferKind::kStream),
+      jobs_(create_observer()) {
+  context_.window.reset(log);
+  const auto create_verifier = [&](Range bounds) {
+    return std::make_unique<FrameVerifier>(context_, bounds, create_observer(), create_failure_handler());
+  };
+  const Offset stored_end = context_.window.get_stored().get_upper_bound();
+  main_verifier_ = create_verifier({0, stored_end});
+  ahead_verifier_ = create_verifier({stored_end, kMaxOffset});
+  update_state();
+}
+
+uint64_t ReplicaPipeline::write(Range range, ByteView payload) {
+  has_changed_ = true;
+  return context_.window.write(range, payload);
+}
+
+void ReplicaPipeline::skip(Range range) {
+  context_.window.skip(range);
+  update_state();
+}
+
+TimePoint ReplicaPipeline::poll(TimePoint now, Offset release_offset, bool may_publish) {
+  if (is_write_refused_) write_retry_time_ = std::min(write_retry_time_, now + kWriteRetryDelay);
+  if (now >= write_retry_time_) {
+    write_retry_time_ = kInfiniteFuture;
+    is_write_refused_ = false;
+    has_changed_ = true;
+  }
+  if (std::exchange(should_evict_, false)) context_.window.evict_cache(now);
+  // Frames that are not yet re-verified and durable must not be trimmed.
+  if (std::exchange(has_changed_, false)) start_jobs(std::min(release_offset, context_.status.durable_end));
+  return std::min(write_retry_time_, sync_scheduler_.start_jobs(now, may_publish));
+}
+
+JobScope::Observer ReplicaPipeline::create_observer() {
+  return [this, error_handler = error_handler_](const std::exception_ptr& error) {
+    error ? error_handler(error) : update_state();
+  };
+}
+
+FrameVerifier::FailureHandler ReplicaPipeline::create_failure_handler() {
+  return [this](ByteSource source) { handle_verification_failure(source); };
+}
+
+void ReplicaPipeline::handle_verification_failure(ByteSource source) {
+  if (source == ByteSource::kNetwork) ++context_.status.corrupt_frame_count;
+  if (source == ByteSource::kDisk && !std::exchange(is_damage_marked_, true)) {
+    const auto mark_damaged = [sink = context_.sink] { sink->mark_damaged(); };
+    jobs_.submit(context_.executors.write, mark_damaged, [] {});
+  }
+}
+
+void ReplicaPipeline::update_state() {
+  if (ahead_verifier_ && !is_write_pending_) merge_verifiers();
+  reuser_.resolve_skips(*main_verifier_);
+  if (ahead_verifier_) reuser_.resolve_skips(*ahead_verifier_);
+
+  const LogWindow& window = context_.window;
+  ReplicaStatus& status = context_.status;
+  status.retained_begin = window.get_trimmed().end;
+  status.consumed_end = window.get_stored().get_contiguous_end(0);
+  status.literal_end = window.get_literal_end();
+  status.reused_byte_count = window.get_reused_byte_count();
+  has_changed_ = true;
+}
+
+void ReplicaPipeline::merge_verifiers() {
+  if (main_verifier_->get_begin() != ahead_verifier_->get_bounds().begin) return;
+  main_verifier_ = std::move(ahead_verifier_);
+  std::vector<PendingFrame> written = std::exchange(uncommitted_frames_, {});
+  std::move(written.rbegin(), written.rend(), std::front_inserter(main_verifier_->get_frames()));
+}
+
+void ReplicaPipeline::start_jobs(Offset release_offset) {
+  if (!is_write_pending_ && !sync_scheduler_.is_backlogged()) start_write(release_offset);
+  loader_.start_jobs(*main_verifier_, is_content_accessible_);
+  for (FrameVerifier* verifier : {main_verifier_.get(), ahead_verifier_.get()}) {
+    if (!verifier) continue;
+    verifier->start_jobs();
+    reuser_.start_jobs(verifier->get_begin());
+  }
+}
+
+std::vector<FrameWriter::Frame> ReplicaPipeline::collect_write_batch(FrameVerifier& verifier) {
+  std::vector<FrameWriter::Frame> batch;
+  uint64_t batch_size = 0;
+  size_t chunk_count = 0;
+  for (const PendingFrame& frame : verifier.get_frames()) {
+    if (frame.state != PendingFrame::State::kVerified) break;
+    const bool is_content = frame.header.kind == FrameKind::kContent;
+    const bool is_stored = context_.window.get_stored().contains(frame.range);
+    if (&verifier == ahead_verifier_.get() && !(is_content && is_content_accessible_)) break;
+    if (is_write_refused_ && !is_stored) break;
+    batch.push_back(
+        {frame.header, context_.window.pin_range(is_content && is_stored ? Range{} : frame.range), is_stored});
+    batch_size += frame.range.size();
+    chunk_count += frame.header.chunks.size();
+    // The protocol waits for the roster, whereas committing a manifest can take long.
+    if (batch_size >= kMaxWriteBatchSize || chunk_count >= kMaxWriteBatchChunkCount || frame.header.is_section_end)
+      break;
+  }
+  return batch;
+}
+
+void ReplicaPipeline::start_write(Offset release_offset) {
+  for (FrameVerifier* verifier : {main_verifier_.get(), ahead_verifier_.get()}) {
+    if (!verifier) continue;
+    std::vector<FrameWriter::Frame> batch = collect_write_batch(*verifier);
+    const size_t batch_size = batch.size();
+    if (batch_size == 0) continue;
+    is_write_pending_ = true;
+    return jobs_.submit(
+        context_.executors.write,
+        [writer = writer_, frames = std::move(batch), is_in_order = verifier == main_verifier_.get(), release_offset] {
+          return writer->write_batch(frames, is_in_order, release_offset);
+        },
+        [this, verifier, batch_size](const FrameWriter::Result& result) {
+          finish_write(*verifier, batch_size, result);
+        });
+  }
+}
+
+void ReplicaPipeline::finish_write(FrameVerifier& verifier, size_t batch_size, const FrameWriter::Result& result) {
+  is_write_pending_ = false;
+  should_evict_ = true;
+  std::deque<PendingFrame>& frames = verifier.get_frames();
+  for (size_t index = 0; index < result.frame_count; ++index, frames.pop_front()) {
+    if (!context_.window.get_stored().contains(frames.front().range)) context_.status.is_spool_full = false;
+    context_.window.mark_verified(frames.front().range);
+    if (&verifier == main_verifier_.get()) {
+      handle_commit(frames.front().header);
+    } else {
+      uncommitted_frames_.push_back(std::move(frames.front()));
+    }
+  }
+  context_.window.mark_trimmed(result.trimmed);
+  if (result.topology && !context_.status.topology) context_.status.topology = result.topology;
+  if (result.checksum) sync_scheduler_.set_checksum(*result.checksum);
+  if (result.frame_count < batch_size) {
+    is_write_refused_ = true;
+    context_.status.is_spool_full = result.is_spool_unread;
+  }
+}
+
+void ReplicaPipeline::handle_commit(const FrameHeader& header) {
+  if (header.kind == FrameKind::kManifest && header.is_section_end) is_content_accessible_ = true;
+  if (const Range trimmed = context_.window.get_trimmed(); trimmed.contains(header.get_log_end())) {
+    sync_scheduler_.handle_commit(trimmed.end, trimmed_content_size_);
+  } else {
+    sync_scheduler_.handle_commit(header.get_log_end(), header.get_content_end());
+  }
+}
+
+}  // namespace treecast

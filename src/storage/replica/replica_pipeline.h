@@ -1,0 +1,69 @@
+#pragma once
+
+#include "storage/replica/chunk_reuser.h"
+#include "storage/replica/frame_writer.h"
+#include "storage/replica/stored_log_loader.h"
+#include "storage/replica/sync_scheduler.h"
+
+namespace treecast {
+
+/// One pass over a log, from an opened sink to publication:
+///
+///   network ---------+
+///   StoredLogLoader -+-> LogWindow -> FrameVerifier -> FrameWriter -> SyncScheduler
+///   ChunkReuser -----+
+///
+/// While the main verifier works through stored frames, a second one verifies the new frames that follow them. These
+/// are written at once, and committed when the main verifier reaches them.
+class ReplicaPipeline {
+ public:
+  /// Called with what a job threw. Must destroy the pipeline.
+  using ErrorHandler = std::function<void(const std::exception_ptr& error)>;
+
+  /// Resets the context's window to `log`.
+  ReplicaPipeline(PipelineContext& context, const StoredLog& log, TopologyLoader load_topology,
+                  ErrorHandler error_handler);
+
+  /// See Replica.
+  uint64_t write(Range range, ByteView payload);
+  void skip(Range range);
+
+  /// Starts the jobs that are ready, and returns the time at which to call again.
+  TimePoint poll(TimePoint now, Offset release_offset, bool may_publish);
+
+ private:
+  JobScope::Observer create_observer();
+  FrameVerifier::FailureHandler create_failure_handler();
+  void handle_verification_failure(ByteSource source);
+  /// Applies the consequences of a job's completion or of a skip to the window and the status.
+  void update_state();
+  void merge_verifiers();
+
+  void start_jobs(Offset release_offset);
+  std::vector<FrameWriter::Frame> collect_write_batch(FrameVerifier& verifier);
+  void start_write(Offset release_offset);
+  void finish_write(FrameVerifier& verifier, size_t batch_size, const FrameWriter::Result& result);
+  void handle_commit(const FrameHeader& header);
+
+  PipelineContext& context_;
+  ErrorHandler error_handler_;
+  uint64_t trimmed_content_size_;
+  std::unique_ptr<FrameVerifier> main_verifier_;
+  std::unique_ptr<FrameVerifier> ahead_verifier_;  ///< Null unless stored frames are being re-verified.
+  std::vector<PendingFrame> uncommitted_frames_;   ///< Written for ahead_verifier_.
+  StoredLogLoader loader_;
+  ChunkReuser reuser_;
+  std::shared_ptr<FrameWriter> writer_;
+  SyncScheduler sync_scheduler_;
+
+  bool has_changed_ = true;     ///< Since the last poll.
+  bool is_content_accessible_;  ///< The sink can read and write content frames.
+  bool is_write_pending_ = false;
+  bool is_write_refused_ = false;  ///< The spool was full; writing resumes at write_retry_time_.
+  bool is_damage_marked_ = false;
+  bool should_evict_ = false;
+  TimePoint write_retry_time_ = kInfiniteFuture;
+  JobScope jobs_;
+};
+
+}  // namespace treecast

@@ -1,0 +1,60 @@
+#include "storage/replica/sync_scheduler.h"
+
+namespace treecast {
+namespace {
+
+constexpr Duration kSyncDelay = 100ms;
+/// Three sync delays at 10 Gbit/s.
+constexpr uint64_t kMaxUnsyncedSize = 384 * kMiB;
+
+}  // namespace
+
+SyncScheduler::SyncScheduler(PipelineContext& context, JobScope::Observer observer)
+    : context_(context), jobs_(std::move(observer)) {}
+
+void SyncScheduler::handle_commit(Offset end, uint64_t content_size) {
+  committed_end_ = end;
+  committed_content_size_ = content_size;
+}
+
+bool SyncScheduler::is_backlogged() const { return committed_end_ - context_.status.durable_end > kMaxUnsyncedSize; }
+
+TimePoint SyncScheduler::start_jobs(TimePoint now, bool may_publish) {
+  const bool has_unsynced_frames = committed_end_ > requested_end_;
+  if (has_unsynced_frames) {
+    sync_deadline_ = std::min(sync_deadline_, checksum_ || is_backlogged() ? now : now + kSyncDelay);
+  }
+  if (is_job_pending_) return kInfiniteFuture;
+  if (now >= sync_deadline_) {
+    start_sync();
+  } else if (checksum_ && may_publish && !context_.status.published_digest) {
+    start_publication();
+  }
+  return sync_deadline_;
+}
+
+void SyncScheduler::start_sync() {
+  is_job_pending_ = true;
+  requested_end_ = committed_end_;
+  sync_deadline_ = kInfiniteFuture;
+  jobs_.submit(
+      context_.executors.sync,
+      [sink = context_.sink, end = requested_end_, size = committed_content_size_] { sink->sync(end, size); },
+      [this, size = committed_content_size_] {
+        is_job_pending_ = false;
+        context_.status.durable_end = requested_end_;
+        context_.status.durable_content_size = size;
+      });
+}
+
+void SyncScheduler::start_publication() {
+  is_job_pending_ = true;
+  jobs_.submit(
+      context_.executors.sync, [sink = context_.sink] { sink->publish(); },
+      [this] {
+        is_job_pending_ = false;
+        context_.status.published_digest = checksum_;
+      });
+}
+
+}  // namespace treecast

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "storage/replica/pipeline_context.h"
+
+namespace treecast {
+
+/// The last stage of a replica's pipeline: syncs the committed prefix of the log, and publishes the complete log.
+/// Sets durable_end, durable_content_size and published_digest.
+class SyncScheduler {
+ public:
+  SyncScheduler(PipelineContext& context, JobScope::Observer observer);
+
+  /// The sink has committed the frames below `end`, which hold `content_size` bytes of content.
+  void handle_commit(Offset end, uint64_t content_size);
+  /// The sink has committed the whole log.
+  void set_checksum(const Digest& checksum) { checksum_ = checksum; }
+  /// True if writing must wait, to bound the dirty pages.
+  bool is_backlogged() const;
+
+  /// Starts a sync or the publication if one is due. Returns the time at which to call again.
+  TimePoint start_jobs(TimePoint now, bool may_publish);
+
+ private:
+  void start_sync();
+  void start_publication();
+
+  PipelineContext& context_;
+  Offset committed_end_ = 0;
+  uint64_t committed_content_size_ = 0;
+  std::optional<Digest> checksum_;
+  Offset requested_end_ = 0;  ///< The end of the latest sync, finished or not.
+  TimePoint sync_deadline_ = kInfiniteFuture;
+  bool is_job_pending_ = false;
+  JobScope jobs_;
+};
+
+}  // namespace treecast
