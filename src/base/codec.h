@@ -13,6 +13,7 @@
 //   variant                  alternative index, then the value
 //   RangeSet                 range count, then each range's distance from the previous end and its size
 
+#include <bit>
 #include <concepts>
 #include <cstring>
 #include <optional>
@@ -35,6 +36,8 @@ T load_little_endian(const uint8_t* input) {
   for (size_t index = 0; index < sizeof(T); ++index) value |= static_cast<T>(T{input[index]} << (8 * index));
   return value;
 }
+
+constexpr size_t compute_varint_size(uint64_t value) { return (std::bit_width(value | 1) + 6) / 7; }
 
 /// Selects the fixed-width encoding for a field: visit(Fixed{token}).
 template <std::unsigned_integral T>

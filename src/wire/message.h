@@ -160,7 +160,6 @@ struct Admission {
 /// Sent to the group by the sender, and by a site's root that does not receive the sender's beacons.
 struct Beacon {
   uint64_t generation = 0;
-  uint64_t tick = 0;  ///< The latest SenderState::tick that the source knows.
   uint8_t path_tag = 0;
   Timestamp timestamp = 0;
   uint32_t offered_stripes = 0;  ///< Bit mask of the stripes that the source could send to the group.
@@ -169,7 +168,7 @@ struct Beacon {
   uint64_t sent_byte_count = 0;  ///< Payload sent to the group, from which members compute the path's loss.
 
   void visit_fields(auto& visit) {
-    visit(generation, tick, path_tag, Fixed{timestamp}, offered_stripes, active_stripes, sent_end, sent_byte_count);
+    visit(generation, path_tag, Fixed{timestamp}, offered_stripes, active_stripes, sent_end, sent_byte_count);
   }
 };
 

@@ -1,11 +1,10 @@
 #pragma once
 
-#include "protocol/environment.h"
-#include "protocol/receiver/transfer_snapshot.h"
+#include <list>
+
+#include "protocol/receiver/member_session.h"
 
 namespace treecast {
-
-enum class RateControllerKind : uint8_t { kDeliveryRate, kLossDriven };
 
 /// A resident receiver: accepts offers, and routes datagrams to its transfers.
 class ReceiverNode {
@@ -19,6 +18,8 @@ class ReceiverNode {
 
   /// Resumes the stored transfers.
   ReceiverNode(Environment& environment, Inputs inputs, TimePoint now);
+  ReceiverNode(const ReceiverNode&) = delete;
+  ReceiverNode& operator=(const ReceiverNode&) = delete;
 
   void handle_message(const Message& message, const Address& source_address, TimePoint now);
   /// Takes `size` log bytes at header.offset: one packet, or consecutive packets with the last one's timestamp.
@@ -28,6 +29,29 @@ class ReceiverNode {
   TimePoint poll(TimePoint now);
 
   std::vector<TransferSnapshot> get_snapshots(TimePoint now) const;
+
+ private:
+  /// The current transfer of one kind and name.
+  struct Transfer {
+    std::unique_ptr<Replica> replica;
+    std::optional<Notice> notice;
+    std::optional<MemberSession> session;
+    TimePoint reopen_time = kInfiniteFuture;  ///< When to retry after a storage error.
+
+    const Signed<Announcement>& get_announcement() const { return session->get_context().signed_announcement; }
+  };
+
+  /// Returns false if the offer is not for this receiver, is invalid, or is older than its current transfer.
+  bool accept_offer(const Offer& offer, MemberIndex origin, const Address& source_address, TimePoint now);
+  void refuse_offer(const Offer& offer, uint64_t held_generation, const Address& source_address) const;
+  /// Returns true if the notice is valid and concerns another member.
+  bool handle_notice(Transfer& transfer, const Signed<Notice>& notice);
+  void start_session(Transfer& transfer, Signed<Announcement> announcement, bool reopens_replica, TimePoint now);
+  Transfer* find_transfer(const auto& predicate);
+
+  Environment& environment_;
+  Inputs inputs_;
+  std::list<Transfer> transfers_;
 };
 
 }  // namespace treecast

@@ -1,12 +1,18 @@
 #pragma once
 
-#include "protocol/environment.h"
-#include "protocol/sender/sender_policy.h"
-#include "protocol/sender/sender_status.h"
+#include "protocol/head/parent_role.h"
+#include "protocol/sender/claim_ledger.h"
+#include "protocol/sender/ejection_policy.h"
+#include "protocol/sender/membership.h"
+#include "protocol/sender/notice_sender.h"
+#include "protocol/sender/rate_governor.h"
+#include "protocol/sender/transmitter.h"
 
 namespace treecast {
 
 /// One run of the sender for a dataset or a stream, from the first offer to the verdict.
+///
+///   announcing --members have joined--> sending --all remaining members have published--> verdict --> finished
 class SenderSession {
  public:
   struct Inputs {
@@ -19,6 +25,8 @@ class SenderSession {
   };
 
   SenderSession(Environment& environment, const Inputs& inputs, TimePoint now);
+  SenderSession(const SenderSession&) = delete;
+  SenderSession& operator=(const SenderSession&) = delete;
 
   void handle_message(const Message& message, const Address& source_address, TimePoint now);
   /// Sends what is due and returns the next deadline. Also call after each batch of messages or completions.
@@ -29,17 +37,57 @@ class SenderSession {
   /// Returns false if the member is already ejected or the ejection would exceed max_ejected_count.
   bool eject_member(MemberIndex member);
 
-  const std::optional<Verdict>& get_verdict() const;
+  const std::optional<Verdict>& get_verdict() const { return verdict_; }
   /// True once the verdict and the notices have been passed on, at most about a second after the verdict.
-  bool is_finished() const;
+  bool is_finished() const { return is_finished_; }
   /// Set if the run failed at its start because receivers hold this later generation, as after the loss of the
   /// sender's state. A new session with a higher generation succeeds.
-  std::optional<uint64_t> get_blocking_generation() const;
+  std::optional<uint64_t> get_blocking_generation() const { return blocking_generation_; }
   SessionProgress get_progress() const;
   /// Indexed by MemberIndex.
-  const std::vector<MemberRecord>& get_members() const;
+  const std::vector<MemberRecord>& get_members() const { return members_; }
   /// Returns the events since the last call.
   std::vector<MemberEvent> take_events();
+
+ private:
+  void handle_report(const Report& report, TimePoint now);
+  void handle_refusal(const Refusal& refusal, MemberIndex origin, TimePoint now);
+  void process_reports(TimePoint now);
+  void advance_tick(TimePoint now);
+  void apply_policy(TimePoint now);
+  void start_when_joined(PollTimer& timer);
+  void release_confirmed_data(TimePoint now);
+  std::optional<std::string> find_failure(TimePoint now) const;
+  void fail(std::string failure, TimePoint now);
+  void announce_phase(TransferPhase phase);
+  void poll_after_verdict(PollTimer& timer);
+
+  TransferContext context_;
+  const SenderPolicy policy_;
+  const Signer& signer_;
+  LogSource& source_;
+  const MembershipJournal& journal_;
+  std::vector<MemberRecord> members_;
+  std::vector<MemberEvent> events_;
+
+  ParentRole parent_role_;
+  ClaimLedger ledger_;
+  Membership membership_;
+  EjectionPolicy ejection_policy_;
+  NoticeSender notice_sender_;
+  RateGovernor governor_;
+  Transmitter transmitter_;
+
+  SubtreeStatistics statistics_;
+  std::vector<ConditionSet> conditions_;
+  bool has_new_report_ = false;
+  TimePoint start_time_;
+  TimePoint join_time_ = kInfiniteFuture;  ///< When the latest member joined.
+  TimePoint tick_time_;
+  uint64_t tick_byte_count_ = 0;
+  std::optional<Verdict> verdict_;
+  std::optional<uint64_t> blocking_generation_;
+  bool is_finished_ = false;
 };
 
 }  // namespace treecast

@@ -1,0 +1,1 @@
+treecast_add_module(protocol treecast_wire)

@@ -1,0 +1,145 @@
+#include "protocol/head/aggregation.h"
+
+#include <cmath>
+#include <tuple>
+
+namespace treecast {
+namespace {
+
+constexpr size_t kMaxClaimCount = 12;
+constexpr size_t kMaxRateBucketCount = 10;
+/// The others are reported once these are acknowledged.
+constexpr size_t kMaxRegistrationCount = 800;
+constexpr size_t kMaxFaultCount = 24;
+
+/// Merges adjacent elements, the cheapest pair first, until at most `max_count` remain and no pair costs zero.
+template <typename T>
+void merge_adjacent(std::vector<T>& elements, size_t max_count, auto compute_cost, auto merge_into_lower) {
+  std::vector<double> costs;  // costs[i] is for elements i and i + 1.
+  for (size_t index = 1; index < elements.size(); ++index) {
+    costs.push_back(compute_cost(elements[index - 1], elements[index]));
+  }
+  while (!costs.empty()) {
+    const auto cheapest = std::min_element(costs.begin(), costs.end());
+    if (std::isinf(*cheapest) || (*cheapest > 0 && elements.size() <= max_count)) return;
+    const auto index = cheapest - costs.begin();
+    merge_into_lower(elements[index], elements[index + 1]);
+    elements.erase(elements.begin() + index + 1);
+    costs.erase(cheapest);
+    if (index > 0) costs[index - 1] = compute_cost(elements[index - 1], elements[index]);
+    if (index < std::ssize(costs)) costs[index] = compute_cost(elements[index], elements[index + 1]);
+  }
+}
+
+void compact_claims(std::vector<Claim>& claims, uint64_t offset_tolerance) {
+  std::sort(claims.begin(), claims.end(), [](const Claim& left, const Claim& right) {
+    return std::tie(left.published_digest, left.durable_end) < std::tie(right.published_digest, right.durable_end);
+  });
+  merge_adjacent(
+      claims, kMaxClaimCount,
+      [&](const Claim& lower, const Claim& upper) {
+        if (lower.published_digest != upper.published_digest) return std::numeric_limits<double>::infinity();
+        const uint64_t distance = upper.durable_end - lower.durable_end;
+        return distance <= offset_tolerance ? 0 : static_cast<double>(distance);
+      },
+      [](Claim& lower, const Claim& upper) {
+        lower.members.insert_all(upper.members);
+        lower.epoch = std::min(lower.epoch, upper.epoch);
+      });
+}
+
+void compact_rates(std::vector<RateBucket>& rates) {
+  std::sort(rates.begin(), rates.end(), [](const auto& left, const auto& right) { return left.rate < right.rate; });
+  merge_adjacent(
+      rates, kMaxRateBucketCount,
+      [](const RateBucket& lower, const RateBucket& upper) {
+        return upper.member_count * ((upper.rate + Rate{1}) / (lower.rate + Rate{1}) - 1);
+      },
+      [](RateBucket& lower, const RateBucket& upper) { lower.member_count += upper.member_count; });
+}
+
+template <typename T>
+void append_all(std::vector<T>& target, const std::vector<T>& source) {
+  target.insert(target.end(), source.begin(), source.end());
+}
+
+/// Distributes list elements over parts of bounded size.
+class SummarySplitter {
+ public:
+  SummarySplitter(std::optional<SubtreeStatistics> statistics, size_t capacity)
+      : capacity_(capacity), used_size_(encode(statistics).size()), parts_{Summary{std::move(statistics)}} {}
+
+  template <typename T>
+  void add_element(std::vector<T> Summary::*list, T element) {
+    const size_t size = encode(element).size();
+    if constexpr (requires { element.members; }) {
+      if (const std::vector<Range>& ranges = element.members.get_ranges(); size > capacity_ && ranges.size() > 1) {
+        const uint64_t middle = ranges[ranges.size() / 2].begin;
+        T upper = element;
+        upper.members.erase({0, middle});
+        element.members.erase({middle, kMaxOffset});
+        add_element(list, std::move(element));
+        add_element(list, std::move(upper));
+        return;
+      }
+    }
+    if (used_size_ + size > capacity_) {
+      parts_.emplace_back();
+      used_size_ = 0;
+    }
+    used_size_ += size;
+    (parts_.back().*list).push_back(std::move(element));
+  }
+
+  std::vector<Summary> take_parts() { return std::move(parts_); }
+
+ private:
+  size_t capacity_;
+  size_t used_size_;
+  std::vector<Summary> parts_;
+};
+
+}  // namespace
+
+void merge_summary(Summary& summary, const Summary& other) {
+  append_all(summary.claims, other.claims);
+  append_all(summary.registrations, other.registrations);
+  append_all(summary.faults, other.faults);
+  for (const ConditionSet& added : other.conditions) {
+    const auto existing = std::find_if(summary.conditions.begin(), summary.conditions.end(),
+                                       [&](const ConditionSet& set) { return set.condition == added.condition; });
+    if (existing == summary.conditions.end()) {
+      summary.conditions.push_back(added);
+    } else {
+      existing->members.insert_all(added.members);
+    }
+  }
+  if (!other.statistics) return;
+  SubtreeStatistics& statistics = summary.statistics ? *summary.statistics : summary.statistics.emplace();
+  append_all(statistics.rates, other.statistics->rates);
+  statistics.min_packet_size = std::min(statistics.min_packet_size, other.statistics->min_packet_size);
+  statistics.base_holder_count += other.statistics->base_holder_count;
+  statistics.repair_bytes_sent += other.statistics->repair_bytes_sent;
+  statistics.relay_bytes_sent += other.statistics->relay_bytes_sent;
+}
+
+void compact_summary(Summary& summary, uint64_t offset_tolerance) {
+  compact_claims(summary.claims, offset_tolerance);
+  if (summary.statistics) compact_rates(summary.statistics->rates);
+  summary.registrations.resize(std::min(summary.registrations.size(), kMaxRegistrationCount));
+  summary.faults.resize(std::min(summary.faults.size(), kMaxFaultCount));
+}
+
+std::vector<Summary> split_summary(Summary summary, size_t capacity) {
+  SummarySplitter splitter(std::move(summary.statistics), capacity);
+  const auto add_list = [&](auto list) {
+    for (auto& element : summary.*list) splitter.add_element(list, std::move(element));
+  };
+  add_list(&Summary::registrations);
+  add_list(&Summary::claims);
+  add_list(&Summary::faults);
+  add_list(&Summary::conditions);
+  return splitter.take_parts();
+}
+
+}  // namespace treecast

@@ -1,0 +1,117 @@
+#include "protocol/head/announcer.h"
+
+#include <set>
+
+namespace treecast {
+namespace {
+
+constexpr Duration kFirstRoundInterval = 25ms;
+constexpr uint32_t kMaxBackoffExponent = 5;
+/// From this round on, a silent child's own children get offers too.
+constexpr uint32_t kFirstBypassRound = 3;
+constexpr uint32_t kConcludedRoundCount = 3;
+constexpr Duration kNeighbourInterval = 2s;
+
+}  // namespace
+
+std::vector<MemberIndex> find_neighbours(const Topology& topology, MemberIndex node) {
+  std::vector<MemberIndex> neighbours;
+  const auto add_neighbour = [&](MemberIndex member) {
+    if (member != node && member != kSenderIndex && std::count(neighbours.begin(), neighbours.end(), member) == 0) {
+      neighbours.push_back(member);
+    }
+  };
+  for (StripeIndex stripe = 0; stripe < topology.plan.get_stripe_count(); ++stripe) {
+    if (node != kSenderIndex) add_neighbour(topology.plan.get_parent(stripe, node));
+    for (const MemberIndex child : topology.plan.get_children(stripe, node)) add_neighbour(child);
+  }
+  const uint64_t member_count = topology.roster.members.size();
+  for (uint64_t distance = 1; distance < member_count; distance *= 2) {
+    add_neighbour(static_cast<MemberIndex>((node + distance) % member_count));
+    add_neighbour(static_cast<MemberIndex>((node + member_count - distance) % member_count));
+  }
+  return neighbours;
+}
+
+Announcer::Announcer(const TransferContext& context, const RepairHead& head)
+    : context_(context), head_(head), neighbours_(find_neighbours(*context.topology, context.self)) {}
+
+void Announcer::restart() {
+  round_count_ = 0;
+  round_time_ = kInfinitePast;
+  // Neighbours that learn of the verdict together must not all start at the same distance.
+  neighbour_offer_count_ += context_.environment.generate_random() % (neighbours_.size() + 1);
+}
+
+void Announcer::handle_refusal(const Refusal& refusal, MemberIndex origin, TimePoint now) {
+  if (refusal.offered_generation != context_.sender.generation || refusal.actual_name == context_.get_name(origin)) {
+    return;
+  }
+  wrong_names_[origin] = {refusal.actual_name, now + 2s};
+}
+
+void Announcer::store_notice(const Signed<Notice>& notice) {
+  StoredNotice& stored = notices_[notice.value.member];
+  if (notice.value.sequence_number > stored.notice.value.sequence_number) stored = {notice};
+}
+
+void Announcer::repeat_notice(MemberIndex member, TimePoint now) {
+  const auto stored = notices_.find(member);
+  if (stored == notices_.end() || now - stored->second.send_time < 1s) return;
+  stored->second.send_time = now;
+  context_.send(member, stored->second.notice);
+}
+
+void Announcer::poll(PollTimer& timer) {
+  const Duration round_interval = kFirstRoundInterval * (1 << std::min(round_count_, kMaxBackoffExponent));
+  if ((context_.is_active() || round_count_ < kConcludedRoundCount) &&
+      timer.renew_if_due(round_time_, round_interval)) {
+    offer_to_silent_children(timer.now);
+    ++round_count_;
+  }
+  const bool is_urgent = context_.self == kSenderIndex || neighbour_offer_count_ < neighbours_.size();
+  const Duration interval = context_.is_active() && is_urgent ? kHeartbeatInterval : kNeighbourInterval;
+  if (round_count_ >= kFirstBypassRound && !neighbours_.empty() && timer.renew_if_due(neighbour_time_, interval)) {
+    offer_to_next_neighbour(timer.now);
+  }
+}
+
+void Announcer::collect_faults(Summary& summary, TimePoint now) {
+  std::erase_if(wrong_names_, [&](const auto& entry) { return entry.second.expiry < now; });
+  for (const auto& [member, wrong_name] : wrong_names_) {
+    const std::string detail = fmt::format("the address answers as \"{}\"", wrong_name.actual_name);
+    summary.faults.push_back({member, EjectionReason::kWrongName, detail.substr(0, kMaxDetailSize)});
+  }
+}
+
+void Announcer::offer_to_silent_children(TimePoint now) {
+  const Plan& plan = context_.topology->plan;
+  std::set<MemberIndex> recipients;
+  for (StripeIndex stripe = 0; stripe < plan.get_stripe_count(); ++stripe) {
+    for (const MemberIndex child : plan.get_children(stripe, context_.self)) {
+      if (head_.has_live_child(child, now)) continue;
+      recipients.insert(child);
+      // A complete child stays bound only in stripe 0, so only there does silence mean absence.
+      if (stripe != 0 || round_count_ < kFirstBypassRound) continue;
+      const std::span<const MemberIndex> grandchildren = plan.get_children(stripe, child);
+      recipients.insert(grandchildren.begin(), grandchildren.end());
+    }
+  }
+  for (const MemberIndex recipient : recipients) send_offer(recipient, now);
+}
+
+void Announcer::offer_to_next_neighbour(TimePoint now) {
+  send_offer(neighbours_[neighbour_offer_count_++ % neighbours_.size()], now);
+  // A sender without children searches the whole roster for a running member.
+  if (context_.self == kSenderIndex && head_.get_bindings().empty()) {
+    send_offer(static_cast<MemberIndex>(context_.environment.generate_random() % context_.get_member_count()), now);
+  }
+}
+
+void Announcer::send_offer(MemberIndex member, TimePoint now) {
+  if (head_.has_live_child(member, now)) return;
+  context_.send_offer(member);
+  repeat_notice(member, now);
+}
+
+}  // namespace treecast

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/head/repair_head.h"
+
+namespace treecast {
+
+/// A member's planned parents and children in all stripes, and members at doubling distances in the roster, which
+/// stay reachable when a whole host, rack or site is down. The sender's neighbours are the roots and such members.
+std::vector<MemberIndex> find_neighbours(const Topology& topology, MemberIndex node);
+
+/// Spreads the announcement: quickly to planned children that are silent, and forever, at a low rate, to all
+/// neighbours, so that a member that was absent or lost its disk catches up without the sender.
+/// Also repeats to a neighbour the notice that the sender left for it.
+class Announcer {
+ public:
+  /// Requires context.topology.
+  Announcer(const TransferContext& context, const RepairHead& head);
+
+  /// Call when the announcement changes.
+  void restart();
+  void handle_refusal(const Refusal& refusal, MemberIndex origin, TimePoint now);
+  /// `notice` must be verified, and for a roster member.
+  void store_notice(const Signed<Notice>& notice);
+  /// Sends `member` its stored notice, if any, at most once a second.
+  void repeat_notice(MemberIndex member, TimePoint now);
+  void poll(PollTimer& timer);
+
+  /// Appends a fault for each roster address that recently answered with another name.
+  void collect_faults(Summary& summary, TimePoint now);
+
+ private:
+  struct StoredNotice {
+    Signed<Notice> notice;
+    TimePoint send_time = kInfinitePast;
+  };
+  struct WrongName {
+    std::string actual_name;
+    TimePoint expiry;
+  };
+
+  void offer_to_silent_children(TimePoint now);
+  void offer_to_next_neighbour(TimePoint now);
+  void send_offer(MemberIndex member, TimePoint now);
+
+  const TransferContext& context_;
+  const RepairHead& head_;
+  std::vector<MemberIndex> neighbours_;
+  size_t neighbour_offer_count_ = 0;
+  uint32_t round_count_ = 0;
+  TimePoint round_time_ = kInfinitePast;
+  TimePoint neighbour_time_ = kInfinitePast;
+  std::map<MemberIndex, StoredNotice> notices_;
+  std::map<MemberIndex, WrongName> wrong_names_;
+};
+
+}  // namespace treecast

@@ -1,0 +1,185 @@
+#include "protocol/head/child_binding.h"
+
+namespace treecast {
+namespace {
+
+/// A parent stops sending data to a child that has been silent this long.
+constexpr Duration kRequestLease = 500ms;
+constexpr Duration kMinReplyInterval = kHeartbeatInterval * 7 / 10;
+constexpr uint32_t kReadAheadRunCount = 8;
+/// Bounds one poll's work, so that a backlog cannot delay heartbeats.
+constexpr uint32_t kMaxBatchesPerPoll = 64;
+
+}  // namespace
+
+ChildBinding::ChildBinding(const TransferContext& context, MemberIndex member, const Request& request, TimePoint now)
+    : context_(&context),
+      member_(member),
+      parent_token_(context.generate_token()),
+      request_(request),
+      creation_time_(now),
+      request_time_(now) {}
+
+void ChildBinding::handle_request(const Request& request, TimePoint now) {
+  const bool has_token = request.parent_token == parent_token_;
+  if (!is_after(request.timestamp, request_.timestamp) || (is_confirmed() && !has_token)) return;
+  request_ = request;
+  request_time_ = now;
+  is_reply_due_ |= !has_token || now - reply_time_ >= kMinReplyInterval;
+  if (!has_token) return;
+  const uint64_t needed_position = context_->layout.to_position(request.stripe, request.needed_offset);
+  // If the last packets were lost, only a later timestamp lets the child prove it.
+  is_reply_due_ |= queue_.apply_request(request, needed_position) && !request.is_relay && now - data_time_ >= 2ms;
+}
+
+void ChildBinding::send_pending(const ServedLog& log, PollTimer& timer) {
+  if (get_silence(timer.now) > kRequestLease) return;
+  uint64_t position = 0;
+  for (uint32_t batch_count = 0; batch_count < kMaxBatchesPerPoll; ++batch_count) {
+    const std::optional<Transmission> next = find_transmission(log, position);
+    if (!next || !timer.is_due(pacer_.get_ready_time())) return;
+    if (next->is_skip) {
+      send_skip(next->offsets, timer.now);
+      continue;
+    }
+    const bool is_in_memory = log.reader.prefetch(next->offsets);
+    if (is_in_memory) {
+      send_bytes(log.reader, next->offsets, timer.now);
+    } else {
+      cache_miss_time_ = timer.now;
+    }
+    if (timer.now - cache_miss_time_ < 1s) prefetch_after(log, next->offsets.end);
+    if (!is_in_memory) return;
+    position = context_->layout.to_position(request_.stripe, next->offsets.begin);
+  }
+  timer.schedule(timer.now);
+}
+
+std::optional<ChildBinding::Transmission> ChildBinding::find_transmission(const ServedLog& log,
+                                                                          uint64_t from_position) const {
+  if (queue_.get_pending().empty()) return std::nullopt;
+  const StripeLayout& layout = context_->layout;
+  const RangeSet& available = log.reader.get_available();
+  const RangeSet& reusable = log.reader.get_reusable();
+  const Range skippable{request_.literal_end, log.allows_skip ? std::min(log.end, reusable.get_upper_bound()) : 0};
+  const Offset end = std::min(log.end, std::max(available.get_upper_bound(), skippable.empty() ? 0 : skippable.end));
+  while (true) {
+    const Range positions = queue_.get_pending().find_first_overlap({from_position, kMaxOffset / kMaxStripeCount});
+    if (positions.empty()) return std::nullopt;
+    const Offset begin = layout.to_offset(request_.stripe, positions.begin);
+    if (begin >= end) return std::nullopt;
+    const Range piece{begin, std::min({layout.get_run_end(begin), begin + positions.size(), end})};
+    const Range skipped = skippable.empty() ? Range{} : reusable.find_first_overlap(piece.intersect(skippable));
+    const Range literal = available.find_first_overlap({piece.begin, skipped.empty() ? piece.end : skipped.begin});
+    if (!literal.empty()) return Transmission{literal};
+    if (!skipped.empty()) return Transmission{reusable.find_first_overlap({skipped.begin, skippable.end}), true};
+    from_position = positions.begin + piece.size();
+  }
+}
+
+void ChildBinding::prefetch_after(const ServedLog& log, Offset offset) const {
+  for (uint32_t run_count = 0; run_count < kReadAheadRunCount; ++run_count) {
+    const auto next = find_transmission(log, context_->layout.to_position(request_.stripe, offset));
+    if (!next) return;
+    if (!next->is_skip) log.reader.prefetch(next->offsets);
+    offset = next->offsets.end;
+  }
+}
+
+void ChildBinding::send_skip(Range offsets, TimePoint now) {
+  constexpr uint64_t kSkipCost = 100;
+  context_->send(member_, Skip{{offsets}});
+  const Range positions = context_->layout.to_positions(request_.stripe, offsets);
+  queue_.record_sent(positions, timestamps_.allocate(now), positions.size());
+  pacer_.record_transmission(kSkipCost, get_rate(), 10ms, now);
+  sent_end_ = std::max(sent_end_, offsets.end);
+  mark_burst(now);
+}
+
+void ChildBinding::send_bytes(LogReader& reader, Range offsets, TimePoint now) {
+  const StripeLayout& layout = context_->layout;
+  const Announcement& announcement = context_->get_announcement();
+  const Rate rate = get_rate();
+  const uint32_t payload_size = get_payload_size();
+  const uint64_t size =
+      std::min(offsets.size(), Pacer::compute_batch_size(rate * layout.get_stripe_count(), payload_size));
+  const DataHeader header{.path_tag = get_path_tag(request_.child_token),
+                          .transfer_tag = static_cast<uint32_t>(announcement.transfer.id),
+                          .timestamp = timestamps_.allocate(now, (size + payload_size - 1) / payload_size),
+                          .offset = offsets.begin};
+  const Destination destination{.address = context_->get_address(member_), .announcement = &announcement};
+  if (!context_->environment.transport.send_data(destination, header, size, payload_size, reader)) {
+    pacer_.back_off(now);
+    return;
+  }
+  const uint64_t position = layout.to_position(request_.stripe, offsets.begin);
+  const uint64_t new_size = queue_.record_sent({position, position + size}, header.timestamp, payload_size);
+  const uint64_t relayed_size = request_.is_relay ? new_size : 0;
+  context_->count_sent_bytes(size - relayed_size, relayed_size);
+  // A stripe's runs arrive in bursts, and one whole run must pass without delay.
+  pacer_.record_transmission(size, rate,
+                             4ms + std::min<Duration>(rate.get_transmission_time(layout.get_run_size()), 100ms), now);
+  sent_byte_count_ += size;
+  sent_end_ = std::max(sent_end_, offsets.begin + size);
+  mark_burst(now);
+}
+
+void ChildBinding::mark_burst(TimePoint now) {
+  data_time_ = now;
+  if (!request_.is_relay) return;
+  // A relayed child cannot see the loss of the last packets, so a heartbeat follows unless the next run does.
+  const Rate sender_rate = std::max(context_->sender.rate, kLowestRate);
+  const StripeLayout& layout = context_->layout;
+  const Duration run_interval = sender_rate.get_transmission_time(layout.get_run_size() * layout.get_stripe_count());
+  const bool is_latency_critical = context_->is_stream() || run_interval > kHeartbeatInterval;
+  burst_end_time_ = now + 5ms + (is_latency_critical ? 0s : run_interval * 5 / 4);
+}
+
+void ChildBinding::send_heartbeat(const HeadState& head, TimePoint now) {
+  if (is_reply_due_) {
+    reply_time_ = now;
+    send_mtu_probes();
+  }
+  const auto hold_time = std::chrono::duration_cast<std::chrono::microseconds>(get_silence(now));
+  context_->send(member_, Heartbeat{.stripe = request_.stripe,
+                                    .child_token = request_.child_token,
+                                    .parent_token = parent_token_,
+                                    .is_accepting = true,
+                                    .timestamp = timestamps_.allocate(now),
+                                    .echoed_timestamp = request_.timestamp + static_cast<Timestamp>(hold_time.count()),
+                                    .is_reply = is_reply_due_,
+                                    .sent_byte_count = sent_byte_count_,
+                                    .sent_end = sent_end_,
+                                    .head = head,
+                                    .sender = context_->sender});
+  is_reply_due_ = false;
+  burst_end_time_ = kInfiniteFuture;
+}
+
+void ChildBinding::send_mtu_probes() {
+  if (mtu_probe_count_ == kMaxMtuProbeCount || (mtu_probe_count_ > 0 && !is_confirmed())) return;
+  ++mtu_probe_count_;
+  const uint32_t max_packet_size = context_->get_announcement().max_packet_size;
+  for (const uint32_t common_size : {1280U, 1400U, kStandardPacketSize, 8900U, kMaxPacketSize}) {
+    MtuProbe probe{request_.stripe, request_.child_token, std::min(common_size, max_packet_size)};
+    const bool is_last = probe.packet_size == max_packet_size;
+    if (probe.packet_size > request_.packet_size) {
+      const size_t message_size =
+          probe.packet_size - context_->get_address(member_).get_header_size() - kDatagramOverhead;
+      probe.padding.resize(message_size);
+      probe.padding.resize(2 * message_size - encode(Message{probe, 0, context_->self}).size());
+      context_->send(member_, std::move(probe));
+    }
+    if (is_last) return;
+  }
+}
+
+Rate ChildBinding::get_rate() const { return std::clamp(request_.rate, kLowestRate * 0.125, kUnlimitedRate); }
+
+uint32_t ChildBinding::get_payload_size() const {
+  return compute_payload_size(
+      std::clamp(request_.packet_size, kMinPacketSize, context_->get_announcement().max_packet_size),
+      context_->get_address(member_).get_header_size());
+}
+
+}  // namespace treecast

@@ -1,0 +1,70 @@
+#pragma once
+
+#include "protocol/head/repair_queue.h"
+#include "protocol/rate/pacer.h"
+#include "protocol/transfer_context.h"
+
+namespace treecast {
+
+/// The part of a log that a head may send.
+struct ServedLog {
+  LogReader& reader;
+  Offset end = kMaxOffset;  ///< The sender serves nothing that it has not yet paced out.
+  bool allows_skip = true;
+};
+
+/// A parent's end of the binding with one child in one stripe: paces out what the child requests.
+class ChildBinding {
+ public:
+  ChildBinding(const TransferContext& context, MemberIndex member, const Request& request, TimePoint now);
+
+  void handle_request(const Request& request, TimePoint now);
+  void send_pending(const ServedLog& log, PollTimer& timer);
+  bool is_heartbeat_due(PollTimer& timer) const { return is_reply_due_ || timer.is_due(burst_end_time_); }
+  void send_heartbeat(const HeadState& head, TimePoint now);
+
+  MemberIndex get_member() const { return member_; }
+  Token get_parent_token() const { return parent_token_; }
+  /// The latest request. Until is_confirmed() it may be a replay.
+  const Request& get_request() const { return request_; }
+  /// True once the child has echoed the parent's token.
+  bool is_confirmed() const { return request_.parent_token == parent_token_; }
+  Duration get_silence(TimePoint now) const { return now - request_time_; }
+  Duration get_age(TimePoint now) const { return now - creation_time_; }
+
+ private:
+  /// Log offsets that can be sent next.
+  struct Transmission {
+    Range offsets;
+    bool is_skip = false;
+  };
+
+  std::optional<Transmission> find_transmission(const ServedLog& log, uint64_t from_position) const;
+  void prefetch_after(const ServedLog& log, Offset offset) const;
+  void send_skip(Range offsets, TimePoint now);
+  void send_bytes(LogReader& reader, Range offsets, TimePoint now);
+  void send_mtu_probes();
+  void mark_burst(TimePoint now);
+  Rate get_rate() const;
+  uint32_t get_payload_size() const;
+
+  const TransferContext* context_;
+  MemberIndex member_;
+  Token parent_token_;
+  Request request_;
+  RepairQueue queue_;
+  Pacer pacer_;
+  TimestampSequence timestamps_;
+  uint64_t sent_byte_count_ = 0;
+  Offset sent_end_ = 0;
+  uint32_t mtu_probe_count_ = 0;
+  bool is_reply_due_ = true;
+  TimePoint creation_time_;
+  TimePoint request_time_;
+  TimePoint reply_time_ = kInfinitePast;
+  TimePoint data_time_ = kInfinitePast;
+  TimePoint cache_miss_time_ = kInfinitePast;
+  TimePoint burst_end_time_ = kInfiniteFuture;
+};
+
+}  // namespace treecast

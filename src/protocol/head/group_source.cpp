@@ -1,0 +1,68 @@
+#include "protocol/head/group_source.h"
+
+namespace treecast {
+namespace {
+
+constexpr Duration kBusyBeaconInterval = 25ms;
+constexpr Duration kTailBeaconInterval = 3ms;
+
+}  // namespace
+
+GroupSource::GroupSource(const TransferContext& context, const RepairHead& head, uint8_t path_tag,
+                         uint32_t offered_stripes)
+    : context_(context),
+      head_(head),
+      beacon_{.generation = context.sender.generation,
+              .path_tag = path_tag,
+              .offered_stripes = offered_stripes,
+              .active_stripes = path_tag == kSenderPathTag ? offered_stripes : 0} {}
+
+bool GroupSource::send_data(LogReader& reader, Range offsets, uint32_t payload_size, TimePoint now) {
+  const DataHeader header{.is_from_group = true,
+                          .path_tag = beacon_.path_tag,
+                          .transfer_tag = static_cast<uint32_t>(context_.get_announcement().transfer.id),
+                          .timestamp = timestamps_.allocate(now),
+                          .offset = offsets.begin};
+  Transport& transport = context_.environment.transport;
+  if (!transport.send_data(context_.get_group_destination(), header, offsets.size(), payload_size, reader))
+    return false;
+  beacon_.sent_byte_count += offsets.size();
+  advance_sent_end(offsets.end);
+  return true;
+}
+
+void GroupSource::poll(bool is_idle, PollTimer& timer) {
+  if (beacon_.offered_stripes == 0) return;
+  const auto get_interval = [&] {
+    if (!is_idle) return kBusyBeaconInterval;
+    return std::min(kTailBeaconInterval * (1 << std::min(repeat_count_, 6U)), kHeartbeatInterval);
+  };
+  if (beacon_.sent_end != announced_end_) repeat_count_ = 0;
+  if (!timer.is_due(beacon_time_ + get_interval())) return;
+  update_active_stripes(timer.now);
+  beacon_.timestamp = timestamps_.allocate(timer.now);
+  context_.send_to_group(beacon_);
+  announced_end_ = beacon_.sent_end;
+  ++repeat_count_;
+  beacon_time_ = timer.now;
+  timer.schedule(beacon_time_ + get_interval());
+}
+
+uint32_t GroupSource::get_payload_size(uint32_t min_packet_size) const {
+  const Announcement& announcement = context_.get_announcement();
+  return compute_payload_size(compute_group_packet_size(announcement, min_packet_size),
+                              announcement.sender_address.get_header_size());
+}
+
+void GroupSource::update_active_stripes(TimePoint now) {
+  std::array<uint32_t, static_cast<size_t>(GroupReception::kMaxValue) + 1> masks{};
+  for (const ChildBinding& binding : head_.get_bindings()) {
+    const Request& request = binding.get_request();
+    if (RepairHead::is_live(binding, now)) masks.at(static_cast<size_t>(request.reception)) |= 1U << request.stripe;
+  }
+  const auto [unknown, silent, from_parent, from_other] = masks;
+  // A stripe on which no child has an opinion keeps its state.
+  beacon_.active_stripes = ((beacon_.active_stripes & ~silent) | from_parent) & ~from_other & beacon_.offered_stripes;
+}
+
+}  // namespace treecast

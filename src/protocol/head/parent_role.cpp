@@ -1,0 +1,34 @@
+#include "protocol/head/parent_role.h"
+
+#include "protocol/head/aggregation.h"
+
+namespace treecast {
+
+void ParentRole::handle_message(const Message& message, const Address& source_address, TimePoint now) {
+  if (const auto* request = std::get_if<Request>(&message.body)) {
+    head.handle_request(*request, message.origin, source_address, now);
+    announcer.repeat_notice(message.origin, now);
+  } else if (const auto* probe = std::get_if<Probe>(&message.body)) {
+    head.handle_probe(*probe, message.origin, now);
+    announcer.repeat_notice(message.origin, now);
+  } else if (const auto* unbind = std::get_if<Unbind>(&message.body)) {
+    head.handle_unbind(*unbind);
+  } else if (const auto* refusal = std::get_if<Refusal>(&message.body)) {
+    announcer.handle_refusal(*refusal, message.origin, now);
+  }
+}
+
+void ParentRole::poll(const ServedLog& log, PollTimer& timer) {
+  head.poll(log, timer);
+  announcer.poll(timer);
+}
+
+void ParentRole::collect_summaries(Summary& summary, TimePoint now) {
+  collector.collect_summaries(summary, now);
+  announcer.collect_faults(summary, now);
+  if (RangeSet members = head.find_duplicate_names(now); !members.empty()) {
+    merge_summary(summary, {.conditions = {{std::move(members), Condition::kDuplicateName}}});
+  }
+}
+
+}  // namespace treecast

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "protocol/head/announcer.h"
+#include "protocol/head/report_collector.h"
+
+namespace treecast {
+
+/// The components that face a node's children. The sender and every receiver have the same ones.
+struct ParentRole {
+  /// Requires context.topology.
+  ParentRole(const TransferContext& context, RepairHead::StateProvider get_state)
+      : head(context, std::move(get_state)), collector(context, head), announcer(context, head) {}
+
+  /// Handles the message if it is a Probe, Request, Unbind or Refusal. message.origin must be a roster member.
+  void handle_message(const Message& message, const Address& source_address, TimePoint now);
+  void poll(const ServedLog& log, PollTimer& timer);
+  /// Merges the children's summaries, and this node's observations of other members, into `summary`.
+  void collect_summaries(Summary& summary, TimePoint now);
+
+  RepairHead head;
+  ReportCollector collector;
+  Announcer announcer;
+};
+
+}  // namespace treecast

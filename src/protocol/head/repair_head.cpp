@@ -1,0 +1,130 @@
+#include "protocol/head/repair_head.h"
+
+namespace treecast {
+namespace {
+
+constexpr Duration kBindingTimeout = 3s;
+/// Bindings beyond the plan that a node accepts in one stripe.
+constexpr size_t kMaxSenderAdoptionCount = 2;
+constexpr size_t kMaxHeadAdoptionCount = 8;
+
+}  // namespace
+
+void RepairHead::handle_probe(const Probe& probe, MemberIndex origin, TimePoint now) const {
+  if (probe.stripe >= context_.layout.get_stripe_count()) return;
+  const std::optional<HeadState> state = get_state_(probe.stripe, now);
+  send_state(probe, origin, state, state && can_adopt(probe.stripe, origin, now));
+}
+
+void RepairHead::handle_request(const Request& request, MemberIndex origin, const Address& source_address,
+                                TimePoint now) {
+  const Announcement& announcement = context_.get_announcement();
+  if (request.revision < announcement.get_revision()) context_.send_offer(origin);
+  if (request.revision / 2 != announcement.generation || request.stripe >= context_.layout.get_stripe_count()) return;
+
+  for (ChildBinding& binding : bindings_) {
+    const Request& previous = binding.get_request();
+    if (previous.child_token == request.child_token && previous.stripe == request.stripe) {
+      binding.handle_request(request, now);
+      return;
+    }
+  }
+  const std::optional<HeadState> state = get_state_(request.stripe, now);
+  if (!state || !(request.is_bootstrap || can_adopt(request.stripe, origin, now))) {
+    send_state({request.stripe, request.child_token}, origin, state, false);
+    return;
+  }
+  const ChildBinding& binding = bindings_.emplace_back(context_, origin, request, now);
+  if (source_address != context_.get_address(origin)) foreign_bindings_.push_back(binding.get_parent_token());
+}
+
+void RepairHead::handle_unbind(const Unbind& unbind) {
+  std::erase_if(bindings_, [&](const auto& binding) { return binding.get_parent_token() == unbind.parent_token; });
+}
+
+void RepairHead::poll(const ServedLog& log, PollTimer& timer) {
+  // Runs with other polls while data flows, and needs a timer of its own only to expire bindings.
+  if (timer.now >= maintenance_time_) {
+    maintenance_time_ = timer.now + 10ms;
+    remove_stale_bindings(timer.now);
+    log.reader.set_cache_begin(get_lowest_needed_offset(log, timer.now));
+  }
+  if (!bindings_.empty()) timer.schedule(maintenance_time_ + 1s);
+
+  for (ChildBinding& binding : bindings_) {
+    binding.send_pending(log, timer);
+    if (!binding.is_heartbeat_due(timer)) continue;
+    const Request& request = binding.get_request();
+    if (const std::optional<HeadState> state = get_state_(request.stripe, timer.now)) {
+      binding.send_heartbeat(*state, timer.now);
+    } else {
+      bindings_.clear();  // The children's next requests are refused.
+      return;
+    }
+  }
+}
+
+const ChildBinding* RepairHead::find_binding(Token parent_token) const {
+  const auto binding = std::find_if(bindings_.begin(), bindings_.end(),
+                                    [&](const auto& other) { return other.get_parent_token() == parent_token; });
+  return binding == bindings_.end() ? nullptr : &*binding;
+}
+
+bool RepairHead::has_live_child(MemberIndex member, TimePoint now) const {
+  return std::any_of(bindings_.begin(), bindings_.end(), [&](const ChildBinding& binding) {
+    return binding.get_member() == member && is_live(binding, now) &&
+           binding.get_request().revision == context_.get_announcement().get_revision();
+  });
+}
+
+RangeSet RepairHead::find_duplicate_names(TimePoint now) const {
+  // A multihomed member also sends from another address, but it receives the reply and confirms the binding.
+  RangeSet members;
+  for (const Token token : foreign_bindings_) {
+    const ChildBinding* binding = find_binding(token);
+    if (binding != nullptr && !binding->is_confirmed() && binding->get_age(now) - binding->get_silence(now) > 1s) {
+      members.insert_value(binding->get_member());
+    }
+  }
+  return members;
+}
+
+bool RepairHead::can_adopt(StripeIndex stripe, MemberIndex member, TimePoint now) const {
+  const Plan& plan = context_.topology->plan;
+  if (plan.get_parent(stripe, member) == context_.self) return true;
+  const size_t adoption_count = std::count_if(bindings_.begin(), bindings_.end(), [&](const ChildBinding& binding) {
+    const Request& request = binding.get_request();
+    return request.stripe == stripe && !request.is_bootstrap && binding.get_member() != member &&
+           (is_live(binding, now) || binding.get_age(now) < 2 * kHeartbeatInterval) &&
+           plan.get_parent(stripe, binding.get_member()) != context_.self;
+  });
+  return adoption_count < (context_.self == kSenderIndex ? kMaxSenderAdoptionCount : kMaxHeadAdoptionCount);
+}
+
+void RepairHead::send_state(const Probe& probe, MemberIndex member, const std::optional<HeadState>& state,
+                            bool is_accepting) const {
+  context_.send(member, Heartbeat{.stripe = probe.stripe,
+                                  .child_token = probe.child_token,
+                                  .is_accepting = is_accepting,
+                                  .head = state.value_or(HeadState{}),
+                                  .sender = context_.sender});
+}
+
+void RepairHead::remove_stale_bindings(TimePoint now) {
+  std::erase_if(bindings_, [&](const ChildBinding& binding) { return binding.get_silence(now) > kBindingTimeout; });
+  std::erase_if(foreign_bindings_, [&](Token token) { return find_binding(token) == nullptr; });
+}
+
+Offset RepairHead::get_lowest_needed_offset(const ServedLog& log, TimePoint now) const {
+  // A child that is further behind is served from disk, so that it does not keep the cache full.
+  const Offset end = std::min(log.end, log.reader.get_available().get_upper_bound());
+  const uint64_t max_distance = std::max(context_.sender.rate.get_byte_count(1s), 32 * context_.layout.get_run_size());
+  Offset lowest = end;
+  for (const ChildBinding& binding : bindings_) {
+    const Offset needed_offset = binding.get_request().needed_offset;
+    if (is_live(binding, now) && needed_offset < lowest && end - needed_offset <= max_distance) lowest = needed_offset;
+  }
+  return lowest;
+}
+
+}  // namespace treecast

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+
+#include "protocol/head/child_binding.h"
+
+namespace treecast {
+
+/// The parent's role, at the sender and at every receiver: admits children, answers probes and serves requests.
+class RepairHead {
+ public:
+  /// Returns nullopt if the node cannot serve children.
+  using StateProvider = std::function<std::optional<HeadState>(StripeIndex stripe, TimePoint now)>;
+
+  RepairHead(const TransferContext& context, StateProvider get_state)
+      : context_(context), get_state_(std::move(get_state)) {}
+
+  /// `origin` must be a roster member. Replies go to its roster address, whatever the source address.
+  void handle_probe(const Probe& probe, MemberIndex origin, TimePoint now) const;
+  void handle_request(const Request& request, MemberIndex origin, const Address& source_address, TimePoint now);
+  void handle_unbind(const Unbind& unbind);
+  void poll(const ServedLog& log, PollTimer& timer);
+
+  const std::vector<ChildBinding>& get_bindings() const { return bindings_; }
+  const ChildBinding* find_binding(Token parent_token) const;
+  /// True if `member` has recently renewed a binding, under the current announcement.
+  bool has_live_child(MemberIndex member, TimePoint now) const;
+  /// Members whose name is also in use at an address that is not the roster's.
+  RangeSet find_duplicate_names(TimePoint now) const;
+
+  static bool is_live(const ChildBinding& binding, TimePoint now) {
+    return binding.is_confirmed() && binding.get_silence(now) < 1s;
+  }
+
+ private:
+  bool can_adopt(StripeIndex stripe, MemberIndex member, TimePoint now) const;
+  void send_state(const Probe& probe, MemberIndex member, const std::optional<HeadState>& state,
+                  bool is_accepting) const;
+  void remove_stale_bindings(TimePoint now);
+  Offset get_lowest_needed_offset(const ServedLog& log, TimePoint now) const;
+
+  const TransferContext& context_;
+  StateProvider get_state_;
+  std::vector<ChildBinding> bindings_;
+  std::vector<Token> foreign_bindings_;  ///< Parent tokens of the bindings requested from another address.
+  TimePoint maintenance_time_ = kInfinitePast;
+};
+
+}  // namespace treecast

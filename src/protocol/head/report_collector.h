@@ -1,0 +1,34 @@
+#pragma once
+
+#include "protocol/head/repair_head.h"
+
+namespace treecast {
+
+/// Holds each child's latest summary for a short time, and passes admissions back down the same way.
+/// A child that falls silent only drops out of the merged summary.
+class ReportCollector {
+ public:
+  ReportCollector(const TransferContext& context, const RepairHead& head) : context_(context), head_(head) {}
+
+  /// Returns false for a report that is stale or belongs to no binding.
+  bool handle_report(const Report& report, TimePoint now);
+  /// Merges the children's unexpired summaries into `summary`.
+  void collect_summaries(Summary& summary, TimePoint now);
+  /// Sends each admitted registration to the children that reported it.
+  void forward_admissions(std::vector<Registration> admitted);
+
+ private:
+  struct Part {
+    Token parent_token = 0;
+    uint32_t index = 0;
+    uint64_t sequence_number = 0;
+    TimePoint arrival_time;
+    Summary summary;
+  };
+
+  const TransferContext& context_;
+  const RepairHead& head_;
+  std::vector<Part> parts_;  ///< An expired part is emptied, and kept as long as its binding to reject replays.
+};
+
+}  // namespace treecast

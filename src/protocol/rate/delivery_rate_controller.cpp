@@ -1,0 +1,117 @@
+#include <cmath>
+
+#include "protocol/rate/rate_controller.h"
+
+namespace treecast {
+namespace {
+
+/// Loss without queueing counts as random up to this fraction.
+constexpr double kRandomLossLimit = 0.06;
+constexpr Duration kEmptyQueueDelay = 1500us;
+/// A stream tolerates a longer queue than a dataset, so a dataset yields to it.
+constexpr Duration kDatasetDelayTarget = 10ms;
+constexpr Duration kStreamDelayTarget = 60ms;
+constexpr Duration kMaxDelayTarget = 200ms;
+/// The time over which a queue is drained. It exceeds the feedback delay of a deep tree, for stability.
+constexpr Duration kDrainPeriod = 800ms;
+constexpr double kMaxGain = 3;
+
+/// While a path is congested, the goodput is its capacity, and the estimate is slightly less, to drain the queue.
+/// Otherwise the estimate grows: slowly near the last capacity, and faster the further the goodput exceeds it.
+/// The estimate is an absolute rate, so delayed or repeated feedback does not compound.
+class DeliveryRateController final : public RateController {
+ public:
+  explicit DeliveryRateController(TransferKind kind) : is_stream_(kind == TransferKind::kStream) {}
+
+  RateEstimate update(const RateSample& sample) override {
+    average_goodput_ = update_average(average_goodput_, sample.goodput, sample.interval, 500ms);
+    peak_goodput_ = std::max(peak_goodput_, average_goodput_);
+    const std::optional<RateLimitCause> congestion = detect_congestion(sample);
+    // One congested sample is usually a stall of this process or of the source.
+    congested_sample_count_ = congestion ? congested_sample_count_ + 1 : 0;
+    if (!congestion) {
+      increase_rate(sample);
+    } else if (congested_sample_count_ >= 2) {
+      decrease_rate(sample, *congestion);
+    }
+    previous_goodput_ = sample.goodput;
+    estimate_.rate = std::clamp(estimate_.rate, kLowestRate, kUnlimitedRate);
+    return estimate_;
+  }
+
+ private:
+  /// The target rises as the goodput falls below its peak, so that a loss-based TCP flow that keeps the queue full
+  /// takes a share of the link and not all of it.
+  Duration get_delay_target() const {
+    const Duration base = is_stream_ ? kStreamDelayTarget : kDatasetDelayTarget;
+    const double shortfall = capacity_.is_zero() ? 1 : std::clamp(peak_goodput_ / capacity_, 1.0, 10.0);
+    return std::min(from_seconds(to_seconds(base) * std::pow(shortfall, 3)), kMaxDelayTarget);
+  }
+
+  std::optional<RateLimitCause> detect_congestion(const RateSample& sample) {
+    const PathSignals& signals = sample.signals;
+    const bool has_queue = signals.queueing_delay > kEmptyQueueDelay;
+    if (!has_queue && signals.sent_byte_count > 0) {
+      const double loss = static_cast<double>(signals.lost_byte_count) / static_cast<double>(signals.sent_byte_count);
+      random_loss_ = update_average(random_loss_, loss, sample.interval, 1s);
+    }
+    const double loss_limit = has_queue && !is_stream_ ? random_loss_ + 0.005 : kRandomLossLimit;
+    if (signals.loss > std::max(loss_limit, persistent_loss_)) return RateLimitCause::kLoss;
+    if (signals.queueing_delay > get_delay_target()) return RateLimitCause::kQueueing;
+    return std::nullopt;
+  }
+
+  void decrease_rate(const RateSample& sample, RateLimitCause cause) {
+    if (congested_sample_count_ == 2) {
+      previous_capacity_ = capacity_;
+      const bool is_new_level = std::abs(sample.goodput / std::max(capacity_, kLowestRate) - 1) > 0.1;
+      if (is_new_level) capacity_ = sample.goodput;
+      episode_capacity_ = capacity_;
+    }
+    capacity_ = update_average(capacity_, sample.goodput, sample.interval, 100ms);
+    // Loss that persists without a queue after the goodput has halved comes from a faulty link, not from the rate.
+    if (sample.signals.queueing_delay <= kEmptyQueueDelay && capacity_ < episode_capacity_ * 0.5) {
+      persistent_loss_ = std::min(std::max(sample.signals.loss, random_loss_) + kRandomLossLimit, 0.5);
+    }
+    const Duration excess_delay = sample.signals.queueing_delay - get_delay_target() / 2;
+    const double max_gain = cause == RateLimitCause::kLoss ? 0.97 : 1.0;
+    estimate_ = {capacity_ * std::clamp(1 - to_seconds(excess_delay) / to_seconds(kDrainPeriod), 0.7, max_gain), cause};
+    uncongested_time_ = {};
+  }
+
+  void increase_rate(const RateSample& sample) {
+    uncongested_time_ += sample.interval;
+    if (uncongested_time_ > 2s) estimate_.cause = RateLimitCause::kProbing;
+    const double seconds = std::min(to_seconds(uncongested_time_), 5.0);
+    const bool is_recovering = estimate_.rate < previous_capacity_ * 0.9;
+    const double growth_per_second = is_recovering ? 2 : 0.03 + 0.15 * seconds * seconds;
+    const Rate by_time = estimate_.rate * (1 + growth_per_second * to_seconds(sample.interval));
+    const Rate goodput = capacity_.is_zero() ? sample.goodput : std::min(sample.goodput, previous_goodput_);
+    const Rate surplus = goodput - capacity_ * 1.05;
+    const Rate by_goodput = surplus.is_zero() ? Rate{} : goodput + surplus * (kMaxGain - 1);
+    const Rate after_drain = sample.signals.queueing_delay < get_delay_target() / 2 ? capacity_ : Rate{};
+    const Rate increased = std::min(std::max({by_time, by_goodput, after_drain}), sample.goodput * kMaxGain);
+    estimate_.rate = std::max(estimate_.rate, increased);
+  }
+
+  const bool is_stream_;
+  RateEstimate estimate_;
+  Rate capacity_;           ///< The goodput during the latest congestion episode; zero before the first.
+  Rate episode_capacity_;   ///< The same at the start of that episode.
+  Rate previous_capacity_;  ///< The same at the end of the episode before it.
+  Rate previous_goodput_;
+  Rate average_goodput_;
+  Rate peak_goodput_;
+  double random_loss_ = kRandomLossLimit;
+  double persistent_loss_ = 0;
+  uint32_t congested_sample_count_ = 0;
+  Duration uncongested_time_{};
+};
+
+}  // namespace
+
+std::unique_ptr<RateController> create_delivery_rate_controller(TransferKind kind) {
+  return std::make_unique<DeliveryRateController>(kind);
+}
+
+}  // namespace treecast

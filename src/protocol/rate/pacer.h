@@ -1,0 +1,35 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/rate.h"
+
+namespace treecast {
+
+/// The rate of a transfer before any measurement.
+constexpr Rate kInitialRate = Rate::from_mbit(50);
+/// No rate controller goes below this.
+constexpr Rate kLowestRate = Rate::from_mbit(0.25);
+
+/// Spaces transmissions to a rate.
+class Pacer {
+ public:
+  TimePoint get_ready_time() const { return ready_time_; }
+
+  /// Idle time of up to `max_credit` counts towards the transmission. Requires a nonzero rate.
+  void record_transmission(uint64_t byte_count, Rate rate, Duration max_credit, TimePoint now) {
+    ready_time_ = std::max(ready_time_, now - max_credit) + rate.get_transmission_time(byte_count);
+  }
+  /// Call when the socket buffer is full.
+  void back_off(TimePoint now) { ready_time_ = now + 300us; }
+
+  /// The bytes to send in one batch: whole packets, and few enough not to fill a queue on a link of `link_rate`.
+  static uint64_t compute_batch_size(Rate link_rate, uint32_t payload_size) {
+    return std::max<uint64_t>(link_rate.get_byte_count(10ms) / payload_size, 1) * payload_size;
+  }
+
+ private:
+  TimePoint ready_time_ = kInfinitePast;
+};
+
+}  // namespace treecast

@@ -1,0 +1,55 @@
+#pragma once
+
+#include "protocol/transfer_context.h"
+
+namespace treecast {
+
+/// A receiver's own claim.
+///
+///   start, or damage found --> registering (new incarnation) --admission--> claiming
+class Claimant {
+ public:
+  explicit Claimant(const TransferContext& context)
+      : context_(context), incarnation_(context.environment.generate_random()) {}
+
+  /// Call after raising context.sender.epoch to the admission's. Returns true if it admits this receiver.
+  bool handle_admission(const Admission& admission) {
+    const auto& registrations = admission.registrations;
+    const Registration own{context_.self, incarnation_};
+    if (is_admitted_ || std::find(registrations.begin(), registrations.end(), own) == registrations.end()) return false;
+    is_admitted_ = true;
+    return true;
+  }
+
+  /// Call at every poll. Returns true if the sender should learn of the change at once.
+  bool update(const ReplicaStatus& status) {
+    const bool has_regressed = status.durable_end < durable_end_ || (published_digest_ && !status.published_digest);
+    const bool has_published = !published_digest_ && status.published_digest;
+    if (has_regressed) {
+      incarnation_ = context_.environment.generate_random();
+      is_admitted_ = false;
+    }
+    durable_end_ = status.durable_end;
+    published_digest_ = status.published_digest;
+    return has_regressed || has_published;
+  }
+
+  /// Appends the claim or the registration.
+  void add_to_summary(Summary& summary) const {
+    if (is_admitted_) {
+      summary.claims.push_back(
+          {{{context_.self, uint64_t{context_.self} + 1}}, durable_end_, context_.sender.epoch, published_digest_});
+    } else {
+      summary.registrations.push_back({context_.self, incarnation_});
+    }
+  }
+
+ private:
+  const TransferContext& context_;
+  uint64_t incarnation_;
+  bool is_admitted_ = false;
+  Offset durable_end_ = 0;
+  std::optional<Digest> published_digest_;
+};
+
+}  // namespace treecast

@@ -1,0 +1,171 @@
+#include "protocol/receiver/fetcher.h"
+
+namespace treecast {
+
+Fetcher::Fetcher(const TransferContext& context, Replica& replica, RateControllerKind rate_controller, TimePoint now)
+    : context_(context),
+      replica_(replica),
+      group_(context),
+      flow_(context, replica, rate_controller, now),
+      corrupt_frame_count_(replica.get_status().corrupt_frame_count) {}
+
+void Fetcher::handle_offer(MemberIndex origin, const Address& address, TimePoint now) {
+  if (!context_.topology) {
+    const bool has_supplier = !uplinks_.empty() &&
+                              uplinks_[0].get_binding().get_state() != ParentBinding::State::kRefused &&
+                              uplinks_[0].get_binding().get_silence(now) < 3 * kHeartbeatInterval;
+    if (!has_supplier) {
+      remove_uplinks(0);
+      uplinks_.emplace_back(context_, replica_.get_received(), origin, address);
+    }
+  }
+  for (Uplink& uplink : uplinks_) uplink.handle_offer(origin);
+}
+
+void Fetcher::bind_planned_parents() {
+  remove_uplinks(0);
+  uplinks_.reserve(context_.layout.get_stripe_count());
+}
+
+bool Fetcher::handle_data(const DataHeader& header, uint64_t size, ByteView payload, TimePoint now) {
+  ProtocolCounters& counters = context_.environment.counters;
+  counters.payload_bytes_received += size;
+  if (header.is_from_group) {
+    counters.group_bytes_received += size;
+    group_.handle_data(header, size, now);
+  }
+  if (const StripeIndex stripe = context_.layout.get_stripe(header.offset); stripe < uplinks_.size()) {
+    uplinks_[stripe].handle_data(header, size, now);
+  }
+  const Range offsets{header.offset, header.offset + size};
+  if (!needs_data() || !replica_.get_status().is_open || !flow_.is_acceptable(offsets)) {
+    counters.out_of_window_bytes += size;
+    flow_.record_arrival(size, offsets.end, header.is_from_group);
+    return false;
+  }
+  const uint64_t new_size = replica_.write(offsets, payload);
+  counters.duplicate_bytes_received += size - new_size;
+  fetched_byte_count_ += new_size;
+  flow_.record_arrival(new_size, offsets.end, header.is_from_group);
+  return new_size > 0;
+}
+
+bool Fetcher::handle_heartbeat(const Heartbeat& heartbeat, MemberIndex origin, TimePoint now) {
+  return heartbeat.stripe < uplinks_.size() && uplinks_[heartbeat.stripe].handle_heartbeat(heartbeat, origin, now);
+}
+
+void Fetcher::handle_mtu_probe(const MtuProbe& probe) {
+  if (probe.stripe < uplinks_.size()) uplinks_[probe.stripe].handle_mtu_probe(probe);
+}
+
+void Fetcher::handle_beacon(const Beacon& beacon, MemberIndex origin, TimePoint now) {
+  const uint32_t stripes = group_.handle_beacon(beacon, origin, now);
+  for (StripeIndex stripe = 0; stripe < uplinks_.size(); ++stripe) {
+    if ((stripes >> stripe & 1) != 0) uplinks_[stripe].advance_expected_end(beacon.sent_end);
+  }
+}
+
+void Fetcher::handle_skip(const Skip& skip) {
+  const ReplicaStatus& status = replica_.get_status();
+  if (!needs_data() || !status.is_open || !status.has_base) return;
+  for (const Range range : skip.ranges.get_ranges()) {
+    const Range usable{std::max(range.begin, status.literal_end), range.end};
+    const uint64_t new_size = usable.size() - replica_.get_received().count_values(usable);
+    if (usable.empty() || new_size == 0 || !flow_.is_acceptable({usable.begin, usable.begin})) continue;
+    replica_.skip(usable);
+    fetched_byte_count_ += new_size;
+    flow_.record_skip(new_size);
+  }
+}
+
+void Fetcher::poll(bool is_background, bool is_dormant, PollTimer& timer) {
+  const ReplicaStatus& status = replica_.get_status();
+  const bool is_fetching = needs_data();
+  if (!is_fetching) remove_uplinks(context_.is_active() ? 1 : 0);
+  const size_t uplink_count = is_fetching ? context_.layout.get_stripe_count() : size_t{context_.is_active()};
+  while (context_.topology && uplinks_.size() < uplink_count) {
+    uplinks_.emplace_back(context_, replica_.get_received(), static_cast<StripeIndex>(uplinks_.size()));
+  }
+  detect_discards();
+
+  group_.set_joined(is_fetching && context_.is_active() && flow_.can_follow_group(), timer.now);
+  group_.poll(timer.now);
+  if (is_fetching && flow_.is_sample_due(timer)) {
+    PathSignals signals;
+    const uint32_t packet_size = get_packet_size();
+    group_.take_signals(signals, packet_size, timer.now);
+    for (Uplink& uplink : uplinks_) uplink.get_binding().get_monitor().take_signals(signals, packet_size, timer.now);
+    flow_.take_sample(signals, is_background, timer.now);
+  }
+
+  const Offset needed_end = context_.topology ? kMaxOffset : context_.get_announcement().transfer.roster_end;
+  StripeDemand demand{.window_end = is_fetching && status.is_open ? std::min(flow_.get_window_end(), needed_end) : 0,
+                      .literal_end = status.has_base ? status.literal_end : kMaxOffset,
+                      .window_size = flow_.get_window_span(),
+                      .is_lagging = flow_.is_lagging(),
+                      .is_dormant = is_dormant,
+                      .group_reordering_delay = group_.get_reordering_delay()};
+  for (StripeIndex stripe = 0; stripe < uplinks_.size(); ++stripe) {
+    Uplink& uplink = uplinks_[stripe];
+    demand.is_relay = !context_.topology || !group_.is_receiving(stripe);
+    demand.rate = flow_.get_request_rate(demand.is_relay);
+    demand.reception = group_.get_reception(stripe, uplink.get_binding().get_parent(), timer.now);
+    uplink.poll(demand, timer);
+  }
+}
+
+void Fetcher::stop(TimePoint now) {
+  group_.set_joined(false, now);
+  remove_uplinks(0);
+}
+
+bool Fetcher::needs_data() const {
+  const ReplicaStatus& status = replica_.get_status();
+  return !status.published_digest && !status.failure && context_.get_announcement().phase != TransferPhase::kCancelled;
+}
+
+uint32_t Fetcher::get_packet_size() const {
+  uint32_t packet_size = context_.get_announcement().max_packet_size;
+  for (const Uplink& uplink : uplinks_) {
+    const ParentBinding& binding = uplink.get_binding();
+    if (binding.get_state() == ParentBinding::State::kBound)
+      packet_size = std::min(packet_size, binding.get_packet_size());
+  }
+  return packet_size;
+}
+
+bool Fetcher::has_small_path() const {
+  return std::any_of(uplinks_.begin(), uplinks_.end(), [&](const Uplink& uplink) {
+    const ParentBinding& binding = uplink.get_binding();
+    return binding.is_packet_size_final() && binding.get_packet_size() < context_.get_announcement().max_packet_size;
+  });
+}
+
+bool Fetcher::is_data_available(TimePoint now) const {
+  const Offset needed_offset = replica_.get_received().get_contiguous_end(0);
+  const StripeIndex stripe = context_.layout.get_stripe(needed_offset);
+  if (!needs_data() || stripe >= uplinks_.size() || !uplinks_[stripe].has_live_parent(now)) return false;
+  const Range available = uplinks_[stripe].get_binding().get_head_state().available;
+  const uint64_t cycle_size = context_.layout.get_run_size() * context_.layout.get_stripe_count();
+  return available.contains(needed_offset) && available.contains(needed_offset + cycle_size);
+}
+
+void Fetcher::remove_uplinks(size_t kept_count) {
+  while (uplinks_.size() > kept_count) {
+    uplinks_.back().get_binding().unbind();
+    uplinks_.pop_back();
+  }
+}
+
+void Fetcher::detect_discards() {
+  const ReplicaStatus& status = replica_.get_status();
+  const uint64_t corrupt_count = status.corrupt_frame_count - corrupt_frame_count_;
+  if (corrupt_count == 0 && status.literal_end == literal_end_) return;
+  corrupt_frame_count_ = status.corrupt_frame_count;
+  literal_end_ = status.literal_end;
+  context_.environment.counters.corrupt_frames += corrupt_count;
+  if (corrupt_count > 0 && !context_.topology) remove_uplinks(0);  // The next offer names another supplier.
+  for (Uplink& uplink : uplinks_) uplink.handle_discard(corrupt_count > 0);
+}
+
+}  // namespace treecast

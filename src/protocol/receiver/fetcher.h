@@ -1,0 +1,58 @@
+#pragma once
+
+#include "protocol/receiver/flow_controller.h"
+#include "protocol/receiver/group_listener.h"
+#include "protocol/receiver/uplink.h"
+
+namespace treecast {
+
+/// Brings the log into the replica, from the group and from one parent per stripe.
+class Fetcher {
+ public:
+  Fetcher(const TransferContext& context, Replica& replica, RateControllerKind rate_controller, TimePoint now);
+
+  /// Starts to fetch the roster from `origin`, unless the roster is known or another node is supplying it.
+  void handle_offer(MemberIndex origin, const Address& address, TimePoint now);
+  /// Replaces that binding with the planned ones. Requires context.topology.
+  void bind_planned_parents();
+  /// Returns true if any of the bytes were new.
+  bool handle_data(const DataHeader& header, uint64_t size, ByteView payload, TimePoint now);
+  /// Returns true if the heartbeat is authentic.
+  bool handle_heartbeat(const Heartbeat& heartbeat, MemberIndex origin, TimePoint now);
+  void handle_mtu_probe(const MtuProbe& probe);
+  void handle_beacon(const Beacon& beacon, MemberIndex origin, TimePoint now);
+  void handle_skip(const Skip& skip);
+  /// `is_background`: see FlowController::take_sample().
+  void poll(bool is_background, bool is_dormant, PollTimer& timer);
+  /// Leaves the group and ends all bindings.
+  void stop(TimePoint now);
+
+  bool needs_data() const;
+  /// Indexed by stripe. A receiver that needs no data keeps only stripe 0, for its reports, until the verdict.
+  const std::vector<Uplink>& get_uplinks() const { return uplinks_; }
+  const GroupListener& get_group() const { return group_; }
+  const FlowController& get_flow() const { return flow_; }
+  /// The packet size that all of the receiver's parents have confirmed.
+  uint32_t get_packet_size() const;
+  /// True if the path from a parent does not carry the transfer's packet size.
+  bool has_small_path() const;
+  /// True if a parent holds well more than the receiver has, so that only the receiver limits its own rate.
+  bool is_data_available(TimePoint now) const;
+  /// Bytes received or skipped in this generation.
+  uint64_t get_fetched_byte_count() const { return fetched_byte_count_; }
+
+ private:
+  void remove_uplinks(size_t kept_count);
+  void detect_discards();
+
+  const TransferContext& context_;
+  Replica& replica_;
+  GroupListener group_;
+  FlowController flow_;
+  std::vector<Uplink> uplinks_;
+  uint64_t fetched_byte_count_ = 0;
+  uint64_t corrupt_frame_count_;
+  Offset literal_end_ = 0;
+};
+
+}  // namespace treecast

@@ -1,0 +1,184 @@
+#include "protocol/receiver/flow_controller.h"
+
+#include <utility>
+
+namespace treecast {
+namespace {
+
+constexpr Duration kSampleInterval = 40ms;
+constexpr Duration kProbingSampleInterval = 20ms;
+constexpr Duration kIdleSampleInterval = 200ms;
+constexpr uint64_t kMinSamplePacketCount = 8;
+
+/// The window covers a failover, within the memory limit.
+constexpr Duration kWindowDuration = 1500ms;
+constexpr uint64_t kMinWindowRunCount = 96;
+constexpr uint64_t kMaxWindowSize = 140 * kMiB;
+/// Skipped bytes need no RAM, but the frame headers between them do, and copying them takes time.
+constexpr uint64_t kSkippedBytesPerWindowByte = 16;
+
+constexpr Duration kLagAllowance = 250ms;
+/// Overload must outlast the sender's reaction to congestion that many receivers share.
+constexpr Duration kLaggingDelay = 600ms;
+constexpr Duration kGroupLeaveDelay = 1s;
+constexpr Duration kRecoveryDelay = 1s;
+
+}  // namespace
+
+FlowController::FlowController(const TransferContext& context, const Replica& replica, RateControllerKind kind,
+                               TimePoint now)
+    : context_(context),
+      replica_(replica),
+      rate_controller_(kind == RateControllerKind::kLossDriven
+                           ? create_loss_driven_controller()
+                           : create_delivery_rate_controller(context.get_announcement().transfer.kind)),
+      sample_time_(now) {
+  update_window();
+  update_request_rates({}, !context.is_active());
+}
+
+void FlowController::record_arrival(uint64_t byte_count, Offset end, bool is_from_group) {
+  sample_byte_count_ += byte_count;
+  if (is_from_group) sample_group_byte_count_ += byte_count;
+  arrived_end_ = std::max(arrived_end_, end);
+}
+
+void FlowController::record_skip(uint64_t byte_count) {
+  window_span_ = std::min(window_span_ + byte_count - byte_count / kSkippedBytesPerWindowByte,
+                          window_size_ * kSkippedBytesPerWindowByte);
+}
+
+bool FlowController::is_sample_due(PollTimer& timer) {
+  // A sample ends at an arrival, so that it spans a whole number of bursts.
+  const bool has_arrival = std::exchange(polled_byte_count_, sample_byte_count_) != sample_byte_count_;
+  const Duration interval = estimate_.cause == RateLimitCause::kProbing ? kProbingSampleInterval : kSampleInterval;
+  const bool is_complete = has_arrival && timer.now - sample_time_ >= interval &&
+                           sample_byte_count_ >= kMinSamplePacketCount * context_.get_announcement().max_packet_size;
+  return is_complete || timer.now >= sample_time_ + kIdleSampleInterval;
+}
+
+void FlowController::take_sample(const PathSignals& signals, bool is_background, TimePoint now) {
+  const Duration interval = now - std::exchange(sample_time_, now);
+  const Rate goodput = Rate::from_bytes(std::exchange(sample_byte_count_, 0), interval);
+  const Rate group_goodput = Rate::from_bytes(std::exchange(sample_group_byte_count_, 0), interval);
+  polled_byte_count_ = 0;
+  const Offset consumed_end = replica_.get_status().consumed_end;
+  const Range consumed{std::exchange(sample_consumed_end_, consumed_end), consumed_end};
+  const uint64_t stored_size = std::min(consumed.size() - count_skipped(consumed), window_size_);
+
+  goodput_ = update_average(goodput_, goodput, interval, 200ms);
+  storage_rate_ = update_average(storage_rate_, Rate::from_bytes(stored_size, interval), interval, 400ms);
+  if (signals.sent_byte_count > 0) {
+    const double loss = static_cast<double>(signals.lost_byte_count) / static_cast<double>(signals.sent_byte_count);
+    loss_ = update_average(loss_, loss, interval, 300ms);
+  }
+  if (!goodput.is_zero()) network_estimate_ = rate_controller_->update({interval, goodput, signals});
+
+  update_window();
+  const Lag lag = measure_lag();
+  update_estimate(lag);
+  update_lagging(lag, now);
+  update_request_rates(group_goodput, is_background);
+}
+
+uint64_t FlowController::count_skipped(Range offsets) const {
+  return replica_.get_reusable().count_values(
+      {std::max(offsets.begin, replica_.get_status().literal_end), offsets.end});
+}
+
+uint64_t FlowController::compute_weighted_size(Range offsets) const {
+  const uint64_t skipped_size = count_skipped(offsets);
+  return offsets.size() - skipped_size + skipped_size / kSkippedBytesPerWindowByte;
+}
+
+FlowController::Lag FlowController::measure_lag() const {
+  const RangeSet& received = replica_.get_received();
+  const Range outstanding{replica_.get_status().consumed_end, get_sent_end()};
+  return {.missing_size = outstanding.size() - received.count_values(outstanding),
+          .unstored_size = compute_weighted_size({outstanding.begin, received.get_contiguous_end(outstanding.begin)}),
+          .distance = compute_weighted_size(outstanding)};
+}
+
+uint64_t FlowController::get_lag_allowance() const {
+  const uint64_t min_allowance = kMinWindowRunCount / 3 * context_.layout.get_run_size();
+  return std::clamp(context_.sender.rate.get_byte_count(kLagAllowance), min_allowance, window_size_ / 3);
+}
+
+void FlowController::update_window() {
+  const Rate rate = is_lagging_ ? goodput_ : std::max(goodput_, context_.sender.rate);
+  const uint64_t size = std::max(std::min(rate.get_byte_count(kWindowDuration), kMaxWindowSize),
+                                 kMinWindowRunCount * context_.layout.get_run_size());
+  // Shrinks slowly, so that a stall does not make the receiver drop what it has requested.
+  window_size_ = std::max(size, window_size_ - window_size_ / 64);
+  const Offset consumed_end = replica_.get_status().consumed_end;
+  const uint64_t skipped_size = count_skipped({consumed_end, consumed_end + window_size_ * kSkippedBytesPerWindowByte});
+  window_span_ = window_size_ + skipped_size - skipped_size / kSkippedBytesPerWindowByte;
+}
+
+void FlowController::update_estimate(const Lag& lag) {
+  estimate_ = network_estimate_;
+  const uint64_t window_pressure = lag.distance - std::min(lag.distance, window_size_ / 2);
+  const uint64_t backlog_size = std::max(lag.missing_size + lag.unstored_size, window_pressure);
+  const uint64_t allowance = get_lag_allowance();
+  if (backlog_size <= allowance) return;
+  // The rate at which the backlog drains.
+  const bool is_storage_bound = lag.unstored_size > lag.missing_size || lag.unstored_size > window_size_ / 2;
+  const double excess = static_cast<double>(backlog_size - allowance) / static_cast<double>(allowance);
+  const Rate rate = (is_storage_bound ? storage_rate_ : goodput_) * std::max(1 - 0.2 * excess, 0.8);
+  if (rate >= estimate_.rate) return;
+  estimate_.rate = std::max(rate, kLowestRate);
+  if (is_storage_bound) {
+    estimate_.cause = RateLimitCause::kStorage;
+  } else if (estimate_.cause == RateLimitCause::kProbing || network_estimate_.rate > goodput_ * 1.5) {
+    estimate_.cause = RateLimitCause::kUpstream;
+  }
+}
+
+void FlowController::update_lagging(const Lag& lag, TimePoint now) {
+  const Rate sender_rate = context_.sender.rate;
+  const Rate own_limit = estimate_.cause == RateLimitCause::kStorage ? storage_rate_ : network_estimate_.rate;
+  const uint64_t backlog_size = lag.missing_size + lag.unstored_size;
+  const bool is_overloaded = own_limit < sender_rate * 0.75 && backlog_size > sender_rate.get_byte_count(50ms);
+  const Duration overload_time = overload_.update(is_overloaded, now);
+  const bool is_far_behind = lag.distance > window_size_ + window_size_ / 8;
+  const bool is_in_step = backlog_size <= get_lag_allowance() && own_limit >= sender_rate * 0.9 && !is_far_behind;
+  if (recovery_.update(is_in_step, now) >= kRecoveryDelay) {
+    is_lagging_ = false;
+    can_follow_group_ = true;
+  }
+  if (!is_lagging_ && (is_far_behind || overload_time >= kLaggingDelay)) {
+    is_lagging_ = true;
+    context_.write_log(LogLevel::kInfo, "{} bytes behind; catching up at {:.1f} Mbit/s (limit: {})", lag.distance,
+                       own_limit.to_mbit(), to_string(estimate_.cause));
+  }
+  if (can_follow_group_ && (is_far_behind || overload_time >= kGroupLeaveDelay)) {
+    can_follow_group_ = false;
+    ++context_.environment.counters.group_leaves;
+  }
+}
+
+void FlowController::update_request_rates(Rate group_goodput, bool is_background) {
+  // A receiver may exceed the sender's cap by this factor; otherwise it could never catch up.
+  constexpr double kCatchUpHeadroom = 1.25;
+  const StripeLayout& layout = context_.layout;
+  const Announcement& announcement = context_.get_announcement();
+  const Rate total = std::min({network_estimate_.rate, announcement.max_rate * kCatchUpHeadroom,
+                               is_background ? announcement.catch_up_rate : kUnlimitedRate});
+  // Each relayed stripe gets its share of the live rate, and the stripes that are behind share the rest.
+  const Rate live_rate = std::min(total, std::max(context_.sender.rate, group_goodput));
+  const double loss = std::min(loss_, 0.25);
+  const Rate min_repair_rate = total * std::min(0.03 + 2 * loss, 0.15);
+  uint32_t backlogged_stripe_count = 0;
+  const Offset end = std::min(get_sent_end(), get_window_end());
+  for (StripeIndex stripe = 0; stripe < layout.get_stripe_count(); ++stripe) {
+    const Range behind = layout.to_positions(stripe, {layout.find_first_missing(stripe, replica_.get_received()), end});
+    if (behind.size() > 2 * layout.get_run_size() || is_background) ++backlogged_stripe_count;
+  }
+  const double stripe_share = 1.0 / layout.get_stripe_count();
+  const double backlog_share = std::max(1.0 / std::max(backlogged_stripe_count, 2U), stripe_share);
+  const double retransmission_factor = 1 / (1 - loss);
+  relay_rate_ = (live_rate * stripe_share + (total - live_rate) * backlog_share) * retransmission_factor;
+  repair_rate_ = std::max(total - live_rate, min_repair_rate) * backlog_share * retransmission_factor;
+}
+
+}  // namespace treecast

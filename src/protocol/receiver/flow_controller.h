@@ -1,0 +1,80 @@
+#pragma once
+
+#include "protocol/rate/rate_controller.h"
+#include "protocol/transfer_context.h"
+
+namespace treecast {
+
+/// How much and how fast one receiver can receive: its window, the rate that it reports to the sender, the rates that
+/// it asks of its parents, and whether it has fallen behind the others.
+class FlowController {
+ public:
+  FlowController(const TransferContext& context, const Replica& replica, RateControllerKind kind, TimePoint now);
+
+  /// Takes the arrived bytes that were not duplicates. `end` is the offset after the packet.
+  void record_arrival(uint64_t byte_count, Offset end, bool is_from_group);
+  void record_skip(uint64_t byte_count);
+  bool is_sample_due(PollTimer& timer);
+  /// `is_background`: the receiver catches up outside the transfer, at the catch-up rate at most.
+  void take_sample(const PathSignals& signals, bool is_background, TimePoint now);
+
+  /// The receiver requests bytes below this offset, and drops those that are more than a margin above it.
+  Offset get_window_end() const { return replica_.get_status().consumed_end + window_span_; }
+  /// In log bytes, of which skipped ones need no RAM.
+  uint64_t get_window_span() const { return window_span_; }
+  bool is_acceptable(Range offsets) const { return offsets.end <= get_window_end() + window_size_ / 8; }
+
+  const RateEstimate& get_estimate() const { return estimate_; }
+  Rate get_goodput() const { return goodput_; }
+  Rate get_request_rate(bool is_relay) const { return is_relay ? relay_rate_ : repair_rate_; }
+  /// True if the receiver is slower than the sender or far behind it, and so unfit as a head.
+  bool is_lagging() const { return is_lagging_; }
+  /// False while group packets would only congest the receiver's link or fall outside its window.
+  bool can_follow_group() const { return can_follow_group_; }
+
+ private:
+  /// Bytes sent and not yet stored, in which skipped bytes count at a fraction of their size.
+  struct Lag {
+    uint64_t missing_size = 0;
+    uint64_t unstored_size = 0;  ///< Received in order.
+    uint64_t distance = 0;       ///< From the first unstored byte to the last sent one.
+  };
+
+  Offset get_sent_end() const { return std::max(arrived_end_, context_.sender.sent_end); }
+  uint64_t count_skipped(Range offsets) const;
+  uint64_t compute_weighted_size(Range offsets) const;
+  Lag measure_lag() const;
+  uint64_t get_lag_allowance() const;
+  void update_window();
+  void update_estimate(const Lag& lag);
+  void update_lagging(const Lag& lag, TimePoint now);
+  void update_request_rates(Rate group_goodput, bool is_background);
+
+  const TransferContext& context_;
+  const Replica& replica_;
+  std::unique_ptr<RateController> rate_controller_;
+
+  TimePoint sample_time_;
+  uint64_t sample_byte_count_ = 0;
+  uint64_t sample_group_byte_count_ = 0;
+  uint64_t polled_byte_count_ = 0;
+  Offset sample_consumed_end_ = 0;
+  Offset arrived_end_ = 0;
+
+  Rate goodput_;
+  Rate storage_rate_;
+  double loss_ = 0;
+  RateEstimate network_estimate_;
+  RateEstimate estimate_;
+  uint64_t window_size_ = 0;
+  uint64_t window_span_ = 0;
+  Rate relay_rate_;
+  Rate repair_rate_;
+
+  bool is_lagging_ = false;
+  bool can_follow_group_ = true;
+  ConditionTimer overload_;
+  ConditionTimer recovery_;
+};
+
+}  // namespace treecast

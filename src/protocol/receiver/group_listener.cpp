@@ -1,0 +1,115 @@
+#include "protocol/receiver/group_listener.h"
+
+#include "protocol/head/group_source.h"
+
+namespace treecast {
+namespace {
+
+constexpr Duration kSourceTimeout = 450ms;
+/// A starting sender's beacons are 25 ms apart, and an idle one's 100 ms.
+constexpr Duration kListeningTime = 220ms;
+constexpr Duration kRenewalInterval = 3s;
+constexpr uint64_t kMinBlockedPacketCount = 16;
+
+}  // namespace
+
+void GroupListener::set_joined(bool is_joined, TimePoint now) {
+  const Announcement& announcement = context_.get_announcement();
+  if (is_joined == is_joined_ || announcement.group.kind == GroupKind::kNone) return;
+  is_joined_ = is_joined;
+  join_time_ = now;
+  renewal_time_ = now + kRenewalInterval;
+  sources_.clear();
+  update_stripes();
+  if (is_joined) {
+    context_.environment.transport.join_group(announcement);
+  } else {
+    context_.environment.transport.leave_group(announcement);
+  }
+}
+
+uint32_t GroupListener::handle_beacon(const Beacon& beacon, MemberIndex origin, TimePoint now) {
+  if (!is_joined_ || beacon.generation != context_.sender.generation || origin == context_.self) return 0;
+  if (origin != kSenderIndex) {
+    if (!context_.topology) return 0;
+    // Where multicast spans sites that the sender does not reach, only the first of them has gateways.
+    if (context_.get_site(origin) < context_.get_site(context_.self)) foreign_beacon_time_ = now;
+    if (context_.get_site(origin) != context_.get_site(context_.self)) return 0;
+  }
+  const auto [entry, is_new] = sources_.try_emplace(beacon.path_tag);
+  Source& source = entry->second;
+  if (is_new || origin < source.origin) {
+    source = {.origin = origin, .beacon = beacon};
+  } else if (origin != source.origin || !is_after(beacon.timestamp, source.beacon.timestamp)) {
+    return 0;
+  }
+  source.undelivered_byte_count += beacon.sent_byte_count - source.beacon.sent_byte_count;
+  const uint64_t min_blocked_size = kMinBlockedPacketCount * context_.get_announcement().max_packet_size;
+  source.is_data_blocked =
+      source.data_silence.update(source.undelivered_byte_count > min_blocked_size, now) >= kListeningTime;
+  source.beacon = beacon;
+  source.beacon_time = now;
+  source.monitor.record_count(beacon.timestamp, beacon.sent_byte_count, now);
+  renewal_time_ = now + kSourceTimeout;
+  update_stripes();
+  return source.is_data_blocked ? 0 : beacon.active_stripes;
+}
+
+void GroupListener::handle_data(const DataHeader& header, uint64_t size, TimePoint now) {
+  const auto source = sources_.find(header.path_tag);
+  if (source == sources_.end()) return;
+  source->second.monitor.record_data(header.timestamp, size, now);
+  source->second.undelivered_byte_count = 0;
+}
+
+void GroupListener::poll(TimePoint now) {
+  if (std::erase_if(sources_, [&](const auto& entry) { return now - entry.second.beacon_time > kSourceTimeout; }) > 0) {
+    update_stripes();
+  }
+  // A switch that snoops IGMP without a querier forgets a member until it joins again.
+  if (is_joined_ && sources_.empty() && now >= renewal_time_) {
+    renewal_time_ = now + kRenewalInterval;
+    context_.environment.transport.leave_group(context_.get_announcement());
+    context_.environment.transport.join_group(context_.get_announcement());
+  }
+}
+
+void GroupListener::take_signals(PathSignals& signals, uint32_t packet_size, TimePoint now) {
+  for (auto& [path_tag, source] : sources_) source.monitor.take_signals(signals, packet_size, now);
+}
+
+GroupReception GroupListener::get_reception(StripeIndex stripe, MemberIndex parent, TimePoint now) const {
+  for (const uint8_t path_tag : {kSenderPathTag, get_gateway_path_tag(stripe)}) {
+    if (const auto source = sources_.find(path_tag); source != sources_.end() && !source->second.is_data_blocked) {
+      return source->second.origin == parent ? GroupReception::kFromParent : GroupReception::kFromOther;
+    }
+  }
+  return has_listened(now) ? GroupReception::kSilent : GroupReception::kUnknown;
+}
+
+bool GroupListener::needs_gateway(StripeIndex stripe, TimePoint now) const {
+  if (!has_listened(now) || sources_.contains(kSenderPathTag) || now - foreign_beacon_time_ < kSourceTimeout) {
+    return false;
+  }
+  const auto other_gateway = sources_.find(get_gateway_path_tag(stripe));
+  return other_gateway == sources_.end() || other_gateway->second.origin > context_.self;
+}
+
+Duration GroupListener::get_reordering_delay() const {
+  Duration delay{};
+  for (const auto& [path_tag, source] : sources_) delay = std::max(delay, source.monitor.get_reordering_delay());
+  return delay;
+}
+
+bool GroupListener::has_listened(TimePoint now) const { return is_joined_ && now - join_time_ >= kListeningTime; }
+
+void GroupListener::update_stripes() {
+  audible_stripes_ = received_stripes_ = 0;
+  for (const auto& [path_tag, source] : sources_) {
+    if (source.is_data_blocked) continue;
+    audible_stripes_ |= source.beacon.offered_stripes;
+    received_stripes_ |= source.beacon.active_stripes;
+  }
+}
+
+}  // namespace treecast

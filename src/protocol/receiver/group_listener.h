@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/rate/path_monitor.h"
+#include "protocol/transfer_context.h"
+
+namespace treecast {
+
+/// A receiver's membership of the group, and which stripes it currently receives from it.
+class GroupListener {
+ public:
+  explicit GroupListener(const TransferContext& context) : context_(context) {}
+  GroupListener(const GroupListener&) = delete;
+  GroupListener& operator=(const GroupListener&) = delete;
+
+  /// Joins or leaves the group, if the transfer has one.
+  void set_joined(bool is_joined, TimePoint now);
+  /// Returns the stripes for which beacon.sent_end applies: none if the beacon is stale or not from their source.
+  uint32_t handle_beacon(const Beacon& beacon, MemberIndex origin, TimePoint now);
+  void handle_data(const DataHeader& header, uint64_t size, TimePoint now);
+  /// Expires silent sources, and renews the membership while the group is silent.
+  void poll(TimePoint now);
+  void take_signals(PathSignals& signals, uint32_t packet_size, TimePoint now);
+
+  bool is_receiving(StripeIndex stripe) const { return (received_stripes_ >> stripe & 1) != 0; }
+  GroupReception get_reception(StripeIndex stripe, MemberIndex parent, TimePoint now) const;
+  /// True if the receiver has been a member for long enough to conclude that no source reaches it.
+  bool is_silent(TimePoint now) const { return has_listened(now) && audible_stripes_ == 0; }
+  /// True if nothing that should take precedence over this node as the gateway of `stripe` is audible.
+  bool needs_gateway(StripeIndex stripe, TimePoint now) const;
+  Duration get_reordering_delay() const;
+
+ private:
+  struct Source {
+    MemberIndex origin = 0;
+    Beacon beacon;
+    TimePoint beacon_time;
+    PathMonitor monitor;
+    uint64_t undelivered_byte_count = 0;  ///< Sent since the last data packet that arrived.
+    ConditionTimer data_silence;
+    bool is_data_blocked = false;  ///< Beacons arrive and data does not, as on a path with a small MTU.
+  };
+
+  bool has_listened(TimePoint now) const;
+  void update_stripes();
+
+  const TransferContext& context_;
+  bool is_joined_ = false;
+  TimePoint join_time_;
+  TimePoint renewal_time_;
+  TimePoint foreign_beacon_time_ = kInfinitePast;
+  std::map<uint8_t, Source> sources_;  ///< By path tag.
+  uint32_t audible_stripes_ = 0;
+  uint32_t received_stripes_ = 0;
+};
+
+}  // namespace treecast

@@ -1,0 +1,269 @@
+#include "protocol/receiver/member_session.h"
+
+#include <set>
+
+namespace treecast {
+namespace {
+
+constexpr Duration kContactTimeout = 5s;
+
+}  // namespace
+
+std::string_view to_string(TransferState state) {
+  constexpr std::array kNames{"receiving", "complete", "ejected", "lost_contact", "failed"};
+  return kNames.at(static_cast<size_t>(state));
+}
+
+MemberSession::MemberSession(Environment& environment, const Inputs& inputs, TimePoint now)
+    : context_{environment, inputs.announcement},
+      name_(inputs.name),
+      replica_(inputs.replica),
+      notice_(inputs.notice),
+      fetcher_(context_, replica_, inputs.rate_controller, now),
+      claimant_(context_),
+      reporter_(context_),
+      rate_floor_(context_.get_announcement().min_rate, context_.get_announcement().get_rate_window()),
+      contact_time_(now) {
+  adopt_topology(now);
+}
+
+void MemberSession::update_announcement(const Signed<Announcement>& announcement) {
+  context_.signed_announcement = announcement;
+  context_.sender.rate = {};
+  if (parent_role_) parent_role_->announcer.restart();
+}
+
+void MemberSession::handle_message(const Message& message, const Address& source_address, TimePoint now) {
+  const MemberIndex origin = message.origin;
+  if (is_foreign_ || (context_.topology && origin != kSenderIndex && origin >= context_.get_member_count())) {
+    ++context_.environment.counters.invalid_messages;
+  } else if (const auto* heartbeat = std::get_if<Heartbeat>(&message.body)) {
+    handle_heartbeat(*heartbeat, origin, now);
+  } else if (const auto* beacon = std::get_if<Beacon>(&message.body)) {
+    fetcher_.handle_beacon(*beacon, origin, now);
+  } else if (const auto* skip = std::get_if<Skip>(&message.body)) {
+    handle_skip(*skip, origin);
+  } else if (const auto* probe = std::get_if<MtuProbe>(&message.body)) {
+    fetcher_.handle_mtu_probe(*probe);
+  } else if (const auto* admission = std::get_if<Admission>(&message.body)) {
+    handle_admission(*admission);
+  } else if (const auto* offer = std::get_if<Offer>(&message.body)) {
+    if (!context_.topology) context_.self = offer->recipient;
+    fetcher_.handle_offer(origin, source_address, now);
+  } else if (!parent_role_) {
+    return;
+  } else if (const auto* report = std::get_if<Report>(&message.body)) {
+    if (parent_role_->collector.handle_report(*report, now) && report->is_urgent) reporter_.set_urgent();
+  } else if (const auto* notice = std::get_if<Signed<Notice>>(&message.body)) {
+    if (notice->value.member < context_.get_member_count()) parent_role_->announcer.store_notice(*notice);
+  } else if (origin != kSenderIndex) {
+    parent_role_->handle_message(message, source_address, now);
+  }
+}
+
+void MemberSession::handle_data(const DataHeader& header, uint64_t size, ByteView payload, TimePoint now) {
+  if (is_foreign_ || !fetcher_.handle_data(header, size, payload, now) || header.is_from_group || gateways_.empty())
+    return;
+  const auto gateway = gateways_.find(context_.layout.get_stripe(header.offset));
+  if (gateway != gateways_.end()) gateway->second.forward_data({header.offset, header.offset + size});
+}
+
+void MemberSession::poll(PollTimer& timer) {
+  adopt_topology(timer.now);
+  if (is_foreign_) return;
+  const bool is_background = !context_.is_active() || (is_ejected() && !context_.is_stream());
+  fetcher_.poll(is_background, is_dormant(timer.now), timer);
+  if (parent_role_) {
+    poll_gateways(timer);
+    parent_role_->poll({replica_}, timer);
+  }
+  poll_reports(timer);
+}
+
+TransferSnapshot MemberSession::get_snapshot(TimePoint now) const {
+  const FlowController& flow = fetcher_.get_flow();
+  TransferSnapshot snapshot{.announcement = context_.get_announcement(),
+                            .ejection_reason = notice_ ? notice_->reason : std::nullopt,
+                            .replica = replica_.get_status(),
+                            .receive_rate = fetcher_.needs_data() ? flow.get_goodput() : Rate{},
+                            .cause = flow.get_estimate().cause,
+                            .is_lagging = fetcher_.needs_data() && flow.is_lagging()};
+  const auto set_state = [&](TransferState state, std::string detail) {
+    snapshot.state = state;
+    snapshot.detail = std::move(detail);
+  };
+  if (snapshot.replica.published_digest) {
+    set_state(TransferState::kComplete, "");
+  } else if (is_ejected()) {
+    set_state(TransferState::kEjected, notice_->detail);
+  } else if (snapshot.replica.failure) {
+    set_state(TransferState::kFailed, snapshot.replica.failure->detail);
+  } else if (snapshot.announcement.phase == TransferPhase::kCancelled) {
+    set_state(TransferState::kFailed, "the sender cancelled the transfer");
+  } else if (is_foreign_) {
+    set_state(TransferState::kFailed, "the transfer's roster does not list this receiver's name");
+  } else if (now - contact_time_ > kContactTimeout) {
+    set_state(TransferState::kLostContact, "");
+  }
+  if (!parent_role_) return snapshot;
+
+  std::set<MemberIndex> parents;
+  for (StripeIndex stripe = 0; stripe < fetcher_.get_uplinks().size(); ++stripe) {
+    parents.insert(fetcher_.get_uplinks()[stripe].get_binding().get_parent());
+    if (fetcher_.needs_data() && !fetcher_.get_group().is_receiving(stripe)) ++snapshot.relayed_stripe_count;
+  }
+  std::set<MemberIndex> children;
+  for (const ChildBinding& binding : parent_role_->head.get_bindings()) {
+    if (RepairHead::is_live(binding, now)) children.insert(binding.get_member());
+  }
+  snapshot.parents.assign(parents.begin(), parents.end());
+  snapshot.children.assign(children.begin(), children.end());
+  return snapshot;
+}
+
+void MemberSession::adopt_topology(TimePoint now) {
+  const std::shared_ptr<const Topology>& topology = replica_.get_status().topology;
+  if (context_.topology || is_foreign_ || !topology) return;
+  const std::optional<MemberIndex> self = topology->roster.find_member(name_);
+  if (!self) {
+    is_foreign_ = true;
+    stop(now);
+    return;
+  }
+  context_.topology = topology;
+  context_.self = *self;
+  fetcher_.bind_planned_parents();
+  parent_role_.emplace(context_, [this](StripeIndex stripe, TimePoint time) { return get_head_state(stripe, time); });
+}
+
+void MemberSession::handle_heartbeat(const Heartbeat& heartbeat, MemberIndex origin, TimePoint now) {
+  SenderState& sender = context_.sender;
+  if (!fetcher_.handle_heartbeat(heartbeat, origin, now) || heartbeat.sender.generation != sender.generation) return;
+  if (!context_.is_active()) contact_time_ = now;
+  if (heartbeat.sender.tick > sender.tick) {
+    contact_time_ = now;
+    sender.tick = heartbeat.sender.tick;
+    sender.rate = context_.is_active() ? std::min(heartbeat.sender.rate, kUnlimitedRate) : Rate{};
+    sender.release_offset = heartbeat.sender.release_offset;
+    if (replica_.get_status().is_open) replica_.release(sender.release_offset);
+  }
+  sender.epoch = std::max(sender.epoch, heartbeat.sender.epoch);
+  sender.sent_end = std::clamp(heartbeat.sender.sent_end, sender.sent_end, kMaxOffset);
+}
+
+void MemberSession::handle_admission(const Admission& admission) {
+  const std::vector<Uplink>& uplinks = fetcher_.get_uplinks();
+  if (uplinks.empty() || admission.child_token != uplinks[0].get_binding().get_child_token() ||
+      admission.generation != context_.sender.generation) {
+    return;
+  }
+  context_.sender.epoch = std::max(context_.sender.epoch, admission.epoch);
+  if (claimant_.handle_admission(admission)) reporter_.set_urgent();
+  if (parent_role_) parent_role_->collector.forward_admissions(admission.registrations);
+}
+
+void MemberSession::handle_skip(const Skip& skip, MemberIndex origin) {
+  fetcher_.handle_skip(skip);
+  for (const auto& [stripe, gateway] : gateways_) {
+    const std::vector<Uplink>& uplinks = fetcher_.get_uplinks();
+    if (stripe < uplinks.size() && uplinks[stripe].get_binding().get_parent() == origin) gateway.forward_skip(skip);
+  }
+}
+
+void MemberSession::poll_gateways(PollTimer& timer) {
+  for (auto& [stripe, gateway] : gateways_) gateway.poll(replica_, fetcher_.get_packet_size(), timer);
+  if (context_.get_announcement().group.kind == GroupKind::kNone || timer.now < gateway_check_time_) return;
+  gateway_check_time_ = timer.now + 20ms;
+  const std::vector<Uplink>& uplinks = fetcher_.get_uplinks();
+  for (StripeIndex stripe = 0; stripe < context_.layout.get_stripe_count(); ++stripe) {
+    const MemberIndex parent = stripe < uplinks.size() ? uplinks[stripe].get_binding().get_parent() : context_.self;
+    const bool is_site_root = parent == kSenderIndex || context_.get_site(parent) != context_.get_site(context_.self);
+    if (is_site_root && fetcher_.get_group().needs_gateway(stripe, timer.now) && !is_dormant(timer.now)) {
+      gateways_.try_emplace(stripe, context_, parent_role_->head, stripe);
+    } else {
+      gateways_.erase(stripe);
+    }
+  }
+}
+
+void MemberSession::poll_reports(PollTimer& timer) {
+  const ReplicaStatus& status = replica_.get_status();
+  if (claimant_.update(status)) reporter_.set_urgent();
+  if (!context_.is_active() || fetcher_.get_uplinks().empty() || (!context_.topology && !status.failure)) return;
+  reporter_.update_rate(fetcher_.get_flow().get_estimate().rate);
+  const ParentBinding& binding = fetcher_.get_uplinks()[0].get_binding();
+  if (!reporter_.is_due(binding, is_dormant(timer.now), timer)) return;
+
+  spool_full_.update(status.is_spool_full, timer.now);
+  // durable_end starts from zero and rises as stored bytes are re-verified, which counts as progress.
+  rate_floor_.update(std::max(status.durable_end, fetcher_.get_fetched_byte_count()),
+                     !status.is_spool_full && fetcher_.is_data_available(timer.now), timer.now);
+  Summary summary = build_own_summary(timer.now);
+  if (parent_role_) parent_role_->collect_summaries(summary, timer.now);
+  reporter_.send(std::move(summary), binding, timer);
+}
+
+Summary MemberSession::build_own_summary(TimePoint now) const {
+  const TransferCounters& counters = context_.counters;
+  Summary summary{SubtreeStatistics{.base_holder_count = replica_.get_status().has_base ? 1U : 0U,
+                                    .repair_bytes_sent = counters.repair_bytes_sent,
+                                    .relay_bytes_sent = counters.relay_bytes_sent}};
+  // Until the signed roster confirms the index that an offer gave, the receiver claims nothing under it.
+  if (context_.topology) claimant_.add_to_summary(summary);
+  if (std::optional<Fault> fault = find_fault(now); fault && (!is_ejected() || context_.is_stream())) {
+    // An ejected stream member repeats its fault to prevent its readmission.
+    fault->detail.resize(std::min(fault->detail.size(), kMaxDetailSize));
+    summary.faults.push_back(std::move(*fault));
+  }
+  if (!fetcher_.needs_data()) return summary;
+
+  const RateEstimate& estimate = fetcher_.get_flow().get_estimate();
+  if (!is_ejected() && !replica_.get_status().is_spool_full) {
+    summary.statistics->rates.push_back({estimate.rate, 1, context_.self, estimate.cause});
+  }
+  summary.statistics->min_packet_size = fetcher_.get_packet_size();
+  const auto add_condition = [&](Condition condition, bool is_true) {
+    if (is_true) summary.conditions.push_back({{{context_.self, uint64_t{context_.self} + 1}}, condition});
+  };
+  add_condition(Condition::kNoGroupData, fetcher_.get_group().is_silent(now));
+  add_condition(Condition::kLagging, fetcher_.get_flow().is_lagging());
+  add_condition(Condition::kSmallPackets, fetcher_.has_small_path());
+  return summary;
+}
+
+std::optional<HeadState> MemberSession::get_head_state(StripeIndex stripe, TimePoint now) const {
+  const ReplicaStatus& status = replica_.get_status();
+  if (status.failure || context_.get_announcement().phase == TransferPhase::kCancelled) return std::nullopt;
+  const RangeSet& available = replica_.get_available();
+  const Offset available_end = std::min(context_.layout.find_first_missing(stripe, available, status.retained_begin),
+                                        std::max(available.get_upper_bound(), status.retained_begin));
+  const std::vector<Uplink>& uplinks = fetcher_.get_uplinks();
+  return HeadState{.available = {status.retained_begin, available_end},
+                   .window_end = available_end + fetcher_.get_flow().get_window_span(),
+                   .is_attached = stripe < uplinks.size() ? uplinks[stripe].is_attached(now) : !fetcher_.needs_data(),
+                   .is_lagging = fetcher_.needs_data() && fetcher_.get_flow().is_lagging()};
+}
+
+std::optional<Fault> MemberSession::find_fault(TimePoint now) const {
+  const Announcement& announcement = context_.get_announcement();
+  if (const std::optional<ReplicaFailure>& failure = replica_.get_status().failure) {
+    return Fault{context_.self, failure->reason, failure->detail};
+  }
+  if (!fetcher_.needs_data()) return std::nullopt;
+  const std::vector<Uplink>& uplinks = fetcher_.get_uplinks();
+  if (std::any_of(uplinks.begin(), uplinks.end(), [](const Uplink& uplink) { return uplink.is_data_expired(); })) {
+    return Fault{context_.self, EjectionReason::kDataExpired,
+                 fmt::format("no reachable node retains stream offset {}", replica_.get_status().durable_content_size)};
+  }
+  if (spool_full_.get_duration(now) > announcement.get_rate_window()) {
+    return Fault{context_.self, EjectionReason::kSpoolFull, "unread data fills --stream-spool"};
+  }
+  if (const std::optional<Rate>& rate = rate_floor_.get_violation()) {
+    return Fault{context_.self, EjectionReason::kBelowRateFloor,
+                 fmt::format("{:.1f} Mbit/s is below --min-rate {:.1f} Mbit/s (limit: {})", rate->to_mbit(),
+                             announcement.min_rate.to_mbit(), to_string(fetcher_.get_flow().get_estimate().cause))};
+  }
+  return std::nullopt;
+}
+
+}  // namespace treecast

@@ -1,0 +1,67 @@
+#pragma once
+
+#include "protocol/head/parent_role.h"
+#include "protocol/receiver/claimant.h"
+#include "protocol/receiver/fetcher.h"
+#include "protocol/receiver/rate_floor_monitor.h"
+#include "protocol/receiver/reporter.h"
+#include "protocol/receiver/site_gateway.h"
+#include "protocol/receiver/transfer_snapshot.h"
+
+namespace treecast {
+
+/// One receiver's part in one generation of a transfer. Connects fetching, serving children and reporting.
+class MemberSession {
+ public:
+  struct Inputs {
+    const Signed<Announcement>& announcement;
+    const std::string& name;
+    Replica& replica;
+    const std::optional<Notice>& notice;  ///< This receiver's latest; kept up to date by the owner.
+    RateControllerKind rate_controller;
+  };
+
+  MemberSession(Environment& environment, const Inputs& inputs, TimePoint now);
+
+  /// Takes a verified announcement of the same generation and a later phase.
+  void update_announcement(const Signed<Announcement>& announcement);
+  /// Takes any message of this transfer. A Notice must be verified, and for another member.
+  void handle_message(const Message& message, const Address& source_address, TimePoint now);
+  void handle_data(const DataHeader& header, uint64_t size, ByteView payload, TimePoint now);
+  void poll(PollTimer& timer);
+  /// Call before destroying a session that the process outlives.
+  void stop(TimePoint now) { fetcher_.stop(now); }
+
+  const TransferContext& get_context() const { return context_; }
+  TransferSnapshot get_snapshot(TimePoint now) const;
+
+ private:
+  void adopt_topology(TimePoint now);
+  void handle_heartbeat(const Heartbeat& heartbeat, MemberIndex origin, TimePoint now);
+  void handle_admission(const Admission& admission);
+  void handle_skip(const Skip& skip, MemberIndex origin);
+  void poll_gateways(PollTimer& timer);
+  void poll_reports(PollTimer& timer);
+  Summary build_own_summary(TimePoint now) const;
+  std::optional<HeadState> get_head_state(StripeIndex stripe, TimePoint now) const;
+  std::optional<Fault> find_fault(TimePoint now) const;
+  bool is_ejected() const { return notice_ && notice_->reason; }
+  bool is_dormant(TimePoint now) const { return now - contact_time_ > kDormancyTimeout; }
+
+  TransferContext context_;
+  const std::string& name_;
+  Replica& replica_;
+  const std::optional<Notice>& notice_;
+  Fetcher fetcher_;
+  std::optional<ParentRole> parent_role_;  ///< Present once the roster is known.
+  std::map<StripeIndex, SiteGateway> gateways_;
+  Claimant claimant_;
+  Reporter reporter_;
+  RateFloorMonitor rate_floor_;
+  ConditionTimer spool_full_;
+  bool is_foreign_ = false;  ///< The stored roster lacks this receiver's name.
+  TimePoint contact_time_;   ///< The last sign of the sender, or after the verdict of a parent.
+  TimePoint gateway_check_time_ = kInfinitePast;
+};
+
+}  // namespace treecast

@@ -1,0 +1,55 @@
+#include "protocol/receiver/parent_binding.h"
+
+namespace treecast {
+namespace {
+
+constexpr Duration kMaxRoundTripTime = 5s;
+
+}  // namespace
+
+bool ParentBinding::handle_heartbeat(const Heartbeat& heartbeat, TimePoint now) {
+  if (!heartbeat.is_accepting) state_ = State::kRefused;
+  const Duration round_trip_time = subtract_timestamps(to_timestamp(now), heartbeat.echoed_timestamp);
+  if (state_ > State::kBound || std::chrono::abs(round_trip_time) > kMaxRoundTripTime) return false;
+  if (state_ == State::kRequested) {
+    state_ = State::kBound;
+    parent_token_ = heartbeat.parent_token;
+    round_trip_time_ = round_trip_time;
+  } else if (heartbeat.parent_token != parent_token_) {
+    state_ = State::kForgotten;
+    return false;
+  } else if (!is_after(heartbeat.timestamp, heartbeat_timestamp_)) {
+    return false;
+  }
+  heartbeat_timestamp_ = heartbeat.timestamp;
+  head_state_ = heartbeat.head;
+  round_trip_time_ = std::max((round_trip_time_ * 3 + round_trip_time) / 4, Duration::zero());
+  monitor_.record_count(heartbeat.timestamp, heartbeat.sent_byte_count, now);
+  if (heartbeat.is_reply) {
+    silence_.update(false, now);
+    ++reply_count_;
+  }
+  return true;
+}
+
+bool ParentBinding::handle_mtu_probe(const MtuProbe& probe) {
+  if (probe.child_token != child_token_ || probe.packet_size <= packet_size_) return false;
+  packet_size_ = probe.packet_size;
+  return true;
+}
+
+void ParentBinding::send_request(Request request, TimePoint now) {
+  request.child_token = child_token_;
+  request.parent_token = parent_token_;
+  request.revision = context_->get_announcement().get_revision();
+  request.timestamp = timestamps_.allocate(now);
+  request.packet_size = packet_size_;
+  send(std::move(request));
+  silence_.update(true, now);
+}
+
+void ParentBinding::unbind() const {
+  if (state_ == State::kBound) send(Unbind{parent_token_});
+}
+
+}  // namespace treecast

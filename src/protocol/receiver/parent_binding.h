@@ -1,0 +1,62 @@
+#pragma once
+
+#include "protocol/rate/path_monitor.h"
+#include "protocol/transfer_context.h"
+
+namespace treecast {
+
+/// A child's end of the binding with one parent in one stripe: tokens, liveness and path measurements.
+class ParentBinding {
+ public:
+  enum class State : uint8_t {
+    kRequested,
+    kBound,
+    kRefused,
+    kForgotten,  ///< The parent restarted or expired the binding; a new binding with it may succeed.
+  };
+
+  ParentBinding(const TransferContext& context, MemberIndex parent, const Address& address, Token child_token)
+      : context_(&context), parent_(parent), address_(address), child_token_(child_token) {}
+
+  /// Returns false for a heartbeat that is stale or ends the binding.
+  bool handle_heartbeat(const Heartbeat& heartbeat, TimePoint now);
+  /// Returns true if the packet size increased.
+  bool handle_mtu_probe(const MtuProbe& probe);
+  /// Fills in the binding's fields of `request` and sends it.
+  void send_request(Request request, TimePoint now);
+  void send(MessageBody body) const { context_->send(address_, std::move(body)); }
+  void unbind() const;
+
+  State get_state() const { return state_; }
+  MemberIndex get_parent() const { return parent_; }
+  const Address& get_address() const { return address_; }
+  Token get_child_token() const { return child_token_; }
+  Token get_parent_token() const { return parent_token_; }
+  /// Valid in State::kBound.
+  const HeadState& get_head_state() const { return head_state_; }
+  uint32_t get_packet_size() const { return packet_size_; }
+  /// False while the parent may still repeat lost probes of a larger size.
+  bool is_packet_size_final() const { return reply_count_ >= kMaxMtuProbeCount; }
+  Duration get_round_trip_time() const { return round_trip_time_; }
+  /// Time since the oldest request that no reply has followed.
+  Duration get_silence(TimePoint now) const { return silence_.get_duration(now); }
+  PathMonitor& get_monitor() { return monitor_; }
+
+ private:
+  const TransferContext* context_;
+  MemberIndex parent_;
+  Address address_;
+  Token child_token_;
+  Token parent_token_ = 0;
+  State state_ = State::kRequested;
+  HeadState head_state_;
+  PathMonitor monitor_;
+  TimestampSequence timestamps_;
+  Timestamp heartbeat_timestamp_ = 0;
+  uint32_t packet_size_ = kMinPacketSize;
+  uint64_t reply_count_ = 0;
+  Duration round_trip_time_{};
+  ConditionTimer silence_;
+};
+
+}  // namespace treecast

@@ -1,0 +1,226 @@
+#include "protocol/receiver/parent_selector.h"
+
+#include "protocol/head/announcer.h"
+
+namespace treecast {
+namespace {
+
+/// Backups are probed from kSuspicionTimeout on, so that one is ready at kParentTimeout.
+constexpr Duration kSuspicionTimeout = 400ms;
+constexpr Duration kParentTimeout = 700ms;
+/// A parent that is cut off upward keeps its children this long, while it or an ancestor searches.
+constexpr Duration kDetachmentTimeout = 2500ms;
+constexpr Duration kProbeInterval = 70ms;
+/// How long a more preferred candidate's reply is awaited.
+constexpr Duration kReplyTimeout = 200ms;
+constexpr Duration kSearchDuration = 600ms;
+constexpr Duration kImprovementInterval = 1900ms;
+constexpr Duration kMinHealthyTime = 5s;
+constexpr uint32_t kExpirySearchCount = 4;
+
+bool holds_needed_bytes(const HeadState& head, const ParentRequirement& requirement) {
+  return requirement.needed_offset && head.available.contains(*requirement.needed_offset);
+}
+
+/// True if the head holds the needed bytes or is fetching them.
+bool can_supply(const HeadState& head, const ParentRequirement& requirement) {
+  return !requirement.needed_offset ||
+         Range{head.available.begin, head.window_end}.contains(*requirement.needed_offset);
+}
+
+bool is_too_slow(const HeadState& head, const ParentRequirement& requirement) {
+  return head.is_lagging && !requirement.tolerates_lagging;
+}
+
+}  // namespace
+
+bool ParentSelector::handle_heartbeat(const Heartbeat& heartbeat, MemberIndex origin, TimePoint now) {
+  if (heartbeat.child_token != probe_token_) return false;
+  for (Candidate& candidate : candidates_) {
+    if (candidate.node != origin) continue;
+    candidate.is_accepting = heartbeat.is_accepting;
+    candidate.state = heartbeat.head;
+    candidate.reply_time = now;
+  }
+  return true;
+}
+
+std::optional<MemberIndex> ParentSelector::poll(const ParentBinding& binding, const ParentRequirement& requirement,
+                                                TimePoint now) {
+  const Problem problem = diagnose_parent(binding, requirement, now);
+  if (problem < Problem::kStalled) trimmed_search_count_ = 0;
+  if (problem != unsolved_problem_) {
+    const bool is_same_search = unsolved_problem_ == Problem::kSuspected && problem == Problem::kDead;
+    if (!is_same_search) search_start_time_.reset();
+    unsolved_problem_ = problem;
+    failed_search_count_ = 0;
+  }
+  if (problem == Problem::kNone) return std::nullopt;
+  if (!search_start_time_) {
+    const Duration backoff =
+        kHeartbeatInterval * (1 << std::min(failed_search_count_, requirement.is_dormant ? 6U : 4U));
+    const bool is_optional = problem == Problem::kUnplanned && !is_out_of_order(binding.get_parent());
+    if (now < search_end_time_ + (is_optional ? kImprovementInterval : backoff)) return std::nullopt;
+    load_candidates();
+    search_start_time_ = now;
+  }
+
+  std::optional<MemberIndex> selected = select_candidate(binding.get_parent(), problem, requirement, now);
+  if (!selected && now - probe_time_ >= kProbeInterval) {
+    probe_time_ = now;
+    send_probes(binding.get_parent(), problem, now - *search_start_time_ >= kReplyTimeout);
+  }
+  if (problem == Problem::kSuspected) return std::nullopt;
+  if (!selected) {
+    if (now - *search_start_time_ < kSearchDuration + 2 * binding.get_round_trip_time()) return std::nullopt;
+    selected = finish_search(binding, problem, requirement, now);
+  }
+  search_start_time_.reset();
+  search_end_time_ = now;
+  is_parent_distrusted_ = false;
+  if (selected) {
+    constexpr std::array kCauses{"",
+                                 "is not the planned parent",
+                                 "is cut off from the sender",
+                                 "is lagging",
+                                 "does not deliver",
+                                 "may have sent corrupt data",
+                                 "lacks the needed data",
+                                 "",
+                                 "does not accept or answer requests"};
+    context_.write_log(LogLevel::kInfo, "stripe {}: binding to {} because {} {}", stripe_, context_.get_name(*selected),
+                       context_.get_name(binding.get_parent()), kCauses.at(static_cast<size_t>(problem)));
+    detachment_ = {};
+    for (Candidate& candidate : candidates_) candidate.health = {};
+  }
+  return selected;
+}
+
+bool ParentSelector::is_out_of_order(MemberIndex parent) const {
+  return std::any_of(candidates_.begin(), candidates_.end(),
+                     [&](const Candidate& candidate) { return candidate.node == parent && candidate.is_out_of_order; });
+}
+
+bool ParentSelector::is_data_expired() const { return trimmed_search_count_ >= kExpirySearchCount; }
+
+ParentSelector::Problem ParentSelector::diagnose_parent(const ParentBinding& binding,
+                                                        const ParentRequirement& requirement, TimePoint now) {
+  const Duration silence = binding.get_silence(now) - 2 * binding.get_round_trip_time();
+  if (binding.get_state() == ParentBinding::State::kRefused || silence >= kParentTimeout) return Problem::kDead;
+  if (silence >= kSuspicionTimeout) return Problem::kSuspected;
+  if (binding.get_state() != ParentBinding::State::kBound) return Problem::kNone;
+
+  const HeadState& head = binding.get_head_state();
+  const Duration detached_time = detachment_.update(!head.is_attached && context_.is_active(), now);
+  if (!can_supply(head, requirement)) return Problem::kUnsuitable;
+  if (!holds_needed_bytes(head, requirement) && is_out_of_order(binding.get_parent())) return Problem::kUnsuitable;
+  if (is_parent_distrusted_) return Problem::kCorrupt;
+  if (requirement.is_stalled) return Problem::kStalled;
+  if (detached_time >= kDetachmentTimeout) return Problem::kDetached;
+  if (is_too_slow(head, requirement)) return Problem::kLagging;
+  const bool is_planned = binding.get_parent() == context_.topology->plan.get_parent(stripe_, context_.self);
+  return is_planned ? Problem::kNone : Problem::kUnplanned;
+}
+
+bool ParentSelector::is_solution(const Candidate& candidate, Problem problem, const ParentRequirement& requirement) {
+  const HeadState& head = candidate.state;
+  if (!candidate.is_accepting || !can_supply(head, requirement)) return false;
+  if (problem == Problem::kStalled || problem == Problem::kCorrupt) return holds_needed_bytes(head, requirement);
+  if (candidate.is_out_of_order) return problem > Problem::kLagging && holds_needed_bytes(head, requirement);
+  if (problem <= Problem::kLagging && !head.is_attached) return false;
+  return problem == Problem::kDetached || !is_too_slow(head, requirement);
+}
+
+std::optional<MemberIndex> ParentSelector::select_candidate(MemberIndex parent, Problem problem,
+                                                            const ParentRequirement& requirement, TimePoint now) const {
+  if (problem == Problem::kUnplanned) return std::nullopt;
+  const std::vector<Member>& members = context_.topology->roster.members;
+  int max_distance = get_distance(kSenderIndex);
+  for (const Candidate& candidate : candidates_) {
+    if (candidate.node == parent) continue;
+    if (!has_replied(candidate)) {
+      if (now - *search_start_time_ < kReplyTimeout) return std::nullopt;
+      continue;
+    }
+    if (get_distance(candidate.node) <= max_distance && is_solution(candidate, problem, requirement)) {
+      return candidate.node;
+    }
+    // Two lagging hosts point to a shared link. A parent beyond it would add a second copy to that link.
+    if (problem == Problem::kLagging && candidate.state.is_lagging && parent != kSenderIndex &&
+        candidate.node != kSenderIndex && members[candidate.node].host != members[parent].host) {
+      max_distance = std::min(max_distance, std::max(get_distance(candidate.node), get_distance(parent)));
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<MemberIndex> ParentSelector::select_improvement(MemberIndex parent, const ParentRequirement& requirement,
+                                                              TimePoint now) {
+  const Duration min_healthy_time = is_out_of_order(parent) ? 0s : kMinHealthyTime;
+  for (Candidate& candidate : candidates_) {
+    if (candidate.node == parent || candidate.is_out_of_order) break;
+    const bool is_healthy =
+        has_replied(candidate) && is_solution(candidate, Problem::kUnplanned, requirement) &&
+        candidate.state.available.end + requirement.lag_allowance >= requirement.needed_offset.value_or(0);
+    if (candidate.health.update(is_healthy, now) >= min_healthy_time && is_healthy) return candidate.node;
+  }
+  return std::nullopt;
+}
+
+std::optional<MemberIndex> ParentSelector::finish_search(const ParentBinding& binding, Problem problem,
+                                                         const ParentRequirement& requirement, TimePoint now) {
+  ++failed_search_count_;
+  if (problem == Problem::kUnplanned) return select_improvement(binding.get_parent(), requirement, now);
+  const bool is_trimmed = std::any_of(candidates_.begin(), candidates_.end(), [&](const Candidate& candidate) {
+    return has_replied(candidate) && candidate.state.available.begin > requirement.needed_offset.value_or(kMaxOffset);
+  });
+  trimmed_search_count_ = is_trimmed ? trimmed_search_count_ + 1 : 0;
+
+  // A new binding probes the packet size again, which recovers from a path whose MTU has shrunk.
+  if (problem == Problem::kStalled && holds_needed_bytes(binding.get_head_state(), requirement)) {
+    return binding.get_parent();
+  }
+  if (problem != Problem::kDead && !is_out_of_order(binding.get_parent())) return std::nullopt;
+  // A parent that cannot supply data still carries reports.
+  for (const Candidate& candidate : candidates_) {
+    if (has_replied(candidate) && candidate.is_accepting && !candidate.is_out_of_order) return candidate.node;
+  }
+  const MemberIndex planned_parent = candidates_.front().node;
+  return binding.get_parent() == planned_parent ? std::nullopt : std::optional(planned_parent);
+}
+
+void ParentSelector::send_probes(MemberIndex parent, Problem problem, bool is_widened) {
+  // When the whole tree is cut off or stalled, only the members next to the root, and a few others, ask the sender.
+  constexpr size_t kSenderProberCount = 3;
+  for (size_t index = 0; index < candidates_.size(); ++index) {
+    const Candidate& candidate = candidates_[index];
+    if (problem == Problem::kUnplanned && candidate.node == parent) return;
+    if (candidate.is_out_of_order && (!is_widened || problem <= Problem::kLagging)) return;
+    if (candidate.node == kSenderIndex && index > kSenderProberCount) {
+      const bool is_drawn = context_.environment.generate_random() % context_.get_member_count() < kSenderProberCount;
+      if (!is_widened || (problem <= Problem::kStalled && !is_drawn)) continue;
+    }
+    if (!has_replied(candidate)) context_.send(candidate.node, Probe{stripe_, probe_token_});
+  }
+}
+
+void ParentSelector::load_candidates() {
+  if (!candidates_.empty()) return;
+  const Plan& plan = context_.topology->plan;
+  candidates_.push_back({plan.get_parent(stripe_, context_.self)});
+  for (const MemberIndex backup : plan.get_backup_parents(stripe_, context_.self)) candidates_.push_back({backup});
+  for (const MemberIndex neighbour : find_neighbours(*context_.topology, context_.self)) {
+    const bool is_new = std::none_of(candidates_.begin(), candidates_.end(),
+                                     [&](const Candidate& candidate) { return candidate.node == neighbour; });
+    if (is_new) candidates_.push_back({neighbour, true});
+  }
+}
+
+int ParentSelector::get_distance(MemberIndex node) const {
+  if (node == kSenderIndex) return 3;
+  const Member& self = context_.topology->roster.members[context_.self];
+  const Member& other = context_.topology->roster.members[node];
+  return int{self.host != other.host} + int{self.rack != other.rack} + int{self.site != other.site};
+}
+
+}  // namespace treecast

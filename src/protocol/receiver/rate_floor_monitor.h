@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+
+#include "base/rate.h"
+
+namespace treecast {
+
+/// Detects that a receiver's own rate has been below the floor for a whole window in which data was available to it.
+class RateFloorMonitor {
+ public:
+  RateFloorMonitor(Rate floor, Duration window) : floor_(floor), window_(window) {}
+
+  /// `progress` is a cumulative count of received, reused and re-verified bytes.
+  void update(uint64_t progress, bool is_data_available, TimePoint now) {
+    const Duration elapsed = now - start_time_;
+    const uint64_t byte_count = progress - std::min(progress, start_progress_);
+    const bool is_below_floor = is_data_available && elapsed > 0s && byte_count < floor_.get_byte_count(elapsed);
+    if (is_below_floor && elapsed < window_) return;
+    // Arrivals are bursty, so a short interval above the floor does not restart the window.
+    if (is_data_available && elapsed >= 0s && elapsed < window_ / 4) return;
+    violation_ = is_below_floor ? std::optional(Rate::from_bytes(byte_count, elapsed)) : std::nullopt;
+    start_time_ = now;
+    start_progress_ = progress;
+  }
+
+  /// The rate over the last window, if it was below the floor.
+  const std::optional<Rate>& get_violation() const { return violation_; }
+
+ private:
+  Rate floor_;
+  Duration window_;
+  TimePoint start_time_ = kInfiniteFuture;
+  uint64_t start_progress_ = 0;
+  std::optional<Rate> violation_;
+};
+
+}  // namespace treecast

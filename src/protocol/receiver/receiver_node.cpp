@@ -1,0 +1,143 @@
+#include "protocol/receiver/receiver_node.h"
+
+namespace treecast {
+namespace {
+
+constexpr Duration kReopenInterval = 30s;
+
+}  // namespace
+
+ReceiverNode::Transfer* ReceiverNode::find_transfer(const auto& predicate) {
+  for (Transfer& transfer : transfers_) {
+    if (predicate(transfer.get_announcement().value.transfer)) return &transfer;
+  }
+  return nullptr;
+}
+
+ReceiverNode::ReceiverNode(Environment& environment, Inputs inputs, TimePoint now)
+    : environment_(environment), inputs_(std::move(inputs)) {
+  for (const StoredTransfer& stored : inputs_.store.load_transfers()) {
+    Transfer& transfer = transfers_.emplace_back();
+    if (stored.notice) transfer.notice = stored.notice->value;
+    start_session(transfer, stored.announcement, true, now);
+  }
+}
+
+void ReceiverNode::handle_message(const Message& message, const Address& source_address, TimePoint now) {
+  const auto* offer = std::get_if<Offer>(&message.body);
+  if (offer != nullptr && !accept_offer(*offer, message.origin, source_address, now)) return;
+  Transfer* transfer = find_transfer([&](const TransferIdentity& held) { return held.id == message.transfer_id; });
+  if (transfer == nullptr) return;
+  const auto* notice = std::get_if<Signed<Notice>>(&message.body);
+  if (notice != nullptr && !handle_notice(*transfer, *notice)) return;
+  transfer->session->handle_message(message, source_address, now);
+}
+
+void ReceiverNode::handle_data(const DataHeader& header, uint64_t size, ByteView payload, TimePoint now) {
+  Transfer* transfer = find_transfer(
+      [&](const TransferIdentity& held) { return static_cast<uint32_t>(held.id) == header.transfer_tag; });
+  if (transfer != nullptr) transfer->session->handle_data(header, size, payload, now);
+}
+
+TimePoint ReceiverNode::poll(TimePoint now) {
+  PollTimer timer(now);
+  for (Transfer& transfer : transfers_) {
+    const std::optional<ReplicaFailure>& failure = transfer.replica->get_status().failure;
+    if (failure && transfer.reopen_time == kInfiniteFuture) {
+      transfer.session->get_context().write_log(LogLevel::kWarning, "{}: {}", to_string(failure->reason),
+                                                failure->detail);
+      transfer.reopen_time = now + kReopenInterval;
+    }
+    if (failure && failure->reason == EjectionReason::kStorageError && timer.is_due(transfer.reopen_time)) {
+      start_session(transfer, transfer.get_announcement(), true, now);
+    }
+    transfer.session->poll(timer);
+  }
+  return timer.get_next_deadline();
+}
+
+std::vector<TransferSnapshot> ReceiverNode::get_snapshots(TimePoint now) const {
+  std::vector<TransferSnapshot> snapshots;
+  for (const Transfer& transfer : transfers_) snapshots.push_back(transfer.session->get_snapshot(now));
+  return snapshots;
+}
+
+bool ReceiverNode::accept_offer(const Offer& offer, MemberIndex origin, const Address& source_address, TimePoint now) {
+  const Announcement& offered = offer.announcement.value;
+  if (offer.recipient_name != inputs_.name) {
+    refuse_offer(offer, 0, source_address);
+    return false;
+  }
+  Transfer* transfer = find_transfer([&](const TransferIdentity& held) {
+    return held.kind == offered.transfer.kind && held.name == offered.transfer.name;
+  });
+  const Announcement* held = transfer != nullptr ? &transfer->get_announcement().value : nullptr;
+  const bool is_same_transfer = held != nullptr && held->transfer == offered.transfer;
+  if (held != nullptr && offered.get_revision() <= held->get_revision()) {
+    const bool is_fenced = !is_same_transfer || offered.generation < held->generation;
+    if (is_fenced && origin == kSenderIndex) refuse_offer(offer, held->generation, source_address);
+    return !is_fenced;
+  }
+  if (!offered.is_valid() || !offer.announcement.verify(inputs_.verifier)) {
+    ++environment_.counters.invalid_messages;
+    return false;
+  }
+
+  if (is_same_transfer) transfer->replica->save_announcement(offer.announcement);
+  if (is_same_transfer && held->generation == offered.generation) {
+    transfer->session->update_announcement(offer.announcement);
+    return true;
+  }
+  if (transfer == nullptr) transfer = &transfers_.emplace_back();
+  if (!is_same_transfer) transfer->notice.reset();
+  start_session(*transfer, offer.announcement, !is_same_transfer || transfer->replica->get_status().failure, now);
+  transfer->session->get_context().write_log(LogLevel::kInfo, "{} version \"{}\" from {}",
+                                             is_same_transfer ? "resuming" : "receiving", offered.transfer.version,
+                                             offered.sender_address.to_string());
+  return true;
+}
+
+void ReceiverNode::refuse_offer(const Offer& offer, uint64_t held_generation, const Address& source_address) const {
+  const Announcement& offered = offer.announcement.value;
+  environment_.transport.send_message(
+      {.address = source_address, .announcement = &offered},
+      {Refusal{offered.generation, held_generation, inputs_.name}, offered.transfer.id, offer.recipient});
+}
+
+bool ReceiverNode::handle_notice(Transfer& transfer, const Signed<Notice>& notice) {
+  const TransferContext& context = transfer.session->get_context();
+  if (notice.value.transfer_id != context.get_announcement().transfer.id || !notice.verify(inputs_.verifier)) {
+    ++environment_.counters.invalid_messages;
+    return false;
+  }
+  if (notice.value.member != context.self) return true;
+  if (!transfer.notice || notice.value.sequence_number > transfer.notice->sequence_number) {
+    transfer.notice = notice.value;
+    transfer.replica->save_notice(notice);
+    if (notice.value.reason) {
+      context.write_log(LogLevel::kWarning, "ejected by the sender: {}: {}", to_string(*notice.value.reason),
+                        notice.value.detail);
+    } else {
+      context.write_log(LogLevel::kInfo, "readmitted by the sender");
+    }
+  }
+  context.send(kSenderIndex, NoticeAcknowledgment{transfer.notice->sequence_number});
+  return false;
+}
+
+void ReceiverNode::start_session(Transfer& transfer, Signed<Announcement> announcement, bool reopens_replica,
+                                 TimePoint now) {
+  if (transfer.session) transfer.session->stop(now);
+  transfer.session.reset();
+  if (reopens_replica) {
+    transfer.replica.reset();
+    transfer.replica = inputs_.store.open_replica(announcement);
+    transfer.reopen_time = kInfiniteFuture;
+  }
+  transfer.session.emplace(
+      environment_,
+      MemberSession::Inputs{announcement, inputs_.name, *transfer.replica, transfer.notice, inputs_.rate_controller},
+      now);
+}
+
+}  // namespace treecast

@@ -1,0 +1,48 @@
+#include "protocol/receiver/reporter.h"
+
+#include "protocol/head/aggregation.h"
+
+namespace treecast {
+namespace {
+
+/// Limits each child, the sender's included, to 100 report datagrams per second.
+constexpr Duration kDatagramInterval = 10ms;
+/// Members whose offsets are this close, at the sender's rate, share a claim.
+constexpr Duration kClaimTolerance = 200ms;
+
+}  // namespace
+
+void Reporter::update_rate(Rate rate) {
+  rate_ = rate;
+  const Rate sender_rate = context_.sender.rate;
+  const bool is_decrease = rate < reported_rate_ * 0.95;
+  const bool is_increase = rate > reported_rate_ * 1.2 && reported_rate_ < context_.get_announcement().max_rate;
+  is_urgent_ |= (is_decrease && (rate < sender_rate || rate < reported_rate_ * 0.7)) || is_increase;
+}
+
+bool Reporter::is_due(const ParentBinding& binding, bool is_dormant, PollTimer& timer) const {
+  if (binding.get_state() != ParentBinding::State::kBound) return false;
+  if (is_urgent_ || binding.get_parent_token() != parent_token_) return timer.is_due(earliest_time_);
+  return timer.is_due(std::max(earliest_time_, report_time_ + (is_dormant ? kDormantInterval : kHeartbeatInterval)));
+}
+
+void Reporter::send(Summary summary, const ParentBinding& binding, PollTimer& timer) {
+  compact_summary(summary, context_.sender.rate.get_byte_count(kClaimTolerance));
+  std::vector<Summary> parts = split_summary(std::move(summary), compute_list_capacity(binding.get_packet_size()));
+  const auto part_count = static_cast<uint32_t>(parts.size());
+  const bool is_urgent = is_urgent_ || binding.get_parent_token() != parent_token_;
+  parent_token_ = binding.get_parent_token();
+  ++sequence_number_;
+  for (uint32_t index = 0; index < part_count; ++index) {
+    binding.send(Report{parent_token_, context_.sender.generation, sequence_number_, index, part_count, is_urgent,
+                        std::move(parts[index])});
+  }
+  context_.environment.counters.reports_sent += part_count;
+  is_urgent_ = false;
+  reported_rate_ = rate_;
+  report_time_ = timer.now;
+  earliest_time_ = timer.now + std::min(kDatagramInterval * part_count, 4 * kHeartbeatInterval);
+  timer.schedule(timer.now + kHeartbeatInterval);
+}
+
+}  // namespace treecast

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "protocol/sender/sender_status.h"
+
+namespace treecast {
+
+/// What each member has confirmed. A claim counts only for the members that it names, and only if it was made after
+/// the sender last learned of a new incarnation of that member.
+class ClaimLedger {
+ public:
+  /// Updates the confirmation fields of `members`, and appends to `events`.
+  ClaimLedger(std::vector<MemberRecord>& members, std::vector<MemberEvent>& events)
+      : members_(members), events_(events), incarnations_(members.size()) {}
+
+  /// A claim of publication counts only with `final_digest`.
+  void apply_summary(const Summary& summary, const std::optional<Digest>& final_digest, TimePoint now);
+
+  uint64_t get_epoch() const { return epoch_; }
+  uint32_t get_joined_count() const { return joined_count_; }
+
+ private:
+  struct Incarnation {
+    uint64_t identifier = 0;
+    uint64_t first_epoch = 0;
+  };
+
+  void apply_registration(const Registration& registration, TimePoint now);
+  void apply_claim(const Claim& claim, bool is_publication, TimePoint now);
+
+  std::vector<MemberRecord>& members_;
+  std::vector<MemberEvent>& events_;
+  std::vector<std::optional<Incarnation>> incarnations_;
+  uint64_t epoch_ = 0;
+  uint32_t joined_count_ = 0;
+};
+
+}  // namespace treecast

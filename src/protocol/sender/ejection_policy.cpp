@@ -1,0 +1,112 @@
+#include "protocol/sender/ejection_policy.h"
+
+#include <utility>
+
+namespace treecast {
+namespace {
+
+/// A longer gap between evaluations means that the sender was paused.
+constexpr Duration kMaxEvaluationGap = 3 * kHeartbeatInterval;
+constexpr Duration kFaultLifetime = 2s;
+/// How long a member may block a full stream buffer. Both exceed a failover, so that orphans are not ejected.
+constexpr Duration kBlockingSilence = 4s;
+constexpr Duration kBlockingLag = 4s;
+constexpr double kNearlyFullUsage = 0.9;
+
+}  // namespace
+
+void EjectionPolicy::record_faults(const std::vector<Fault>& faults, TimePoint now) {
+  for (const Fault& fault : faults) {
+    if (fault.member < members_.size()) faults_[fault.member] = {fault, now};
+  }
+}
+
+EjectionPolicy::Decisions EjectionPolicy::evaluate(const SourceStatus& source, TimePoint now) {
+  const TimePoint previous_time = std::exchange(evaluation_time_, now);
+  const Duration elapsed = std::min(now - previous_time, kMaxEvaluationGap);
+  feedback_silence_ += elapsed;
+  if (feedback_silence_ > 5 * kHeartbeatInterval) {
+    // When feedback returns, the tree needs time to form again.
+    timers_.assign(members_.size(), {});
+    return {};
+  }
+
+  Decisions decisions;
+  for (MemberIndex member = 0; member < members_.size(); ++member) {
+    Duration& silence = timers_[member].silence;
+    silence = members_[member].last_seen_time >= previous_time ? 0s : silence + elapsed;
+    if (silence >= policy_.eject_after && is_awaited(member) && !faults_.contains(member)) {
+      decisions.ejections.push_back(describe_absence(member));
+    }
+  }
+  evaluate_faults(decisions, now);
+  if (context_.is_stream()) {
+    evaluate_stream_buffer(source, elapsed, decisions);
+    evaluate_readmissions(source, decisions);
+  }
+  return decisions;
+}
+
+void EjectionPolicy::evaluate_faults(Decisions& decisions, TimePoint now) {
+  std::erase_if(faults_, [&](const auto& entry) { return now - entry.second.time > kFaultLifetime; });
+  for (const auto& [member, reported] : faults_) {
+    const MemberRecord& record = members_[member];
+    const EjectionReason reason = reported.fault.reason;
+    // Another node observed the wrong name, perhaps in a replayed refusal; the member's own reports refute it.
+    if (reason == EjectionReason::kWrongName && timers_[member].silence < kFaultLifetime) continue;
+    const bool has_expired =
+        reason == EjectionReason::kDataExpired && record.is_ejected() && record.notice->reason != reason;
+    if (!record.is_ejected() || has_expired) decisions.ejections.push_back(reported.fault);
+  }
+}
+
+void EjectionPolicy::evaluate_stream_buffer(const SourceStatus& source, Duration elapsed, Decisions& decisions) {
+  std::vector<Offset> offsets;
+  for (const MemberRecord& record : members_) {
+    if (!record.is_ejected()) offsets.push_back(record.confirmed_end);
+  }
+  if (offsets.empty()) return;
+  // The members below this rank are the minority that the sender's rate does not follow.
+  const auto majority = offsets.begin() + static_cast<ptrdiff_t>((offsets.size() + 2) / 4);
+  std::nth_element(offsets.begin(), majority, offsets.end());
+  const uint64_t unreleased_size = source.produced_end - std::min(source.produced_end, source.release_offset);
+  const double buffer_size = static_cast<double>(unreleased_size) / std::max(source.buffer_usage, 1e-9);
+
+  for (MemberIndex member = 0; member < members_.size(); ++member) {
+    const Offset confirmed_end = std::max(members_[member].confirmed_end, source.release_offset);
+    const auto compute_share = [&](Offset end) {
+      return static_cast<double>(Range{confirmed_end, end}.size()) / buffer_size;
+    };
+    MemberTimers& timers = timers_[member];
+    const bool is_member = !members_[member].is_ejected() && unreleased_size > 0;
+    timers.lag = is_member && compute_share(*majority) > 0.5 ? timers.lag + elapsed : 0s;
+    if (!is_member || compute_share(source.produced_end) < kNearlyFullUsage) continue;
+    if (timers.silence >= kBlockingSilence) {
+      decisions.ejections.push_back(describe_absence(member));
+    } else if (policy_.ejects_buffer_laggards && timers.lag >= kBlockingLag &&
+               timers.silence < 5 * kHeartbeatInterval) {
+      decisions.ejections.push_back(
+          {member, EjectionReason::kBelowRateFloor, "fell a whole --buffer behind the other members"});
+    }
+  }
+}
+
+void EjectionPolicy::evaluate_readmissions(const SourceStatus& source, Decisions& decisions) const {
+  for (MemberIndex member = 0; member < members_.size(); ++member) {
+    const MemberRecord& record = members_[member];
+    if (record.is_ejected() && record.notice->reason != EjectionReason::kOperator && record.last_seen_time &&
+        evaluation_time_ - *record.last_seen_time <= kMaxEvaluationGap && !faults_.contains(member) &&
+        record.confirmed_end >= source.release_offset &&
+        (record.confirmed_end > record.notice->durable_offset || source.buffer_usage < kNearlyFullUsage / 2)) {
+      decisions.readmissions.push_back(member);
+    }
+  }
+}
+
+Fault EjectionPolicy::describe_absence(MemberIndex member) const {
+  return {member, members_[member].last_seen_time ? EjectionReason::kUnreachable : EjectionReason::kNeverSeen,
+          fmt::format("no report from {} for {:.1f} s", context_.get_address(member).to_string(),
+                      to_seconds(timers_[member].silence))};
+}
+
+}  // namespace treecast

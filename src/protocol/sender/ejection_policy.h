@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/sender/sender_policy.h"
+#include "protocol/sender/sender_status.h"
+#include "protocol/transfer_context.h"
+
+namespace treecast {
+
+/// Decides whom to eject or readmit. Its timers run only while the sender itself runs and receives reports, so the
+/// sender's own outage ejects nobody.
+class EjectionPolicy {
+ public:
+  struct Decisions {
+    std::vector<Fault> ejections;
+    std::vector<MemberIndex> readmissions;
+  };
+
+  EjectionPolicy(const TransferContext& context, const SenderPolicy& policy, const std::vector<MemberRecord>& members,
+                 TimePoint now)
+      : context_(context), policy_(policy), members_(members), timers_(members.size()), evaluation_time_(now) {}
+
+  void record_feedback() { feedback_silence_ = {}; }
+  void record_faults(const std::vector<Fault>& faults, TimePoint now);
+  /// Call at least every kHeartbeatInterval.
+  Decisions evaluate(const SourceStatus& source, TimePoint now);
+  /// How long the sender has run without receiving a report.
+  Duration get_feedback_silence() const { return feedback_silence_; }
+
+ private:
+  struct MemberTimers {
+    Duration silence{};
+    Duration lag{};  ///< Time spent over half a stream buffer behind the median member.
+  };
+  struct ReportedFault {
+    Fault fault;
+    TimePoint time;
+  };
+
+  void evaluate_faults(Decisions& decisions, TimePoint now);
+  void evaluate_stream_buffer(const SourceStatus& source, Duration elapsed, Decisions& decisions);
+  void evaluate_readmissions(const SourceStatus& source, Decisions& decisions) const;
+  Fault describe_absence(MemberIndex member) const;
+  /// False once a member is ejected, or has confirmed the whole log and so may fall silent.
+  bool is_awaited(MemberIndex member) const {
+    return !members_[member].is_ejected() && !members_[member].published_time;
+  }
+
+  const TransferContext& context_;
+  const SenderPolicy& policy_;
+  const std::vector<MemberRecord>& members_;
+  std::vector<MemberTimers> timers_;
+  std::map<MemberIndex, ReportedFault> faults_;
+  TimePoint evaluation_time_;
+  Duration feedback_silence_{};
+};
+
+}  // namespace treecast

@@ -1,0 +1,64 @@
+#include "protocol/sender/membership.h"
+
+namespace treecast {
+
+Membership::Membership(const TransferContext& context, MembershipJournal& journal, std::vector<MemberRecord>& members,
+                       std::vector<MemberEvent>& events, uint32_t max_ejected_count)
+    : context_(context), journal_(journal), members_(members), events_(events), max_ejected_count_(max_ejected_count) {
+  for (const Notice& notice : journal.get_durable_notices()) {
+    sequence_number_ = std::max(sequence_number_, notice.sequence_number);
+    ejected_members_.erase({notice.member, uint64_t{notice.member} + 1});
+    if (notice.reason) ejected_members_.insert_value(notice.member);
+  }
+}
+
+bool Membership::eject(const Fault& fault) {
+  if (is_pending(fault.member)) return true;
+  if (!can_eject({fault})) return false;
+  ejected_members_.insert_value(fault.member);
+  append_notice(fault.member, fault.reason, fault.detail.substr(0, kMaxDetailSize));
+  return true;
+}
+
+bool Membership::can_eject(const std::vector<Fault>& faults) const {
+  RangeSet ejected_members = ejected_members_;
+  uint64_t added_count = 0;
+  for (const Fault& fault : faults) added_count += ejected_members.insert({fault.member, uint64_t{fault.member} + 1});
+  return added_count == 0 || ejected_members.count_values() <= max_ejected_count_;
+}
+
+void Membership::readmit(MemberIndex member) {
+  if (is_pending(member)) return;
+  ejected_members_.erase({member, uint64_t{member} + 1});
+  append_notice(member, std::nullopt, "");
+}
+
+std::vector<MemberIndex> Membership::apply_durable_notices() {
+  std::vector<MemberIndex> changed_members;
+  const std::vector<Notice>& notices = journal_.get_durable_notices();
+  for (; applied_count_ < notices.size(); ++applied_count_) {
+    const Notice& notice = notices[applied_count_];
+    MemberRecord& record = members_.at(notice.member);
+    record.notice = notice;
+    record.is_notice_acknowledged = false;
+    changed_members.push_back(notice.member);
+    if (!is_pending(notice.member)) continue;  // A decision of an earlier run.
+    pending_members_.erase({notice.member, uint64_t{notice.member} + 1});
+    events_.push_back({notice.reason ? MemberEvent::Kind::kEjected : MemberEvent::Kind::kReadmitted, notice.member});
+    if (notice.reason) {
+      context_.write_log(LogLevel::kWarning, "ejected {}: {}: {}", context_.get_name(notice.member),
+                         to_string(*notice.reason), notice.detail);
+    } else {
+      context_.write_log(LogLevel::kInfo, "readmitted {}", context_.get_name(notice.member));
+    }
+  }
+  return changed_members;
+}
+
+void Membership::append_notice(MemberIndex member, std::optional<EjectionReason> reason, std::string detail) {
+  pending_members_.insert_value(member);
+  journal_.append({context_.get_announcement().transfer.id, member, ++sequence_number_, reason,
+                   members_[member].confirmed_end, std::move(detail)});
+}
+
+}  // namespace treecast

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "protocol/sender/sender_status.h"
+#include "protocol/transfer_context.h"
+
+namespace treecast {
+
+/// Carries out ejections and readmissions: journals each decision, and applies it only once it is durable.
+class Membership {
+ public:
+  /// Updates the notices of `members`, and appends to `events`.
+  Membership(const TransferContext& context, MembershipJournal& journal, std::vector<MemberRecord>& members,
+             std::vector<MemberEvent>& events, uint32_t max_ejected_count);
+
+  /// Returns false if the ejection would exceed the limit. For an ejected member, replaces the reason.
+  bool eject(const Fault& fault);
+  bool can_eject(const std::vector<Fault>& faults) const;
+  void readmit(MemberIndex member);
+  /// Applies the decisions that have become durable, and returns the members concerned.
+  std::vector<MemberIndex> apply_durable_notices();
+
+  bool is_pending(MemberIndex member) const { return pending_members_.contains_value(member); }
+  bool has_pending_decisions() const { return !pending_members_.empty(); }
+  /// True for a member that is not ejected, or whose readmission is pending: one that release must wait for.
+  bool is_counted(MemberIndex member) const { return !members_[member].is_ejected() || is_pending(member); }
+
+ private:
+  void append_notice(MemberIndex member, std::optional<EjectionReason> reason, std::string detail);
+
+  const TransferContext& context_;
+  MembershipJournal& journal_;
+  std::vector<MemberRecord>& members_;
+  std::vector<MemberEvent>& events_;
+  uint32_t max_ejected_count_;
+  RangeSet ejected_members_;  ///< Pending decisions included.
+  RangeSet pending_members_;
+  size_t applied_count_ = 0;
+  uint64_t sequence_number_ = 0;
+};
+
+}  // namespace treecast

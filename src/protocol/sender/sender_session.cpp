@@ -1,0 +1,249 @@
+#include "protocol/sender/sender_session.h"
+
+#include <utility>
+
+#include "protocol/head/aggregation.h"
+
+namespace treecast {
+namespace {
+
+/// Sending starts without the absent members once nobody has joined for this long.
+constexpr Duration kJoinTimeout = 400ms;
+constexpr Duration kTickInterval = 50ms;
+constexpr Duration kMaxLingerTime = 1s;
+constexpr Duration kMaxVerdictOfferTime = 200ms;
+
+}  // namespace
+
+SenderSession::SenderSession(Environment& environment, const Inputs& inputs, TimePoint now)
+    : context_{environment, Signed<Announcement>::create(inputs.announcement, inputs.signer), kSenderIndex,
+               inputs.topology},
+      policy_(inputs.policy),
+      signer_(inputs.signer),
+      source_(inputs.source),
+      journal_(inputs.journal),
+      members_(context_.get_member_count()),
+      parent_role_(
+          context_,
+          [this](StripeIndex /*stripe*/, TimePoint /*now*/) {
+            return HeadState{{source_.get_status().release_offset, context_.sender.sent_end}, kMaxOffset, true};
+          }),
+      ledger_(members_, events_),
+      membership_(context_, inputs.journal, members_, events_, policy_.max_ejected_count),
+      ejection_policy_(context_, policy_, members_, now),
+      notice_sender_(context_, signer_, members_),
+      governor_(context_),
+      transmitter_(context_, parent_role_.head, source_),
+      start_time_(now),
+      tick_time_(now) {
+  context_.sender.tick = 1;
+  context_.sender.release_offset = source_.get_status().release_offset;
+  governor_.update(statistics_, 0s, now);
+  for (const MemberIndex member : membership_.apply_durable_notices()) notice_sender_.enqueue(member);
+}
+
+void SenderSession::handle_message(const Message& message, const Address& source_address, TimePoint now) {
+  if (message.transfer_id != context_.get_announcement().transfer.id || message.origin >= members_.size()) return;
+  if (const auto* report = std::get_if<Report>(&message.body)) {
+    handle_report(*report, now);
+  } else if (const auto* acknowledgment = std::get_if<NoticeAcknowledgment>(&message.body)) {
+    notice_sender_.handle_acknowledgment(*acknowledgment, message.origin);
+  } else {
+    if (const auto* refusal = std::get_if<Refusal>(&message.body)) handle_refusal(*refusal, message.origin, now);
+    parent_role_.handle_message(message, source_address, now);
+  }
+}
+
+TimePoint SenderSession::poll(TimePoint now) {
+  PollTimer timer(now);
+  if (!verdict_) {
+    const std::vector<MemberIndex> changed_members = membership_.apply_durable_notices();
+    for (const MemberIndex member : changed_members) notice_sender_.enqueue(member);
+    const bool is_tick_due = timer.is_due(tick_time_ + kTickInterval);
+    if (is_tick_due) {
+      advance_tick(now);
+      apply_policy(now);
+      timer.schedule(now + kTickInterval);
+    }
+    if (std::exchange(has_new_report_, false) || is_tick_due || !changed_members.empty()) process_reports(now);
+    if (std::optional<std::string> failure = find_failure(now)) fail(std::move(*failure), now);
+  }
+  notice_sender_.poll(timer);
+  if (verdict_) {
+    poll_after_verdict(timer);
+  } else {
+    start_when_joined(timer);
+    transmitter_.poll(governor_.get_decision().rate, statistics_.min_packet_size, timer);
+    context_.sender.sent_end = transmitter_.get_served_log().end;
+    parent_role_.poll(transmitter_.get_served_log(), timer);
+  }
+  return timer.get_next_deadline();
+}
+
+void SenderSession::cancel(TimePoint now) {
+  if (verdict_) return;
+  fail("the transfer was cancelled", now);
+  announce_phase(TransferPhase::kCancelled);
+}
+
+bool SenderSession::eject_member(MemberIndex member) {
+  return !verdict_ && !members_.at(member).is_ejected() &&
+         membership_.eject({member, EjectionReason::kOperator, "ejected by an operator"});
+}
+
+SessionProgress SenderSession::get_progress() const {
+  RateGovernor::Decision decision = governor_.get_decision();
+  if (transmitter_.is_idle() && !source_.get_status().final_digest && decision.cause != RateLimitCause::kNoFeedback) {
+    const bool is_buffer_full = source_.get_status().buffer_usage >= 1;
+    decision = {decision.rate, is_buffer_full ? RateLimitCause::kBufferFull : RateLimitCause::kSource};
+  }
+  return {context_.sender.sent_end,
+          context_.sender.release_offset,
+          decision.rate,
+          decision.cause,
+          decision.limiting_member,
+          statistics_,
+          conditions_};
+}
+
+std::vector<MemberEvent> SenderSession::take_events() { return std::exchange(events_, {}); }
+
+void SenderSession::handle_report(const Report& report, TimePoint now) {
+  if (verdict_ || !parent_role_.collector.handle_report(report, now)) return;
+  const size_t first_event_index = events_.size();
+  ledger_.apply_summary(report.summary, source_.get_status().final_digest, now);
+  ejection_policy_.record_feedback();
+  context_.sender.epoch = ledger_.get_epoch();
+  parent_role_.collector.forward_admissions(report.summary.registrations);
+  for (const MemberEvent& event : std::span(events_).subspan(first_event_index)) {
+    if (event.kind == MemberEvent::Kind::kJoined) join_time_ = now;
+    // A restarted member may have lost the notice that it acknowledged.
+    if (event.kind != MemberEvent::Kind::kPublished && members_[event.member].notice)
+      notice_sender_.enqueue(event.member);
+  }
+  has_new_report_ = true;
+}
+
+void SenderSession::handle_refusal(const Refusal& refusal, MemberIndex origin, TimePoint now) {
+  const uint64_t generation = context_.sender.generation;
+  if (verdict_ || refusal.offered_generation != generation || refusal.held_generation < generation) return;
+  if (!transmitter_.is_started()) blocking_generation_ = refusal.held_generation;
+  fail(fmt::format("a newer sender has taken over: {} holds generation {}, and this sender has generation {}",
+                   context_.get_name(origin), refusal.held_generation, generation),
+       now);
+}
+
+void SenderSession::process_reports(TimePoint now) {
+  Summary summary{SubtreeStatistics{}};
+  parent_role_.collect_summaries(summary, now);
+  summary.claims.clear();  // The ledger has applied each on arrival, without rounding.
+  compact_summary(summary, 0);
+  ejection_policy_.record_faults(summary.faults, now);
+  statistics_ = std::move(*summary.statistics);
+  conditions_ = std::move(summary.conditions);
+  governor_.update(statistics_, ejection_policy_.get_feedback_silence(), now);
+  release_confirmed_data(now);
+}
+
+void SenderSession::advance_tick(TimePoint now) {
+  const uint64_t byte_count = transmitter_.get_sent_byte_count();
+  const Duration interval = now - std::exchange(tick_time_, now);
+  const Rate measured_rate = Rate::from_bytes(byte_count - std::exchange(tick_byte_count_, byte_count), interval);
+  // The pacing rate is exact where the measured one is rounded to whole batches.
+  const Rate pacing_rate = governor_.get_decision().rate;
+  context_.sender.rate = !transmitter_.is_idle() && transmitter_.is_started() ? pacing_rate : measured_rate;
+  ++context_.sender.tick;
+}
+
+void SenderSession::apply_policy(TimePoint now) {
+  const EjectionPolicy::Decisions decisions = ejection_policy_.evaluate(source_.get_status(), now);
+  for (const MemberIndex member : decisions.readmissions) membership_.readmit(member);
+  // A push that cannot eject them all ejects none, so that it can be resumed for the whole roster. A stream waits.
+  if (!context_.is_stream() && !membership_.can_eject(decisions.ejections)) {
+    const Fault& fault = decisions.ejections.front();
+    fail(fmt::format("ejecting {} more member(s) would exceed --max-ejected ({}); the first is {}: {}: {}",
+                     decisions.ejections.size(), policy_.max_ejected_count, context_.get_name(fault.member),
+                     to_string(fault.reason), fault.detail),
+         now);
+    return;
+  }
+  for (const Fault& fault : decisions.ejections) membership_.eject(fault);
+}
+
+void SenderSession::start_when_joined(PollTimer& timer) {
+  if (transmitter_.is_started()) return;
+  if (ledger_.get_joined_count() == members_.size() || timer.is_due(join_time_ + kJoinTimeout)) {
+    transmitter_.start(statistics_.base_holder_count * 2 > ledger_.get_joined_count());
+  }
+}
+
+void SenderSession::release_confirmed_data(TimePoint now) {
+  Offset confirmed_end = kMaxOffset;
+  bool is_published = true;
+  for (MemberIndex member = 0; member < members_.size(); ++member) {
+    if (!membership_.is_counted(member)) continue;
+    confirmed_end = std::min(confirmed_end, members_[member].confirmed_end);
+    is_published &= members_[member].published_time.has_value();
+  }
+  if (confirmed_end == kMaxOffset) {
+    // An empty membership confirms nothing. A stream waits for a readmission until its input ends.
+    if (!context_.is_stream() || source_.get_status().final_digest) fail("every member was ejected", now);
+    return;
+  }
+  confirmed_end = std::min(confirmed_end, source_.get_status().produced_end);
+  if (confirmed_end > context_.sender.release_offset) {
+    context_.sender.release_offset = confirmed_end;
+    source_.release(confirmed_end);
+  }
+  if (is_published && !verdict_ && !membership_.has_pending_decisions() && !source_.get_status().error) {
+    verdict_ = Verdict{.is_delivered = true, .time = now};
+    announce_phase(TransferPhase::kConcluded);
+  }
+}
+
+std::optional<std::string> SenderSession::find_failure(TimePoint now) const {
+  if (source_.get_status().error) return source_.get_status().error;
+  if (journal_.get_error()) return journal_.get_error();
+  if (policy_.deadline && now - start_time_ >= *policy_.deadline) {
+    return fmt::format("--deadline of {:g} s passed before every member had confirmed", to_seconds(*policy_.deadline));
+  }
+  if (context_.is_stream() || ejection_policy_.get_feedback_silence() < policy_.eject_after) return std::nullopt;
+  const bool has_joined = ledger_.get_joined_count() > 0;
+  return fmt::format(
+      "no feedback from any receiver for {:g} s while {}. Check that the receivers are running{}, and that they can "
+      "reach UDP {} through any firewall",
+      to_seconds(policy_.eject_after), has_joined ? "sending" : "announcing the transfer",
+      has_joined ? "" : " at the roster's addresses with the roster's names and the matching key",
+      context_.get_announcement().sender_address.to_string());
+}
+
+void SenderSession::fail(std::string failure, TimePoint now) {
+  if (!verdict_) verdict_ = Verdict{.failure = std::move(failure), .time = now};
+}
+
+void SenderSession::announce_phase(TransferPhase phase) {
+  Announcement announcement = context_.get_announcement();
+  announcement.phase = phase;
+  context_.signed_announcement = Signed<Announcement>::create(std::move(announcement), signer_);
+  context_.sender.rate = {};
+  parent_role_.announcer.restart();
+}
+
+void SenderSession::poll_after_verdict(PollTimer& timer) {
+  bool is_phase_known = true;
+  if (!context_.is_active()) {
+    parent_role_.poll(transmitter_.get_served_log(), timer);
+    // A child that has the verdict unbinds, or puts the new revision in its requests.
+    const std::vector<ChildBinding>& bindings = parent_role_.head.get_bindings();
+    is_phase_known = timer.is_due(verdict_->time + kMaxVerdictOfferTime) ||
+                     std::none_of(bindings.begin(), bindings.end(), [&](const ChildBinding& binding) {
+                       const Request& request = binding.get_request();
+                       return request.stripe == 0 && RepairHead::is_live(binding, timer.now) &&
+                              request.revision < context_.get_announcement().get_revision();
+                     });
+  }
+  is_finished_ =
+      (is_phase_known && notice_sender_.is_settled(timer.now)) || timer.is_due(verdict_->time + kMaxLingerTime);
+}
+
+}  // namespace treecast

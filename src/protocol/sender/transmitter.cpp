@@ -1,0 +1,89 @@
+#include "protocol/sender/transmitter.h"
+
+namespace treecast {
+namespace {
+
+constexpr uint64_t kMinReadAheadSize = 16 * kMiB;
+constexpr uint64_t kMaxReadAheadSize = 64 * kMiB;
+/// A log this small reaches members through the trees before a group could be ready.
+constexpr uint64_t kSmallLogRunCount = 2;
+constexpr uint32_t kMaxBatchesPerPoll = 32;
+
+}  // namespace
+
+Transmitter::Transmitter(const TransferContext& context, const RepairHead& head, LogSource& source)
+    : context_(context),
+      head_(head),
+      source_(source),
+      group_(context, head, kSenderPathTag,
+             context.get_announcement().group.kind == GroupKind::kNone ? 0 : context.layout.get_stripe_mask()),
+      resume_offset_(std::max(context.get_announcement().transfer.roster_end, source.get_status().release_offset)) {}
+
+void Transmitter::start(bool uses_skips) {
+  is_started_ = true;
+  uses_skips_ = uses_skips;
+  for (const ChildBinding& binding : head_.get_bindings()) {
+    if (binding.is_confirmed())
+      resume_offset_ = std::clamp(binding.get_request().received_end, resume_offset_, kMaxOffset);
+  }
+}
+
+void Transmitter::poll(Rate rate, uint32_t min_packet_size, PollTimer& timer) {
+  const SourceStatus& status = source_.get_status();
+  sent_end_ = std::max({sent_end_, std::min(resume_offset_, status.produced_end), status.release_offset});
+  const Offset small_log_end =
+      context_.get_announcement().transfer.roster_end + kSmallLogRunCount * context_.layout.get_run_size();
+  if (!is_started_ && status.final_digest && status.produced_end <= small_log_end) advance(status.produced_end);
+
+  uint32_t batch_count = 0;
+  while (is_started_ && send_next(rate, min_packet_size, timer)) {
+    if (++batch_count < kMaxBatchesPerPoll) continue;
+    timer.schedule(timer.now);
+    break;
+  }
+  is_idle_ = sent_end_ >= status.produced_end;
+  group_.advance_sent_end(sent_end_);
+  group_.poll(is_started_ && is_idle_, timer);
+
+  const uint64_t read_ahead_size =
+      uses_skips_ ? kMaxReadAheadSize : std::clamp(rate.get_byte_count(250ms), kMinReadAheadSize, kMaxReadAheadSize);
+  read_ahead_end_ = std::max(read_ahead_end_, sent_end_ + read_ahead_size);
+  source_.set_read_ahead_end(read_ahead_end_);
+}
+
+bool Transmitter::send_next(Rate rate, uint32_t min_packet_size, PollTimer& timer) {
+  const Range unsent{sent_end_, source_.get_status().produced_end};
+  if (unsent.empty()) return false;
+  const Range skipped = uses_skips_ ? source_.get_reusable().find_first_overlap(unsent) : Range{};
+  if (!skipped.empty() && skipped.begin == sent_end_) {
+    if (group_.has_active_stripes()) context_.send_to_group(Skip{{skipped}});
+    context_.environment.counters.reused_bytes += skipped.size();
+    sent_end_ = skipped.end;
+    return true;
+  }
+  if (!timer.is_due(pacer_.get_ready_time())) return false;
+
+  const uint32_t payload_size = group_.get_payload_size(min_packet_size);
+  const Range batch{sent_end_,
+                    std::min({skipped.empty() ? unsent.end : skipped.begin, context_.layout.get_run_end(sent_end_),
+                              sent_end_ + Pacer::compute_batch_size(rate, payload_size)})};
+  if (group_.is_active(context_.layout.get_stripe(batch.begin))) {
+    if (!source_.prefetch(batch)) return false;
+    if (!group_.send_data(source_, batch, payload_size, timer.now)) {
+      pacer_.back_off(timer.now);
+      return true;
+    }
+  }
+  pacer_.record_transmission(batch.size(), rate, 4ms, timer.now);
+  advance(batch.end);
+  return true;
+}
+
+void Transmitter::advance(Offset end) {
+  const uint64_t size = Range{sent_end_, end}.size();
+  context_.environment.counters.data_bytes_sent += size;
+  sent_byte_count_ += size;
+  sent_end_ += size;
+}
+
+}  // namespace treecast

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "protocol/head/group_source.h"
+
+namespace treecast {
+
+/// Paces the log out for the first time: sends each run to the group, or releases it to the stripe's child by
+/// advancing the sent offset, and replaces reusable ranges with Skip messages.
+class Transmitter {
+ public:
+  Transmitter(const TransferContext& context, const RepairHead& head, LogSource& source);
+
+  /// Until this call only the roster, or a log of a few runs, is released. Continues from what the children hold.
+  void start(bool uses_skips);
+  void poll(Rate rate, uint32_t min_packet_size, PollTimer& timer);
+
+  bool is_started() const { return is_started_; }
+  /// True if the source, and not the rate, held back the last poll.
+  bool is_idle() const { return is_idle_; }
+  ServedLog get_served_log() const { return {source_, sent_end_, uses_skips_}; }
+  /// Log bytes transmitted, not counting skipped ones.
+  uint64_t get_sent_byte_count() const { return sent_byte_count_; }
+
+ private:
+  /// Returns false if nothing more can be sent in this poll.
+  bool send_next(Rate rate, uint32_t min_packet_size, PollTimer& timer);
+  void advance(Offset end);
+
+  const TransferContext& context_;
+  const RepairHead& head_;
+  LogSource& source_;
+  GroupSource group_;
+  Pacer pacer_;
+  bool is_started_ = false;
+  bool is_idle_ = false;
+  bool uses_skips_ = false;
+  Offset resume_offset_;  ///< Bytes below it are served on request only.
+  Offset sent_end_ = 0;
+  Offset read_ahead_end_ = 0;
+  uint64_t sent_byte_count_ = 0;
+};
+
+}  // namespace treecast

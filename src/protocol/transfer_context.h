@@ -1,0 +1,70 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include "protocol/environment.h"
+#include "protocol/stripe_layout.h"
+#include "protocol/timing.h"
+
+namespace treecast {
+
+/// A node's share of the work of one generation, which it reports to the sender.
+struct TransferCounters {
+  uint64_t repair_bytes_sent = 0;
+  uint64_t relay_bytes_sent = 0;
+};
+
+/// What all components of one node share for one generation of a transfer.
+struct TransferContext {
+  Environment& environment;
+  Signed<Announcement> signed_announcement;
+  MemberIndex self = kSenderIndex;
+  std::shared_ptr<const Topology> topology;  ///< Null while a receiver fetches the roster.
+  StripeLayout layout{signed_announcement.value};
+  SenderState sender{.generation = signed_announcement.value.generation};  ///< The latest known.
+  mutable TransferCounters counters;
+
+  const Announcement& get_announcement() const { return signed_announcement.value; }
+  bool is_stream() const { return get_announcement().transfer.kind == TransferKind::kStream; }
+  bool is_active() const { return get_announcement().phase == TransferPhase::kActive; }
+  uint32_t get_member_count() const { return topology ? static_cast<uint32_t>(topology->roster.members.size()) : 0; }
+
+  /// These take a roster member or kSenderIndex.
+  const Address& get_address(MemberIndex node) const;
+  std::string_view get_name(MemberIndex node) const;
+  uint32_t get_site(MemberIndex node) const;
+
+  Token generate_token() const { return environment.generate_random() | 1; }
+
+  void send(MemberIndex node, MessageBody body) const { send(get_address(node), std::move(body)); }
+  void send(const Address& address, MessageBody body) const;
+  void send_to_group(MessageBody body) const;
+  void count_sent_bytes(uint64_t repair_size, uint64_t relay_size) const;
+  void send_offer(MemberIndex member) const;
+  /// The whole group for the sender, and the part within its site for a receiver.
+  Destination get_group_destination() const;
+
+  template <typename... Arguments>
+  void write_log(LogLevel level, fmt::format_string<Arguments...> format, Arguments&&... arguments) const {
+    environment.write_log(
+        level, get_announcement().transfer.name + ": " + fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+};
+
+/// A parent probes the packet size with each of its first replies on a binding.
+constexpr uint32_t kMaxMtuProbeCount = 6;
+
+/// The size of group packets, given the smallest packet size that members have confirmed. Members whose paths carry
+/// less than the standard size receive by relay, and do not shrink everyone's packets.
+inline uint32_t compute_group_packet_size(const Announcement& announcement, uint32_t min_packet_size) {
+  return std::min(announcement.max_packet_size, std::max(min_packet_size, kStandardPacketSize));
+}
+
+/// The bytes left for the lists of a control message on a path that carries IP packets of `packet_size` bytes.
+constexpr size_t compute_list_capacity(uint32_t packet_size) {
+  constexpr uint32_t kMaxControlPacketSize = 1280;
+  constexpr uint32_t kMaxFixedSize = 200;  // IPv6 and UDP headers, sealing, and a message's scalar fields.
+  return std::clamp(packet_size, kMinPacketSize, kMaxControlPacketSize) - kMaxFixedSize;
+}
+
+}  // namespace treecast
