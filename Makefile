@@ -1,0 +1,61 @@
+# Each target installs the Debian packages that it needs, if any are missing.
+
+JOBS ?= $(shell nproc)
+# A process test runs a whole cluster, so each pytest worker gets four cores.
+PYTEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+PYTHON := /usr/bin/python3
+
+CONFIGURE := cmake -S . -G Ninja --log-level=WARNING -DCMAKE_BUILD_TYPE=RelWithDebInfo
+CTEST := ctest --output-on-failure --no-tests=error --parallel $(JOBS)
+find_sources = $(shell find . \( -path './build*' -o -path './.*' \) -prune -o -name '$(1)' -printf '%P\n')
+
+.PHONY: build demo test lint lint-format lint-python lint-tidy format sanitize sanitize-address sanitize-thread clean
+.PHONY: build-packages test-packages
+
+build: build-packages
+	$(CONFIGURE) -B build -DTREECAST_BUILD_TESTS=OFF
+	cmake --build build --parallel $(JOBS) --target treecast
+
+demo: build
+	build/treecast demo $(ARGS)
+
+test: test-packages
+	$(CONFIGURE) -B build -DTREECAST_BUILD_TESTS=ON
+	cmake --build build --parallel $(JOBS)
+	$(CTEST) --test-dir build
+	$(PYTHON) -m pytest tests/process --numprocesses $(PYTEST_JOBS)
+
+sanitize: sanitize-address sanitize-thread
+
+sanitize-address: SANITIZERS := address,undefined
+sanitize-thread: SANITIZERS := thread
+sanitize-address sanitize-thread: test-packages
+	$(CONFIGURE) -B build/$@ -DTREECAST_SANITIZE=$(SANITIZERS) \
+	  -DCMAKE_CXX_FLAGS_RELWITHDEBINFO='-O1 -g1 -D_GLIBCXX_ASSERTIONS'
+	cmake --build build/$@ --parallel $(JOBS)
+	$(CTEST) --test-dir build/$@
+
+lint: lint-format lint-python lint-tidy
+
+lint-format: test-packages
+	@clang-format --dry-run --Werror $(call find_sources,*.h) $(call find_sources,*.cpp)
+
+lint-python: test-packages
+	$(PYTHON) -m flake8
+	$(PYTHON) -m mypy $(filter-out tests/%,$(call find_sources,*.py))
+
+lint-tidy: test-packages
+	$(CONFIGURE) -B build/lint
+	@printf '%s\n' $(call find_sources,*.cpp) | xargs -P $(JOBS) -n 1 clang-tidy --quiet -p build/lint
+
+format: test-packages
+	@clang-format -i $(call find_sources,*.h) $(call find_sources,*.cpp)
+
+clean:
+	rm -rf build .mypy_cache .pytest_cache
+
+build-packages:
+	@packaging/install-packages.sh packaging/build-packages.txt
+
+test-packages:
+	@packaging/install-packages.sh packaging/build-packages.txt packaging/test-packages.txt
