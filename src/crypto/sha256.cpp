@@ -2,8 +2,6 @@
 
 #include <openssl/evp.h>
 
-#include <algorithm>
-
 #include "base/check.h"
 
 namespace treecast {
@@ -21,12 +19,6 @@ Digest compute_sha256(ByteView data) {
   Digest digest{};
   TREECAST_CHECK(EVP_Digest(data.data(), data.size(), digest.data(), nullptr, get_algorithm(), nullptr) == 1);
   return digest;
-}
-
-std::vector<Digest> compute_sha256_batch(std::span<const ByteView> inputs) {
-  std::vector<Digest> digests(inputs.size());
-  std::transform(inputs.begin(), inputs.end(), digests.begin(), compute_sha256);
-  return digests;
 }
 
 Sha256::Sha256() : context_(EVP_MD_CTX_new(), EVP_MD_CTX_free) {

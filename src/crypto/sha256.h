@@ -10,8 +10,11 @@ namespace treecast {
 
 Digest compute_sha256(ByteView data);
 
-/// Returns the digest of each input. With 16 or more inputs of similar size, this is faster than hashing them one by
-/// one, because several are hashed in parallel in SIMD lanes. Thread-safe.
+/// The limit of IPsec-MB's job interface.
+constexpr size_t kMaxMultiBufferInputSize = 65'534;
+
+/// Returns the digest of each input. On amd64, inputs of up to kMaxMultiBufferInputSize bytes are hashed in parallel
+/// SIMD lanes, which is fastest with 32 or more of them; larger inputs are hashed one by one. Thread-safe.
 std::vector<Digest> compute_sha256_batch(std::span<const ByteView> inputs);
 
 /// Incremental SHA-256. Movable.
