@@ -7,13 +7,19 @@ namespace {
 
 constexpr uint8_t kEnvelopeVersion = 1;
 
-bool is_valid_payload(const auto& header, size_t size) {
-  if constexpr (requires { header.segment_size; }) {
-    return size > 0 && std::max<size_t>(size, header.segment_size) <= kMaxEnvelopePayloadSize &&
-           size <= header.segment_size * kMaxSegmentCount;
-  }
-  return size == 0;
+bool is_valid_batch(size_t size, size_t segment_size) {
+  return size > 0 && std::max(size, segment_size) <= kMaxEnvelopePayloadSize && size <= segment_size * kMaxSegmentCount;
 }
+
+bool is_valid_payload(const EndpointData& header, size_t size) { return is_valid_batch(size, header.segment_size); }
+
+bool is_valid_payload(const ForestData& header, size_t size) {
+  return is_valid_batch(header.batch_size, header.segment_size) && size > 0 &&
+         header.fragment_offset + size <= header.batch_size &&
+         header.origin_time_ns < uint64_t{kInfiniteFuture.time_since_epoch().count()};
+}
+
+bool is_valid_payload(const auto&, size_t size) { return size == 0; }
 
 }  // namespace
 

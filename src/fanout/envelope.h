@@ -11,6 +11,8 @@ namespace treecast {
 
 /// Bytes of packets in one envelope. The largest header still fits in a datagram on loopback.
 constexpr uint32_t kMaxEnvelopePayloadSize = 65'400;
+/// Groups with members at one daemon. Further joins are ignored.
+constexpr size_t kMaxGroupCount = 256;
 constexpr Duration kHelloInterval = 500ms;
 
 /// Endpoint to daemon: the endpoint's whole soft state.
@@ -42,26 +44,33 @@ struct EndpointData {
   void visit_fields(auto& visit) { visit(scope, Fixed{group}, peer, segment_size); }
 };
 
-/// Group packets between two daemons.
+/// Between two daemons: one fragment of a batch of group packets. Fragments are cut to the network's MTU, without
+/// regard to packet boundaries, so this header never makes a packet too large.
 struct ForestData {
-  bool is_site_scoped = false;
-  uint8_t stripe = 0;
-  uint32_t sequence_number = 0;  ///< Counts the origin daemon's batches for this group, source and scope.
+  uint32_t flow = 0;             ///< Random. Names the batches of one source, group and scope.
+  uint64_t sequence_number = 0;  ///< Counts the flow's batches from 0, and selects the stripe.
+  uint64_t origin_time_ns = 0;   ///< The monotonic clock of the source's daemon.
   TransferId group = 0;
+  bool is_site_scoped = false;
   Address source;
+  uint32_t origin_node = 0;  ///< The source's node in the link tree.
   uint32_t segment_size = 0;
+  uint32_t batch_size = 0;
+  uint16_t fragment_offset = 0;
 
-  bool operator==(const ForestData&) const = default;
   void visit_fields(auto& visit) {
-    visit(is_site_scoped, stripe, Fixed{sequence_number}, Fixed{group}, source, segment_size);
+    visit(Fixed{flow}, sequence_number, origin_time_ns, Fixed{group}, is_site_scoped, source, origin_node, segment_size,
+          batch_size, Fixed{fragment_offset});
   }
 };
 
-/// Child daemon to parent daemon, as a renewable lease. A stripe mask of 0 is a probe, or ends the lease.
+/// Child daemon to parent daemon: a lease that replaces the previous one. Without groups, it is only a liveness probe.
 struct ForestSubscription {
-  uint32_t stripe_mask = 0;
+  uint32_t plan_hash = 0;  ///< Daemons with different plans could form a loop, so they ignore each other.
+  std::vector<std::vector<TransferId>> groups_by_stripe;
 
-  void visit_fields(auto& visit) { visit(stripe_mask); }
+  bool operator==(const ForestSubscription&) const = default;
+  void visit_fields(auto& visit) { visit(Fixed{plan_hash}, groups_by_stripe); }
 };
 
 /// The reply to each ForestSubscription.
@@ -74,7 +83,7 @@ using Envelope =
 
 struct DecodedEnvelope {
   Envelope envelope;
-  MutableByteView packets;  ///< For the data types: 1 to 64 packets, and at most kMaxEnvelopePayloadSize bytes.
+  MutableByteView packets;  ///< A batch has 1 to 64 packets, and at most kMaxEnvelopePayloadSize bytes.
 };
 
 /// Replaces the contents of `output`.

@@ -25,6 +25,11 @@ void LinkModel::set_parameters(const LinkParameters& parameters) {
   draw_all_gaps();
 }
 
+void LinkModel::reseed(uint64_t seed) {
+  random_state_ = seed;
+  draw_all_gaps();
+}
+
 void LinkModel::transmit(TimePoint now, const PacketRun& run, std::vector<LinkDelivery>& deliveries,
                          LinkCounters& counters) {
   deliveries.clear();
@@ -73,6 +78,7 @@ void LinkModel::apply_loss(LinkDelivery packets, std::vector<LinkDelivery>& deli
       apply_faults({packets.first_index, count, packets.arrival_time}, deliveries, counters);
     }
     remaining_count -= count;
+    was_last_packet_lost_ = !is_delivered;
     packets.first_index += count;
     packets.count -= count;
   }
@@ -101,18 +107,29 @@ void LinkModel::apply_faults(LinkDelivery packets, std::vector<LinkDelivery>& de
 
 void LinkModel::draw_all_gaps() {
   draw_loss_burst();
+  // The current state has had its first packet already, and the rest of its length is memoryless.
+  if (was_last_packet_lost_ && parameters_.loss > 0) {
+    loss_gap_ = 0;
+    --loss_burst_length_;
+  } else if (loss_gap_ > 0) {
+    --loss_gap_;
+  }
   reorder_gap_ = draw_gap(parameters_.reorder);
   duplicate_gap_ = draw_gap(parameters_.duplicate);
   corrupt_gap_ = draw_gap(parameters_.corrupt);
 }
 
 // A two-state Gilbert model. Each state lasts at least one packet, and then ends with a fixed probability per packet.
-// Independent loss is the case in which a burst ends with probability 1 - loss; no burst length is shorter than that.
 void LinkModel::draw_loss_burst() {
   const double loss = parameters_.loss;
-  const double recovery_probability = std::min(1 - loss, 1 / parameters_.burst_length);
+  const double recovery_probability = get_recovery_probability();
   loss_gap_ = loss >= 1 ? 0 : 1 + draw_gap(recovery_probability * loss / (1 - loss));
   loss_burst_length_ = 1 + draw_gap(recovery_probability);
+}
+
+// Independent loss is the case in which a burst ends with probability 1 - loss; no burst length is shorter than that.
+double LinkModel::get_recovery_probability() const {
+  return std::min(1 - parameters_.loss, 1 / parameters_.burst_length);
 }
 
 // The number of failures before the first success, by inversion of the geometric distribution.

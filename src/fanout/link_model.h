@@ -74,6 +74,9 @@ class LinkModel {
   /// Applies to later packets. Those already in the queue keep their arrival times.
   void set_parameters(const LinkParameters& parameters);
   const LinkParameters& get_parameters() const { return parameters_; }
+  /// Restarts the random sequence without changing any statistic. Replicas of a link that are reseeded alike before
+  /// each run make the same decisions, even after one of them has missed a run.
+  void reseed(uint64_t seed);
 
   /// Offers `run` at `now`, which should not decrease between calls. Replaces the contents of `deliveries`, in order of
   /// index, and adds to `counters`. A duplicated packet appears twice. Takes time proportional to the number of
@@ -89,6 +92,7 @@ class LinkModel {
   void apply_faults(LinkDelivery packets, std::vector<LinkDelivery>& deliveries, LinkCounters& counters);
   void draw_all_gaps();
   void draw_loss_burst();
+  double get_recovery_probability() const;
   uint64_t draw_gap(double probability);
   double draw_uniform();
 
@@ -96,6 +100,7 @@ class LinkModel {
   uint64_t random_state_;
   TimePoint idle_time_ = kInfinitePast;  ///< When the queue becomes empty.
   TimePoint last_arrival_time_ = kInfinitePast;
+  bool was_last_packet_lost_ = false;
   // Each gap is the number of packets that pass before the next event of its kind.
   uint64_t loss_gap_ = 0;
   uint64_t loss_burst_length_ = 0;

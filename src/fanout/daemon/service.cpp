@@ -1,0 +1,173 @@
+#include "fanout/daemon/service.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <sys/signalfd.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "base/units.h"
+#include "net/worker_thread.h"
+#include "treecast/error.h"
+
+namespace treecast {
+namespace {
+
+constexpr Duration kConfigCheckInterval = 50ms;
+constexpr uint64_t kMaxConfigSize = 16 * kMiB;
+constexpr uint32_t kMinReceiveBufferSize = 4 * kMiB;
+constexpr int kNiceValue = -15;
+
+/// Inode, size and change time; all 0 if the file does not exist.
+using FileVersion = std::tuple<ino_t, off_t, time_t, long>;
+
+FileVersion get_file_version(const std::filesystem::path& path) {
+  struct stat status {};
+  stat(path.c_str(), &status);
+  return {status.st_ino, status.st_size, status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
+}
+
+std::string read_config_file(const std::filesystem::path& path) {
+  std::error_code error;
+  const uint64_t size = std::filesystem::file_size(path, error);
+  if (error) throw UsageError(error.message());
+  if (size > kMaxConfigSize) throw UsageError(fmt::format("larger than the limit of {}", format_size(kMaxConfigSize)));
+  std::ifstream file(path);
+  if (!file) throw UsageError(std::generic_category().message(errno));
+  return {std::istreambuf_iterator<char>(file), {}};
+}
+
+/// Not synced: the receivers of an experiment share the disk.
+void write_statistics_file(const std::filesystem::path& path, const std::string& text) {
+  const std::string temporary_path = path.string() + ".tmp";
+  const std::string description = fmt::format("cannot write the statistics file {}", path.string());
+  std::ofstream file(temporary_path);
+  file << text;
+  file.close();
+  check_system_call(file ? std::rename(temporary_path.c_str(), path.c_str()) : -1, description);
+}
+
+/// Blocks the signals, also in threads started later, and returns a descriptor that reports them.
+int open_signal_descriptor() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int number : {SIGINT, SIGTERM, SIGHUP}) sigaddset(&signals, number);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK);
+}
+
+class FanoutService {
+ public:
+  FanoutService(const Roster& roster, const FanoutOptions& options, const FanoutFiles& files)
+      : files_(files), daemon_(loop_, roster, options) {
+    loop_.watch_descriptor(signals_.get(), [this] { handle_signal(); });
+    load_config();
+  }
+
+  void run() {
+    write_statistics(collect_statistics());
+    log_start();
+    while (!is_stopping_) {
+      const TimePoint now = std::chrono::steady_clock::now();
+      loop_.run_once(std::min({poll_config(now), poll_statistics(now), daemon_.poll(now)}));
+    }
+    statistics_writer_.stop();
+    write_statistics(collect_statistics());
+  }
+
+ private:
+  void log_start() const {
+    const UdpSocket& socket = daemon_.get_socket();
+    spdlog::info("fan-out daemon listening on {}", socket.get_local_address().to_string());
+    if (socket.get_receive_buffer_size() >= kMinReceiveBufferSize) return;
+    spdlog::warn("the receive buffer is only {}, so bursts will be lost; raise net.core.rmem_max to at least {}",
+                 format_size(socket.get_receive_buffer_size()), kMinReceiveBufferSize);
+  }
+
+  void handle_signal() {
+    signalfd_siginfo signal{};
+    if (read(signals_.get(), &signal, sizeof signal) < 0) return;
+    if (signal.ssi_signo == SIGHUP) {
+      reload_config();
+    } else {
+      is_stopping_ = true;
+    }
+  }
+
+  TimePoint poll_config(TimePoint now) {
+    if (files_.link_config.empty()) return kInfiniteFuture;
+    if (now < next_config_check_time_) return next_config_check_time_;
+    if (get_file_version(files_.link_config) != config_version_) reload_config();
+    return next_config_check_time_ = now + kConfigCheckInterval;
+  }
+
+  void load_config() {
+    config_version_ = get_file_version(files_.link_config);
+    try {
+      daemon_.set_link_config(files_.link_config.empty() ? "" : read_config_file(files_.link_config));
+    } catch (const UsageError& error) {
+      throw UsageError(fmt::format("link configuration {}: {}", files_.link_config.string(), error.what()));
+    }
+  }
+
+  void reload_config() {
+    try {
+      load_config();
+    } catch (const UsageError& error) {
+      spdlog::warn("{}; keeping the previous configuration", error.what());
+      daemon_.count_config_error();
+    }
+    next_statistics_time_ = kInfinitePast;
+  }
+
+  TimePoint poll_statistics(TimePoint now) {
+    if (files_.statistics.empty() || is_writing_statistics_) return kInfiniteFuture;
+    if (now < next_statistics_time_) return next_statistics_time_;
+    is_writing_statistics_ = true;
+    const auto write_snapshot = [this, statistics = collect_statistics()] {
+      try {
+        write_statistics(statistics);
+      } catch (const Error& error) {
+        spdlog::warn("{}", error.what());
+      }
+    };
+    statistics_writer_.submit(write_snapshot, [this] { is_writing_statistics_ = false; });
+    return next_statistics_time_ = now + files_.statistics_interval;
+  }
+
+  FanoutStatistics collect_statistics() const { return daemon_.collect_statistics(std::chrono::steady_clock::now()); }
+
+  void write_statistics(const FanoutStatistics& statistics) const {
+    if (files_.statistics.empty()) return;
+    write_statistics_file(files_.statistics, format_statistics(statistics, daemon_.get_link_tree()));
+  }
+
+  const FanoutFiles& files_;
+  Descriptor signals_{open_signal_descriptor(), "signalfd"};
+  EventLoop loop_;
+  FanoutDaemon daemon_;
+  WorkerThread statistics_writer_{loop_, "fanout-stats"};
+  FileVersion config_version_;
+  TimePoint next_config_check_time_ = kInfinitePast;
+  TimePoint next_statistics_time_ = std::chrono::steady_clock::now() + files_.statistics_interval;
+  bool is_writing_statistics_ = false;
+  bool is_stopping_ = false;
+};
+
+}  // namespace
+
+void run_fanout_service(const Roster& roster, const FanoutOptions& options, const FanoutFiles& files) {
+  std::error_code ignored_error;
+  const std::filesystem::file_status status = std::filesystem::symlink_status(files.statistics, ignored_error);
+  if (exists(status) && !is_regular_file(status)) {
+    throw UsageError(fmt::format("statistics file {} is not a regular file", files.statistics.string()));
+  }
+  // A network does not wait for a core behind hundreds of busy receivers. Without CAP_SYS_NICE this has no effect.
+  setpriority(PRIO_PROCESS, 0, kNiceValue);
+  FanoutService(roster, options, files).run();
+}
+
+}  // namespace treecast

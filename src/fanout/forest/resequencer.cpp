@@ -1,0 +1,95 @@
+#include "fanout/forest/resequencer.h"
+
+namespace treecast {
+namespace {
+
+/// Each change of a clock offset makes this daemon's queues differ from those of the others, until they next drain.
+/// The margin makes changes rare, and shortens the emulated delay of a path by at most this much.
+constexpr Duration kClockOffsetMargin = 2ms;
+constexpr size_t kMaxFlowCount = 4096;
+/// Beyond this, the oldest batch is released before its timeout.
+constexpr size_t kMaxPendingBatchCount = 4096;
+
+std::shared_ptr<PacketBatch> allocate_batch(const ForestData& header) {
+  const FanoutScope scope = header.is_site_scoped ? FanoutScope::kSiteGroup : FanoutScope::kGroup;
+  return std::make_shared<PacketBatch>(PacketBatch{.route = {scope, header.group, header.source, header.origin_node},
+                                                   .segment_size = header.segment_size,
+                                                   .packets = Bytes(header.batch_size),
+                                                   .seed = (uint64_t{header.flow} << 26) + header.sequence_number});
+}
+
+PacketMask find_missing_packets(const PacketBatch& batch, const RangeSet& received_bytes) {
+  PacketMask mask = 0;
+  for (uint64_t index = 0; index < batch.get_packet_count(); ++index) {
+    const uint64_t offset = index * batch.segment_size;
+    if (!received_bytes.contains(Range{offset, offset + batch.get_packets(index, 1).size()}))
+      mask |= PacketMask{1} << index;
+  }
+  return mask;
+}
+
+}  // namespace
+
+void Resequencer::add_fragment(TimePoint now, const ForestData& header, ByteView fragment) {
+  if (flows_.size() >= kMaxFlowCount && !flows_.contains(header.flow)) {
+    ++counters_.overload_drops;
+    return;
+  }
+  Flow& flow = flows_[header.flow];
+  flow.last_fragment_time = now;
+  const TimePoint origin_time{Duration(header.origin_time_ns)};
+  if (!flow.clock_offset || origin_time + *flow.clock_offset > now)
+    flow.clock_offset = now - origin_time - kClockOffsetMargin;
+
+  const auto [entry, is_new] = flow.batches.try_emplace(header.sequence_number);
+  PendingBatch& pending = entry->second;
+  if (is_new) {
+    pending = {.batch = allocate_batch(header), .origin_time = origin_time};
+    timers_.push_back({now + timeout_, header.flow, header.sequence_number});
+  } else if (pending.batch->packets.size() != header.batch_size) {
+    ++counters_.invalid_datagrams;
+    return;
+  }
+  std::copy(fragment.begin(), fragment.end(), pending.batch->packets.begin() + header.fragment_offset);
+  pending.received_bytes.insert(Range{header.fragment_offset, header.fragment_offset + fragment.size()});
+
+  if (header.sequence_number < flow.next_sequence_number && pending.is_complete()) release_batch(flow, entry);
+  release_consecutive_batches(flow);
+}
+
+TimePoint Resequencer::poll(TimePoint now) {
+  std::erase_if(flows_,
+                [&](const auto& entry) { return now - entry.second.last_fragment_time > 2 * kFlowIdleTimeout; });
+  for (; !timers_.empty(); timers_.pop_front()) {
+    const Timer& timer = timers_.front();
+    const auto entry = flows_.find(timer.flow);
+    if (entry == flows_.end() || !entry->second.batches.contains(timer.sequence_number)) continue;
+    if (timer.deadline > now && timers_.size() <= kMaxPendingBatchCount) return timer.deadline;
+
+    ++counters_.forest_timeouts;
+    Flow& flow = entry->second;
+    while (flow.batches.contains(timer.sequence_number)) release_batch(flow, flow.batches.begin());
+    release_consecutive_batches(flow);
+  }
+  return kInfiniteFuture;
+}
+
+void Resequencer::release_batch(Flow& flow, PendingBatches::iterator entry) {
+  const auto& [sequence_number, pending] = *entry;
+  if (sequence_number < flow.next_sequence_number) ++counters_.forest_late_batches;
+  flow.next_sequence_number = std::max(flow.next_sequence_number, sequence_number + 1);
+  if (!pending.is_complete())
+    pending.batch->missing_mask = find_missing_packets(*pending.batch, pending.received_bytes);
+  handler_(pending.origin_time + *flow.clock_offset, pending.batch);
+  flow.batches.erase(entry);
+}
+
+void Resequencer::release_consecutive_batches(Flow& flow) {
+  while (true) {
+    const auto entry = flow.batches.find(flow.next_sequence_number);
+    if (entry == flow.batches.end() || !entry->second.is_complete()) return;
+    release_batch(flow, entry);
+  }
+}
+
+}  // namespace treecast
