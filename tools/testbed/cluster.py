@@ -78,6 +78,17 @@ class Cluster:
     def start_send(self, source: Path, dataset: str, *options: Argument) -> Sender:
         return self.start_sender(dataset, ["send", source, "--dataset", dataset, *options])
 
+    def start_stream(self, name: str, *options: Argument) -> tuple[Sender, IO[bytes]]:
+        """Returns a new `treecast stream` process and the unbuffered pipe to its stdin."""
+        read_descriptor, write_descriptor = os.pipe()
+        sender_input = self.resources.enter_context(open(write_descriptor, "wb", buffering=0))
+        return self.start_sender(name, ["stream", name, *options], open(read_descriptor, "rb")), sender_input
+
+    def start_tail(self, receiver: Receiver, name: str, *options: Argument) -> Process:
+        """Returns a new `treecast tail` process whose stdout is a pipe."""
+        command: list[Argument] = [get_binary_path(), "tail", name, "--data-dir", receiver.data_directory, *options]
+        return self.start_process(f"tail-{receiver.name}", command, pipe_stdout=True)
+
     def start_sender(
         self,
         transfer_name: str,
@@ -91,6 +102,7 @@ class Cluster:
             "--roster": self.roster_path,
             "--key": self.key_directory / "sender.key",
             "--mtu": self.spec.mtu,
+            "--site": self.receivers[0].placement.site,
         }
         command = [*wrapper, *self.fabric.get_command_prefix(SENDER_NAME), get_binary_path(), *arguments]
         command += [word for option in defaults.items() if option[0] not in arguments for word in option]
@@ -114,6 +126,9 @@ class Cluster:
 
     def get_receiver(self, name: str) -> Receiver:
         return next(receiver for receiver in self.receivers if receiver.name == name)
+
+    def sum_counter(self, counter_name: str) -> int:
+        return sum(receiver.get_counter(counter_name) for receiver in self.receivers)
 
     def get_fanout(self) -> FanoutFabric:
         if not isinstance(self.fabric, FanoutFabric):

@@ -59,10 +59,15 @@ def find_differing_files(expected_digests: dict[str, str], copy_directory: Path)
     return sorted({name for name, _ in expected_digests.items() ^ hash_files(copy_directory).items()})
 
 
+def list_files_by_size(path: Path) -> list[Path]:
+    """Returns the regular files under `path` (or `path` itself, if it is a file), largest first."""
+    entries = path.rglob("*") if path.is_dir() else [path]
+    files = sorted(entry for entry in entries if entry.is_file() and not entry.is_symlink())
+    return sorted(files, key=lambda file: -file.stat().st_size)
+
+
 def count_file_bytes(path: Path) -> int:
-    """Returns the size of the file `path`, or the total size of the regular files under the directory `path`."""
-    files = path.rglob("*") if path.is_dir() else [path]
-    return sum(file.stat().st_size for file in files if file.is_file() and not file.is_symlink())
+    return sum(file.stat().st_size for file in list_files_by_size(path))
 
 
 def invert_bytes(path: Path, offset: int, byte_count: int = 1) -> None:

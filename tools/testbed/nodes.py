@@ -37,6 +37,14 @@ def _query_status(directory: Path, timeout_s: float) -> JsonObject:
     return {}
 
 
+def _run_status_command(directory_option: str, directory: Path) -> JsonObject:
+    result = run_treecast("status", directory_option, directory, "--json")
+    if result.returncode != 0:
+        raise RuntimeError(f"status {directory_option} {directory} exited with {result.returncode}: {result.stderr}")
+    status: JsonObject = json.loads(result.stdout)
+    return status
+
+
 class Receiver:
     """One roster member. `process` is its latest `treecast receive` process."""
 
@@ -71,6 +79,10 @@ class Receiver:
     def get_status(self, timeout_s: float = 30) -> JsonObject:
         """Returns the status document of the running daemon, or {} if it does not answer."""
         return _query_status(self.data_directory, timeout_s)
+
+    def read_stored_status(self) -> JsonObject:
+        """Runs `treecast status`, which reads the data directory if the daemon is stopped."""
+        return _run_status_command("--data-dir", self.data_directory)
 
     def get_transfer(self, name: str, version: str | None = None) -> JsonObject:
         """Returns the last status entry of the transfer `name` (with label `version`, if given), or {}."""
@@ -114,6 +126,10 @@ class Sender(Process):
         """Returns the status document of the running sender, or {} if it does not answer."""
         directory = next(self.state_directory.glob(f"*/{self.transfer_name}"), None)
         return _query_status(directory, timeout_s) if directory else {}
+
+    def read_stored_status(self) -> JsonObject:
+        """Runs `treecast status`, which reads the state directory if the sender is stopped."""
+        return _run_status_command("--state-dir", self.state_directory)
 
     def read_report(self) -> Any:
         return json.loads(self.report_path.read_text())

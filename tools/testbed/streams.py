@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from tools.testbed.cluster import Cluster
 from tools.testbed.nodes import Receiver
-from tools.testbed.processes import Argument, get_binary_path
+from tools.testbed.processes import Argument
 from tools.testbed.stream_endpoint import TIMELINE_RECORD
 
 
@@ -68,9 +68,7 @@ class StreamReader(_Endpoint):
         super().__init__(cluster, "check", stream, start_offset)
         self.receiver = receiver
         self._stream = stream
-        command: list[Argument] = [get_binary_path(), "tail", stream.name, "--data-dir", receiver.data_directory]
-        command += ["--from-offset", start_offset]
-        self.tail = cluster.start_process(f"tail-{receiver.name}", command, pipe_stdout=True)
+        self.tail = cluster.start_tail(receiver, stream.name, "--from-offset", start_offset)
         self._checker = cluster.start_process(f"checker-{receiver.name}", self._command, stdin=self.tail.stdout_pipe)
 
     def wait_for_exit(self, timeout_s: float = 300) -> int:

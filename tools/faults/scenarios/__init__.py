@@ -1,0 +1,14 @@
+"""All scenarios, by name."""
+
+from tools.faults.scenarios import congestion, delivery, failover, random_faults, restarts, reuse, stream_faults, streams
+
+SCENARIOS = {
+    **delivery.SCENARIOS,
+    **failover.SCENARIOS,
+    **congestion.SCENARIOS,
+    **restarts.SCENARIOS,
+    **reuse.SCENARIOS,
+    **streams.SCENARIOS,
+    **stream_faults.SCENARIOS,
+    **random_faults.SCENARIOS,
+}
