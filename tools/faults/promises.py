@@ -13,7 +13,7 @@ _EXIT_CODES = {"delivered": 0, "failed": 1, "delivered_with_ejections": 3}
 def find_unfounded_confirmations(record: MemberRecord) -> Iterator[str]:
     """P3: the sender confirms and releases only what the member, asked afterwards, has at some time held durably."""
     query_times = [sample.time for sample in record.reported]
-    highest_offsets = list(itertools.accumulate((sample.durable_offset for sample in record.reported), max))
+    highest_offsets: list[int] = list(itertools.accumulate((sample.durable_offset for sample in record.reported), max))
     has_completed = list(itertools.accumulate((sample.state == "complete" for sample in record.reported), max))
     for sample in record.confirmed:
         index = bisect.bisect_left(query_times, sample.time)

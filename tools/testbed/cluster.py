@@ -97,16 +97,12 @@ class Cluster:
         state_directory: Path | None = None,
         wrapper: Sequence[Argument] = (),
     ) -> Sender:
-        """Starts `treecast ARGUMENTS` with the cluster's sender options, except those that `arguments` sets."""
-        defaults: dict[str, Argument] = {
-            "--roster": self.roster_path,
-            "--key": self.key_directory / "sender.key",
-            "--mtu": self.spec.mtu,
-            "--site": self.receivers[0].placement.site,
-        }
-        command = [*wrapper, *self.fabric.get_command_prefix(SENDER_NAME), get_binary_path(), *arguments]
-        command += [word for option in defaults.items() if option[0] not in arguments for word in option]
-        command += [*self.fabric.sender_options, *self.spec.sender_options]
+        """Starts `treecast ARGUMENTS` with the cluster's sender options, which those in `arguments` override."""
+        subcommand, *own_arguments = arguments
+        command = [*wrapper, *self.fabric.get_command_prefix(SENDER_NAME), get_binary_path(), subcommand]
+        command += ["--roster", self.roster_path, "--key", self.key_directory / "sender.key", "--mtu", self.spec.mtu]
+        command += ["--site", self.receivers[0].placement.site]
+        command += [*self.fabric.sender_options, *self.spec.sender_options, *own_arguments]
         state_directory = state_directory or self.directory / "state"
         sender = Sender(transfer_name, command, self._get_log_path("sender"), state_directory, stdin)
         self._processes.append(sender)

@@ -1,6 +1,15 @@
 """All scenarios, by name."""
 
-from tools.faults.scenarios import congestion, delivery, failover, random_faults, restarts, reuse, stream_faults, streams
+from tools.faults.scenarios import (
+    congestion,
+    delivery,
+    failover,
+    random_faults,
+    restarts,
+    reuse,
+    stream_faults,
+    streams,
+)
 
 SCENARIOS = {
     **delivery.SCENARIOS,

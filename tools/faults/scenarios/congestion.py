@@ -104,7 +104,9 @@ def throttle_receiver(trial: Trial, is_root: bool, is_below_floor: bool) -> None
 def push_over_lossy_long_path(trial: Trial, is_loss_shared: bool) -> None:
     """2% loss, on each receiver's link or on the link into the remote site, at an 80 ms round trip."""
     link_rate = 100 * MBIT
-    spec = ClusterSpec(trial.select_size(16, 6), site_count=2, loss=0 if is_loss_shared else 0.02, site_round_trip_s=0.08)
+    spec = ClusterSpec(
+        trial.select_size(16, 6), site_count=2, loss=0 if is_loss_shared else 0.02, site_round_trip_s=0.08
+    )
     cluster = trial.start_cluster(spec)
     cluster.fabric.set_rate(SENDER_NAME, link_rate)
     if is_loss_shared:

@@ -1,0 +1,51 @@
+import contextlib
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from tools.testbed.cluster import Cluster
+from tools.testbed.spec import ClusterSpec
+
+pytest.register_assert_rewrite("support")
+
+from support import skip_if_unavailable  # noqa: E402
+
+
+@pytest.fixture
+def create_cluster(tmp_path):
+    """Returns a function that creates a cluster from ClusterSpec's fields. Its logs are kept in tmp_path."""
+    with contextlib.ExitStack() as resources:
+
+        def create(receiver_count=3, **fields):
+            spec = ClusterSpec(receiver_count, **fields)
+            skip_if_unavailable(spec.data_path)
+            return resources.enter_context(Cluster(spec, saved_log_directory=tmp_path))
+
+        yield create
+
+
+@pytest.fixture
+def start_cluster(create_cluster):
+    """Like create_cluster, and starts the receivers."""
+
+    def start(*arguments, **fields):
+        cluster = create_cluster(*arguments, **fields)
+        cluster.start_receivers()
+        return cluster
+
+    return start
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster()
+
+
+@pytest.fixture(scope="session")
+def system_call_faults(tmp_path_factory):
+    """Returns the path of the library built from system_call_faults.cpp."""
+    library_path = tmp_path_factory.mktemp("preload") / "system_call_faults.so"
+    source_path = Path(__file__).with_name("system_call_faults.cpp")
+    subprocess.run(["c++", "-shared", "-fPIC", "-o", library_path, source_path], check=True)
+    return library_path

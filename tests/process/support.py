@@ -1,0 +1,64 @@
+"""Steps that many tests share."""
+
+import os
+
+import pytest
+
+from tools.testbed.datasets import generate_dataset
+from tools.testbed.namespaces import get_unavailable_reason
+from tools.testbed.polling import wait_until
+
+DATASET = "reference"
+MB = 1_000_000
+ONE_MB_PER_S = ("--max-rate", "8mbit")
+
+
+def skip_if_unavailable(data_path):
+    if data_path.uses_namespaces() and (reason := get_unavailable_reason()):
+        pytest.skip(reason)
+
+
+def generate_source(cluster, total_bytes=MB, seed=1):
+    return generate_dataset(cluster.directory / f"source{seed}", total_bytes, seed, file_count=16)
+
+
+def check_delivery(cluster, sender, source):
+    """Asserts that `sender` delivers `source` to the whole roster, and returns its report."""
+    report = sender.wait_for_report(timeout_s=120)
+    assert sorted(report["delivered"]) == [receiver.name for receiver in cluster.receivers]
+    assert cluster.find_wrong_copies(source, sender.transfer_name) == {}
+    return report
+
+
+def push_dataset(cluster, source, *options):
+    return check_delivery(cluster, cluster.start_send(source, DATASET, *options), source)
+
+
+def start_slow_push(cluster, duration_s, *options, seed=1):
+    """Returns the sender and the source of a push of `duration_s`, once every running receiver has stored a part."""
+    source = generate_source(cluster, duration_s * MB, seed)
+    sender = cluster.start_send(source, DATASET, *ONE_MB_PER_S, *options)
+    version = wait_until(sender.get_status, "the sender is running")["version"]
+    for receiver in cluster.receivers:
+        if receiver.is_running():
+            wait_until(lambda: receiver.get_transfer(DATASET, version).get("durable_offset"), "a part is stored")
+    return sender, source
+
+
+def probe_gate(receiver, version):
+    return receiver.run_command("wait", DATASET, "--version", version, "--timeout", "0s").returncode
+
+
+def wait_for_version(receiver, version):
+    wait_until(lambda: probe_gate(receiver, version) == 0, f"{receiver.name} holds {version}")
+
+
+def get_ejections(report):
+    return {entry["name"]: entry["reason"] for entry in report["ejected"]}
+
+
+def build_preload_wrapper(library_path, **variables):
+    """Returns a command prefix that preloads `library_path`, into an AddressSanitizer build too."""
+    sanitizer_options = os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"
+    variables |= {"LD_PRELOAD": library_path, "ASAN_OPTIONS": sanitizer_options}
+    return ["env", *(f"{name}={value}" for name, value in variables.items())]

@@ -1,0 +1,108 @@
+"""The behaviour of `stream` and `tail` that the stream scenarios do not cover."""
+
+import time
+
+from support import MB, get_ejections
+from tools.testbed.nodes import run_treecast
+from tools.testbed.polling import wait_until
+from tools.testbed.seeded_bytes import SeededBytes
+from tools.testbed.streams import StreamProducer, StreamReader, StreamSpec
+
+STREAM_NAME = "updates"
+
+
+def test_empty_stream_ends_normally(cluster):
+    sender, sender_input = cluster.start_stream(STREAM_NAME)
+    sender_input.close()
+    assert sender.wait_for_report(timeout_s=60)["bytes"] == 0
+    result = cluster.receivers[0].run_command("tail", STREAM_NAME)
+    assert (result.returncode, result.stdout) == (0, "")
+
+
+def test_short_writes_arrive_and_an_idle_producer_ejects_nobody(cluster):
+    stream = StreamSpec(STREAM_NAME, seed=1, total_bytes=20)
+    readers = [StreamReader(cluster, receiver, stream) for receiver in cluster.receivers]
+    options = ["--min-rate", "10mbit", "--rate-window", "2s", "--eject-after", "4s"]
+    sender, sender_input = cluster.start_stream(STREAM_NAME, *options)
+    content = SeededBytes(stream.seed)
+    sender_input.write(content.read(10))
+    wait_until(lambda: all(reader.get_offset() == 10 for reader in readers), "every reader has the first write")
+    time.sleep(6)
+    sender_input.write(content.read(10))
+    sender_input.close()
+    assert sender.wait_for_report(timeout_s=60)["ejected"] == []
+    for reader in readers:
+        reader.wait_for_end()
+
+
+def test_readers_start_at_any_offset_without_the_daemon(cluster):
+    stream = StreamSpec(STREAM_NAME, seed=1, total_bytes=3 * MB)
+    StreamProducer(cluster, stream).sender.wait_for_report(timeout_s=60)
+    receiver = cluster.receivers[0]
+    receiver.kill()
+    for offset, expected_code in (0, 0), (1, 0), (2 * MB + 7, 0), (3 * MB, 0), (3 * MB + 1, 1):
+        assert StreamReader(cluster, receiver, stream, offset).wait_for_exit(30) == expected_code
+
+
+def test_full_buffer_blocks_the_producer_and_drops_nothing(cluster):
+    stream = StreamSpec(STREAM_NAME, seed=1, total_bytes=24 * MB)
+    readers = [StreamReader(cluster, receiver, stream) for receiver in cluster.receivers]
+    cluster.receivers[0].process.pause()
+    producer = StreamProducer(cluster, stream, "--buffer", "4MB", "--max-ejected", "0")
+    wait_until(lambda: readers[1].get_offset() > 2 * MB, "the others have read most of the buffer")
+    time.sleep(3)
+    assert producer.get_offset() < 8 * MB
+    cluster.receivers[0].process.resume()
+    producer.sender.wait_for_report(timeout_s=120)
+    for reader in readers:
+        reader.wait_for_end()
+
+
+def test_unread_spool_is_ejected_and_a_trimmed_offset_is_an_error(start_cluster):
+    cluster = start_cluster(receiver_options=("--stream-spool", "16MB"))
+    unread_receiver, *read_receivers = cluster.receivers
+    stream = StreamSpec(STREAM_NAME, seed=1, total_bytes=48 * MB)
+    readers = [StreamReader(cluster, receiver, stream) for receiver in read_receivers]
+    sender = StreamProducer(cluster, stream, "--buffer", "4MB", "--min-rate", "0", "--rate-window", "5s").sender
+    assert get_ejections(sender.wait_for_report(3, timeout_s=120)) == {unread_receiver.name: "spool_full"}
+    for reader in readers:
+        reader.wait_for_end()
+
+    late_reader = StreamReader(cluster, read_receivers[0], stream)
+    assert (late_reader.wait_for_exit(30), late_reader.get_offset()) == (1, 0)
+    first_reader = StreamReader(cluster, unread_receiver, stream)
+    assert first_reader.wait_for_exit(60) == 3
+    assert first_reader.get_offset() > 8 * MB
+
+
+def test_resuming_requires_the_input_offset(cluster):
+    sender, sender_input = cluster.start_stream(STREAM_NAME)
+    sender_input.write(b"first")
+    wait_until(lambda: sender.get_status().get("spooled_offset") == 5, "the input is spooled")
+    sender.kill()
+    second_sender, _ = cluster.start_stream(STREAM_NAME)
+    assert second_sender.wait_for_exit(30) == 2
+    assert "--input-offset" in second_sender.read_log()
+
+
+def start_unfinished_stream(cluster):
+    stream = StreamSpec(STREAM_NAME, seed=1, total_bytes=100 * MB, bits_per_s=1_000_000)
+    reader, producer = StreamReader(cluster, cluster.receivers[0], stream), StreamProducer(cluster, stream)
+    wait_until(reader.get_offset, "the reader has output")
+    return producer.sender, reader
+
+
+def test_reader_tells_a_cancelled_stream_from_a_normal_end(cluster):
+    sender, reader = start_unfinished_stream(cluster)
+    assert run_treecast("cancel", STREAM_NAME, "--stream", "--state-dir", sender.state_directory).returncode == 0
+    assert (sender.wait_for_exit(60), reader.wait_for_exit(60)) == (1, 1)
+
+
+def test_fresh_sender_state_never_appends_to_the_old_stream(cluster):
+    old_sender, old_reader = start_unfinished_stream(cluster)
+    old_sender.kill()
+    old_sender.state_directory.rename(cluster.directory / "lost-state")
+    new_stream = StreamSpec(STREAM_NAME, seed=2, total_bytes=8 * MB)
+    StreamProducer(cluster, new_stream).sender.wait_for_report(timeout_s=120)
+    assert old_reader.wait_for_exit(60) == 1
+    StreamReader(cluster, cluster.receivers[0], new_stream).wait_for_end()
