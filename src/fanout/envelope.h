@@ -32,6 +32,11 @@ struct FanoutWelcome {
   void visit_fields(auto& visit) { visit(Fixed{token}, carries_unicast); }
 };
 
+/// The reply to EndpointData::requests_credit, withheld while the daemon's sending threads are behind.
+struct FanoutCredit {
+  void visit_fields(auto&) {}
+};
+
 enum class FanoutScope : uint8_t { kUnicast, kGroup, kSiteGroup, kMaxValue = kSiteGroup };
 
 /// Packets between an endpoint and its daemon.
@@ -40,8 +45,9 @@ struct EndpointData {
   TransferId group = 0;
   Address peer;  ///< To the daemon: the unicast destination. From the daemon: the original source.
   uint32_t segment_size = 0;
+  bool requests_credit = false;
 
-  void visit_fields(auto& visit) { visit(scope, Fixed{group}, peer, segment_size); }
+  void visit_fields(auto& visit) { visit(scope, Fixed{group}, peer, segment_size, requests_credit); }
 };
 
 /// Between two daemons: one fragment of a batch of group packets. Fragments are cut to the network's MTU, without
@@ -78,8 +84,8 @@ struct ForestHeartbeat {
   void visit_fields(auto&) {}
 };
 
-using Envelope =
-    std::variant<FanoutHello, FanoutWelcome, EndpointData, ForestData, ForestSubscription, ForestHeartbeat>;
+using Envelope = std::variant<FanoutHello, FanoutWelcome, FanoutCredit, EndpointData, ForestData, ForestSubscription,
+                              ForestHeartbeat>;
 
 struct DecodedEnvelope {
   Envelope envelope;

@@ -12,6 +12,8 @@ namespace {
 
 constexpr Duration kStartupHelloInterval = 100ms;
 constexpr Duration kStartupTimeout = 5s;
+constexpr uint64_t kCreditSize = 250'000;
+constexpr uint32_t kMaxPendingCreditCount = 4;
 
 void validate_daemon_address(const Address& daemon, const Address& local) {
   const auto reject = [&](std::string_view reason) {
@@ -26,6 +28,15 @@ void validate_daemon_address(const Address& daemon, const Address& local) {
   if (!route || route->mtu < kMaxBatchSize + daemon.get_header_size()) {
     reject("needs the loopback interface to be up, with its default MTU of 65536");
   }
+}
+
+EndpointData make_header(const Destination& destination, uint32_t segment_size) {
+  EndpointData header{.peer = destination.address, .segment_size = segment_size};
+  if (destination.scope != Destination::Scope::kUnicast) {
+    header.scope = destination.scope == Destination::Scope::kGroup ? FanoutScope::kGroup : FanoutScope::kSiteGroup;
+    header.group = destination.announcement->transfer.id;
+  }
+  return header;
 }
 
 }  // namespace
@@ -52,23 +63,31 @@ void FanoutClient::leave_group(TransferId group) {
 TimePoint FanoutClient::poll(TimePoint now) {
   if (now < next_hello_time_) return next_hello_time_;
   send_hello();
-  if (!carries_unicast_) {
-    // Summing intervals, instead of reading the clock, keeps a pause of this process from counting as a timeout.
-    if (unanswered_duration_ >= kStartupTimeout) carries_unicast_ = false;
-    unanswered_duration_ += kStartupHelloInterval;
-  }
-  next_hello_time_ = now + (carries_unicast_ ? kHelloInterval : kStartupHelloInterval);
+  pending_credit_count_ = 0;  // A request or its credit may have been lost.
+  // Counting intervals, instead of reading the clock, keeps a pause of this process from counting as a timeout.
+  if (unanswered_hello_count_++ * kStartupHelloInterval >= kStartupTimeout)
+    carries_unicast_ = carries_unicast_.value_or(false);
+  next_hello_time_ = now + (carries_unicast_.has_value() ? kHelloInterval : kStartupHelloInterval);
   return next_hello_time_;
 }
 
 MutableByteView FanoutClient::allocate_data(const Destination& destination, uint32_t size, uint32_t segment_size) {
-  encode_header(destination, segment_size);
+  const bool needs_credit = destination.scope != Destination::Scope::kUnicast && unanswered_hello_count_ <= 1;
+  if (needs_credit && pending_credit_count_ == kMaxPendingCreditCount) return {};
+  EndpointData header = make_header(destination, segment_size);
+  header.requests_credit = needs_credit && size_since_credit_request_ + size >= kCreditSize;
+  encode_envelope(header, header_);
   const auto datagram_size = static_cast<uint32_t>(header_.size() + size);
-  return write_header(send_queue_.allocate_data(daemon_, datagram_size, datagram_size));
+  const MutableByteView buffer = write_header(send_queue_.allocate_data(daemon_, datagram_size, datagram_size));
+  if (needs_credit && !buffer.empty()) {
+    pending_credit_count_ += header.requests_credit;
+    size_since_credit_request_ = header.requests_credit ? 0 : size_since_credit_request_ + size;
+  }
+  return buffer;
 }
 
 MutableByteView FanoutClient::allocate_message(const Destination& destination, uint32_t size) {
-  encode_header(destination, size);
+  encode_envelope(make_header(destination, size), header_);
   return write_header(send_queue_.allocate_message(daemon_, header_.size() + size));
 }
 
@@ -79,6 +98,9 @@ void FanoutClient::handle_datagram(const Address& source, MutableByteView datagr
   if (welcome && welcome->token == hello_.token) {
     reply_address_ = source;
     carries_unicast_ = welcome->carries_unicast;
+    unanswered_hello_count_ = 0;
+  } else if (decoded && std::holds_alternative<FanoutCredit>(decoded->envelope) && source == reply_address_) {
+    if (pending_credit_count_ > 0) --pending_credit_count_;
   } else if (data && source == reply_address_) {
     dispatch_segments(data->peer, decoded->packets, data->segment_size, handler);
   } else {
@@ -89,15 +111,6 @@ void FanoutClient::handle_datagram(const Address& source, MutableByteView datagr
 void FanoutClient::send_hello() {
   encode_envelope(hello_, header_);
   write_header(send_queue_.allocate_message(daemon_, header_.size()));
-}
-
-void FanoutClient::encode_header(const Destination& destination, uint32_t segment_size) {
-  EndpointData header{.peer = destination.address, .segment_size = segment_size};
-  if (destination.scope != Destination::Scope::kUnicast) {
-    header.scope = destination.scope == Destination::Scope::kGroup ? FanoutScope::kGroup : FanoutScope::kSiteGroup;
-    header.group = destination.announcement->transfer.id;
-  }
-  encode_envelope(header, header_);
 }
 
 MutableByteView FanoutClient::write_header(MutableByteView buffer) const {

@@ -21,7 +21,7 @@ class FanoutClient {
   /// Whether unicast must go through the daemon; nullopt until it replies or has failed to for 5 s.
   std::optional<bool> carries_unicast() const { return carries_unicast_; }
 
-  /// As in SendQueue.
+  /// As in SendQueue. Group data is also refused while a live daemon is 1 MB behind.
   MutableByteView allocate_data(const Destination& destination, uint32_t size, uint32_t segment_size);
   MutableByteView allocate_message(const Destination& destination, uint32_t size);
   /// Passes `handler` the packets in a datagram from the daemon, and any other datagram unchanged.
@@ -29,7 +29,6 @@ class FanoutClient {
 
  private:
   void send_hello();
-  void encode_header(const Destination& destination, uint32_t segment_size);
   /// Copies header_ to the start of `buffer`, unless that is empty, and returns the rest.
   MutableByteView write_header(MutableByteView buffer) const;
 
@@ -38,8 +37,10 @@ class FanoutClient {
   FanoutHello hello_;
   Address reply_address_;  ///< Differs from the daemon's configured address if it listens on a wildcard.
   std::optional<bool> carries_unicast_;
+  uint32_t unanswered_hello_count_ = 0;
+  uint32_t pending_credit_count_ = 0;
+  uint64_t size_since_credit_request_ = 0;
   TimePoint next_hello_time_ = kInfinitePast;
-  Duration unanswered_duration_{};
   Bytes header_;
 };
 

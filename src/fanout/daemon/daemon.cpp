@@ -13,6 +13,7 @@ constexpr uint32_t kSendBufferSize = 32 * kMiB;
 /// Under load, several reads share one wake-up of each sending thread.
 constexpr int kMaxReadsPerTurn = 8;
 constexpr Duration kExpiryInterval = 1s;
+constexpr Duration kCreditCheckInterval = 250us;
 
 uint32_t find_sender_site(const Roster& roster, const std::optional<std::string>& name) {
   if (!name) return 0;
@@ -84,9 +85,11 @@ TimePoint FanoutDaemon::poll(TimePoint now) {
     next_expiry_time_ = now + kExpiryInterval;
   }
   const TimePoint forest_deadline = forest_ ? forest_->poll(now) : kInfiniteFuture;
-  const TimePoint router_deadline = router_.poll(now);
+  const Duration clock_lead = forest_ ? forest_->get_clock_lead() : 0ns;
+  const TimePoint router_deadline = router_.poll(now + clock_lead) - clock_lead;
+  const TimePoint credit_deadline = grant_credits(now);
   outputs_.flush();
-  return std::min({forest_deadline, router_deadline, next_expiry_time_});
+  return std::min({forest_deadline, router_deadline, credit_deadline, next_expiry_time_});
 }
 
 FanoutStatistics FanoutDaemon::collect_statistics(TimePoint now) const {
@@ -96,6 +99,7 @@ FanoutStatistics FanoutDaemon::collect_statistics(TimePoint now) const {
                          {"overload_drops", counters_.overload_drops},
                          {"send_errors", socket_counters_.send_errors + socket_counters_.oversized_sends},
                          {"max_send_delay_us", counters_.max_send_delay_us},
+                         {"delayed_credits", counters_.delayed_credits},
                          {"invalid_datagrams", counters_.invalid_datagrams},
                          {"unroutable_packets", counters_.unroutable_packets},
                          {"config_errors", counters_.config_errors},
@@ -168,12 +172,17 @@ void FanoutDaemon::handle_endpoint_data(TimePoint now, const Address& source, co
                                         ByteView packets) {
   const bool is_unicast = header.scope == FanoutScope::kUnicast;
   const LocalEndpoint* const origin = endpoints_.find_endpoint(source);
-  const LocalEndpoint* const destination = is_unicast ? endpoints_.find_endpoint(header.peer) : nullptr;
+  const LocalEndpoint* const destination =
+      is_unicast && carries_unicast_ ? endpoints_.find_endpoint(header.peer) : nullptr;
   if (!origin || (is_unicast && !destination)) {
     counters_.unroutable_packets += (packets.size() - 1) / header.segment_size + 1;
     return;
   }
 
+  if (header.requests_credit) {
+    credit_requests_.push_back(source);
+    counters_.delayed_credits += outputs_.is_congested();
+  }
   BatchRoute route{header.scope, header.group, origin->public_address, origin->node};
   if (is_unicast) {
     route.destination = destination->socket_address;
@@ -183,6 +192,14 @@ void FanoutDaemon::handle_endpoint_data(TimePoint now, const Address& source, co
   }
   router_.submit_batch(now, std::make_shared<PacketBatch>(
                                 PacketBatch{route, header.segment_size, Bytes(packets.begin(), packets.end())}));
+}
+
+TimePoint FanoutDaemon::grant_credits(TimePoint now) {
+  if (credit_requests_.empty()) return kInfiniteFuture;
+  if (outputs_.is_congested()) return now + kCreditCheckInterval;
+  for (const Address& source : credit_requests_) outputs_.add_output(make_control_output(source, FanoutCredit{}));
+  credit_requests_.clear();
+  return kInfiniteFuture;
 }
 
 void FanoutDaemon::deliver_packets(NodeIndex node, const SharedBatch& batch, PacketMask mask) {

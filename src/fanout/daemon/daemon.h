@@ -44,6 +44,8 @@ class FanoutDaemon {
   bool handle_datagram(TimePoint now, const Address& source, MutableByteView datagram);
   bool handle_hello(TimePoint now, const Address& source, const FanoutHello& hello);
   void handle_endpoint_data(TimePoint now, const Address& source, const EndpointData& header, ByteView packets);
+  /// Returns the next deadline.
+  TimePoint grant_credits(TimePoint now);
   void deliver_packets(NodeIndex node, const SharedBatch& batch, PacketMask mask);
   void set_groups(NodeIndex node, const std::vector<TransferId>& groups);
 
@@ -60,6 +62,7 @@ class FanoutDaemon {
   UdpSocket socket_;
   DatagramReader reader_;
   OutputPool outputs_;
+  std::vector<Address> credit_requests_;
   Router router_;
   std::optional<Forest> forest_;
 };

@@ -14,6 +14,15 @@ constexpr size_t kOutputsPerCall = 32;
 /// Per thread: a few hundred milliseconds of work.
 constexpr size_t kMaxQueueLength = 32'768;
 
+/// Per thread: 2 ms of work.
+constexpr uint64_t kCongestedBacklogSize = 8 * kMiB;
+
+uint64_t estimate_size(std::span<const Output> outputs) {
+  uint64_t size = 0;
+  for (const Output& output : outputs) size += uint64_t{output.batch->segment_size} * std::popcount(output.mask);
+  return size;
+}
+
 /// The memory that an OutgoingBatch points to, besides the packets.
 struct FrameStorage {
   Bytes header;
@@ -57,7 +66,8 @@ Output make_control_output(const Address& destination, const Envelope& envelope)
 /// The queue of one sending thread.
 class OutputPool::Shard {
  public:
-  Shard(UdpSocket& socket, FanoutCounters& counters, bool has_thread) : socket_(socket), counters_(counters) {
+  Shard(UdpSocket& socket, FanoutCounters& counters, bool has_thread)
+      : socket_(socket), counters_(counters), has_thread_(has_thread) {
     if (has_thread) thread_ = std::jthread([this](const std::stop_token& token) { run_thread(token); });
   }
 
@@ -68,7 +78,7 @@ class OutputPool::Shard {
 
   void flush() {
     if (staged_outputs_.empty()) return;
-    if (thread_.joinable()) {
+    if (has_thread_) {
       enqueue_staged_outputs();
       condition_.notify_one();
     } else {
@@ -77,6 +87,8 @@ class OutputPool::Shard {
     staged_outputs_.clear();
   }
 
+  bool is_congested() const { return backlog_size_ > kCongestedBacklogSize; }
+
  private:
   void enqueue_staged_outputs() {
     const std::lock_guard lock(mutex_);
@@ -84,6 +96,7 @@ class OutputPool::Shard {
     if (queue_.size() >= kMaxQueueLength) {
       counters_.overload_drops += staged_outputs_.size();
     } else {
+      backlog_size_ += estimate_size(staged_outputs_);
       std::move(staged_outputs_.begin(), staged_outputs_.end(), std::back_inserter(queue_));
     }
   }
@@ -108,12 +121,15 @@ class OutputPool::Shard {
       for (size_t index = 0; index < count; ++index) batches_[index] = frame_output(outputs[index], storage_[index]);
       const size_t sent_count = socket_.send_batches({batches_.data(), count});
       if (sent_count < count) counters_.overload_drops += count - sent_count;
+      if (has_thread_) backlog_size_ -= estimate_size(outputs.first(count));
       outputs = outputs.subspan(count);
     }
   }
 
   UdpSocket& socket_;
   FanoutCounters& counters_;
+  bool has_thread_;
+  std::atomic<uint64_t> backlog_size_ = 0;
   std::vector<Output> staged_outputs_;
   std::array<FrameStorage, kOutputsPerCall> storage_;
   std::array<OutgoingBatch, kOutputsPerCall> batches_;
@@ -139,6 +155,10 @@ void OutputPool::add_output(Output output) {
 
 void OutputPool::flush() {
   for (const auto& shard : shards_) shard->flush();
+}
+
+bool OutputPool::is_congested() const {
+  return std::any_of(shards_.begin(), shards_.end(), [](const auto& shard) { return shard->is_congested(); });
 }
 
 }  // namespace treecast

@@ -37,6 +37,8 @@ class OutputPool {
   void add_output(Output output);
   /// Starts sending everything that has been added.
   void flush();
+  /// True while a thread is several milliseconds behind.
+  bool is_congested() const;
 
  private:
   class Shard;

@@ -30,6 +30,8 @@ class Forest {
                                      const DecodedEnvelope& decoded);
   /// Sends what is pending. Call before each sleep. Returns the next deadline.
   TimePoint poll(TimePoint now);
+  /// See Resequencer.
+  Duration get_clock_lead() const { return resequencer_.get_clock_lead(); }
 
  private:
   struct OutgoingFlow {

@@ -3,9 +3,8 @@
 namespace treecast {
 namespace {
 
-/// Each change of a clock offset makes this daemon's queues differ from those of the others, until they next drain.
-/// The margin makes changes rare, and shortens the emulated delay of a path by at most this much.
-constexpr Duration kClockOffsetMargin = 2ms;
+/// A flow whose clock offset changes by more than this starts again.
+constexpr Duration kMaxClockStep = 10s;
 constexpr size_t kMaxFlowCount = 4096;
 /// Beyond this, the oldest batch is released before its timeout.
 constexpr size_t kMaxPendingBatchCount = 4096;
@@ -36,10 +35,9 @@ void Resequencer::add_fragment(TimePoint now, const ForestData& header, ByteView
     return;
   }
   Flow& flow = flows_[header.flow];
-  flow.last_fragment_time = now;
   const TimePoint origin_time{Duration(header.origin_time_ns)};
-  if (!flow.clock_offset || origin_time + *flow.clock_offset > now)
-    flow.clock_offset = now - origin_time - kClockOffsetMargin;
+  update_clock_offset(flow, now - origin_time);
+  flow.last_fragment_time = now;
 
   const auto [entry, is_new] = flow.batches.try_emplace(header.sequence_number);
   PendingBatch& pending = entry->second;
@@ -74,13 +72,24 @@ TimePoint Resequencer::poll(TimePoint now) {
   return kInfiniteFuture;
 }
 
+// A batch that travels faster than all earlier ones advances the links' clock. Moving the flow's send times back
+// instead would make this daemon's queues differ from those of the others, for as long as they stay busy.
+void Resequencer::update_clock_offset(Flow& flow, Duration offset) {
+  if (!flow.clock_offset || std::chrono::abs(offset - *flow.clock_offset) > kMaxClockStep) {
+    flow = {.clock_offset = offset};
+  } else if (offset < *flow.clock_offset) {
+    clock_lead_ += *flow.clock_offset - offset;
+    flow.clock_offset = offset;
+  }
+}
+
 void Resequencer::release_batch(Flow& flow, PendingBatches::iterator entry) {
   const auto& [sequence_number, pending] = *entry;
   if (sequence_number < flow.next_sequence_number) ++counters_.forest_late_batches;
   flow.next_sequence_number = std::max(flow.next_sequence_number, sequence_number + 1);
   if (!pending.is_complete())
     pending.batch->missing_mask = find_missing_packets(*pending.batch, pending.received_bytes);
-  handler_(pending.origin_time + *flow.clock_offset, pending.batch);
+  handler_(pending.origin_time + *flow.clock_offset + clock_lead_, pending.batch);
   flow.batches.erase(entry);
 }
 

@@ -16,8 +16,8 @@ constexpr Duration kFlowIdleTimeout = 10s;
 /// It has no I/O and no clock.
 class Resequencer {
  public:
-  /// `send_time` is the source's clock, shifted so that it is never in this machine's future. The intervals between
-  /// batches are thus the same at every daemon, whatever jitter the forest added.
+  /// `send_time` is on the links' clock, and not in its future. It keeps the source's own intervals between batches,
+  /// which are thus the same at every daemon, whatever jitter the forest added.
   using BatchHandler = std::function<void(TimePoint send_time, const SharedBatch& batch)>;
 
   /// A batch waits at most `timeout` for its own fragments and for earlier batches. Those are still delivered if they
@@ -29,6 +29,8 @@ class Resequencer {
   void add_fragment(TimePoint now, const ForestData& header, ByteView fragment);
   /// Releases the batches that have timed out, and returns the next deadline.
   TimePoint poll(TimePoint now);
+  /// How far the links' clock is ahead of this machine's. Never decreases.
+  Duration get_clock_lead() const { return clock_lead_; }
 
  private:
   struct PendingBatch {
@@ -42,7 +44,7 @@ class Resequencer {
   struct Flow {
     uint64_t next_sequence_number = 0;
     PendingBatches batches;
-    std::optional<Duration> clock_offset;
+    std::optional<Duration> clock_offset;  ///< The least difference between a batch's arrival and origin times.
     TimePoint last_fragment_time;
   };
   struct Timer {
@@ -51,10 +53,12 @@ class Resequencer {
     uint64_t sequence_number;
   };
 
+  void update_clock_offset(Flow& flow, Duration offset);
   void release_batch(Flow& flow, PendingBatches::iterator entry);
   void release_consecutive_batches(Flow& flow);
 
   Duration timeout_;
+  Duration clock_lead_{};
   FanoutCounters& counters_;
   BatchHandler handler_;
   std::map<uint32_t, Flow> flows_;

@@ -78,7 +78,7 @@ class ForestTest : public testing::Test {
       }
       for (auto& [index, machine] : machines_) {
         machine.forest->poll(now_);
-        machine.router->poll(now_);
+        machine.router->poll(now_ + machine.forest->get_clock_lead());
       }
     }
   }
