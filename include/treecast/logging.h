@@ -5,10 +5,10 @@
 
 namespace treecast {
 
-enum class LogThreshold { kDebug, kInfo, kWarning, kError, kOff };
+enum class LogSeverity { kDebug, kInfo, kWarning, kError, kOff };
 
 /// Sets the lowest severity that the library logs to stderr, for the whole process. The default is kInfo.
-void set_log_threshold(LogThreshold threshold);
+void set_log_threshold(LogSeverity threshold);
 
 /// Replaces control characters and invalid UTF-8 with escape sequences, so that `text` stays on one line of a log or
 /// a terminal. Names and details in the library's results are unescaped.

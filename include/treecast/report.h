@@ -54,6 +54,9 @@ struct SendReport {
   CounterValues counters;
 };
 
+/// Returns "delivered", "unconfirmed" or the ejection reason, or nullopt if the roster had no such member.
+std::optional<std::string> find_member_outcome(const SendReport& report, const std::string& member_name);
+
 /// A change of one member's state during a send.
 struct SendEvent {
   std::string time;   ///< RFC 3339, UTC.

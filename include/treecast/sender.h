@@ -44,8 +44,8 @@ struct SenderOptions {
   std::optional<uint32_t> max_ejected_count;  ///< Overrides `max_ejected_fraction`.
   std::optional<std::chrono::nanoseconds> deadline;
 
-  /// The callbacks run in order on one worker thread, so a slow callback does not delay the transfer.
-  /// `on_progress` is called at the start, when the version is known, about five times a second, and at the end.
+  /// The callbacks run in order on one worker thread, so a slow callback does not delay the transfer. They must not
+  /// throw. `on_progress` is called at the start, when the version is known, about five times a second, and at the end.
   std::function<void(const SendStatus&)> on_progress;
   std::function<void(const SendEvent&)> on_event;
 };

@@ -1,0 +1,56 @@
+#pragma once
+
+// Queries of a receiver's data directory. They work from any process, with or without a running receiver, and throw
+// UsageError for an invalid name or label and Error for an I/O failure.
+
+#include <chrono>
+#include <filesystem>
+#include <memory>
+
+#include "treecast/error.h"
+#include "treecast/status.h"
+
+namespace treecast {
+
+/// Throws UsageError if no receiver has used `data_directory`.
+ReceiverStatus get_receiver_status(const std::filesystem::path& data_directory);
+
+/// Selects a published version.
+struct DatasetQuery {
+  std::filesystem::path data_directory;
+  std::string name;
+  std::optional<std::string> version;  ///< If unset, the current version, however old.
+};
+
+enum class WaitOutcome { kPublished, kTimedOut, kFailed, kEjected };
+
+struct WaitResult {
+  WaitOutcome outcome = WaitOutcome::kTimedOut;
+  std::string message;              ///< Explains every outcome but kPublished.
+  std::string version;              ///< This and the following fields are set with kPublished.
+  std::filesystem::path directory;  ///< The immutable version directory, as an absolute path.
+  std::shared_ptr<void> hold;       ///< Clean-up leaves the version while a copy of this pointer exists.
+};
+
+/// The job gate: blocks until the version is complete and verified. A `timeout` of zero checks once.
+WaitResult wait_for_dataset(const DatasetQuery& query, std::optional<std::chrono::nanoseconds> timeout = std::nullopt);
+
+struct DamagedEntry {
+  std::string path;  ///< Relative to the version directory; empty for damaged metadata.
+  std::string description;
+};
+
+struct VerificationResult {
+  std::string version;
+  uint64_t byte_count = 0;
+  uint64_t file_count = 0;
+  std::vector<DamagedEntry> damage;
+  /// Set if damage was found but the job gate could not be closed, for example without write access.
+  std::optional<std::string> gate_error;
+};
+
+/// Re-hashes a published version. Damage closes its job gate, and makes a running receiver repair it.
+/// Throws Error if the version is not published.
+VerificationResult verify_dataset(const DatasetQuery& query);
+
+}  // namespace treecast

@@ -1,0 +1,87 @@
+#include "cli/application.h"
+
+#include <cstring>
+#include <iostream>
+
+#include "cli/commands.h"
+#include "cli/config_file.h"
+#include "treecast/error.h"
+#include "treecast/logging.h"
+
+namespace treecast {
+namespace {
+
+void add_commands(CLI::App& application) {
+  // The order of --help.
+  add_keygen_command(application);
+  add_receive_command(application);
+  add_send_command(application);
+  add_wait_command(application);
+  add_status_command(application);
+  add_verify_command(application);
+  add_cancel_command(application);
+  add_eject_command(application);
+  add_reports_command(application);
+}
+
+void add_log_level_option(CLI::App& command) {
+  static const std::map<std::string, LogSeverity> kThresholds{{"debug", LogSeverity::kDebug},
+                                                              {"info", LogSeverity::kInfo},
+                                                              {"warning", LogSeverity::kWarning},
+                                                              {"error", LogSeverity::kError},
+                                                              {"off", LogSeverity::kOff}};
+  command
+      .add_option_function<std::string>(
+          "--log-level", [](const std::string& level) { set_log_threshold(kThresholds.at(level)); },
+          "debug, info (the default), warning, error or off")
+      ->check(CLI::IsMember(kThresholds).description(""))
+      ->type_name("LEVEL");
+}
+
+}  // namespace
+
+void print_output(std::string_view text) {
+  if (!(std::cout << text << std::flush)) throw Error(std::string("cannot write to stdout: ") + std::strerror(errno));
+}
+
+int print_error(std::string_view message, int exit_code) {
+  std::cerr << "treecast: " + escape_text(message) + "\n";
+  return exit_code;
+}
+
+void set_command_action(CLI::App& command, std::function<int()> action) {
+  command.callback([run_action = std::move(action)] { throw CLI::RuntimeError(run_action()); });
+}
+
+int run_application(int argument_count, const char* const* arguments) {
+  CLI::App application("Pushes datasets and streams to thousands of servers, and proves that each holds every byte.",
+                       "treecast");
+  application.set_version_flag("--version", "treecast " TREECAST_VERSION);
+  application.require_subcommand(0, 1);
+  application.get_formatter()->column_width(36);
+  application.option_defaults()->take_last();
+  add_commands(application);
+  application.footer("Run 'treecast SUBCOMMAND --help' for options and examples.");
+  for (CLI::App* command : application.get_subcommands({})) {
+    add_config_option(*command);
+    add_log_level_option(*command);
+  }
+
+  try {
+    application.parse(argument_count, arguments);
+    std::cerr << application.help();
+    return kExitUsage;
+  } catch (const CLI::RuntimeError& result) {
+    return result.get_exit_code();
+  } catch (const CLI::Success& request) {
+    return application.exit(request);
+  } catch (const CLI::ParseError& error) {
+    return print_error(std::string(error.what()) + " (see --help)", kExitUsage);
+  } catch (const UsageError& error) {
+    return print_error(error.what(), kExitUsage);
+  } catch (const std::exception& error) {
+    return print_error(error.what(), kExitFailure);
+  }
+}
+
+}  // namespace treecast

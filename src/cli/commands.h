@@ -1,0 +1,36 @@
+#pragma once
+
+// Each subcommand has one file, one declaration here and one line in add_commands() of application.cpp.
+
+#include <CLI/CLI.hpp>
+#include <functional>
+
+namespace treecast {
+
+constexpr int kExitSuccess = 0;
+constexpr int kExitFailure = 1;
+constexpr int kExitUsage = 2;
+constexpr int kExitEjected = 3;
+
+/// Makes `action` run when `command` is selected, after the command line and --config are applied. It returns the exit
+/// code, or throws: UsageError exits with kExitUsage, any other exception with kExitFailure.
+void set_command_action(CLI::App& command, std::function<int()> action);
+
+/// Writes `text` to stdout and flushes it. Throws Error.
+void print_output(std::string_view text);
+
+/// Writes `message`, escaped, to stderr, and returns `exit_code`.
+int print_error(std::string_view message, int exit_code);
+
+// The application adds --config and --log-level to every subcommand.
+void add_keygen_command(CLI::App& application);
+void add_receive_command(CLI::App& application);
+void add_send_command(CLI::App& application);
+void add_wait_command(CLI::App& application);
+void add_status_command(CLI::App& application);
+void add_verify_command(CLI::App& application);
+void add_cancel_command(CLI::App& application);
+void add_eject_command(CLI::App& application);
+void add_reports_command(CLI::App& application);
+
+}  // namespace treecast

@@ -1,0 +1,118 @@
+#include "cli/config_file.h"
+
+#include <fmt/format.h>
+#include <toml++/toml.h>
+
+#include "treecast/error.h"
+
+namespace treecast {
+namespace {
+
+/// Values by normalized key.
+using Settings = std::map<std::string, const toml::node*>;
+
+[[noreturn]] void throw_config_error(const toml::source_region& source, std::string_view message) {
+  throw UsageError(fmt::format("{}, line {}: {}", *source.path, source.begin.line, message));
+}
+
+toml::table parse_config_file(const std::string& path) {
+  std::ifstream file(path, std::ios::binary);
+  if (!file) throw UsageError(fmt::format("cannot read --config {}: {}", path, std::strerror(errno)));
+  try {
+    return toml::parse(std::string(std::istreambuf_iterator<char>(file), {}), path);
+  } catch (const toml::parse_error& error) {
+    throw_config_error(error.source(), error.description());
+  }
+}
+
+Settings normalize_keys(const toml::table& table) {
+  Settings settings;
+  for (const auto& [key, value] : table) {
+    std::string name(key.str());
+    for (char& character : name) {
+      character = character == '_' ? '-' : static_cast<char>(std::tolower(static_cast<unsigned char>(character)));
+    }
+    if (!settings.emplace(name, &value).second) {
+      throw_config_error(value.source(), fmt::format("'{}' is set twice", name));
+    }
+  }
+  return settings;
+}
+
+CLI::Option* find_option(CLI::App& command, const std::string& key) {
+  CLI::Option* option = command.get_option_no_throw("--" + key);
+  return option != nullptr && option->get_configurable() ? option : nullptr;
+}
+
+/// Checks the keys of every subcommand, so that a mistake in a shared file shows wherever the file is used.
+void validate_keys(CLI::App& application, const Settings& top_level) {
+  for (const auto& setting : top_level) {
+    const std::string& key = setting.first;
+    const toml::table* section = setting.second->as_table();
+    const std::vector<CLI::App*> commands = application.get_subcommands([&](CLI::App* command) {
+      return section != nullptr ? command->get_name() == key : find_option(*command, key) != nullptr;
+    });
+    if (commands.empty()) {
+      throw_config_error(setting.second->source(), fmt::format("unknown {} '{}'", section ? "section" : "key", key));
+    }
+    if (section == nullptr) continue;
+    for (const auto& [section_key, value] : normalize_keys(*section)) {
+      if (find_option(*commands.front(), section_key) == nullptr) {
+        throw_config_error(value->source(), fmt::format("unknown key '{}' in section [{}]", section_key, key));
+      }
+    }
+  }
+}
+
+std::string format_argument(const toml::node& value) {
+  if (const auto* text = value.as_string()) return text->get();
+  if (const auto* integer = value.as_integer()) return fmt::to_string(integer->get());
+  if (const auto* flag = value.as_boolean()) return fmt::to_string(flag->get());
+  // A float or a date would lose its spelling: the label 1.10 would become 1.1.
+  throw UsageError("the value must be a quoted string, an integer, true or false");
+}
+
+void apply_settings(CLI::App& command, const Settings& settings) {
+  const auto is_set = [](const CLI::Option* option) { return !option->empty(); };
+  std::vector<std::pair<CLI::Option*, const toml::node*>> assignments;
+  for (const auto& [key, value] : settings) {
+    CLI::Option* option = find_option(command, key);
+    if (option != nullptr && !is_set(option) && std::ranges::none_of(option->get_excludes(), is_set)) {
+      assignments.emplace_back(option, value);
+    }
+  }
+  for (const auto& [option, value] : assignments) {
+    try {
+      option->add_result(format_argument(*value))->run_callback();
+    } catch (const std::runtime_error& error) {
+      throw_config_error(value->source(), error.what());
+    }
+  }
+}
+
+void apply_config_file(CLI::App& command, const std::string& path) {
+  const toml::table document = parse_config_file(path);
+  Settings top_level = normalize_keys(document);
+  validate_keys(*command.get_parent(), top_level);
+  const auto section = top_level.find(command.get_name());
+  if (section != top_level.end() && section->second->is_table()) {
+    apply_settings(command, normalize_keys(*section->second->as_table()));
+  }
+  std::erase_if(top_level, [](const auto& setting) { return setting.second->is_table(); });
+  apply_settings(command, top_level);
+}
+
+}  // namespace
+
+void add_config_option(CLI::App& command) {
+  // CLI11 runs option callbacks after it has read the whole command line, and before it checks required options.
+  command
+      .add_option_function<std::string>(
+          "--config", [&command](const std::string& path) { apply_config_file(command, path); },
+          "TOML file with values for any option; the command line wins")
+      ->check(CLI::ExistingFile.description(""))
+      ->configurable(false)
+      ->type_name("FILE");
+}
+
+}  // namespace treecast

@@ -1,0 +1,56 @@
+#include <systemd/sd-daemon.h>
+
+#include "cli/commands.h"
+#include "cli/options.h"
+#include "cli/signal_handler.h"
+#include "treecast/receiver.h"
+
+namespace treecast {
+namespace {
+
+int run_receiver(ReceiverOptions options) {
+  std::signal(SIGPIPE, SIG_IGN);  // A closed log must not stop the receiver.
+  if (uint64_t timeout_us = 0; sd_watchdog_enabled(0, &timeout_us) > 0) {
+    options.on_watchdog = [] { sd_notify(0, "WATCHDOG=1"); };
+    options.watchdog_interval = std::chrono::microseconds(timeout_us) / 3;
+  }
+  Receiver receiver(std::move(options));
+  const ScopedSignalHandler signal_handler([&receiver](int) { receiver.stop(); });
+  sd_notify(0, "READY=1");
+  receiver.run();
+  sd_notify(0, "STOPPING=1");
+  return kExitSuccess;
+}
+
+}  // namespace
+
+void add_receive_command(CLI::App& application) {
+  CLI::App& command = *application.add_subcommand("receive", "Run the receiver daemon of this server");
+  command.footer(
+      "The hook gets TREECAST_DATASET, TREECAST_VERSION and TREECAST_PATH in its environment.\n\n"
+      "Example:\n"
+      "  treecast receive --name an0001 --key receiver.key --data-dir /data/treecast");
+  const auto options = std::make_shared<ReceiverOptions>();
+  add_file_option(command, "--key", options->key_file, "receiver.key, or several concatenated")->required();
+  add_data_directory_option(command, options->data_directory)->required();
+  command.add_option("--name", options->name, "The name in the roster (default: the host name)")->type_name("NAME");
+  add_address_option(command, "--listen", options->listen_address, "The address in the roster (default: 0.0.0.0:7400)");
+  command.add_option("--interface", options->interface_name, "Interface for multicast (default: by address or route)")
+      ->type_name("NAME");
+  add_address_option(command, "--fanout", options->fanout_address, "The fan-out daemon on this machine");
+  command.add_option("--on-complete", options->completion_command, "Shell command to run after each publication")
+      ->type_name("COMMAND");
+  add_address_option(command, "--metrics", options->metrics_address, "Serve Prometheus metrics at /metrics");
+  command.add_option("--keep-versions", options->kept_version_count, "Versions kept per dataset (default: 2)")
+      ->type_name("N");
+  add_size_option(command, "--stream-spool", options->stream_spool_size, "Disk space per stream (default: 16GB)");
+  const auto select_controller = [options](const std::string& name) {
+    options->uses_loss_driven_rate_control = name == "loss-driven";
+  };
+  add_parsed_option(command, "--rate-controller", select_controller, "")
+      ->check(CLI::IsMember({"delivery-rate", "loss-driven"}))
+      ->group("");
+  set_command_action(command, [options] { return run_receiver(*options); });
+}
+
+}  // namespace treecast

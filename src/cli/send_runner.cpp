@@ -1,0 +1,64 @@
+#include "cli/send_runner.h"
+
+#include <cstring>
+
+#include "cli/commands.h"
+#include "cli/options.h"
+#include "cli/progress_display.h"
+#include "cli/sender_options.h"
+#include "cli/signal_handler.h"
+#include "cli/status_text.h"
+
+namespace treecast {
+namespace {
+
+struct SendArguments {
+  SenderOptions options;
+  std::filesystem::path events_file;
+};
+
+void write_event(std::ostream& output, const SendEvent& event) {
+  if (!output) return;
+  output << format_json(event) + "\n" << std::flush;
+  if (!output) std::cerr << "treecast: cannot write --events: " << std::strerror(errno) << "\n";
+}
+
+SendReport send_with_progress(SenderOptions options, const SendFunction& send) {
+  ProgressDisplay display;
+  options.on_progress = std::bind_front(&ProgressDisplay::update, &display);
+  Sender sender(std::move(options));
+  const ScopedSignalHandler signal_handler([&sender](int) { sender.stop(); });
+  return send(sender);
+}
+
+int run_send(SendArguments arguments, const SendFunction& send) {
+  std::signal(SIGPIPE, SIG_IGN);  // A closed log or event pipe must not stop the send.
+  const bool has_events_on_stdout = arguments.events_file == "-";
+  std::ofstream events_file;
+  if (has_events_on_stdout) {
+    arguments.options.on_event = std::bind_front(write_event, std::ref(std::cout));
+  } else if (!arguments.events_file.empty()) {
+    events_file.open(arguments.events_file, std::ios::app);
+    if (!events_file) {
+      throw UsageError("cannot write --events " + arguments.events_file.string() + ": " + std::strerror(errno));
+    }
+    arguments.options.on_event = std::bind_front(write_event, std::ref(events_file));
+  }
+
+  const SendReport report = send_with_progress(arguments.options, send);
+  std::cerr << format_problems(report);
+  (has_events_on_stdout ? std::cerr : std::cout) << format_result_line(report);
+  if (report.result == SendResult::kFailed) return kExitFailure;
+  return report.result == SendResult::kDelivered ? kExitSuccess : kExitEjected;
+}
+
+}  // namespace
+
+void add_send_action(CLI::App& command, SendFunction send) {
+  const auto arguments = std::make_shared<SendArguments>();
+  add_sender_options(command, arguments->options);
+  add_file_option(command, "--events", arguments->events_file, "Append a JSON line per member event; - is stdout");
+  set_command_action(command, [arguments, send_input = std::move(send)] { return run_send(*arguments, send_input); });
+}
+
+}  // namespace treecast

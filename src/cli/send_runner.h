@@ -1,0 +1,15 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include "treecast/sender.h"
+
+namespace treecast {
+
+using SendFunction = std::function<SendReport(Sender& sender)>;
+
+/// Completes `send` or `stream`: adds their common options, and an action that calls `send` with progress, events and
+/// signal handling, prints the result and returns the exit code.
+void add_send_action(CLI::App& command, SendFunction send);
+
+}  // namespace treecast

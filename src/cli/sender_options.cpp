@@ -1,0 +1,78 @@
+#include "cli/sender_options.h"
+
+#include <charconv>
+
+#include "cli/options.h"
+
+namespace treecast {
+namespace {
+
+void assign_max_ejected(SenderOptions& options, const std::string& text) {
+  uint32_t count = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), count);
+  if (error == std::errc() && end == text.data() + text.size()) {
+    options.max_ejected_count = count;
+  } else {
+    options.max_ejected_fraction = parse_percentage(text);
+  }
+}
+
+void add_network_options(CLI::App& command, SenderOptions& options) {
+  CLI::Option* multicast =
+      add_address_option(command, "--multicast", options.multicast_group, "Send data to this IP multicast group")
+          ->type_name("GROUP:PORT");
+  add_address_option(command, "--fanout", options.fanout_address,
+                     "Send data through this fan-out daemon; with neither, heads relay all data")
+      ->excludes(multicast);
+  add_address_option(command, "--listen", options.listen_address, "The sender's address (default: a free port)");
+  command.add_option("--interface", options.interface_name, "Interface for multicast (default: by route)")
+      ->type_name("NAME");
+  command.add_flag("--source-specific", options.is_source_specific, "Use source-specific multicast");
+  command.add_option("--ttl", options.ttl, "Multicast hop limit (default: 16)")->type_name("N");
+  command.add_option("--dscp", options.dscp, "DSCP of the transfer's packets (default: 0)")->type_name("N");
+  command.add_option("--mtu", options.mtu, "Largest IP packet (default: the route's MTU)")->type_name("BYTES");
+  command.add_option("--site", options.site, "The sender's site in the roster (default: by address)")
+      ->type_name("NAME");
+  command.add_option("--stripes", options.stripe_count, "Number of acknowledgment trees (default: 8)")->type_name("N");
+  command.add_option("--max-children", options.max_children, "Children per head and stripe (default: automatic)")
+      ->type_name("N");
+}
+
+void add_policy_options(CLI::App& command, SenderOptions& options) {
+  add_rate_option(command, "--max-rate", options.max_rate, "Rate cap, such as 900mbit (default: none)");
+  add_rate_option(command, "--max-site-rate", options.max_site_rate, "Cap on the data that enters a remote site");
+  add_rate_option(command, "--catch-up-rate", options.catch_up_rate,
+                  "Cap for each receiver after the verdict (default: 200mbit)");
+  add_rate_option(command, "--min-rate", options.min_rate, "Eject members that stay slower for --rate-window");
+  add_duration_option(command, "--rate-window", options.rate_window, "Period of the rate floor (default: 10s)");
+  add_duration_option(command, "--eject-after", options.eject_after,
+                      "Eject members that stay unreachable this long (default: 60s)");
+  add_parsed_option(command, "--max-ejected", std::bind_front(assign_max_ejected, std::ref(options)),
+                    "Rather than eject more, a send fails and a stream waits (default: 50%)")
+      ->type_name("N|N%");
+  add_duration_option(command, "--deadline", options.deadline, "Fail, resumably, after this time");
+}
+
+}  // namespace
+
+void add_sender_options(CLI::App& command, SenderOptions& options) {
+  add_file_option(command, "--roster", options.roster_file, "CSV with the columns name,address,site,rack")->required();
+  add_file_option(command, "--key", options.key_file, "sender.key")->required();
+  add_state_directory_option(command, options.state_directory);
+  add_file_option(command, "--report", options.report_file, "Write the JSON report to this file");
+  add_address_option(command, "--metrics", options.metrics_address, "Serve Prometheus metrics at /metrics");
+  const std::string default_group = command.option_defaults()->get_group();
+  command.option_defaults()->group("Network");
+  add_network_options(command, options);
+  command.option_defaults()->group("Rate and ejection");
+  add_policy_options(command, options);
+  command.option_defaults()->group(default_group);
+}
+
+void add_send_reference_options(CLI::App& command, SendReference& send) {
+  command.add_option("NAME", send.name, "The dataset or stream")->required()->type_name("");
+  add_state_directory_option(command, send.state_directory);
+  command.add_flag("--stream", send.is_stream, "NAME is a stream");
+}
+
+}  // namespace treecast

@@ -1,0 +1,146 @@
+#include "cli/status_text.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <span>
+
+#include "base/units.h"
+#include "treecast/logging.h"
+
+namespace treecast {
+namespace {
+
+std::string format_names(std::span<const std::string> names) {
+  constexpr size_t kMaxListedCount = 10;
+  if (names.empty()) return "none";
+  const size_t listed_count = std::min(names.size(), kMaxListedCount);
+  const std::string text = escape_text(fmt::to_string(fmt::join(names.first(listed_count), ", ")));
+  return listed_count == names.size() ? text : fmt::format("{} and {} more", text, names.size() - listed_count);
+}
+
+std::string format_title(const std::string& kind, const std::string& name, const std::string& version) {
+  return fmt::format("{} {}{}", kind, name, version.empty() ? "" : " version " + version);
+}
+
+std::string describe_limit(const SendLimit& limit) {
+  static const std::map<std::string, std::string> kDescriptions{{"probing", "nothing yet"},
+                                                                {"queueing", "a saturated link or CPU"},
+                                                                {"loss", "packet loss"},
+                                                                {"storage", "disk or hashing"},
+                                                                {"upstream", "slow parents"},
+                                                                {"max_rate", "--max-rate"},
+                                                                {"min_rate", "members below --min-rate"},
+                                                                {"source", "the source"},
+                                                                {"buffer_full", "the full --buffer"},
+                                                                {"no_feedback", "missing feedback"}};
+  const std::string cause = kDescriptions.contains(limit.cause) ? kDescriptions.at(limit.cause) : limit.cause;
+  return "limited by " + cause + (limit.member ? " at " + escape_text(*limit.member) : "");
+}
+
+std::string format_member_counts(const SendStatus& status) {
+  const bool shows_joined = status.kind == "stream" || status.complete_count == 0;
+  return fmt::format("{}/{} {}{}", shows_joined ? status.joined_count : status.complete_count, status.member_count,
+                     shows_joined ? "joined" : "complete",
+                     status.ejected_count > 0 ? fmt::format(", {} ejected", status.ejected_count) : "");
+}
+
+std::string format_byte_counts(const CounterValues& counters) {
+  const uint64_t reused_bytes = counters.at("reused_bytes");
+  return format_size(counters.at("data_bytes_sent")) + " sent" +
+         (reused_bytes > 0 ? ", " + format_size(reused_bytes) + " reused" : "");
+}
+
+std::string format_slowest_members(const SendStatus& status) {
+  std::vector<std::string> entries;
+  for (const std::string& name : status.slowest) {
+    const auto member = std::ranges::find(status.members, name, &MemberStatus::name);
+    if (member == status.members.end()) continue;
+    const std::string position = member->state == "not_seen" ? "not seen" : format_size(member->confirmed_offset);
+    entries.push_back(fmt::format("{} ({})", name, position));
+  }
+  return format_names(entries);
+}
+
+std::string format_transfer(const TransferStatus& transfer) {
+  std::string text = fmt::format("{}: {}, {} durable\n", format_title(transfer.kind, transfer.name, transfer.version),
+                                 transfer.state, format_size(transfer.durable_offset));
+  if (transfer.ejection_reason) text += "  ejection reason: " + *transfer.ejection_reason + "\n";
+  if (!transfer.detail.empty()) text += "  " + escape_text(transfer.detail) + "\n";
+  if (transfer.state != "receiving") return text;
+  return text + fmt::format("  {}, {}{}; {} stripes by relay\n  parents: {}\n  children: {}\n",
+                            format_rate({transfer.rate_bps}), describe_limit({transfer.limit_cause}),
+                            transfer.lagging ? ", catching up" : "", transfer.relayed_stripes,
+                            format_names(transfer.parents), format_names(transfer.children));
+}
+
+}  // namespace
+
+std::string format_progress(const SendStatus& status, uint64_t rate_bps) {
+  std::vector<std::string> parts;
+  const bool is_stream = status.kind == "stream";
+  const uint64_t remaining_bytes = status.bytes - std::min(status.sent_offset, status.bytes);
+  if (is_stream) {
+    parts.push_back(
+        fmt::format("{} spooled, {} confirmed", format_size(status.bytes), format_size(status.confirmed_offset)));
+  } else {
+    const uint64_t percentage = status.bytes == 0 ? 100 : status.sent_offset * 100 / status.bytes;
+    parts.push_back(fmt::format("{}% of {}", percentage, format_size(status.bytes)));
+  }
+  const bool is_transmitting = status.state == "sending" && (is_stream || remaining_bytes > 0);
+  if (is_transmitting) parts.push_back(format_rate({rate_bps}));
+  if (is_transmitting && !is_stream && rate_bps > 0) {
+    const uint64_t seconds = (remaining_bytes * 8 + rate_bps - 1) / rate_bps;
+    parts.push_back(fmt::format("ETA {}:{:02}", seconds / 60, seconds % 60));
+  }
+  parts.push_back(format_member_counts(status));
+  if (!is_stream) parts.push_back(format_byte_counts(status.counters));
+  if (is_transmitting) {
+    parts.push_back(describe_limit(status.limit));
+  } else if (status.state == "sending" && !status.slowest.empty()) {
+    parts.push_back("waiting for " + escape_text(status.slowest.front()));
+  }
+  return fmt::to_string(fmt::join(parts, ", "));
+}
+
+std::string format_status_text(const SendStatus& status) {
+  std::string text = fmt::format("{}: {}\n", format_title(status.kind, status.name, status.version), status.state);
+  if (status.member_count > 0) text += "  " + format_progress(status, status.rate_bps) + "\n";
+  if (status.spooled_offset) text += fmt::format("  spooled offset: {}\n", *status.spooled_offset);
+  if (!status.slowest.empty()) text += "  slowest: " + format_slowest_members(status) + "\n";
+  if (!status.racks_in_relay.empty()) text += "  racks in relay: " + format_names(status.racks_in_relay) + "\n";
+  std::map<std::string, std::vector<std::string>> groups;
+  for (const MemberStatus& member : status.members) {
+    if (member.ejection_reason) groups["ejected as " + *member.ejection_reason].push_back(member.name);
+    for (const std::string& condition : member.conditions) groups[condition].push_back(member.name);
+  }
+  for (const auto& [label, names] : groups) text += fmt::format("  {}: {}\n", label, format_names(names));
+  return text;
+}
+
+std::string format_status_text(const ReceiverStatus& status) {
+  std::string text = fmt::format("receiver {}: {}\n", escape_text(status.name),
+                                 status.running ? "running" : "not running; showing the stored state");
+  for (const std::string& warning : status.warnings) text += "warning: " + escape_text(warning) + "\n";
+  for (const TransferStatus& transfer : status.transfers) text += format_transfer(transfer);
+  return status.transfers.empty() ? text + "no transfers\n" : text;
+}
+
+std::string format_result_line(const SendReport& report) {
+  return fmt::format("{}: {}, {} to {} of {} members in {} ({})\n", to_string(report.result),
+                     format_title(report.kind, report.dataset, report.version), format_size(report.bytes),
+                     report.delivered.size(),
+                     report.delivered.size() + report.ejected.size() + report.unconfirmed.size(),
+                     format_duration(from_seconds(report.duration_s)), format_byte_counts(report.counters));
+}
+
+std::string format_problems(const SendReport& report) {
+  std::map<std::string, std::vector<std::string>> groups = report.conditions;
+  for (const ReportedEjection& member : report.ejected) groups["ejected as " + member.reason].push_back(member.name);
+  if (!report.unconfirmed.empty()) groups["unconfirmed"] = report.unconfirmed;
+  std::string text;
+  for (const auto& [label, names] : groups) text += fmt::format("{}: {}\n", label, format_names(names));
+  return report.error ? text + "treecast: " + escape_text(*report.error) + "\n" : text;
+}
+
+}  // namespace treecast

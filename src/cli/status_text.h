@@ -1,0 +1,19 @@
+#pragma once
+
+// Status and reports as text for people. Text from other hosts is escaped.
+
+#include "treecast/report.h"
+
+namespace treecast {
+
+/// Returns one line without a line feed. `rate_bps` is the measured rate of content, from which the ETA follows.
+std::string format_progress(const SendStatus& status, uint64_t rate_bps);
+
+/// These return whole lines.
+std::string format_status_text(const SendStatus& status);
+std::string format_status_text(const ReceiverStatus& status);
+std::string format_result_line(const SendReport& report);
+/// Lists the ejected and unconfirmed members, the conditions and the error.
+std::string format_problems(const SendReport& report);
+
+}  // namespace treecast

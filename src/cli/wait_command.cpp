@@ -1,0 +1,79 @@
+#include <spawn.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <cstring>
+
+#include "cli/commands.h"
+#include "cli/options.h"
+#include "cli/signal_handler.h"
+#include "treecast/data_directory.h"
+
+namespace treecast {
+namespace {
+
+struct WaitArguments {
+  DatasetQuery query;
+  bool accepts_any_version = false;
+  std::optional<Duration> timeout;
+  std::vector<std::string> command;
+};
+
+/// Runs `command` as a child, so that this process keeps holding the version. Returns its exit code as a shell does.
+int run_gated_command(std::vector<std::string> command) {
+  constexpr int kSignalExitCodeBase = 128;
+  std::vector<char*> arguments;
+  for (std::string& argument : command) arguments.push_back(argument.data());
+  arguments.push_back(nullptr);
+  pid_t process_id = 0;
+  if (const int error = posix_spawnp(&process_id, arguments[0], nullptr, nullptr, arguments.data(), environ)) {
+    throw Error("cannot run " + command.front() + ": " + std::strerror(error));
+  }
+  const ScopedSignalHandler signal_handler([process_id](int signal_number) { kill(process_id, signal_number); },
+                                           {SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2});
+  int wait_status = 0;
+  if (waitpid(process_id, &wait_status, 0) < 0) throw Error(std::string("waitpid: ") + std::strerror(errno));
+  return WIFEXITED(wait_status) ? WEXITSTATUS(wait_status) : kSignalExitCodeBase + WTERMSIG(wait_status);
+}
+
+int run_wait(const WaitArguments& arguments) {
+  if (!arguments.query.version && !arguments.accepts_any_version) {
+    throw UsageError("--version LABEL or --any-version is required");
+  }
+  const WaitResult result = wait_for_dataset(arguments.query, arguments.timeout);
+  if (result.outcome != WaitOutcome::kPublished) {
+    return print_error(result.message, result.outcome == WaitOutcome::kEjected ? kExitEjected : kExitFailure);
+  }
+  if (arguments.command.empty()) {
+    print_output(result.directory.string() + "\n");
+    return kExitSuccess;
+  }
+  setenv("TREECAST_DATASET", arguments.query.name.c_str(), 1);
+  setenv("TREECAST_VERSION", result.version.c_str(), 1);
+  setenv("TREECAST_PATH", result.directory.c_str(), 1);
+  return run_gated_command(arguments.command);
+}
+
+}  // namespace
+
+void add_wait_command(CLI::App& application) {
+  CLI::App& command = *application.add_subcommand("wait", "Wait until this server holds a dataset, and print its path");
+  command.footer(
+      "Exit codes: 0 complete and verified, 1 timed out or failed, 2 usage error, 3 this receiver was ejected.\n\n"
+      "Examples:\n"
+      "  treecast wait grch38 --data-dir /data/treecast --version 2027-01-08 --timeout 15m\n"
+      "  treecast wait grch38 --data-dir /data/treecast --any-version -- sh -c 'ls \"$TREECAST_PATH\"'");
+  const auto arguments = std::make_shared<WaitArguments>();
+  command.add_option("NAME", arguments->query.name, "The dataset")->required()->type_name("");
+  command.add_option("COMMAND", arguments->command, "After --: run this, and keep the version until it ends")
+      ->take_all()
+      ->type_name("");
+  add_data_directory_option(command, arguments->query.data_directory)->required();
+  CLI::Option* version = add_version_option(command, arguments->query.version, "The version that the job needs");
+  command.add_flag("--any-version", arguments->accepts_any_version, "Accept the current version, however old")
+      ->excludes(version);
+  add_duration_option(command, "--timeout", arguments->timeout, "Fail after this time; 0s checks once");
+  set_command_action(command, [arguments] { return run_wait(*arguments); });
+}
+
+}  // namespace treecast

@@ -1,0 +1,65 @@
+#include <fmt/format.h>
+
+#include "base/units.h"
+#include "runtime/client/directory_watcher.h"
+#include "runtime/client/receiver_query.h"
+#include "storage/dataset/catalog.h"
+#include "storage/dataset/dataset_layout.h"
+#include "storage/fs/posix_file_system.h"
+#include "treecast/data_directory.h"
+
+namespace treecast {
+namespace {
+
+constexpr Duration kStatusInterval = 200ms;
+/// A storage failure is followed by the sender's ejection notice, which is the more exact result.
+constexpr Duration kEjectionNoticeTimeout = 2s;
+
+std::string describe_transfer(const DatasetQuery& query, const std::optional<TransferStatus>& transfer) {
+  const std::string subject =
+      fmt::format("dataset {}{} is not complete", query.name, query.version ? " version " + *query.version : "");
+  if (!transfer) return fmt::format("{}: {} has no transfer of it", subject, query.data_directory.string());
+  std::string state = transfer->state;
+  if (transfer->state == "ejected") state += fmt::format(" ({})", transfer->ejection_reason.value_or(""));
+  return fmt::format("{}: the transfer of version {} is in state {}, with {} durable{}", subject, transfer->version,
+                     state, format_size(transfer->durable_offset),
+                     transfer->detail.empty() ? "" : ": " + transfer->detail);
+}
+
+/// Returns kTimedOut if the version may still arrive.
+WaitResult check_dataset(const Catalog& catalog, const DatasetQuery& query) {
+  if (std::optional<VersionHold> hold = catalog.hold_version(query.name, query.version)) {
+    return {.outcome = WaitOutcome::kPublished,
+            .version = hold->version.record.transfer.version,
+            .directory = hold->version.directory,
+            .hold = std::make_shared<VersionHold>(std::move(*hold))};
+  }
+  const auto transfer = find_transfer_status(query.data_directory, TransferKind::kDataset, query.name);
+  WaitResult result{.message = describe_transfer(query, transfer)};
+  if (transfer && (!query.version || transfer->version == *query.version)) {
+    if (transfer->state == "ejected") result.outcome = WaitOutcome::kEjected;
+    if (transfer->state == "failed") result.outcome = WaitOutcome::kFailed;
+  }
+  return result;
+}
+
+}  // namespace
+
+WaitResult wait_for_dataset(const DatasetQuery& query, std::optional<Duration> timeout) {
+  const Catalog catalog(get_posix_file_system(), absolute(query.data_directory));
+  const DatasetLayout layout(query.data_directory, query.name);
+  const TimePoint start_time = TimePoint::clock::now();
+  TimePoint last_healthy_time = start_time;
+  DirectoryWatcher watcher;
+  while (true) {
+    const TimePoint now = TimePoint::clock::now();
+    WaitResult result = check_dataset(catalog, query);
+    if (result.outcome == WaitOutcome::kPublished || result.outcome == WaitOutcome::kEjected) return result;
+    if (result.outcome != WaitOutcome::kFailed) last_healthy_time = now;
+    const Duration remaining_time = timeout.value_or(Duration::max()) - (now - start_time);
+    if (remaining_time <= 0s || now - last_healthy_time >= kEjectionNoticeTimeout) return result;
+    watcher.wait_for_change(layout.get_root(), std::min(remaining_time, kStatusInterval));
+  }
+}
+
+}  // namespace treecast

@@ -1,0 +1,53 @@
+#include "runtime/client/receiver_query.h"
+
+#include "runtime/control/control_client.h"
+#include "runtime/naming.h"
+#include "runtime/receiver/status_file.h"
+#include "storage/dataset/catalog.h"
+#include "storage/fs/posix_file_system.h"
+#include "treecast/data_directory.h"
+
+namespace treecast {
+namespace {
+
+/// The stored status can be older than a publication, or than damage that `verify` found. The catalog is authoritative.
+void reconcile_with_catalog(const Catalog& catalog, TransferStatus& transfer) {
+  if (transfer.kind != get_kind_name(TransferKind::kDataset)) return;
+  const std::optional<PublishedVersion> version = catalog.find_usable_version(transfer.name, transfer.version);
+  if (version && version->is_current && transfer.state == "lost_contact") {
+    transfer.state = "complete";
+    transfer.durable_offset = version->record.content_size;
+  } else if (!version && transfer.state == "complete") {
+    transfer.state = "failed";
+    transfer.detail = "the published version is damaged or missing";
+    transfer.durable_offset = 0;
+  }
+}
+
+std::optional<ReceiverStatus> find_receiver_status(const std::filesystem::path& data_directory) {
+  if (const auto reply = query_control_socket(data_directory, {"status"})) return parse_receiver_status(*reply);
+  std::optional<ReceiverStatus> status = load_stored_status(get_posix_file_system(), data_directory);
+  if (!status) return std::nullopt;
+  const Catalog catalog(get_posix_file_system(), data_directory);
+  for (TransferStatus& transfer : status->transfers) reconcile_with_catalog(catalog, transfer);
+  return status;
+}
+
+}  // namespace
+
+ReceiverStatus get_receiver_status(const std::filesystem::path& data_directory) {
+  std::optional<ReceiverStatus> status = find_receiver_status(data_directory);
+  if (!status) throw UsageError("no receiver has used --data-dir " + data_directory.string());
+  return std::move(*status);
+}
+
+std::optional<TransferStatus> find_transfer_status(const std::filesystem::path& data_directory, TransferKind kind,
+                                                   const std::string& name) {
+  const ReceiverStatus status = find_receiver_status(data_directory).value_or(ReceiverStatus{});
+  for (const TransferStatus& transfer : status.transfers) {
+    if (transfer.kind == get_kind_name(kind) && transfer.name == name) return transfer;
+  }
+  return std::nullopt;
+}
+
+}  // namespace treecast

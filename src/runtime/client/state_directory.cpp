@@ -1,0 +1,117 @@
+#include "treecast/state_directory.h"
+
+#include <fmt/chrono.h>
+#include <pwd.h>
+#include <unistd.h>
+
+#include "runtime/control/control_client.h"
+#include "runtime/log.h"
+#include "runtime/naming.h"
+#include "runtime/sender/send_archive.h"
+#include "storage/fs/file_operations.h"
+#include "storage/fs/posix_file_system.h"
+#include "storage/source/sender_state.h"
+
+namespace treecast {
+namespace {
+
+Path resolve_state_directory(const Path& state_directory) {
+  if (state_directory.empty()) return get_default_state_directory();
+  if (!is_directory(state_directory)) throw UsageError("--state-dir " + state_directory.string() + " does not exist");
+  return state_directory;
+}
+
+std::vector<SenderStateSummary> list_states(const Path& state_directory) {
+  return list_sender_states(get_posix_file_system(), resolve_state_directory(state_directory));
+}
+
+void send_control_request(const SendReference& send, const ControlRequest& request) {
+  const TransferKind kind = send.is_stream ? TransferKind::kStream : TransferKind::kDataset;
+  for (const SenderStateSummary& summary : list_states(send.state_directory)) {
+    if (summary.record.identity.kind != kind || summary.record.identity.name != send.name) continue;
+    if (const auto reply = query_control_socket(summary.directory, request)) return check_control_reply(*reply);
+  }
+  throw Error(fmt::format("no sender of {} {} answers in {}", get_kind_name(kind), send.name,
+                          resolve_state_directory(send.state_directory).string()));
+}
+
+void require_valid_date(const std::string& date) {
+  if (date.empty()) return;
+  std::tm time{};
+  // The round trip rejects dates that would not compare as text, such as 2027-1-8 and 2027-02-30.
+  if (strptime(date.c_str(), "%Y-%m-%d", &time) == nullptr ||
+      fmt::format("{:%F}", fmt::gmtime(timegm(&time))) != date) {
+    throw UsageError(fmt::format("invalid date '{}': use YYYY-MM-DD", date));
+  }
+}
+
+bool matches_filter(const SendReport& report, const ReportFilter& filter) {
+  const std::string date = report.finished_at.substr(0, report.finished_at.find('T'));
+  return (filter.version.empty() || report.version == filter.version) &&
+         (filter.member_name.empty() || find_member_outcome(report, filter.member_name)) && date >= filter.first_date &&
+         (filter.last_date.empty() || date <= filter.last_date);
+}
+
+std::optional<SendReport> load_report(const Path& path) {
+  try {
+    return parse_send_report(as_text(read_file(get_posix_file_system(), path).value_or(Bytes{})));
+  } catch (const Error& error) {
+    write_log(LogSeverity::kWarning, fmt::format("skipping the report {}: {}", path.string(), error.what()));
+    return std::nullopt;
+  }
+}
+
+}  // namespace
+
+Path get_default_state_directory() {
+  const char* state_home = std::getenv("XDG_STATE_HOME");
+  if (state_home != nullptr && *state_home == '/') return Path(state_home) / "treecast";
+  const char* home = std::getenv("HOME");
+  if (home == nullptr || *home != '/') {
+    const passwd* user = getpwuid(geteuid());
+    if (user == nullptr) throw UsageError("the user has no home directory; pass --state-dir");
+    home = user->pw_dir;
+  }
+  return Path(home) / ".local/state/treecast";
+}
+
+std::vector<SendStatus> get_send_statuses(const Path& state_directory) {
+  std::vector<SendStatus> statuses;
+  for (const SenderStateSummary& summary : list_states(state_directory)) {
+    const std::optional<std::string> reply = query_control_socket(summary.directory, {"status"});
+    statuses.push_back(reply ? parse_send_status(*reply) : load_final_status(summary));
+  }
+  return statuses;
+}
+
+void cancel_send(const SendReference& send) { send_control_request(send, {"cancel"}); }
+
+void eject_member(const SendReference& send, const std::string& member_name) {
+  send_control_request(send, {"eject", member_name});
+}
+
+std::optional<std::string> find_member_outcome(const SendReport& report, const std::string& member_name) {
+  if (std::ranges::count(report.delivered, member_name) > 0) return "delivered";
+  if (std::ranges::count(report.unconfirmed, member_name) > 0) return "unconfirmed";
+  const auto ejection = std::ranges::find(report.ejected, member_name, &ReportedEjection::name);
+  return ejection == report.ejected.end() ? std::nullopt : std::optional(ejection->reason);
+}
+
+void visit_reports(const Path& state_directory, const ReportFilter& filter,
+                   const std::function<void(const SendReport&)>& visit) {
+  require_valid_date(filter.first_date);
+  require_valid_date(filter.last_date);
+  std::vector<Path> paths;
+  for (const SenderStateSummary& summary : list_states(state_directory)) {
+    if (!filter.name.empty() && summary.record.identity.name != filter.name) continue;
+    paths.insert(paths.end(), summary.report_paths.begin(), summary.report_paths.end());
+  }
+  // A report is named after its generation, which follows the wall clock.
+  std::ranges::sort(paths, {}, [](const Path& path) { return path.filename(); });
+  for (const Path& path : paths) {
+    const std::optional<SendReport> report = load_report(path);
+    if (report && matches_filter(*report, filter)) visit(*report);
+  }
+}
+
+}  // namespace treecast

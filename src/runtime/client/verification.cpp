@@ -1,0 +1,66 @@
+#include <fmt/format.h>
+
+#include <atomic>
+#include <future>
+#include <set>
+
+#include "runtime/control/control_client.h"
+#include "storage/dataset/version_checker.h"
+#include "storage/fs/posix_file_system.h"
+#include "treecast/data_directory.h"
+
+namespace treecast {
+namespace {
+
+constexpr unsigned kMaxThreadCount = 8;
+
+std::set<Damage> find_damage(const VersionChecker& checker) {
+  std::atomic<size_t> next_piece_index = 0;
+  const auto check_pieces = [&] {
+    std::vector<Damage> damage;
+    for (size_t index = next_piece_index++; index < checker.get_piece_count(); index = next_piece_index++) {
+      std::ranges::copy(checker.check_piece(index), std::back_inserter(damage));
+    }
+    return damage;
+  };
+  std::vector<std::future<std::vector<Damage>>> results(
+      std::clamp(std::thread::hardware_concurrency(), 1U, kMaxThreadCount));
+  for (auto& result : results) result = std::async(std::launch::async, check_pieces);
+  results.push_back(std::async(std::launch::async, [&] { return checker.check_structure(); }));
+
+  std::set<Damage> damage;
+  for (auto& result : results) std::ranges::copy(result.get(), std::inserter(damage, damage.end()));
+  return damage;
+}
+
+PublishedVersion find_version(const Catalog& catalog, const DatasetQuery& query) {
+  for (const PublishedVersion& version : catalog.list_versions(query.name)) {
+    if (query.version ? version.record.transfer.version == *query.version : version.is_current) return version;
+  }
+  throw Error(fmt::format("dataset {}{} is not published in {}", query.name,
+                          query.version ? " version " + *query.version : "", query.data_directory.string()));
+}
+
+}  // namespace
+
+VerificationResult verify_dataset(const DatasetQuery& query) {
+  const Catalog catalog(get_posix_file_system(), query.data_directory);
+  const PublishedVersion version = find_version(catalog, query);
+  VerificationResult result{version.record.transfer.version, version.record.content_size, version.record.file_count};
+  // Clean-up during the check would look like damage.
+  const std::optional<VersionHold> hold = catalog.hold_version(query.name, result.version);
+  for (const Damage& damage : find_damage(VersionChecker(get_posix_file_system(), query.data_directory, version))) {
+    result.damage.push_back({damage.path, damage.description});
+  }
+  if (result.damage.empty()) return result;
+  try {
+    catalog.mark_damaged(query.name, result.version);
+  } catch (const Error& error) {
+    result.gate_error = error.what();
+    return result;
+  }
+  query_control_socket(query.data_directory, {"check_damage"});
+  return result;
+}
+
+}  // namespace treecast

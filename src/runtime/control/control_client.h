@@ -1,0 +1,13 @@
+#pragma once
+
+#include <filesystem>
+
+#include "runtime/json_codec.h"
+
+namespace treecast {
+
+/// Sends `request` to the ControlServer in `directory` and returns its reply. Returns nullopt if no server runs there,
+/// and, with a logged warning, if it is silent for 2 s. Throws Error if access is denied.
+std::optional<std::string> query_control_socket(const std::filesystem::path& directory, const ControlRequest& request);
+
+}  // namespace treecast

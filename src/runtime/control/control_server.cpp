@@ -1,0 +1,111 @@
+#include "runtime/control/control_server.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <array>
+#include <utility>
+
+#include "treecast/error.h"
+
+namespace treecast {
+namespace {
+
+constexpr size_t kMaxRequestSize = 4096;
+constexpr size_t kMaxConnectionCount = 128;
+constexpr size_t kMaxAcceptsPerTurn = 16;
+constexpr Duration kConnectionTimeout = 10s;
+constexpr Duration kWriteRetryInterval = 2ms;
+
+}  // namespace
+
+struct ControlServer::Connection {
+  Connection(EventLoop& event_loop, int descriptor) : loop(event_loop), socket(descriptor, "accept") {}
+  ~Connection() { stop_reading(); }
+
+  void stop_reading() {
+    if (std::exchange(is_reading, false)) loop.unwatch_descriptor(socket.get());
+  }
+
+  /// Writes as much of the reply as the socket takes.
+  void write_reply() {
+    const ssize_t size = send(socket.get(), reply.data() + written_size, reply.size() - written_size, MSG_NOSIGNAL);
+    if (size > 0) written_size += static_cast<size_t>(size);
+    if (written_size == reply.size() || (size < 0 && errno != EAGAIN)) close_time = kInfinitePast;
+  }
+
+  EventLoop& loop;
+  Descriptor socket;
+  TimePoint close_time = TimePoint::clock::now() + kConnectionTimeout;
+  bool is_reading = true;
+  std::string request;
+  std::string reply;
+  size_t written_size = 0;
+};
+
+ControlServer::ControlServer(EventLoop& loop, const std::filesystem::path& directory, mode_t mode,
+                             std::map<std::string, ControlHandler> handlers)
+    : loop_(loop),
+      address_(directory),
+      listener_(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"),
+      handlers_(std::move(handlers)) {
+  const std::string operation = "create the control socket in " + directory.string();
+  unlink(address_.get_path());
+  check_system_call(bind(listener_.get(), address_.get_socket_address(), sizeof(sockaddr_un)), operation);
+  // Nobody can connect before listen(), so the mode applies to every client.
+  check_system_call(chmod(address_.get_path(), mode), operation);
+  check_system_call(listen(listener_.get(), SOMAXCONN), operation);
+  loop_.watch_descriptor(listener_.get(), [this] { accept_connections(); });
+}
+
+ControlServer::~ControlServer() {
+  loop_.unwatch_descriptor(listener_.get());
+  unlink(address_.get_path());
+}
+
+TimePoint ControlServer::poll(TimePoint now) {
+  TimePoint deadline = kInfiniteFuture;
+  std::erase_if(connections_, [&](const std::shared_ptr<Connection>& connection) {
+    if (!connection->reply.empty()) connection->write_reply();
+    if (now >= connection->close_time) return true;
+    deadline = std::min(deadline, connection->reply.empty() ? connection->close_time : now + kWriteRetryInterval);
+    return false;
+  });
+  return deadline;
+}
+
+void ControlServer::accept_connections() {
+  for (size_t count = 0; count < kMaxAcceptsPerTurn; ++count) {
+    const int descriptor = accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
+    if (descriptor < 0) return;
+    if (connections_.size() == kMaxConnectionCount) connections_.pop_front();
+    const std::weak_ptr connection = connections_.emplace_back(std::make_shared<Connection>(loop_, descriptor));
+    loop_.watch_descriptor(descriptor, [this, connection] { read_request(connection.lock()); });
+  }
+}
+
+void ControlServer::read_request(const std::shared_ptr<Connection>& connection) {
+  std::array<char, kMaxRequestSize> buffer;
+  const ssize_t size = recv(connection->socket.get(), buffer.data(), buffer.size(), 0);
+  if (size < 0 && errno == EAGAIN) return;
+  if (size > 0) connection->request.append(buffer.data(), static_cast<size_t>(size));
+  if (size > 0 && !connection->request.ends_with('\n') && connection->request.size() < kMaxRequestSize) return;
+  connection->stop_reading();
+  dispatch_request(connection);
+}
+
+void ControlServer::dispatch_request(const std::shared_ptr<Connection>& connection) {
+  const ControlResponder respond = [reference = std::weak_ptr(connection)](std::string reply) {
+    if (const std::shared_ptr<Connection> target = reference.lock()) target->reply = std::move(reply) + "\n";
+  };
+  try {
+    const ControlRequest request = parse_control_request(connection->request);
+    const auto handler = handlers_.find(request.command);
+    if (handler == handlers_.end()) throw Error("unknown command '" + request.command + "'");
+    handler->second(request, respond);
+  } catch (const Error& error) {
+    respond(format_control_error(error.what()));
+  }
+}
+
+}  // namespace treecast

@@ -1,0 +1,24 @@
+#include "runtime/input_file.h"
+
+#include <cstring>
+#include <fstream>
+
+#include "base/bytes.h"
+
+namespace treecast {
+
+std::string read_input_file(const std::filesystem::path& path) {
+  constexpr size_t kMaxFileSize = 64 * kMiB;
+  std::ifstream file(path, std::ios::binary);
+  std::string contents;
+  std::array<char, 16 * kKiB> buffer;
+  while (file) {
+    file.read(buffer.data(), buffer.size());
+    contents.append(buffer.data(), static_cast<size_t>(file.gcount()));
+    if (contents.size() > kMaxFileSize) throw UsageError(fmt::format("larger than {} MiB", kMaxFileSize / kMiB));
+  }
+  if (!file.eof()) throw UsageError(std::strerror(errno));
+  return contents;
+}
+
+}  // namespace treecast

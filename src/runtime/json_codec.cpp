@@ -1,0 +1,77 @@
+#include "runtime/json_codec.h"
+
+#include <nlohmann/json.hpp>
+
+#include "treecast/error.h"
+
+template <typename T>
+struct nlohmann::adl_serializer<std::optional<T>> {
+  static void to_json(json& document, const std::optional<T>& value) { document = value ? json(*value) : json(); }
+  static void from_json(const json& document, std::optional<T>& value) {
+    value = document.is_null() ? std::nullopt : std::optional(document.get<T>());
+  }
+};
+
+namespace treecast {
+
+using nlohmann::json;
+
+NLOHMANN_JSON_SERIALIZE_ENUM(SendResult, {{SendResult::kFailed, "failed"},
+                                          {SendResult::kDelivered, "delivered"},
+                                          {SendResult::kDeliveredWithEjections, "delivered_with_ejections"}})
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TransferStatus, kind, name, version, state, durable_offset, reused_bytes, parents,
+                                   children, ejection_reason, detail, relayed_stripes, rate_bps, limit_cause, lagging)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReceiverStatus, name, running, transfers, warnings, counters)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberStatus, name, site, rack, state, confirmed_offset, completion_s,
+                                   ejection_reason, conditions)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SendLimit, cause, member)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SendStatus, kind, name, version, state, running, elapsed_s, bytes, sent_offset,
+                                   confirmed_offset, spooled_offset, rate_bps, limit, member_count, joined_count,
+                                   complete_count, ejected_count, slowest, racks_in_relay, members, counters)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReportedFile, path, bytes, sha256)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReportedEjection, name, reason, detail, durable_offset, notice_acknowledged)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RepairOrigins, sender_repair_bytes, head_repair_bytes, head_relay_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SendReport, result, error, kind, dataset, version, bytes, checksum, started_at,
+                                   finished_at, duration_s, files, delivered, ejected, unconfirmed, completion_s,
+                                   conditions, repair_origins, counters)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SendEvent, time, event, dataset, version, member, reason, elapsed_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ControlRequest, command, member)
+
+namespace {
+
+std::string format_document(const json& document) {
+  return document.dump(-1, ' ', false, json::error_handler_t::replace);
+}
+
+template <typename T>
+T parse_document(std::string_view text) {
+  try {
+    return json::parse(text).get<T>();
+  } catch (const json::exception& error) {
+    throw Error(error.what());
+  }
+}
+
+}  // namespace
+
+std::string to_string(SendResult result) { return json(result).get<std::string>(); }
+
+std::string format_json(const ReceiverStatus& status) { return format_document(status); }
+std::string format_json(const SendStatus& status) { return format_document(status); }
+std::string format_json(const std::vector<SendStatus>& statuses) { return format_document({{"transfers", statuses}}); }
+std::string format_json(const SendReport& report) { return format_document(report); }
+std::string format_json(const SendEvent& event) { return format_document(event); }
+std::string format_json(const ControlRequest& request) { return format_document(request); }
+std::string format_control_error(const std::string& message) { return format_document({{"error", message}}); }
+
+ControlRequest parse_control_request(std::string_view text) { return parse_document<ControlRequest>(text); }
+ReceiverStatus parse_receiver_status(std::string_view text) { return parse_document<ReceiverStatus>(text); }
+SendStatus parse_send_status(std::string_view text) { return parse_document<SendStatus>(text); }
+SendReport parse_send_report(std::string_view text) { return parse_document<SendReport>(text); }
+
+void check_control_reply(std::string_view text) {
+  const auto reply = parse_document<std::map<std::string, std::string>>(text);
+  if (reply.contains("error")) throw Error(reply.at("error"));
+}
+
+}  // namespace treecast

@@ -1,0 +1,54 @@
+#include "runtime/metrics/http_server.h"
+
+#include <httplib.h>
+
+#include "base/time.h"
+#include "treecast/error.h"
+
+namespace treecast {
+namespace {
+
+/// An idle client delays the others by at most this.
+constexpr std::chrono::seconds kClientTimeout = 1s;
+
+/// Replaces the library's thread pool.
+class InlineTaskQueue final : public httplib::TaskQueue {
+ public:
+  void enqueue(std::function<void()> task) override { task(); }
+  void shutdown() override {}
+};
+
+}  // namespace
+
+HttpServer::HttpServer(const Address& address, const std::vector<HttpResource>& resources)
+    : server_(std::make_unique<httplib::Server>()) {
+  server_->new_task_queue = [] { return new InlineTaskQueue; };
+  server_->set_keep_alive_max_count(1)
+      .set_keep_alive_timeout(kClientTimeout.count())
+      .set_read_timeout(kClientTimeout)
+      .set_write_timeout(kClientTimeout)
+      .set_payload_max_length(0);
+  // The library's default, SO_REUSEPORT, would let two processes share the port and answer alternately.
+  server_->set_socket_options([](socket_t descriptor) {
+    const int enabled = 1;
+    setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled);
+  });
+  for (const HttpResource& resource : resources) {
+    server_->Get(resource.path, [resource](const httplib::Request&, httplib::Response& response) {
+      response.set_content(resource.produce_body(), resource.content_type);
+    });
+  }
+  if (!server_->bind_to_port(address.format_ip(), address.port)) {
+    throw Error("cannot listen on --metrics " + address.to_string() + ": the address is in use or not local");
+  }
+  thread_ = std::thread([this] { server_->listen_after_bind(); });
+  // stop() has no effect before the server runs.
+  while (!server_->is_running()) std::this_thread::sleep_for(100us);
+}
+
+HttpServer::~HttpServer() {
+  server_->stop();
+  thread_.join();
+}
+
+}  // namespace treecast

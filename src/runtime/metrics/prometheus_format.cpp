@@ -1,0 +1,98 @@
+#include "runtime/metrics/prometheus_format.h"
+
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+#include "protocol/receiver/transfer_snapshot.h"
+#include "runtime/node/counter_table.h"
+
+namespace treecast {
+namespace {
+
+using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+Labels append_label(Labels labels, const std::string& name, std::string_view value) {
+  labels.push_back({name, std::string(value)});
+  return labels;
+}
+
+/// Groups samples into families. Names get the prefix "treecast_".
+class MetricSet {
+ public:
+  void add_gauge(const std::string& name, std::string_view help, const Labels& labels, auto value) {
+    add_sample(name, help, prometheus::MetricType::Gauge, labels).gauge.value = static_cast<double>(value);
+  }
+
+  void add_counters(const CounterValues& counters, const Labels& labels) {
+    for (const CounterDescription& counter : get_counter_table()) {
+      const std::string name(counter.name);
+      const auto value = static_cast<double>(counters.at(name));
+      if (name == "longest_loop_turn_us") {
+        add_gauge("longest_loop_turn_seconds", "The longest turn of the network thread", labels, value / 1e6);
+      } else {
+        add_sample(name + "_total", counter.description, prometheus::MetricType::Counter, labels).counter.value = value;
+      }
+    }
+  }
+
+  std::string serialize() const { return prometheus::TextSerializer().Serialize(families_); }
+
+ private:
+  prometheus::ClientMetric& add_sample(const std::string& name, std::string_view help, prometheus::MetricType type,
+                                       const Labels& labels) {
+    const std::string full_name = "treecast_" + name;
+    auto family = std::ranges::find(families_, full_name, &prometheus::MetricFamily::name);
+    if (family == families_.end()) family = families_.insert(family, {full_name, std::string(help), type});
+    return family->metric.emplace_back(prometheus::ClientMetric{.label = labels});
+  }
+
+  std::vector<prometheus::MetricFamily> families_;
+};
+
+void add_transfer_metrics(const TransferStatus& transfer, const Labels& labels, MetricSet& metrics) {
+  metrics.add_gauge("transfer_info", "The transfer's version", append_label(labels, "version", transfer.version), 1);
+  for (const TransferState state : {TransferState::kReceiving, TransferState::kComplete, TransferState::kEjected,
+                                    TransferState::kLostContact, TransferState::kFailed}) {
+    metrics.add_gauge("transfer_state", "1 for the transfer's current state",
+                      append_label(labels, "state", to_string(state)), transfer.state == to_string(state));
+  }
+  metrics.add_gauge("transfer_durable_bytes", "Verified and durable content", labels, transfer.durable_offset);
+  metrics.add_gauge("transfer_rate_bytes_per_second", "The receive rate", labels, transfer.rate_bps / 8);
+  metrics.add_gauge("transfer_relayed_stripes", "Stripes that arrive by relay", labels, transfer.relayed_stripes);
+  metrics.add_gauge("transfer_children", "Children over all stripes", labels, transfer.children.size());
+  metrics.add_gauge("transfer_lagging", "1 if the receiver is slower than the sender", labels, transfer.lagging);
+}
+
+}  // namespace
+
+std::string format_metrics(const ReceiverStatus& status) {
+  MetricSet metrics;
+  const Labels labels{{"receiver", status.name}};
+  metrics.add_counters(status.counters, labels);
+  metrics.add_gauge("warnings", "Problems that `treecast status` lists", labels, status.warnings.size());
+  for (const TransferStatus& transfer : status.transfers) {
+    add_transfer_metrics(transfer, {labels.front(), {"kind", transfer.kind}, {"name", transfer.name}}, metrics);
+  }
+  return metrics.serialize();
+}
+
+std::string format_metrics(const SendStatus& status) {
+  MetricSet metrics;
+  const Labels labels{{"kind", status.kind}, {"name", status.name}};
+  metrics.add_counters(status.counters, labels);
+  metrics.add_gauge("send_info", "The version being sent", append_label(labels, "version", status.version), 1);
+  metrics.add_gauge("send_limit", "What limits the rate", append_label(labels, "cause", status.limit.cause), 1);
+  metrics.add_gauge("send_elapsed_seconds", "Time since the start of this run", labels, status.elapsed_s);
+  metrics.add_gauge("send_size_bytes", "A dataset's size, or a stream's size so far", labels, status.bytes);
+  metrics.add_gauge("send_sent_bytes", "Content sent or reused", labels, status.sent_offset);
+  metrics.add_gauge("send_confirmed_bytes", "Content that every member confirmed", labels, status.confirmed_offset);
+  metrics.add_gauge("send_rate_bytes_per_second", "The pacing rate", labels, status.rate_bps / 8);
+  metrics.add_gauge("send_members", "Members of the roster", labels, status.member_count);
+  metrics.add_gauge("send_joined_members", "Members that have reported", labels, status.joined_count);
+  metrics.add_gauge("send_complete_members", "Members that have published", labels, status.complete_count);
+  metrics.add_gauge("send_ejected_members", "Members that are ejected", labels, status.ejected_count);
+  metrics.add_gauge("send_racks_in_relay", "Racks without group data", labels, status.racks_in_relay.size());
+  return metrics.serialize();
+}
+
+}  // namespace treecast

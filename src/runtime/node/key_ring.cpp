@@ -1,0 +1,58 @@
+#include "runtime/node/key_ring.h"
+
+#include "crypto/datagram.h"
+
+namespace treecast {
+namespace {
+
+template <typename Field>
+std::vector<Field> extract_fields(const std::vector<ReceiverKey>& keys, Field ReceiverKey::*field) {
+  std::vector<Field> values;
+  for (const ReceiverKey& key : keys) values.push_back(key.*field);
+  return values;
+}
+
+}  // namespace
+
+struct KeyRing::Ciphers {
+  DatagramOpener opener;
+  std::vector<DatagramSealer> sealers;
+};
+
+KeyRing::KeyRing(const std::vector<ReceiverKey>& keys)
+    : public_keys_(extract_fields(keys, &ReceiverKey::public_key)),
+      verifier_(public_keys_),
+      ciphers_(new Ciphers{DatagramOpener(extract_fields(keys, &ReceiverKey::cluster_key))}) {
+  for (const ReceiverKey& key : keys) ciphers_->sealers.emplace_back(key.cluster_key);
+}
+
+KeyRing::~KeyRing() = default;
+
+size_t KeyRing::get_plaintext_offset() { return kDatagramHeaderSize; }
+
+OpenedDatagram KeyRing::open_datagram(MutableByteView datagram) {
+  const OpenResult result = ciphers_->opener.open(datagram);
+  if (result.status != OpenStatus::kOk) return {.has_unknown_key = result.status == OpenStatus::kUnknownKey};
+  latest_key_index_ = result.key_index;
+  return {.plaintext = result.plaintext};
+}
+
+void KeyRing::assign_key(const Signed<Announcement>& announcement) {
+  const TransferIdentity& transfer = announcement.value.transfer;
+  for (size_t key_index = 0; key_index < public_keys_.size(); ++key_index) {
+    if (!announcement.verify(Verifier({public_keys_[key_index]}))) continue;
+    std::erase_if(assignments_, [&](const Assignment& assignment) {
+      return assignment.transfer.kind == transfer.kind && assignment.transfer.name == transfer.name;
+    });
+    assignments_.push_back({transfer, key_index});
+    return;
+  }
+}
+
+void KeyRing::seal_datagram(TransferId transfer_id, MutableByteView datagram) {
+  const auto assignment =
+      std::ranges::find(assignments_, transfer_id, [](const Assignment& entry) { return entry.transfer.id; });
+  ciphers_->sealers[assignment == assignments_.end() ? latest_key_index_ : assignment->key_index].seal(datagram);
+}
+
+}  // namespace treecast

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "crypto/keys.h"
+#include "wire/announcement.h"
+
+namespace treecast {
+
+struct OpenedDatagram {
+  std::optional<ByteView> plaintext;  ///< A view into the datagram, if it is authentic.
+  bool has_unknown_key = false;
+};
+
+/// Opens datagrams under any of a node's keys, and seals each transfer's datagrams under that transfer's key.
+class KeyRing {
+ public:
+  /// Requires at least one key.
+  explicit KeyRing(const std::vector<ReceiverKey>& keys);
+  ~KeyRing();
+
+  /// Where the plaintext starts in a datagram, which is kDatagramOverhead bytes longer.
+  static size_t get_plaintext_offset();
+
+  /// Decrypts in place.
+  [[nodiscard]] OpenedDatagram open_datagram(MutableByteView datagram);
+  /// Encrypts in place. A transfer without an assigned key uses that of the latest opened datagram, so that a refusal
+  /// reaches its peer.
+  void seal_datagram(TransferId transfer_id, MutableByteView datagram);
+  /// From now on, the transfer uses the key whose sender signed `announcement`.
+  void assign_key(const Signed<Announcement>& announcement);
+  /// Accepts the sender of each key.
+  const Verifier& get_verifier() const { return verifier_; }
+
+ private:
+  struct Ciphers;
+  struct Assignment {
+    TransferIdentity transfer;
+    size_t key_index = 0;
+  };
+
+  std::vector<PublicKey> public_keys_;
+  Verifier verifier_;
+  std::unique_ptr<Ciphers> ciphers_;
+  std::vector<Assignment> assignments_;  ///< One for each kind and name.
+  size_t latest_key_index_ = 0;
+};
+
+}  // namespace treecast

@@ -1,0 +1,94 @@
+#include "runtime/node/node_runtime.h"
+
+#include <fmt/format.h>
+
+#include "base/units.h"
+#include "crypto/random.h"
+#include "runtime/log.h"
+
+namespace treecast {
+namespace {
+
+/// A wake-up this late means that the process was stopped or starved.
+constexpr Duration kPauseThreshold = 100ms;
+/// A batch is up to 1 MiB, so this empties the largest receive buffer.
+constexpr int kMaxDrainBatchCount = 64;
+/// Holds 30 ms of data at 1 Gbit/s.
+constexpr uint32_t kMinReceiveBufferSize = 4 * kMiB;
+
+void write_protocol_log(LogLevel level, const std::string& text) {
+  constexpr std::array kSeverities{LogSeverity::kDebug, LogSeverity::kInfo, LogSeverity::kWarning};
+  write_log(kSeverities.at(static_cast<size_t>(level)), text);
+}
+
+}  // namespace
+
+NodeRuntime::NodeRuntime(const EndpointOptions& options, const std::vector<ReceiverKey>& keys, PacketSink& sink)
+    : key_ring_(keys),
+      dispatcher_(key_ring_, counters_, sink),
+      endpoint_(loop_, options, std::bind_front(&NodeRuntime::handle_datagram, this)),
+      transport_(endpoint_, options, key_ring_, counters_),
+      environment_{transport_, generate_random<uint64_t>, write_protocol_log} {
+  if (const std::optional<std::string> warning = get_socket_buffer_warning())
+    write_log(LogSeverity::kWarning, *warning);
+}
+
+void NodeRuntime::run_until(const StopEvent& stop_event,
+                            const std::function<std::optional<TimePoint>(TimePoint)>& poll) {
+  loop_.watch_descriptor(stop_event.get_descriptor(), [] {});
+  while (!stop_event.is_set()) {
+    const TimePoint now = TimePoint::clock::now();
+    const std::optional<TimePoint> poll_deadline = poll(now);
+    const TimePoint flush_deadline = endpoint_.flush(now);
+    if (!poll_deadline) break;
+
+    const TimePoint turn_end_time = TimePoint::clock::now();
+    const Duration turn_duration = turn_end_time - std::min(now, turn_start_time_);
+    counters_.longest_loop_turn_us = std::max<uint64_t>(counters_.longest_loop_turn_us, turn_duration / 1us);
+    turn_start_time_ = kInfiniteFuture;
+
+    const TimePoint deadline = std::min(*poll_deadline, flush_deadline);
+    loop_.run_once(deadline);
+    if (TimePoint::clock::now() - std::max(deadline, now) > kPauseThreshold) drain_sockets();
+  }
+  loop_.unwatch_descriptor(stop_event.get_descriptor());
+}
+
+CounterValues NodeRuntime::get_counters() const {
+  return collect_counters(environment_.counters, counters_, endpoint_.get_counters());
+}
+
+std::vector<std::string> NodeRuntime::get_warnings(TimePoint now) const {
+  std::vector<std::string> warnings;
+  for (const auto& warning : {dispatcher_.get_wrong_key_warning(now), get_socket_buffer_warning()}) {
+    if (warning) warnings.push_back(*warning);
+  }
+  return warnings;
+}
+
+std::optional<std::string> NodeRuntime::get_socket_buffer_warning() const {
+  const uint32_t granted_size = endpoint_.get_socket().get_receive_buffer_size();
+  if (granted_size >= kMinReceiveBufferSize) return std::nullopt;
+  return fmt::format(
+      "the socket's receive buffer is only {}, which drops packets at high rates; "
+      "raise the limits with: sysctl -w net.core.rmem_max={} net.core.wmem_max={}",
+      format_size(granted_size), SocketOptions{}.receive_buffer_size, SocketOptions{}.send_buffer_size);
+}
+
+void NodeRuntime::handle_datagram(const Address& source_address, MutableByteView datagram) {
+  const TimePoint now = TimePoint::clock::now();
+  turn_start_time_ = std::min(turn_start_time_, now);
+  dispatcher_.dispatch_datagram(source_address, datagram, now);
+}
+
+// After a pause, the heartbeats and reports that prove the peers alive wait in the socket, behind data. They must be
+// handled before any timeout is evaluated.
+void NodeRuntime::drain_sockets() {
+  for (int batch_count = 0; batch_count < kMaxDrainBatchCount; ++batch_count) {
+    const uint64_t previous_packet_count = counters_.packets_received;
+    loop_.run_once(kInfinitePast);
+    if (counters_.packets_received == previous_packet_count) return;
+  }
+}
+
+}  // namespace treecast

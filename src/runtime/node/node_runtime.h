@@ -1,0 +1,48 @@
+#pragma once
+
+#include "net/event_loop.h"
+#include "protocol/environment.h"
+#include "runtime/node/datagram_dispatcher.h"
+#include "runtime/node/sealed_transport.h"
+#include "runtime/node/stop_event.h"
+#include "runtime/node/worker_pool.h"
+
+namespace treecast {
+
+/// What a sender and a receiver have in common: the event loop, sockets, keys, worker threads and counters.
+/// Used on one thread.
+class NodeRuntime {
+ public:
+  /// Binds the socket. `sink` is called only inside run_until(). Throws UsageError or Error.
+  NodeRuntime(const EndpointOptions& options, const std::vector<ReceiverKey>& keys, PacketSink& sink);
+
+  /// Each turn handles a bounded batch of datagrams and completions, calls `poll` once, flushes the send queue, and
+  /// sleeps until the deadline that `poll` returned. Returns when `stop_event` is set or `poll` returns nullopt.
+  void run_until(const StopEvent& stop_event, const std::function<std::optional<TimePoint>(TimePoint now)>& poll);
+
+  EventLoop& get_loop() { return loop_; }
+  WorkerPool& get_workers() { return workers_; }
+  KeyRing& get_key_ring() { return key_ring_; }
+  Environment& get_environment() { return environment_; }
+  const Address& get_local_address() const { return endpoint_.get_socket().get_local_address(); }
+  CounterValues get_counters() const;
+  /// The problems that an operator should fix on this host.
+  std::vector<std::string> get_warnings(TimePoint now) const;
+
+ private:
+  std::optional<std::string> get_socket_buffer_warning() const;
+  void handle_datagram(const Address& source_address, MutableByteView datagram);
+  void drain_sockets();
+
+  EventLoop loop_;
+  WorkerPool workers_{loop_};
+  RuntimeCounters counters_;
+  KeyRing key_ring_;
+  DatagramDispatcher dispatcher_;
+  Endpoint endpoint_;
+  SealedTransport transport_;
+  Environment environment_;
+  TimePoint turn_start_time_ = kInfiniteFuture;  ///< Of the first datagram of the current turn.
+};
+
+}  // namespace treecast

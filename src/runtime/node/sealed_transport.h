@@ -1,0 +1,36 @@
+#pragma once
+
+#include "fanout/endpoint.h"
+#include "protocol/transport.h"
+#include "runtime/node/counter_table.h"
+#include "runtime/node/key_ring.h"
+
+namespace treecast {
+
+/// Seals the protocol's datagrams into an Endpoint's send queue. Data is read from the log directly into the GSO batch
+/// and sealed there, without allocation.
+class SealedTransport final : public Transport {
+ public:
+  SealedTransport(Endpoint& endpoint, EndpointOptions endpoint_options, KeyRing& key_ring, RuntimeCounters& counters)
+      : endpoint_(endpoint), endpoint_options_(std::move(endpoint_options)), key_ring_(key_ring), counters_(counters) {}
+
+  void send_message(const Destination& destination, const Message& message) override;
+  /// Requires destination.announcement.
+  bool send_data(const Destination& destination, const DataHeader& header, uint64_t size, uint32_t payload_size,
+                 LogReader& log) override;
+  void join_group(const Announcement& announcement) override;
+  void leave_group(const Announcement& announcement) override { endpoint_.leave_group(announcement); }
+
+ private:
+  /// Fills `datagram` with the sealed packet that `header` describes, and advances `header` to the next packet.
+  void write_data_packet(TransferId transfer_id, DataHeader& header, LogReader& log, MutableByteView datagram);
+
+  Endpoint& endpoint_;
+  EndpointOptions endpoint_options_;
+  KeyRing& key_ring_;
+  RuntimeCounters& counters_;
+  Bytes datagram_;                ///< Reused for each datagram that is not part of a batch.
+  std::string latest_join_text_;  ///< A rejoin with the same result is not logged.
+};
+
+}  // namespace treecast

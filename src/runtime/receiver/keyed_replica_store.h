@@ -1,0 +1,29 @@
+#pragma once
+
+#include "protocol/log_store.h"
+#include "runtime/node/key_ring.h"
+
+namespace treecast {
+
+/// Assigns a key to every transfer that the protocol accepts or resumes, before it sends a datagram for it.
+class KeyedReplicaStore final : public ReplicaStore {
+ public:
+  KeyedReplicaStore(ReplicaStore& store, KeyRing& key_ring) : store_(store), key_ring_(key_ring) {}
+
+  std::vector<StoredTransfer> load_transfers() override {
+    std::vector<StoredTransfer> transfers = store_.load_transfers();
+    for (const StoredTransfer& transfer : transfers) key_ring_.assign_key(transfer.announcement);
+    return transfers;
+  }
+
+  std::unique_ptr<Replica> open_replica(const Signed<Announcement>& announcement) override {
+    key_ring_.assign_key(announcement);
+    return store_.open_replica(announcement);
+  }
+
+ private:
+  ReplicaStore& store_;
+  KeyRing& key_ring_;
+};
+
+}  // namespace treecast

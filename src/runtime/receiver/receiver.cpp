@@ -1,0 +1,202 @@
+#include "treecast/receiver.h"
+
+#include <fmt/format.h>
+#include <sys/utsname.h>
+
+#include <utility>
+
+#include "protocol/receiver/receiver_node.h"
+#include "runtime/control/control_server.h"
+#include "runtime/input_file.h"
+#include "runtime/log.h"
+#include "runtime/metrics/http_server.h"
+#include "runtime/metrics/prometheus_format.h"
+#include "runtime/naming.h"
+#include "runtime/node/network_options.h"
+#include "runtime/node/node_runtime.h"
+#include "runtime/receiver/hook_runner.h"
+#include "runtime/receiver/keyed_replica_store.h"
+#include "runtime/receiver/status_file.h"
+#include "storage/fs/posix_file_system.h"
+#include "storage/replica/disk_replica_store.h"
+#include "treecast/data_directory.h"
+
+namespace treecast {
+namespace {
+
+constexpr Duration kRefreshInterval = 100ms;
+/// `verify` requests a check through the control socket; the timer covers a request that was lost.
+constexpr Duration kDamageCheckInterval = 30s;
+/// Jobs of every user run `wait`. No request changes stored data.
+constexpr mode_t kControlSocketMode = 0666;
+
+ReceiverOptions normalize_options(ReceiverOptions options) {
+  if (options.name.empty()) {
+    utsname system{};
+    check_system_call(uname(&system), "uname");
+    options.name = system.nodename;
+  }
+  if (options.name.size() > kMaxMemberNameSize) {
+    throw UsageError(fmt::format("--name is longer than {} bytes", kMaxMemberNameSize));
+  }
+  if (options.data_directory.empty()) throw UsageError("--data-dir is empty");
+  if (options.kept_version_count == 0) throw UsageError("--keep-versions must be at least 1");
+  if (options.stream_spool_size == 0) throw UsageError("--stream-spool must be above 0");
+  if (options.listen_address.empty()) options.listen_address = ReceiverOptions{}.listen_address;
+  options.data_directory = std::filesystem::absolute(options.data_directory);
+  return options;
+}
+
+EndpointOptions resolve_endpoint_options(const ReceiverOptions& options) {
+  return {*resolve_address_option("--listen", options.listen_address), options.interface_name,
+          resolve_address_option("--fanout", options.fanout_address)};
+}
+
+std::vector<std::string> list_member_names(const TransferSnapshot& snapshot, const std::vector<MemberIndex>& members) {
+  std::vector<std::string> names;
+  for (const MemberIndex member : members) names.push_back(get_member_name(snapshot.replica.topology->roster, member));
+  return names;
+}
+
+TransferStatus convert_snapshot(const TransferSnapshot& snapshot) {
+  const TransferIdentity& transfer = snapshot.announcement.transfer;
+  return {.kind = get_kind_name(transfer.kind),
+          .name = transfer.name,
+          .version = transfer.version,
+          .state = std::string(to_string(snapshot.state)),
+          .durable_offset = snapshot.replica.durable_content_size,
+          .reused_bytes = snapshot.replica.reused_byte_count,
+          .parents = list_member_names(snapshot, snapshot.parents),
+          .children = list_member_names(snapshot, snapshot.children),
+          .ejection_reason = get_reason_name(snapshot.ejection_reason),
+          .detail = snapshot.detail,
+          .relayed_stripes = snapshot.relayed_stripe_count,
+          .rate_bps = snapshot.receive_rate.bits_per_second,
+          .limit_cause = std::string(to_string(snapshot.cause)),
+          .lagging = snapshot.is_lagging};
+}
+
+}  // namespace
+
+/// Uses at most 8 threads: the network thread, the six workers and the metrics server.
+class Receiver::Implementation final : private PacketSink {
+ public:
+  explicit Implementation(ReceiverOptions options)
+      : options_(normalize_options(std::move(options))),
+        keys_(parse_input_file("--key", options_.key_file, parse_receiver_keys)),
+        status_file_(get_posix_file_system(), options_.data_directory),
+        runtime_(resolve_endpoint_options(options_), keys_, *this),
+        executors_(runtime_.get_workers().get_executors()),
+        disk_store_(get_posix_file_system(), executors_, runtime_.get_key_ring().get_verifier(),
+                    {options_.data_directory, options_.kept_version_count, options_.stream_spool_size}),
+        keyed_store_(disk_store_, runtime_.get_key_ring()),
+        hook_runner_(options_, Catalog(get_posix_file_system(), options_.data_directory), executors_.background),
+        metrics_server_(start_metrics_server()),
+        control_server_(runtime_.get_loop(), options_.data_directory, kControlSocketMode, create_control_handlers()),
+        node_(runtime_.get_environment(),
+              {options_.name, runtime_.get_key_ring().get_verifier(), keyed_store_,
+               options_.uses_loss_driven_rate_control ? RateControllerKind::kLossDriven
+                                                      : RateControllerKind::kDeliveryRate},
+              TimePoint::clock::now()) {
+    write_log(LogSeverity::kInfo,
+              fmt::format("receiver {} is listening on {}, with data directory {}", options_.name,
+                          runtime_.get_local_address().to_string(), options_.data_directory.string()));
+  }
+
+  ~Implementation() override {
+    runtime_.get_workers().stop();
+    status_file_.save(get_transfer_statuses(TimePoint::clock::now()));
+  }
+
+  void run() { runtime_.run_until(stop_event_, std::bind_front(&Implementation::poll, this)); }
+  void stop() { stop_event_.set(); }
+
+ private:
+  void handle_message(const Message& message, const Address& source_address, TimePoint now) override {
+    node_.handle_message(message, source_address, now);
+  }
+
+  void handle_data(const DataHeader& header, ByteView payload, TimePoint now) override {
+    node_.handle_data(header, payload.size(), payload, now);
+  }
+
+  TimePoint poll(TimePoint now) {
+    if (damage_check_timer_.restart_if_due(now)) disk_store_.check_damage_marks();
+    if (watchdog_timer_.restart_if_due(now) && options_.on_watchdog) options_.on_watchdog();
+    return std::min({node_.poll(now), disk_store_.poll(now), refresh_status(now), hook_runner_.poll(now),
+                     control_server_.poll(now), damage_check_timer_.get_deadline(), watchdog_timer_.get_deadline()});
+  }
+
+  /// Follows every loop turn within kRefreshInterval, and causes no further turn if nothing changed.
+  TimePoint refresh_status(TimePoint now) {
+    if (!refresh_timer_.restart_if_due(now)) return refresh_timer_.get_deadline();
+    const ReceiverStatus status = get_transfer_statuses(now);
+    status_file_.save_in_background(status, executors_.background);
+    std::vector<std::array<std::string, 3>> states;
+    for (const TransferStatus& transfer : status.transfers) {
+      states.push_back({transfer.name, transfer.version, transfer.state});
+    }
+    if (std::exchange(transfer_states_, states) != states) hook_runner_.request_scan();
+    return kInfiniteFuture;
+  }
+
+  ReceiverStatus get_transfer_statuses(TimePoint now) const {
+    ReceiverStatus status{.name = options_.name, .running = true};
+    for (const TransferSnapshot& snapshot : node_.get_snapshots(now)) {
+      status.transfers.push_back(convert_snapshot(snapshot));
+    }
+    return status;
+  }
+
+  std::map<std::string, ControlHandler> create_control_handlers() {
+    const auto handle_status = [this](const ControlRequest&, const ControlResponder& respond) {
+      const TimePoint now = TimePoint::clock::now();
+      ReceiverStatus status = get_transfer_statuses(now);
+      status.warnings = runtime_.get_warnings(now);
+      status.counters = runtime_.get_counters();
+      respond(format_json(status));
+    };
+    const auto handle_damage_check = [this](const ControlRequest&, const ControlResponder& respond) {
+      disk_store_.check_damage_marks();
+      respond(kEmptyControlReply);
+    };
+    return {{"status", handle_status}, {"check_damage", handle_damage_check}};
+  }
+
+  /// The server's thread is a client of the control socket, so it shares no state with the network thread.
+  std::unique_ptr<HttpServer> start_metrics_server() const {
+    const std::optional<Address> address = resolve_address_option("--metrics", options_.metrics_address);
+    if (!address) return nullptr;
+    const auto produce_metrics = [directory = options_.data_directory] {
+      const ReceiverStatus status = get_receiver_status(directory);
+      if (!status.running) throw Error("the network thread does not answer");
+      return format_metrics(status);
+    };
+    return std::make_unique<HttpServer>(*address,
+                                        std::vector<HttpResource>{{"/metrics", kMetricsContentType, produce_metrics}});
+  }
+
+  const ReceiverOptions options_;
+  const std::vector<ReceiverKey> keys_;
+  StopEvent stop_event_;
+  StatusFile status_file_;
+  NodeRuntime runtime_;
+  Executors executors_;
+  DiskReplicaStore disk_store_;
+  KeyedReplicaStore keyed_store_;
+  HookRunner hook_runner_;
+  std::unique_ptr<HttpServer> metrics_server_;
+  ControlServer control_server_;
+  ReceiverNode node_;  ///< Constructed last, because it submits the first jobs.
+  IntervalTimer refresh_timer_{kRefreshInterval};
+  IntervalTimer damage_check_timer_{kDamageCheckInterval};
+  IntervalTimer watchdog_timer_{options_.watchdog_interval};
+  std::vector<std::array<std::string, 3>> transfer_states_;  ///< Name, version and state at the latest refresh.
+};
+
+Receiver::Receiver(ReceiverOptions options) : implementation_(std::make_unique<Implementation>(std::move(options))) {}
+Receiver::~Receiver() = default;
+void Receiver::run() { implementation_->run(); }
+void Receiver::stop() { implementation_->stop(); }
+
+}  // namespace treecast

@@ -1,0 +1,69 @@
+#include "runtime/receiver/status_file.h"
+
+#include "runtime/json_codec.h"
+#include "runtime/log.h"
+#include "runtime/node/counter_table.h"
+#include "storage/fs/file_operations.h"
+#include "treecast/error.h"
+
+namespace treecast {
+namespace {
+
+constexpr char kFileName[] = "receiver.status";
+
+std::string format_stored_status(const ReceiverStatus& status) {
+  ReceiverStatus stored{.name = status.name};
+  for (const TransferStatus& transfer : status.transfers) {
+    stored.transfers.push_back({.kind = transfer.kind,
+                                .name = transfer.name,
+                                .version = transfer.version,
+                                .state = transfer.state == "receiving" ? "lost_contact" : transfer.state,
+                                .durable_offset = transfer.durable_offset,
+                                .reused_bytes = transfer.reused_bytes,
+                                .ejection_reason = transfer.ejection_reason,
+                                .detail = transfer.detail});
+  }
+  return format_json(stored);
+}
+
+}  // namespace
+
+StatusFile::StatusFile(FileSystem& file_system, const Path& data_directory) {
+  create_directories(file_system, data_directory);
+  file_ = file_system.open_file(data_directory / kFileName, OpenMode::kWrite);
+  if (!file_->try_lock(LockMode::kExclusive)) {
+    throw UsageError("--data-dir " + data_directory.string() + " is locked by another receiver");
+  }
+}
+
+void StatusFile::save_in_background(const ReceiverStatus& status, Executor& executor) {
+  if (is_write_pending_) return;
+  const std::string text = format_stored_status(status);
+  if (text == saved_text_) return;
+  saved_text_ = text;
+  is_write_pending_ = true;
+  executor.submit([this, text] { write_text(text); }, [this] { is_write_pending_ = false; });
+}
+
+void StatusFile::save(const ReceiverStatus& status) { write_text(format_stored_status(status)); }
+
+void StatusFile::write_text(const std::string& text) {
+  try {
+    file_->write(0, wrap_record(as_bytes(text)));
+  } catch (const Error& error) {
+    write_log(LogSeverity::kDebug, error.what());  // The replicas report a failing disk.
+  }
+}
+
+std::optional<ReceiverStatus> load_stored_status(FileSystem& file_system, const Path& data_directory) {
+  const std::optional<Bytes> contents = read_file(file_system, data_directory / kFileName);
+  if (!contents) return std::nullopt;
+  const std::optional<ByteView> body = unwrap_record(*contents);
+  ReceiverStatus status =
+      body ? parse_receiver_status(as_text(*body))
+           : ReceiverStatus{.warnings = {"the stored status is incomplete; start the receiver to rebuild it"}};
+  status.counters = collect_counters({}, {}, {});
+  return status;
+}
+
+}  // namespace treecast

@@ -1,0 +1,147 @@
+#include "runtime/sender/send_configuration.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include "base/units.h"
+#include "net/route.h"
+#include "runtime/input_file.h"
+#include "runtime/node/network_options.h"
+#include "topology/roster_csv.h"
+#include "treecast/state_directory.h"
+
+namespace treecast {
+namespace {
+
+void require_range(std::string_view option_name, double value, double minimum, double maximum) {
+  if (value >= minimum && value <= maximum) return;
+  throw UsageError(fmt::format("{} is {}, but must be between {} and {}", option_name, value, minimum, maximum));
+}
+
+Duration validate_duration(std::string_view option_name, Duration duration) {
+  constexpr Duration kMaxDuration = std::chrono::days(30);
+  if (duration >= 1ms && duration <= kMaxDuration) return duration;
+  throw UsageError(fmt::format("{} is {}, but must be between 1ms and {}", option_name, format_duration(duration),
+                               format_duration(kMaxDuration)));
+}
+
+Rate resolve_rate_cap(std::string_view option_name, std::optional<uint64_t> bits_per_second) {
+  if (bits_per_second == 0) throw UsageError(fmt::format("{} must be above 0", option_name));
+  return bits_per_second ? std::min(Rate{*bits_per_second}, kUnlimitedRate) : kUnlimitedRate;
+}
+
+/// Prefers a route that leaves the machine, because every member must be able to reach its source address.
+Route find_roster_route(const Roster& roster) {
+  std::optional<Route> selected;
+  for (const Member& member : roster.members) {
+    if (selected && is_loopback_address(member.address)) continue;
+    const std::optional<Route> route = find_route(member.address);
+    if (!route) continue;
+    selected = route;
+    if (!is_loopback_address(member.address) && route->local_address.ip != member.address.ip) break;
+  }
+  if (!selected) throw Error("this host has no route to any address in the roster");
+  return *selected;
+}
+
+uint32_t resolve_sender_site(const SenderOptions& options, const Roster& roster, const Address& sender_address) {
+  if (options.site.empty()) return infer_sender_site(roster, sender_address);
+  const auto site = std::ranges::find(roster.site_names, options.site);
+  if (site == roster.site_names.end()) {
+    throw UsageError(fmt::format("--site '{}' is not in the roster, whose sites are '{}'", options.site,
+                                 fmt::join(roster.site_names, "', '")));
+  }
+  return static_cast<uint32_t>(site - roster.site_names.begin());
+}
+
+Group resolve_group(const SenderOptions& options) {
+  require_range("--ttl", options.ttl, 1, 255);
+  const std::optional<Address> address = resolve_address_option("--multicast", options.multicast_group);
+  if (!address) {
+    if (options.is_source_specific) throw UsageError("--source-specific requires --multicast");
+    return {.kind = options.fanout_address.empty() ? GroupKind::kNone : GroupKind::kFanout};
+  }
+  if (!options.fanout_address.empty()) throw UsageError("--multicast excludes --fanout");
+  if (!is_multicast_address(*address) || address->port == 0) {
+    throw UsageError("--multicast " + address->to_string() + " is not a multicast group with a port");
+  }
+  return {options.is_source_specific ? GroupKind::kSourceSpecificMulticast : GroupKind::kMulticast, *address,
+          static_cast<uint8_t>(options.ttl)};
+}
+
+Announcement build_announcement(const SenderOptions& options, const Address& listen_address, const Route& route) {
+  require_range("--dscp", options.dscp, 0, 63);
+  if (options.mtu) require_range("--mtu", *options.mtu, kMinPacketSize, kMaxPacketSize);
+  Announcement announcement{
+      .sender_address = is_wildcard_address(listen_address) ? route.local_address : listen_address,
+      .group = resolve_group(options),
+      .dscp = static_cast<uint8_t>(options.dscp),
+      .max_packet_size = options.mtu.value_or(std::clamp(route.mtu, kMinPacketSize, kMaxPacketSize)),
+      .max_rate = resolve_rate_cap("--max-rate", options.max_rate),
+      .max_site_rate = resolve_rate_cap("--max-site-rate", options.max_site_rate),
+      .catch_up_rate = resolve_rate_cap("--catch-up-rate", options.catch_up_rate),
+      .min_rate = {options.min_rate.value_or(0)},
+      .rate_window_ms = static_cast<uint32_t>(validate_duration("--rate-window", options.rate_window) / 1ms)};
+  announcement.run_size = compute_run_size(announcement.max_packet_size, announcement.sender_address.get_header_size());
+  if (announcement.min_rate > std::min(announcement.max_rate, announcement.max_site_rate)) {
+    throw UsageError("--min-rate " + format_rate(announcement.min_rate) + " is above --max-rate or --max-site-rate");
+  }
+  if (!options.multicast_group.empty() &&
+      announcement.group.address.is_ipv4() != announcement.sender_address.is_ipv4()) {
+    throw UsageError(fmt::format("--multicast {} and the sender's address {} are of different IP versions",
+                                 options.multicast_group, announcement.sender_address.format_ip()));
+  }
+  return announcement;
+}
+
+SenderPolicy build_policy(const SenderOptions& options, size_t member_count) {
+  constexpr double kRoundingMargin = 1e-9;  // 29% of 100 is 28.999... in binary floating point.
+  require_range("--max-ejected", options.max_ejected_fraction * 100, 0, 100);
+  if (options.deadline) validate_duration("--deadline", *options.deadline);
+  const double fraction_count = options.max_ejected_fraction * static_cast<double>(member_count) + kRoundingMargin;
+  return {.eject_after = validate_duration("--eject-after", options.eject_after),
+          .max_ejected_count = options.max_ejected_count.value_or(static_cast<uint32_t>(fraction_count)),
+          .deadline = options.deadline,
+          .ejects_buffer_laggards = !options.min_rate};
+}
+
+/// Finds an unusable path before the send, and not after it.
+std::filesystem::path resolve_report_file(const std::filesystem::path& report_file) {
+  if (report_file.empty()) return {};
+  std::error_code error;
+  std::filesystem::path path = weakly_canonical(absolute(report_file), error);
+  if (!error && access(path.parent_path().c_str(), W_OK) < 0) error.assign(errno, std::generic_category());
+  if (error) throw UsageError(fmt::format("cannot write --report {}: {}", report_file.string(), error.message()));
+  if (!path.has_filename() || (exists(path) && !is_regular_file(path))) {
+    throw UsageError(fmt::format("--report {} is not a regular file", report_file.string()));
+  }
+  return path;
+}
+
+}  // namespace
+
+SendConfiguration resolve_send_configuration(const SenderOptions& options) {
+  require_range("--stripes", options.stripe_count, 1, kMaxStripeCount);
+  const SenderKey key = parse_input_file("--key", options.key_file, parse_sender_keys).front();
+  Roster roster =
+      parse_input_file("--roster", options.roster_file, [](std::string_view text) { return parse_roster_csv(text); });
+  const Route route = find_roster_route(roster);
+  const Address listen_address =
+      resolve_address_option("--listen", options.listen_address, 0).value_or(route.local_address);
+  const Announcement announcement = build_announcement(options, listen_address, route);
+  const SenderPolicy policy = build_policy(options, roster.members.size());
+  const PlanParameters plan{options.stripe_count, options.max_children,
+                            resolve_sender_site(options, roster, announcement.sender_address)};
+  return {
+      .key = key,
+      .topology = build_topology(std::move(roster), plan),
+      .plan = plan,
+      .endpoint = {listen_address, options.interface_name, resolve_address_option("--fanout", options.fanout_address)},
+      .metrics_address = resolve_address_option("--metrics", options.metrics_address),
+      .announcement = announcement,
+      .policy = policy,
+      .state_directory = options.state_directory.empty() ? get_default_state_directory() : options.state_directory,
+      .report_file = resolve_report_file(options.report_file)};
+}
+
+}  // namespace treecast

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "crypto/keys.h"
+#include "fanout/endpoint.h"
+#include "protocol/sender/sender_policy.h"
+#include "treecast/sender.h"
+
+namespace treecast {
+
+/// SenderOptions after validation, with files read and defaults resolved.
+struct SendConfiguration {
+  SenderKey key;
+  std::shared_ptr<const Topology> topology;
+  PlanParameters plan;
+  EndpointOptions endpoint;
+  std::optional<Address> metrics_address;
+  Announcement announcement;  ///< Lacks the transfer, the generation and the port of sender_address.
+  SenderPolicy policy;
+  std::filesystem::path state_directory;
+  std::filesystem::path report_file;  ///< Empty for none.
+};
+
+/// Blocks, and changes nothing. Throws UsageError, or Error if there is no route to the roster.
+SendConfiguration resolve_send_configuration(const SenderOptions& options);
+
+}  // namespace treecast

@@ -1,0 +1,166 @@
+#include "runtime/sender/send_run.h"
+
+#include <fmt/format.h>
+
+#include "runtime/log.h"
+#include "runtime/naming.h"
+#include "runtime/node/network_options.h"
+#include "storage/fs/file_operations.h"
+#include "storage/fs/posix_file_system.h"
+
+namespace treecast {
+namespace {
+
+constexpr mode_t kControlSocketMode = 0600;
+
+}  // namespace
+
+SendRun::SendRun(const SenderOptions& options, TransferKind kind, const std::string& name,
+                 const InputFactory& open_input)
+    : configuration_(resolve_send_configuration(options)),
+      signer_(configuration_.key.signing_seed),
+      archive_(configuration_.state_directory, kind, name),
+      runtime_(configuration_.endpoint, {derive_receiver_key(configuration_.key)}, *this),
+      http_server_(start_sender_http_server(configuration_, archive_.get_directory())),
+      input_(open_input({runtime_.get_loop(), archive_, runtime_.get_workers().get_executors(),
+                         configuration_.topology->roster, configuration_.plan, signer_})),
+      control_server_(runtime_.get_loop(), archive_.get_directory(), kControlSocketMode,
+                      {{"status", std::bind_front(&SendRun::handle_status_request, this)},
+                       {"cancel", std::bind_front(&SendRun::handle_cancel_request, this)},
+                       {"eject", std::bind_front(&SendRun::handle_eject_request, this)}}),
+      status_worker_(runtime_.get_loop(), "status"),
+      observer_(runtime_.get_loop(), options),
+      announcement_(configuration_.announcement) {
+  announcement_.transfer = input_->get_identity();
+  announcement_.sender_address.port = runtime_.get_local_address().port;
+  // The wall clock puts a sender that has lost its state above its earlier generations.
+  start_session(static_cast<uint64_t>(start_wall_time_.time_since_epoch() / 1us));
+}
+
+SendReport SendRun::run(const StopEvent& stop_event) {
+  const TransferIdentity& transfer = announcement_.transfer;
+  write_log(LogSeverity::kInfo,
+            fmt::format("{} {} {}{} from {} to {} members through {}, in packets of up to {} bytes",
+                        input_->is_resumed() ? "resuming" : "sending", get_kind_name(transfer.kind), transfer.name,
+                        transfer.version.empty() ? "" : " version " + transfer.version,
+                        announcement_.sender_address.to_string(), configuration_.topology->roster.members.size(),
+                        describe_data_path(announcement_, configuration_.endpoint), announcement_.max_packet_size));
+  const Verdict verdict = run_sessions(stop_event);
+  runtime_.get_workers().stop();
+  record_conditions();
+
+  SendSnapshot snapshot = take_snapshot();
+  snapshot.verdict = verdict;
+  observer_.report_progress(snapshot);
+  SendReport report = build_send_report(snapshot, condition_history_);
+  report.files = input_->list_files();
+  const std::string report_text = format_json(report) + "\n";
+  archive_.end_run(report.result, is_cancelled_, report_text, build_send_status(snapshot));
+  if (!configuration_.report_file.empty()) {
+    replace_file(get_posix_file_system(), configuration_.report_file, as_bytes(report_text));
+  }
+  observer_.wait_until_idle();
+  return report;
+}
+
+void SendRun::handle_message(const Message& message, const Address& source_address, TimePoint now) {
+  session_->handle_message(message, source_address, now);
+}
+
+void SendRun::start_session(uint64_t generation_floor) {
+  announcement_.generation = archive_.begin_run(generation_floor);
+  session_.emplace(runtime_.get_environment(),
+                   SenderSession::Inputs{announcement_, configuration_.policy, configuration_.topology, signer_,
+                                         input_->get_source(), input_->get_journal()},
+                   TimePoint::clock::now());
+}
+
+Verdict SendRun::run_sessions(const StopEvent& stop_event) {
+  std::string failure = announcement_.transfer.kind == TransferKind::kDataset
+                            ? "interrupted; the same command resumes the send"
+                            : "interrupted; resume with --input-offset, at most the spooled offset that `status` shows";
+  try {
+    runtime_.run_until(stop_event, std::bind_front(&SendRun::poll, this));
+    if (const std::optional<uint64_t> generation = session_->get_blocking_generation()) {
+      write_log(LogSeverity::kInfo, fmt::format("receivers hold generation {}; retrying above it", *generation));
+      start_session(*generation + 1);
+      runtime_.run_until(stop_event, std::bind_front(&SendRun::poll, this));
+    }
+  } catch (const Error& error) {
+    failure = error.what();
+  }
+  return session_->get_verdict().value_or(Verdict{.failure = failure, .time = TimePoint::clock::now()});
+}
+
+std::optional<TimePoint> SendRun::poll(TimePoint now) {
+  // The input follows the session, whose release of data makes room in a stream's buffer.
+  const TimePoint deadline = std::min({session_->poll(now), input_->poll(now), control_server_.poll(now)});
+  if (progress_timer_.restart_if_due(now)) {
+    record_conditions();
+    if (observer_.is_ready_for_progress()) observer_.report_progress(take_snapshot());
+  }
+  report_events(now);
+  if (session_->is_finished()) return std::nullopt;
+  return std::min(deadline, progress_timer_.get_deadline());
+}
+
+void SendRun::report_events(TimePoint now) {
+  constexpr std::array kEventNames{"joined", "restarted", "published", "ejected", "readmitted"};
+  for (const MemberEvent& event : session_->take_events()) {
+    const std::optional<Notice>& notice = session_->get_members()[event.member].notice;
+    const bool has_reason = event.kind == MemberEvent::Kind::kEjected && notice;
+    observer_.report_event({.time = format_timestamp(std::chrono::system_clock::now()),
+                            .event = kEventNames.at(static_cast<size_t>(event.kind)),
+                            .dataset = announcement_.transfer.name,
+                            .version = announcement_.transfer.version,
+                            .member = get_member_name(configuration_.topology->roster, event.member),
+                            .reason = has_reason ? get_reason_name(notice->reason) : std::nullopt,
+                            .elapsed_s = to_seconds(now - start_time_)});
+  }
+}
+
+void SendRun::record_conditions() {
+  const SessionProgress progress = session_->get_progress();
+  for (const ConditionSet& set : progress.conditions) condition_history_[set.condition].insert_all(set.members);
+}
+
+SendSnapshot SendRun::take_snapshot() const {
+  SendSnapshot snapshot{.transfer = announcement_.transfer,
+                        .topology = configuration_.topology,
+                        .start_time = start_time_,
+                        .start_wall_time = start_wall_time_,
+                        .time = TimePoint::clock::now(),
+                        .content_size = input_->get_content_size(),
+                        .checksum = input_->get_source().get_status().final_digest,
+                        .verdict = session_->get_verdict(),
+                        .progress = session_->get_progress(),
+                        .members = session_->get_members(),
+                        .counters = runtime_.get_counters()};
+  snapshot.convert_offsets(std::bind_front(&SendInput::get_content_offset, input_.get()));
+  return snapshot;
+}
+
+void SendRun::handle_status_request(const ControlRequest&, const ControlResponder& respond) {
+  const auto reply = std::make_shared<std::string>();
+  status_worker_.submit([reply, snapshot = take_snapshot()] { *reply = format_json(build_send_status(snapshot)); },
+                        [reply, respond] { respond(std::move(*reply)); });
+}
+
+void SendRun::handle_cancel_request(const ControlRequest&, const ControlResponder& respond) {
+  if (session_->get_verdict()) throw Error("the send has already reached its verdict");
+  session_->cancel(TimePoint::clock::now());
+  is_cancelled_ = true;
+  respond(kEmptyControlReply);
+}
+
+void SendRun::handle_eject_request(const ControlRequest& request, const ControlResponder& respond) {
+  if (session_->get_verdict()) throw Error("the send has already reached its verdict");
+  const std::optional<MemberIndex> member = configuration_.topology->roster.find_member(request.member);
+  if (!member) throw Error(fmt::format("'{}' is not in the roster", request.member));
+  if (!session_->eject_member(*member)) {
+    throw Error(fmt::format("'{}' is already ejected, or its ejection would exceed --max-ejected", request.member));
+  }
+  respond(kEmptyControlReply);
+}
+
+}  // namespace treecast

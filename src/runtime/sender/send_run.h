@@ -1,0 +1,57 @@
+#pragma once
+
+#include "protocol/sender/sender_session.h"
+#include "runtime/control/control_server.h"
+#include "runtime/node/node_runtime.h"
+#include "runtime/sender/send_input.h"
+#include "runtime/sender/send_observer.h"
+#include "runtime/sender/sender_http_server.h"
+
+namespace treecast {
+
+/// One run of `send` or `stream`: joins a SenderSession to the network, the input and the state directory.
+class SendRun final : private PacketSink {
+ public:
+  using InputFactory = std::function<std::unique_ptr<SendInput>(const InputContext&)>;
+
+  /// Locks the state and opens the input. `options` must outlive this object. Throws UsageError or Error.
+  SendRun(const SenderOptions& options, TransferKind kind, const std::string& name, const InputFactory& open_input);
+  ~SendRun() override { runtime_.get_workers().stop(); }
+
+  /// Sends until the verdict or `stop_event`, and stores the report. Call once.
+  SendReport run(const StopEvent& stop_event);
+
+ private:
+  void handle_message(const Message& message, const Address& source_address, TimePoint now) override;
+  void handle_data(const DataHeader&, ByteView, TimePoint) override {}
+
+  void start_session(uint64_t generation_floor);
+  Verdict run_sessions(const StopEvent& stop_event);
+  std::optional<TimePoint> poll(TimePoint now);
+  void report_events(TimePoint now);
+  void record_conditions();
+  SendSnapshot take_snapshot() const;
+
+  void handle_status_request(const ControlRequest& request, const ControlResponder& respond);
+  void handle_cancel_request(const ControlRequest& request, const ControlResponder& respond);
+  void handle_eject_request(const ControlRequest& request, const ControlResponder& respond);
+
+  const TimePoint start_time_ = TimePoint::clock::now();
+  const std::chrono::system_clock::time_point start_wall_time_ = std::chrono::system_clock::now();
+  const SendConfiguration configuration_;
+  const Signer signer_;
+  SendArchive archive_;
+  NodeRuntime runtime_;
+  std::unique_ptr<HttpServer> http_server_;
+  std::unique_ptr<SendInput> input_;
+  ControlServer control_server_;
+  WorkerThread status_worker_;  ///< Formats status replies, whose size grows with the roster.
+  SendObserver observer_;
+  Announcement announcement_;
+  std::optional<SenderSession> session_;
+  ConditionHistory condition_history_;
+  IntervalTimer progress_timer_{200ms};
+  bool is_cancelled_ = false;
+};
+
+}  // namespace treecast

@@ -1,0 +1,25 @@
+#include "treecast/sender.h"
+
+#include "runtime/sender/send_run.h"
+
+namespace treecast {
+
+struct Sender::Implementation {
+  SenderOptions options;
+  StopEvent stop_event;
+
+  SendReport send(TransferKind kind, const std::string& name, const SendRun::InputFactory& open_input) const {
+    return SendRun(options, kind, name, open_input).run(stop_event);
+  }
+};
+
+Sender::Sender(SenderOptions options) : implementation_(new Implementation{std::move(options)}) {}
+Sender::~Sender() = default;
+
+SendReport Sender::send_dataset(const DatasetInput& input) {
+  return implementation_->send(TransferKind::kDataset, input.name, std::bind_front(open_dataset_input, input));
+}
+
+void Sender::stop() { implementation_->stop_event.set(); }
+
+}  // namespace treecast
