@@ -18,7 +18,7 @@ Bytes FrameBuilder::build_frames(FrameKind kind, ByteView payload, LogPosition& 
     const Bytes header_bytes = sign_frame_header(header, transfer_id, signer);
     frames.insert(frames.end(), header_bytes.begin(), header_bytes.end());
     frames.insert(frames.end(), part.begin(), part.end());
-    position = {header.get_log_end(), header.get_content_end()};
+    position = get_end_position(header);
   }
   return frames;
 }

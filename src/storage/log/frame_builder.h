@@ -9,9 +9,14 @@ struct LogPosition {
   Offset log_offset = 0;
   uint64_t content_offset = 0;
 
-  bool operator==(const LogPosition&) const = default;
+  auto operator<=>(const LogPosition&) const = default;
   void visit_fields(auto& visit) { visit(Fixed{log_offset}, Fixed{content_offset}); }
 };
+
+inline LogPosition get_begin_position(const FrameHeader& header) { return {header.log_offset, header.content_offset}; }
+inline LogPosition get_end_position(const FrameHeader& header) {
+  return {header.get_log_end(), header.get_content_end()};
+}
 
 /// Returns a lower bound on the content bytes below `log_offset`, which is at or above `begin`. Exact within a frame
 /// that extends from `begin` to `end`.

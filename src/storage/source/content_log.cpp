@@ -19,7 +19,7 @@ ContentLog::ContentLog(FileSystem& file_system, const SourceTree& tree, const Pa
 
 Bytes ContentLog::append_header(const FrameHeader& header) {
   Bytes bytes = sign_frame_header(header, builder_.transfer_id, builder_.signer);
-  const uint64_t file_offset = get_header_file_offset({header.log_offset, header.content_offset});
+  const uint64_t file_offset = get_header_file_offset(get_begin_position(header));
   const Bytes stored_bytes = read_header_bytes(*header_file_, file_offset);
   if (stored_bytes != bytes && !stored_bytes.empty()) {
     // The signature distinguishes a changed source from a torn write.
@@ -29,7 +29,7 @@ Bytes ContentLog::append_header(const FrameHeader& header) {
   }
   if (stored_bytes != bytes) header_file_->write(file_offset, bytes);
   const std::lock_guard lock(boundaries_mutex_);
-  boundaries_.push_back({header.get_log_end(), header.get_content_end()});
+  boundaries_.push_back(get_end_position(header));
   return bytes;
 }
 
@@ -38,7 +38,7 @@ void ContentLog::read(Offset offset, MutableByteView output) {
     const auto [frame_begin, frame_end] = find_frame(next_offset);
     const Bytes header_bytes = read_header_bytes(*header_file_, get_header_file_offset(frame_begin));
     const std::optional<FrameHeader> header = decode_frame_header(header_bytes);
-    if (!header || LogPosition{header->get_log_end(), header->get_content_end()} != frame_end) {
+    if (!header || get_end_position(*header) != frame_end) {
       throw Error(fmt::format("{:?} is damaged at log offset {}", header_path_.string(), frame_begin.log_offset));
     }
     copy_overlap(header->log_offset, header_bytes, offset, output);

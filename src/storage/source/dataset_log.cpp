@@ -62,7 +62,7 @@ void DatasetLog::read_next_frame(ContentFrame& frame) {
   const ByteView payload = ByteView(read_buffer_).first(frame.header.get_payload_size());
   frame.bytes.resize(frame.header.get_header_size());
   frame.bytes.insert(frame.bytes.end(), payload.begin(), payload.end());
-  read_position_ = {frame.header.get_log_end(), frame.header.get_content_end()};
+  read_position_ = get_end_position(frame.header);
 }
 
 void DatasetLog::sign_frame(ContentFrame& frame) {

@@ -16,7 +16,8 @@ DatasetPipeline::DatasetPipeline(const SenderState& state, const TransferRequest
       log_(std::make_shared<DatasetLog>(state, request, std::move(tree))),
       cache_(
           executors_.read, max_payload_size_,
-          [log = log_](Offset offset, MutableByteView output) { log->read(offset, output); }, status_.error),
+          [log = log_](Offset offset, MutableByteView output) { log->read(offset, output); },
+          [this](Range, const std::string& message) { status_.error = message; }),
       is_content_read_(log_->get_manifest().get_content_size() == 0) {
   status_.produced_end = log_->get_content_begin();
   cache_.get_available().insert({0, status_.produced_end});

@@ -22,13 +22,10 @@ void copy_overlap(Offset input_offset, ByteView input, Offset output_offset, Mut
 }
 
 SourceCache::SourceCache(Executor& read_executor, uint32_t max_payload_size, ReadCache::Loader loader,
-                         std::optional<std::string>& error)
+                         ReadCache::ErrorHandler error_handler)
     : max_payload_size_(max_payload_size),
       read_cache_(read_executor, std::max(kReadCacheCapacity * max_payload_size_, kMinReadCacheCapacity),
-                  std::move(loader), [this, &error](Range range, const std::string& message) {
-                    // A load of bytes that were trimmed in the meantime may fail.
-                    if (!error && available_.contains(range)) error = message;
-                  }) {}
+                  std::move(loader), std::move(error_handler)) {}
 
 void SourceCache::append(Offset offset, Bytes bytes) {
   const Offset end = offset + bytes.size();

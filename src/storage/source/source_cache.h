@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <optional>
 
 #include "storage/replica/read_cache.h"
 
@@ -14,9 +13,8 @@ void copy_overlap(Offset input_offset, ByteView input, Offset output_offset, Mut
 /// loaded on demand. Its size is a fixed multiple of `max_payload_size`. Used on the event loop only.
 class SourceCache {
  public:
-  /// The first failure of `loader` is stored in `error`.
   SourceCache(Executor& read_executor, uint32_t max_payload_size, ReadCache::Loader loader,
-              std::optional<std::string>& error);
+              ReadCache::ErrorHandler error_handler);
 
   /// Makes the log bytes at `offset`, which follow those appended before, available. `loader` can read them too.
   void append(Offset offset, Bytes bytes);

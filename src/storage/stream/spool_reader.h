@@ -1,12 +1,9 @@
 #pragma once
 
-#include <filesystem>
-
-#include "wire/announcement.h"
+#include "protocol/log_store.h"
+#include "storage/stream/segment_cursor.h"
 
 namespace treecast {
-
-class FileSystem;
 
 enum class SpoolReadState : uint8_t {
   kData,      ///< `data` holds the next bytes.
@@ -14,6 +11,7 @@ enum class SpoolReadState : uint8_t {
   kNotBegun,  ///< The receiver has no stream of this name yet.
   kEnded,     ///< The stream ended normally and every byte was read. Final.
   kTrimmed,   ///< The bytes at the reader's offset were deleted. Final.
+  kDamaged,   ///< The next frame is damaged on disk. A running receiver fetches it again if a neighbour retains it.
   kEjected,   ///< Every stored byte was read and the receiver is ejected. Final only for kDataExpired.
   kReplaced,  ///< A new transfer of this name began, or the sender cancelled this one, before its end. Final.
 };
@@ -27,17 +25,39 @@ struct SpoolReadResult {
 /// Reads a stream from a receiver's data directory, in any process. Readers are independent of each other.
 class SpoolReader {
  public:
-  SpoolReader(FileSystem& file_system, const std::filesystem::path& data_directory, const std::string& name,
-              uint64_t content_offset);
+  /// Reads the transfer that is current at the first read() after the stream began, or else `transfer_id`, which may
+  /// be a replaced one.
+  SpoolReader(FileSystem& file_system, const Path& data_directory, const std::string& name, uint64_t content_offset,
+              std::optional<TransferId> transfer_id = std::nullopt);
 
   /// Returns the next verified bytes, at most one frame's, and never waits for more. Bytes count as read, which lets
-  /// the receiver trim them, at the call after the one that returned them. Throws Error on an I/O error or damage.
+  /// the receiver trim them, at the call after the one that returned them. Throws Error on an I/O error.
   SpoolReadResult read();
   /// The content offset of the next byte.
-  uint64_t get_offset() const;
-  /// The result of read() changes only when a file in this directory is created, modified or renamed. The directory
-  /// does not exist before the stream begins.
-  const std::filesystem::path& get_watch_directory() const;
+  uint64_t get_offset() const { return offset_; }
+  /// New data creates or modifies a file in this directory, which does not exist before the stream begins. An
+  /// ejection or a cancellation does not, so also call read() periodically.
+  const Path& get_watch_directory() const { return spool_directory_; }
+
+ private:
+  std::optional<StoredTransfer> load_current_transfer() const;
+  /// Returns kData or kEnded, or nullopt if the next frame is not readable.
+  std::optional<SpoolReadResult> read_frames();
+  bool seek_segment();
+  bool enter_next_segment();
+  SpoolReadResult get_end_result() const;
+  void create_mark(const Path& path) const;
+
+  FileSystem& file_system_;
+  Path data_directory_;
+  std::string name_;
+  Path spool_directory_;
+  uint64_t offset_;
+  std::optional<SpoolFiles> files_;
+  std::optional<SegmentCursor> cursor_;
+  Bytes frame_;
+  bool has_ended_ = false;
+  std::optional<uint64_t> reported_damage_offset_;
 };
 
 }  // namespace treecast

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <list>
+
+#include "storage/stream/spool_files.h"
+
+namespace treecast {
+
+/// The spools of a stream's earlier transfers at a receiver. They share the capacity with the current one, and their
+/// unread segments are never deleted. Blocks and throws Error.
+class ReplacedSpools {
+ public:
+  ReplacedSpools(const SpoolFiles& current, uint64_t capacity);
+
+  uint64_t get_size() const;
+  /// Deletes the oldest segment of one spool, if it was read, and returns false if there is no such segment.
+  bool trim_read_segment();
+
+ private:
+  struct ReplacedSpool {
+    SpoolFiles files;
+    std::list<LogPosition> segments;  ///< After the roster's.
+    Offset end = 0;
+  };
+
+  /// Charged for each spool, which bounds the number of short transfers that are kept.
+  uint64_t overhead_size_;
+  std::list<ReplacedSpool> spools_;
+};
+
+}  // namespace treecast

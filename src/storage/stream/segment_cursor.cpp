@@ -1,0 +1,45 @@
+#include "storage/stream/segment_cursor.h"
+
+#include "storage/log/header_file.h"
+#include "treecast/error.h"
+
+namespace treecast {
+
+std::optional<SegmentCursor> SegmentCursor::open(const SpoolFiles& files, LogPosition begin, LogPosition position) {
+  FileSystem& file_system = files.get_file_system();
+  const Path path = files.get_segment_path(begin);
+  if (!file_system.get_status(path)) return std::nullopt;
+  SegmentCursor cursor;
+  try {
+    cursor.file_ = file_system.open_file(path, OpenMode::kRead);
+  } catch (const Error&) {
+    if (file_system.get_status(path)) throw;
+    return std::nullopt;  // The receiver trimmed it in between.
+  }
+  cursor.begin_ = begin;
+  cursor.position_ = position;
+  return cursor;
+}
+
+std::optional<FrameHeader> SegmentCursor::read_header() const {
+  auto header = decode_frame_header(read_header_bytes(*file_, position_.log_offset - begin_.log_offset));
+  if (header && get_begin_position(*header) != position_) return std::nullopt;
+  // After the roster's segment, the only frame without content is the trailer, which ends its section.
+  if (header && header->kind != FrameKind::kContent && begin_.log_offset > 0 && !header->is_section_end) {
+    return std::nullopt;
+  }
+  return header;
+}
+
+bool SegmentCursor::read_frame(const FrameHeader& header, Bytes& frame) const {
+  frame.resize(header.get_log_end() - header.log_offset);
+  return file_->read(header.log_offset - begin_.log_offset, frame) == frame.size() &&
+         verify_frame_payload(header, ByteView(frame).subspan(header.get_header_size()));
+}
+
+bool SegmentCursor::is_unlinked(const SpoolFiles& files) const {
+  const std::optional<FileStatus> status = files.get_file_system().get_status(files.get_segment_path(begin_));
+  return !status || status->inode != file_->get_status().inode;
+}
+
+}  // namespace treecast

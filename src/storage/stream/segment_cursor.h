@@ -1,0 +1,30 @@
+#pragma once
+
+#include "storage/stream/spool_files.h"
+
+namespace treecast {
+
+/// Iterates over the frames of one segment file. Blocks and throws Error.
+class SegmentCursor {
+ public:
+  /// Opens the segment that starts at `begin`, at the frame boundary `position`. Returns nullopt if it does not exist.
+  static std::optional<SegmentCursor> open(const SpoolFiles& files, LogPosition begin, LogPosition position);
+
+  /// Reads the header at the cursor's position. Returns nullopt if it is incomplete, malformed or for another position.
+  std::optional<FrameHeader> read_header() const;
+  /// Reads the whole frame into `frame`, and returns false if it is incomplete or a chunk lacks its digest.
+  [[nodiscard]] bool read_frame(const FrameHeader& header, Bytes& frame) const;
+  void advance_past(const FrameHeader& header) { position_ = get_end_position(header); }
+
+  LogPosition get_begin() const { return begin_; }
+  LogPosition get_position() const { return position_; }
+  /// True if the open file was deleted or replaced.
+  bool is_unlinked(const SpoolFiles& files) const;
+
+ private:
+  std::unique_ptr<File> file_;
+  LogPosition begin_;
+  LogPosition position_;
+};
+
+}  // namespace treecast

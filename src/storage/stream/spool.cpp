@@ -1,0 +1,188 @@
+#include "storage/stream/spool.h"
+
+#include <utility>
+
+#include "storage/stream/segment_cursor.h"
+#include "treecast/error.h"
+
+namespace treecast {
+namespace {
+
+constexpr uint64_t kMaxSegmentSize = 64 * kMiB;
+constexpr uint64_t kMinSegmentCount = 8;
+
+/// True for one offset in 2,048. Ending segments there bounds the frames that a seek or a restart visits when frames
+/// are small, and, unlike a counter, gives the same segments when frames are written again after a crash.
+bool is_forced_boundary(Offset offset) { return (offset * 0x9e3779b97f4a7c15) >> 53 == 0; }
+
+}  // namespace
+
+Spool::Spool(SpoolFiles files, Offset roster_end, Verifier verifier, uint64_t capacity)
+    : files_(std::move(files)),
+      file_system_(files_.get_file_system()),
+      roster_end_(roster_end),
+      verifier_(std::move(verifier)),
+      segment_size_(std::clamp<uint64_t>(capacity / kMinSegmentCount, 1, kMaxSegmentSize)) {}
+
+void Spool::recover() {
+  SpoolCheckpoint checkpoint = files_.load_checkpoint();
+  checkpoint.retained_begin = std::max(checkpoint.retained_begin, LogPosition{roster_end_, 0});
+  file_system_.sync_directory(files_.get_directory());
+  std::deque<LogPosition> segments;
+  for (const LogPosition segment : files_.list_segments()) {
+    if (segment >= checkpoint.retained_begin) {
+      segments.push_back(segment);
+    } else if (segment.log_offset > 0) {
+      file_system_.remove(files_.get_segment_path(segment));
+    }
+  }
+  {
+    const std::lock_guard lock(mutex_);
+    checkpoint_ = checkpoint;
+    segments_ = std::move(segments);
+  }
+  open_file_.reset();
+  // After a failed sync, the page cache may hold frames that no later sync writes, so they are written again.
+  const LogPosition end = verify_frames(checkpoint.synced_end, [this](const FrameHeader& header, ByteView frame) {
+    write_pieces(header.log_offset, {&frame, 1});
+  });
+  truncate(end.log_offset);
+  sync(end);
+}
+
+LogPosition Spool::verify_frames(LogPosition position, const FrameVisitor& visit) const {
+  std::optional<SegmentCursor> cursor;
+  Bytes frame;
+  while (true) {
+    const LogPosition segment = find_segment(position.log_offset).first;
+    if (!cursor || cursor->get_begin() != segment) cursor = SegmentCursor::open(files_, segment, position);
+    const std::optional<FrameHeader> header = cursor ? cursor->read_header() : std::nullopt;
+    if (!header || !cursor->read_frame(*header, frame)) return position;
+    if (!verify_frame_header(frame, files_.get_transfer_id(), position.log_offset, verifier_)) return position;
+    visit(*header, frame);
+    cursor->advance_past(*header);
+    position = cursor->get_position();
+  }
+}
+
+// Durable, because a sender writes other frames at these offsets next, and the old ones must not reappear.
+void Spool::truncate(Offset end) {
+  end_ = end;
+  while (!segments_.empty() && segments_.back().log_offset > end) {
+    file_system_.remove(files_.get_segment_path(segments_.back()));
+    file_system_.sync_directory(files_.get_directory());
+    const std::lock_guard lock(mutex_);
+    segments_.pop_back();
+  }
+  const LogPosition segment = find_segment(end).first;
+  const Path path = files_.get_segment_path(segment);
+  if (file_system_.get_status(path).value_or(FileStatus{}).size <= end - segment.log_offset) return;
+  const std::unique_ptr<File> file = file_system_.open_file(path, OpenMode::kWrite);
+  file->resize(end - segment.log_offset);
+  file->sync();
+}
+
+void Spool::prepare_segment(LogPosition position) {
+  const Offset offset = position.log_offset;
+  if (offset < roster_end_) return;
+  const bool is_first = segments_.empty() || position < segments_.front();
+  if (!is_first) {
+    if (offset < end_ || position == segments_.back()) return;
+    if (offset - segments_.back().log_offset < segment_size_ && !is_forced_boundary(offset)) return;
+  }
+  file_system_.open_file(files_.get_segment_path(position), OpenMode::kWrite);
+  files_.save_checkpoint(get_checkpoint());
+  const std::lock_guard lock(mutex_);
+  segments_.insert(is_first ? segments_.begin() : segments_.end(), position);
+}
+
+void Spool::write(LogPosition position, std::span<const ByteView> pieces) {
+  const bool is_overwrite = position.log_offset < end_;
+  prepare_segment(position);
+  write_pieces(position.log_offset, pieces);
+  if (position.log_offset < roster_end_) file_system_.sync_directory(files_.get_directory());
+  if (!is_overwrite) return;
+  // recover() takes valid frames below synced_end for durable, so this one must become durable or invalid.
+  try {
+    open_file_->sync();
+  } catch (const Error&) {
+    open_file_->write(position.log_offset - open_segment_.log_offset, Bytes(kFramePrefixSize));
+    throw;
+  }
+}
+
+void Spool::write_pieces(Offset offset, std::span<const ByteView> pieces) {
+  const LogPosition segment = find_segment(offset).first;
+  if (!open_file_ || open_segment_ != segment) {
+    open_file_ = file_system_.open_file(files_.get_segment_path(segment), OpenMode::kWrite);
+    open_segment_ = segment;
+  }
+  for (const ByteView piece : pieces) {
+    open_file_->write(offset - segment.log_offset, piece);
+    offset += piece.size();
+  }
+  end_ = std::max(end_, offset);
+  const std::lock_guard lock(mutex_);
+  if (unsynced_files_.empty() || unsynced_files_.back() != open_file_) unsynced_files_.push_back(open_file_);
+}
+
+void Spool::sync(LogPosition end) {
+  std::unique_lock lock(mutex_);
+  const auto files = std::exchange(unsynced_files_, {});
+  end = std::max(end, checkpoint_.synced_end);
+  lock.unlock();
+  for (const std::shared_ptr<File>& file : files) file->sync();
+  files_.save_synced_end(end);
+  lock.lock();
+  checkpoint_.synced_end = end;
+}
+
+RangeSet Spool::read(Offset offset, MutableByteView output) const {
+  RangeSet missing;
+  while (!output.empty()) {
+    const auto [segment, segment_end] = find_segment(offset);
+    const MutableByteView part = output.first(std::min<uint64_t>(output.size(), segment_end - offset));
+    const Path path = files_.get_segment_path(segment);
+    size_t read_size = 0;
+    if (file_system_.get_status(path)) {
+      read_size = file_system_.open_file(path, OpenMode::kRead)->read(offset - segment.log_offset, part);
+    }
+    missing.insert({offset + read_size, offset + part.size()});
+    offset += part.size();
+    output = output.subspan(part.size());
+  }
+  return missing;
+}
+
+void Spool::raise_release_offset(Offset offset) {
+  const std::lock_guard lock(mutex_);
+  checkpoint_.release_offset = std::max(checkpoint_.release_offset, offset);
+}
+
+void Spool::trim(Offset offset) {
+  std::vector<LogPosition> trimmed_segments;
+  while (segments_.size() > 1 && segments_[1].log_offset <= offset) {
+    const std::lock_guard lock(mutex_);
+    trimmed_segments.push_back(segments_.front());
+    segments_.pop_front();
+    checkpoint_.retained_begin = segments_.front();
+  }
+  // The checkpoint comes first, so that recovery can tell a trimmed segment from a lost one.
+  files_.save_checkpoint(get_checkpoint());
+  for (const LogPosition segment : trimmed_segments) file_system_.remove(files_.get_segment_path(segment));
+}
+
+SpoolCheckpoint Spool::get_checkpoint() const {
+  const std::lock_guard lock(mutex_);
+  return checkpoint_;
+}
+
+std::pair<LogPosition, Offset> Spool::find_segment(Offset offset) const {
+  const std::lock_guard lock(mutex_);
+  const auto next = std::partition_point(segments_.begin(), segments_.end(),
+                                         [&](LogPosition segment) { return segment.log_offset <= offset; });
+  return {next == segments_.begin() ? LogPosition{} : *std::prev(next),
+          next == segments_.end() ? kMaxOffset : next->log_offset};
+}
+
+}  // namespace treecast

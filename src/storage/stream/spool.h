@@ -1,0 +1,71 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <mutex>
+
+#include "storage/stream/spool_files.h"
+
+namespace treecast {
+
+/// A stream's log on disk, at the sender or a receiver: segment files of whole frames. The roster has the first
+/// segment to itself, and is never trimmed.
+///
+/// Functions block and throw Error. One thread makes the changes; sync() and read() may run on others.
+class Spool {
+ public:
+  /// `capacity` is the size that the owner keeps the spool within, and determines the size of the segments.
+  Spool(SpoolFiles files, Offset roster_end, Verifier verifier, uint64_t capacity);
+
+  /// Loads the stored state, drops a torn tail and makes the rest durable. Call it first; it may be called again.
+  void recover();
+  using FrameVisitor = std::function<void(const FrameHeader& header, ByteView frame)>;
+  /// Passes the frames from `position` on to `visit`, up to the first missing or invalid one, and returns its position.
+  LogPosition verify_frames(LogPosition position, const FrameVisitor& visit) const;
+
+  /// Starts a new segment if the frame at `position` needs one, which lets the previous one be trimmed.
+  void prepare_segment(LogPosition position);
+  /// Appends the frames that start at `position`, or overwrites damaged ones.
+  void write(LogPosition position, std::span<const ByteView> pieces);
+  /// Makes the written frames durable. `end` is at or below the end of those written before the call.
+  void sync(LogPosition end);
+  /// Returns the ranges that are not stored.
+  RangeSet read(Offset offset, MutableByteView output) const;
+
+  /// The offset becomes durable with the next checkpoint.
+  void raise_release_offset(Offset offset);
+  /// Saves a checkpoint, and deletes the segments that end at or below `offset`, except the roster's and the last.
+  /// The frames below `offset` are synced.
+  void trim(Offset offset);
+
+  const SpoolFiles& get_files() const { return files_; }
+  SpoolCheckpoint get_checkpoint() const;
+  Offset get_roster_end() const { return roster_end_; }
+  Range get_trimmed() const { return {roster_end_, get_checkpoint().retained_begin.log_offset}; }
+  Offset get_end() const { return end_; }
+  uint64_t get_segment_size() const { return segment_size_; }
+  /// The first positions of the segments after the roster's.
+  const std::deque<LogPosition>& get_segments() const { return segments_; }
+
+ private:
+  /// The first position of the segment for `offset`, and the offset at which the next one starts.
+  std::pair<LogPosition, Offset> find_segment(Offset offset) const;
+  void write_pieces(Offset offset, std::span<const ByteView> pieces);
+  void truncate(Offset end);
+
+  const SpoolFiles files_;
+  FileSystem& file_system_;
+  const Offset roster_end_;
+  const Verifier verifier_;
+  const uint64_t segment_size_;
+  Offset end_ = 0;
+  std::shared_ptr<File> open_file_;
+  LogPosition open_segment_;
+
+  mutable std::mutex mutex_;  ///< Guards the members below, and is never held during I/O.
+  SpoolCheckpoint checkpoint_;
+  std::deque<LogPosition> segments_;
+  std::vector<std::shared_ptr<File>> unsynced_files_;
+};
+
+}  // namespace treecast

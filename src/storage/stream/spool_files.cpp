@@ -1,0 +1,102 @@
+#include "storage/stream/spool_files.h"
+
+#include <fmt/format.h>
+
+#include <cinttypes>
+#include <cstdio>
+
+#include "storage/fs/file_operations.h"
+
+namespace treecast {
+namespace {
+
+constexpr std::string_view kMarkDirectoryName = "marks";
+
+struct SegmentName {
+  TransferId transfer_id = 0;
+  LogPosition begin;
+};
+
+/// Sorted by transfer id and log offset.
+std::vector<SegmentName> list_segment_names(FileSystem& file_system, const Path& directory) {
+  std::vector<SegmentName> segments;
+  for (const std::string& name : file_system.list_directory(directory)) {
+    SegmentName segment;
+    const int field_count = std::sscanf(name.c_str(), "%16" SCNx64 ".segment.%16" SCNx64 ".%16" SCNx64,
+                                        &segment.transfer_id, &segment.begin.log_offset, &segment.begin.content_offset);
+    if (field_count == 3) segments.push_back(segment);
+  }
+  return segments;
+}
+
+}  // namespace
+
+Path SpoolFiles::get_segment_path(LogPosition begin) const {
+  return directory_ / format_file_name(fmt::format("segment.{:016x}.{:016x}", begin.log_offset, begin.content_offset));
+}
+
+std::vector<LogPosition> SpoolFiles::list_segments() const {
+  std::vector<LogPosition> segments;
+  for (const SegmentName& segment : list_segment_names(file_system_, directory_)) {
+    if (segment.transfer_id == transfer_id_) segments.push_back(segment.begin);
+  }
+  return segments;
+}
+
+std::vector<SpoolFiles> SpoolFiles::list_other_transfers() const {
+  std::vector<SpoolFiles> others;
+  for (const SegmentName& segment : list_segment_names(file_system_, directory_)) {
+    const bool is_listed = !others.empty() && others.back().transfer_id_ == segment.transfer_id;
+    if (segment.transfer_id != transfer_id_ && !is_listed) {
+      others.emplace_back(file_system_, directory_, segment.transfer_id);
+    }
+  }
+  return others;
+}
+
+void SpoolFiles::remove_all() const {
+  const std::string prefix = format_file_name("");
+  for (const Path& directory : {directory_ / kMarkDirectoryName, directory_}) {
+    for (const std::string& name : file_system_.list_directory(directory)) {
+      if (name.starts_with(prefix)) file_system_.remove(directory / name);
+    }
+  }
+}
+
+SpoolCheckpoint SpoolFiles::load_checkpoint() const {
+  auto checkpoint = load_record<SpoolCheckpoint>(file_system_, directory_ / format_file_name("checkpoint"))
+                        .value_or(SpoolCheckpoint{});
+  const auto synced_end = load_record<LogPosition>(file_system_, directory_ / format_file_name("synced"));
+  if (synced_end) checkpoint.synced_end = std::max(checkpoint.synced_end, *synced_end);
+  return checkpoint;
+}
+
+void SpoolFiles::save_checkpoint(const SpoolCheckpoint& checkpoint) const {
+  save_record(file_system_, directory_ / format_file_name("checkpoint"), checkpoint);
+}
+
+void SpoolFiles::save_synced_end(LogPosition synced_end) const {
+  const auto file = file_system_.open_file(directory_ / format_file_name("synced"), OpenMode::kWrite);
+  file->write(0, wrap_record(encode(synced_end)));
+}
+
+void SpoolFiles::create_mark_directory() const {
+  create_directories(file_system_, directory_ / kMarkDirectoryName);
+  file_system_.set_mode(directory_ / kMarkDirectoryName, 01777);
+}
+
+Path SpoolFiles::get_read_mark_path(Offset segment_end) const {
+  return directory_ / kMarkDirectoryName / format_file_name(fmt::format("read.{:016x}", segment_end));
+}
+
+Path SpoolFiles::get_damage_mark_path() const { return directory_ / kMarkDirectoryName / format_file_name("damaged"); }
+
+std::string SpoolFiles::format_file_name(std::string_view suffix) const {
+  return fmt::format("{:016x}.{}", transfer_id_, suffix);
+}
+
+Path get_spool_directory(const Path& data_directory, const std::string& name) {
+  return data_directory / "streams" / name;
+}
+
+}  // namespace treecast

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "storage/fs/file_system.h"
+#include "storage/log/frame_builder.h"
+
+namespace treecast {
+
+struct SpoolCheckpoint {
+  LogPosition retained_begin;  ///< The frames between the roster and this position are trimmed.
+  LogPosition synced_end;      ///< A lower bound on the end of the durable frames.
+  Offset release_offset = 0;
+
+  void visit_fields(auto& visit) { visit(retained_begin, synced_end, release_offset); }
+};
+
+/// The files of one transfer's spool, as its writer and the readers in other processes see them.
+/// docs/state-format.md has the layout. Functions block and throw Error.
+class SpoolFiles {
+ public:
+  SpoolFiles(FileSystem& file_system, Path directory, TransferId transfer_id)
+      : file_system_(file_system), directory_(std::move(directory)), transfer_id_(transfer_id) {}
+
+  FileSystem& get_file_system() const { return file_system_; }
+  const Path& get_directory() const { return directory_; }
+  TransferId get_transfer_id() const { return transfer_id_; }
+
+  Path get_segment_path(LogPosition begin) const;
+  /// The first position of each segment, in log order.
+  std::vector<LogPosition> list_segments() const;
+  /// The other transfers that have segments in the same directory.
+  std::vector<SpoolFiles> list_other_transfers() const;
+  void remove_all() const;
+
+  /// A missing or damaged checkpoint is all zeros.
+  SpoolCheckpoint load_checkpoint() const;
+  /// Durable, as are the directory's entries afterwards.
+  void save_checkpoint(const SpoolCheckpoint& checkpoint) const;
+  /// Raises the checkpoint's synced_end without a sync, so a power loss may lower it again.
+  void save_synced_end(LogPosition synced_end) const;
+
+  // Marks are empty files through which readers, of any user, inform the receiver.
+  void create_mark_directory() const;
+  /// Exists once a reader has read the segment that ends at `segment_end`.
+  Path get_read_mark_path(Offset segment_end) const;
+  Path get_damage_mark_path() const;
+
+ private:
+  std::string format_file_name(std::string_view suffix) const;
+
+  FileSystem& file_system_;
+  Path directory_;
+  TransferId transfer_id_;
+};
+
+/// The directory of a receiver's spools for the stream `name`.
+Path get_spool_directory(const Path& data_directory, const std::string& name);
+
+}  // namespace treecast

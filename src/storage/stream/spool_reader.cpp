@@ -1,0 +1,118 @@
+#include "storage/stream/spool_reader.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "storage/replica/transfer_records.h"
+#include "treecast/error.h"
+
+namespace treecast {
+
+SpoolReader::SpoolReader(FileSystem& file_system, const Path& data_directory, const std::string& name,
+                         uint64_t content_offset, std::optional<TransferId> transfer_id)
+    : file_system_(file_system),
+      data_directory_(data_directory),
+      name_(name),
+      spool_directory_(get_spool_directory(data_directory, name)),
+      offset_(content_offset) {
+  if (transfer_id) files_.emplace(file_system_, spool_directory_, *transfer_id);
+}
+
+SpoolReadResult SpoolReader::read() {
+  if (const auto result = cursor_ ? read_frames() : std::nullopt) return *result;
+
+  const std::optional<StoredTransfer> current = load_current_transfer();
+  if (!files_ && !current) return {SpoolReadState::kNotBegun};
+  if (!files_) files_.emplace(file_system_, spool_directory_, current->announcement.value.transfer.id);
+  const LogPosition synced_end = files_->load_checkpoint().synced_end;
+  // The state was loaded first, so every frame that was written before it is visible to this attempt.
+  if (cursor_ && cursor_->is_unlinked(*files_)) cursor_.reset();
+  if (const auto result = read_frames()) return *result;
+
+  const bool is_replaced = current && current->announcement.value.transfer.id != files_->get_transfer_id();
+  if (offset_ < synced_end.content_offset || (cursor_ && cursor_->get_position() < synced_end)) {
+    cursor_.reset();
+    const uint64_t retained_offset = files_->load_checkpoint().retained_begin.content_offset;
+    if (offset_ < retained_offset) return {SpoolReadState::kTrimmed};
+    // The attempt may have selected a segment that was then trimmed.
+    if (const auto result = read_frames()) return *result;
+    if (std::exchange(reported_damage_offset_, offset_) != offset_) create_mark(files_->get_damage_mark_path());
+    return {SpoolReadState::kDamaged};
+  }
+  if (!current) return {SpoolReadState::kNoData};
+  if (is_replaced || current->announcement.value.phase == TransferPhase::kCancelled) return {SpoolReadState::kReplaced};
+  const std::optional<EjectionReason> reason = current->notice ? current->notice->value.reason : std::nullopt;
+  return {.state = reason ? SpoolReadState::kEjected : SpoolReadState::kNoData, .ejection_reason = reason};
+}
+
+std::optional<StoredTransfer> SpoolReader::load_current_transfer() const {
+  // Also keeps TransferRecords from creating directories before the receiver has.
+  if (!file_system_.get_status(spool_directory_)) return std::nullopt;
+  for (const StoredTransfer& stored : TransferRecords(file_system_, data_directory_).load_all()) {
+    const TransferIdentity& transfer = stored.announcement.value.transfer;
+    if (transfer.kind == TransferKind::kStream && transfer.name == name_) return stored;
+  }
+  return std::nullopt;
+}
+
+std::optional<SpoolReadResult> SpoolReader::read_frames() {
+  if (!cursor_ && !seek_segment()) return std::nullopt;
+  while (!has_ended_) {
+    const std::optional<FrameHeader> header = cursor_->read_header();
+    if (!header && enter_next_segment()) continue;
+    if (!header) return std::nullopt;
+    const uint64_t unread_size = Range{offset_, header->get_content_end()}.size();
+    const bool is_trailer = header->kind == FrameKind::kTrailer;
+    if ((unread_size > 0 || is_trailer) && !cursor_->read_frame(*header, frame_)) return std::nullopt;
+    cursor_->advance_past(*header);
+    has_ended_ = is_trailer;
+    offset_ += unread_size;
+    if (unread_size > 0) return SpoolReadResult{SpoolReadState::kData, ByteView(frame_).last(unread_size)};
+  }
+  return get_end_result();
+}
+
+bool SpoolReader::seek_segment() {
+  // A segment that ends exactly at offset_ is preferred to the next one: an earlier reader may have stopped there
+  // without marking it.
+  std::optional<LogPosition> selected;
+  const LogPosition retained_begin = files_->load_checkpoint().retained_begin;
+  for (const LogPosition segment : files_->list_segments()) {
+    if (segment.log_offset == 0 || segment < retained_begin) continue;
+    if (segment.content_offset < offset_ || (!selected && segment.content_offset == offset_)) selected = segment;
+  }
+  if (selected) cursor_ = SegmentCursor::open(*files_, *selected, *selected);
+  return cursor_.has_value();
+}
+
+bool SpoolReader::enter_next_segment() {
+  const LogPosition position = cursor_->get_position();
+  if (position == cursor_->get_begin()) return false;
+  std::optional<SegmentCursor> next = SegmentCursor::open(*files_, position, position);
+  if (!next) return false;
+  if (!cursor_->is_unlinked(*files_)) create_mark(files_->get_read_mark_path(position.log_offset));
+  cursor_ = std::move(next);
+  return true;
+}
+
+SpoolReadResult SpoolReader::get_end_result() const {
+  const LogPosition end = cursor_->get_position();
+  if (offset_ > end.content_offset) {
+    throw Error(fmt::format("offset {} is beyond the end of stream {:?} at {}", offset_, name_, end.content_offset));
+  }
+  create_mark(files_->get_read_mark_path(end.log_offset));
+  return {SpoolReadState::kEnded};
+}
+
+void SpoolReader::create_mark(const Path& path) const {
+  try {
+    if (file_system_.get_status(path)) return;
+    file_system_.open_file(path, OpenMode::kWrite);
+    file_system_.sync_directory(path.parent_path());
+  } catch (const Error&) {
+    // A reader on a read-only mount still gets the data, which then counts as unread.
+  }
+}
+
+}  // namespace treecast

@@ -1,0 +1,175 @@
+#include "storage/stream/spool_source.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "crypto/sha256.h"
+#include "storage/log/trailer.h"
+#include "treecast/error.h"
+
+namespace treecast {
+namespace {
+
+/// Input after an idle period is committed at once; continuous input at most this often, unless it fills a frame.
+/// Each frame costs every receiver a signature check. See journal/stream-spool.md.
+constexpr Duration kMinCommitInterval = 10ms;
+constexpr Duration kMinTrimInterval = 1s;
+/// In frames: the input that collects during one slow sync.
+constexpr uint64_t kMaxPendingFrameCount = 8;
+/// At least ten minutes of commits for get_content_offset().
+constexpr size_t kMaxCommitEndCount = 65'536;
+
+Digest compute_stream_checksum(TransferId transfer_id, uint64_t content_size) {
+  Bytes input;
+  Encoder{input}(Fixed{transfer_id}, Fixed{content_size});
+  return compute_sha256(input);
+}
+
+ReadCache::Loader create_loader(const std::shared_ptr<const Spool>& spool) {
+  return [spool](Offset offset, MutableByteView output) {
+    if (spool->read(offset, output).empty()) return;
+    throw Error(
+        fmt::format("the spool in {:?} lacks log offset {}", spool->get_files().get_directory().string(), offset));
+  };
+}
+
+}  // namespace
+
+SpoolSource::SpoolSource(std::shared_ptr<Spool> spool, bool has_ended, const TransferRequest& request,
+                         const StreamRequest& stream)
+    : spool_(std::move(spool)),
+      executor_(request.executors.stream),
+      builder_{spool_->get_files().get_transfer_id(), request.signer, request.frame_parameters.max_payload_size},
+      buffer_size_(stream.buffer_size),
+      has_stored_trailer_(has_ended),
+      cache_(request.executors.read, builder_.max_payload_size, create_loader(spool_),
+             [this](Range range, const std::string& message) {
+               // A load fails harmlessly if its segment was trimmed in the meantime.
+               if (range.intersect(spool_->get_trimmed()).empty()) status_.error = message;
+             }),
+      input_offset_(stream.input_offset.value_or(0)) {
+  const SpoolCheckpoint checkpoint = spool_->get_checkpoint();
+  commit_ends_ = {checkpoint.retained_begin, checkpoint.synced_end};
+  status_.produced_end = checkpoint.synced_end.log_offset;
+  status_.release_offset = release_offset_ = checkpoint.release_offset;
+  cache_.get_available().insert({0, status_.produced_end});
+  cache_.get_available().erase(spool_->get_trimmed());
+  update_buffer_usage();
+}
+
+size_t SpoolSource::append(ByteView input) {
+  const size_t overlap_size = std::min<uint64_t>(input.size(), Range{input_offset_, get_spooled_offset()}.size());
+  input_offset_ += overlap_size;
+  input = input.subspan(overlap_size);
+  if (has_stored_trailer_ && !input.empty()) {
+    status_.error = fmt::format("the input continues beyond offset {}, where the resumed stream ended", input_offset_);
+  }
+  if (status_.error) return overlap_size;
+
+  const size_t size = std::min<uint64_t>({input.size(), Range{get_unreleased_size(), buffer_size_}.size(),
+                                          kMaxPendingFrameCount * builder_.max_payload_size - pending_input_.size()});
+  pending_input_.insert(pending_input_.end(), input.begin(), input.begin() + static_cast<ptrdiff_t>(size));
+  input_offset_ += size;
+  update_buffer_usage();
+  return overlap_size + size;
+}
+
+void SpoolSource::finish() {
+  is_input_finished_ = true;
+  if (status_.error) return;
+  if (input_offset_ < get_spooled_offset()) {
+    status_.error = fmt::format("the input ends at offset {}, below the spooled offset {}; check --input-offset",
+                                input_offset_, get_spooled_offset());
+  } else if (has_stored_trailer_) {
+    // Not earlier: a verdict before the end of the input would hide that the input is longer than the stream.
+    status_.final_digest = compute_stream_checksum(builder_.transfer_id, input_offset_);
+  }
+}
+
+void SpoolSource::release(Offset offset) {
+  release_offset_ = std::max(release_offset_, std::min(offset, status_.produced_end));
+  update_buffer_usage();
+}
+
+TimePoint SpoolSource::poll(TimePoint now) {
+  if (is_job_pending_ || status_.error) return kInfiniteFuture;
+  const uint64_t untrimmed_size = release_offset_ - status_.release_offset;
+  const TimePoint trim_deadline = untrimmed_size == 0 ? kInfiniteFuture : trim_time_ + kMinTrimInterval;
+  const TimePoint commit_deadline = pending_input_.empty() ? kInfiniteFuture : commit_time_ + kMinCommitInterval;
+  const bool needs_trailer = is_input_finished_ && !status_.final_digest;
+  if (now >= trim_deadline || untrimmed_size >= spool_->get_segment_size()) {
+    trim_time_ = now;
+    start_trim();
+  } else if (now >= commit_deadline || pending_input_.size() >= builder_.max_payload_size || needs_trailer) {
+    commit_time_ = now;
+    start_commit();
+  }
+  return is_job_pending_ ? kInfiniteFuture : std::min(trim_deadline, commit_deadline);
+}
+
+void SpoolSource::start_commit() {
+  is_job_pending_ = true;
+  const auto commit =
+      std::make_shared<Commit>(Commit{.content = std::exchange(pending_input_, {}), .position = commit_ends_.back()});
+  if (is_input_finished_) commit->checksum = compute_stream_checksum(builder_.transfer_id, input_offset_);
+  jobs_.submit(
+      executor_, [this, commit] { write_commit(*commit); }, [this, commit] { publish_commit(*commit); });
+}
+
+void SpoolSource::write_commit(Commit& commit) const {
+  const LogPosition begin = commit.position;
+  commit.frames = builder_.build_frames(FrameKind::kContent, commit.content, commit.position);
+  if (commit.checksum) {
+    // One frame whatever max_payload_size is, so that a crash cannot leave a part of the trailer.
+    const FrameBuilder trailer_builder{builder_.transfer_id, builder_.signer};
+    const Bytes trailer =
+        trailer_builder.build_frames(FrameKind::kTrailer, encode(Trailer{*commit.checksum}), commit.position);
+    commit.frames.insert(commit.frames.end(), trailer.begin(), trailer.end());
+  }
+  spool_->write(begin, std::array{ByteView(commit.frames)});
+  spool_->sync(commit.position);
+}
+
+void SpoolSource::publish_commit(Commit& commit) {
+  is_job_pending_ = false;
+  cache_.append(status_.produced_end, std::move(commit.frames));
+  status_.produced_end = commit.position.log_offset;
+  status_.final_digest = commit.checksum;
+  commit_ends_.push_back(commit.position);
+  if (commit_ends_.size() > kMaxCommitEndCount) commit_ends_.pop_front();
+  update_buffer_usage();
+}
+
+void SpoolSource::start_trim() {
+  is_job_pending_ = true;
+  jobs_.submit(
+      executor_,
+      [this, offset = release_offset_] {
+        spool_->raise_release_offset(offset);
+        spool_->trim(offset);
+      },
+      [this, offset = release_offset_] {
+        is_job_pending_ = false;
+        status_.release_offset = offset;
+        cache_.get_available().erase(spool_->get_trimmed());
+        cache_.set_cache_begin(spool_->get_trimmed().end);
+      });
+}
+
+uint64_t SpoolSource::get_content_offset(Offset log_offset) const {
+  const auto next = std::lower_bound(commit_ends_.begin(), commit_ends_.end(), LogPosition{log_offset});
+  if (next == commit_ends_.end()) return get_spooled_offset();
+  return interpolate_content_offset(next == commit_ends_.begin() ? LogPosition{} : *std::prev(next), *next, log_offset);
+}
+
+void SpoolSource::update_buffer_usage() {
+  status_.buffer_usage = std::min(1.0, static_cast<double>(get_unreleased_size()) / static_cast<double>(buffer_size_));
+}
+
+uint64_t SpoolSource::get_unreleased_size() const {
+  const Offset begin = std::max(release_offset_, spool_->get_roster_end());
+  return status_.produced_end - begin + Range{get_spooled_offset(), input_offset_}.size();
+}
+
+}  // namespace treecast

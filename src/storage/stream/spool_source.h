@@ -1,0 +1,67 @@
+#pragma once
+
+#include "storage/source/job_group.h"
+#include "storage/source/source_cache.h"
+#include "storage/stream/spool.h"
+#include "storage/stream/stream_transfer.h"
+
+namespace treecast {
+
+/// The sender's end of a stream. Input collects in RAM; a commit frames, writes and syncs all of it in one job.
+/// One job runs at a time.
+class SpoolSource final : public StreamSource {
+ public:
+  /// `spool` is recovered and holds at least the roster; `has_ended` tells whether it holds the trailer.
+  /// stream.input_offset is at or below its end.
+  SpoolSource(std::shared_ptr<Spool> spool, bool has_ended, const TransferRequest& request,
+              const StreamRequest& stream);
+
+  const RangeSet& get_available() const override { return cache_.get_available(); }
+  const RangeSet& get_reusable() const override { return no_ranges_; }
+  bool prefetch(Range range) override { return cache_.prefetch(range); }
+  void read(Offset offset, MutableByteView output) override { cache_.read(offset, output); }
+  void set_cache_begin(Offset offset) override { cache_.set_cache_begin(offset); }
+  void release(Offset offset) override;
+  const SourceStatus& get_status() const override { return status_; }
+  void set_read_ahead_end(Offset) override {}
+  uint64_t get_content_offset(Offset log_offset) const override;
+  size_t append(ByteView input) override;
+  void finish() override;
+  TimePoint poll(TimePoint now) override;
+  uint64_t get_spooled_offset() const override { return commit_ends_.back().content_offset; }
+
+ private:
+  struct Commit {
+    Bytes content;
+    std::optional<Digest> checksum;  ///< Set if the commit ends the stream.
+    Bytes frames;
+    LogPosition position;  ///< The start of the frames before the job, and their end after it.
+  };
+
+  void start_commit();
+  void write_commit(Commit& commit) const;
+  void publish_commit(Commit& commit);
+  void start_trim();
+  void update_buffer_usage();
+  uint64_t get_unreleased_size() const;
+
+  const std::shared_ptr<Spool> spool_;
+  Executor& executor_;
+  const FrameBuilder builder_;
+  const uint64_t buffer_size_;
+  const bool has_stored_trailer_;
+  const RangeSet no_ranges_;
+  SourceStatus status_;
+  SourceCache cache_;
+  std::deque<LogPosition> commit_ends_;  ///< Of the latest commits. Never empty.
+  uint64_t input_offset_;                ///< The content offset of the next input byte.
+  Bytes pending_input_;
+  bool is_input_finished_ = false;
+  Offset release_offset_ = 0;  ///< Ahead of status_.release_offset until it is durable.
+  bool is_job_pending_ = false;
+  TimePoint commit_time_ = kInfinitePast;
+  TimePoint trim_time_ = kInfinitePast;
+  JobGroup jobs_{status_.error};
+};
+
+}  // namespace treecast

@@ -1,0 +1,86 @@
+#include "storage/stream/stream_sink.h"
+
+namespace treecast {
+namespace {
+
+/// The released segments that are re-verified after a restart, so that they can be served to returning members: at
+/// most 512 MiB and about 16,000 signatures. See journal/stream-spool.md.
+constexpr ptrdiff_t kReverifiedSegmentCount = 8;
+
+}  // namespace
+
+StreamSink::StreamSink(FileSystem& file_system, const Path& data_directory, const TransferIdentity& transfer,
+                       const Verifier& verifier, uint64_t capacity)
+    : file_system_(file_system),
+      roster_end_(transfer.roster_end),
+      capacity_(capacity),
+      spool_({file_system, get_spool_directory(data_directory, transfer.name), transfer.id}, roster_end_, verifier,
+             capacity) {}
+
+StoredLog StreamSink::open() {
+  spool_.get_files().create_mark_directory();
+  spool_.recover();
+  replaced_spools_.emplace(spool_.get_files(), capacity_);
+  const LogPosition begin = select_verification_begin();
+  verification_begin_ = begin.log_offset;
+  file_system_.remove(spool_.get_files().get_damage_mark_path());
+
+  StoredLog log;
+  log.stored.insert({0, spool_.get_end()});
+  if (begin.log_offset > roster_end_) {
+    log.trimmed = {roster_end_, begin.log_offset};
+    log.trimmed_content_size = begin.content_offset;
+    log.stored.erase(log.trimmed);
+  }
+  return log;
+}
+
+// Older segments are reported as trimmed: they are neither re-verified nor served, but stay on disk for the readers,
+// which verify what they read.
+LogPosition StreamSink::select_verification_begin() {
+  const SpoolCheckpoint checkpoint = spool_.get_checkpoint();
+  const std::deque<LogPosition>& segments = spool_.get_segments();
+  const auto first_unreleased =
+      std::lower_bound(segments.begin(), segments.end(), LogPosition{checkpoint.release_offset});
+  if (has_damage_mark() || first_unreleased - segments.begin() <= kReverifiedSegmentCount) {
+    return checkpoint.retained_begin;
+  }
+  return *(first_unreleased - kReverifiedSegmentCount);
+}
+
+FrameSink::WriteResult StreamSink::write(const FrameHeader& header, std::span<const ByteView> pieces,
+                                         Offset release_offset) {
+  spool_.raise_release_offset(release_offset);
+  WriteResult result;
+  if (header.log_offset >= std::max(spool_.get_end(), roster_end_)) {
+    spool_.prepare_segment(get_begin_position(header));
+    result = make_room(header.get_log_end(), release_offset);
+  }
+  if (result.is_written) spool_.write(get_begin_position(header), pieces);
+  return result;
+}
+
+FrameSink::WriteResult StreamSink::make_room(Offset end, Offset release_offset) {
+  const std::deque<LogPosition>& segments = spool_.get_segments();
+  WriteResult result;
+  while (replaced_spools_->get_size() + (end - segments.front().log_offset) > capacity_) {
+    if (replaced_spools_->trim_read_segment()) continue;
+    // The last segment is always writable, so that a frame larger than the capacity cannot block the stream.
+    if (segments.size() == 1) break;
+    const Offset segment_end = segments[1].log_offset;
+    const Path mark_path = spool_.get_files().get_read_mark_path(segment_end);
+    result.is_unread = !file_system_.get_status(mark_path);
+    result.is_written = !result.is_unread && segment_end <= release_offset;
+    if (!result.is_written) break;
+    spool_.trim(segment_end);
+    file_system_.remove(mark_path);
+    result.trimmed = {roster_end_, std::max(segment_end, verification_begin_)};
+  }
+  return result;
+}
+
+bool StreamSink::has_damage_mark() {
+  return file_system_.get_status(spool_.get_files().get_damage_mark_path()).has_value();
+}
+
+}  // namespace treecast

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "storage/replica/frame_sink.h"
+#include "storage/stream/replaced_spools.h"
+#include "storage/stream/spool.h"
+
+namespace treecast {
+
+/// A receiver's spool. A segment is trimmed only to make room, and only once it is released and was read.
+class StreamSink final : public FrameSink {
+ public:
+  StreamSink(FileSystem& file_system, const Path& data_directory, const TransferIdentity& transfer,
+             const Verifier& verifier, uint64_t capacity);
+
+  StoredLog open() override;
+  WriteResult write(const FrameHeader& header, std::span<const ByteView> pieces, Offset release_offset) override;
+  void commit(const FrameHeader&, ByteView) override {}
+  void sync(Offset end, uint64_t content_size) override { spool_.sync({end, content_size}); }
+  /// The synced trailer frame is the stream's end.
+  void publish() override {}
+  RangeSet read(Offset offset, MutableByteView output) override { return spool_.read(offset, output); }
+  bool has_damage_mark() override;
+
+ private:
+  /// Trims until the log up to `end` fits, or reports why it does not.
+  WriteResult make_room(Offset end, Offset release_offset);
+  LogPosition select_verification_begin();
+
+  FileSystem& file_system_;
+  const Offset roster_end_;
+  const uint64_t capacity_;
+  Spool spool_;
+  Offset verification_begin_ = 0;
+  std::optional<ReplacedSpools> replaced_spools_;
+};
+
+}  // namespace treecast

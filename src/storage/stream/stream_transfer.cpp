@@ -1,0 +1,113 @@
+#include "storage/stream/stream_transfer.h"
+
+#include <fmt/format.h>
+
+#include "storage/source/notice_journal.h"
+#include "storage/stream/spool_source.h"
+#include "treecast/error.h"
+
+namespace treecast {
+namespace {
+
+struct RecoveredSpool {
+  std::shared_ptr<Spool> spool;
+  uint64_t spooled_offset = 0;
+  bool has_ended = false;
+};
+
+SpoolFiles get_spool_files(FileSystem& file_system, const Path& directory, TransferId transfer_id) {
+  return {file_system, get_transfer_directory(directory, transfer_id), transfer_id};
+}
+
+[[noreturn]] void refuse_resume(const SenderState& state, uint64_t spooled_offset, std::string_view requirement) {
+  throw UsageError(
+      fmt::format("stream {:?} is unfinished and spooled up to offset {}: resume it with {}, or remove {:?} "
+                  "to start a new stream",
+                  state.get_name(), spooled_offset, requirement, state.get_directory().string()));
+}
+
+[[noreturn]] void report_damage(const SenderState& state, uint64_t content_offset) {
+  throw Error(fmt::format("the spool of stream {:?} is damaged at offset {}; remove {:?} to start a new stream",
+                          state.get_name(), content_offset, state.get_directory().string()));
+}
+
+LogPosition find_last_segment(const SpoolFiles& files) {
+  const std::vector<LogPosition> segments = files.list_segments();
+  return segments.empty() ? LogPosition{} : segments.back();
+}
+
+/// Opens the current transfer's spool and verifies its unreleased frames. A frame that is lost or damaged after its
+/// sync is an error: it may have been sent, so that writing another in its place would contradict it.
+RecoveredSpool recover_spool(const SenderState& state, const TransferRequest& request, uint64_t buffer_size) {
+  const TransferIdentity& identity = state.get_transfer()->identity;
+  const SpoolFiles files = get_spool_files(state.get_file_system(), state.get_directory(), identity.id);
+  const bool is_checkpoint_lost =
+      find_last_segment(files).content_offset > 0 && files.load_checkpoint().synced_end.log_offset == 0;
+  if (is_checkpoint_lost) report_damage(state, 0);
+  const auto spool =
+      std::make_shared<Spool>(files, identity.roster_end, Verifier({request.signer.get_public_key()}), buffer_size);
+  spool->recover();
+
+  const FrameBuilder builder{identity.id, request.signer, request.frame_parameters.max_payload_size};
+  LogPosition roster_end;
+  const Bytes roster_frames = builder.build_frames(FrameKind::kRoster, encode_roster(request.roster), roster_end);
+  spool->write({}, std::array{ByteView(roster_frames)});
+  spool->sync(roster_end);
+
+  bool has_ended = false;
+  const auto detect_trailer = [&](const FrameHeader& header, ByteView) {
+    has_ended = header.kind == FrameKind::kTrailer;
+  };
+  const LogPosition end = spool->verify_frames(spool->get_checkpoint().retained_begin, detect_trailer);
+  if (end.log_offset != spool->get_end()) report_damage(state, end.content_offset);
+  return {spool, end.content_offset, has_ended};
+}
+
+/// Returns nullopt if the request starts a new transfer.
+std::optional<RecoveredSpool> resume_spool(const SenderState& state, const TransferRequest& request,
+                                           const TransferRecord& requested, const StreamRequest& stream) {
+  const std::optional<TransferRecord>& stored = state.get_transfer();
+  if (!stored || stored->outcome != TransferOutcome::kUnfinished) return std::nullopt;
+  if (stored->configuration_digest != requested.configuration_digest) {
+    const SpoolFiles files = get_spool_files(state.get_file_system(), state.get_directory(), stored->identity.id);
+    const bool holds_only_roster = find_last_segment(files).log_offset == 0;
+    if (holds_only_roster) return std::nullopt;
+    refuse_resume(state, files.load_checkpoint().synced_end.content_offset,
+                  "its original --roster, --key, --stripes and --max-children");
+  }
+  RecoveredSpool recovered = recover_spool(state, request, stream.buffer_size);
+  if (recovered.spooled_offset > 0 && !stream.input_offset) {
+    refuse_resume(state, recovered.spooled_offset, "--input-offset");
+  }
+  return recovered;
+}
+
+}  // namespace
+
+SenderTransfer<StreamSource> open_stream_transfer(SenderState& state, const TransferRequest& request,
+                                                  const StreamRequest& stream) {
+  if (stream.buffer_size == 0) throw UsageError("--buffer must be greater than 0");
+  TransferRecord record = request.build_record(state);
+  std::optional<RecoveredSpool> recovered = resume_spool(state, request, record, stream);
+  const bool is_resumed = recovered.has_value();
+  const uint64_t spooled_offset = is_resumed ? recovered->spooled_offset : 0;
+  if (stream.input_offset > spooled_offset) {
+    throw UsageError(fmt::format("--input-offset {} leaves a gap: stream {:?} is spooled up to offset {}",
+                                 *stream.input_offset, state.get_name(), spooled_offset));
+  }
+  if (!is_resumed) {
+    state.begin_transfer(std::move(record));
+    recovered = recover_spool(state, request, stream.buffer_size);
+  }
+  return {.identity = state.get_transfer()->identity,
+          .is_resumed = is_resumed,
+          .source = std::make_unique<SpoolSource>(recovered->spool, recovered->has_ended, request, stream),
+          .journal = std::make_unique<NoticeJournal>(state, request.executors.sync)};
+}
+
+uint64_t read_spooled_offset(FileSystem& file_system, const SenderStateSummary& stream) {
+  const SpoolFiles files = get_spool_files(file_system, stream.directory, stream.record.identity.id);
+  return files.load_checkpoint().synced_end.content_offset;
+}
+
+}  // namespace treecast
