@@ -1,5 +1,7 @@
 #include "protocol/receiver/group_listener.h"
 
+#include <utility>
+
 #include "protocol/head/group_source.h"
 
 namespace treecast {
@@ -43,7 +45,9 @@ uint32_t GroupListener::handle_beacon(const Beacon& beacon, MemberIndex origin, 
   } else if (origin != source.origin || !is_after(beacon.timestamp, source.beacon.timestamp)) {
     return 0;
   }
-  source.undelivered_byte_count += beacon.sent_byte_count - source.beacon.sent_byte_count;
+  if (!std::exchange(source.has_new_data, false)) {
+    source.undelivered_byte_count += beacon.sent_byte_count - source.beacon.sent_byte_count;
+  }
   const uint64_t min_blocked_size = kMinBlockedPacketCount * context_.get_announcement().max_packet_size;
   source.is_data_blocked =
       source.data_silence.update(source.undelivered_byte_count > min_blocked_size, now) >= kListeningTime;
@@ -60,6 +64,7 @@ void GroupListener::handle_data(const DataHeader& header, uint64_t size, TimePoi
   if (source == sources_.end()) return;
   source->second.monitor.record_data(header.timestamp, size, now);
   source->second.undelivered_byte_count = 0;
+  source->second.has_new_data = true;
 }
 
 void GroupListener::poll(TimePoint now) {

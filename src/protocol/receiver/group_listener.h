@@ -38,6 +38,7 @@ class GroupListener {
     TimePoint beacon_time;
     PathMonitor monitor;
     uint64_t undelivered_byte_count = 0;  ///< Sent since the last data packet that arrived.
+    bool has_new_data = false;            ///< Since the last beacon.
     ConditionTimer data_silence;
     bool is_data_blocked = false;  ///< Beacons arrive and data does not, as on a path with a small MTU.
   };

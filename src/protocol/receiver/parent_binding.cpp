@@ -45,6 +45,7 @@ void ParentBinding::send_request(Request request, TimePoint now) {
   request.timestamp = timestamps_.allocate(now);
   request.packet_size = packet_size_;
   send(std::move(request));
+  ++context_->environment.counters.requests_sent;
   silence_.update(true, now);
 }
 
