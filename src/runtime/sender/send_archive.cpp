@@ -19,7 +19,7 @@ constexpr char kStatusFileName[] = "status.json";
 }  // namespace
 
 struct SendArchive::Implementation {
-  SenderState state;
+  SenderStore state;
   uint64_t generation = 0;
 };
 

@@ -29,7 +29,7 @@ Bytes build_leading_frames(const FrameBuilder& builder, const Roster& roster, co
 
 }  // namespace
 
-DatasetLog::DatasetLog(const SenderState& state, const TransferRequest& request, SourceTree tree)
+DatasetLog::DatasetLog(const SenderStore& state, const TransferRequest& request, SourceTree tree)
     : file_system_(state.get_file_system()),
       state_directory_(state.get_directory()),
       record_(state.get_transfer().value()),

@@ -24,7 +24,7 @@ struct ContentFrame {
 /// may run on different threads. All throw Error.
 class DatasetLog {
  public:
-  DatasetLog(const SenderState& state, const TransferRequest& request, SourceTree tree);
+  DatasetLog(const SenderStore& state, const TransferRequest& request, SourceTree tree);
 
   /// Reads and chunks the next frame. After the last one, leaves `frame` without chunks.
   void read_next_frame(ContentFrame& frame);

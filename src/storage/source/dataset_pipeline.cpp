@@ -10,7 +10,7 @@ constexpr size_t kEntriesPerCheck = 2048;
 
 }  // namespace
 
-DatasetPipeline::DatasetPipeline(const SenderState& state, const TransferRequest& request, SourceTree tree)
+DatasetPipeline::DatasetPipeline(const SenderStore& state, const TransferRequest& request, SourceTree tree)
     : executors_(request.executors),
       max_payload_size_(request.frame_parameters.max_payload_size),
       log_(std::make_shared<DatasetLog>(state, request, std::move(tree))),

@@ -15,7 +15,7 @@ namespace treecast {
 /// A resumed transfer is produced from its start again, which compares the source with the stored headers.
 class DatasetPipeline final : public DatasetSource {
  public:
-  DatasetPipeline(const SenderState& state, const TransferRequest& request, SourceTree tree);
+  DatasetPipeline(const SenderStore& state, const TransferRequest& request, SourceTree tree);
 
   const RangeSet& get_available() const override { return cache_.get_available(); }
   const RangeSet& get_reusable() const override { return reusable_; }

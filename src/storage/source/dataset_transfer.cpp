@@ -9,18 +9,18 @@
 namespace treecast {
 namespace {
 
-std::optional<LabelBinding> find_binding(const SenderState& state, const std::string& label) {
+std::optional<LabelBinding> find_binding(const SenderStore& state, const std::string& label) {
   return load_label_binding(state.get_file_system(), state.get_directory(), label);
 }
 
 /// True if the current transfer is unfinished and nothing shows that its source differs from `source`.
-bool is_unfinished_source(const SenderState& state, const SourceFingerprint& source) {
+bool is_unfinished_source(const SenderStore& state, const SourceFingerprint& source) {
   const std::optional<TransferRecord>& stored = state.get_transfer();
   return stored && stored->outcome == TransferOutcome::kUnfinished && stored->source == source &&
          !is_source_marked_changed(state.get_file_system(), state.get_directory(), stored->identity.id);
 }
 
-std::string select_label(const SenderState& state, const DatasetRequest& dataset, const SourceFingerprint& source) {
+std::string select_label(const SenderStore& state, const DatasetRequest& dataset, const SourceFingerprint& source) {
   if (dataset.version) return *dataset.version;
   const std::optional<TransferRecord>& stored = state.get_transfer();
   if (is_unfinished_source(state, source)) return stored->identity.version;
@@ -34,7 +34,7 @@ std::string select_label(const SenderState& state, const DatasetRequest& dataset
 
 /// Throws UsageError if the label of `record` names another source. A bound label is compared by content later, while
 /// the log is produced, so that an identical copy of its source is accepted.
-void check_label_is_usable(const SenderState& state, const TransferRecord& record) {
+void check_label_is_usable(const SenderStore& state, const TransferRecord& record) {
   const std::string& label = record.identity.version;
   const std::optional<TransferRecord>& stored = state.get_transfer();
   bool is_changed = false;
@@ -50,7 +50,7 @@ void check_label_is_usable(const SenderState& state, const TransferRecord& recor
                   label, record.identity.name));
 }
 
-bool is_resumable(const SenderState& state, const TransferRecord& record) {
+bool is_resumable(const SenderStore& state, const TransferRecord& record) {
   const std::optional<TransferRecord>& stored = state.get_transfer();
   if (!stored || stored->identity.version != record.identity.version) return false;
   if (stored->configuration_digest != record.configuration_digest) return false;
@@ -61,7 +61,7 @@ bool is_resumable(const SenderState& state, const TransferRecord& record) {
 
 }  // namespace
 
-SenderTransfer<DatasetSource> open_dataset_transfer(SenderState& state, const TransferRequest& request,
+SenderTransfer<DatasetSource> open_dataset_transfer(SenderStore& state, const TransferRequest& request,
                                                     const DatasetRequest& dataset) {
   check_label("version", dataset.version.value_or(dataset.default_version));
   SourceTree tree = scan_source(state.get_file_system(), dataset.source_path);

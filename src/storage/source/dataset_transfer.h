@@ -23,7 +23,7 @@ struct DatasetRequest {
 /// Scans the source, and resumes the stored transfer or durably records a new one; docs/state-format.md has the rules.
 /// Blocks; call it on the event loop's thread. Throws UsageError for an invalid source or label, and for a label that
 /// names a different source.
-SenderTransfer<DatasetSource> open_dataset_transfer(SenderState& state, const TransferRequest& request,
+SenderTransfer<DatasetSource> open_dataset_transfer(SenderStore& state, const TransferRequest& request,
                                                     const DatasetRequest& dataset);
 
 }  // namespace treecast

@@ -33,7 +33,7 @@ void append_readmissions(std::vector<Notice>& notices) {
 
 }  // namespace
 
-NoticeJournal::NoticeJournal(const SenderState& state, Executor& sync_executor) : sync_executor_(sync_executor) {
+NoticeJournal::NoticeJournal(const SenderStore& state, Executor& sync_executor) : sync_executor_(sync_executor) {
   FileSystem& file_system = state.get_file_system();
   const TransferRecord& transfer = state.get_transfer().value();
   const Path path = get_transfer_directory(state.get_directory(), transfer.identity.id) / "notices";

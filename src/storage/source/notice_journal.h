@@ -11,7 +11,7 @@ class NoticeJournal final : public MembershipJournal {
  public:
   /// Loads the stored notices and drops a torn tail. If the transfer is delivered, readmits its ejected members.
   /// Blocks, and throws Error.
-  NoticeJournal(const SenderState& state, Executor& sync_executor);
+  NoticeJournal(const SenderStore& state, Executor& sync_executor);
 
   void append(const Notice& notice) override;
   const std::vector<Notice>& get_durable_notices() const override { return durable_notices_; }

@@ -18,7 +18,7 @@ Path get_kind_directory(const Path& state_directory, TransferKind kind) {
 
 }  // namespace
 
-SenderState::SenderState(FileSystem& file_system, const Path& state_directory, TransferKind kind,
+SenderStore::SenderStore(FileSystem& file_system, const Path& state_directory, TransferKind kind,
                          const std::string& name)
     : file_system_(file_system), kind_(kind), directory_(get_kind_directory(state_directory, kind) / name) {
   check_label("name", name);
@@ -37,14 +37,14 @@ SenderState::SenderState(FileSystem& file_system, const Path& state_directory, T
   }
 }
 
-uint64_t SenderState::advance_generation(uint64_t floor) {
+uint64_t SenderStore::advance_generation(uint64_t floor) {
   const Path path = directory_ / "generation";
   const uint64_t generation = std::max(load_record<uint64_t>(file_system_, path).value_or(0) + 1, floor);
   save_record(file_system_, path, generation);
   return generation;
 }
 
-void SenderState::begin_transfer(TransferRecord record) {
+void SenderStore::begin_transfer(TransferRecord record) {
   const Path transfer_directory = get_transfer_directory(directory_, record.identity.id);
   create_directories(file_system_, transfer_directory);
   save_record(file_system_, directory_ / kTransferFileName, record);
@@ -60,14 +60,14 @@ void SenderState::begin_transfer(TransferRecord record) {
   transfer_ = std::move(record);
 }
 
-void SenderState::record_outcome(TransferOutcome outcome) {
+void SenderStore::record_outcome(TransferOutcome outcome) {
   TREECAST_CHECK(transfer_.has_value());
   transfer_->outcome = outcome;
   if (outcome == TransferOutcome::kDelivered) transfer_->delivered_id = transfer_->identity.id;
   save_record(file_system_, directory_ / kTransferFileName, *transfer_);
 }
 
-void SenderState::save_report(uint64_t generation, std::string_view text) {
+void SenderStore::save_report(uint64_t generation, std::string_view text) {
   const Path report_directory = directory_ / kReportDirectoryName;
   create_directories(file_system_, report_directory);
   replace_file(file_system_, report_directory / fmt::format("{:020}.json", generation), as_bytes(text));

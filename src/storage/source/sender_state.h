@@ -31,10 +31,10 @@ struct TransferRecord {
 };
 
 /// The state of one dataset or stream, locked for the lifetime of this object.
-class SenderState {
+class SenderStore {
  public:
   /// Throws UsageError if `name` is not a valid label or another process holds the lock.
-  SenderState(FileSystem& file_system, const Path& state_directory, TransferKind kind, const std::string& name);
+  SenderStore(FileSystem& file_system, const Path& state_directory, TransferKind kind, const std::string& name);
 
   /// Durably stores and returns max(previous generation + 1, `floor`).
   uint64_t advance_generation(uint64_t floor);
@@ -61,14 +61,14 @@ class SenderState {
   std::optional<TransferRecord> transfer_;
 };
 
-/// The directory for one transfer's files. `directory` is SenderState::get_directory().
+/// The directory for one transfer's files. `directory` is SenderStore::get_directory().
 Path get_transfer_directory(const Path& directory, TransferId transfer_id);
 
 /// Throws UsageError, naming `parameter`, unless is_valid_label(label).
 void check_label(std::string_view parameter, std::string_view label);
 
 struct SenderStateSummary {
-  Path directory;  ///< SenderState::get_directory().
+  Path directory;  ///< SenderStore::get_directory().
   TransferRecord record;
   std::vector<Path> report_paths;  ///< Oldest first.
 };

@@ -6,7 +6,7 @@
 
 namespace treecast {
 
-TransferRecord TransferRequest::build_record(const SenderState& state) const {
+TransferRecord TransferRequest::build_record(const SenderStore& state) const {
   TREECAST_CHECK(frame_parameters.max_payload_size > 0 && frame_parameters.max_payload_size <= kMaxFramePayloadSize);
   const Bytes encoded_roster = encode_roster(roster);
   Bytes configuration;

@@ -2,7 +2,7 @@
 
 // What a dataset's and a stream's sender have in common. The order of calls is:
 //
-//   SenderState state(file_system, state_directory, kind, name);
+//   SenderStore state(file_system, state_directory, kind, name);
 //   auto transfer = open_dataset_transfer(state, request, dataset_request);  // or open_stream_transfer
 //   announcement.generation = state.advance_generation(floor);
 //   ... run a SenderSession on *transfer.source and *transfer.journal ...
@@ -23,7 +23,7 @@ struct TransferRequest {
   FrameParameters frame_parameters;
 
   /// Returns the record that a new transfer for this request starts with.
-  TransferRecord build_record(const SenderState& state) const;
+  TransferRecord build_record(const SenderStore& state) const;
 };
 
 /// A LogSource that may be destroyed at any time, with work pending.

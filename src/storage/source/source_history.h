@@ -1,6 +1,6 @@
 #pragma once
 
-// What the sender remembers about a dataset's sources. `directory` is SenderState::get_directory().
+// What the sender remembers about a dataset's sources. `directory` is SenderStore::get_directory().
 
 #include "storage/source/sender_state.h"
 

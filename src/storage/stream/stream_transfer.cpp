@@ -19,14 +19,14 @@ SpoolFiles get_spool_files(FileSystem& file_system, const Path& directory, Trans
   return {file_system, get_transfer_directory(directory, transfer_id), transfer_id};
 }
 
-[[noreturn]] void refuse_resume(const SenderState& state, uint64_t spooled_offset, std::string_view requirement) {
+[[noreturn]] void refuse_resume(const SenderStore& state, uint64_t spooled_offset, std::string_view requirement) {
   throw UsageError(
       fmt::format("stream {:?} is unfinished and spooled up to offset {}: resume it with {}, or remove {:?} "
                   "to start a new stream",
                   state.get_name(), spooled_offset, requirement, state.get_directory().string()));
 }
 
-[[noreturn]] void report_damage(const SenderState& state, uint64_t content_offset) {
+[[noreturn]] void report_damage(const SenderStore& state, uint64_t content_offset) {
   throw Error(fmt::format("the spool of stream {:?} is damaged at offset {}; remove {:?} to start a new stream",
                           state.get_name(), content_offset, state.get_directory().string()));
 }
@@ -38,7 +38,7 @@ LogPosition find_last_segment(const SpoolFiles& files) {
 
 /// Opens the current transfer's spool and verifies its unreleased frames. A frame that is lost or damaged after its
 /// sync is an error: it may have been sent, so that writing another in its place would contradict it.
-RecoveredSpool recover_spool(const SenderState& state, const TransferRequest& request, uint64_t buffer_size) {
+RecoveredSpool recover_spool(const SenderStore& state, const TransferRequest& request, uint64_t buffer_size) {
   const TransferIdentity& identity = state.get_transfer()->identity;
   const SpoolFiles files = get_spool_files(state.get_file_system(), state.get_directory(), identity.id);
   const bool is_checkpoint_lost =
@@ -64,7 +64,7 @@ RecoveredSpool recover_spool(const SenderState& state, const TransferRequest& re
 }
 
 /// Returns nullopt if the request starts a new transfer.
-std::optional<RecoveredSpool> resume_spool(const SenderState& state, const TransferRequest& request,
+std::optional<RecoveredSpool> resume_spool(const SenderStore& state, const TransferRequest& request,
                                            const TransferRecord& requested, const StreamRequest& stream) {
   const std::optional<TransferRecord>& stored = state.get_transfer();
   if (!stored || stored->outcome != TransferOutcome::kUnfinished) return std::nullopt;
@@ -84,7 +84,7 @@ std::optional<RecoveredSpool> resume_spool(const SenderState& state, const Trans
 
 }  // namespace
 
-SenderTransfer<StreamSource> open_stream_transfer(SenderState& state, const TransferRequest& request,
+SenderTransfer<StreamSource> open_stream_transfer(SenderStore& state, const TransferRequest& request,
                                                   const StreamRequest& stream) {
   if (stream.buffer_size == 0) throw UsageError("--buffer must be greater than 0");
   TransferRecord record = request.build_record(state);
