@@ -13,6 +13,7 @@ namespace {
 
 void add_commands(CLI::App& application) {
   // The order of --help.
+  add_demo_command(application);
   add_keygen_command(application);
   add_receive_command(application);
   add_send_command(application);

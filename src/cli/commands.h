@@ -23,6 +23,7 @@ void print_output(std::string_view text);
 int print_error(std::string_view message, int exit_code);
 
 // The application adds --config and --log-level to every subcommand.
+void add_demo_command(CLI::App& application);
 void add_keygen_command(CLI::App& application);
 void add_receive_command(CLI::App& application);
 void add_send_command(CLI::App& application);
