@@ -23,6 +23,7 @@ void add_commands(CLI::App& application) {
   add_cancel_command(application);
   add_eject_command(application);
   add_reports_command(application);
+  add_fanout_command(application);
 }
 
 void add_log_level_option(CLI::App& command) {

@@ -30,6 +30,7 @@ void add_send_command(CLI::App& application);
 void add_wait_command(CLI::App& application);
 void add_status_command(CLI::App& application);
 void add_verify_command(CLI::App& application);
+void add_fanout_command(CLI::App& application);
 void add_cancel_command(CLI::App& application);
 void add_eject_command(CLI::App& application);
 void add_reports_command(CLI::App& application);

@@ -1,12 +1,12 @@
 // Measures the fan-out layer alone, on loopback: a paced sender, the daemons, and receiver processes that only count.
 
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
 #include <CLI/CLI.hpp>
+#include <fstream>
 #include <thread>
 
 #include "base/check.h"
@@ -31,7 +31,7 @@ struct Workload {
   double rate_mbit = 4000;
   uint32_t packet_size = kStandardPacketSize;
   FanoutOptions daemon;
-  FanoutFiles files;
+  FanoutServiceOptions service;
 };
 
 /// In memory shared with the receiver's process.
@@ -105,8 +105,8 @@ std::vector<pid_t> start_daemons(Workload workload, const Roster& roster) {
   workload.daemon.uses_forest = workload.machine_count > 1;
   for (uint32_t machine = 0; machine < workload.machine_count; ++machine) {
     workload.daemon.listen_address = Address::from_ipv4(kFirstMachineIp + machine, kDaemonPort);
-    daemons.push_back(start_process([&] { run_fanout_service(roster, workload.daemon, workload.files); }));
-    workload.files.statistics.clear();
+    daemons.push_back(start_process([&] { run_fanout_service(roster, workload.daemon, workload.service); }));
+    workload.service.statistics_file.clear();
   }
   return daemons;
 }
@@ -159,10 +159,16 @@ int main(int argument_count, char** arguments) {
   app.add_option("--mtu", workload.packet_size)->check(CLI::Range(kMinPacketSize, kMaxPacketSize));
   app.add_option("--forest-mtu", workload.daemon.forest_mtu)->check(CLI::Range(kMinPacketSize, kMaxPacketSize));
   app.add_option("--threads", workload.daemon.thread_count);
-  app.add_option("--links", workload.files.link_config);
-  app.add_option("--stats", workload.files.statistics, "Of the first daemon");
+  app.add_option("--links", workload.service.link_config_file)->check(CLI::ExistingFile);
+  app.add_option("--stats", workload.service.statistics_file, "Of the first daemon");
   CLI11_PARSE(app, argument_count, arguments);
   workload.machine_count = std::min(workload.machine_count, workload.receiver_count);
-  spdlog::set_level(spdlog::level::warn);
+  workload.service.read_file = [](const std::filesystem::path& path) {
+    std::ifstream file(path);
+    return std::string(std::istreambuf_iterator<char>(file), {});
+  };
+  workload.service.write_log = [](LogSeverity severity, std::string_view text) {
+    if (severity != LogSeverity::kInfo) fmt::print(stderr, "{}\n", text);
+  };
   run_benchmark(workload);
 }

@@ -1,6 +1,6 @@
 #include "fanout/daemon/service.h"
 
-#include <spdlog/spdlog.h>
+#include <fmt/format.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
 #include <sys/stat.h>
@@ -17,7 +17,6 @@ namespace treecast {
 namespace {
 
 constexpr Duration kConfigCheckInterval = 50ms;
-constexpr uint64_t kMaxConfigSize = 16 * kMiB;
 constexpr uint32_t kMinReceiveBufferSize = 4 * kMiB;
 constexpr int kNiceValue = -15;
 
@@ -28,16 +27,6 @@ FileVersion get_file_version(const std::filesystem::path& path) {
   struct stat status {};
   stat(path.c_str(), &status);
   return {status.st_ino, status.st_size, status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
-}
-
-std::string read_config_file(const std::filesystem::path& path) {
-  std::error_code error;
-  const uint64_t size = std::filesystem::file_size(path, error);
-  if (error) throw UsageError(error.message());
-  if (size > kMaxConfigSize) throw UsageError(fmt::format("larger than the limit of {}", format_size(kMaxConfigSize)));
-  std::ifstream file(path);
-  if (!file) throw UsageError(std::generic_category().message(errno));
-  return {std::istreambuf_iterator<char>(file), {}};
 }
 
 /// Not synced: the receivers of an experiment share the disk.
@@ -61,8 +50,8 @@ int open_signal_descriptor() {
 
 class FanoutService {
  public:
-  FanoutService(const Roster& roster, const FanoutOptions& options, const FanoutFiles& files)
-      : files_(files), daemon_(loop_, roster, options) {
+  FanoutService(const Roster& roster, const FanoutOptions& daemon_options, const FanoutServiceOptions& options)
+      : options_(options), daemon_(loop_, roster, daemon_options) {
     loop_.watch_descriptor(signals_.get(), [this] { handle_signal(); });
     load_config();
   }
@@ -81,10 +70,13 @@ class FanoutService {
  private:
   void log_start() const {
     const UdpSocket& socket = daemon_.get_socket();
-    spdlog::info("fan-out daemon listening on {}", socket.get_local_address().to_string());
+    options_.write_log(LogSeverity::kInfo,
+                       fmt::format("fan-out daemon listening on {}", socket.get_local_address().to_string()));
     if (socket.get_receive_buffer_size() >= kMinReceiveBufferSize) return;
-    spdlog::warn("the receive buffer is only {}, so bursts will be lost; raise net.core.rmem_max to at least {}",
-                 format_size(socket.get_receive_buffer_size()), kMinReceiveBufferSize);
+    options_.write_log(
+        LogSeverity::kWarning,
+        fmt::format("the receive buffer is only {}, so bursts will be lost; raise net.core.rmem_max to at least {}",
+                    format_size(socket.get_receive_buffer_size()), kMinReceiveBufferSize));
   }
 
   void handle_signal() {
@@ -98,18 +90,18 @@ class FanoutService {
   }
 
   TimePoint poll_config(TimePoint now) {
-    if (files_.link_config.empty()) return kInfiniteFuture;
+    if (options_.link_config_file.empty()) return kInfiniteFuture;
     if (now < next_config_check_time_) return next_config_check_time_;
-    if (get_file_version(files_.link_config) != config_version_) reload_config();
+    if (get_file_version(options_.link_config_file) != config_version_) reload_config();
     return next_config_check_time_ = now + kConfigCheckInterval;
   }
 
   void load_config() {
-    config_version_ = get_file_version(files_.link_config);
+    config_version_ = get_file_version(options_.link_config_file);
     try {
-      daemon_.set_link_config(files_.link_config.empty() ? "" : read_config_file(files_.link_config));
+      daemon_.set_link_config(options_.link_config_file.empty() ? "" : options_.read_file(options_.link_config_file));
     } catch (const UsageError& error) {
-      throw UsageError(fmt::format("link configuration {}: {}", files_.link_config.string(), error.what()));
+      throw UsageError(fmt::format("link configuration {}: {}", options_.link_config_file.string(), error.what()));
     }
   }
 
@@ -117,57 +109,58 @@ class FanoutService {
     try {
       load_config();
     } catch (const UsageError& error) {
-      spdlog::warn("{}; keeping the previous configuration", error.what());
+      options_.write_log(LogSeverity::kWarning, fmt::format("{}; keeping the previous configuration", error.what()));
       daemon_.count_config_error();
     }
     next_statistics_time_ = kInfinitePast;
   }
 
   TimePoint poll_statistics(TimePoint now) {
-    if (files_.statistics.empty() || is_writing_statistics_) return kInfiniteFuture;
+    if (options_.statistics_file.empty() || is_writing_statistics_) return kInfiniteFuture;
     if (now < next_statistics_time_) return next_statistics_time_;
     is_writing_statistics_ = true;
     const auto write_snapshot = [this, statistics = collect_statistics()] {
       try {
         write_statistics(statistics);
       } catch (const Error& error) {
-        spdlog::warn("{}", error.what());
+        options_.write_log(LogSeverity::kWarning, error.what());
       }
     };
     statistics_writer_.submit(write_snapshot, [this] { is_writing_statistics_ = false; });
-    return next_statistics_time_ = now + files_.statistics_interval;
+    return next_statistics_time_ = now + options_.statistics_interval;
   }
 
   FanoutStatistics collect_statistics() const { return daemon_.collect_statistics(std::chrono::steady_clock::now()); }
 
   void write_statistics(const FanoutStatistics& statistics) const {
-    if (files_.statistics.empty()) return;
-    write_statistics_file(files_.statistics, format_statistics(statistics, daemon_.get_link_tree()));
+    if (options_.statistics_file.empty()) return;
+    write_statistics_file(options_.statistics_file, format_statistics(statistics, daemon_.get_link_tree()));
   }
 
-  const FanoutFiles& files_;
+  const FanoutServiceOptions& options_;
   Descriptor signals_{open_signal_descriptor(), "signalfd"};
   EventLoop loop_;
   FanoutDaemon daemon_;
   WorkerThread statistics_writer_{loop_, "fanout-stats"};
   FileVersion config_version_;
   TimePoint next_config_check_time_ = kInfinitePast;
-  TimePoint next_statistics_time_ = std::chrono::steady_clock::now() + files_.statistics_interval;
+  TimePoint next_statistics_time_ = std::chrono::steady_clock::now() + options_.statistics_interval;
   bool is_writing_statistics_ = false;
   bool is_stopping_ = false;
 };
 
 }  // namespace
 
-void run_fanout_service(const Roster& roster, const FanoutOptions& options, const FanoutFiles& files) {
+void run_fanout_service(const Roster& roster, const FanoutOptions& daemon_options,
+                        const FanoutServiceOptions& options) {
   std::error_code ignored_error;
-  const std::filesystem::file_status status = std::filesystem::symlink_status(files.statistics, ignored_error);
+  const std::filesystem::file_status status = std::filesystem::symlink_status(options.statistics_file, ignored_error);
   if (exists(status) && !is_regular_file(status)) {
-    throw UsageError(fmt::format("statistics file {} is not a regular file", files.statistics.string()));
+    throw UsageError(fmt::format("statistics file {} is not a regular file", options.statistics_file.string()));
   }
   // A network does not wait for a core behind hundreds of busy receivers. Without CAP_SYS_NICE this has no effect.
   setpriority(PRIO_PROCESS, 0, kNiceValue);
-  FanoutService(roster, options, files).run();
+  FanoutService(roster, daemon_options, options).run();
 }
 
 }  // namespace treecast
