@@ -17,7 +17,9 @@ void add_commands(CLI::App& application) {
   add_keygen_command(application);
   add_receive_command(application);
   add_send_command(application);
+  add_stream_command(application);
   add_wait_command(application);
+  add_tail_command(application);
   add_status_command(application);
   add_verify_command(application);
   add_cancel_command(application);

@@ -35,6 +35,10 @@ SenderTransfer<DatasetSource> SendArchive::open_transfer(const TransferRequest& 
   return open_dataset_transfer(implementation_->state, request, dataset);
 }
 
+SenderTransfer<StreamSource> SendArchive::open_transfer(const TransferRequest& request, const StreamRequest& stream) {
+  return open_stream_transfer(implementation_->state, request, stream);
+}
+
 uint64_t SendArchive::begin_run(uint64_t generation_floor) {
   get_posix_file_system().remove(get_directory() / kStatusFileName);
   implementation_->generation = implementation_->state.advance_generation(generation_floor);
@@ -67,6 +71,9 @@ SendStatus load_final_status(const SenderStateSummary& summary) {
                     .counters = collect_counters({}, {}, {})};
   if (const std::optional<Bytes> contents = read_file(file_system, summary.directory / kStatusFileName)) {
     status = parse_send_status(as_text(*contents));
+  }
+  if (transfer.kind == TransferKind::kStream && summary.record.outcome == TransferOutcome::kUnfinished) {
+    status.spooled_offset = status.bytes = read_spooled_offset(file_system, summary);
   }
   return status;
 }

@@ -1,0 +1,42 @@
+#include "cli/commands.h"
+#include "cli/options.h"
+#include "treecast/stream_reader.h"
+
+namespace treecast {
+namespace {
+
+struct TailArguments {
+  std::string name;
+  std::filesystem::path data_directory;
+  uint64_t offset = 0;
+};
+
+int run_tail(const TailArguments& arguments) {
+  StreamReader reader(arguments.data_directory, arguments.name, arguments.offset);
+  try {
+    for (auto bytes = reader.read(); !bytes.empty(); bytes = reader.read()) {
+      print_output({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+    }
+  } catch (const EjectedError& error) {
+    return print_error(error.what(), kExitEjected);
+  }
+  return kExitSuccess;
+}
+
+}  // namespace
+
+void add_tail_command(CLI::App& application) {
+  CLI::App& command = *application.add_subcommand("tail", "Copy a received stream to stdout");
+  command.footer(
+      "Exit codes: 0 the stream ended normally, 1 failed, 2 usage error, 3 this receiver was ejected.\n\n"
+      "Example:\n"
+      "  treecast tail updates --data-dir /data/treecast | apply-updates");
+  const auto arguments = std::make_shared<TailArguments>();
+  command.add_option("NAME", arguments->name, "The stream, which need not have begun")->required()->type_name("");
+  add_data_directory_option(command, arguments->data_directory)->required();
+  add_size_option(command, "--from-offset", arguments->offset, "Offset of the first byte to print (default: 0)")
+      ->type_name("N");
+  set_command_action(command, [arguments] { return run_tail(*arguments); });
+}
+
+}  // namespace treecast

@@ -1,0 +1,45 @@
+#include "runtime/sender/descriptor_reader.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <unistd.h>
+
+#include <cstring>
+
+#include "treecast/error.h"
+
+namespace treecast {
+
+DescriptorReader::DescriptorReader(EventLoop& loop, int descriptor)
+    : descriptor_(descriptor), buffer_(kMiB), worker_(loop, "input") {
+  // Lets the producer continue while the buffer is consumed. Fails harmlessly unless the descriptor is a pipe.
+  fcntl(descriptor_, F_SETPIPE_SZ, static_cast<int>(buffer_.size()));
+}
+
+void DescriptorReader::consume(size_t size) {
+  pending_bytes_ = pending_bytes_.subspan(size);
+  if (is_reading_ || !pending_bytes_.empty() || result_.is_end_of_file) return;
+  if (result_.error != 0) throw Error(std::string("cannot read the stream's input: ") + std::strerror(result_.error));
+  is_reading_ = true;
+  worker_.submit([this] { result_ = fill_buffer(); },
+                 [this] {
+                   is_reading_ = false;
+                   pending_bytes_ = ByteView(buffer_).first(result_.size);
+                 });
+}
+
+DescriptorReader::ReadResult DescriptorReader::fill_buffer() {
+  ReadResult result;
+  while (result.size < buffer_.size() && !result.is_end_of_file && result.error == 0) {
+    std::array<pollfd, 2> descriptors{{{descriptor_, POLLIN}, {stop_event_.get_descriptor(), POLLIN}}};
+    poll(descriptors.data(), descriptors.size(), result.size == 0 ? -1 : 0);
+    if (descriptors.front().revents == 0) break;
+    const ssize_t size = read(descriptor_, buffer_.data() + result.size, buffer_.size() - result.size);
+    if (size > 0) result.size += static_cast<size_t>(size);
+    if (size < 0 && errno != EINTR && errno != EAGAIN) result.error = errno;
+    result.is_end_of_file = size == 0;
+  }
+  return result;
+}
+
+}  // namespace treecast
