@@ -28,7 +28,9 @@ NAMESPACE_PREFIX = "treecast-testbed"
 DELAY_LINE_SOURCE = Path(__file__).resolve().parents[2] / "bench" / "native" / "delay_line.cpp"
 DISABLE_SEGMENTATION = "tso off gso off tx-udp-segmentation off tx-gso-list off"
 DEFAULT_QUEUE_SECONDS = 0.02
-BURST_SECONDS = 0.004
+MIN_QUEUE_BYTES = 81920  # At least one offload batch.
+BURST_SECONDS = 0.01  # Holds an offload batch at 100 Mbit/s. A smaller bucket splits it and arms a timer per packet.
+COALESCING_NANOSECONDS = 250_000
 
 
 class Offloads(enum.Enum):
@@ -88,13 +90,21 @@ def _format_shaper(device: str, rate: int | None, queue_seconds: float) -> str:
     if rate is None:
         return f"tc qdisc replace dev {device} root handle 2: noqueue"
     burst_bytes = max(int(rate / 8 * BURST_SECONDS), 16384)
-    limit_bytes = max(int(rate / 8 * queue_seconds), 81920)  # At least one offload batch.
+    limit_bytes = max(int(rate / 8 * queue_seconds), MIN_QUEUE_BYTES)
     return f"tc qdisc replace dev {device} root handle 1: tbf rate {rate}bit burst {burst_bytes} limit {limit_bytes}"
 
 
 def _format_packet_steering(device: str, cpu: int) -> str:
     mask = ",".join([f"{1 << cpu % 32:x}"] + ["00000000"] * (cpu // 32))
     return f"echo {mask} > /sys/class/net/{device}/queues/rx-0/rps_cpus"
+
+
+def _format_coalescing(device: str) -> list[str]:
+    return [
+        f"echo 1 > /sys/class/net/{device}/napi_defer_hard_irqs",
+        f"echo {COALESCING_NANOSECONDS} > /sys/class/net/{device}/gro_flush_timeout",
+        f"ethtool -K {device} gro on rx-udp-gro-forwarding on",
+    ]
 
 
 def _delete_namespaces(names: Iterable[str]) -> None:
@@ -215,6 +225,10 @@ class Network:
     With several sites, each reaches the others through one shared link of `site_rate`, and the round trip between any
     two is `site_round_trip_seconds`. Received packets are processed on `cpus` (default: this process's affinity). List
     the sender first: its bridge port floods multicast, and therefore shares its CPU with no other device.
+
+    `coalescing` makes the bridge merge a host's consecutive packets into batches. That raises the rate of senders
+    without segmentation offload (journal/testbed-capacity.md), so turn it on for benchmarks. It is off by default
+    because it delays packets by 0.25 ms, and a full queue then drops whole batches.
     """
 
     def __init__(
@@ -224,11 +238,13 @@ class Network:
         site_rate: int | None = None,
         site_round_trip_seconds: float = 0.0,
         cpus: Sequence[int] | None = None,
+        coalescing: bool = False,
     ) -> None:
         self._switch = Namespace(f"{NAMESPACE_PREFIX}.{os.getpid()}.{secrets.token_hex(3)}")
         self.hosts = [Host(spec, index, self._switch) for index, spec in enumerate(host_specs)]
         self._sites = list(dict.fromkeys(spec.site for spec in host_specs))
         self._offloads = offloads
+        self._coalescing = coalescing
         self._cpus = sorted(cpus or os.sched_getaffinity(0))
         self._delay_lines: list[subprocess.Popen[bytes]] = []
         _delete_orphaned_namespaces()
@@ -321,8 +337,11 @@ class Network:
             _format_batch("ip -batch", commands),
             _format_packet_steering(host.interface, self._get_shared_cpu(index)),
         ]
-        port_cpu = self._get_shared_cpu(index) if index else self._cpus[0]
-        switch_script = [_format_packet_steering(host.bridge_port, port_cpu)]
+        switch_script = _format_coalescing(host.bridge_port) if self._coalescing else []
+        if index == 0:
+            switch_script.append(_format_packet_steering(host.bridge_port, self._cpus[0]))
+        elif not self._coalescing:  # The shaper dequeues on any CPU. One receive queue keeps the packets in order.
+            switch_script.append(_format_packet_steering(host.bridge_port, self._get_shared_cpu(index)))
         if self._offloads is Offloads.OFF:
             host_script.append(f"ethtool -K {host.interface} {DISABLE_SEGMENTATION}")
         if self._offloads is not Offloads.ON:

@@ -1,0 +1,1 @@
+"""Benchmarks of treecast beside other distribution tools. See docs/benchmarking.md."""

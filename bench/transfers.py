@@ -1,0 +1,74 @@
+"""Runs the tools of a case alternately on one network."""
+
+import contextlib
+import re
+import secrets
+import shutil
+import tempfile
+import time
+from pathlib import Path
+
+from bench.cases import Case
+from bench.drivers import create_driver
+from bench.drivers.base import Driver, Trial
+from bench.measurement import Measurement
+from bench.results import RunResult, Runs
+from bench.workloads import change_dataset, create_source
+from tools.testbed.layout import SENDER_NAME, place_receivers
+from tools.testbed.namespaces import HostSpec, Network
+from tools.testbed.tmpfs import mount_tmpfs
+
+
+def create_network(case: Case) -> Network:
+    placements = place_receivers(case.receiver_count, case.site_count)
+    specs = [HostSpec(SENDER_NAME, case.rate, site=placements[0].site)]
+    for index, placement in enumerate(placements):
+        rate = case.rate if index < case.healthy_receiver_count else case.slow_receiver_rate
+        specs.append(HostSpec(placement.name, rate, case.loss, site=placement.site))
+    return Network(specs, case.offloads, site_round_trip_seconds=case.site_round_trip_seconds, coalescing=True)
+
+
+def _prepare_change(driver: Driver, changed_bytes: int, seed: int) -> None:
+    hosts = driver.trial.network.hosts
+    for host in hosts:
+        host.set_rate(None)
+    driver.install_previous_version()
+    for host in hosts:
+        host.set_rate(host.spec.rate)
+    time.sleep(1)  # UFTP and rsync compare modification times in whole seconds.
+    change_dataset(driver.trial.source_directory, changed_bytes, seed)
+
+
+def _run_trial(tool: str, trial: Trial, seed: int, timeout_seconds: float) -> RunResult:
+    result = RunResult(tool, "failed")
+    try:
+        with trial.resources:
+            driver = create_driver(tool, trial)
+            result.settings = driver.settings
+            receivers = driver.start_receivers()
+            if trial.case.changed_fraction:
+                _prepare_change(driver, int(trial.case.changed_fraction * trial.case.size_bytes), seed)
+            Measurement(driver, [receiver.pid for receiver in receivers], result).measure_transfer(timeout_seconds)
+    except (RuntimeError, TimeoutError) as error:
+        result.status, result.detail = "failed", str(error)
+    return result
+
+
+def run_case(case: Case, work_directory: Path, log_directory: Path, timeout_seconds: float) -> Runs:
+    """Each round has new data, and each run has empty directories. Keeps the logs of unsuccessful runs."""
+    with mount_tmpfs(work_directory / "memory", case.tmpfs_bytes) as tmpfs, create_network(case) as network:
+        source_directory = tmpfs / "source"
+        for round_index in range(-case.warmup_count, case.run_count):
+            seed = secrets.randbits(48)
+            for tool_index, tool in enumerate(case.tools):
+                if tool_index == 0 or case.changed_fraction:
+                    shutil.rmtree(source_directory, ignore_errors=True)
+                    create_source(case, source_directory, seed)
+                logs = Path(tempfile.mkdtemp(prefix=re.sub(r"\W", "-", f"{tool}-{round_index}-"), dir=log_directory))
+                with tempfile.TemporaryDirectory(dir=work_directory if case.stores_on_disk else tmpfs) as directory:
+                    trial = Trial(case, network, source_directory, Path(directory), logs, contextlib.ExitStack())
+                    result = _run_trial(tool, trial, seed, timeout_seconds)
+                if result.status == "ok":
+                    shutil.rmtree(logs)
+                if round_index >= 0 or result.status != "ok":
+                    yield result
