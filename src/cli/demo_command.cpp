@@ -78,7 +78,7 @@ SendReport run_sender(const LocalCluster& cluster, const fs::path& source, bool 
   if (is_stream) arguments = {"stream", kTransferName};
   fmt::print("\nRunning 'treecast {}'.\n", arguments.front());
   const fs::path report_path = directory / "report.json";
-  arguments.insert(arguments.end(), {"--report", report_path});
+  arguments.insert(arguments.end(), {"--report", report_path, "--log-level", "warning"});
   cluster.add_sender_options(arguments);
   ChildProcess sender(arguments, is_stream ? Redirections{.input = source} : Redirections{});
   const int exit_code = sender.wait_for_exit();

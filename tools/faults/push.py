@@ -8,7 +8,7 @@ from tools.faults.recorder import take_fingerprint
 from tools.faults.transfer import RecordedTransfer
 from tools.faults.trial import Trial
 from tools.testbed.cluster import Cluster
-from tools.testbed.datasets import count_file_bytes, hash_files, invert_bytes
+from tools.testbed.datasets import count_file_bytes, count_matching_bytes, hash_files, invert_bytes
 from tools.testbed.nodes import JsonObject, Receiver
 from tools.testbed.polling import wait_until
 from tools.testbed.processes import Argument
@@ -69,6 +69,14 @@ class Push(RecordedTransfer):
         for receiver in receivers:
             wait_until(lambda: self.probe_gate(receiver) == 0, f"{receiver.name} has caught up", self.timeout_s)
         self._check_copies(receivers)
+
+    def _measure_stored_bytes(self, receiver: Receiver) -> int:
+        """Compares the staged files with the source."""
+        if self.probe_gate(receiver) == 0:
+            return self.total_bytes
+        dataset_directory = receiver.get_current_directory(self.name).parent
+        directories = [*dataset_directory.glob("**/staging"), *dataset_directory.glob(f"versions/{self.version}")]
+        return max((count_matching_bytes(self._source, directory) for directory in directories), default=0)
 
     def _check_copies(self, receivers: Sequence[Receiver]) -> None:
         for receiver in receivers:

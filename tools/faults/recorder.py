@@ -55,11 +55,10 @@ class Recorder:
         document = {name: dataclasses.asdict(record) for name, record in self.members.items()}
         self._record_path.write_text(json.dumps(document))
 
-    def sample_stored_state(self, receiver: Receiver) -> None:
+    def record_stored_state(self, receiver: Receiver, stored_bytes: int) -> None:
         """Records what the disk of the stopped `receiver` holds."""
-        transfer = find_transfer(receiver.read_stored_status(), self._transfer_name, self._version)
-        state, durable_offset = transfer.get("state", "absent"), transfer.get("durable_offset", 0)
-        sample = ReceiverSample(time.monotonic(), len(receiver.processes), state, durable_offset, is_stored_state=True)
+        state = find_transfer(receiver.read_stored_status(), self._transfer_name, self._version).get("state", "absent")
+        sample = ReceiverSample(time.monotonic(), len(receiver.processes), state, stored_bytes, is_stored_state=True)
         self.members[receiver.name].reported.append(sample)
 
     def record_disk_fault(self, receiver: Receiver) -> None:

@@ -55,3 +55,7 @@ class Stream(RecordedTransfer):
         self.trial.record_figure("stream_rate_ratio", rate / self.spec.bits_per_s, minimum=0.98)
         for name, latency_s in measure_latencies(self.producer, readers).items():
             self.trial.record_figure(name, latency_s)
+
+    def _measure_stored_bytes(self, receiver: Receiver) -> int:
+        """Returns the size of the input so far. What the spool holds is checked by the receiver's reader."""
+        return self.read_spooled_offset()

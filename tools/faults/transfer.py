@@ -1,5 +1,6 @@
 """What recorded pushes and streams have in common: progress, faults, and the checks at the verdict."""
 
+import abc
 import itertools
 from collections.abc import Mapping, Sequence
 
@@ -14,7 +15,7 @@ from tools.testbed.processes import kill_processes
 MAX_STALL_S = 10
 
 
-class RecordedTransfer:
+class RecordedTransfer(abc.ABC):
     """A running transfer whose nodes are being recorded. Subclasses start the sender and call _attach_sender."""
 
     sender: Sender
@@ -63,8 +64,12 @@ class RecordedTransfer:
     def kill_receivers(self, receivers: Sequence[Receiver]) -> None:
         """Kills `receivers` at the same time, and records what their disks hold."""
         kill_processes([receiver.process for receiver in receivers])
+        self.record_disks(receivers)
+
+    def record_disks(self, receivers: Sequence[Receiver]) -> None:
+        """`receivers` must be stopped."""
         for receiver in receivers:
-            self.recorder.sample_stored_state(receiver)
+            self.recorder.record_stored_state(receiver, self._measure_stored_bytes(receiver))
 
     def check_notice(self, receiver: Receiver, reason: str) -> None:
         """P5: the ejected `receiver` names `reason` in its own status and log."""
@@ -76,6 +81,10 @@ class RecordedTransfer:
         """P6. Call it after the verdict."""
         stalls = {entry.name: promises.measure_longest_stall(self.recorder.members[entry.name]) for entry in survivors}
         self._check_longest_stall("longest_stall_s", stalls)
+
+    @abc.abstractmethod
+    def _measure_stored_bytes(self, receiver: Receiver) -> int:
+        """Returns the highest durable offset that the stopped `receiver` can rightly have claimed."""
 
     def _check_longest_stall(self, figure_name: str, stalls: Mapping[str, float]) -> None:
         stall_s, name = max((stall_s, name) for name, stall_s in stalls.items())

@@ -5,7 +5,6 @@ import subprocess
 from tools.faults.push import Push
 from tools.faults.trial import MB, Scenario, Trial
 from tools.testbed.cluster import Cluster
-from tools.testbed.nodes import find_transfer
 from tools.testbed.polling import wait_until
 from tools.testbed.spec import ClusterSpec
 
@@ -23,8 +22,8 @@ def restart_receiver(trial: Trial) -> None:
         f"{receiver.name} has received 60%",
         push.timeout_s,
     )
+    durable_offset = push.get_transfer(receiver)["durable_offset"]
     push.kill_receivers([receiver])
-    durable_offset = find_transfer(receiver.read_stored_status(), push.name).get("durable_offset", 0)
     trial.record_figure("durable_share", durable_offset / push.total_bytes, minimum=0.5)
     receiver.start()
     push.check_delivery()
@@ -62,7 +61,7 @@ def restart_all_receivers(trial: Trial) -> None:
     push.wait_for_progress(0.6)
     for receiver in cluster.receivers:
         trial.check_condition(receiver.process.terminate() == 0, f"{receiver.name} did not exit with 0 on SIGTERM")
-        push.recorder.sample_stored_state(receiver)
+    push.record_disks(cluster.receivers)
     cluster.start_receivers()
     push.check_delivery()
 
