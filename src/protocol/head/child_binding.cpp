@@ -7,8 +7,6 @@ namespace {
 constexpr Duration kRequestLease = 500ms;
 constexpr Duration kMinReplyInterval = kHeartbeatInterval * 7 / 10;
 constexpr uint32_t kReadAheadRunCount = 8;
-/// Bounds one poll's work, so that a backlog cannot delay heartbeats.
-constexpr uint32_t kMaxBatchesPerPoll = 64;
 
 }  // namespace
 
@@ -32,32 +30,31 @@ void ChildBinding::handle_request(const Request& request, TimePoint now) {
   is_reply_due_ |= queue_.apply_request(request, needed_position) && !request.is_relay && now - data_time_ >= 2ms;
 }
 
-void ChildBinding::send_pending(const ServedLog& log, PollTimer& timer) {
-  if (get_silence(timer.now) > kRequestLease) return;
-  uint64_t position = 0;
-  for (uint32_t batch_count = 0; batch_count < kMaxBatchesPerPoll; ++batch_count) {
-    const std::optional<Transmission> next = find_transmission(log, position);
-    if (!next || !timer.is_due(pacer_.get_ready_time())) return;
-    if (next->is_skip) {
-      send_skip(next->offsets, timer.now);
-      continue;
-    }
-    const bool is_in_memory = log.reader.prefetch(next->offsets);
-    if (is_in_memory) {
-      send_bytes(log.reader, next->offsets, timer.now);
-    } else {
-      cache_miss_time_ = timer.now;
-    }
-    if (timer.now - cache_miss_time_ < 1s) prefetch_after(log, next->offsets.end);
-    if (!is_in_memory) return;
-    position = context_->layout.to_position(request_.stripe, next->offsets.begin);
+void ChildBinding::handle_arrival(Range offsets) {
+  if (queue_.has_deferred()) queue_.resume_deferred(context_->layout.to_positions(request_.stripe, offsets));
+}
+
+uint64_t ChildBinding::send_batch(const ServedLog& log, TimePoint head_ready_time, PollTimer& timer) {
+  if (queue_.get_pending().empty() || get_silence(timer.now) > kRequestLease) return 0;
+  const TimePoint ready_time = std::max(pacer_.get_ready_time(), head_ready_time);
+  // A search is needed only to decide whether to set the timer.
+  if (ready_time > timer.now && timer.get_next_deadline() <= ready_time) return 0;
+  const std::optional<Transmission> next = find_transmission(log, 0);
+  if (!next || !timer.is_due(ready_time)) return 0;
+  if (next->is_skip) return send_skip(next->offsets, timer.now);
+  uint64_t size = 0;
+  if (log.reader.prefetch(next->offsets)) {
+    size = send_bytes(log.reader, next->offsets, timer.now);
+    if (size == 0) timer.schedule(pacer_.get_ready_time());
+  } else {
+    cache_miss_time_ = timer.now;
   }
-  timer.schedule(timer.now);
+  if (timer.now - cache_miss_time_ < 1s) prefetch_after(log, next->offsets.end);
+  return size;
 }
 
 std::optional<ChildBinding::Transmission> ChildBinding::find_transmission(const ServedLog& log,
-                                                                          uint64_t from_position) const {
-  if (queue_.get_pending().empty()) return std::nullopt;
+                                                                          uint64_t from_position) {
   const StripeLayout& layout = context_->layout;
   const RangeSet& available = log.reader.get_available();
   const RangeSet& reusable = log.reader.get_reusable();
@@ -74,10 +71,11 @@ std::optional<ChildBinding::Transmission> ChildBinding::find_transmission(const 
     if (!literal.empty()) return Transmission{literal};
     if (!skipped.empty()) return Transmission{reusable.find_first_overlap({skipped.begin, skippable.end}), true};
     from_position = positions.begin + piece.size();
+    queue_.defer({positions.begin, from_position});
   }
 }
 
-void ChildBinding::prefetch_after(const ServedLog& log, Offset offset) const {
+void ChildBinding::prefetch_after(const ServedLog& log, Offset offset) {
   for (uint32_t run_count = 0; run_count < kReadAheadRunCount; ++run_count) {
     const auto next = find_transmission(log, context_->layout.to_position(request_.stripe, offset));
     if (!next) return;
@@ -86,7 +84,7 @@ void ChildBinding::prefetch_after(const ServedLog& log, Offset offset) const {
   }
 }
 
-void ChildBinding::send_skip(Range offsets, TimePoint now) {
+uint64_t ChildBinding::send_skip(Range offsets, TimePoint now) {
   constexpr uint64_t kSkipCost = 100;
   context_->send(member_, Skip{{offsets}});
   const Range positions = context_->layout.to_positions(request_.stripe, offsets);
@@ -94,9 +92,10 @@ void ChildBinding::send_skip(Range offsets, TimePoint now) {
   pacer_.record_transmission(kSkipCost, get_rate(), 10ms, now);
   sent_end_ = std::max(sent_end_, offsets.end);
   mark_burst(now);
+  return kSkipCost;
 }
 
-void ChildBinding::send_bytes(LogReader& reader, Range offsets, TimePoint now) {
+uint64_t ChildBinding::send_bytes(LogReader& reader, Range offsets, TimePoint now) {
   const StripeLayout& layout = context_->layout;
   const Announcement& announcement = context_->get_announcement();
   const Rate rate = get_rate();
@@ -110,7 +109,7 @@ void ChildBinding::send_bytes(LogReader& reader, Range offsets, TimePoint now) {
   const Destination destination{.address = context_->get_address(member_), .announcement = &announcement};
   if (!context_->environment.transport.send_data(destination, header, size, payload_size, reader)) {
     pacer_.back_off(now);
-    return;
+    return 0;
   }
   const uint64_t position = layout.to_position(request_.stripe, offsets.begin);
   const uint64_t new_size = queue_.record_sent({position, position + size}, header.timestamp, payload_size);
@@ -122,6 +121,7 @@ void ChildBinding::send_bytes(LogReader& reader, Range offsets, TimePoint now) {
   sent_byte_count_ += size;
   sent_end_ = std::max(sent_end_, offsets.begin + size);
   mark_burst(now);
+  return size;
 }
 
 void ChildBinding::mark_burst(TimePoint now) {

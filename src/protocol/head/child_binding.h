@@ -19,10 +19,13 @@ class ChildBinding {
   ChildBinding(const TransferContext& context, MemberIndex member, const Request& request, TimePoint now);
 
   void handle_request(const Request& request, TimePoint now);
-  void send_pending(const ServedLog& log, PollTimer& timer);
+  void handle_arrival(Range offsets);
+  /// Sends one batch, if one is available and this binding's rate and `head_ready_time` allow it. Returns its size.
+  uint64_t send_batch(const ServedLog& log, TimePoint head_ready_time, PollTimer& timer);
   bool is_heartbeat_due(PollTimer& timer) const { return is_reply_due_ || timer.is_due(burst_end_time_); }
   void send_heartbeat(const HeadState& head, TimePoint now);
 
+  Rate get_rate() const;
   MemberIndex get_member() const { return member_; }
   Token get_parent_token() const { return parent_token_; }
   /// The latest request. Until is_confirmed() it may be a replay.
@@ -39,13 +42,12 @@ class ChildBinding {
     bool is_skip = false;
   };
 
-  std::optional<Transmission> find_transmission(const ServedLog& log, uint64_t from_position) const;
-  void prefetch_after(const ServedLog& log, Offset offset) const;
-  void send_skip(Range offsets, TimePoint now);
-  void send_bytes(LogReader& reader, Range offsets, TimePoint now);
+  std::optional<Transmission> find_transmission(const ServedLog& log, uint64_t from_position);
+  void prefetch_after(const ServedLog& log, Offset offset);
+  uint64_t send_skip(Range offsets, TimePoint now);
+  uint64_t send_bytes(LogReader& reader, Range offsets, TimePoint now);
   void send_mtu_probes();
   void mark_burst(TimePoint now);
-  Rate get_rate() const;
   uint32_t get_payload_size() const;
 
   const TransferContext* context_;

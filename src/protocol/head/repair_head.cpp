@@ -4,6 +4,10 @@ namespace treecast {
 namespace {
 
 constexpr Duration kBindingTimeout = 3s;
+constexpr double kPacingHeadroom = 1.15;
+constexpr Duration kMaxPacingCredit = 1ms;
+/// Bounds one poll's work, so that a backlog cannot delay heartbeats.
+constexpr uint32_t kMaxBatchesPerPoll = 128;
 /// Bindings beyond the plan that a node accepts in one stripe.
 constexpr size_t kMaxSenderAdoptionCount = 2;
 constexpr size_t kMaxHeadAdoptionCount = 8;
@@ -42,6 +46,10 @@ void RepairHead::handle_unbind(const Unbind& unbind) {
   std::erase_if(bindings_, [&](const auto& binding) { return binding.get_parent_token() == unbind.parent_token; });
 }
 
+void RepairHead::handle_arrival(Range offsets) {
+  for (ChildBinding& binding : bindings_) binding.handle_arrival(offsets);
+}
+
 void RepairHead::poll(const ServedLog& log, PollTimer& timer) {
   // Runs with other polls while data flows, and needs a timer of its own only to expire bindings.
   if (timer.now >= maintenance_time_) {
@@ -51,14 +59,34 @@ void RepairHead::poll(const ServedLog& log, PollTimer& timer) {
   }
   if (!bindings_.empty()) timer.schedule(maintenance_time_ + 1s);
 
+  send_batches(log, timer);
   for (ChildBinding& binding : bindings_) {
-    binding.send_pending(log, timer);
     if (!binding.is_heartbeat_due(timer)) continue;
     const Request& request = binding.get_request();
     if (const std::optional<HeadState> state = get_state_(request.stripe, timer.now)) {
       binding.send_heartbeat(*state, timer.now);
     } else {
       bindings_.clear();  // The children's next requests are refused.
+      return;
+    }
+  }
+}
+
+void RepairHead::send_batches(const ServedLog& log, PollTimer& timer) {
+  // Children take turns, at the sum of their rates. A run sent to all at once would overflow a shallow queue.
+  uint32_t batch_count = 0;
+  size_t index = next_child_index_;
+  for (size_t idle_count = 0; idle_count < bindings_.size();) {
+    index %= bindings_.size();
+    const uint64_t size = bindings_[index++].send_batch(log, pacer_.get_ready_time(), timer);
+    idle_count = size == 0 ? idle_count + 1 : 0;
+    if (size == 0) continue;
+    next_child_index_ = index;
+    Rate total_rate;
+    for (const ChildBinding& binding : bindings_) total_rate = total_rate + binding.get_rate();
+    pacer_.record_transmission(size, total_rate * kPacingHeadroom, kMaxPacingCredit, timer.now);
+    if (++batch_count == kMaxBatchesPerPoll) {
+      timer.schedule(timer.now);
       return;
     }
   }

@@ -19,6 +19,8 @@ class RepairHead {
   void handle_probe(const Probe& probe, MemberIndex origin, TimePoint now) const;
   void handle_request(const Request& request, MemberIndex origin, const Address& source_address, TimePoint now);
   void handle_unbind(const Unbind& unbind);
+  /// Call when this node receives bytes, so that it forwards those that children are waiting for.
+  void handle_arrival(Range offsets);
   void poll(const ServedLog& log, PollTimer& timer);
 
   const std::vector<ChildBinding>& get_bindings() const { return bindings_; }
@@ -36,6 +38,7 @@ class RepairHead {
   bool can_adopt(StripeIndex stripe, MemberIndex member, TimePoint now) const;
   void send_state(const Probe& probe, MemberIndex member, const std::optional<HeadState>& state,
                   bool is_accepting) const;
+  void send_batches(const ServedLog& log, PollTimer& timer);
   void remove_stale_bindings(TimePoint now);
   Offset get_lowest_needed_offset(const ServedLog& log, TimePoint now) const;
 
@@ -43,6 +46,8 @@ class RepairHead {
   StateProvider get_state_;
   std::vector<ChildBinding> bindings_;
   std::vector<Token> foreign_bindings_;  ///< Parent tokens of the bindings requested from another address.
+  Pacer pacer_;
+  size_t next_child_index_ = 0;
   TimePoint maintenance_time_ = kInfinitePast;
 };
 

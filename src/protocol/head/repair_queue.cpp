@@ -6,6 +6,7 @@ bool RepairQueue::apply_request(const Request& request, uint64_t needed_position
   retire_batches(request.echoed_timestamp);
   ever_sent_.erase({0, needed_position});
   pending_.erase(request.scope);
+  deferred_.erase(request.scope);
   pending_.insert_all(request.missing);
   bool is_missing_in_flight = false;
   for (const Batch& batch : in_flight_) {
@@ -20,6 +21,18 @@ uint64_t RepairQueue::record_sent(Range positions, Timestamp first_timestamp, ui
   pending_.erase(positions);
   in_flight_.push_back({positions, first_timestamp, payload_size});
   return ever_sent_.insert(positions);
+}
+
+void RepairQueue::defer(Range positions) {
+  pending_.erase(positions);
+  deferred_.insert(positions);
+}
+
+void RepairQueue::resume_deferred(Range positions) {
+  for (Range overlap; !(overlap = deferred_.find_first_overlap(positions)).empty();) {
+    deferred_.erase(overlap);
+    pending_.insert(overlap);
+  }
 }
 
 void RepairQueue::retire_batches(Timestamp echoed_timestamp) {

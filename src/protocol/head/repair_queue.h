@@ -17,6 +17,11 @@ class RepairQueue {
   /// Records packets of `payload_size` bytes with consecutive timestamps. Returns the bytes sent for the first time.
   uint64_t record_sent(Range positions, Timestamp first_timestamp, uint64_t payload_size);
 
+  /// Sets aside positions that the head lacks too, until they arrive or the child repeats its request.
+  void defer(Range positions);
+  void resume_deferred(Range positions);
+  bool has_deferred() const { return !deferred_.empty(); }
+
   const RangeSet& get_pending() const { return pending_; }
 
  private:
@@ -29,6 +34,7 @@ class RepairQueue {
   void retire_batches(Timestamp echoed_timestamp);
 
   RangeSet pending_;
+  RangeSet deferred_;
   RangeSet ever_sent_;
   std::vector<Batch> in_flight_;  ///< In timestamp order.
 };

@@ -25,7 +25,7 @@ class Pacer {
 
   /// The bytes to send in one batch: whole packets, and few enough not to fill a queue on a link of `link_rate`.
   static uint64_t compute_batch_size(Rate link_rate, uint32_t payload_size) {
-    return std::max<uint64_t>(link_rate.get_byte_count(10ms) / payload_size, 1) * payload_size;
+    return std::max<uint64_t>(link_rate.get_byte_count(3ms) / payload_size, 1) * payload_size;
   }
 
  private:

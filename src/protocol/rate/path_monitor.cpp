@@ -24,6 +24,11 @@ void PathMonitor::record_delay(Timestamp timestamp, Duration delay) {
     latest_timestamp_ = timestamp;
     latest_delay_ = delay;
   }
+  if (subtract_timestamps(timestamp, burst_timestamp_) >= 1ms) {
+    burst_timestamp_ = timestamp;
+    std::shift_right(burst_delays_.begin(), burst_delays_.end(), 1);
+    burst_delays_[0] = delay;
+  }
   interval_min_delay_ = std::min(interval_min_delay_, delay);
   base_delays_[0] = std::min(base_delays_[0], delay);
 }
@@ -39,7 +44,7 @@ void PathMonitor::record_count(Timestamp timestamp, uint64_t sent_byte_count, Ti
   if (!source_byte_count_) {
     source_byte_count_ = sent_byte_count;
     clock_difference_ = to_timestamp(now) - timestamp;
-    latest_timestamp_ = timestamp;
+    latest_timestamp_ = burst_timestamp_ = timestamp;
   }
   record_delay(timestamp, compute_delay(timestamp, now));
   if (sent_byte_count <= *source_byte_count_) return;
@@ -54,8 +59,9 @@ void PathMonitor::record_count(Timestamp timestamp, uint64_t sent_byte_count, Ti
 
 void PathMonitor::take_signals(PathSignals& signals, uint32_t packet_size, TimePoint now) {
   if (interval_min_delay_ != kNoDelay) {
-    const Duration base_delay = std::min(base_delays_[0], base_delays_[1]);
-    signals.queueing_delay = std::max(signals.queueing_delay, interval_min_delay_ - base_delay);
+    const Duration min_delay =
+        std::min(interval_min_delay_, *std::min_element(burst_delays_.begin(), burst_delays_.end()));
+    signals.queueing_delay = std::max(signals.queueing_delay, min_delay - std::min(base_delays_[0], base_delays_[1]));
     interval_min_delay_ = kNoDelay;
     reordering_extent_ -= reordering_extent_ / 64;
   }

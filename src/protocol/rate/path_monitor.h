@@ -41,6 +41,9 @@ class PathMonitor {
   Duration latest_delay_{};
   Duration reordering_extent_{};
   Duration interval_min_delay_ = kNoDelay;
+  /// Of the latest bursts' first packets. A slow path has too few bursts in one interval to show a standing queue.
+  std::array<Duration, 6> burst_delays_{};
+  Timestamp burst_timestamp_ = 0;
   std::array<Duration, 2> base_delays_{kNoDelay, kNoDelay};  ///< Minima of two periods, so that clock drift ages out.
   TimePoint base_period_end_ = kInfinitePast;
 

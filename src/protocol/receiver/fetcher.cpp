@@ -108,7 +108,7 @@ void Fetcher::poll(bool is_background, bool is_dormant, PollTimer& timer) {
   for (StripeIndex stripe = 0; stripe < uplinks_.size(); ++stripe) {
     Uplink& uplink = uplinks_[stripe];
     demand.is_relay = !context_.topology || !group_.is_receiving(stripe);
-    demand.rate = flow_.get_request_rate(demand.is_relay);
+    demand.rate = flow_.get_request_rate(stripe, demand.is_relay);
     demand.reception = group_.get_reception(stripe, uplink.get_binding().get_parent(), timer.now);
     uplink.poll(demand, timer);
   }

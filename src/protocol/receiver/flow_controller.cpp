@@ -1,5 +1,6 @@
 #include "protocol/receiver/flow_controller.h"
 
+#include <bit>
 #include <utility>
 
 namespace treecast {
@@ -62,12 +63,8 @@ void FlowController::take_sample(const PathSignals& signals, bool is_background,
   const Rate goodput = Rate::from_bytes(std::exchange(sample_byte_count_, 0), interval);
   const Rate group_goodput = Rate::from_bytes(std::exchange(sample_group_byte_count_, 0), interval);
   polled_byte_count_ = 0;
-  const Offset consumed_end = replica_.get_status().consumed_end;
-  const Range consumed{std::exchange(sample_consumed_end_, consumed_end), consumed_end};
-  const uint64_t stored_size = std::min(consumed.size() - count_skipped(consumed), window_size_);
 
   goodput_ = update_average(goodput_, goodput, interval, 200ms);
-  storage_rate_ = update_average(storage_rate_, Rate::from_bytes(stored_size, interval), interval, 400ms);
   if (signals.sent_byte_count > 0) {
     const double loss = static_cast<double>(signals.lost_byte_count) / static_cast<double>(signals.sent_byte_count);
     loss_ = update_average(loss_, loss, interval, 300ms);
@@ -76,9 +73,15 @@ void FlowController::take_sample(const PathSignals& signals, bool is_background,
 
   update_window();
   const Lag lag = measure_lag();
+  update_storage_rate(lag, interval);
   update_estimate(lag);
   update_lagging(lag, now);
   update_request_rates(group_goodput, is_background);
+}
+
+Rate FlowController::get_request_rate(StripeIndex stripe, bool is_relay) const {
+  if (!is_relay) return repair_rate_;
+  return (backlogged_stripes_ >> stripe & 1) != 0 ? backlog_rate_ : relay_rate_;
 }
 
 uint64_t FlowController::count_skipped(Range offsets) const {
@@ -115,33 +118,47 @@ void FlowController::update_window() {
   window_span_ = window_size_ + skipped_size - skipped_size / kSkippedBytesPerWindowByte;
 }
 
+void FlowController::update_storage_rate(const Lag& lag, Duration interval) {
+  const Offset consumed_end = replica_.get_status().consumed_end;
+  const Range consumed{std::exchange(sample_consumed_end_, consumed_end), consumed_end};
+  // Only intervals in which storage had a backlog throughout show its capacity.
+  const bool was_busy = std::exchange(is_storage_busy_, lag.unstored_size > get_lag_allowance() / 2);
+  storage_busy_time_ = was_busy && is_storage_busy_ ? storage_busy_time_ + interval : 0s;
+  if (storage_busy_time_ == 0s) return;
+  const Rate rate = Rate::from_bytes(consumed.size() - count_skipped(consumed), interval);
+  storage_rate_ =
+      update_average(storage_rate_, rate, interval, std::min<Duration>(storage_busy_time_ - interval, 400ms));
+}
+
 void FlowController::update_estimate(const Lag& lag) {
-  estimate_ = network_estimate_;
-  const uint64_t window_pressure = lag.distance - std::min(lag.distance, window_size_ / 2);
-  const uint64_t backlog_size = std::max(lag.missing_size + lag.unstored_size, window_pressure);
   const uint64_t allowance = get_lag_allowance();
-  if (backlog_size <= allowance) return;
-  // The rate at which the backlog drains.
-  const bool is_storage_bound = lag.unstored_size > lag.missing_size || lag.unstored_size > window_size_ / 2;
-  const double excess = static_cast<double>(backlog_size - allowance) / static_cast<double>(allowance);
-  const Rate rate = (is_storage_bound ? storage_rate_ : goodput_) * std::max(1 - 0.2 * excess, 0.8);
-  if (rate >= estimate_.rate) return;
-  estimate_.rate = std::max(rate, kLowestRate);
-  if (is_storage_bound) {
-    estimate_.cause = RateLimitCause::kStorage;
-  } else if (estimate_.cause == RateLimitCause::kProbing || network_estimate_.rate > goodput_ * 1.5) {
+  // The rate at which a backlog above the allowance drains.
+  const auto compute_limit = [&](uint64_t backlog_size, Rate service_rate) {
+    if (backlog_size <= allowance) return kUnlimitedRate;
+    const double excess = static_cast<double>(backlog_size - allowance) / static_cast<double>(allowance);
+    return std::max(service_rate * std::max(1 - 0.2 * excess, 0.8), kLowestRate);
+  };
+  estimate_ = network_estimate_;
+  const Rate storage_limit = storage_busy_time_ > 0s ? compute_limit(lag.unstored_size, storage_rate_) : kUnlimitedRate;
+  if (storage_limit < estimate_.rate) estimate_ = {storage_limit, RateLimitCause::kStorage};
+  own_limit_ = estimate_.rate;
+
+  const uint64_t unordered_size = lag.distance - std::min(lag.distance, lag.unstored_size);
+  const uint64_t window_pressure = unordered_size - std::min(unordered_size, window_size_ / 2);
+  const Rate backlog_limit = compute_limit(std::max(lag.missing_size, window_pressure), goodput_);
+  if (backlog_limit >= estimate_.rate) return;
+  if (estimate_.cause == RateLimitCause::kProbing || own_limit_ > goodput_ * 1.5)
     estimate_.cause = RateLimitCause::kUpstream;
-  }
+  estimate_.rate = backlog_limit;
 }
 
 void FlowController::update_lagging(const Lag& lag, TimePoint now) {
   const Rate sender_rate = context_.sender.rate;
-  const Rate own_limit = estimate_.cause == RateLimitCause::kStorage ? storage_rate_ : network_estimate_.rate;
   const uint64_t backlog_size = lag.missing_size + lag.unstored_size;
-  const bool is_overloaded = own_limit < sender_rate * 0.75 && backlog_size > sender_rate.get_byte_count(50ms);
+  const bool is_overloaded = own_limit_ < sender_rate * 0.75 && backlog_size > sender_rate.get_byte_count(50ms);
   const Duration overload_time = overload_.update(is_overloaded, now);
   const bool is_far_behind = lag.distance > window_size_ + window_size_ / 8;
-  const bool is_in_step = backlog_size <= get_lag_allowance() && own_limit >= sender_rate * 0.9 && !is_far_behind;
+  const bool is_in_step = backlog_size <= get_lag_allowance() && own_limit_ >= sender_rate * 0.9 && !is_far_behind;
   if (recovery_.update(is_in_step, now) >= kRecoveryDelay) {
     is_lagging_ = false;
     can_follow_group_ = true;
@@ -149,7 +166,7 @@ void FlowController::update_lagging(const Lag& lag, TimePoint now) {
   if (!is_lagging_ && (is_far_behind || overload_time >= kLaggingDelay)) {
     is_lagging_ = true;
     context_.write_log(LogLevel::kInfo, "{} bytes behind; catching up at {:.1f} Mbit/s (limit: {})", lag.distance,
-                       own_limit.to_mbit(), to_string(estimate_.cause));
+                       own_limit_.to_mbit(), to_string(estimate_.cause));
   }
   if (can_follow_group_ && (is_far_behind || overload_time >= kGroupLeaveDelay)) {
     can_follow_group_ = false;
@@ -168,16 +185,17 @@ void FlowController::update_request_rates(Rate group_goodput, bool is_background
   const Rate live_rate = std::min(total, std::max(context_.sender.rate, group_goodput));
   const double loss = std::min(loss_, 0.25);
   const Rate min_repair_rate = total * std::min(0.03 + 2 * loss, 0.15);
-  uint32_t backlogged_stripe_count = 0;
+  backlogged_stripes_ = 0;
   const Offset end = std::min(get_sent_end(), get_window_end());
   for (StripeIndex stripe = 0; stripe < layout.get_stripe_count(); ++stripe) {
     const Range behind = layout.to_positions(stripe, {layout.find_first_missing(stripe, replica_.get_received()), end});
-    if (behind.size() > 2 * layout.get_run_size() || is_background) ++backlogged_stripe_count;
+    if (behind.size() > 2 * layout.get_run_size()) backlogged_stripes_ |= 1U << stripe;
   }
   const double stripe_share = 1.0 / layout.get_stripe_count();
-  const double backlog_share = std::max(1.0 / std::max(backlogged_stripe_count, 2U), stripe_share);
+  const double backlog_share = std::max(1.0 / std::max(std::popcount(backlogged_stripes_), 2), stripe_share);
   const double retransmission_factor = 1 / (1 - loss);
-  relay_rate_ = (live_rate * stripe_share + (total - live_rate) * backlog_share) * retransmission_factor;
+  relay_rate_ = total * stripe_share * retransmission_factor;
+  backlog_rate_ = (live_rate * stripe_share + (total - live_rate) * backlog_share) * retransmission_factor;
   repair_rate_ = std::max(total - live_rate, min_repair_rate) * backlog_share * retransmission_factor;
 }
 

@@ -26,7 +26,7 @@ class FlowController {
 
   const RateEstimate& get_estimate() const { return estimate_; }
   Rate get_goodput() const { return goodput_; }
-  Rate get_request_rate(bool is_relay) const { return is_relay ? relay_rate_ : repair_rate_; }
+  Rate get_request_rate(StripeIndex stripe, bool is_relay) const;
   /// True if the receiver is slower than the sender or far behind it, and so unfit as a head.
   bool is_lagging() const { return is_lagging_; }
   /// False while group packets would only congest the receiver's link or fall outside its window.
@@ -46,6 +46,7 @@ class FlowController {
   Lag measure_lag() const;
   uint64_t get_lag_allowance() const;
   void update_window();
+  void update_storage_rate(const Lag& lag, Duration interval);
   void update_estimate(const Lag& lag);
   void update_lagging(const Lag& lag, TimePoint now);
   void update_request_rates(Rate group_goodput, bool is_background);
@@ -63,11 +64,16 @@ class FlowController {
 
   Rate goodput_;
   Rate storage_rate_;
+  bool is_storage_busy_ = false;
+  Duration storage_busy_time_{};
   double loss_ = 0;
   RateEstimate network_estimate_;
   RateEstimate estimate_;
+  Rate own_limit_;  ///< Of the receiver's own paths and storage, whatever its parents deliver.
   uint64_t window_size_ = 0;
   uint64_t window_span_ = 0;
+  uint32_t backlogged_stripes_ = 0;
+  Rate backlog_rate_;
   Rate relay_rate_;
   Rate repair_rate_;
 

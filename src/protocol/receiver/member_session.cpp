@@ -62,8 +62,9 @@ void MemberSession::handle_message(const Message& message, const Address& source
 }
 
 void MemberSession::handle_data(const DataHeader& header, uint64_t size, ByteView payload, TimePoint now) {
-  if (is_foreign_ || !fetcher_.handle_data(header, size, payload, now) || header.is_from_group || gateways_.empty())
-    return;
+  if (is_foreign_ || !fetcher_.handle_data(header, size, payload, now)) return;
+  if (parent_role_) parent_role_->head.handle_arrival({header.offset, header.offset + size});
+  if (header.is_from_group || gateways_.empty()) return;
   const auto gateway = gateways_.find(context_.layout.get_stripe(header.offset));
   if (gateway != gateways_.end()) gateway->second.forward_data({header.offset, header.offset + size});
 }
@@ -164,6 +165,8 @@ void MemberSession::handle_admission(const Admission& admission) {
 
 void MemberSession::handle_skip(const Skip& skip, MemberIndex origin) {
   fetcher_.handle_skip(skip);
+  if (!parent_role_) return;
+  for (const Range offsets : skip.ranges.get_ranges()) parent_role_->head.handle_arrival(offsets);
   for (const auto& [stripe, gateway] : gateways_) {
     const std::vector<Uplink>& uplinks = fetcher_.get_uplinks();
     if (stripe < uplinks.size() && uplinks[stripe].get_binding().get_parent() == origin) gateway.forward_skip(skip);

@@ -90,7 +90,7 @@ std::optional<MemberIndex> ParentSelector::poll(const ParentBinding& binding, co
                                  "does not accept or answer requests"};
     context_.write_log(LogLevel::kInfo, "stripe {}: binding to {} because {} {}", stripe_, context_.get_name(*selected),
                        context_.get_name(binding.get_parent()), kCauses.at(static_cast<size_t>(problem)));
-    detachment_ = {};
+    detachment_ = shortage_ = {};
     for (Candidate& candidate : candidates_) candidate.health = {};
   }
   return selected;
@@ -112,7 +112,8 @@ ParentSelector::Problem ParentSelector::diagnose_parent(const ParentBinding& bin
 
   const HeadState& head = binding.get_head_state();
   const Duration detached_time = detachment_.update(!head.is_attached && context_.is_active(), now);
-  if (!can_supply(head, requirement)) return Problem::kUnsuitable;
+  // The parent's state is up to one heartbeat old, in which a fast receiver can pass the parent's former window.
+  if (shortage_.update(!can_supply(head, requirement), now) > 3 * kHeartbeatInterval) return Problem::kUnsuitable;
   if (!holds_needed_bytes(head, requirement) && is_out_of_order(binding.get_parent())) return Problem::kUnsuitable;
   if (is_parent_distrusted_) return Problem::kCorrupt;
   if (requirement.is_stalled) return Problem::kStalled;

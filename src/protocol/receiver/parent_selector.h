@@ -83,6 +83,7 @@ class ParentSelector {
   uint32_t trimmed_search_count_ = 0;
   bool is_parent_distrusted_ = false;
   ConditionTimer detachment_;
+  ConditionTimer shortage_;
 };
 
 }  // namespace treecast
