@@ -137,7 +137,7 @@ std::unique_ptr<File> ContentTree::open_for_writing(size_t entry_index) const {
   try {
     return file_system_->open_file(path, OpenMode::kWrite);
   } catch (const Error&) {
-    add_permissions(path, 0600);
+    if (!add_permissions(path, 0600)) throw;
     return file_system_->open_file(path, OpenMode::kWrite);
   }
 }
@@ -154,9 +154,11 @@ void ContentTree::apply_attributes(size_t entry_index) const {
   }
 }
 
-void ContentTree::add_permissions(const Path& path, uint32_t mode) const {
+bool ContentTree::add_permissions(const Path& path, uint32_t mode) const {
   const std::optional<FileStatus> status = file_system_->get_status(path);
-  if (status && (status->mode & mode) != mode) file_system_->set_mode(path, status->mode | mode);
+  if (!status || status->type == FileType::kSymlink || (status->mode & mode) == mode) return false;
+  file_system_->set_mode(path, status->mode | mode);
+  return true;
 }
 
 }  // namespace treecast

@@ -53,7 +53,8 @@ class ContentTree {
 
  private:
   std::optional<TreeDifference> compare_entry(const ManifestEntry& entry) const;
-  void add_permissions(const Path& path, uint32_t mode) const;
+  /// Returns true if the mode changed.
+  bool add_permissions(const Path& path, uint32_t mode) const;
 
   FileSystem* file_system_;
   Path root_;

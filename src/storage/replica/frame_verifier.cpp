@@ -13,9 +13,11 @@ constexpr size_t kMaxPayloadJobCount = 2;
 
 /// Checks the chunk sizes of an incomplete header. With a corrupt chunk count near the end of the log, the rest of
 /// the header would never arrive; the signature then appears as a chunk of an impossible size.
-bool is_plausible_partial_header(ByteView bytes) {
+bool is_plausible_partial_header(ByteView bytes, size_t header_size) {
   constexpr size_t kChunkTableOffset = compute_header_size(0) - sizeof(Signature);
-  Decoder decoder(bytes.subspan(std::min(kChunkTableOffset, bytes.size())));
+  if (bytes.size() <= kChunkTableOffset) return true;
+  bytes = bytes.first(std::min(header_size - sizeof(Signature), bytes.size()));
+  Decoder decoder(bytes.subspan(kChunkTableOffset));
   uint64_t payload_size = 0;
   for (Chunk chunk; decoder.is_valid(); payload_size += chunk.size) decoder(chunk);
   return payload_size <= kMaxFramePayloadSize;
@@ -54,7 +56,7 @@ std::vector<FrameVerifier::HeaderCandidate> FrameVerifier::collect_header_candid
     const Range range = find_header_range(offset);
     Bytes bytes(range.intersect({offset, context_.window.get_resident().get_contiguous_end(offset)}).size());
     context_.window.read(offset, bytes);
-    if (bytes.size() < range.size() && is_plausible_partial_header(bytes)) break;
+    if (bytes.size() < range.size() && is_plausible_partial_header(bytes, range.size())) break;
     const std::optional<FrameHeader> header = decode_frame_header(bytes);
     candidates.push_back({offset, std::move(bytes)});
     if (!header) break;
