@@ -35,7 +35,13 @@ ReplicaPipeline::ReplicaPipeline(PipelineContext& context, const StoredLog& log,
 
 uint64_t ReplicaPipeline::write(Range range, ByteView payload) {
   has_changed_ = true;
-  return context_.window.write(range, payload);
+  const uint64_t new_byte_count = context_.window.write(range, payload);
+  // The new bytes may reveal that the rest of their header was skipped.
+  const RangeSet& unresolved = context_.window.get_unresolved();
+  if (!unresolved.empty() && !unresolved.find_first_overlap(main_verifier_->get_next_header_range()).empty()) {
+    update_state();
+  }
+  return new_byte_count;
 }
 
 void ReplicaPipeline::skip(Range range) {

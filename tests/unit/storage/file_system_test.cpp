@@ -1,0 +1,135 @@
+#include <set>
+
+#include "replica_fixture.h"
+#include "storage/fs/file_operations.h"
+#include "storage/fs/posix_file_system.h"
+
+namespace treecast::replica_test {
+namespace {
+
+/// The contract that both implementations share. The parameter selects the POSIX one.
+class FileSystemTest : public testing::TestWithParam<bool> {
+ protected:
+  void SetUp() override {
+    std::string name = testing::TempDir() + "treecast-XXXXXX";
+    ASSERT_TRUE(!GetParam() || mkdtemp(name.data()));
+    root_ = name;
+    create_directories(file_system_, root_);
+  }
+  void TearDown() override { remove_recursively(file_system_, root_); }
+
+  MemoryFileSystem memory_;
+  FileSystem& file_system_ = GetParam() ? get_posix_file_system() : memory_;
+  Path root_;
+};
+
+INSTANTIATE_TEST_SUITE_P(, FileSystemTest, testing::Bool(),
+                         [](const auto& test) { return test.param ? "Posix" : "Memory"; });
+
+TEST_P(FileSystemTest, UncachedWritesNeedNoAlignment) {
+  const Bytes bytes = generate_bytes(3 * kMiB + 17, 1);
+  const Pieces pieces{ByteView(bytes).first(1'000'001), ByteView(bytes).subspan(1'000'001)};
+  const std::unique_ptr<File> file = file_system_.open_file(root_ / "file", OpenMode::kWrite);
+  file->allocate(bytes.size());
+  for (const Range range : {Range{300'001, 2 * kMiB}, {0, 5}, {2 * kMiB, bytes.size()}, {5, 300'001}}) {
+    file->write_uncached(range.begin, slice_pieces(pieces, range));
+  }
+  EXPECT_TRUE(read_file(file_system_, root_ / "file") == bytes);
+}
+
+TEST_P(FileSystemTest, RefusesToWriteThroughALink) {
+  file_system_.create_symlink("target", root_ / "link");
+  EXPECT_THROW(file_system_.open_file(root_ / "link", OpenMode::kWrite), Error);
+  EXPECT_FALSE(file_system_.get_status(root_ / "target"));
+}
+
+TEST_P(FileSystemTest, SharedLocksExcludeOnlyAnExclusiveLock) {
+  std::unique_ptr<File> lock = try_lock_path(file_system_, root_, LockMode::kShared);
+  EXPECT_TRUE(try_lock_path(file_system_, root_, LockMode::kShared));
+  EXPECT_FALSE(try_lock_path(file_system_, root_, LockMode::kExclusive));
+  lock.reset();
+  EXPECT_TRUE(try_lock_path(file_system_, root_, LockMode::kExclusive));
+}
+
+TEST_P(FileSystemTest, KeepsTimesBeforeTheEpoch) {
+  file_system_.set_modification_time(root_, -1'500'000'000);
+  EXPECT_EQ(file_system_.get_status(root_)->modification_time_ns, -1'500'000'000);
+}
+
+TEST_P(FileSystemTest, PublishesRepublishesAndRemovesVersions) {
+  Dataset many_files;
+  for (int index = 100; index < 200; ++index) many_files.add_file(std::to_string(index), generate_bytes(index, index));
+  for (const Transfer& transfer : {Transfer(build_sample_dataset(), 1, "v1"), Transfer(build_sample_dataset(), 2, "v1"),
+                                   Transfer(many_files, 3, "v3"), Transfer(Dataset(), 4, "v4")}) {
+    Process(file_system_, 1, root_).receive(transfer, transfer.content_ranges);
+    expect_published(file_system_, transfer, root_);
+  }
+  EXPECT_EQ(Catalog(file_system_, root_).list_versions("genome").size(), 2U);
+  EXPECT_TRUE(file_system_.list_directory(root_ / "datasets/genome/trash").empty());
+}
+
+TEST_P(FileSystemTest, RepairsReadOnlyEntries) {
+  const Transfer transfer(build_sample_dataset());
+  Process(file_system_, 1, root_).receive(transfer);
+  const Path version = root_ / "datasets/genome/versions/v1";
+  replace_file(file_system_, version / "genome.fa", Bytes(10'000));
+  file_system_.set_mode(version / "genome.fa", 0444);
+  file_system_.set_mode(version / "index", 0755);
+  file_system_.remove(version / "index/build.sh");
+  file_system_.set_mode(version / "index", 0555);
+  EXPECT_EQ(Process(file_system_, 1, root_).receive(transfer), 11'700U);
+  expect_published(file_system_, transfer, root_);
+}
+
+TEST(RecordTest, DetectsDamageOfAnyByte) {
+  MemoryFileSystem original;
+  save_record(original, "/record", Range{3, 500});
+  EXPECT_EQ(load_record<Range>(original, "/record"), (Range{3, 500}));
+  EXPECT_FALSE(load_record<Range>(original, "/missing"));
+  for (uint64_t offset = 0; offset < original.get_status("/record")->size; ++offset) {
+    MemoryFileSystem disk = original;
+    disk.corrupt_byte("/record", offset);
+    EXPECT_FALSE(load_record<Range>(disk, "/record"));
+  }
+}
+
+TEST(MemoryFileSystemTest, EntryAndContentsNeedSeparateSyncs) {
+  MemoryFileSystem disk;
+  const std::unique_ptr<File> file = disk.open_file("/file", OpenMode::kWrite);
+  file->write(0, Bytes{1});
+  file->sync();
+  EXPECT_FALSE(disk.copy_durable_state().get_status("/file"));
+  file->write(1, Bytes{2});
+  disk.sync_directory("/");
+  EXPECT_EQ(disk.copy_durable_state().get_status("/file")->size, 1U);
+}
+
+TEST(MemoryFileSystemTest, CrashKeepsDropsOrTearsAnUnsyncedWrite) {
+  MemoryFileSystem original;
+  replace_file(original, "/file", as_bytes("aa"));
+  original.open_file("/file", OpenMode::kWrite)->write(0, as_bytes("bb"));
+  std::set<std::string> outcomes;
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    MemoryFileSystem disk = original;
+    disk.crash(seed);
+    outcomes.emplace(as_text(*read_file(disk, "/file")));
+  }
+  EXPECT_EQ(outcomes, (std::set<std::string>{"aa", "ab", "ba", "bb"}));
+}
+
+TEST(MemoryFileSystemTest, RetryingAFailedSyncSavesNothing) {
+  MemoryFileSystem disk;
+  replace_file(disk, "/file", Bytes{1});
+  const std::unique_ptr<File> file = disk.open_file("/file", OpenMode::kWrite);
+  file->write(0, Bytes{2});
+  disk.set_fault_injector([](FileOperation operation, const Path&) { return operation == FileOperation::kSync; });
+  EXPECT_THROW(file->sync(), Error);
+  disk.set_fault_injector(nullptr);
+  file->sync();
+  EXPECT_EQ(read_file(disk, "/file"), Bytes{2});
+  disk.crash(1);
+  EXPECT_EQ(read_file(disk, "/file"), Bytes{1});
+}
+
+}  // namespace
+}  // namespace treecast::replica_test

@@ -1,0 +1,82 @@
+#include "replica_fixture.h"
+
+namespace treecast::replica_test {
+namespace {
+
+class ReplicaReuseTest : public ReplicaFixture {
+ protected:
+  /// The first version's largest file under another name, between 1,500 new bytes.
+  Transfer next_{Dataset()
+                     .add_file("added", generate_bytes(600, 7))
+                     .add_file("renamed.fa", generate_bytes(10'000, 1))
+                     .add_file("tail", generate_bytes(900, 8)),
+                 2, "v2"};
+  uint64_t metadata_size_ = next_.log.size() - next_.dataset.content.size();
+};
+
+TEST_F(ReplicaReuseTest, FetchesOnlyTheChunksThatTheBaseLacks) {
+  Process(file_system_).receive(transfer_);
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    MemoryFileSystem disk = file_system_;
+    Process process(disk, seed);
+    process.open_transfer(next_);
+    EXPECT_TRUE(process.get_status().has_base);
+    EXPECT_EQ(process.fetch_missing(next_.content_ranges), metadata_size_ + 1'500);
+    EXPECT_EQ(process.get_status().reused_byte_count, 10'000U);
+    EXPECT_EQ(process.get_status().literal_end, next_.content_ranges.get_upper_bound());
+    EXPECT_EQ(process.get_replica().get_reusable(), next_.content_ranges);
+    EXPECT_EQ(process.read(next_.get_range()), next_.log);
+    expect_published(disk, next_);
+    expect_published(disk, transfer_);
+  }
+}
+
+TEST_F(ReplicaReuseTest, FindsAllMissingChunksBeforeTheFirstIsFetched) {
+  Process process(file_system_);
+  process.receive(transfer_);
+  process.open_transfer(next_);
+  for (const Range range : next_.content_ranges.get_ranges()) process.get_replica().skip(range);
+  process.deliver(next_.get_range());
+  process.run_until_idle();
+  EXPECT_EQ(process.get_replica().get_received().count_values(), next_.log.size() - 1'500);
+  EXPECT_EQ(process.get_replica().get_available().count_values(), metadata_size_);
+}
+
+TEST_F(ReplicaReuseTest, FetchesTheCorruptChunkOfTheBase) {
+  Process process(file_system_);
+  process.receive(transfer_);
+  file_system_.corrupt_byte(kVersionDirectory / "genome.fa", 3'000);
+  EXPECT_EQ(process.receive(next_, next_.content_ranges), metadata_size_ + 1'500 + 250);
+  EXPECT_EQ(process.get_status().corrupt_frame_count, 0U);
+  expect_published(file_system_, next_);
+}
+
+TEST_F(ReplicaReuseTest, FetchesEverythingWithoutAUsableBase) {
+  Process process(file_system_);
+  process.receive(transfer_);
+  file_system_.remove(kFrameFile);
+  EXPECT_EQ(process.receive(next_, next_.content_ranges), next_.log.size());
+  expect_published(file_system_, next_);
+}
+
+TEST_F(ReplicaReuseTest, FetchesSkippedHeaders) {
+  Process process(file_system_);
+  process.receive(transfer_);
+  process.receive(next_, {next_.get_range()});
+  EXPECT_EQ(process.get_status().reused_byte_count, 10'000U);
+  expect_published(file_system_, next_);
+}
+
+TEST_F(ReplicaReuseTest, ReusesAndThenRemovesAnAbandonedTransfer) {
+  Process process(file_system_);
+  process.open_transfer(transfer_);
+  process.deliver({0, transfer_.content_ranges.get_ranges()[5].end});
+  process.run_until_idle();
+  process.receive(next_, next_.content_ranges);
+  EXPECT_EQ(process.get_status().reused_byte_count, 6'000U);
+  expect_published(file_system_, next_);
+  EXPECT_FALSE(file_system_.get_status(kFrameFile.parent_path()));
+}
+
+}  // namespace
+}  // namespace treecast::replica_test
