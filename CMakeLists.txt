@@ -48,3 +48,7 @@ endforeach()
 if(TREECAST_BUILD_TESTS AND TARGET treecast_protocol)
   add_subdirectory(sim)
 endif()
+
+if(TREECAST_BUILD_TESTS)
+  add_subdirectory(bench/micro)
+endif()

@@ -4,6 +4,8 @@ JOBS ?= $(shell nproc)
 # A process test runs a whole cluster, so each pytest worker gets four cores.
 PYTEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 PYTHON := /usr/bin/python3
+# Property tests are reproducible by default. RC_PARAMS=max_success=10000 runs more cases from a random seed.
+export RC_PARAMS ?= seed=1
 
 CONFIGURE := cmake -S . -G Ninja --log-level=WARNING -DCMAKE_BUILD_TYPE=RelWithDebInfo
 CTEST := ctest --output-on-failure --no-tests=error --parallel $(JOBS)

@@ -8,6 +8,9 @@
 namespace treecast {
 namespace {
 
+/// Returns element `index` of the ranks other than `skipped_rank`.
+uint32_t skip_rank(uint32_t index, uint32_t skipped_rank) { return index < skipped_rank ? index : index + 1; }
+
 /// Selects backups in the earlier parts of one group, for a member of the part `scope`, whose rank is above 0.
 class GroupBackupSelector {
  public:
@@ -19,15 +22,24 @@ class GroupBackupSelector {
         rank_(tree.ranks[scope]),
         uplink_(get_uplink(rank_)) {}
 
-  /// The uplink has a free slot if the scope's entry has failed. The preceding part ensures that only the earliest
-  /// surviving part binds outside the group.
+  /// The uplink has a free slot if the scope's entry has failed. The scope's predecessor and the group's entry keep
+  /// the binding inside the group after a failure of several members.
   std::array<MemberIndex, 4> select_candidates() const {
-    return {uplink_, select_member(select_adopting_rank()), select_member(rank_ - 1), get_entry(container_)};
+    const MemberIndex entry = get_entry(container_);
+    return {uplink_, select_member(select_adopting_rank()), get_predecessor(),
+            entry == uplink_ ? select_member(0) : entry};
   }
 
  private:
   MemberIndex get_entry(ScopeIndex scope) const {
     while (!scopes_.is_member(scope)) scope = tree_.get_part(scopes_.get_group(scope), 0);
+    return scope;
+  }
+
+  MemberIndex get_predecessor() const {
+    ScopeIndex scope = tree_.get_part(group_, rank_ - 1);
+    while (!scopes_.is_member(scope))
+      scope = tree_.get_part(scopes_.get_group(scope), scopes_.get_group(scope).part_count - 1);
     return scope;
   }
 
@@ -53,20 +65,22 @@ class GroupBackupSelector {
     const uint32_t sibling_index = rank_ - first_sibling;
     const uint32_t unaffected_count = first_sibling - 1;
     if (sibling_index >= unaffected_count) return first_sibling + (sibling_index - std::max(unaffected_count, 1U)) / 2;
-    const uint32_t rank = unaffected_count - sibling_index;
-    return rank > uplink_rank ? rank : rank - 1;
+    return skip_rank(unaffected_count - 1 - sibling_index, uplink_rank);
   }
 
-  // Selects from the later half of each group, where the stripe's leaves are, and avoids the uplink's rack and host.
-  // The choice depends on rank_, so that siblings that select the same part select different members.
+  // Prefers the later half of the parts, where the stripe's leaves are. In a scope that holds the uplink, it avoids the
+  // uplink's part and counts from rank 1, which reconnects first. Siblings differ in rank_, and so in their choice.
+  uint32_t select_inner_rank(ScopeIndex scope) const {
+    const uint32_t part_count = scopes_.get_group(scope).part_count;
+    const ScopeIndex uplink_part = find_part(scope, uplink_);
+    if (uplink_part == kNoScope) return part_count - 1 - rank_ % ((part_count + 1) / 2);
+    const uint32_t uplink_rank = tree_.ranks[uplink_part];
+    return skip_rank((uplink_rank == 0 ? rank_ - 1 : rank_) % (part_count - 1), uplink_rank);
+  }
+
   MemberIndex select_member(uint32_t part_rank) const {
     ScopeIndex scope = tree_.get_part(group_, part_rank);
-    while (!scopes_.is_member(scope)) {
-      const ScopeTree::Group& group = scopes_.get_group(scope);
-      const uint32_t rank = group.part_count - 1 - rank_ % ((group.part_count + 1) / 2);
-      const bool holds_uplink = tree_.get_part(group, rank) == find_part(scope, uplink_);
-      scope = tree_.get_part(group, holds_uplink ? rank - 1 : rank);
-    }
+    while (!scopes_.is_member(scope)) scope = tree_.get_part(scopes_.get_group(scope), select_inner_rank(scope));
     return scope;
   }
 

@@ -27,7 +27,8 @@ ScopeIndex ScopeTree::add_scope(const Roster& roster, MemberIndex begin, MemberI
   for (MemberIndex member = begin + 1; member < end; ++member) {
     if (get_common_level(roster.members[member - 1], roster.members[member]) == level) boundaries.push_back(member);
   }
-  const Group group{level, static_cast<uint32_t>(parts_.size()), static_cast<uint32_t>(boundaries.size())};
+  const Group group{level, static_cast<uint32_t>(parts_.size()), static_cast<uint32_t>(boundaries.size()),
+                    roster.members[end - 1].host - roster.members[begin].host + 1};
   boundaries.push_back(end);
 
   const ScopeIndex scope = get_scope_count();

@@ -22,6 +22,7 @@ class ScopeTree {
     Level level;
     uint32_t part_offset;  ///< Index of the group's first part in get_parts().
     uint32_t part_count;
+    uint32_t host_count;
   };
 
   explicit ScopeTree(const Roster& roster);
@@ -31,6 +32,7 @@ class ScopeTree {
   ScopeIndex get_outermost_scope() const { return groups_.empty() ? 0 : member_count_; }
   bool is_member(ScopeIndex scope) const { return scope < member_count_; }
   const Group& get_group(ScopeIndex scope) const { return groups_[scope - member_count_]; }
+  uint32_t get_host_count(ScopeIndex scope) const { return is_member(scope) ? 1 : get_group(scope).host_count; }
   /// Returns kNoScope for the outermost scope.
   ScopeIndex get_container(ScopeIndex scope) const { return containers_[scope]; }
   /// The direct parts of all groups, each group's in roster order.

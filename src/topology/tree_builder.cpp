@@ -8,8 +8,7 @@
 
 #include <algorithm>
 #include <queue>
-
-#include "base/check.h"
+#include <tuple>
 
 namespace treecast {
 namespace {
@@ -38,11 +37,16 @@ class TreeBuilder {
   }
 
  private:
-  struct PartLoad {
-    uint32_t load;
+  struct PartCapacity {
+    int64_t capacity;     ///< The load that the part can still take.
     uint32_t part_index;  ///< Within the group.
+    /// A remainder below the degree limit. It is used first: accumulated fragments would make the last stripe a chain.
+    bool is_fragment = false;
 
-    auto operator<=>(const PartLoad&) const = default;
+    bool operator<(const PartCapacity& other) const {
+      return std::tie(is_fragment, capacity, other.part_index) <
+             std::tie(other.is_fragment, other.capacity, part_index);
+    }
   };
 
   std::span<const ScopeIndex> get_parts(const ScopeTree::Group& group) const {
@@ -54,54 +58,115 @@ class TreeBuilder {
     return scopes_.get_group(scope).part_count - 1 + degrees_[stripe][scope];
   }
 
-  uint32_t get_max_part_load(ScopeIndex scope) const {
-    uint32_t edge_count = 0;
-    for (StripeIndex stripe = 0; stripe < parameters_.stripe_count; ++stripe) edge_count += count_edges(stripe, scope);
-    const uint32_t part_count = scopes_.get_group(scope).part_count;
-    return std::max({parameters_.stripe_count, max_degree_, (edge_count + part_count - 1) / part_count});
+  /// An even share of the edges, up to the bound. A degree limit above the bound asks for full heads instead.
+  std::vector<PartCapacity> compute_capacities(ScopeIndex scope) const {
+    const int64_t part_count = scopes_.get_group(scope).part_count;
+    const int64_t stripe_count = parameters_.stripe_count;
+    int64_t edge_count = 0;
+    int64_t full_degree = 0;
+    for (StripeIndex stripe = 0; stripe < stripe_count; ++stripe) {
+      edge_count += count_edges(stripe, scope);
+      full_degree = std::clamp<int64_t>(count_edges(stripe, scope), full_degree, max_degree_);
+    }
+    int64_t capacity = std::min((edge_count + part_count - 1) / part_count, stripe_count);
+    if (max_degree_ > stripe_count) capacity = std::max(capacity, full_degree);
+
+    std::vector<PartCapacity> parts(part_count);
+    for (uint32_t index = 0; index < part_count; ++index) parts[index] = {capacity, index};
+    spread_excess_load(scopes_.get_group(scope), edge_count - capacity * part_count, parts);
+    return parts;
   }
 
-  // In each stripe, the least loaded parts become heads with the highest degree allowed. Loads then differ by at most
-  // max_degree_, so either no part is at max_load or the degree limit restricts none: the queue never runs out.
-  void distribute_degrees(ScopeIndex scope) {
-    const ScopeTree::Group& group = scopes_.get_group(scope);
-    const bool is_fleet = group.level == ScopeTree::Level::kFleet;
-    const uint32_t max_load = get_max_part_load(scope);
-    std::priority_queue<PartLoad, std::vector<PartLoad>, std::greater<>> queue;
-    const auto enqueue_part = [&](PartLoad part) {
-      if (!is_fleet || part.part_index != parameters_.sender_site) queue.push(part);
-    };
-    for (uint32_t index = 0; index < group.part_count; ++index) enqueue_part({0, index});
-
-    std::vector<PartLoad> heads;
-    for (StripeIndex stripe = 0; stripe < parameters_.stripe_count; ++stripe) {
-      uint32_t edge_count = count_edges(stripe, scope);
-      const auto add_head = [&](PartLoad part, uint32_t degree_limit) {
-        const uint32_t degree = std::min({edge_count, max_degree_, degree_limit});
-        degrees_[stripe][get_parts(group)[part.part_index]] = degree;
-        edge_count -= degree;
-        heads.push_back({part.load + degree, part.part_index});
-      };
-      heads.clear();
-      if (is_fleet) add_head({0, parameters_.sender_site}, parameters_.chain_sites ? 1 : edge_count);
-      for (; edge_count > 0; queue.pop()) {
-        TREECAST_CHECK(!queue.empty());
-        add_head(queue.top(), max_load - queue.top().load);
+  /// Extra WAN edges cause a load above the bound. No host takes a second unit of it before each host has one.
+  void spread_excess_load(const ScopeTree::Group& group, int64_t excess, std::vector<PartCapacity>& parts) const {
+    for (uint32_t host = 0; excess > 0; host = (host + 1) % group.host_count) {
+      for (PartCapacity& part : parts) {
+        if (excess == 0 || host >= scopes_.get_host_count(get_parts(group)[part.part_index])) continue;
+        ++part.capacity;
+        --excess;
       }
-      for (const PartLoad head : heads) enqueue_part(head);
-      rank_parts(stripe, group, heads);
     }
   }
 
+  bool is_sender_site(const ScopeTree::Group& group, PartCapacity part) const {
+    return group.level == ScopeTree::Level::kFleet && part.part_index == parameters_.sender_site;
+  }
+
+  void distribute_degrees(ScopeIndex scope) {
+    const ScopeTree::Group& group = scopes_.get_group(scope);
+    std::priority_queue<PartCapacity> queue;
+    std::vector<PartCapacity> parts = compute_capacities(scope);
+    for (StripeIndex stripe = 0; stripe < parameters_.stripe_count; ++stripe) {
+      for (const PartCapacity part : parts) {
+        if (!is_sender_site(group, part)) queue.push(part);
+      }
+      parts = select_heads(stripe, scope, queue);
+      rank_parts(stripe, group, parts);
+    }
+  }
+
+  /// The share of a part's capacity that the degree limit would not let it use in the stripes after `stripe`.
+  int64_t get_expiring_capacity(StripeIndex stripe, PartCapacity part) const {
+    // With a low degree limit, using all of it would give every part one child: a chain.
+    if (max_degree_ < parameters_.stripe_count) return 0;
+    return std::clamp<int64_t>(part.capacity - max_degree_ * (parameters_.stripe_count - 1 - stripe), 0, max_degree_);
+  }
+
+  /// Takes the stripe's heads from `queue` and sets their degrees. Returns them in rank order.
+  std::vector<PartCapacity> select_heads(StripeIndex stripe, ScopeIndex scope,
+                                         std::priority_queue<PartCapacity>& queue) {
+    const ScopeTree::Group& group = scopes_.get_group(scope);
+    std::vector<PartCapacity> heads;
+    int64_t edge_count = count_edges(stripe, scope);
+    const auto add_head = [&](PartCapacity part, int64_t target_degree) {
+      // The degree limit takes precedence over the capacity: the other parts must be able to supply the rest.
+      const int64_t min_degree =
+          std::max<int64_t>(edge_count - max_degree_ * (group.part_count - 1 - std::ssize(heads)), 1);
+      const int64_t degree = std::min({edge_count, max_degree_, std::max(target_degree, min_degree)});
+      degrees_[stripe][get_parts(group)[part.part_index]] = static_cast<uint32_t>(degree);
+      edge_count -= degree;
+      const int64_t capacity = part.capacity - degree;
+      heads.push_back({capacity, part.part_index, capacity > 0 && capacity < max_degree_});
+    };
+    if (group.level == ScopeTree::Level::kFleet) {
+      add_head({0, parameters_.sender_site}, parameters_.chain_sites ? 1 : edge_count);
+    }
+    std::vector<PartCapacity> candidates;
+    int64_t reserved_count = 0;
+    for (; !queue.empty() && (queue.top().is_fragment || get_expiring_capacity(stripe, queue.top()) > 0); queue.pop()) {
+      candidates.push_back(queue.top());
+      reserved_count += get_expiring_capacity(stripe, queue.top());
+    }
+    for (const PartCapacity part : candidates) {
+      const int64_t expiring_capacity = get_expiring_capacity(stripe, part);
+      reserved_count -= expiring_capacity;
+      const int64_t target_degree = std::clamp(edge_count - reserved_count, expiring_capacity, part.capacity);
+      if (edge_count > 0 && target_degree > 0) {
+        add_head(part, target_degree);
+      } else {
+        queue.push(part);
+      }
+    }
+    for (; edge_count > 0; queue.pop()) add_head(queue.top(), queue.top().capacity);
+
+    const auto get_priority = [&](PartCapacity head) {
+      return std::tuple(is_sender_site(group, head), degrees_[stripe][get_parts(group)[head.part_index]],
+                        head.part_index);
+    };
+    std::sort(heads.begin(), heads.end(),
+              [&](PartCapacity left, PartCapacity right) { return get_priority(left) > get_priority(right); });
+    return heads;
+  }
+
   // Heads come first. The other parts start after the first head, so that their order differs between stripes.
-  void rank_parts(StripeIndex stripe, const ScopeTree::Group& group, const std::vector<PartLoad>& heads) {
+  void rank_parts(StripeIndex stripe, const ScopeTree::Group& group, const std::vector<PartCapacity>& heads) {
     const std::span<const ScopeIndex> parts = get_parts(group);
     uint32_t rank = 0;
     const auto append_part = [&](ScopeIndex part) {
       trees_[stripe].ranked_parts[group.part_offset + rank] = part;
       trees_[stripe].ranks[part] = rank++;
     };
-    for (const PartLoad head : heads) append_part(parts[head.part_index]);
+    for (const PartCapacity head : heads) append_part(parts[head.part_index]);
     for (uint32_t step = 1; step < group.part_count; ++step) {
       const ScopeIndex part = parts[(heads.front().part_index + step) % group.part_count];
       if (degrees_[stripe][part] == 0) append_part(part);
@@ -131,7 +196,7 @@ class TreeBuilder {
 
   const ScopeTree& scopes_;
   const PlanParameters& parameters_;
-  uint32_t max_degree_;
+  int64_t max_degree_;
   std::vector<std::vector<uint32_t>> degrees_;  ///< By stripe and scope index.
   std::vector<StripeTree> trees_;
   std::vector<MemberIndex> slots_;  ///< A member appears once for each child that it has yet to get.

@@ -1,0 +1,84 @@
+#include "topology/roster_csv.h"
+
+#include <atomic>
+#include <future>
+
+#include "../base/usage_error_matcher.h"
+
+namespace treecast {
+namespace {
+
+Roster parse_without_resolver(const std::string& text) {
+  return parse_roster_csv(
+      text, [](const HostPort& host_port) -> Address { throw UsageError("unknown host " + host_port.host); });
+}
+
+TEST(RosterCsv, ReadsTheFormsThatSpreadsheetsAndEditorsSave) {
+  const Bytes expected = encode_roster(build_roster(
+      {{"a", resolve_address("127.0.0.1:7400"), "east", "r1"}, {"b", resolve_address("[::1]:9"), "", "r2"}}));
+  for (const char* text : {
+           "name,address,site,rack\na,127.0.0.1,east,r1\nb,[::1]:9,,r2",
+           "\xef\xbb\xbfName;ADDRESS;Site;Rack\r\na;127.0.0.1;east;r1\r\nb;[::1]:9;;r2\r\n;;;\r\n",
+           "name\taddress\tsite\track\ra\t127.0.0.1\teast\tr1\r\"b\"\t[::1]:9\t\tr2\r",
+           "sep=|\nname|address|site|rack\na|127.0.0.1|east|r1\nb|[::1]:9||r2\n",
+           "19\" racks, all sites\n\nname,address,site,rack,\n\na,127.0.0.1,east,r1,,\n \nb,[::1]:9,,r2\n",
+           "rack,note,address,name,site\nr2,\"x,\ny\",[::1]:9,b\nr1,\xe9,127.0.0.1,a,east\n",
+           "\"name\";\"address\";\"site\";\"rack\"\n a\xc2\xa0; \" 127.0.0.1 \" ;east ;r1\nb;[::1]:9;\"\";\"r2\"",
+           "name,address,site,rack\na,127.0.0.1,east,r1\nname,address,site,rack\nb,[::1]:9,,r2\n",
+       }) {
+    SCOPED_TRACE(text);
+    EXPECT_EQ(encode_roster(parse_without_resolver(text)), expected);
+  }
+}
+
+TEST(RosterCsv, NamesAreArbitraryText) {
+  const std::string longest(kMaxMemberNameSize, 'x');
+  const Roster roster =
+      parse_without_resolver("name,address\n\"#\xc3\xbc, \"\"$(x)\"\"\n/..\",::1\n" + longest + ",::2");
+  EXPECT_EQ(roster.members.at(0).name, "#\xc3\xbc, \"$(x)\"\n/..");
+  EXPECT_EQ(roster.members.at(1).name, longest);
+}
+
+TEST(RosterCsv, ReportsTheLineAndCauseOfABadRow) {
+  const std::string prefix = "Title\r\nname,address\r\n\"two\r\nlines\",::9\r\n\r\nz,::5\r\n";
+  EXPECT_USAGE_ERROR(parse_without_resolver(prefix + "z,::2"), "line 7: duplicate name: 'z'");
+  EXPECT_USAGE_ERROR(parse_without_resolver(prefix + "b,[::5]:7400"), "line 7: duplicate address");
+  EXPECT_USAGE_ERROR(parse_without_resolver(prefix + ",::2"), "line 7: the name of [::2]:7400 is empty");
+  EXPECT_USAGE_ERROR(parse_without_resolver(prefix + "b"), "line 7: invalid address ''");
+  EXPECT_USAGE_ERROR(parse_without_resolver(prefix + "b,[::2]:0"), "line 7: the port of 'b' is 0");
+  EXPECT_USAGE_ERROR(parse_without_resolver(prefix + "b,::2,x"), "line 7: the row has 3 fields");
+  EXPECT_USAGE_ERROR(parse_without_resolver(prefix + "\"b,::2\nc,::3\n"), "line 7: unbalanced quotation mark");
+  EXPECT_USAGE_ERROR(parse_without_resolver(prefix + "b\"c,::2\n"), "line 7: unbalanced quotation mark");
+  EXPECT_USAGE_ERROR(parse_without_resolver(prefix + "\xfc,::2"), "line 7: the name is not UTF-8");
+  EXPECT_USAGE_ERROR(parse_without_resolver(prefix + std::string(129, 'x') + ",::2"), "line 7: the name has 129 bytes");
+  EXPECT_USAGE_ERROR(parse_without_resolver(prefix + "b,first\nc,second"), "line 7: unknown host first");
+}
+
+TEST(RosterCsv, ReportsABadHeaderOrEncoding) {
+  EXPECT_USAGE_ERROR(parse_without_resolver(""), "expected a header");
+  EXPECT_USAGE_ERROR(parse_without_resolver("a,127.0.0.1\n"), "expected a header");
+  EXPECT_USAGE_ERROR(parse_without_resolver("name,address,site,Site\n"), "line 1: duplicate column 'site'");
+  EXPECT_USAGE_ERROR(parse_without_resolver("name,address\n"), "no members");
+  EXPECT_USAGE_ERROR(parse_without_resolver(std::string("\xff\xfen\0a\0", 6)), "UTF-16");
+}
+
+TEST(RosterCsv, ResolvesEachHostNameOnceAndConcurrently) {
+  std::promise<void> second_lookup_started;
+  std::atomic<int> lookup_count = 0;
+  const auto resolve_host = [&](const HostPort& host_port) {
+    ++lookup_count;
+    if (host_port.host == "first") {
+      EXPECT_EQ(second_lookup_started.get_future().wait_for(std::chrono::minutes(1)), std::future_status::ready);
+      return Address::from_ipv4(0x7f000001, host_port.port);
+    }
+    second_lookup_started.set_value();
+    return Address::from_ipv4(0x7f000002, host_port.port);
+  };
+  const Roster roster = parse_roster_csv("name,address\na,first:1\nb,first:2\nc,second\n", resolve_host);
+  EXPECT_EQ(lookup_count, 2);
+  EXPECT_EQ(roster.members.at(1).address.to_string(), "127.0.0.1:2");
+  EXPECT_EQ(roster.members.at(2).address.to_string(), "127.0.0.2:7400");
+}
+
+}  // namespace
+}  // namespace treecast
