@@ -7,6 +7,7 @@ import subprocess
 import sys
 from collections.abc import Sequence
 
+from bench.cases import MBIT, Case
 from bench.drivers.base import PeerDriver
 from bench.programs import build_program
 from bench.torrent_client import write_torrent
@@ -14,11 +15,14 @@ from bench.workloads import SINGLE_FILE_NAME, list_files
 from tools.testbed.processes import Argument, Process
 
 SOCKET_BUFFER_BYTES = 4 << 20
+MAX_PARITY_RATE = 200 * MBIT  # Above this rate, parity coding costs more time than retransmission.
 
 
-def _count_parity_packets(loss: float, block_packets: int, deviation_count: float) -> int:
+def _count_parity_packets(case: Case, block_packets: int, deviation_count: float) -> int:
     """Returns the mean number of lost packets per block plus `deviation_count` standard deviations."""
-    return math.ceil(loss * block_packets + deviation_count * math.sqrt(loss * block_packets))
+    if not case.rate or case.rate > MAX_PARITY_RATE:
+        return 0
+    return math.ceil(case.loss * block_packets + deviation_count * math.sqrt(case.loss * block_packets))
 
 
 class _SynchronizingDriver(PeerDriver):
@@ -33,7 +37,7 @@ class UftpDriver(_SynchronizingDriver):
 
     def get_default_settings(self) -> dict[str, object]:
         round_trip = "0.05:0.04:0.1" if self.case.site_round_trip_seconds else "0.01:0.005:0.05"
-        return {"rate-factor": 0.96, "block": 1400, "round-trip": round_trip, "socket": SOCKET_BUFFER_BYTES}
+        return {"rate-factor": 0.99, "block": 1440, "round-trip": round_trip, "socket": SOCKET_BUFFER_BYTES}
 
     def make_receiver_command(self, index: int) -> Sequence[Argument]:
         options = f"-d -q -F @LOG -I eth0 -B {SOCKET_BUFFER_BYTES} -U {index + 1:#010x}"
@@ -58,8 +62,8 @@ class UdpcastDriver(PeerDriver):
     _common_options = ("--interface", "eth0", "--nokbd", "--no-progress")
 
     def get_default_settings(self) -> dict[str, object]:
-        parity = _count_parity_packets(self.case.loss, 128, 2)
-        return {"rate-factor": 0.99, "fec": f"8x{parity}/128" if parity else "", "slice-size": ""}
+        parity = _count_parity_packets(self.case, 128, 2)
+        return {"rate-factor": 0.99, "fec": f"8x{parity}/128" if parity else "", "slice-size": "" if parity else 1024}
 
     def make_receiver_command(self, index: int) -> Sequence[Argument]:
         output_path = self.get_copy_directory(index) / SINGLE_FILE_NAME
@@ -79,12 +83,12 @@ class NormDriver(PeerDriver):
 
     def get_default_settings(self) -> dict[str, object]:
         return {
-            "rate-factor": 1.1,
-            "segment": 1400,
+            "rate-factor": 0.97,
+            "segment": 1432,
             "block": 64,
-            "parity": _count_parity_packets(self.case.loss, 64, 3.5),
-            "proactive": _count_parity_packets(self.case.loss, 64, 3.5),
-            "socket": 128 << 10,
+            "parity": _count_parity_packets(self.case, 64, 7),
+            "proactive": _count_parity_packets(self.case, 64, 3.5),
+            "socket": 2_000_000,
             "round-trip": self.case.site_round_trip_seconds + 0.01,
             "backoff": 4,
         }

@@ -48,6 +48,7 @@ void send_file(NormInstanceHandle instance, const std::vector<std::string>& argu
   const NormSessionHandle session = create_session(instance, kSenderId);
   NormSetTxRate(session, std::stod(arguments[2]));
   NormSetGrttEstimate(session, std::stod(arguments[8]));
+  NormSetGrttMax(session, std::stod(arguments[8]));  // Otherwise one late reply lengthens every repair timer.
   NormSetBackoffFactor(session, std::stod(arguments[9]));
   NormSetTxRobustFactor(session, -1);  // Repeat the end-of-file flush forever, so that no receiver misses it.
   if (!NormStartSender(session, NormGetRandomSessionId(), kParityBufferBytes, get_count(3), get_count(4),
