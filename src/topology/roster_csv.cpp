@@ -68,13 +68,13 @@ std::pair<RosterRow, std::string> parse_row(const CsvRecord& record, const Colum
     return column && *column < record.fields.size() ? record.fields[*column] : std::string();
   };
   try {
-    HostPort host_port = split_host_port(get_field(columns.address));
+    const HostPort host_port = split_host_port(get_field(columns.address));
     return {{get_field(columns.name),
              {.port = host_port.port},
              get_field(columns.site),
              get_field(columns.rack),
              record.line_number},
-            std::move(host_port.host)};
+            host_port.host};
   } catch (const UsageError& error) {
     throw_line_error(record.line_number, error.what());
   }

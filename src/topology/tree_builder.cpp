@@ -147,7 +147,10 @@ class TreeBuilder {
         queue.push(part);
       }
     }
-    for (; edge_count > 0; queue.pop()) add_head(queue.top(), queue.top().capacity);
+    while (edge_count > 0) {
+      add_head(queue.top(), queue.top().capacity);
+      queue.pop();
+    }
 
     const auto get_priority = [&](PartCapacity head) {
       return std::tuple(is_sender_site(group, head), degrees_[stripe][get_parts(group)[head.part_index]],

@@ -1,0 +1,51 @@
+# Tree planner
+
+Relay throughput is line rate x stripes / load, where load is the busiest host's count of children on other hosts, summed
+over the stripes. With k stripes, H hosts need k(H - 1) edges, so a load of k leaves only k spare edges in the whole fleet.
+
+A group of n parts needs k(n - 1) edges inside, and so has exactly k to export, like a single host. The bound therefore
+passes from sites to racks, hosts and processes, whatever their sizes. The planner assigns degrees top-down and then connects
+each tree breadth-first. The load was right in the first version; the depth was not.
+
+## Depth
+
+Hops from the sender, for three sites with racks of 1 to 48 hosts (`micro_benchmark --benchmark_filter=planning`):
+
+| Option | 4,926 hosts, 8 stripes | 49,851, 8 | 4,926, 16 | 49,851, 16 |
+| --- | --- | --- | --- | --- |
+| A: the least loaded parts become heads | 12 | 18 | 22 | 35 |
+| B: A, and stripes that export edges choose first | 11 | 14 | 19 | 21 |
+| B, and the stripe order rotates between groups | 12 | 15 | 20 | 21 |
+| **C: A, but leftover capacity is used first (chosen)** | 7 | 10 | 7 | 9 |
+| C with B's ordering | 7 | 10 | 7 | 9 |
+| The same, but inner heads get the shallow slots instead of exported edges | 9 | 13 | 7 | 10 |
+
+The first guess, that the order of stripes was at fault, was wrong. Under A each head keeps a small remainder, and the last
+stripe gets only remainders: a rack becomes a chain. C takes 1.7 ms for 4,926 hosts and 17 ms for 49,851, with 8 stripes.
+In one rack of 2, 3, 4, 8 and 32 hosts, its loads are 4, 6, 6, 7 and 8.
+
+## One WAN hop costs one child
+
+A sender's site that feeds two remote sites exports 2k edges and has k to spare, so no plan with one WAN hop reaches load k.
+
+| 4,926 hosts in three sites, 8 stripes | Load | Computed relay limit | Depth | WAN hops |
+| --- | --- | --- | --- | --- |
+| Default | 9 | 89% of line rate | 7 | 1 |
+| `chain_sites` | 8 | 100% | 8 | 2 |
+
+The default keeps remote sites independent of each other, and needs no link between them. Neither was timed on a network.
+
+The extra edges were first split evenly over racks, which gave load 10 where 9 was possible; they now follow host counts.
+With four or five sites, the last stripe's degree limit then stranded capacity in 303 of 10,800 random fleets. Using capacity
+before it expires leaves 1 of 10,800 one above the even share: five sites, and fewer local hosts than extra edges. That rule
+is off when `max_children` is below the stripe count, where it gave depth 1,000 for 1,000 hosts (3 stripes, 2 children).
+
+## Backup parents
+
+For its host, rack, site and the fleet, a member lists the scope's uplink, an adopter that differs between siblings, its
+predecessor and the entry. Property tests fail a head, a head with its parent, or a whole scope, and require that each scope
+is still entered once. They rejected two earlier rules:
+
+- Always adopting at a leaf put other racks below the failed head's own orphans, in chains of 9 or more for 32 orphans.
+  Early members of that rack now adopt them, and chains stay within 7.
+- Listing the entry when it is also the uplink wasted a candidate, and a second failure split the scope.
