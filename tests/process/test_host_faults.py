@@ -1,6 +1,7 @@
 """Hosts that are cloned, overloaded, out of disk space or out of date, and senders that overlap."""
 
 import datetime
+import json
 import os
 import subprocess
 import sys
@@ -82,6 +83,7 @@ def test_cloned_host_confirms_for_nobody_else(create_cluster, is_original_runnin
 def test_wall_clock_steps_have_no_effect(create_cluster):
     cluster = create_cluster(loss=0.01)
     library_path = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+    events_path = cluster.directory / "events.jsonl"
 
     def set_clock_offset(node_name, offset):
         """Returns the wrapper that makes a process follow the offset."""
@@ -93,6 +95,7 @@ def test_wall_clock_steps_have_no_effect(create_cluster):
 
     def start_send(source, version, clock_offset):
         arguments = ["send", source, "--dataset", DATASET, "--version", version, "--deadline", "1h", *ONE_MB_PER_S]
+        arguments += ["--events", events_path]
         return cluster.start_sender(DATASET, arguments, wrapper=set_clock_offset("sender", clock_offset))
 
     for receiver in cluster.receivers:
@@ -104,7 +107,8 @@ def test_wall_clock_steps_have_no_effect(create_cluster):
     for receiver, offset in zip(cluster.receivers, ("-400d", "+400d")):
         set_clock_offset(receiver.name, offset)
     report = check_delivery(cluster, sender, source)
-    assert datetime.datetime.fromisoformat(report["finished_at"]).timestamp() > time.time() + 799 * 86400
+    last_event = json.loads(events_path.read_text().splitlines()[-1])
+    assert datetime.datetime.fromisoformat(last_event["time"]).timestamp() > time.time() + 799 * 86400
     assert report["duration_s"] < 3600
 
     newer_source = generate_source(cluster, seed=2)

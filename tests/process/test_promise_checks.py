@@ -4,7 +4,15 @@ import pytest
 
 from tools.faults import promises
 from tools.faults.record import MemberRecord, MemberSample, ReceiverSample
-from tools.testbed.datasets import find_differing_files, generate_dataset, hash_files, invert_bytes, list_files_by_size
+from tools.testbed.datasets import (
+    count_matching_bytes,
+    find_differing_files,
+    generate_dataset,
+    hash_files,
+    invert_bytes,
+    list_files_by_size,
+    write_seeded_file,
+)
 from tools.testbed.seeded_bytes import SeededBytes
 
 
@@ -78,6 +86,14 @@ def test_changed_missing_and_extra_files_are_found(tmp_path):
     (tmp_path / "extra").touch()
     expected_names = ["extra", *(str(path.relative_to(tmp_path)) for path in (changed_path, missing_path))]
     assert find_differing_files(digests, tmp_path) == sorted(expected_names)
+
+
+def test_only_the_correct_prefix_of_a_partial_copy_counts(tmp_path):
+    source = write_seeded_file(tmp_path / "data.bin", 200_000, seed=1)
+    copy_path = write_seeded_file(tmp_path / "copy" / "data.bin", 150_000, seed=1)
+    assert count_matching_bytes(source, copy_path.parent) == 150_000
+    invert_bytes(copy_path, 70_001)
+    assert count_matching_bytes(source, copy_path.parent) == 70_001
 
 
 def test_seeded_bytes_depend_only_on_seed_and_offset():

@@ -13,7 +13,7 @@ class ReceiverSample(NamedTuple):
     incarnation: int  # The number of times that the receiver had been started.
     state: str
     durable_offset: int
-    is_stored_state: bool = False  # Read from the disk after the incarnation had ended.
+    is_stored_state: bool = False  # Measured after the incarnation had ended; bounds all that it claimed.
 
 
 class MemberSample(NamedTuple):
