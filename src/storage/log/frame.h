@@ -26,7 +26,7 @@ constexpr size_t kMaxFrameSize = compute_header_size(kMaxFrameChunkCount) + kMax
 struct FrameParameters {
   uint32_t max_payload_size = kMaxFramePayloadSize;
   /// A dataset's chunks are at most four times as long, which must not exceed max_payload_size. At least 4.
-  uint32_t average_chunk_size = 32 * kKiB;
+  uint32_t average_chunk_size = 16 * kKiB;
 
   void visit_fields(auto& visit) { visit(max_payload_size, average_chunk_size); }
 };

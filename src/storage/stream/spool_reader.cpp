@@ -41,7 +41,10 @@ SpoolReadResult SpoolReader::read() {
     return {SpoolReadState::kDamaged};
   }
   if (!current) return {SpoolReadState::kNoData};
-  if (is_replaced || current->announcement.value.phase == TransferPhase::kCancelled) return {SpoolReadState::kReplaced};
+  if (is_replaced || current->announcement.value.phase == TransferPhase::kCancelled) {
+    if (cursor_) mark_segment_read();
+    return {SpoolReadState::kReplaced};
+  }
   const std::optional<EjectionReason> reason = current->notice ? current->notice->value.reason : std::nullopt;
   return {.state = reason ? SpoolReadState::kEjected : SpoolReadState::kNoData, .ejection_reason = reason};
 }
@@ -91,7 +94,7 @@ bool SpoolReader::enter_next_segment() {
   if (position == cursor_->get_begin()) return false;
   std::optional<SegmentCursor> next = SegmentCursor::open(*files_, position, position);
   if (!next) return false;
-  if (!cursor_->is_unlinked(*files_)) create_mark(files_->get_read_mark_path(position.log_offset));
+  mark_segment_read();
   cursor_ = std::move(next);
   return true;
 }
@@ -101,8 +104,12 @@ SpoolReadResult SpoolReader::get_end_result() const {
   if (offset_ > end.content_offset) {
     throw Error(fmt::format("offset {} is beyond the end of stream {:?} at {}", offset_, name_, end.content_offset));
   }
-  create_mark(files_->get_read_mark_path(end.log_offset));
+  mark_segment_read();
   return {SpoolReadState::kEnded};
+}
+
+void SpoolReader::mark_segment_read() const {
+  if (!cursor_->is_unlinked(*files_)) create_mark(files_->get_read_mark_path(cursor_->get_position().log_offset));
 }
 
 void SpoolReader::create_mark(const Path& path) const {

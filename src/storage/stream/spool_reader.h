@@ -46,6 +46,7 @@ class SpoolReader {
   bool seek_segment();
   bool enter_next_segment();
   SpoolReadResult get_end_result() const;
+  void mark_segment_read() const;
   void create_mark(const Path& path) const;
 
   FileSystem& file_system_;
