@@ -1,0 +1,43 @@
+# The stream spool
+
+## Group commit
+
+Bytes are synced before they are sent, and each frame costs every receiver a signature check of about 0.13 ms.
+
+The first design had no timer: commit whatever arrived during the previous sync. It was dropped before it was built. On a
+tmpfs a sync is free, so a producer of 25,000 lines a second would cause thousands of frames a second. The spool now
+commits at once after an idle period, and otherwise every 10 ms or 1 MiB.
+
+Measured at the sender alone: 25 MB/s in 1,000-byte writes for 10 s, three runs, on a machine with all cores busy. The
+latency runs from the write to the moment when the bytes are durable and may be sent.
+
+| Spool on | Commits/s | p50 | p99 | Maximum |
+| --- | --- | --- | --- | --- |
+| tmpfs | 98 | 6.3 ms | 12.3-12.8 ms | 37-42 ms |
+| Disk | 97-98 | 7.5-8.1 ms | 15-26 ms | 31-53 ms |
+
+## A torn tail or damage
+
+A sender may drop a torn last frame, which it never sent. It must not drop a damaged one that it did send, because it
+would sign other bytes at that offset. The frames alone cannot tell the two apart. A synced checkpoint per commit could,
+at twice the syncs. The spool instead overwrites a small unsynced file after each sync. It is exact after a process
+crash and a lower bound after a power loss. One case remains undetected: damage to a frame just before a power loss that
+also loses that file's update.
+
+The same bound tells recovery which frames to write again. After a failed `fsync`, Linux keeps the pages readable but
+clean, so verifying and syncing them again would prove nothing.
+
+## What counts as read
+
+One high-water mark for all readers would be simplest, but a look at the newest data with `--from-offset` would then
+allow the whole unread backlog to be trimmed. Each segment has its own mark instead. That requires the same segment
+boundaries when frames are written again after a crash, or a resumed reader would skip a boundary and leave a segment
+unmarked for ever. So the limit on frames per segment is a hash of the offset, and not a counter.
+
+## Re-verification after a restart
+
+Claims wait for re-verification. A full 16 GB spool of 250 kB frames would take about 20 s (calculated: 11 s of SHA-256
+and 8 s of signatures), and far longer with small frames. Verifying only unreleased data would be quickest, but after a
+restart of the whole fleet nobody could serve a returning member. The compromise verifies the unreleased data and the
+last eight released segments, which is up to 21 s of a 25 MB/s stream. Older segments stay readable locally and are not
+served.

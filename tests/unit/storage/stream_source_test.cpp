@@ -1,0 +1,144 @@
+#include "sender_fixture.h"
+
+namespace treecast::sender_test {
+namespace {
+
+class StreamSourceTest : public testing::Test {
+ protected:
+  SenderProcess& restart_sender(uint64_t seed = 1) {
+    return sender_.emplace(file_system_, TransferKind::kStream, seed);
+  }
+  std::vector<Path> list_files(const std::string& name_part) {
+    std::vector<Path> paths = file_system_.list_files_recursively("/state");
+    std::erase_if(paths, [&](const Path& path) { return path.string().find(name_part) == std::string::npos; });
+    return paths;
+  }
+  void spool_input(size_t size) {
+    restart_sender().open_stream();
+    ASSERT_EQ(sender_->feed(input_.first(size)), size);
+  }
+
+  MemoryFileSystem file_system_;
+  const Bytes content_ = generate_bytes(30'000, 1);
+  const ByteView input_ = content_;
+  std::optional<SenderProcess> sender_;
+};
+
+TEST_F(StreamSourceTest, FirstLineIsCommittedAtOnceAndLaterOnesAreGrouped) {
+  StreamSource& source = restart_sender().open_stream();
+  const auto append_line = [&](Duration time) {
+    source.append(as_bytes("line\n"));
+    source.poll(TimePoint(time));
+    while (sender_->executors.run_step()) continue;
+  };
+  append_line(0ms);
+  EXPECT_EQ(source.get_spooled_offset(), 5u);
+  for (Duration time = 100us; time <= 100ms; time += 100us) append_line(time);
+  EXPECT_EQ(source.get_spooled_offset(), 5005u);
+  EXPECT_EQ(verify_log(sender_->read_log(), sender_->identity.id).size(), 12u);  // The roster and 11 commits.
+}
+
+TEST_F(StreamSourceTest, FullBufferBlocksUntilReleaseAndTheSpoolStaysBounded) {
+  StreamSource& source = restart_sender().open_stream(std::nullopt, 4000);
+  size_t offset = sender_->feed(input_);
+  while (offset < input_.size()) {
+    ASSERT_EQ(source.get_status().buffer_usage, 1);
+    ASSERT_LE(list_files("segment").size(), 10u);
+    ASSERT_EQ(source.get_content_offset(source.get_status().produced_end), offset);
+    source.release(source.get_status().produced_end - 1000);
+    offset += sender_->feed(input_.subspan(offset));
+  }
+  const Range unreleased{source.get_status().release_offset, source.get_status().produced_end};
+  EXPECT_LE(unreleased.size(), 4000 + compute_header_size(1));
+  const Bytes expected = sender_->read(unreleased);
+
+  file_system_.crash(1);
+  restart_sender().open_stream(0, 4000);
+  EXPECT_EQ(sender_->get_status().release_offset, unreleased.begin);
+  EXPECT_EQ(sender_->read(unreleased), expected);
+  EXPECT_EQ(verify_log(sender_->read({0, sender_->identity.roster_end}), sender_->identity.id).size(), 1u);
+  EXPECT_FALSE(sender_->source->get_available().contains_value(sender_->identity.roster_end));
+}
+
+TEST_F(StreamSourceTest, ResumeNeedsTheSamePlanAndAnOffsetWithoutAGap) {
+  spool_input(1000);
+  EXPECT_EQ(read_spooled_offset(file_system_, list_sender_states(file_system_, "/state").at(0)), 1000u);
+  EXPECT_THAT([&] { restart_sender().open_stream(); }, ThrowsMessage<UsageError>(HasSubstr("--input-offset")));
+  EXPECT_THAT([&] { restart_sender().open_stream(1001); }, ThrowsMessage<UsageError>(HasSubstr("gap")));
+  restart_sender().plan.stripe_count = 1;
+  EXPECT_THAT([&] { sender_->open_stream(0); }, ThrowsMessage<UsageError>(HasSubstr("--stripes")));
+  EXPECT_EQ(restart_sender().open_stream(1000).get_spooled_offset(), 1000u);
+}
+
+TEST_F(StreamSourceTest, InputThatEndsInsideTheOverlapDoesNotEndTheStream) {
+  spool_input(1000);
+  restart_sender().open_stream(999).finish();
+  sender_->run_until_idle();
+  EXPECT_THAT(sender_->get_status().error, Optional(HasSubstr("ends at offset 999")));
+  EXPECT_FALSE(sender_->get_status().final_digest);
+}
+
+TEST_F(StreamSourceTest, EndedStreamResumesUntilItIsDelivered) {
+  spool_input(1000);
+  restart_sender().open_stream(1000).finish();
+  const Bytes log = sender_->read_log();
+  const Digest digest = sender_->get_status().final_digest.value();
+
+  EXPECT_EQ(restart_sender().open_stream(0).append(input_), 1000u);
+  EXPECT_THAT(sender_->get_status().error, Optional(HasSubstr("continues beyond offset 1000")));
+  restart_sender().open_stream(1000).finish();
+  EXPECT_EQ(sender_->read_log(), log);
+  EXPECT_EQ(sender_->get_status().final_digest, digest);
+
+  sender_->store.record_outcome(TransferOutcome::kDelivered);
+  EXPECT_THROW(restart_sender().open_stream(1000), UsageError);
+  EXPECT_EQ(restart_sender().open_stream().get_spooled_offset(), 0u);
+  EXPECT_FALSE(sender_->is_resumed);
+}
+
+TEST_F(StreamSourceTest, DamageInTheLastSyncedFrameIsNotTakenForATornTail) {
+  spool_input(1000);
+  file_system_.corrupt_byte(list_files("segment").back(), 1200);
+  EXPECT_THAT([&] { restart_sender().open_stream(0); }, ThrowsMessage<Error>(HasSubstr("damaged at offset 500")));
+}
+
+TEST_F(StreamSourceTest, LostCheckpointDoesNotRestartTheLogUnderTheSameTransfer) {
+  spool_input(30'000);
+  sender_->source->release(kMaxOffset);
+  sender_->run_until_idle();
+  for (const char* name_part : {".checkpoint", ".synced"}) file_system_.remove(list_files(name_part).at(0));
+  EXPECT_THAT([&] { restart_sender().open_stream(0); }, ThrowsMessage<Error>(HasSubstr("damaged")));
+}
+
+TEST_F(StreamSourceTest, CrashesAndIoErrorsNeverChangeProducedBytes) {
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    std::mt19937_64 random(seed);
+    sender_.reset();
+    file_system_ = MemoryFileSystem();
+    Bytes sent;
+    uint64_t spooled_offset = 0;
+    for (bool has_ended = false; !has_ended;) {
+      size_t offset = random() % (spooled_offset + 1);
+      StreamSource& source = restart_sender(random()).open_stream(offset, 50'000);
+      ASSERT_GE(source.get_status().produced_end, sent.size()) << seed;
+      ASSERT_EQ(sender_->read({0, sent.size()}), sent) << seed;
+      file_system_.set_fault_injector([&](FileOperation, const Path&) { return random() % 30 == 0; });
+      for (uint64_t step_count = random() % 100; step_count > 0; --step_count) {
+        offset += source.append(input_.subspan(offset, std::min<size_t>(random() % 1000, input_.size() - offset)));
+        if (offset == input_.size()) source.finish();
+        sender_->run_step();
+      }
+      file_system_.set_fault_injector({});
+      const Bytes produced = sender_->read({sent.size(), source.get_status().produced_end});
+      sent.insert(sent.end(), produced.begin(), produced.end());
+      spooled_offset = source.get_spooled_offset();
+      has_ended = source.get_status().final_digest.has_value();
+      if (random() % 2 == 0) file_system_.crash(random());
+    }
+    ASSERT_EQ(verify_log(sent, sender_->identity.id).back().kind, FrameKind::kTrailer);
+    ASSERT_EQ(extract_section(sent, FrameKind::kContent), content_) << seed;
+  }
+}
+
+}  // namespace
+}  // namespace treecast::sender_test
