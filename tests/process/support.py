@@ -57,8 +57,8 @@ def get_ejections(report):
     return {entry["name"]: entry["reason"] for entry in report["ejected"]}
 
 
-def build_preload_wrapper(library_path, **variables):
-    """Returns a command prefix that preloads `library_path`, into an AddressSanitizer build too."""
+def build_preload_wrapper(libraries, **variables):
+    """Returns a command prefix that preloads `libraries`, into an AddressSanitizer build too."""
     sanitizer_options = os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"
-    variables |= {"LD_PRELOAD": library_path, "ASAN_OPTIONS": sanitizer_options}
+    variables |= {"LD_PRELOAD": libraries, "ASAN_OPTIONS": sanitizer_options}
     return ["env", *(f"{name}={value}" for name, value in variables.items())]

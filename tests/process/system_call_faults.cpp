@@ -4,6 +4,7 @@
 
 #include <sys/socket.h>
 #include <sys/syscall.h>
+#include <sys/timerfd.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -28,6 +29,12 @@ int run_sync_call(long call_number, int descriptor) {
 extern "C" int fsync(int descriptor) { return run_sync_call(SYS_fsync, descriptor); }
 
 extern "C" int fdatasync(int descriptor) { return run_sync_call(SYS_fdatasync, descriptor); }
+
+// Hides the wrapper of libfaketime 0.9.10, which shifts absolute CLOCK_MONOTONIC timers as if they were wall-clock
+// ones.
+extern "C" int timerfd_settime(int descriptor, int flags, const itimerspec* value, itimerspec* old_value) noexcept {
+  return static_cast<int>(syscall(SYS_timerfd_settime, descriptor, flags, value, old_value));
+}
 
 extern "C" int setsockopt(int descriptor, int level, int option, const void* value, socklen_t value_size) noexcept {
   const char* limit = std::getenv("FAULT_SOCKET_BUFFER_LIMIT");

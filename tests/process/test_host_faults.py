@@ -80,9 +80,9 @@ def test_cloned_host_confirms_for_nobody_else(create_cluster, is_original_runnin
     assert cluster.find_wrong_copies(source, DATASET, healthy_receivers) == {}
 
 
-def test_wall_clock_steps_have_no_effect(create_cluster):
+def test_wall_clock_steps_have_no_effect(create_cluster, system_call_faults):
     cluster = create_cluster(loss=0.01)
-    library_path = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+    libraries = f"{system_call_faults}:{next(Path('/usr/lib').glob('*/faketime/libfaketimeMT.so.1'))}"
     events_path = cluster.directory / "events.jsonl"
 
     def set_clock_offset(node_name, offset):
@@ -91,7 +91,7 @@ def test_wall_clock_steps_have_no_effect(create_cluster):
         path.with_suffix(".tmp").write_text(offset)
         path.with_suffix(".tmp").replace(path)
         switches = {"DONT_FAKE_MONOTONIC": 1, "FAKETIME_FORCE_MONOTONIC_FIX": 0, "NO_FAKE_STAT": 1}
-        return build_preload_wrapper(library_path, FAKETIME_TIMESTAMP_FILE=path, FAKETIME_NO_CACHE=1, **switches)
+        return build_preload_wrapper(libraries, FAKETIME_TIMESTAMP_FILE=path, FAKETIME_NO_CACHE=1, **switches)
 
     def start_send(source, version, clock_offset):
         arguments = ["send", source, "--dataset", DATASET, "--version", version, "--deadline", "1h", *ONE_MB_PER_S]
