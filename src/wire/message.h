@@ -89,9 +89,9 @@ struct HeadState {
   Range available;           ///< The node can serve all of the stripe in this log range.
   Offset window_end = 0;     ///< The node is not yet fetching bytes above this offset.
   bool is_attached = false;  ///< The node has a working path to the sender.
-  bool is_lagging = false;   ///< The node's own link or storage is slower than the sender.
+  bool is_slow = false;      ///< The node's own link or storage is slower than the sender.
 
-  void visit_fields(auto& visit) { visit(available, window_end, is_attached, is_lagging); }
+  void visit_fields(auto& visit) { visit(available, window_end, is_attached, is_slow); }
 };
 
 /// Parent to child: answers a request or a probe, and marks the end of a burst.

@@ -56,7 +56,8 @@ class DeliveryRateController final : public RateController {
       random_loss_ = update_average(random_loss_, loss, sample.interval, 1s);
     }
     const double loss_limit = has_queue && !is_stream_ ? random_loss_ + 0.005 : kRandomLossLimit;
-    if (signals.loss > std::max(loss_limit, persistent_loss_)) return RateLimitCause::kLoss;
+    if (signals.loss > std::max(loss_limit, is_link_faulty_ ? std::min(random_loss_ + 0.02, 0.5) : 0))
+      return RateLimitCause::kLoss;
     if (signals.queueing_delay > get_delay_target()) return RateLimitCause::kQueueing;
     return std::nullopt;
   }
@@ -66,13 +67,13 @@ class DeliveryRateController final : public RateController {
       previous_capacity_ = capacity_;
       const bool is_new_level = std::abs(sample.goodput / std::max(capacity_, kLowestRate) - 1) > 0.1;
       if (is_new_level) capacity_ = sample.goodput;
-      episode_capacity_ = capacity_;
+      congested_time_ = {};
     }
+    congested_time_ += sample.interval;
     capacity_ = update_average(capacity_, sample.goodput, sample.interval, 100ms);
-    // Loss that persists without a queue after the goodput has halved comes from a faulty link, not from the rate.
-    if (sample.signals.queueing_delay <= kEmptyQueueDelay && capacity_ < episode_capacity_ * 0.5) {
-      persistent_loss_ = std::min(std::max(sample.signals.loss, random_loss_) + kRandomLossLimit, 0.5);
-    }
+    // Loss that persists without a queue, although the rate was reduced, comes from a faulty link.
+    is_link_faulty_ |=
+        random_loss_ > kRandomLossLimit && sample.signals.queueing_delay <= kEmptyQueueDelay && congested_time_ > 1s;
     const Duration excess_delay = sample.signals.queueing_delay - get_delay_target() / 2;
     const double max_gain = cause == RateLimitCause::kLoss ? 0.97 : 1.0;
     estimate_ = {capacity_ * std::clamp(1 - to_seconds(excess_delay) / to_seconds(kDrainPeriod), 0.7, max_gain), cause};
@@ -97,13 +98,13 @@ class DeliveryRateController final : public RateController {
   const bool is_stream_;
   RateEstimate estimate_;
   Rate capacity_;           ///< The goodput during the latest congestion episode; zero before the first.
-  Rate episode_capacity_;   ///< The same at the start of that episode.
   Rate previous_capacity_;  ///< The same at the end of the episode before it.
   Rate previous_goodput_;
   Rate average_goodput_;
   Rate peak_goodput_;
   double random_loss_ = kRandomLossLimit;
-  double persistent_loss_ = 0;
+  bool is_link_faulty_ = false;
+  Duration congested_time_{};
   uint32_t congested_sample_count_ = 0;
   Duration uncongested_time_{};
 };

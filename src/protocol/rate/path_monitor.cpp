@@ -58,10 +58,13 @@ void PathMonitor::record_count(Timestamp timestamp, uint64_t sent_byte_count, Ti
 }
 
 void PathMonitor::take_signals(PathSignals& signals, uint32_t packet_size, TimePoint now) {
+  take_loss(signals, packet_size, now);
   if (interval_min_delay_ != kNoDelay) {
     const Duration min_delay =
         std::min(interval_min_delay_, *std::min_element(burst_delays_.begin(), burst_delays_.end()));
-    signals.queueing_delay = std::max(signals.queueing_delay, min_delay - std::min(base_delays_[0], base_delays_[1]));
+    const Duration queueing_delay = min_delay - std::min(base_delays_[0], base_delays_[1]);
+    signals.queueing_delay = std::max(signals.queueing_delay, queueing_delay);
+    congestion_level_ += (std::max(to_seconds(queueing_delay), 0.0) + std::max(loss_, 0.0) / 4 - congestion_level_) / 8;
     interval_min_delay_ = kNoDelay;
     reordering_extent_ -= reordering_extent_ / 64;
   }
@@ -69,7 +72,6 @@ void PathMonitor::take_signals(PathSignals& signals, uint32_t packet_size, TimeP
     base_delays_ = {kNoDelay, base_delays_[0]};
     base_period_end_ = now + kBaseDelayPeriod;
   }
-  take_loss(signals, packet_size, now);
 }
 
 void PathMonitor::take_loss(PathSignals& signals, uint32_t packet_size, TimePoint now) {
@@ -86,7 +88,8 @@ void PathMonitor::take_loss(PathSignals& signals, uint32_t packet_size, TimePoin
       signals.lost_byte_count += lost_count;
     }
   }
-  if (now < loss_expiry_) signals.loss = std::max(signals.loss, loss_);
+  if (now >= loss_expiry_) loss_ = 0;
+  signals.loss = std::max(signals.loss, loss_);
 }
 
 }  // namespace treecast

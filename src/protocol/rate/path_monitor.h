@@ -26,6 +26,8 @@ class PathMonitor {
   void take_signals(PathSignals& signals, uint32_t packet_size, TimePoint now);
 
   Timestamp get_latest_timestamp() const { return latest_timestamp_; }
+  /// A moving average of queueing delay and loss on one scale, for comparing paths.
+  double get_congestion_level() const { return congestion_level_; }
   /// How long to wait before a gap counts as loss.
   Duration get_reordering_delay() const { return 1ms + reordering_extent_ * 5 / 4; }
 
@@ -51,6 +53,7 @@ class PathMonitor {
   std::optional<uint64_t> source_byte_count_;
   uint64_t unsampled_sent_count_ = 0;
   uint64_t unsampled_lost_count_ = 0;
+  double congestion_level_ = 0;
   double loss_ = 0;
   TimePoint loss_expiry_ = kInfinitePast;
 };

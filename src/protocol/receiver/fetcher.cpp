@@ -1,6 +1,12 @@
 #include "protocol/receiver/fetcher.h"
 
 namespace treecast {
+namespace {
+
+/// Equal to 2 ms of queueing delay.
+constexpr double kMinCongestionLevel = 0.002;
+
+}  // namespace
 
 Fetcher::Fetcher(const TransferContext& context, Replica& replica, RateControllerKind rate_controller, TimePoint now)
     : context_(context),
@@ -96,18 +102,20 @@ void Fetcher::poll(bool is_background, bool is_dormant, PollTimer& timer) {
     group_.take_signals(signals, packet_size, timer.now);
     for (Uplink& uplink : uplinks_) uplink.get_binding().get_monitor().take_signals(signals, packet_size, timer.now);
     flow_.take_sample(signals, is_background, timer.now);
+    locate_bottleneck(timer.now);
   }
 
   const Offset needed_end = context_.topology ? kMaxOffset : context_.get_announcement().transfer.roster_end;
   StripeDemand demand{.window_end = is_fetching && status.is_open ? std::min(flow_.get_window_end(), needed_end) : 0,
                       .literal_end = status.has_base ? status.literal_end : kMaxOffset,
                       .window_size = flow_.get_window_span(),
-                      .is_lagging = flow_.is_lagging(),
+                      .is_slow = is_slow_,
                       .is_dormant = is_dormant,
                       .group_reordering_delay = group_.get_reordering_delay()};
   for (StripeIndex stripe = 0; stripe < uplinks_.size(); ++stripe) {
     Uplink& uplink = uplinks_[stripe];
     demand.is_relay = !context_.topology || !group_.is_receiving(stripe);
+    demand.is_path_congested = stripe == congested_stripe_;
     demand.rate = flow_.get_request_rate(stripe, demand.is_relay);
     demand.reception = group_.get_reception(stripe, uplink.get_binding().get_parent(), timer.now);
     uplink.poll(demand, timer);
@@ -144,7 +152,8 @@ bool Fetcher::has_small_path() const {
 bool Fetcher::is_data_available(TimePoint now) const {
   const Offset needed_offset = replica_.get_received().get_contiguous_end(0);
   const StripeIndex stripe = context_.layout.get_stripe(needed_offset);
-  if (!needs_data() || stripe >= uplinks_.size() || !uplinks_[stripe].has_live_parent(now)) return false;
+  if (!needs_data() || congested_stripe_ || stripe >= uplinks_.size() || !uplinks_[stripe].has_live_parent(now))
+    return false;
   const Range available = uplinks_[stripe].get_binding().get_head_state().available;
   const uint64_t cycle_size = context_.layout.get_run_size() * context_.layout.get_stripe_count();
   return available.contains(needed_offset) && available.contains(needed_offset + cycle_size);
@@ -154,6 +163,27 @@ void Fetcher::remove_uplinks(size_t kept_count) {
   while (uplinks_.size() > kept_count) {
     uplinks_.back().get_binding().unbind();
     uplinks_.pop_back();
+  }
+}
+
+void Fetcher::locate_bottleneck(TimePoint now) {
+  congested_stripe_.reset();
+  is_slow_ &= flow_.is_lagging();
+  if (flow_.get_overload_time(now) < kLaggingDelay || uplinks_.empty()) return;
+  // The receiver's own link delays the packets of all parents; a parent's link delays only that parent's.
+  const auto get_level = [](const Uplink& uplink) { return uplink.get_binding().get_monitor().get_congestion_level(); };
+  const auto worst = std::max_element(uplinks_.begin(), uplinks_.end(), [&](const Uplink& left, const Uplink& right) {
+    return get_level(left) < get_level(right);
+  });
+  const size_t similar_count = std::count_if(uplinks_.begin(), uplinks_.end(), [&](const Uplink& uplink) {
+    return get_level(uplink) >= get_level(*worst) / 3;
+  });
+  const bool is_congested = get_level(*worst) > kMinCongestionLevel;
+  if (flow_.get_estimate().cause == RateLimitCause::kStorage ||
+      (is_congested && similar_count * 3 > uplinks_.size() * 2)) {
+    is_slow_ = true;
+  } else if (is_congested && !is_slow_) {
+    congested_stripe_ = worst - uplinks_.begin();
   }
 }
 

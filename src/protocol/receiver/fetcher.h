@@ -38,18 +38,23 @@ class Fetcher {
   bool has_small_path() const;
   /// True if a parent holds well more than the receiver has, so that only the receiver limits its own rate.
   bool is_data_available(TimePoint now) const;
+  /// True if the receiver's own link or storage cannot keep up with the sender, which makes it unfit as a head.
+  bool is_slow() const { return is_slow_ && needs_data(); }
   /// Bytes received or skipped in this generation.
   uint64_t get_fetched_byte_count() const { return fetched_byte_count_; }
 
  private:
   void remove_uplinks(size_t kept_count);
   void detect_discards();
+  void locate_bottleneck(TimePoint now);
 
   const TransferContext& context_;
   Replica& replica_;
   GroupListener group_;
   FlowController flow_;
   std::vector<Uplink> uplinks_;
+  bool is_slow_ = false;
+  std::optional<StripeIndex> congested_stripe_;  ///< Set if only the path from this stripe's parent is too slow.
   uint64_t fetched_byte_count_ = 0;
   uint64_t corrupt_frame_count_;
   Offset literal_end_ = 0;

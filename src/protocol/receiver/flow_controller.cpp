@@ -19,8 +19,6 @@ constexpr uint64_t kMaxWindowSize = 140 * kMiB;
 constexpr uint64_t kSkippedBytesPerWindowByte = 16;
 
 constexpr Duration kLagAllowance = 250ms;
-/// Overload must outlast the sender's reaction to congestion that many receivers share.
-constexpr Duration kLaggingDelay = 600ms;
 constexpr Duration kGroupLeaveDelay = 1s;
 constexpr Duration kRecoveryDelay = 1s;
 

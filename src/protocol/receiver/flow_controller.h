@@ -5,6 +5,9 @@
 
 namespace treecast {
 
+/// Overload must outlast the sender's reaction to congestion that many receivers share.
+constexpr Duration kLaggingDelay = 600ms;
+
 /// How much and how fast one receiver can receive: its window, the rate that it reports to the sender, the rates that
 /// it asks of its parents, and whether it has fallen behind the others.
 class FlowController {
@@ -27,8 +30,10 @@ class FlowController {
   const RateEstimate& get_estimate() const { return estimate_; }
   Rate get_goodput() const { return goodput_; }
   Rate get_request_rate(StripeIndex stripe, bool is_relay) const;
-  /// True if the receiver is slower than the sender or far behind it, and so unfit as a head.
+  /// True if the receiver is slower than the sender or far behind it.
   bool is_lagging() const { return is_lagging_; }
+  /// How long the receiver's paths or storage have been much slower than the sender.
+  Duration get_overload_time(TimePoint now) const { return overload_.get_duration(now); }
   /// False while group packets would only congest the receiver's link or fall outside its window.
   bool can_follow_group() const { return can_follow_group_; }
 

@@ -244,7 +244,7 @@ std::optional<HeadState> MemberSession::get_head_state(StripeIndex stripe, TimeP
   return HeadState{.available = {status.retained_begin, available_end},
                    .window_end = available_end + fetcher_.get_flow().get_window_span(),
                    .is_attached = stripe < uplinks.size() ? uplinks[stripe].is_attached(now) : !fetcher_.needs_data(),
-                   .is_lagging = fetcher_.needs_data() && fetcher_.get_flow().is_lagging()};
+                   .is_slow = fetcher_.is_slow()};
 }
 
 std::optional<Fault> MemberSession::find_fault(TimePoint now) const {

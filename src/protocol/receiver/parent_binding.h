@@ -41,6 +41,7 @@ class ParentBinding {
   /// Time since the oldest request that no reply has followed.
   Duration get_silence(TimePoint now) const { return silence_.get_duration(now); }
   PathMonitor& get_monitor() { return monitor_; }
+  const PathMonitor& get_monitor() const { return monitor_; }
 
  private:
   const TransferContext* context_;

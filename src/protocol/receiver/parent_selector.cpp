@@ -29,7 +29,7 @@ bool can_supply(const HeadState& head, const ParentRequirement& requirement) {
 }
 
 bool is_too_slow(const HeadState& head, const ParentRequirement& requirement) {
-  return head.is_lagging && !requirement.tolerates_lagging;
+  return head.is_slow && !requirement.tolerates_slow_parent;
 }
 
 }  // namespace
@@ -81,8 +81,9 @@ std::optional<MemberIndex> ParentSelector::poll(const ParentBinding& binding, co
   if (selected) {
     constexpr std::array kCauses{"",
                                  "is not the planned parent",
+                                 "has a congested path",
                                  "is cut off from the sender",
-                                 "is lagging",
+                                 "is slow",
                                  "does not deliver",
                                  "may have sent corrupt data",
                                  "lacks the needed data",
@@ -90,7 +91,8 @@ std::optional<MemberIndex> ParentSelector::poll(const ParentBinding& binding, co
                                  "does not accept or answer requests"};
     context_.write_log(LogLevel::kInfo, "stripe {}: binding to {} because {} {}", stripe_, context_.get_name(*selected),
                        context_.get_name(binding.get_parent()), kCauses.at(static_cast<size_t>(problem)));
-    detachment_ = shortage_ = {};
+    detachment_ = shortage_ = congestion_ = {};
+    if (problem == Problem::kCongested) congestion_count_ = std::min(congestion_count_ + 1, 6U);
     for (Candidate& candidate : candidates_) candidate.health = {};
   }
   return selected;
@@ -118,7 +120,10 @@ ParentSelector::Problem ParentSelector::diagnose_parent(const ParentBinding& bin
   if (is_parent_distrusted_) return Problem::kCorrupt;
   if (requirement.is_stalled) return Problem::kStalled;
   if (detached_time >= kDetachmentTimeout) return Problem::kDetached;
-  if (is_too_slow(head, requirement)) return Problem::kLagging;
+  if (is_too_slow(head, requirement)) return Problem::kSlow;
+  // The children of an overloaded parent leave at different times, so that the rest can stay.
+  const Duration congestion_timeout = kHeartbeatInterval * (2 + probe_token_ / 2 % 12) * (1 << congestion_count_);
+  if (congestion_.update(requirement.is_path_congested, now) > congestion_timeout) return Problem::kCongested;
   const bool is_planned = binding.get_parent() == context_.topology->plan.get_parent(stripe_, context_.self);
   return is_planned ? Problem::kNone : Problem::kUnplanned;
 }
@@ -127,8 +132,8 @@ bool ParentSelector::is_solution(const Candidate& candidate, Problem problem, co
   const HeadState& head = candidate.state;
   if (!candidate.is_accepting || !can_supply(head, requirement)) return false;
   if (problem == Problem::kStalled || problem == Problem::kCorrupt) return holds_needed_bytes(head, requirement);
-  if (candidate.is_out_of_order) return problem > Problem::kLagging && holds_needed_bytes(head, requirement);
-  if (problem <= Problem::kLagging && !head.is_attached) return false;
+  if (candidate.is_out_of_order) return problem > Problem::kSlow && holds_needed_bytes(head, requirement);
+  if (problem <= Problem::kSlow && !head.is_attached) return false;
   return problem == Problem::kDetached || !is_too_slow(head, requirement);
 }
 
@@ -146,8 +151,8 @@ std::optional<MemberIndex> ParentSelector::select_candidate(MemberIndex parent, 
     if (get_distance(candidate.node) <= max_distance && is_solution(candidate, problem, requirement)) {
       return candidate.node;
     }
-    // Two lagging hosts point to a shared link. A parent beyond it would add a second copy to that link.
-    if (problem == Problem::kLagging && candidate.state.is_lagging && parent != kSenderIndex &&
+    // Two slow hosts point to a shared link. A parent beyond it would add a second copy to that link.
+    if (problem == Problem::kSlow && candidate.state.is_slow && parent != kSenderIndex &&
         candidate.node != kSenderIndex && members[candidate.node].host != members[parent].host) {
       max_distance = std::min(max_distance, std::max(get_distance(candidate.node), get_distance(parent)));
     }
@@ -157,7 +162,7 @@ std::optional<MemberIndex> ParentSelector::select_candidate(MemberIndex parent, 
 
 std::optional<MemberIndex> ParentSelector::select_improvement(MemberIndex parent, const ParentRequirement& requirement,
                                                               TimePoint now) {
-  const Duration min_healthy_time = is_out_of_order(parent) ? 0s : kMinHealthyTime;
+  const Duration min_healthy_time = is_out_of_order(parent) ? 0s : kMinHealthyTime * (1 << 2 * congestion_count_);
   for (Candidate& candidate : candidates_) {
     if (candidate.node == parent || candidate.is_out_of_order) break;
     const bool is_healthy =
@@ -196,7 +201,7 @@ void ParentSelector::send_probes(MemberIndex parent, Problem problem, bool is_wi
   for (size_t index = 0; index < candidates_.size(); ++index) {
     const Candidate& candidate = candidates_[index];
     if (problem == Problem::kUnplanned && candidate.node == parent) return;
-    if (candidate.is_out_of_order && (!is_widened || problem <= Problem::kLagging)) return;
+    if (candidate.is_out_of_order && (!is_widened || problem <= Problem::kSlow)) return;
     if (candidate.node == kSenderIndex && index > kSenderProberCount) {
       const bool is_drawn = context_.environment.generate_random() % context_.get_member_count() < kSenderProberCount;
       if (!is_widened || (problem <= Problem::kStalled && !is_drawn)) continue;

@@ -8,7 +8,8 @@ namespace treecast {
 struct ParentRequirement {
   std::optional<Offset> needed_offset;  ///< nullopt if the child only reports.
   uint64_t lag_allowance = 0;           ///< A parent this far behind the child is still in step with it.
-  bool tolerates_lagging = false;       ///< The child lags too, so a faster parent would gain it nothing.
+  bool tolerates_slow_parent = false;   ///< The child is slow too, so a faster parent would gain it nothing.
+  bool is_path_congested = false;       ///< The path from this parent, and no other, holds the child back.
   bool is_stalled = false;              ///< needed_offset was sent long ago and has not arrived.
   bool is_dormant = false;
 };
@@ -39,8 +40,9 @@ class ParentSelector {
   enum class Problem : uint8_t {
     kNone,
     kUnplanned,
+    kCongested,
     kDetached,
-    kLagging,
+    kSlow,
     kStalled,
     kCorrupt,
     kUnsuitable,
@@ -84,6 +86,8 @@ class ParentSelector {
   bool is_parent_distrusted_ = false;
   ConditionTimer detachment_;
   ConditionTimer shortage_;
+  ConditionTimer congestion_;
+  uint32_t congestion_count_ = 0;  ///< Moves away from congested paths. Each delays the next move or return.
 };
 
 }  // namespace treecast

@@ -115,7 +115,8 @@ void Uplink::check_parent(const StripeDemand& demand, TimePoint now) {
   const ParentRequirement requirement{
       .needed_offset = demand.window_end > 0 ? std::optional(needed_offset) : std::nullopt,
       .lag_allowance = demand.window_size,
-      .tolerates_lagging = demand.is_lagging && !is_slowest_stripe,
+      .tolerates_slow_parent = demand.is_slow && !is_slowest_stripe,
+      .is_path_congested = demand.is_path_congested,
       .is_stalled = stall_time >= kStallTimeout,
       .is_dormant = demand.is_dormant};
   if (const std::optional<MemberIndex> parent = selector_->poll(binding_, requirement, now)) {

@@ -12,7 +12,8 @@ struct StripeDemand {
   uint64_t window_size = 0;
   Rate rate;
   bool is_relay = true;
-  bool is_lagging = false;
+  bool is_slow = false;
+  bool is_path_congested = false;
   bool is_dormant = false;
   GroupReception reception = GroupReception::kUnknown;
   Duration group_reordering_delay{};
