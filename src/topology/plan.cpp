@@ -47,6 +47,16 @@ std::vector<MemberIndex> Plan::get_backup_parents(StripeIndex stripe, MemberInde
   return select_backup_parents(scopes_, trees_[stripe], member);
 }
 
+bool Plan::precedes(StripeIndex stripe, MemberIndex first, MemberIndex second) const {
+  const auto list_ranks = [&](ScopeIndex scope) {
+    std::vector<uint32_t> ranks;
+    for (; scope != kNoScope; scope = scopes_.get_container(scope))
+      ranks.insert(ranks.begin(), trees_[stripe].ranks[scope]);
+    return ranks;
+  };
+  return list_ranks(first) < list_ranks(second);
+}
+
 std::shared_ptr<const Topology> build_topology(Roster roster, const PlanParameters& parameters) {
   Plan plan(roster, parameters);
   return std::make_shared<const Topology>(Topology{std::move(roster), std::move(plan)});

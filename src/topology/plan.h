@@ -44,6 +44,8 @@ class Plan {
   /// loop can form. Members of the same host come first, then of the rack, the site and other sites; the last entry
   /// is kSenderIndex. Excludes the planned parent, and is empty for the stripe's root.
   std::vector<MemberIndex> get_backup_parents(StripeIndex stripe, MemberIndex member) const;
+  /// True if `first` is before `second` in the stripe's order, and so may be its parent.
+  bool precedes(StripeIndex stripe, MemberIndex first, MemberIndex second) const;
 
  private:
   /// The children of member i are children[offsets[i] .. offsets[i + 1]). The sender follows the last member.

@@ -58,6 +58,7 @@ struct Request {
   Rate rate;                  ///< The parent paces this binding at this rate.
   uint32_t packet_size = 0;   ///< The largest IP packet that arrived on this binding.
   Offset needed_offset = 0;   ///< The lowest log offset of the stripe that the child lacks.
+  Offset flow_limit = 0;      ///< The sender should not pass this offset. Zero if the child needs no data.
   Offset received_end = 0;    ///< One past the highest log offset that the child holds.
   Offset literal_end = 0;     ///< Below this log offset the child needs bytes, and cannot use a Skip.
   bool is_relay = false;      ///< The child expects nothing of this stripe from the group.
@@ -68,7 +69,8 @@ struct Request {
 
   void visit_fields(auto& visit) {
     visit(stripe, Fixed{child_token}, Fixed{parent_token}, revision, Fixed{timestamp}, Fixed{echoed_timestamp}, rate,
-          packet_size, needed_offset, received_end, literal_end, is_relay, is_bootstrap, reception, scope, missing);
+          packet_size, needed_offset, flow_limit, received_end, literal_end, is_relay, is_bootstrap, reception, scope,
+          missing);
   }
 };
 

@@ -94,7 +94,7 @@ void Fetcher::poll(bool is_background, bool is_dormant, PollTimer& timer) {
   }
   detect_discards();
 
-  group_.set_joined(is_fetching && context_.is_active() && flow_.can_follow_group(), timer.now);
+  group_.set_joined(is_fetching && context_.is_active() && !flow_.is_lagging(), timer.now);
   group_.poll(timer.now);
   if (is_fetching && flow_.is_sample_due(timer)) {
     PathSignals signals;
@@ -168,7 +168,7 @@ void Fetcher::remove_uplinks(size_t kept_count) {
 
 void Fetcher::locate_bottleneck(TimePoint now) {
   congested_stripe_.reset();
-  is_slow_ &= flow_.is_lagging();
+  is_slow_ &= flow_.is_lagging() || flow_.get_overload_time(now) > 0s;
   if (flow_.get_overload_time(now) < kLaggingDelay || uplinks_.empty()) return;
   // The receiver's own link delays the packets of all parents; a parent's link delays only that parent's.
   const auto get_level = [](const Uplink& uplink) { return uplink.get_binding().get_monitor().get_congestion_level(); };

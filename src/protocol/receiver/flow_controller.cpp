@@ -12,7 +12,7 @@ constexpr Duration kIdleSampleInterval = 200ms;
 constexpr uint64_t kMinSamplePacketCount = 8;
 
 /// The window covers a failover, within the memory limit.
-constexpr Duration kWindowDuration = 1500ms;
+constexpr Duration kWindowDuration = 2500ms;
 constexpr uint64_t kMinWindowRunCount = 96;
 constexpr uint64_t kMaxWindowSize = 140 * kMiB;
 /// Skipped bytes need no RAM, but the frame headers between them do, and copying them takes time.
@@ -72,8 +72,8 @@ void FlowController::take_sample(const PathSignals& signals, bool is_background,
   update_window();
   const Lag lag = measure_lag();
   update_storage_rate(lag, interval);
-  update_estimate(lag);
   update_lagging(lag, now);
+  update_estimate(lag);
   update_request_rates(group_goodput, is_background);
 }
 
@@ -106,7 +106,7 @@ uint64_t FlowController::get_lag_allowance() const {
 }
 
 void FlowController::update_window() {
-  const Rate rate = is_lagging_ ? goodput_ : std::max(goodput_, context_.sender.rate);
+  const Rate rate = is_lagging() ? goodput_ : std::max(goodput_, context_.sender.rate);
   const uint64_t size = std::max(std::min(rate.get_byte_count(kWindowDuration), kMaxWindowSize),
                                  kMinWindowRunCount * context_.layout.get_run_size());
   // Shrinks slowly, so that a stall does not make the receiver drop what it has requested.
@@ -143,7 +143,9 @@ void FlowController::update_estimate(const Lag& lag) {
 
   const uint64_t unordered_size = lag.distance - std::min(lag.distance, lag.unstored_size);
   const uint64_t window_pressure = unordered_size - std::min(unordered_size, window_size_ / 2);
-  const Rate backlog_limit = compute_limit(std::max(lag.missing_size, window_pressure), goodput_);
+  // The sender ignores so low a rate from a minority, and lets a majority that is far behind catch up.
+  const Rate backlog_limit = is_catching_up_ ? std::max(goodput_ * 0.1, kLowestRate)
+                                             : compute_limit(std::max(lag.missing_size, window_pressure), goodput_);
   if (backlog_limit >= estimate_.rate) return;
   if (estimate_.cause == RateLimitCause::kProbing || own_limit_ > goodput_ * 1.5)
     estimate_.cause = RateLimitCause::kUpstream;
@@ -155,20 +157,16 @@ void FlowController::update_lagging(const Lag& lag, TimePoint now) {
   const uint64_t backlog_size = lag.missing_size + lag.unstored_size;
   const bool is_overloaded = own_limit_ < sender_rate * 0.75 && backlog_size > sender_rate.get_byte_count(50ms);
   const Duration overload_time = overload_.update(is_overloaded, now);
-  const bool is_far_behind = lag.distance > window_size_ + window_size_ / 8;
-  const bool is_in_step = backlog_size <= get_lag_allowance() && own_limit_ >= sender_rate * 0.9 && !is_far_behind;
-  if (recovery_.update(is_in_step, now) >= kRecoveryDelay) {
-    is_lagging_ = false;
-    can_follow_group_ = true;
-  }
-  if (!is_lagging_ && (is_far_behind || overload_time >= kLaggingDelay)) {
-    is_lagging_ = true;
-    context_.write_log(LogLevel::kInfo, "{} bytes behind; catching up at {:.1f} Mbit/s (limit: {})", lag.distance,
-                       own_limit_.to_mbit(), to_string(estimate_.cause));
-  }
-  if (can_follow_group_ && (is_far_behind || overload_time >= kGroupLeaveDelay)) {
-    can_follow_group_ = false;
+  const bool is_in_step = backlog_size <= get_lag_allowance();
+  const bool has_recovered = recovery_.update(is_in_step && own_limit_ >= sender_rate * 0.9, now) >= kRecoveryDelay;
+  const bool was_lagging = is_lagging();
+  is_overloaded_ = overload_time >= kGroupLeaveDelay || (is_overloaded_ && !has_recovered);
+  is_catching_up_ = lag.distance > window_size_ + window_size_ / 8 || lag.missing_size > window_size_ / 2 ||
+                    (is_catching_up_ && !is_in_step);
+  if (is_lagging() && !was_lagging) {
     ++context_.environment.counters.group_leaves;
+    context_.write_log(LogLevel::kInfo, "{} bytes behind the sender; catching up through the tree (limit: {})",
+                       lag.distance, to_string(estimate_.cause));
   }
 }
 

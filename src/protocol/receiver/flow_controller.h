@@ -30,12 +30,11 @@ class FlowController {
   const RateEstimate& get_estimate() const { return estimate_; }
   Rate get_goodput() const { return goodput_; }
   Rate get_request_rate(StripeIndex stripe, bool is_relay) const;
-  /// True if the receiver is slower than the sender or far behind it.
-  bool is_lagging() const { return is_lagging_; }
+  /// True if the receiver is slower than the sender or far behind it. Group packets would then only congest its link
+  /// or fall outside its window.
+  bool is_lagging() const { return is_overloaded_ || is_catching_up_; }
   /// How long the receiver's paths or storage have been much slower than the sender.
   Duration get_overload_time(TimePoint now) const { return overload_.get_duration(now); }
-  /// False while group packets would only congest the receiver's link or fall outside its window.
-  bool can_follow_group() const { return can_follow_group_; }
 
  private:
   /// Bytes sent and not yet stored, in which skipped bytes count at a fraction of their size.
@@ -82,8 +81,8 @@ class FlowController {
   Rate relay_rate_;
   Rate repair_rate_;
 
-  bool is_lagging_ = false;
-  bool can_follow_group_ = true;
+  bool is_overloaded_ = false;
+  bool is_catching_up_ = false;
   ConditionTimer overload_;
   ConditionTimer recovery_;
 };

@@ -213,13 +213,20 @@ void ParentSelector::send_probes(MemberIndex parent, Problem problem, bool is_wi
 void ParentSelector::load_candidates() {
   if (!candidates_.empty()) return;
   const Plan& plan = context_.topology->plan;
-  candidates_.push_back({plan.get_parent(stripe_, context_.self)});
-  for (const MemberIndex backup : plan.get_backup_parents(stripe_, context_.self)) candidates_.push_back({backup});
-  for (const MemberIndex neighbour : find_neighbours(*context_.topology, context_.self)) {
+  const auto add_candidate = [&](MemberIndex node) {
     const bool is_new = std::none_of(candidates_.begin(), candidates_.end(),
-                                     [&](const Candidate& candidate) { return candidate.node == neighbour; });
-    if (is_new) candidates_.push_back({neighbour, true});
-  }
+                                     [&](const Candidate& candidate) { return candidate.node == node; });
+    if (is_new) candidates_.push_back({node, node != kSenderIndex && !plan.precedes(stripe_, node, context_.self)});
+  };
+  add_candidate(plan.get_parent(stripe_, context_.self));
+  for (const MemberIndex backup : plan.get_backup_parents(stripe_, context_.self)) add_candidate(backup);
+  for (const MemberIndex neighbour : find_neighbours(*context_.topology, context_.self)) add_candidate(neighbour);
+  const auto get_sort_key = [&](const Candidate& candidate) {
+    return std::tuple(candidate.is_out_of_order, candidate.node == kSenderIndex, get_distance(candidate.node));
+  };
+  std::stable_sort(candidates_.begin() + 1, candidates_.end(), [&](const Candidate& left, const Candidate& right) {
+    return get_sort_key(left) < get_sort_key(right);
+  });
 }
 
 int ParentSelector::get_distance(MemberIndex node) const {

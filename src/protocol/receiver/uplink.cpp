@@ -160,11 +160,12 @@ void Uplink::schedule_request(const StripeDemand& demand, PollTimer& timer) {
 
 bool Uplink::has_changed(const StripeDemand& demand) const {
   const StripeDemand& requested = requested_demand_;
+  const bool needs_window = demand.is_relay || binding_.get_parent() == kSenderIndex;
   return binding_.get_state() == ParentBinding::State::kBound &&
          (demand.is_relay != requested.is_relay || (requested.window_end == 0 && demand.window_end > 0) ||
           demand.reception != requested.reception ||
-          (demand.is_relay && (demand.window_end > requested.window_end + demand.window_size / 4 ||
-                               demand.rate.bits_per_second > requested.rate.bits_per_second * 2)));
+          (needs_window && demand.window_end > requested.window_end + demand.window_size / 8) ||
+          (demand.is_relay && demand.rate.bits_per_second > requested.rate.bits_per_second * 2));
 }
 
 uint32_t Uplink::send_request(const StripeDemand& demand, const ScheduledRequest& scheduled, TimePoint now) {
@@ -173,6 +174,7 @@ uint32_t Uplink::send_request(const StripeDemand& demand, const ScheduledRequest
                   .echoed_timestamp = scheduled.echoed_timestamp,
                   .rate = demand.rate,
                   .needed_offset = find_needed_offset(),
+                  .flow_limit = selector_ ? Range{demand.window_size / 8, demand.window_end}.size() : 0,
                   .received_end = received_.get_upper_bound(),
                   .literal_end = demand.literal_end,
                   .is_relay = demand.is_relay,

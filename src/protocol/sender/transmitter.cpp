@@ -53,7 +53,8 @@ void Transmitter::poll(Rate rate, uint32_t min_packet_size, PollTimer& timer) {
 
 bool Transmitter::send_next(Rate rate, uint32_t min_packet_size, PollTimer& timer) {
   const Range unsent{sent_end_, source_.get_status().produced_end};
-  if (unsent.empty()) return false;
+  if (!unsent.empty() && sent_end_ >= flow_limit_) update_flow_limit(timer.now);
+  if (unsent.empty() || sent_end_ >= flow_limit_) return false;
   const Range skipped = uses_skips_ ? source_.get_reusable().find_first_overlap(unsent) : Range{};
   if (!skipped.empty() && skipped.begin == sent_end_) {
     if (group_.has_active_stripes()) context_.send_to_group(Skip{{skipped}});
@@ -77,6 +78,18 @@ bool Transmitter::send_next(Rate rate, uint32_t min_packet_size, PollTimer& time
   pacer_.record_transmission(batch.size(), rate, 4ms, timer.now);
   advance(batch.end);
   return true;
+}
+
+void Transmitter::update_flow_limit(TimePoint now) {
+  // The roots are a sample of the members whose feedback has no delay. Their median ignores a slow one.
+  std::vector<Offset> limits;
+  for (const ChildBinding& binding : head_.get_bindings()) {
+    const Offset limit = binding.get_request().flow_limit;
+    if (RepairHead::is_live(binding, now)) limits.push_back(limit == 0 ? kMaxOffset : limit);
+  }
+  if (limits.empty()) return;
+  std::sort(limits.begin(), limits.end());
+  flow_limit_ = std::min(limits[limits.size() / 2], sent_end_ + kMinReadAheadSize);
 }
 
 void Transmitter::advance(Offset end) {

@@ -24,6 +24,7 @@ class Transmitter {
  private:
   /// Returns false if nothing more can be sent in this poll.
   bool send_next(Rate rate, uint32_t min_packet_size, PollTimer& timer);
+  void update_flow_limit(TimePoint now);
   void advance(Offset end);
 
   const TransferContext& context_;
@@ -36,6 +37,7 @@ class Transmitter {
   bool uses_skips_ = false;
   Offset resume_offset_;  ///< Bytes below it are served on request only.
   Offset sent_end_ = 0;
+  Offset flow_limit_ = 0;
   Offset read_ahead_end_ = 0;
   uint64_t sent_byte_count_ = 0;
 };
