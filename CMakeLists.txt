@@ -45,7 +45,7 @@ foreach(module_file ${module_files})
   add_subdirectory(${module_directory})
 endforeach()
 
-if(TREECAST_BUILD_TESTS AND TARGET treecast_protocol)
+if(TREECAST_BUILD_TESTS)
   add_subdirectory(sim)
 endif()
 

@@ -1,7 +1,7 @@
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 
-treecast_add_module(sim treecast_protocol treecast_fanout nlohmann_json::nlohmann_json)
+treecast_add_module(sim treecast_protocol treecast_storage treecast_fanout nlohmann_json::nlohmann_json)
 target_include_directories(treecast_sim PUBLIC ${PROJECT_SOURCE_DIR})
 
 add_executable(treecast-sim main.cpp)

@@ -1,6 +1,7 @@
 #include <CLI/CLI.hpp>
 #include <iostream>
 
+#include "sim/fuzz/fuzz_command.h"
 #include "sim/scale/run_command.h"
 
 int main(int argc, char** argv) {
@@ -9,6 +10,7 @@ int main(int argc, char** argv) {
   application.require_subcommand(1);
   int exit_code = 0;
   treecast::sim::add_run_command(application, exit_code);
+  treecast::sim::add_fuzz_command(application, exit_code);
   try {
     application.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

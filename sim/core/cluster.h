@@ -61,9 +61,9 @@ class Cluster {
   const Verifier& get_verifier() const { return verifier_; }
 
   /// Drops the packets from `nodes` to all other nodes.
-  void block_output(Range nodes) { network_.add_partition({nodes}, get_complement(nodes)); }
+  Callback block_output(Range nodes) { return network_.add_partition({nodes}, get_complement(nodes)); }
   /// Drops the packets from all other nodes to `nodes`.
-  void block_input(Range nodes) { network_.add_partition(get_complement(nodes), {nodes}); }
+  Callback block_input(Range nodes) { return network_.add_partition(get_complement(nodes), {nodes}); }
   /// Returns `announcement` with the sender's address, the group and, if it is zero, the run size filled in.
   Announcement complete_announcement(Announcement announcement, const Node& sender) const;
 

@@ -82,13 +82,15 @@ void Network::change_membership(NodeIndex node, TransferId group, int change) {
   });
 }
 
-void Network::add_partition(RangeSet sources, RangeSet destinations) {
-  partitions_.emplace_back(std::move(sources), std::move(destinations));
+Callback Network::add_partition(RangeSet sources, RangeSet destinations) {
+  partitions_[++partition_count_] = {std::move(sources), std::move(destinations)};
+  return [this, key = partition_count_] { partitions_.erase(key); };
 }
 
 bool Network::is_partitioned(NodeIndex source, NodeIndex destination) const {
-  return std::any_of(partitions_.begin(), partitions_.end(), [&](const auto& partition) {
-    return partition.first.contains_value(source) && partition.second.contains_value(destination);
+  return std::any_of(partitions_.begin(), partitions_.end(), [&](const auto& entry) {
+    const auto& [sources, destinations] = entry.second;
+    return sources.contains_value(source) && destinations.contains_value(destination);
   });
 }
 

@@ -97,8 +97,8 @@ class Network {
   void send(std::shared_ptr<const Transmission> transmission);
   /// `change` is 1 to join and -1 to leave.
   void change_membership(NodeIndex node, TransferId group, int change);
-  /// Drops all packets from `sources` to `destinations`, until remove_partitions().
-  void add_partition(RangeSet sources, RangeSet destinations);
+  /// Drops all packets from `sources` to `destinations`, until the returned function or remove_partitions() is called.
+  Callback add_partition(RangeSet sources, RangeSet destinations);
   void remove_partitions() { partitions_.clear(); }
 
  private:
@@ -123,7 +123,8 @@ class Network {
   std::array<std::deque<Domain>, kLevelCount> domains_;
   std::vector<std::array<Domain*, kLevelCount>> ancestors_;
   std::unordered_map<Address, NodeIndex, AddressHash> nodes_by_address_;
-  std::vector<std::pair<RangeSet, RangeSet>> partitions_;
+  std::map<uint64_t, std::pair<RangeSet, RangeSet>> partitions_;
+  uint64_t partition_count_ = 0;
 };
 
 }  // namespace treecast::sim

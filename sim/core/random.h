@@ -1,9 +1,12 @@
 #pragma once
 
+#include <algorithm>
 #include <cmath>
+#include <functional>
 #include <initializer_list>
 #include <random>
 
+#include "base/bytes.h"
 #include "base/time.h"
 
 namespace treecast::sim {
@@ -22,6 +25,11 @@ class Random {
   /// Log-uniform in [min, max). Requires min > 0.
   Duration draw_duration(Duration min, Duration max) {
     return from_seconds(to_seconds(min) * std::pow(to_seconds(max) / to_seconds(min), draw_fraction()));
+  }
+  Bytes draw_bytes(size_t size) {
+    Bytes bytes(size);
+    std::generate(bytes.begin(), bytes.end(), std::ref(engine_));
+    return bytes;
   }
   template <typename T>
   T draw_element(std::initializer_list<T> values) {

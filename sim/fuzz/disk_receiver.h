@@ -1,0 +1,36 @@
+#pragma once
+
+#include "sim/core/receiver_process.h"
+#include "sim/fuzz/machine.h"
+#include "sim/fuzz/virtual_executors.h"
+#include "sim/fuzz/world_options.h"
+#include "storage/replica/disk_replica_store.h"
+
+namespace treecast::sim {
+
+/// The production replica store on a machine's file system.
+class DiskStorage {
+ public:
+  DiskStorage(Node& node, Machine& machine, const Verifier& verifier, const WorldOptions& options)
+      : executors_(node, machine.max_job_latency),
+        store_(machine.file_system, executors_.get_executors(), verifier,
+               {.data_directory = kDataDirectory, .stream_spool_size = options.stream_spool_size}) {}
+
+  ReplicaStore& get_store() { return store_; }
+  TimePoint poll(TimePoint now) {
+    if (now >= damage_check_time_) {
+      store_.check_damage_marks();
+      damage_check_time_ = now + 1s;
+    }
+    return std::min(store_.poll(now), damage_check_time_);
+  }
+
+ private:
+  VirtualExecutors executors_;
+  DiskReplicaStore store_;
+  TimePoint damage_check_time_;
+};
+
+using DiskReceiver = ReceiverProcess<DiskStorage>;
+
+}  // namespace treecast::sim

@@ -1,0 +1,241 @@
+#include "sim/fuzz/fault_injector.h"
+
+#include <fmt/format.h>
+
+namespace treecast::sim {
+namespace {
+
+constexpr size_t kRecordingInterval = 7;
+
+Range get_node_range(const Machine& machine) {
+  return {machine.get_node().get_index(), machine.get_node().get_index() + uint64_t{1}};
+}
+
+}  // namespace
+
+FaultInjector::FaultInjector(World& world, Random& random, bool fails_heads_only)
+    : world_(world),
+      cluster_(world.get_cluster()),
+      random_(random),
+      fails_heads_only_(fails_heads_only),
+      recorded_transmissions_(std::make_shared<std::vector<Transmission>>()) {
+  world.add_send_filter([recorded = recorded_transmissions_, count = size_t{0}](Transmission& transmission) mutable {
+    if (count++ % kRecordingInterval == 0) recorded->push_back(transmission);
+    return true;
+  });
+}
+
+void FaultInjector::run_faults(uint32_t fault_count, Duration period) {
+  TimePoint end_time;
+  for (uint32_t index = 0; index < fault_count; ++index) {
+    // Faults at time zero make late starters, and those just after another hit its recovery.
+    const TimePoint uniform_time(from_seconds(to_seconds(period) * std::max(0.0, 1.1 * random_.draw_fraction() - 0.1)));
+    const TimePoint start_time = random_.draw_boolean(0.3) ? end_time + random_.draw_duration(5ms, 2s) : uniform_time;
+    end_time = start_time + random_.draw_duration(random_.draw_element({10ms, 1000ms}), 15s);
+    actions_.emplace(start_time, [this, end_time] {
+      end_time_ = end_time;
+      start_random_fault();
+    });
+  }
+  while (!actions_.empty()) {
+    const auto action = actions_.extract(actions_.begin());
+    world_.run_for(action.key() - world_.get_time());
+    action.mapped()();
+  }
+}
+
+void FaultInjector::start_random_fault() {
+  using Self = FaultInjector;
+  const auto start_fault =
+      fails_heads_only_ || random_.draw_boolean(0.3)
+          ? random_.draw_element({&Self::crash_receivers, &Self::pause_receivers, &Self::isolate_receivers})
+          : random_.draw_element({&Self::lose_receiver_data, &Self::lose_receiver_data, &Self::fail_disk,
+                                  &Self::interrupt_storage_job, &Self::crash_sender, &Self::suspend_sender,
+                                  &Self::partition_randomly, &Self::degrade_link, &Self::replay_transmissions});
+  actions_.emplace(end_time_, (this->*start_fault)());
+}
+
+Callback FaultInjector::crash_receivers() {
+  const Range members = draw_receivers();
+  const bool cuts_power = random_.draw_boolean(0.7);
+  log_fault(members, cuts_power ? "power cut" : "kill");
+  apply_to_receivers(members, cuts_power ? &Machine::cut_power : &Machine::kill);
+  return [this, members] { apply_to_receivers(members, &Machine::start); };
+}
+
+Callback FaultInjector::pause_receivers() {
+  const Range members = draw_receivers();
+  log_fault(members, "pause");
+  apply_to_receivers(members, [](Machine& machine) { machine.get_node().pause(); });
+  return [this, members] { apply_to_receivers(members, [](Machine& machine) { machine.get_node().resume(); }); };
+}
+
+Callback FaultInjector::isolate_receivers() {
+  const Range members = draw_receivers();
+  mark_unhealthy(members);
+  return isolate_nodes(members);
+}
+
+Callback FaultInjector::lose_receiver_data() {
+  Machine& machine = world_.get_receiver(draw_member());
+  if (random_.draw_boolean(0.3)) {
+    log_fault(machine, "snapshot, restored as a stale disk at the end");
+    return [&machine, image = machine.file_system.copy_durable_state()] {
+      machine.replace_disk(image);
+      machine.start();
+    };
+  }
+  const bool is_empty = random_.draw_boolean(0.4);
+  log_fault(machine, is_empty ? "empty disk" : "damaged disk");
+  is_empty ? machine.replace_disk({}) : machine.damage_random_file();
+  return [&machine] { machine.start(); };
+}
+
+Callback FaultInjector::fail_disk() {
+  Machine& machine = draw_machine();
+  machine.unhealthy_until = std::max(machine.unhealthy_until, end_time_);
+  if (random_.draw_boolean(0.2)) {
+    log_fault(machine, "slow disk");
+    machine.max_job_latency = random_.draw_duration(100ms, 2s);
+    return [this, &machine] { machine.max_job_latency = world_.get_options().max_job_latency; };
+  }
+  if (random_.draw_boolean(0.2)) {
+    log_fault(machine, "full disk");
+    machine.file_system.set_capacity(random_.draw_integer(0, 50'000));
+    return [&machine] { machine.file_system.set_capacity(kMaxOffset); };
+  }
+  const auto [operation, description] =
+      random_.draw_element<std::pair<FileOperation, const char*>>({{FileOperation::kRead, "read errors"},
+                                                                   {FileOperation::kWrite, "write errors"},
+                                                                   {FileOperation::kSync, "sync errors"}});
+  log_fault(machine, description);
+  machine.set_error_probability(operation, random_.draw_element({0.05, 0.3, 1.0}));
+  return [&machine] { machine.set_error_probability(FileOperation::kRead, 0); };
+}
+
+Callback FaultInjector::interrupt_storage_job() {
+  Machine& machine = draw_machine();
+  machine.cut_power_after(random_.draw_integer(0, 60));
+  return [&machine] { machine.start(); };
+}
+
+Callback FaultInjector::crash_sender() {
+  Workload& workload = draw_workload();
+  Machine& machine = workload.get_sender_machine();
+  const bool cuts_power = random_.draw_boolean(0.7);
+  log_fault(machine, cuts_power ? "power cut" : "kill");
+  cuts_power ? machine.cut_power() : machine.kill();
+  if (random_.draw_boolean(0.5)) workload.change_sender_address();
+  return [&machine] { machine.start(); };
+}
+
+Callback FaultInjector::suspend_sender() {
+  const Machine& machine = draw_workload().get_sender_machine();
+  if (random_.draw_boolean(0.5)) return isolate_nodes(get_node_range(machine));
+  log_fault(machine, "pause");
+  machine.get_node().pause();
+  return [&node = machine.get_node()] { node.resume(); };
+}
+
+Callback FaultInjector::partition_randomly() {
+  const Domain& source = draw_domain();
+  const Domain& destination = draw_domain();
+  log_fault(source.nodes,
+            fmt::format("no packets to nodes {}..{}", destination.nodes.begin, destination.nodes.end - 1));
+  mark_unhealthy(get_receivers(source));
+  mark_unhealthy(get_receivers(destination));
+  return cluster_.get_network().add_partition({source.nodes}, {destination.nodes});
+}
+
+Callback FaultInjector::degrade_link() {
+  const Level level = random_.draw_element({Level::kHost, Level::kRack, Level::kSite});
+  Domain& domain = cluster_.get_network().get_ancestor(draw_member(), level);
+  Link& link = random_.draw_boolean(0.7) ? domain.downlink : domain.uplink;
+  if (!degraded_links_.insert(&link).second) return [] {};
+  const bool holds_sender = domain.nodes.end > cluster_.get_receiver_count();
+  mark_unhealthy(holds_sender ? Range{0, cluster_.get_receiver_count()} : domain.nodes);
+  const LinkParameters original = link.model.get_parameters();
+  const bool is_congested = random_.draw_boolean(0.5);
+  log_fault(domain.nodes, fmt::format("{} on the {}", is_congested ? "full queue" : "burst loss",
+                                      &link == &domain.uplink ? "uplink" : "downlink"));
+  link.update_parameters([&](LinkParameters& parameters) {
+    if (is_congested) {
+      parameters.rate = Rate::from_mbit(random_.draw_element({0.05, 0.2, 1.0}));
+      parameters.queue_size = random_.draw_integer(2000, 30'000);
+    } else {
+      parameters.loss = random_.draw_element({0.2, 0.5, 0.8});
+      parameters.burst_length = random_.draw_element({1, 5, 50});
+    }
+  });
+  return [this, &link, original] {
+    degraded_links_.erase(&link);
+    link.update_parameters([&](LinkParameters& parameters) { parameters = original; });
+  };
+}
+
+Callback FaultInjector::replay_transmissions() {
+  log_fault({0, cluster_.get_nodes().size()}, "replayed datagrams");
+  const Callback replay = [this] {
+    if (recorded_transmissions_->empty()) return;
+    const Transmission old = (*recorded_transmissions_)[random_.draw_integer(0, recorded_transmissions_->size() - 1)];
+    world_.replay_transmission(old, old.scope == Destination::Scope::kUnicast ? old.destination : draw_member());
+  };
+  constexpr int kReplayCount = 100;
+  const TimePoint now = world_.get_time();
+  for (int index = 0; index < kReplayCount; ++index)
+    actions_.emplace(now + (end_time_ - now) * index / kReplayCount, replay);
+  return replay;
+}
+
+Callback FaultInjector::isolate_nodes(Range nodes) {
+  const auto [blocks_input, blocks_output] =
+      random_.draw_element<std::pair<bool, bool>>({{true, false}, {false, true}, {true, true}});
+  log_fault(nodes, fmt::format("blocked{}{}", blocks_input ? " input" : "", blocks_output ? " output" : ""));
+  std::vector<Callback> removals;
+  if (blocks_input) removals.push_back(cluster_.block_input(nodes));
+  if (blocks_output) removals.push_back(cluster_.block_output(nodes));
+  return [removals] {
+    for (const Callback& remove_partition : removals) remove_partition();
+  };
+}
+
+Domain& FaultInjector::draw_domain() {
+  const Level level = random_.draw_boolean(0.7)
+                          ? Level::kNode
+                          : random_.draw_element({Level::kHost, Level::kRack, Level::kSite, Level::kWan});
+  // Heads are few, so half of the faults go to the parent of a random member.
+  const Plan& plan = cluster_.get_topology()->plan;
+  const MemberIndex member = draw_member();
+  const MemberIndex parent = plan.get_parent(random_.draw_integer(0, plan.get_stripe_count() - 1), member);
+  return cluster_.get_network().get_ancestor(parent != kSenderIndex && random_.draw_boolean(0.5) ? parent : member,
+                                             level);
+}
+
+Workload& FaultInjector::draw_workload() {
+  return *world_.get_workloads()[random_.draw_integer(0, world_.get_workloads().size() - 1)];
+}
+
+Machine& FaultInjector::draw_machine() {
+  return random_.draw_boolean(0.25) ? draw_workload().get_sender_machine() : world_.get_receiver(draw_member());
+}
+
+void FaultInjector::apply_to_receivers(Range members, const std::function<void(Machine&)>& action) {
+  for (MemberIndex member = members.begin; member < members.end; ++member) action(world_.get_receiver(member));
+}
+
+void FaultInjector::mark_unhealthy(Range members) {
+  apply_to_receivers(members,
+                     [&](Machine& machine) { machine.unhealthy_until = std::max(machine.unhealthy_until, end_time_); });
+}
+
+void FaultInjector::log_fault(Range nodes, std::string_view description) {
+  cluster_.get_node(nodes.begin)
+      .write_log(LogLevel::kWarning, fmt::format("FAULT on nodes {}..{} until {:.3f}: {}", nodes.begin, nodes.end - 1,
+                                                 to_seconds(end_time_), description));
+}
+
+void FaultInjector::log_fault(const Machine& machine, std::string_view description) {
+  log_fault(get_node_range(machine), description);
+}
+
+}  // namespace treecast::sim

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "sim/fuzz/world.h"
+
+namespace treecast::sim {
+
+/// Runs a world through a random schedule of faults.
+class FaultInjector {
+ public:
+  /// With `fails_heads_only`, each fault stops or isolates receivers, and leaves the sender and shared links intact.
+  FaultInjector(World& world, Random& random, bool fails_heads_only);
+
+  /// Starts `fault_count` faults, most within `period`, and returns when all have ended.
+  void run_faults(uint32_t fault_count, Duration period);
+
+ private:
+  // Each of these starts a fault that lasts until end_time_, and returns the function that ends it.
+  Callback crash_receivers();
+  Callback pause_receivers();
+  Callback isolate_receivers();
+  Callback lose_receiver_data();
+  Callback fail_disk();
+  Callback interrupt_storage_job();
+  Callback crash_sender();
+  Callback suspend_sender();
+  Callback partition_randomly();
+  Callback degrade_link();
+  Callback replay_transmissions();
+
+  void start_random_fault();
+  Callback isolate_nodes(Range nodes);
+  Domain& draw_domain();
+  Range draw_receivers() { return get_receivers(draw_domain()); }
+  Range get_receivers(const Domain& domain) const { return domain.nodes.intersect({0, cluster_.get_receiver_count()}); }
+  MemberIndex draw_member() { return random_.draw_integer(0, cluster_.get_receiver_count() - 1); }
+  Workload& draw_workload();
+  Machine& draw_machine();
+  void apply_to_receivers(Range members, const std::function<void(Machine&)>& action);
+  void mark_unhealthy(Range members);
+  void log_fault(Range nodes, std::string_view description);
+  void log_fault(const Machine& machine, std::string_view description);
+
+  World& world_;
+  Cluster& cluster_;
+  Random& random_;
+  bool fails_heads_only_;
+  std::multimap<TimePoint, Callback> actions_;
+  TimePoint end_time_;  ///< Of the fault that is being started.
+  std::set<const Link*> degraded_links_;
+  std::shared_ptr<std::vector<Transmission>> recorded_transmissions_;
+};
+
+}  // namespace treecast::sim

@@ -1,0 +1,53 @@
+#include "sim/fuzz/log_inspector.h"
+
+namespace treecast::sim {
+namespace {
+
+/// Returns no bytes if any is unreadable.
+Bytes read_bytes(FrameSink& sink, Offset offset, uint64_t size) {
+  Bytes bytes(size);
+  return sink.read(offset, bytes).empty() ? bytes : Bytes();
+}
+
+}  // namespace
+
+Offset LogInspector::find_correct_end(FrameSink& sink, Offset known_end) {
+  const Range trimmed = sink.open().trimmed;
+  Offset end = 0;
+  Bytes section;
+  while (const Frame* frame = find_correct_frame(sink, end)) {
+    const FrameHeader& header = frame->header;
+    end = header.get_log_end();
+    if (header.kind < FrameKind::kContent) {
+      // A dataset's sink locates content through the manifest.
+      section.insert(section.end(), frame->bytes.begin() + header.get_header_size(), frame->bytes.end());
+      sink.commit(header, section);
+      if (header.is_section_end) section.clear();
+    } else {
+      end = std::max(end, known_end);
+    }
+    if (trimmed.contains(end)) end = trimmed.end;
+  }
+  return end;
+}
+
+const LogInspector::Frame* LogInspector::find_correct_frame(FrameSink& sink, Offset offset) {
+  if (const auto known = verified_frames_.find(offset); known != verified_frames_.end()) {
+    const Frame& frame = known->second;
+    return read_bytes(sink, offset, frame.bytes.size()) == frame.bytes ? &frame : nullptr;
+  }
+  std::optional<Frame> frame = read_verified_frame(sink, offset);
+  return frame ? &(verified_frames_[offset] = std::move(*frame)) : nullptr;
+}
+
+std::optional<LogInspector::Frame> LogInspector::read_verified_frame(FrameSink& sink, Offset offset) const {
+  const std::optional<size_t> header_size = decode_header_size(read_bytes(sink, offset, kFramePrefixSize));
+  if (!header_size) return std::nullopt;
+  const auto header = verify_frame_header(read_bytes(sink, offset, *header_size), transfer_id_, offset, verifier_);
+  if (!header) return std::nullopt;
+  Bytes bytes = read_bytes(sink, offset, header->get_log_end() - offset);
+  if (bytes.empty() || !verify_frame_payload(*header, ByteView(bytes).subspan(*header_size))) return std::nullopt;
+  return Frame{*header, std::move(bytes)};
+}
+
+}  // namespace treecast::sim

@@ -1,0 +1,93 @@
+#include "sim/fuzz/machine.h"
+
+#include <utility>
+
+namespace treecast::sim {
+
+void Machine::kill() {
+  node_->kill();
+  is_enabled_ = false;
+}
+
+void Machine::cut_power() {
+  kill();
+  file_system.set_fault_injector({});
+  if (interrupted_image_) file_system = *std::exchange(interrupted_image_, std::nullopt);
+  file_system.crash(node_->get_random().draw_bits());
+  ++power_cut_count_;
+}
+
+void Machine::cut_power_after(uint64_t operation_count) {
+  file_system.set_fault_injector([this, operation_count](FileOperation operation, const Path&) mutable {
+    if (operation != FileOperation::kRead && operation_count-- == 0) {
+      // The job runs on, but its later writes are not in the image, and the paused process never learns of them.
+      interrupted_image_.emplace(file_system);
+      node_->pause();
+    }
+    return false;
+  });
+}
+
+void Machine::start() {
+  is_enabled_ = true;
+  set_error_probability(FileOperation::kRead, 0);
+}
+
+void Machine::set_error_probability(FileOperation operation, double probability) {
+  has_disk_errors_ = probability > 0;
+  file_system.set_fault_injector([this, operation, probability](FileOperation attempted, const Path&) {
+    return attempted == operation && probability > 0 && node_->get_random().draw_boolean(probability);
+  });
+}
+
+void Machine::replace_disk(const MemoryFileSystem& image) {
+  cut_power();
+  file_system = image;
+  file_system.set_capacity(kMaxOffset);
+  ++data_loss_count_;
+}
+
+void Machine::damage_random_file() {
+  cut_power();
+  ++data_loss_count_;
+  const std::vector<Path> paths = file_system.list_files_recursively(kDataDirectory);
+  if (paths.empty()) return;
+  Random& random = node_->get_random();
+  const Path& path = paths[random.draw_integer(0, paths.size() - 1)];
+  const uint64_t size = file_system.get_status(path)->size;
+  const uint64_t offset = random.draw_integer(0, std::max<uint64_t>(size, 1) - 1);
+  std::string action = "corrupted ";
+  if (size == 0 || random.draw_boolean(0.2)) {
+    action = "removed ";
+    file_system.remove(path);
+  } else if (random.draw_boolean(0.25)) {
+    action = "truncated ";
+    file_system.open_file(path, OpenMode::kWrite)->resize(offset);
+    file_system.sync_paths({&path, 1});
+  } else {
+    file_system.corrupt_byte(path, offset);
+  }
+  file_system.sync_directory(path.parent_path());
+  node_->write_log(LogLevel::kWarning, "FAULT " + action + path.string() + ", offset " + std::to_string(offset));
+}
+
+void Machine::move_to_node(Node& node) {
+  node_->kill();
+  node_ = &node;
+}
+
+bool Machine::prepare_step() {
+  if (interrupted_image_) {
+    const bool was_enabled = is_enabled_;
+    node_->write_log(LogLevel::kWarning, "FAULT power cut inside a storage job");
+    cut_power();
+    is_enabled_ = was_enabled;
+  }
+  const TimePoint now = node_->get_virtual_time();
+  if ((!node_->is_started() && now > TimePoint{}) || node_->is_paused() || has_disk_errors_) {
+    unhealthy_until = std::max(unhealthy_until, now);
+  }
+  return is_enabled_ && !node_->is_started();
+}
+
+}  // namespace treecast::sim

@@ -1,0 +1,71 @@
+#pragma once
+
+#include "sim/core/node.h"
+#include "storage/fs/memory_file_system.h"
+#include "treecast/error.h"
+
+namespace treecast::sim {
+
+inline const Path kDataDirectory = "/data";
+
+/// The disk and the power switch of a receiver or a sender. Call its functions between steps of the World.
+class Machine {
+ public:
+  Machine(Node& node, Duration job_latency) : max_job_latency(job_latency), node_(&node) {}
+  Machine(const Machine&) = delete;
+  ~Machine() { node_->kill(); }
+
+  /// Kills the process, which stays down until start(). Unsynced writes stay in the page cache.
+  void kill();
+  /// Like kill(), and loses a random part of the unsynced writes.
+  void cut_power();
+  /// Cuts the power inside a storage job, before the file system's next write or sync after `operation_count` others.
+  /// The machine restarts at once. start() cancels a pending cut.
+  void cut_power_after(uint64_t operation_count);
+  /// From the next step on, the process is started whenever it is down.
+  void start();
+  /// Fails each `operation` with this probability, until another call or start().
+  void set_error_probability(FileOperation operation, double probability);
+  /// These two functions also cut the power.
+  void replace_disk(const MemoryFileSystem& image);
+  /// Corrupts, truncates or removes one file of the data directory.
+  void damage_random_file();
+  /// Kills the process; the next one has the address of `node`.
+  void move_to_node(Node& node);
+
+  /// Completes a pending power cut. Returns true if a process should be started.
+  bool prepare_step();
+  /// Returns false if a storage error or a power cut interrupted the start.
+  template <typename T>
+  bool start_process(auto&... arguments) {
+    try {
+      node_->start<T>(arguments...);
+    } catch (const Error& error) {
+      node_->write_log(LogLevel::kWarning, error.what());
+    }
+    if (interrupted_image_ || !node_->is_started()) node_->kill();
+    return node_->is_started();
+  }
+  /// False if applications on the machine would be down or meet disk errors.
+  bool can_run_applications() const { return node_->is_started() && !node_->is_paused() && !has_disk_errors_; }
+  Node& get_node() const { return *node_; }
+  /// Changes whenever unsynced or synced data may have been lost.
+  uint64_t get_power_cut_count() const { return power_cut_count_; }
+  /// Changes whenever synced data may have been lost.
+  uint64_t get_data_loss_count() const { return data_loss_count_; }
+
+  MemoryFileSystem file_system;
+  Duration max_job_latency;
+  /// The end of the latest fault that can make the machine slow or unreachable. Set by whoever injects network faults.
+  TimePoint unhealthy_until = kInfinitePast;
+
+ private:
+  Node* node_;
+  bool is_enabled_ = true;
+  bool has_disk_errors_ = false;
+  std::optional<MemoryFileSystem> interrupted_image_;
+  uint64_t power_cut_count_ = 0;
+  uint64_t data_loss_count_ = 0;
+};
+
+}  // namespace treecast::sim

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "sim/fuzz/world_options.h"
+
+namespace treecast::sim {
+
+/// Draws a topology, a network and workloads that take about `duration` for each transfer without faults.
+WorldOptions draw_world_options(Random& random, Duration duration);
+
+std::string describe_options(const WorldOptions& options);
+
+}  // namespace treecast::sim

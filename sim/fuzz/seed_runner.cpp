@@ -1,0 +1,90 @@
+#include "sim/fuzz/seed_runner.h"
+
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <cstring>
+
+#include "sim/fuzz/fault_injector.h"
+#include "sim/fuzz/random_options.h"
+#include "sim/fuzz/violation.h"
+
+namespace treecast::sim {
+namespace {
+
+constexpr Duration kMaxStall = 10s;
+constexpr unsigned kSeedTimeoutSeconds = 300;
+
+void check_survivor_stalls(World& world) {
+  for (const auto& workload : world.get_workloads()) {
+    for (MemberIndex member = 0; member < world.get_cluster().get_receiver_count(); ++member) {
+      const Duration stall = workload->get_longest_stall(member);
+      if (stall <= kMaxStall || world.get_receiver(member).unhealthy_until != kInfinitePast) continue;
+      throw Violation("stall: surviving member {} made no progress for {} s", member, to_seconds(stall));
+    }
+  }
+}
+
+void check_no_send_failed(World& world) {
+  for (const auto& workload : world.get_workloads()) {
+    if (!workload->get_failures().empty()) throw Violation("failure: without a fault: {}", workload->get_failures()[0]);
+  }
+}
+
+[[noreturn]] void run_child(uint64_t seed) {
+  alarm(kSeedTimeoutSeconds);
+  try {
+    run_seed(seed, {});
+  } catch (const std::exception& error) {
+    fmt::print("seed {}: {}\n", seed, error.what());
+    std::fflush(stdout);
+    _exit(1);
+  }
+  _exit(0);
+}
+
+}  // namespace
+
+void run_seed(uint64_t seed, const SeedOutput& output) {
+  Random random(seed);
+  const Duration transfer_duration = random.draw_duration(500ms, 3s);
+  const bool fails_heads_only = random.draw_boolean(0.2);
+  const uint32_t fault_count = random.draw_integer(0, random.draw_element({3, 6, 12}));
+  WorldOptions options = draw_world_options(random, transfer_duration);
+  // At the ejection limit, a stream stalls and a push fails by design.
+  if (fails_heads_only) options.policy.max_ejected_count = options.cluster.receiver_count - 1;
+  options.cluster.node.traced_nodes = output.traced_nodes;
+  if (output.is_verbose) {
+    options.cluster.node.log_level = LogLevel::kDebug;
+    fmt::print(stderr, "{}\n", describe_options(options));
+  }
+
+  World world(options);
+  FaultInjector(world, random, fails_heads_only)
+      .run_faults(fault_count, std::max(options.version_count, 1U) * (transfer_duration + 500ms));
+  world.run_to_completion();
+  if (fails_heads_only) check_survivor_stalls(world);
+  if (fault_count == 0) check_no_send_failed(world);
+}
+
+uint64_t run_seeds(Range seeds, uint32_t job_count) {
+  std::map<pid_t, uint64_t> running_seeds;
+  uint64_t failure_count = 0;
+  while (!seeds.empty() || !running_seeds.empty()) {
+    for (; !seeds.empty() && running_seeds.size() < job_count; ++seeds.begin) {
+      std::fflush(stdout);
+      const pid_t child = fork();
+      if (child < 0) throw std::system_error(errno, std::generic_category(), "fork");
+      if (child == 0) run_child(seeds.begin);
+      running_seeds[child] = seeds.begin;
+    }
+    int status = 0;
+    const auto finished = running_seeds.extract(wait(&status));
+    if (!finished) throw std::system_error(errno, std::generic_category(), "wait");
+    if (WIFSIGNALED(status)) fmt::print("seed {}: signal: {}\n", finished.mapped(), strsignal(WTERMSIG(status)));
+    failure_count += status != 0;
+  }
+  return failure_count;
+}
+
+}  // namespace treecast::sim

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <set>
+
+#include "sim/core/network.h"
+
+namespace treecast::sim {
+
+struct SeedOutput {
+  bool is_verbose = false;  ///< Prints the configuration, the faults and the nodes' logs to stderr.
+  std::set<NodeIndex> traced_nodes;
+};
+
+/// Runs the world and the faults that `seed` selects, then demands completion. Throws Violation.
+void run_seed(uint64_t seed, const SeedOutput& output);
+
+/// Runs each seed in a child process, so that an abort or an endless loop is reported with its seed. Prints one line
+/// for each failure, and returns their count.
+uint64_t run_seeds(Range seeds, uint32_t job_count);
+
+}  // namespace treecast::sim

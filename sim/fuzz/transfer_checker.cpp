@@ -1,0 +1,134 @@
+#include "sim/fuzz/transfer_checker.h"
+
+#include <utility>
+
+#include "sim/fuzz/violation.h"
+
+namespace treecast::sim {
+
+TransferChecker::TransferChecker(const TransferIdentity& transfer, std::deque<Machine>& receivers,
+                                 const DiskReader& disk_reader, const Verifier& verifier)
+    : transfer_(transfer),
+      receivers_(receivers),
+      disk_reader_(disk_reader),
+      inspector_(transfer.id, verifier),
+      members_(receivers.size()) {}
+
+void TransferChecker::check_message(const Message& message) {
+  if (const auto* report = std::get_if<Report>(&message.body)) check_report(message.origin, report->summary);
+  const auto* admission = std::get_if<Admission>(&message.body);
+  if (!admission || message.origin != kSenderIndex) return;
+  for (const Registration& registration : admission->registrations) {
+    MemberState& state = update_member(registration.member);
+    if (!state.incarnations_before_loss.contains(registration.incarnation)) state.excused = {};
+  }
+}
+
+void TransferChecker::check_sender_start(const SenderSession& session) {
+  // A dataset's source files are its buffer, so its release point starts again with each run.
+  if (transfer_.kind == TransferKind::kDataset) release_offset_ = 0;
+  for (MemberIndex member = 0; member < members_.size(); ++member) {
+    MemberState& state = update_member(member);
+    state.excused = {};
+    const uint64_t journalled_number = session.get_members()[member].notice.value_or(Notice{}).sequence_number;
+    if (journalled_number < state.notice_number) {
+      throw Violation("journal: the restarted sender lost notice {} for member {}", state.notice_number, member);
+    }
+    state.notice_number = journalled_number;
+  }
+}
+
+void TransferChecker::check_sender(const SenderSession& session, Duration eject_after) {
+  for (MemberIndex member = 0; member < members_.size(); ++member) {
+    const MemberRecord& record = session.get_members()[member];
+    MemberState& state = update_member(member);
+    const Holding confirmed{record.confirmed_end, record.published_time.has_value()};
+    if (!state.excused.covers(confirmed) && !is_durable(member, confirmed)) {
+      throw Violation("confirmation: the sender confirms offset {} for member {}, whose disk holds {}",
+                      confirmed.to_string(), member, state.proven.to_string());
+    }
+    if (record.notice && record.notice->sequence_number > state.notice_number) {
+      state.notice_number = record.notice->sequence_number;
+      if (record.is_ejected()) check_ejection(*record.notice, eject_after);
+    }
+  }
+  check_release(session);
+  if (session.get_verdict() && session.get_verdict()->is_delivered) check_delivery(session);
+}
+
+TransferChecker::MemberState& TransferChecker::update_member(MemberIndex member) {
+  MemberState& state = members_[member];
+  const Machine& machine = receivers_[member];
+  if (std::exchange(state.power_cut_count, machine.get_power_cut_count()) != machine.get_power_cut_count()) {
+    state.proven = {};
+  }
+  if (std::exchange(state.data_loss_count, machine.get_data_loss_count()) != machine.get_data_loss_count()) {
+    state.excused.extend(std::exchange(state.claimed, {}));
+    state.incarnations_before_loss = state.incarnations;
+  }
+  return state;
+}
+
+bool TransferChecker::is_durable(MemberIndex member, Holding holding) {
+  Holding& proven = update_member(member).proven;
+  if (proven.covers(holding)) return true;
+  MemoryFileSystem image = receivers_[member].file_system.copy_durable_state();
+  image.set_capacity(kMaxOffset);
+  proven.is_published = holding.is_published && disk_reader_.is_published(image, transfer_);
+  proven.end = inspector_.find_correct_end(*disk_reader_.create_sink(image, transfer_), proven.end);
+  return proven.covers(holding);
+}
+
+void TransferChecker::check_report(MemberIndex member, const Summary& summary) {
+  MemberState& state = update_member(member);
+  for (const Registration& registration : summary.registrations) {
+    if (registration.member == member) state.incarnations.insert(registration.incarnation);
+  }
+  for (const Claim& claim : summary.claims) {
+    if (!claim.members.contains_value(member)) continue;
+    const Holding claimed{claim.durable_end, claim.published_digest.has_value()};
+    if (!is_durable(member, claimed)) {
+      throw Violation("claim: member {} claims offset {}, but its disk holds {}", member, claimed.to_string(),
+                      state.proven.to_string());
+    }
+    state.claimed.extend(claimed);
+  }
+}
+
+void TransferChecker::check_release(const SenderSession& session) {
+  const Offset previous_offset = std::exchange(release_offset_, session.get_progress().release_offset);
+  if (release_offset_ < previous_offset) {
+    throw Violation("release: the release point fell from {} to {}", previous_offset, release_offset_);
+  }
+  if (release_offset_ == previous_offset) return;
+  for (MemberIndex member = 0; member < members_.size(); ++member) {
+    const MemberRecord& record = session.get_members()[member];
+    if (record.is_ejected() || record.confirmed_end >= release_offset_) continue;
+    throw Violation("release: the release point {} passed offset {} of member {}", release_offset_,
+                    record.confirmed_end, member);
+  }
+}
+
+void TransferChecker::check_ejection(const Notice& notice, Duration eject_after) const {
+  const Machine& machine = receivers_[notice.member];
+  // Absence ends with its cause, whereas a member may stay behind, or failed, for long after a fault.
+  const bool is_absence = notice.reason == EjectionReason::kUnreachable || notice.reason == EjectionReason::kNeverSeen;
+  if (machine.unhealthy_until > (is_absence ? machine.get_node().get_virtual_time() - eject_after : kInfinitePast)) {
+    return;
+  }
+  throw Violation("ejection: healthy member {} was ejected from {} as {}: {}", notice.member, transfer_.name,
+                  to_string(*notice.reason), notice.detail);
+}
+
+void TransferChecker::check_delivery(const SenderSession& session) {
+  const std::vector<MemberRecord>& records = session.get_members();
+  if (std::all_of(records.begin(), records.end(), std::mem_fn(&MemberRecord::is_ejected))) {
+    throw Violation("verdict: delivered, although every member is ejected");
+  }
+  for (MemberIndex member = 0; member < records.size(); ++member) {
+    if (records[member].is_ejected() || records[member].published_time) continue;
+    throw Violation("verdict: delivered, although member {} has not published", member);
+  }
+}
+
+}  // namespace treecast::sim

@@ -1,0 +1,70 @@
+#pragma once
+
+#include "protocol/sender/sender_session.h"
+#include "sim/fuzz/log_inspector.h"
+#include "sim/fuzz/machine.h"
+
+namespace treecast::sim {
+
+/// How a workload's data is found on a receiver's disk.
+class DiskReader {
+ public:
+  virtual ~DiskReader() = default;
+
+  virtual std::unique_ptr<FrameSink> create_sink(FileSystem& disk, const TransferIdentity& transfer) const = 0;
+  /// True if applications see the transfer as complete. Throws Violation if they would get wrong data.
+  virtual bool is_published(MemoryFileSystem& disk, const TransferIdentity& transfer) const = 0;
+};
+
+/// Compares what the nodes of one transfer say with what the receivers' disks would hold after a power loss.
+/// Its functions throw Violation.
+class TransferChecker {
+ public:
+  TransferChecker(const TransferIdentity& transfer, std::deque<Machine>& receivers, const DiskReader& disk_reader,
+                  const Verifier& verifier);
+
+  /// Call for each message of the transfer, when it is sent.
+  void check_message(const Message& message);
+  /// Call when a run of the sender starts.
+  void check_sender_start(const SenderSession& session);
+  /// Call after each poll of the sender.
+  void check_sender(const SenderSession& session, Duration eject_after);
+
+ private:
+  struct Holding {
+    Offset end = 0;
+    bool is_published = false;
+
+    bool covers(Holding other) const { return end >= other.end && (is_published || !other.is_published); }
+    void extend(Holding other) { *this = {std::max(end, other.end), is_published || other.is_published}; }
+    std::string to_string() const { return std::to_string(end) + (is_published ? " (published)" : ""); }
+  };
+
+  struct MemberState {
+    Holding proven;   ///< Found on the disk since the latest power cut.
+    Holding claimed;  ///< The highest true claim since the latest data loss.
+    Holding excused;  ///< Claimed before a data loss of which the sender cannot know yet.
+    std::set<uint64_t> incarnations;
+    std::set<uint64_t> incarnations_before_loss;
+    uint64_t power_cut_count = 0;
+    uint64_t data_loss_count = 0;
+    uint64_t notice_number = 0;  ///< Of the latest notice on which a sender acted.
+  };
+
+  /// Returns the member's state, updated for its machine's faults.
+  MemberState& update_member(MemberIndex member);
+  bool is_durable(MemberIndex member, Holding holding);
+  void check_report(MemberIndex member, const Summary& summary);
+  void check_release(const SenderSession& session);
+  void check_ejection(const Notice& notice, Duration eject_after) const;
+  static void check_delivery(const SenderSession& session);
+
+  TransferIdentity transfer_;
+  std::deque<Machine>& receivers_;
+  const DiskReader& disk_reader_;
+  LogInspector inspector_;
+  std::vector<MemberState> members_;
+  Offset release_offset_ = 0;
+};
+
+}  // namespace treecast::sim

@@ -1,0 +1,158 @@
+#include "sim/fuzz/workload.h"
+
+#include "sim/fuzz/disk_receiver.h"
+#include "sim/fuzz/violation.h"
+
+namespace treecast::sim {
+
+constexpr Duration kRetryDelay = 1s;
+
+/// One run of the production sender on production storage.
+class Workload::SenderProcess final : public Process {
+ public:
+  SenderProcess(Node& node, Workload& owner)
+      : workload(owner),
+        cluster(owner.context_.cluster),
+        options(owner.context_.options),
+        executors(node, owner.sender_.max_job_latency),
+        state(owner.sender_.file_system, "/state", owner.kind_, owner.name_),
+        transfer(owner.open_transfer(
+            state, {executors.get_executors(), cluster.get_topology()->roster, cluster.get_options().plan,
+                    cluster.get_signer(), node.get_random().draw_bits(), options.frames})),
+        session(node.get_environment(),
+                {create_announcement(node), options.policy, cluster.get_topology(), cluster.get_signer(),
+                 *transfer.source, *transfer.journal},
+                node.get_local_time()),
+        checker(owner.checkers_
+                    .try_emplace(transfer.identity.id, transfer.identity, owner.context_.receivers, owner,
+                                 cluster.get_verifier())
+                    .first->second) {
+    checker.check_sender_start(session);
+  }
+
+  void handle_message(const Message& message, const Address& source_address, TimePoint now) override {
+    if (!session.is_finished()) session.handle_message(message, source_address, now);
+  }
+
+  TimePoint poll(TimePoint now) override {
+    if (session.is_finished()) return kInfiniteFuture;
+    const TimePoint session_deadline = session.poll(now);
+    session.take_events();
+    checker.check_sender(session, options.policy.eject_after);
+    return std::min(session_deadline, workload.poll_source(*transfer.source, now));
+  }
+
+  Workload& workload;
+  Cluster& cluster;
+  const WorldOptions& options;
+  VirtualExecutors executors;
+  SenderStore state;
+  SenderTransfer<SenderSource> transfer;
+  SenderSession session;
+  TransferChecker& checker;
+
+ private:
+  Announcement create_announcement(const Node& node) {
+    Announcement announcement = options.announcement;
+    announcement.transfer = transfer.identity;
+    announcement.generation = state.advance_generation(1);
+    node.write_log(LogLevel::kInfo, fmt::format("sending {} \"{}\", generation {}", transfer.identity.name,
+                                                transfer.identity.version, announcement.generation));
+    return cluster.complete_announcement(announcement, node);
+  }
+};
+
+Workload::Workload(const WorkloadContext& context, TransferKind kind, std::string name)
+    : context_(context),
+      name_(std::move(name)),
+      kind_(kind),
+      sender_(context.cluster.get_sender(2 * static_cast<uint32_t>(kind)), context.options.max_job_latency),
+      stall_meters_(context.receivers.size()),
+      longest_stalls_(context.receivers.size()) {}
+
+void Workload::run_step() {
+  if (sender_.prepare_step() && has_data_to_send() && context_.cluster.get_time() >= retry_time_) start_sender();
+  auto* process = sender_.get_node().get_process<SenderProcess>();
+  if (process && process->session.is_finished()) finish_sender(*process);
+  measure_stalls();
+  run_applications();
+}
+
+void Workload::check_message(const Message& message) {
+  if (const auto checker = checkers_.find(message.transfer_id); checker != checkers_.end()) {
+    checker->second.check_message(message);
+  }
+}
+
+void Workload::change_sender_address() {
+  sender_.move_to_node(context_.cluster.get_sender(2 * static_cast<uint32_t>(kind_) + ++address_change_count_ % 2));
+}
+
+const SenderSession* Workload::get_session() const {
+  const auto* process = sender_.get_node().get_process<SenderProcess>();
+  return process ? &process->session : nullptr;
+}
+
+void Workload::start_sender() {
+  if (!sender_.start_process<SenderProcess>(*this)) retry_time_ = context_.cluster.get_time() + kRetryDelay;
+}
+
+void Workload::finish_sender(SenderProcess& process) {
+  Node& node = sender_.get_node();
+  const Verdict& verdict = *process.session.get_verdict();
+  try {
+    if (!verdict.is_delivered) throw Error(verdict.failure);
+    deliveries_.push_back(process.session.get_members());
+    process.state.record_outcome(TransferOutcome::kDelivered);
+    node.write_log(LogLevel::kInfo, "delivered");
+  } catch (const Error& error) {
+    node.write_log(LogLevel::kWarning, failures_.emplace_back(error.what()));
+  }
+  node.kill();
+  retry_time_ = context_.cluster.get_time() + context_.random.draw_duration(1ms, kRetryDelay);
+}
+
+void Workload::measure_stalls() {
+  const auto* process = sender_.get_node().get_process<SenderProcess>();
+  for (MemberIndex member = 0; member < stall_meters_.size(); ++member) {
+    const MemberRecord* record = process ? &process->session.get_members()[member] : nullptr;
+    const Duration stall = stall_meters_[member].add_sample(
+        context_.cluster.get_time(), record ? record->confirmed_end : 0, record && !record->published_time);
+    longest_stalls_[member] = std::max(longest_stalls_[member], stall);
+  }
+}
+
+std::string Workload::describe_sender() const {
+  const SenderSession* session = get_session();
+  std::string text = fmt::format("the {} has no verdict after {} failed runs", name_, failures_.size());
+  if (!failures_.empty()) text += fmt::format(" ({})", failures_.back());
+  if (!session) return text + "; its sender is down";
+  for (MemberIndex member = 0; member < context_.receivers.size(); ++member) {
+    const MemberRecord& record = session->get_members()[member];
+    if (record.is_ejected() || record.published_time) continue;
+    return fmt::format("{}; sent {}, confirmed {} for {}", text, session->get_progress().sent_end, record.confirmed_end,
+                       describe_receiver(member));
+  }
+  return text;
+}
+
+std::optional<TransferSnapshot> Workload::find_snapshot(MemberIndex member) const {
+  const Node& node = context_.cluster.get_node(member);
+  if (!node.is_started()) return std::nullopt;
+  for (TransferSnapshot& snapshot :
+       node.get_process<DiskReceiver>()->get_receiver().get_snapshots(node.get_local_time())) {
+    if (snapshot.announcement.transfer.kind == kind_) return std::move(snapshot);
+  }
+  return std::nullopt;
+}
+
+std::string Workload::describe_receiver(MemberIndex member) const {
+  const std::optional<TransferSnapshot> snapshot = find_snapshot(member);
+  if (!snapshot) return fmt::format("member {} (no transfer)", member);
+  return fmt::format("member {} ({} \"{}\", revision {}, durable {}, parents [{}], detail \"{}\")", member,
+                     to_string(snapshot->state), snapshot->announcement.transfer.version,
+                     snapshot->announcement.get_revision(), snapshot->replica.durable_end,
+                     fmt::join(snapshot->parents, " "), snapshot->detail);
+}
+
+}  // namespace treecast::sim

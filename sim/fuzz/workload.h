@@ -1,0 +1,74 @@
+#pragma once
+
+#include "sim/core/stall_meter.h"
+#include "sim/fuzz/transfer_checker.h"
+#include "sim/fuzz/world_options.h"
+#include "storage/source/sender_transfer.h"
+
+namespace treecast::sim {
+
+struct WorkloadContext {
+  const WorldOptions& options;
+  Cluster& cluster;
+  std::deque<Machine>& receivers;
+  Random& random;
+};
+
+/// The sender of a dataset or a stream, the operator who repeats a failed send, and the applications at the receivers.
+class Workload : public DiskReader {
+ public:
+  /// The sender alternates between the cluster's sender nodes 2 * kind and 2 * kind + 1.
+  Workload(const WorkloadContext& context, TransferKind kind, std::string name);
+
+  /// Starts and stops the sender, and checks what applications see. Throws Violation.
+  void run_step();
+  void check_message(const Message& message);
+  /// Describes what remains to be done once all faults have ended; empty if nothing does.
+  virtual std::string describe_pending_work() = 0;
+
+  Machine& get_sender_machine() { return sender_; }
+  /// Kills the sender; its next run has another address.
+  void change_sender_address();
+  /// Returns nullptr while the sender is down.
+  const SenderSession* get_session() const;
+  /// The runs that ended with a failed verdict.
+  const std::vector<std::string>& get_failures() const { return failures_; }
+  /// The member records of each run that ended with the verdict "delivered".
+  const std::vector<std::vector<MemberRecord>>& get_deliveries() const { return deliveries_; }
+  /// The longest time for which the sender's confirmed offset for `member` did not advance with data outstanding.
+  Duration get_longest_stall(MemberIndex member) const { return longest_stalls_[member]; }
+
+ protected:
+  virtual bool has_data_to_send() const = 0;
+  virtual SenderTransfer<SenderSource> open_transfer(SenderStore& state, const TransferRequest& request) = 0;
+  /// Called after each poll of the sender. Returns the next deadline.
+  virtual TimePoint poll_source(SenderSource& /*source*/, TimePoint /*now*/) { return kInfiniteFuture; }
+  virtual void run_applications() = 0;
+
+  std::string describe_sender() const;
+  /// Returns nullopt if the receiver is down or has no transfer of this workload.
+  std::optional<TransferSnapshot> find_snapshot(MemberIndex member) const;
+  std::string describe_receiver(MemberIndex member) const;
+
+  WorkloadContext context_;
+  const std::string name_;
+
+ private:
+  class SenderProcess;
+
+  void start_sender();
+  void finish_sender(SenderProcess& process);
+  void measure_stalls();
+
+  TransferKind kind_;
+  Machine sender_;
+  uint32_t address_change_count_ = 0;
+  TimePoint retry_time_;
+  std::map<TransferId, TransferChecker> checkers_;
+  std::vector<std::string> failures_;
+  std::vector<std::vector<MemberRecord>> deliveries_;
+  std::vector<StallMeter> stall_meters_;
+  std::vector<Duration> longest_stalls_;
+};
+
+}  // namespace treecast::sim

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "protocol/sender/sender_policy.h"
+#include "sim/core/cluster.h"
+#include "storage/log/frame.h"
+
+namespace treecast::sim {
+
+struct WorldOptions {
+  ClusterOptions cluster{.receiver_count = 4};
+  /// The senders fill in the transfer, the generation and the addresses.
+  Announcement announcement{.run_size = 2848, .max_rate = Rate::from_mbit(0.5)};
+  SenderPolicy policy;
+  FrameParameters frames{.max_payload_size = 8 * kKiB, .average_chunk_size = kKiB};
+  Duration max_job_latency = 2ms;
+
+  uint32_t version_count = 1;  ///< Of the dataset; 0 for none.
+  uint64_t dataset_size = 100'000;
+  /// If the first version is not delivered by then, its sender is killed and the second version is sent.
+  TimePoint abandonment_time = kInfiniteFuture;
+
+  uint64_t stream_size = 0;  ///< 0 for no stream.
+  Rate stream_rate = Rate::from_mbit(0.25);
+  uint64_t stream_buffer_size = kMiB;
+  uint64_t stream_spool_size = 16 * kMiB;
+};
+
+}  // namespace treecast::sim

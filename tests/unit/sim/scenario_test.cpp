@@ -1,0 +1,63 @@
+#include "sim/scale/scenario.h"
+
+#include <gtest/gtest.h>
+
+#include "treecast/error.h"
+
+namespace treecast::sim {
+namespace {
+
+Scenario create_scenario(DataPath data_path = DataPath::kMulticast) {
+  return {.transfer = {.cluster = {.receiver_count = 24,
+                                   .site_count = 2,
+                                   .mean_rack_size = 4,
+                                   .host_link = {.loss = 0.01, .rate = Rate::from_mbit(20), .mtu = kStandardPacketSize},
+                                   .data_path = data_path},
+                       .sender = {.policy = {.eject_after = 6s, .max_ejected_count = 12}},
+                       .content_size = 5'000'000},
+          .time_limit = 60s};
+}
+
+TEST(Scenario, DeliversOnEveryDataPathNoFasterThanTheLink) {
+  for (const DataPath data_path : {DataPath::kMulticast, DataPath::kIslands, DataPath::kRelay}) {
+    const Json result = run_scenario(create_scenario(data_path));
+    EXPECT_EQ(result["is_delivered"], true) << result;
+    EXPECT_GT(result["verdict_over_t1"], 1.0) << result;
+    EXPECT_GT(result["links"]["site_input_over_size"][1], 1.0) << result;
+    EXPECT_EQ(result["counters"]["group_bytes_received"] == 0, data_path == DataPath::kRelay) << result;
+  }
+}
+
+TEST(Scenario, ResultDependsOnlyOnSeedAndThreadCount) {
+  for (const uint32_t thread_count : {1, 2}) {
+    Scenario scenario = create_scenario();
+    scenario.transfer.content_size = 500'000;
+    scenario.transfer.cluster.thread_count = thread_count;
+    const Json expected = run_scenario(scenario);
+    EXPECT_EQ(run_scenario(scenario), expected);
+    ++scenario.transfer.cluster.seed;
+    EXPECT_NE(run_scenario(scenario), expected);
+  }
+}
+
+TEST(Scenario, StreamEjectsOnlyTheKilledHead) {
+  Scenario scenario = create_scenario();
+  scenario.transfer.sender.stream_rate = Rate::from_mbit(10);
+  scenario.faults = {"1s:kill:root-head"};
+  const Json result = run_scenario(scenario);
+  EXPECT_EQ(result["is_delivered"], true) << result;
+  EXPECT_EQ(result["ejections"]["count"], 1) << result;
+  EXPECT_EQ(result["ejections"]["survivor_count"], 0) << result;
+  EXPECT_LE(result["longest_survivor_stall"]["duration_s"], 10.0) << result;
+}
+
+TEST(Scenario, RejectsInvalidFaults) {
+  for (const char* fault : {"", "1s:kill", "1s:unknown:all", "1s:kill:node=24", "1s:link-rate:all:0", "x:kill:all"}) {
+    Scenario scenario = create_scenario();
+    scenario.faults = {fault};
+    EXPECT_THROW(run_scenario(scenario), UsageError) << fault;
+  }
+}
+
+}  // namespace
+}  // namespace treecast::sim
