@@ -30,23 +30,27 @@ SpoolReadResult SpoolReader::read() {
   if (cursor_ && cursor_->is_unlinked(*files_)) cursor_.reset();
   if (const auto result = read_frames()) return *result;
 
-  const bool is_replaced = current && current->announcement.value.transfer.id != files_->get_transfer_id();
-  if (offset_ < synced_end.content_offset || (cursor_ && cursor_->get_position() < synced_end)) {
-    cursor_.reset();
-    const uint64_t retained_offset = files_->load_checkpoint().retained_begin.content_offset;
-    if (offset_ < retained_offset) return {SpoolReadState::kTrimmed};
+  const bool is_frame_missing =
+      offset_ < synced_end.content_offset || (cursor_ && cursor_->get_position() < synced_end);
+  if (is_frame_missing) {
     // The attempt may have selected a segment that was then trimmed.
+    cursor_.reset();
     if (const auto result = read_frames()) return *result;
+    if (offset_ < files_->load_checkpoint().retained_begin.content_offset) return {SpoolReadState::kTrimmed};
     if (std::exchange(reported_damage_offset_, offset_) != offset_) create_mark(files_->get_damage_mark_path());
-    return {SpoolReadState::kDamaged};
   }
-  if (!current) return {SpoolReadState::kNoData};
-  if (is_replaced || current->announcement.value.phase == TransferPhase::kCancelled) {
+  if (const auto result = current ? find_interruption(*current) : std::nullopt) return *result;
+  return {is_frame_missing ? SpoolReadState::kDamaged : SpoolReadState::kNoData};
+}
+
+std::optional<SpoolReadResult> SpoolReader::find_interruption(const StoredTransfer& current) const {
+  const Announcement& announcement = current.announcement.value;
+  if (announcement.transfer.id != files_->get_transfer_id() || announcement.phase == TransferPhase::kCancelled) {
     if (cursor_) mark_segment_read();
-    return {SpoolReadState::kReplaced};
+    return SpoolReadResult{SpoolReadState::kReplaced};
   }
-  const std::optional<EjectionReason> reason = current->notice ? current->notice->value.reason : std::nullopt;
-  return {.state = reason ? SpoolReadState::kEjected : SpoolReadState::kNoData, .ejection_reason = reason};
+  if (!current.notice || !current.notice->value.reason) return std::nullopt;
+  return SpoolReadResult{.state = SpoolReadState::kEjected, .ejection_reason = current.notice->value.reason};
 }
 
 std::optional<StoredTransfer> SpoolReader::load_current_transfer() const {
@@ -109,7 +113,9 @@ SpoolReadResult SpoolReader::get_end_result() const {
 }
 
 void SpoolReader::mark_segment_read() const {
-  if (!cursor_->is_unlinked(*files_)) create_mark(files_->get_read_mark_path(cursor_->get_position().log_offset));
+  const LogPosition end = cursor_->get_position();
+  const bool was_skipped = end.content_offset < offset_;
+  if (!was_skipped && !cursor_->is_unlinked(*files_)) create_mark(files_->get_read_mark_path(end.log_offset));
 }
 
 void SpoolReader::create_mark(const Path& path) const {

@@ -43,6 +43,8 @@ class SpoolReader {
   std::optional<StoredTransfer> load_current_transfer() const;
   /// Returns kData or kEnded, or nullopt if the next frame is not readable.
   std::optional<SpoolReadResult> read_frames();
+  /// Returns kReplaced or kEjected, or nullopt if the transfer continues.
+  std::optional<SpoolReadResult> find_interruption(const StoredTransfer& current) const;
   bool seek_segment();
   bool enter_next_segment();
   SpoolReadResult get_end_result() const;
