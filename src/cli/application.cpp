@@ -2,6 +2,7 @@
 
 #include <cstring>
 #include <iostream>
+#include <span>
 
 #include "cli/commands.h"
 #include "cli/config_file.h"
@@ -42,6 +43,19 @@ void add_log_level_option(CLI::App& command) {
       ->type_name("LEVEL");
 }
 
+/// If the subcommand has the positional COMMAND, gives it the arguments after "--" verbatim: CLI11 would split an
+/// argument such as "[a,b]". Returns the number of arguments that remain to be parsed.
+int assign_command_arguments(CLI::App& application, std::span<const char* const> arguments) {
+  const auto separator = std::find(arguments.begin(), arguments.end(), std::string_view("--"));
+  for (CLI::App* command : application.get_subcommands({})) {
+    CLI::Option* option = command->get_option_no_throw("COMMAND");
+    if (option == nullptr || separator == arguments.end() || command->get_name() != arguments[1]) continue;
+    option->allow_extra_args(false)->add_result(std::vector<std::string>(separator + 1, arguments.end()));
+    return static_cast<int>(separator - arguments.begin());
+  }
+  return static_cast<int>(arguments.size());
+}
+
 }  // namespace
 
 void print_output(std::string_view text) {
@@ -72,7 +86,7 @@ int run_application(int argument_count, const char* const* arguments) {
   }
 
   try {
-    application.parse(argument_count, arguments);
+    application.parse(assign_command_arguments(application, {arguments, arguments + argument_count}), arguments);
     std::cerr << application.help();
     return kExitUsage;
   } catch (const CLI::RuntimeError& result) {

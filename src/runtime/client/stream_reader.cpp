@@ -6,6 +6,7 @@
 
 #include "runtime/client/directory_watcher.h"
 #include "runtime/client/receiver_query.h"
+#include "runtime/naming.h"
 #include "storage/fs/posix_file_system.h"
 #include "storage/source/sender_state.h"
 #include "storage/stream/spool_reader.h"
@@ -16,7 +17,7 @@ namespace {
 /// An ejected receiver can catch up from its neighbours and be readmitted. The ejection is final for a reader once the
 /// receiver has made no progress for this long.
 constexpr Duration kReadmissionTimeout = 5s;
-constexpr Duration kMaxWaitTime = 500ms;
+constexpr Duration kStatusInterval = 1s;
 
 }  // namespace
 
@@ -26,7 +27,7 @@ class StreamReader::Implementation {
       : data_directory_(data_directory), name_(name), spool_(get_posix_file_system(), data_directory, name, offset) {}
 
   ByteView read() {
-    TimePoint progress_time = TimePoint::clock::now();
+    progress_time_ = TimePoint::clock::now();
     while (true) {
       const SpoolReadResult result = spool_.read();
       if (!result.data.empty() || result.state == SpoolReadState::kEnded) return result.data;
@@ -34,13 +35,8 @@ class StreamReader::Implementation {
       if (result.state == SpoolReadState::kReplaced) {
         throw Error(describe_failure("the stream was cancelled or replaced before its end"));
       }
-      const TimePoint now = TimePoint::clock::now();
-      if (result.state != SpoolReadState::kEjected || has_receiver_advanced()) progress_time = now;
-      if (result.ejection_reason == EjectionReason::kDataExpired || now - progress_time >= kReadmissionTimeout) {
-        throw EjectedError(
-            describe_failure(fmt::format("this receiver was ejected ({})", to_string(*result.ejection_reason))));
-      }
-      watcher_.wait_for_change(spool_.get_watch_directory(), kMaxWaitTime);
+      check_ejection(result.ejection_reason);
+      watcher_.wait_for_change(spool_.get_watch_directory(), kStatusInterval);
     }
   }
 
@@ -51,10 +47,22 @@ class StreamReader::Implementation {
     return fmt::format("cannot read stream {} at offset {}: {}", name_, get_offset(), cause);
   }
 
-  /// Detects progress that yields no bytes for this reader: re-verification, and catch-up below the reader's offset.
-  bool has_receiver_advanced() {
-    const std::optional<TransferStatus> transfer = find_transfer_status(data_directory_, TransferKind::kStream, name_);
-    return transfer && std::exchange(receiver_offset_, transfer->durable_offset) != transfer->durable_offset;
+  /// Throws EjectedError if the receiver is ejected and cannot be expected to deliver more bytes.
+  void check_ejection(std::optional<EjectionReason> stored_reason) {
+    const TimePoint now = TimePoint::clock::now();
+    std::optional<std::string> reason = get_reason_name(stored_reason);
+    if (stored_reason != EjectionReason::kDataExpired) {
+      if (now - progress_time_ < kStatusInterval) return;
+      const TransferStatus transfer =
+          find_transfer_status(data_directory_, TransferKind::kStream, name_).value_or(TransferStatus{});
+      // A receiver whose disk has failed cannot store its notice.
+      if (transfer.state == "ejected") reason = transfer.ejection_reason;
+      // Re-verification, and catch-up below the reader's offset, are progress that yields no bytes for this reader.
+      const bool has_advanced = std::exchange(receiver_offset_, transfer.durable_offset) != transfer.durable_offset;
+      if (!reason || has_advanced) progress_time_ = now;
+      if (now - progress_time_ < kReadmissionTimeout) return;
+    }
+    throw EjectedError(describe_failure(fmt::format("this receiver was ejected ({})", *reason)));
   }
 
   std::filesystem::path data_directory_;
@@ -62,6 +70,7 @@ class StreamReader::Implementation {
   SpoolReader spool_;
   DirectoryWatcher watcher_;
   uint64_t receiver_offset_ = 0;
+  TimePoint progress_time_;
 };
 
 StreamReader::StreamReader(const std::filesystem::path& data_directory, const std::string& name, uint64_t offset) {

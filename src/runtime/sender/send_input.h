@@ -1,9 +1,7 @@
 #pragma once
 
-#include "base/executor.h"
 #include "net/event_loop.h"
-#include "protocol/log_store.h"
-#include "runtime/sender/send_archive.h"
+#include "storage/source/sender_transfer.h"
 #include "treecast/sender.h"
 
 namespace treecast {
@@ -13,26 +11,30 @@ class SendInput {
  public:
   virtual ~SendInput() = default;
 
-  virtual const TransferIdentity& get_identity() const = 0;
-  virtual bool is_resumed() const = 0;
-  virtual LogSource& get_source() const = 0;
-  virtual MembershipJournal& get_journal() const = 0;
-  /// Returns the number of content bytes below `log_offset`.
-  virtual uint64_t get_content_offset(Offset log_offset) const = 0;
+  const SenderTransfer<SenderSource>& get_transfer() const { return transfer_; }
   /// Feeds the source and returns the next deadline. Throws Error if the input cannot be read.
   virtual TimePoint poll(TimePoint now) = 0;
   /// A dataset's size, or a stream's spooled offset.
   virtual uint64_t get_content_size() const = 0;
   virtual std::vector<ReportedFile> list_files() const = 0;
+
+ protected:
+  /// Takes ownership of `transfer`, and returns its source.
+  template <typename Source>
+  Source& adopt_transfer(SenderTransfer<Source> transfer) {
+    Source& source = *transfer.source;
+    transfer_ = {transfer.identity, transfer.is_resumed, std::move(transfer.source), std::move(transfer.journal)};
+    return source;
+  }
+
+ private:
+  SenderTransfer<SenderSource> transfer_;
 };
 
 struct InputContext {
   EventLoop& loop;
-  SendArchive& archive;
-  Executors executors;
-  const Roster& roster;
-  PlanParameters plan;
-  const Signer& signer;
+  SenderStore& store;
+  TransferRequest request;
 };
 
 /// Resume or start a transfer. They block, and throw UsageError or Error.

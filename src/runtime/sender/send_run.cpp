@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "crypto/random.h"
 #include "runtime/log.h"
 #include "runtime/naming.h"
 #include "runtime/node/network_options.h"
@@ -22,8 +23,10 @@ SendRun::SendRun(const SenderOptions& options, TransferKind kind, const std::str
       archive_(configuration_.state_directory, kind, name),
       runtime_(configuration_.endpoint, {derive_receiver_key(configuration_.key)}, *this),
       http_server_(start_sender_http_server(configuration_, archive_.get_directory())),
-      input_(open_input({runtime_.get_loop(), archive_, runtime_.get_workers().get_executors(),
-                         configuration_.topology->roster, configuration_.plan, signer_})),
+      input_(open_input({runtime_.get_loop(),
+                         archive_.get_store(),
+                         {runtime_.get_workers().get_executors(), configuration_.topology->roster, configuration_.plan,
+                          signer_, generate_random<TransferId>()}})),
       control_server_(runtime_.get_loop(), archive_.get_directory(), kControlSocketMode,
                       {{"status", std::bind_front(&SendRun::handle_status_request, this)},
                        {"cancel", std::bind_front(&SendRun::handle_cancel_request, this)},
@@ -31,7 +34,7 @@ SendRun::SendRun(const SenderOptions& options, TransferKind kind, const std::str
       status_worker_(runtime_.get_loop(), "status"),
       observer_(runtime_.get_loop(), options),
       announcement_(configuration_.announcement) {
-  announcement_.transfer = input_->get_identity();
+  announcement_.transfer = input_->get_transfer().identity;
   announcement_.sender_address.port = runtime_.get_local_address().port;
   // The wall clock puts a sender that has lost its state above its earlier generations.
   start_session(static_cast<uint64_t>(start_wall_time_.time_since_epoch() / 1us));
@@ -41,8 +44,8 @@ SendReport SendRun::run(const StopEvent& stop_event) {
   const TransferIdentity& transfer = announcement_.transfer;
   write_log(LogSeverity::kInfo,
             fmt::format("{} {} {}{} from {} to {} members through {}, in packets of up to {} bytes",
-                        input_->is_resumed() ? "resuming" : "sending", get_kind_name(transfer.kind), transfer.name,
-                        transfer.version.empty() ? "" : " version " + transfer.version,
+                        input_->get_transfer().is_resumed ? "resuming" : "sending", get_kind_name(transfer.kind),
+                        transfer.name, transfer.version.empty() ? "" : " version " + transfer.version,
                         announcement_.sender_address.to_string(), configuration_.topology->roster.members.size(),
                         describe_data_path(announcement_, configuration_.endpoint), announcement_.max_packet_size));
   const Verdict verdict = run_sessions(stop_event);
@@ -71,7 +74,7 @@ void SendRun::start_session(uint64_t generation_floor) {
   announcement_.generation = archive_.begin_run(generation_floor);
   session_.emplace(runtime_.get_environment(),
                    SenderSession::Inputs{announcement_, configuration_.policy, configuration_.topology, signer_,
-                                         input_->get_source(), input_->get_journal()},
+                                         *input_->get_transfer().source, *input_->get_transfer().journal},
                    TimePoint::clock::now());
 }
 
@@ -125,18 +128,19 @@ void SendRun::record_conditions() {
 }
 
 SendSnapshot SendRun::take_snapshot() const {
+  const SenderSource& source = *input_->get_transfer().source;
   SendSnapshot snapshot{.transfer = announcement_.transfer,
                         .topology = configuration_.topology,
                         .start_time = start_time_,
                         .start_wall_time = start_wall_time_,
                         .time = TimePoint::clock::now(),
                         .content_size = input_->get_content_size(),
-                        .checksum = input_->get_source().get_status().final_digest,
+                        .checksum = source.get_status().final_digest,
                         .verdict = session_->get_verdict(),
                         .progress = session_->get_progress(),
                         .members = session_->get_members(),
                         .counters = runtime_.get_counters()};
-  snapshot.convert_offsets(std::bind_front(&SendInput::get_content_offset, input_.get()));
+  snapshot.convert_offsets(std::bind_front(&SenderSource::get_content_offset, &source));
   return snapshot;
 }
 

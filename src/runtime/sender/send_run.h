@@ -3,6 +3,7 @@
 #include "protocol/sender/sender_session.h"
 #include "runtime/control/control_server.h"
 #include "runtime/node/node_runtime.h"
+#include "runtime/sender/send_archive.h"
 #include "runtime/sender/send_input.h"
 #include "runtime/sender/send_observer.h"
 #include "runtime/sender/sender_http_server.h"

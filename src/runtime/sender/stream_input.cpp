@@ -1,7 +1,7 @@
 #include <utility>
 
 #include "runtime/sender/descriptor_reader.h"
-#include "runtime/sender/stored_send_input.h"
+#include "runtime/sender/send_input.h"
 #include "storage/stream/stream_transfer.h"
 
 namespace treecast {
@@ -11,27 +11,29 @@ namespace {
 /// normal end, which cannot be undone, before this process has seen the same signal.
 constexpr Duration kEndOfFileDelay = 20ms;
 
-class StreamSendInput final : public StoredSendInput<StreamSource> {
+class StreamSendInput final : public SendInput {
  public:
   StreamSendInput(const StreamInput& input, const InputContext& context)
-      : StoredSendInput(context, StreamRequest{input.buffer_size, input.input_offset}),
+      : source_(adopt_transfer(
+            open_stream_transfer(context.store, context.request, {input.buffer_size, input.input_offset}))),
         reader_(context.loop, input.descriptor) {}
 
   TimePoint poll(TimePoint now) override {
     const ByteView pending_bytes = reader_.get_pending_bytes();
-    reader_.consume(pending_bytes.empty() ? 0 : get_source().append(pending_bytes));
+    reader_.consume(pending_bytes.empty() ? 0 : source_.append(pending_bytes));
     if (reader_.is_finished() && !std::exchange(has_input_ended_, true)) finish_time_ = now + kEndOfFileDelay;
     if (now >= finish_time_) {
-      get_source().finish();
+      source_.finish();
       finish_time_ = kInfiniteFuture;
     }
-    return std::min(get_source().poll(now), finish_time_);
+    return std::min(source_.poll(now), finish_time_);
   }
 
-  uint64_t get_content_size() const override { return get_source().get_spooled_offset(); }
+  uint64_t get_content_size() const override { return source_.get_spooled_offset(); }
   std::vector<ReportedFile> list_files() const override { return {}; }
 
  private:
+  StreamSource& source_;
   DescriptorReader reader_;
   bool has_input_ended_ = false;
   TimePoint finish_time_ = kInfiniteFuture;

@@ -1,0 +1,109 @@
+#include "runtime/node/node_runtime.h"
+
+#include <gmock/gmock.h>
+
+namespace treecast {
+namespace {
+
+/// A log whose bytes are a function of their offset.
+class PatternLog final : public LogReader {
+ public:
+  const RangeSet& get_available() const override { return ranges_; }
+  const RangeSet& get_reusable() const override { return ranges_; }
+  bool prefetch(Range) override { return true; }
+  void read(Offset offset, MutableByteView output) override {
+    for (uint8_t& byte : output) byte = static_cast<uint8_t>(offset++ % 251);
+  }
+  void set_cache_begin(Offset) override {}
+  void release(Offset) override {}
+
+ private:
+  RangeSet ranges_;
+};
+
+struct RecordingNode final : PacketSink {
+  explicit RecordingNode(const std::vector<ReceiverKey>& keys)
+      : runtime({Address::from_ipv4(0x7f000001, 0)}, keys, *this) {}
+
+  void handle_message(const Message&, const Address&, TimePoint) override { ++message_count; }
+  void handle_data(const DataHeader& header, ByteView payload, TimePoint) override {
+    headers.push_back(header);
+    bytes.insert(bytes.end(), payload.begin(), payload.end());
+  }
+
+  /// Flushes the send queue, and runs until `packet_count` datagrams have arrived in total.
+  void receive_packets(uint64_t packet_count) {
+    const TimePoint deadline = TimePoint::clock::now() + 10s;
+    runtime.run_until(StopEvent(), [&](TimePoint now) {
+      const bool is_done = runtime.get_counters().at("packets_received") >= packet_count || now >= deadline;
+      return is_done ? std::nullopt : std::optional(deadline);
+    });
+  }
+
+  void send_message(const RecordingNode& recipient, TransferId transfer_id) {
+    runtime.get_environment().transport.send_message({.address = recipient.runtime.get_local_address()},
+                                                     {Unbind{}, transfer_id});
+    receive_packets(0);
+  }
+
+  NodeRuntime runtime;
+  size_t message_count = 0;
+  std::vector<DataHeader> headers;
+  Bytes bytes;
+};
+
+ReceiverKey generate_receiver_key() { return derive_receiver_key(generate_sender_key()); }
+
+TEST(NodeRuntime, SplitsRunOfSmallPacketsIntoSeveralBatches) {
+  constexpr uint32_t kPayloadSize = 500;
+  constexpr uint32_t kPacketCount = 130;
+  const ReceiverKey key = generate_receiver_key();
+  RecordingNode sender({key});
+  RecordingNode receiver({key});
+  const Announcement announcement;
+  PatternLog log;
+  Bytes expected((kPacketCount - 1) * kPayloadSize + 1);
+  log.read(1000, expected);
+
+  ASSERT_TRUE(sender.runtime.get_environment().transport.send_data(
+      {.address = receiver.runtime.get_local_address(), .announcement = &announcement},
+      {.timestamp = 7, .offset = 1000}, expected.size(), kPayloadSize, log));
+  sender.receive_packets(0);
+  receiver.receive_packets(kPacketCount);
+
+  EXPECT_EQ(receiver.bytes, expected);
+  ASSERT_EQ(receiver.headers.size(), kPacketCount);
+  EXPECT_EQ(receiver.headers.back().timestamp, 7 + kPacketCount - 1);
+  EXPECT_EQ(receiver.headers.back().offset, 1000 + expected.size() - 1);
+  EXPECT_EQ(sender.runtime.get_counters().at("packets_sent"), kPacketCount);
+}
+
+TEST(NodeRuntime, WarnsAboutWrongKeyForTenMinutes) {
+  RecordingNode sender({ReceiverKey{{1}, generate_receiver_key().public_key}});
+  RecordingNode receiver({ReceiverKey{{2}, generate_receiver_key().public_key}});
+  sender.send_message(receiver, 1);
+  receiver.receive_packets(1);
+
+  const auto has_warning = testing::Contains(testing::HasSubstr("wrong key"));
+  EXPECT_EQ(receiver.message_count, 0);
+  EXPECT_THAT(receiver.runtime.get_warnings(TimePoint::clock::now()), has_warning);
+  EXPECT_THAT(receiver.runtime.get_warnings(TimePoint::clock::now() + 11min), testing::Not(has_warning));
+}
+
+TEST(NodeRuntime, SealsEachTransferUnderTheKeyOfItsSigner) {
+  const std::array keys{generate_sender_key(), generate_sender_key()};
+  RecordingNode node({derive_receiver_key(keys[0]), derive_receiver_key(keys[1])});
+  for (const TransferId id : {0, 1}) {
+    node.runtime.get_key_ring().assign_key(Signed<Announcement>::create(
+        {.transfer = {.id = id, .name = std::to_string(id)}}, Signer(keys[id].signing_seed)));
+  }
+  for (const TransferId id : {0, 1}) {
+    RecordingNode peer({derive_receiver_key(keys[id])});
+    node.send_message(peer, id);
+    peer.receive_packets(1);
+    EXPECT_EQ(peer.message_count, 1) << "transfer " << id;
+  }
+}
+
+}  // namespace
+}  // namespace treecast

@@ -1,0 +1,202 @@
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <future>
+#include <thread>
+
+#include "net/udp_socket.h"
+#include "runtime/input_file.h"
+#include "temporary_directory.h"
+#include "treecast/data_directory.h"
+#include "treecast/keys.h"
+#include "treecast/receiver.h"
+#include "treecast/sender.h"
+#include "treecast/state_directory.h"
+#include "treecast/stream_reader.h"
+
+namespace treecast {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class RunningReceiver {
+ public:
+  explicit RunningReceiver(const ReceiverOptions& options) : receiver_(options), thread_([this] { receiver_.run(); }) {}
+  ~RunningReceiver() { receiver_.stop(); }
+
+ private:
+  Receiver receiver_;
+  std::jthread thread_;
+};
+
+bool wait_until(const std::function<bool()>& condition) {
+  const auto deadline = std::chrono::steady_clock::now() + 30s;
+  while (!condition() && std::chrono::steady_clock::now() < deadline) std::this_thread::sleep_for(5ms);
+  return condition();
+}
+
+/// One receiver named "a" and a sender, in this process, on loopback.
+class PublicApiTest : public TemporaryDirectoryTest {
+ public:
+  PublicApiTest() {
+    create_cluster_keys(directory);
+    std::ofstream(dataset.path) << content;
+    std::ofstream(sender_options.roster_file) << "name,address\na," << receiver_options.listen_address << "\n";
+  }
+
+  void add_silent_member() const {
+    std::ofstream(sender_options.roster_file, std::ios::app)
+        << "silent," << silent_socket.get_local_address().to_string() << "\n";
+  }
+
+  size_t count_reports(const ReportFilter& filter) const {
+    size_t count = 0;
+    visit_reports(sender_options.state_directory, filter, [&](const SendReport&) { ++count; });
+    return count;
+  }
+
+  SocketCounters counters;
+  SocketOptions loopback{Address::from_ipv4(0x7f000001, 0)};
+  UdpSocket silent_socket{loopback, counters};
+  std::string content = std::string(300'000, 'x');
+  DatasetInput dataset{directory / "source.bin", "reference", "v1"};
+  DatasetQuery query{directory / "data", dataset.name, dataset.version};
+  ReceiverOptions receiver_options{.name = "a",
+                                   .listen_address = UdpSocket(loopback, counters).get_local_address().to_string(),
+                                   .key_file = directory / "receiver.key",
+                                   .data_directory = query.data_directory};
+  SenderOptions sender_options{.roster_file = directory / "roster.csv",
+                               .key_file = directory / "sender.key",
+                               .state_directory = directory / "state",
+                               .deadline = 60s};
+  SendReference send{sender_options.state_directory, dataset.name};
+};
+
+TEST_F(PublicApiTest, GateAndStatusWorkAfterBothProcessesStop) {
+  EXPECT_EQ(wait_for_dataset(query, 0s).outcome, WaitOutcome::kTimedOut);
+  std::vector<std::string> events;
+  sender_options.on_event = [&](const SendEvent& event) { events.push_back(event.member + " " + event.event); };
+  {
+    const RunningReceiver receiver(receiver_options);
+    EXPECT_EQ(Sender(sender_options).send_dataset(dataset).result, SendResult::kDelivered);
+    EXPECT_TRUE(get_receiver_status(query.data_directory).running);
+  }
+  EXPECT_THAT(events, ElementsAre("a joined", "a published"));
+  EXPECT_EQ(read_input_file(wait_for_dataset(query, 0s).directory / "source.bin"), content);
+  const ReceiverStatus status = get_receiver_status(query.data_directory);
+  EXPECT_FALSE(status.running);
+  EXPECT_EQ(status.transfers.at(0).state, "complete");
+  EXPECT_EQ(status.transfers.at(0).durable_offset, content.size());
+  EXPECT_EQ(get_send_statuses(send.state_directory).at(0).members.at(0).confirmed_offset, content.size());
+}
+
+TEST_F(PublicApiTest, DamageClosesTheGateWithoutReceiver) {
+  {
+    const RunningReceiver receiver(receiver_options);
+    Sender(sender_options).send_dataset(dataset);
+  }
+  EXPECT_TRUE(verify_dataset(query).damage.empty());
+  const Path copy = wait_for_dataset(query, 0s).directory / "source.bin";
+  get_posix_file_system().set_mode(copy, 0600);
+  std::fstream(copy) << 'y';
+
+  EXPECT_EQ(verify_dataset(query).damage.at(0).path, "source.bin");
+  EXPECT_EQ(wait_for_dataset(query, 0s).outcome, WaitOutcome::kFailed);
+}
+
+TEST_F(PublicApiTest, InterruptedSendIsReportedAndResumesUnderItsLabel) {
+  dataset.version.clear();
+  Sender stopped_sender(sender_options);
+  stopped_sender.stop();
+  const SendReport interrupted = stopped_sender.send_dataset(dataset);
+  EXPECT_THAT(interrupted.error.value(), HasSubstr("interrupted"));
+  EXPECT_THAT(interrupted.unconfirmed, ElementsAre("a"));
+
+  const RunningReceiver receiver(receiver_options);
+  const SendReport resumed = Sender(sender_options).send_dataset(dataset);
+  EXPECT_EQ(resumed.result, SendResult::kDelivered);
+  EXPECT_EQ(resumed.version, interrupted.version);
+  EXPECT_EQ(count_reports({.member_name = "a", .first_date = interrupted.finished_at.substr(0, 10)}), 2);
+  EXPECT_EQ(count_reports({.member_name = "b"}), 0);
+  EXPECT_EQ(count_reports({.last_date = "2000-01-01"}), 0);
+  EXPECT_THROW(count_reports({.last_date = "2027-02-30"}), UsageError);
+}
+
+TEST_F(PublicApiTest, OperatorEjectsMember) {
+  add_silent_member();
+  sender_options.on_event = [&](const SendEvent& event) {
+    if (event.event != "joined") return;
+    EXPECT_THROW(eject_member(send, "unknown"), Error);
+    eject_member(send, "silent");
+  };
+  const RunningReceiver receiver(receiver_options);
+  const SendReport report = Sender(sender_options).send_dataset(dataset);
+  EXPECT_EQ(report.result, SendResult::kDeliveredWithEjections);
+  EXPECT_THAT(report.delivered, ElementsAre("a"));
+  EXPECT_EQ(find_member_outcome(report, "silent"), "operator");
+}
+
+TEST_F(PublicApiTest, OperatorCancelsSend) {
+  std::once_flag first_call;
+  sender_options.on_progress = [&](const SendStatus&) { std::call_once(first_call, cancel_send, send); };
+  EXPECT_THAT(Sender(sender_options).send_dataset(dataset).error.value(), HasSubstr("cancel"));
+  EXPECT_THROW(cancel_send(send), Error);
+}
+
+TEST_F(PublicApiTest, SenderWithoutStateRetriesAboveTheHeldGeneration) {
+  const Path transfer_directory = send.state_directory / "datasets" / dataset.name;
+  create_directories(transfer_directory);
+  save_record(get_posix_file_system(), transfer_directory / "generation", uint64_t{1} << 55);
+  const RunningReceiver receiver(receiver_options);
+  ASSERT_EQ(Sender(sender_options).send_dataset(dataset).result, SendResult::kDelivered);
+
+  sender_options.state_directory = directory / "new-state";
+  dataset.version = "v2";
+  EXPECT_EQ(Sender(sender_options).send_dataset(dataset).result, SendResult::kDelivered);
+}
+
+TEST_F(PublicApiTest, KilledHookRunsAgainAfterRestart) {
+  const Path log_path = query.data_directory / "hook.log";
+  const auto has_log = [&](const std::string& expected) {
+    return wait_until([&] { return exists(log_path) && read_input_file(log_path) == expected; });
+  };
+  receiver_options.completion_command = R"(echo "$TREECAST_VERSION" >> "$TREECAST_DATA_DIR/hook.log"; kill $$)";
+  {
+    const RunningReceiver receiver(receiver_options);
+    Sender(sender_options).send_dataset(dataset);
+    EXPECT_TRUE(has_log("v1\n"));
+  }
+  const RunningReceiver receiver(receiver_options);
+  EXPECT_TRUE(has_log("v1\nv1\n"));
+}
+
+TEST_F(PublicApiTest, DataDirectoryIsLocked) {
+  const Receiver receiver(receiver_options);
+  EXPECT_THAT([&] { const Receiver second(receiver_options); },
+              testing::ThrowsMessage<UsageError>(HasSubstr("locked")));
+}
+
+TEST_F(PublicApiTest, InvalidSenderOptionIsNamedAndChangesNothing) {
+  const std::map<std::string, std::function<void(SenderOptions&)>> changes{
+      {"--stripes", [](SenderOptions& options) { options.stripe_count = 0; }},
+      {"--mtu", [](SenderOptions& options) { options.mtu = 100; }},
+      {"--dscp", [](SenderOptions& options) { options.dscp = 64; }},
+      {"--max-rate", [](SenderOptions& options) { options.max_rate = 0; }},
+      {"--site", [](SenderOptions& options) { options.site = "west"; }},
+      {"--multicast", [](SenderOptions& options) { options.multicast_group = "127.0.0.1:7401"; }},
+      {"--key", [&](SenderOptions& options) { options.key_file = receiver_options.key_file; }},
+      {"--roster", [&](SenderOptions& options) { options.roster_file = directory; }},
+      {"--report", [&](SenderOptions& options) { options.report_file = directory / "missing" / "report.json"; }}};
+  for (const auto& [option_name, apply_change] : changes) {
+    SenderOptions options = sender_options;
+    apply_change(options);
+    EXPECT_THAT([&] { Sender(options).send_dataset(dataset); },
+                testing::ThrowsMessage<UsageError>(HasSubstr(option_name)));
+  }
+  EXPECT_FALSE(exists(sender_options.state_directory));
+}
+
+}  // namespace
+}  // namespace treecast
