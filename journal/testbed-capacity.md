@@ -1,0 +1,42 @@
+# What the namespace network carries
+
+A comparison means nothing if the testbed is the bottleneck. `python3 -m bench.capacity` sends paced 1,500-byte UDP
+packets at the link rate, one or 40 per system call, and reports the slowest receiver.
+
+All figures are single 3 s runs in a 32-vCPU AMD EPYC virtual machine that was busy with builds (load average 3 to 61,
+up to 27% steal time). They are lower bounds, and differences under about 20% are noise.
+
+## The cost is interrupts, not bytes
+
+With RPS, per-packet multicast to 8 receivers reached 172 Mbit/s on 10 CPUs and 266 on 6. `perf` showed 44% of the
+flooding CPU in `native_write_msr`: each inter-processor interrupt and each timer is an exit to the hypervisor. So more
+CPUs made it slower, as each packet woke more of them. With batches of 40, the same 10 CPUs carried 951 Mbit/s. (These
+three figures come from an earlier probe that blocked on its socket buffer instead of pacing.)
+
+Slowest receiver in Mbit/s, as "1 packet per send / 40 per send":
+
+| Settings | 8 x 1 Gbit/s, 6 CPUs: multicast | all-to-all | 32 x 100 Mbit/s, 4 CPUs: multicast | all-to-all |
+| --- | --- | --- | --- | --- |
+| RPS on every device, `tbf` bucket of 4 ms | 535 / 873 | 386 / 327 | 99 / 97 | 36 / 25 |
+| + GRO on bridge ports, flushed after 0.25 ms | 489 / 688 | 617 / 763 | 74 / 77 | 32 / 42 |
+| + no RPS on the receivers' bridge ports | 589 / 900 | 622 / 873 | 89 / 86 | 40 / 45 |
+| + deferred interrupts in hosts (not kept) | 588 / 492 | 504 / 641 | 85 / 64 | 30 / 39 |
+| Bucket of 10 ms alone | 339 / 681 | 378 / 768 | 98 / 97 | 41 / 95 |
+| Third row with a bucket of 10 ms (chosen) | 582 / 730 | 489 / 790 | 98 / 97 | 35 / 88 |
+| The same, flushed after 1 ms | 540 / 635 | 585 / 752 | 95 / 86 | 53 / 94 |
+
+- A 4 ms bucket at 100 Mbit/s is smaller than one offload batch, so `tbf` splits the batch and releases it packet by
+  packet. 10 ms raised batched all-to-all traffic from 25 to 95 Mbit/s.
+- GRO on the bridge ports (`coalescing`) helps senders that make one system call per packet, which the peers do.
+  The receiver's port splits batches again, so injected loss stays per packet.
+
+Not shown: the full 1 Gbit/s to 8 receivers, and per-packet all-to-all traffic at either rate. Until `bench.capacity`
+shows them on an idle machine, part of any lead over UFTP, udpcast and NORM at 1 Gbit/s is the testbed's cost per packet.
+
+## Delay
+
+The kernel has no `netem`. Two 10 ms links in series, offered 1 Gbit/s, carried 443 Mbit/s through `vde_switch` and
+`wirefilter`, and 536 through `bench/native/delay_line.cpp`. The delay line was written on the guess that `wirefilter`
+would be far slower, which this run does not confirm. It stays because it is one process per link, with a readiness
+signal and no further packages. With 12 receivers in three sites at 100 Mbit/s it carried 89 / 97 by multicast and
+58 / 88 all-to-all. An idle path set to 20 ms one way measured 20.3 ms.
