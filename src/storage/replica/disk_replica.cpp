@@ -56,11 +56,11 @@ TimePoint DiskReplica::poll(TimePoint now) {
 }
 
 void DiskReplica::check_damage_mark() {
-  if (!context_.status.published_digest) return;
+  if (!is_verification_finished()) return;
   jobs_.submit(
       context_.executors.background, [sink = context_.sink] { return sink->has_damage_mark(); },
       [this](bool has_damage_mark) {
-        if (has_damage_mark && context_.status.published_digest) restart_verification();
+        if (has_damage_mark && is_verification_finished()) restart_verification();
       });
 }
 
@@ -117,6 +117,11 @@ void DiskReplica::start_pipeline(const StoredLog& log) {
   context_.status.has_base = log.has_base;
   context_.status.is_open = true;
   collect_garbage();
+}
+
+bool DiskReplica::is_verification_finished() const {
+  if (context_.status.published_digest) return true;
+  return context_.transfer.kind == TransferKind::kStream && pipeline_ && context_.window.get_unloaded().empty();
 }
 
 void DiskReplica::restart_verification() {

@@ -38,6 +38,8 @@ class DiskReplica final : public Replica {
  private:
   void open_sink();
   void start_pipeline(const StoredLog& log);
+  /// True if no pipeline is going to read stored bytes, and so find reported damage by itself.
+  bool is_verification_finished() const;
   void restart_verification();
   void handle_read_error(Range range);
   void handle_job_error(const std::exception_ptr& error);

@@ -6,6 +6,8 @@ namespace treecast {
 namespace {
 
 constexpr uint64_t kMaxCacheSize = 48 * kMiB;
+/// The cache gives way when the receive window is nearly full.
+constexpr uint64_t kMaxBufferSize = 168 * kMiB;
 /// Repairs are requested within a few round trips. The limit makes the cache's size proportional to the rate.
 constexpr Duration kMaxCacheAge = 600ms;
 
@@ -76,10 +78,13 @@ bool LogWindow::discard_overlap(Range range, const RangeSet& set) {
 
 void LogWindow::evict_cache(TimePoint now) {
   uint64_t cache_size = 0;
+  uint64_t buffer_size = 0;
   buffer_.evict_blocks(now, [&](Range block, Duration age) {
+    buffer_size += block.size();
     if (received_.count_values(block) > verified_.count_values(block)) return false;
     cache_size += block.size();
-    if (block.end > cache_begin_ && age < kMaxCacheAge && cache_size <= kMaxCacheSize) return false;
+    const bool has_room = cache_size <= kMaxCacheSize && buffer_size <= kMaxBufferSize;
+    if (has_room && block.end > cache_begin_ && age < kMaxCacheAge) return false;
     resident_.erase(block);
     return true;
   });
