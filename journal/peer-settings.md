@@ -20,7 +20,7 @@ No difference exceeds the noise. The chosen row has the best bound of the two pa
 
 ## NORM 1.5.9
 
-The first client stalled in 5 of 16 runs, with an almost silent network. Capping the round-trip estimate, which scales
+The first client stalled in 5 of 17 runs, with an almost silent network. Capping the round-trip estimate, which scales
 every repair timer, at 10 ms (`NormSetGrttMax`) ended that: no stall in the next 12 runs, and the chosen settings at 5%
 loss went from 1.91 to 1.26 T1. All rows have the cap. Unless stated: 97% of the link rate, 1,432 B segments, blocks of 64.
 
