@@ -23,6 +23,7 @@ struct WaitArguments {
 int run_gated_command(std::vector<std::string> command) {
   constexpr int kSignalExitCodeBase = 128;
   std::vector<char*> arguments;
+  arguments.reserve(command.size() + 1);
   for (std::string& argument : command) arguments.push_back(argument.data());
   arguments.push_back(nullptr);
   pid_t process_id = 0;

@@ -8,6 +8,7 @@ namespace {
 template <typename Field>
 std::vector<Field> extract_fields(const std::vector<ReceiverKey>& keys, Field ReceiverKey::*field) {
   std::vector<Field> values;
+  values.reserve(keys.size());
   for (const ReceiverKey& key : keys) values.push_back(key.*field);
   return values;
 }

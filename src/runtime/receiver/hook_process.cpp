@@ -1,6 +1,7 @@
 #include "runtime/receiver/hook_process.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <spawn.h>
 #include <unistd.h>
 
@@ -19,7 +20,7 @@ std::vector<std::string> merge_environment(const std::map<std::string, std::stri
   for (char** entry = environ; *entry != nullptr; ++entry) {
     if (!variables.contains(std::string(*entry, std::strcspn(*entry, "=")))) entries.emplace_back(*entry);
   }
-  for (const auto& [name, value] : variables) entries.push_back(name + "=" + value);
+  for (const auto& [name, value] : variables) entries.push_back(fmt::format("{}={}", name, value));
   return entries;
 }
 
@@ -28,6 +29,7 @@ std::vector<std::string> merge_environment(const std::map<std::string, std::stri
 pid_t spawn_shell_command(const std::string& command, const std::map<std::string, std::string>& variables) {
   std::vector<std::string> entries = merge_environment(variables);
   std::vector<char*> environment;
+  environment.reserve(entries.size() + 1);
   for (std::string& entry : entries) environment.push_back(entry.data());
   environment.push_back(nullptr);
   const std::array<const char*, 4> arguments{"/bin/sh", "-c", command.c_str(), nullptr};

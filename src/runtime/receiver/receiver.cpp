@@ -54,6 +54,7 @@ EndpointOptions resolve_endpoint_options(const ReceiverOptions& options) {
 
 std::vector<std::string> list_member_names(const TransferSnapshot& snapshot, const std::vector<MemberIndex>& members) {
   std::vector<std::string> names;
+  names.reserve(members.size());
   for (const MemberIndex member : members) names.push_back(get_member_name(snapshot.replica.topology->roster, member));
   return names;
 }

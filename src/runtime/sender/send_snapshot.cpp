@@ -37,6 +37,7 @@ std::vector<std::string> find_slowest_members(const SendSnapshot& snapshot) {
   std::vector<std::pair<Offset, MemberIndex>> slowest(std::min(kSlowestMemberCount, candidates.size()));
   std::ranges::partial_sort_copy(candidates, slowest);
   std::vector<std::string> names;
+  names.reserve(slowest.size());
   for (const auto& candidate : slowest) names.push_back(get_member_name(snapshot.topology->roster, candidate.second));
   return names;
 }
@@ -51,6 +52,7 @@ std::vector<std::string> find_racks_in_relay(const SendSnapshot& snapshot) {
     }
   }
   std::vector<std::string> names;
+  names.reserve(racks.size());
   for (const auto& [site, rack] : racks) names.push_back(roster.site_names[site] + "/" + roster.rack_names[rack]);
   return names;
 }
