@@ -30,6 +30,7 @@ function(treecast_add_module name)
   target_include_directories(treecast_${name} PUBLIC
     "$<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src;${PROJECT_SOURCE_DIR}/include>")
   target_link_libraries(treecast_${name} PUBLIC ${ARGN})
+  set_property(GLOBAL APPEND PROPERTY TREECAST_MODULES treecast_${name})
 
   file(GLOB test_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/unit/${name}/*.cpp)
   if(TREECAST_BUILD_TESTS AND test_sources)
@@ -45,10 +46,22 @@ foreach(module_file ${module_files})
   add_subdirectory(${module_directory})
 endforeach()
 
-if(TREECAST_BUILD_TESTS)
-  add_subdirectory(sim)
+# The public API. LINK_ONLY keeps the internal headers and the dependencies' compiler flags out of programs that use it.
+add_library(treecast_library INTERFACE)
+add_library(treecast::treecast ALIAS treecast_library)
+set_target_properties(treecast_library PROPERTIES EXPORT_NAME treecast)
+target_compile_features(treecast_library INTERFACE cxx_std_20)
+target_include_directories(treecast_library INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
+target_link_libraries(treecast_library INTERFACE $<LINK_ONLY:treecast_runtime>)
+
+if(PROJECT_IS_TOP_LEVEL)
+  add_subdirectory(packaging)
+else()
+  set_target_properties(treecast treecast_cli PROPERTIES EXCLUDE_FROM_ALL ON)
 endif()
 
 if(TREECAST_BUILD_TESTS)
+  add_subdirectory(sim)
   add_subdirectory(bench/micro)
+  add_subdirectory(examples/library)
 endif()

@@ -12,7 +12,7 @@ CTEST := ctest --output-on-failure --no-tests=error --parallel $(JOBS)
 find_sources = $(shell find . \( -path './build*' -o -path './.*' \) -prune -o -name '$(1)' -printf '%P\n')
 
 .PHONY: build demo test lint lint-format lint-python lint-tidy format sanitize sanitize-address sanitize-thread clean
-.PHONY: build-packages test-packages
+.PHONY: package package-deb package-tarball package-contents build-packages release-packages test-packages
 
 build: build-packages
 	$(CONFIGURE) -B build -DTREECAST_BUILD_TESTS=OFF
@@ -20,6 +20,14 @@ build: build-packages
 
 demo: build
 	build/treecast demo $(ARGS)
+
+package: package-deb package-tarball
+
+package-deb package-tarball: package-%: package-contents
+	packaging/build-$*.sh build build/package
+
+package-contents: build release-packages
+	cmake --build build --target manual
 
 test: test-packages
 	$(CONFIGURE) -B build -DTREECAST_BUILD_TESTS=ON
@@ -59,5 +67,8 @@ clean:
 build-packages:
 	@packaging/install-packages.sh packaging/build-packages.txt
 
+release-packages: build-packages
+	@packaging/install-packages.sh packaging/release-packages.txt
+
 test-packages:
-	@packaging/install-packages.sh packaging/build-packages.txt packaging/test-packages.txt
+	@packaging/install-packages.sh packaging/*-packages.txt
