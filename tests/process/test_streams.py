@@ -70,6 +70,7 @@ def test_unread_spool_is_ejected_and_a_trimmed_offset_is_an_error(start_cluster)
 
     late_reader = StreamReader(cluster, read_receivers[0], stream)
     assert (late_reader.wait_for_exit(30), late_reader.get_offset()) == (1, 0)
+    unread_receiver.kill()  # Reading would let a running receiver trim its spool and catch up.
     first_reader = StreamReader(cluster, unread_receiver, stream)
     assert first_reader.wait_for_exit(60) == 3
     assert first_reader.get_offset() > 8 * MB
