@@ -55,6 +55,8 @@ class Stream(RecordedTransfer):
         self.trial.record_figure("stream_rate_ratio", rate / self.spec.bits_per_s, minimum=0.98)
         for name, latency_s in measure_latencies(self.producer, readers).items():
             self.trial.record_figure(name, latency_s)
+        if len(receivers) == len(self.cluster.receivers):
+            self.trial.check_goal("latency_p99_s", 0.1 + 2 * self.cluster.spec.site_round_trip_s)
 
     def _measure_stored_bytes(self, receiver: Receiver) -> int:
         """Returns the size of the input so far. What the spool holds is checked by the receiver's reader."""

@@ -13,6 +13,7 @@ from tools.testbed.polling import wait_until
 from tools.testbed.processes import kill_processes
 
 MAX_STALL_S = 10
+STALL_GOAL_S = 2
 
 
 class RecordedTransfer(abc.ABC):
@@ -89,6 +90,7 @@ class RecordedTransfer(abc.ABC):
     def _check_longest_stall(self, figure_name: str, stalls: Mapping[str, float]) -> None:
         stall_s, name = max((stall_s, name) for name, stall_s in stalls.items())
         self.trial.record_figure(figure_name, stall_s)
+        self.trial.check_goal(figure_name, STALL_GOAL_S)
         self.trial.check_condition(stall_s <= MAX_STALL_S, f"{name}: P6: {figure_name} is {stall_s:.1f}")
 
     def _attach_sender(self, sender: Sender) -> None:

@@ -39,6 +39,7 @@ class Findings:
     figures: dict[str, float] = field(default_factory=dict)
     violations: list[str] = field(default_factory=list)  # Wrong behaviour, at any size and on any machine.
     missed_limits: list[str] = field(default_factory=list)  # Limits on speed and cost, which apply at full size.
+    missed_goals: list[str] = field(default_factory=list)  # Targets at full size that do not fail the run.
 
 
 class Trial:
@@ -60,7 +61,11 @@ class Trial:
         spec = dataclasses.replace(
             spec, data_path=variant.data_path, tmpfs_bytes=variant.tmpfs_bytes, sender_options=sender_options
         )
-        return self.resources.enter_context(Cluster(spec, variant.work_directory, variant.saved_log_directory))
+        cluster = self.resources.enter_context(Cluster(spec, variant.work_directory, variant.saved_log_directory))
+        if variant.data_path in FANOUT_LAYER_PATHS:
+            count_drops = cluster.get_fanout().count_overload_drops
+            self.resources.callback(lambda: self.record_figure("fanout_overload_drops", count_drops()))
+        return cluster
 
     def start_cluster(self, spec: ClusterSpec) -> Cluster:
         cluster = self.create_cluster(spec)
@@ -83,6 +88,10 @@ class Trial:
         if not self.variant.is_small and not minimum <= value <= maximum:
             limit = f"at least {minimum:g}" if value < minimum else f"at most {maximum:g}"
             self.findings.missed_limits.append(f"{name} is {value:.4g}, expected {limit}")
+
+    def check_goal(self, figure_name: str, maximum: float) -> None:
+        if not self.variant.is_small and (value := self.findings.figures[figure_name]) > maximum:
+            self.findings.missed_goals.append(f"{figure_name} is {value:.4g}, above the goal of {maximum:g}")
 
 
 @dataclass(frozen=True)

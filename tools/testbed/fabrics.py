@@ -139,6 +139,11 @@ class FanoutFabric(Fabric):
         directions = [link["down"] for link in self.read_statistics()["links"]["receiver"].values()]
         return sum(sum_counter(down, "dropped_packets") - sum_counter(down, "overflow_packets") for down in directions)
 
+    def count_overload_drops(self) -> int:
+        """Returns the number of batches that the daemon lost because this machine was too slow."""
+        counters = self._load_statistics()["counters"]
+        return int(counters["kernel_drops"] + counters["overload_drops"])
+
     def _load_statistics(self) -> Any:
         return json.loads(self._statistics_path.read_text())
 
