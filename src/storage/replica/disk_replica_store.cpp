@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "storage/dataset/dataset_sink.h"
 #include "storage/replica/disk_replica.h"
+#include "storage/stream/stream_sink.h"
 
 namespace treecast {
 namespace {
@@ -66,6 +67,10 @@ void DiskReplicaStore::check_damage_marks() {
 
 std::shared_ptr<FrameSink> DiskReplicaStore::create_sink(const TransferIdentity& transfer) const {
   TREECAST_CHECK(is_valid_label(transfer.name));
+  if (transfer.kind == TransferKind::kStream) {
+    return std::make_shared<StreamSink>(file_system_, options_.data_directory, transfer, verifier_,
+                                        options_.stream_spool_size);
+  }
   return std::make_shared<DatasetSink>(file_system_, options_.data_directory, transfer, verifier_,
                                        options_.kept_version_count);
 }
