@@ -6,6 +6,7 @@
 
 #include "wire/announcement.h"
 #include "wire/data_packet.h"
+#include "wire/doctor_messages.h"
 #include "wire/summary.h"
 
 namespace treecast {
@@ -188,8 +189,9 @@ struct NoticeAcknowledgment {
   void visit_fields(auto& visit) { visit(sequence_number); }
 };
 
-using MessageBody = std::variant<Offer, Refusal, Probe, Request, Heartbeat, MtuProbe, Unbind, Report, Admission, Beacon,
-                                 Skip, Signed<Notice>, NoticeAcknowledgment>;
+using MessageBody =
+    std::variant<Offer, Refusal, Probe, Request, Heartbeat, MtuProbe, Unbind, Report, Admission, Beacon, Skip,
+                 Signed<Notice>, NoticeAcknowledgment, Signed<DoctorRequest>, DoctorProbe, DoctorReply>;
 
 struct Message {
   MessageBody body;

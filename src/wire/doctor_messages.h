@@ -1,0 +1,71 @@
+#pragma once
+
+// The messages of `treecast doctor`. Their Message::transfer_id is DoctorRun::id.
+
+#include "wire/announcement.h"
+
+namespace treecast {
+
+/// One run of `doctor`.
+struct DoctorRun {
+  TransferId id = 0;  ///< Random.
+  Address sender_address;
+  Group group;
+  uint8_t dscp = 0;
+
+  /// Returns the fields that a Transport needs to send datagrams and to join the group.
+  Announcement to_announcement() const {
+    return {.transfer = {.id = id}, .sender_address = sender_address, .group = group, .dscp = dscp};
+  }
+  void visit_fields(auto& visit) { visit(Fixed{id}, sender_address, group, dscp); }
+};
+
+/// Sender to member: join the run's group, and send one DoctorReply.
+struct DoctorRequest {
+  static constexpr std::string_view kSignatureContext = "treecast doctor request 1";
+
+  DoctorRun run;
+  MemberIndex recipient = 0;
+  uint32_t sequence_number = 0;
+  /// The challenge of the member's latest reply, or 0. Each challenge authorizes one disk measurement.
+  uint64_t challenge = 0;
+
+  void visit_fields(auto& visit) { visit(run, recipient, sequence_number, Fixed{challenge}); }
+};
+
+/// Sender to a member or to the group: a datagram padded to an IP packet of `packet_size` bytes. It has no reply.
+struct DoctorProbe {
+  bool is_for_group = false;
+  uint32_t packet_size = 0;
+  Bytes padding;
+
+  void visit_fields(auto& visit) { visit(is_for_group, packet_size, padding); }
+};
+
+/// The state of the file system that holds a receiver's data directory.
+struct DiskMeasurement {
+  uint64_t free_size = 0;
+  std::optional<Rate> write_rate;  ///< nullopt if the write test was skipped or failed.
+  std::string error;               ///< Empty unless an operation failed.
+
+  void visit_fields(auto& visit) { visit(free_size, write_rate, error); }
+};
+
+/// Member to sender: everything that the member has observed in this run.
+struct DoctorReply {
+  uint32_t sequence_number = 0;  ///< Of the request.
+  uint64_t challenge = 0;
+  std::string name;
+  std::string software_version;
+  uint32_t receive_buffer_size = 0;
+  uint32_t unicast_packet_size = 0;           ///< The largest probe received, or 0.
+  std::optional<uint32_t> group_packet_size;  ///< The same for the group; nullopt if the member did not join it.
+  std::optional<DiskMeasurement> disk;        ///< nullopt until the measurement has ended.
+
+  void visit_fields(auto& visit) {
+    visit(sequence_number, Fixed{challenge}, name, software_version, receive_buffer_size, unicast_packet_size,
+          group_packet_size, disk);
+  }
+};
+
+}  // namespace treecast
