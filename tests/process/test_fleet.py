@@ -1,0 +1,195 @@
+"""Rehearses the fleet acceptance test with 9 hosts of 2 receivers, each host on its own loopback address."""
+
+import json
+import subprocess
+import sys
+import time
+import tomllib
+
+import pytest
+
+from tools.fleet.processes import request_status
+from tools.fleet.progress import ProgressRecorder
+from tools.fleet.settings import load_settings
+from tools.testbed.datasets import invert_bytes, list_files_by_size
+from tools.testbed.polling import wait_until
+from tools.testbed.ports import reserve_port
+from tools.testbed.processes import REPOSITORY_ROOT, get_binary_path
+
+RACKS = ["east r1", "east r1", "east r2", "east r2", "west r1", "west r1", "west r2", "north r1", "north r1"]
+ALL_HOSTS = range(len(RACKS))
+
+
+class Fleet:
+    """Stands in for the operator's parallel shell."""
+
+    def __init__(self, directory, port):
+        self.directory = directory
+        self.hosts = [f"127.{port // 256}.{port % 256}.{index + 1}" for index in ALL_HOSTS]
+
+    def start_command(self, index, *words):
+        # -S hides site-packages: the tool may use only the standard library.
+        command = [sys.executable, "-S", "-m", "tools.fleet", "--work-directory", self.directory / f"work{index}"]
+        return subprocess.Popen(
+            [*command, *map(str, words)],
+            cwd=REPOSITORY_ROOT,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            text=True,
+        )
+
+    def run_command(self, indexes, command, expected_code=0):
+        processes = [self.start_command(index, *command.split()) for index in indexes]
+        return "".join([finish_command(process, expected_code) for process in processes])
+
+    def summarize_run(self, run_name, options="", expected_code=0):
+        command = f"summarize {run_name} {self.directory / 'output'} {options}"
+        text = self.run_command([0], command, expected_code)
+        print(text)
+        assert text.endswith("FAIL\n" if expected_code else "PASS\n")
+        return json.loads(self.run_command([0], f"{command} --json", expected_code))
+
+    def get_settings(self, index):
+        return load_settings(self.directory / f"work{index}")
+
+    def get_data_directory(self, index):
+        return self.get_settings(index).receivers_directory / self.list_receivers(index)[0]
+
+    def list_receivers(self, index):
+        return [f"{self.hosts[index]}-0", f"{self.hosts[index]}-1"]
+
+    def wait_for_data(self, index):
+        directory = self.get_data_directory(index)
+        wait_until(
+            lambda: any(transfer["durable_offset"] for transfer in request_status(directory).get("transfers", [])),
+            f"host {index} stores data",
+        )
+
+
+def finish_command(process, expected_code=0):
+    output = process.communicate(timeout=150)[0]
+    assert process.returncode == expected_code, output
+    return output
+
+
+@pytest.fixture
+def fleet(tmp_path):
+    subprocess.run([get_binary_path(), "keygen", "--output-dir", tmp_path / "keys"], check=True)
+    with reserve_port() as port:
+        fleet = Fleet(tmp_path, port)
+        (tmp_path / "hosts").write_text("".join(f"{host} {rack}\n" for host, rack in zip(fleet.hosts, RACKS)))
+        for index in ALL_HOSTS:
+            fleet.run_command(
+                [index],
+                f"configure --hosts {tmp_path}/hosts --host {index} --receivers 2 --binary {get_binary_path()} "
+                f"--key-directory {tmp_path}/keys --data-directory {tmp_path}/data{index} "
+                f"--output-directory {tmp_path}/output/{index} --base-port {port}",
+            )
+        yield fleet
+        fleet.run_command(ALL_HOSTS, "clean")
+
+
+def test_push_with_a_restarted_host_a_lost_host_and_a_congested_rack(fleet):
+    assert fleet.run_command(ALL_HOSTS, "start --fanout") == ""
+    fleet.run_command([0], "generate 16MB --seed 1")
+    fleet.run_command(ALL_HOSTS, "record-trees faults")
+    fleet.run_command(ALL_HOSTS, "impair north/r1 5mbit --after 2 --duration 3")
+    push = fleet.start_command(0, *"push faults --timeout 120 -- --max-rate 20mbit --eject-after 10s".split())
+    fleet.wait_for_data(2)
+    fleet.run_command([2, 6], "stop --kill")
+    fleet.run_command([2, 3], "start --fanout")
+    finish_command(push, expected_code=3)
+    assert fleet.run_command(set(ALL_HOSTS) - {6}, "check faults") == ""
+
+    options = f"--faulted {fleet.hosts[2]} --ejected west/r2 --subset north/r1 --t1-rate 20mbit"
+    summary = fleet.summarize_run("faults", options)
+    assert summary["members"] == {"roster": 18, "delivered": 16, "verified": 16}
+    assert summary["missing_hosts"] == [fleet.hosts[6]]
+    assert summary["subset"]["member_count"] == 4
+    assert summary["root_heads"]
+    assert summary["t1_s"] == 6.4
+    assert summary["site_ingress_per_content_byte"]["west"]["group"] > 0
+    assert "config_errors" not in summary["fanout_counters"]
+    assert fleet.get_settings(1).get_output_path("faults", "check.json").stat().st_size < 6000
+
+    violations = fleet.summarize_run("faults", f"--ejected {fleet.hosts[2]}", expected_code=1)["violations"]
+    assert violations["healthy_but_ejected"] == fleet.list_receivers(6)
+    assert violations["healthy_host_missing"] == [fleet.hosts[6]]
+    assert violations["not_ejected"] == fleet.list_receivers(2)
+
+
+def test_relay_push_passes_after_a_crash_and_fails_with_damaged_copies(fleet):
+    fleet.run_command(ALL_HOSTS, "start")
+    fleet.run_command([0], "generate 8MB --seed 2")
+    assert "--relay" in fleet.run_command([0], "push relay", expected_code=1)
+    fleet.run_command([0], "push relay --relay --timeout 120")
+    fleet.run_command(ALL_HOSTS, "stop --kill")
+    fleet.run_command(ALL_HOSTS, "check relay")
+    summary = fleet.summarize_run("relay")
+    assert summary["members"]["verified"] == 18
+    assert summary["relay_share"] > 0.5
+
+    invert_bytes(list_files_by_size(fleet.get_data_directory(3) / "datasets/relay/current")[0], 0)
+    (fleet.get_data_directory(4) / "datasets/relay/current").unlink()
+    fleet.run_command([3], "check relay")
+    fleet.run_command([4], "check relay", expected_code=1)
+    assert fleet.summarize_run("relay", expected_code=1)["violations"] == {
+        "wrong_copy": fleet.list_receivers(3)[:1],
+        "delivered_without_copy": fleet.list_receivers(4)[:1],
+    }
+    fleet.run_command([3], "clean")
+    assert not list(fleet.get_settings(3).data_directory.iterdir())
+
+
+def test_stream_with_a_lost_host(fleet):
+    fleet.run_command(ALL_HOSTS, "start --fanout -- --stream-spool 256MB")
+    fleet.run_command(ALL_HOSTS, "read-stream feed")
+    stream = fleet.start_command(0, *"stream feed 16mbit 5 --timeout 120 -- --eject-after 6s".split())
+    fleet.wait_for_data(1)
+    fleet.run_command([1], "stop --kill")
+    finish_command(stream, expected_code=3)
+    fleet.run_command(set(ALL_HOSTS) - {1}, "check feed")
+    fleet.run_command([1], "check feed", expected_code=1)
+    summary = fleet.summarize_run("feed", f"--ejected {fleet.hosts[1]}")
+    assert summary["members"] == {"roster": 18, "delivered": 16, "verified": 16}
+    assert summary["healthy"]["reader_p50_latency_s"]["p50"] > 0
+
+
+def test_push_that_times_out_keeps_its_report_and_fails(fleet):
+    fleet.run_command([0], "generate 1MB --seed 3")
+    fleet.run_command([0], "push timeout --relay --timeout 3", expected_code=1)
+    summary = fleet.summarize_run("timeout", "--faulted *", expected_code=1)
+    assert "result" in summary["violations"]["unexpected_report_fields"]
+
+
+def test_scheduled_limit_survives_a_restart_until_restore(fleet):
+    links_path = fleet.get_settings(0).run_directory / "links.toml"
+    fleet.run_command([0], "start --fanout")
+    original_links = links_path.read_text()
+    assert "south" in fleet.run_command([0], "impair south 1mbit", expected_code=1)
+    fleet.run_command([0], "impair west 1mbit --after 2")
+    fleet.run_command([0], "stop --kill")
+    fleet.run_command([0], "start --fanout")
+    sites = wait_until(lambda: tomllib.loads(links_path.read_text()).get("site"), "the limit is active")
+    assert sites == {"west": {"down": {"rate": "1000kbit"}}}
+    fleet.run_command([0], "restore")
+    assert links_path.read_text() == original_links
+
+
+def test_measure_reports_the_received_rate(fleet):
+    options = f"--at {time.time() + 3} --duration 1 --datagram-bytes 8000 --disk-size 1MB"
+    fleet.run_command(ALL_HOSTS, f"measure capacity 40mbit {options}")
+    summary = fleet.summarize_run("capacity")
+    assert 0 < summary["bottleneck_mbit_s"] <= summary["received_mbit_s"]["offered_40"]["p50"] < 60
+
+
+def test_stall_ends_at_progress_or_completion():
+    recorder = ProgressRecorder()
+    fields = dict.fromkeys("sent_offset confirmed_offset rate_bps joined_count complete_count ejected_count".split(), 1)
+    for elapsed_s, offset in enumerate([1, 2, 2, 2, 3, 4]):
+        members = [
+            {"name": "stalled", "state": "receiving", "confirmed_offset": offset},
+            {"name": "finished", "state": "complete" if elapsed_s else "receiving", "confirmed_offset": 9},
+        ]
+        recorder.add_sample(fields | {"elapsed_s": elapsed_s, "members": members, "counters": {}, "limit": {}})
+    assert recorder.longest_stalls_s == {"stalled": 3, "finished": 1}

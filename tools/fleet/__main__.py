@@ -1,0 +1,133 @@
+"""The acceptance test for a fleet. Options after `--` go to treecast. See docs/acceptance-test.md."""
+
+import argparse
+import shlex
+import subprocess
+import sys
+from collections.abc import Callable
+from pathlib import Path
+
+from tools.fleet import capacity, check, datasets, lifecycle, links, sender, settings, streams, summary, trees
+from tools.fleet.values import FleetError, parse_count, parse_name, parse_rate, parse_seconds, parse_size
+
+Parsers = dict[str, argparse.ArgumentParser]
+
+_HANDLERS: dict[str, Callable[..., int | None]] = {
+    "configure": settings.configure_host,
+    "start": lifecycle.start_host,
+    "stop": lifecycle.stop_host,
+    "clean": lifecycle.clean_host,
+    "impair": links.impair_link,
+    "restore": links.restore_links,
+    "measure": capacity.measure_capacity,
+    "generate": datasets.generate_source,
+    "push": sender.push_source,
+    "stream": sender.send_stream,
+    "read-stream": streams.start_readers,
+    "record-trees": trees.start_tree_recorder,
+    "check": check.check_host,
+    "summarize": summary.summarize_run,
+}
+_TIMEOUTS_S = {
+    "start": 15,
+    "generate": 300,
+    "push": 480,
+    "stream": 480,
+    "read-stream": 900,
+    "record-trees": 300,
+    "check": 180,
+}
+
+
+def _add_host_options(parsers: Parsers) -> None:
+    add_option = parsers["configure"].add_argument
+    add_option("--hosts", type=Path, required=True, help="file with HOST SITE RACK [RECEIVER_COUNT] on each line")
+    add_option("--host", required=True, help="this host's name, or its index from 0")
+    add_option("--receivers", type=parse_count, default=1, help="default receiver count per host")
+    add_option("--base-port", type=parse_count, default=7400)
+    for option in ("--binary", "--key-directory", "--data-directory", "--output-directory"):
+        add_option(option, type=Path, required=True)
+
+    add_option = parsers["start"].add_argument
+    add_option("--fanout", action="store_true", help="also run the fan-out daemon")
+    add_option("--fanout-options", type=shlex.split, default=[], help="further options of treecast fanout")
+    add_option("--loss-percent", type=float, default=0.1)
+    add_option("--lossy-links", type=int, default=5)
+    add_option("--lossy-link-percent", type=float, default=3)
+    add_option("--seed", type=int, default=1)
+
+    parsers["stop"].add_argument("--kill", action="store_true", help="send SIGKILL, as in a crash")
+
+    add_option = parsers["impair"].add_argument
+    add_option("link", help="SITE, SITE/RACK or a receiver's name")
+    add_option("rate", type=parse_rate)
+    add_option("--after", type=parse_seconds, default=0, help="seconds added to --at")
+    add_option("--duration", type=parse_seconds, help="seconds; default: until restore")
+
+
+def _add_workload_options(parsers: Parsers) -> None:
+    add_option = parsers["measure"].add_argument
+    add_option("rates", type=parse_rate, nargs="+", help="the offered rate of each step")
+    add_option("--duration", type=parse_seconds, default=3, help="seconds per step")
+    add_option("--datagram-bytes", type=parse_count, default=1472)
+    add_option("--disk-size", type=parse_size, default="256MB")
+
+    add_option = parsers["generate"].add_argument
+    add_option("size", type=parse_size)
+    add_option("--seed", required=True)
+    add_option("--files", type=parse_count, default=64)
+
+    parsers["stream"].add_argument("rate", type=parse_rate)
+    parsers["stream"].add_argument("duration", type=parse_seconds, help="seconds")
+    for name in ("push", "stream"):
+        parsers[name].add_argument("--relay", action="store_true", help="do not use the fan-out daemon")
+        parsers[name].add_argument("--interval", type=parse_seconds, default=1, help="seconds between status samples")
+
+
+def _add_summary_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("directories", type=Path, nargs="+")
+    selectors = {"--faulted": "may be ejected", "--ejected": "must be ejected", "--subset": "are timed separately"}
+    for option, meaning in selectors.items():
+        parser.add_argument(option, nargs="+", action="extend", default=[], help=f"receivers that {meaning}")
+    parser.add_argument("--t1-rate", type=parse_rate, help="the bottleneck rate")
+    parser.add_argument("--max-stall", type=parse_seconds, default=10, help="seconds")
+    parser.add_argument("--json", action="store_true")
+
+
+def parse_arguments(words: list[str]) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python3 -m tools.fleet", description=__doc__)
+    parser.add_argument("--work-directory", type=Path, default="~/.local/state/treecast-fleet")
+    subparsers = parser.add_subparsers(dest="command", required=True)
+    parsers = {name: subparsers.add_parser(name, help=handler.__doc__) for name, handler in _HANDLERS.items()}
+    for name in ("measure", "push", "stream", "read-stream", "record-trees", "check", "summarize"):
+        parsers[name].add_argument("run", type=parse_name, help="the run's name")
+    for name in ("impair", "measure", "push", "stream"):
+        parsers[name].add_argument("--at", type=parse_seconds, default=0, required=name == "measure", help="Unix time")
+    for name, timeout_s in _TIMEOUTS_S.items():
+        parsers[name].add_argument("--timeout", type=parse_seconds, default=timeout_s, help=f"default: {timeout_s} s")
+    _add_host_options(parsers)
+    _add_workload_options(parsers)
+    _add_summary_options(parsers["summarize"])
+    separator_index = words.index("--") if "--" in words else len(words)
+    arguments = parser.parse_args(words[:separator_index])
+    arguments.pass_through = words[separator_index:][1:]
+    if arguments.pass_through and arguments.command not in ("start", "push", "stream"):
+        parser.error(f"{arguments.command} takes no options after --")
+    return arguments
+
+
+def run_command(arguments: argparse.Namespace) -> int | None:
+    handler = _HANDLERS[arguments.command]
+    if arguments.command == "summarize":
+        return handler(arguments)
+    work_directory = arguments.work_directory.expanduser().absolute()
+    if arguments.command == "configure":
+        return handler(work_directory, arguments)
+    return handler(settings.load_settings(work_directory), arguments)
+
+
+if __name__ == "__main__":
+    try:
+        sys.exit(run_command(parse_arguments(sys.argv[1:])))
+    except (FleetError, OSError, subprocess.SubprocessError) as error:
+        sys.exit(str(error))
