@@ -11,6 +11,7 @@ namespace treecast {
 namespace {
 
 constexpr int kBufferCount = 16;
+constexpr int kMaxBatchCount = 4;
 constexpr size_t kBufferSize = 64 * kKiB;
 
 /// What a msghdr points to: the source, the buffer, and the GRO segment size and overflow count.
@@ -34,7 +35,13 @@ std::optional<uint32_t> find_control_value(msghdr& message, int level, int type)
 
 DatagramReader::DatagramReader() : buffers_(std::make_unique_for_overwrite<uint8_t[]>(kBufferCount * kBufferSize)) {}
 
-bool DatagramReader::read_datagrams(UdpSocket& socket, const DatagramHandler& handler) {
+void DatagramReader::read_datagrams(UdpSocket& socket, const DatagramHandler& handler) {
+  for (int batch_count = 0; batch_count < kMaxBatchCount; ++batch_count) {
+    if (!read_batch(socket, handler)) return;
+  }
+}
+
+bool DatagramReader::read_batch(UdpSocket& socket, const DatagramHandler& handler) {
   std::array<MessageStorage, kBufferCount> storage;
   std::array<mmsghdr, kBufferCount> messages;
   for (int index = 0; index < kBufferCount; ++index) {

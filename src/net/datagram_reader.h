@@ -20,11 +20,12 @@ class DatagramReader {
  public:
   DatagramReader();
 
-  /// Reads up to 1 MiB without blocking, and calls `handler` for each datagram of each GRO batch.
-  /// Returns true if the socket may hold more.
-  bool read_datagrams(UdpSocket& socket, const DatagramHandler& handler);
+  /// Reads up to 64 datagrams or GRO batches without blocking, and calls `handler` for each datagram.
+  void read_datagrams(UdpSocket& socket, const DatagramHandler& handler);
 
  private:
+  /// Makes one system call. Returns true if the socket may hold more.
+  bool read_batch(UdpSocket& socket, const DatagramHandler& handler);
   std::unique_ptr<uint8_t[]> buffers_;
 };
 

@@ -12,6 +12,8 @@ constexpr Duration kHeartbeatInterval = 100ms;
 /// The same while a node has heard nothing of the sender for kDormancyTimeout.
 constexpr Duration kDormantInterval = 800ms;
 constexpr Duration kDormancyTimeout = 10s;
+/// A parent answers the requests of one binding at most this often.
+constexpr Duration kMinReplyInterval = kHeartbeatInterval * 7 / 10;
 
 constexpr Timestamp to_timestamp(TimePoint time) {
   return static_cast<Timestamp>(std::chrono::floor<std::chrono::microseconds>(time.time_since_epoch()).count());

@@ -11,7 +11,6 @@ namespace {
 constexpr uint32_t kReceiveBufferSize = 256 * kMiB;
 constexpr uint32_t kSendBufferSize = 32 * kMiB;
 /// Under load, several reads share one wake-up of each sending thread.
-constexpr int kMaxReadsPerTurn = 8;
 constexpr Duration kExpiryInterval = 1s;
 constexpr Duration kCreditCheckInterval = 250us;
 
@@ -143,9 +142,7 @@ void FanoutDaemon::read_socket() {
   const DatagramHandler handler = [this](const Address& source, MutableByteView datagram) {
     if (!handle_datagram(std::chrono::steady_clock::now(), source, datagram)) ++counters_.invalid_datagrams;
   };
-  for (int read_count = 0; read_count < kMaxReadsPerTurn; ++read_count) {
-    if (!reader_.read_datagrams(socket_, handler)) break;
-  }
+  reader_.read_datagrams(socket_, handler);
 }
 
 bool FanoutDaemon::handle_datagram(TimePoint now, const Address& source, MutableByteView datagram) {

@@ -4,8 +4,7 @@ namespace treecast {
 namespace {
 
 /// A parent stops sending data to a child that has been silent this long.
-constexpr Duration kRequestLease = 500ms;
-constexpr Duration kMinReplyInterval = kHeartbeatInterval * 7 / 10;
+constexpr Duration kRequestLease = 900ms;
 constexpr uint32_t kReadAheadRunCount = 8;
 
 }  // namespace

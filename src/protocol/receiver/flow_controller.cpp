@@ -161,7 +161,7 @@ void FlowController::update_lagging(const Lag& lag, TimePoint now) {
   const bool has_recovered = recovery_.update(is_in_step && own_limit_ >= sender_rate * 0.9, now) >= kRecoveryDelay;
   const bool was_lagging = is_lagging();
   is_overloaded_ = overload_time >= kGroupLeaveDelay || (is_overloaded_ && !has_recovered);
-  is_catching_up_ = lag.distance > window_size_ + window_size_ / 8 || lag.missing_size > window_size_ / 2 ||
+  is_catching_up_ = lag.distance > window_size_ + window_size_ / 8 || lag.missing_size > window_size_ * 3 / 4 ||
                     (is_catching_up_ && !is_in_step);
   if (is_lagging() && !was_lagging) {
     ++context_.environment.counters.group_leaves;

@@ -27,6 +27,7 @@ bool ParentBinding::handle_heartbeat(const Heartbeat& heartbeat, TimePoint now) 
   monitor_.record_count(heartbeat.timestamp, heartbeat.sent_byte_count, now);
   if (heartbeat.is_reply) {
     silence_.update(false, now);
+    reply_time_ = now;
     ++reply_count_;
   }
   return true;
@@ -46,7 +47,12 @@ void ParentBinding::send_request(Request request, TimePoint now) {
   request.packet_size = packet_size_;
   send(std::move(request));
   ++context_->environment.counters.requests_sent;
-  silence_.update(true, now);
+  // A parent does not answer a request that closely follows its last reply.
+  if (now - reply_time_ + round_trip_time_ >= kMinReplyInterval) silence_.update(true, now);
+}
+
+void ParentBinding::assume_round_trip_time(Duration round_trip_time) {
+  round_trip_time_ = std::max(round_trip_time_, std::min<Duration>(round_trip_time, 2s));
 }
 
 void ParentBinding::unbind() const {

@@ -26,6 +26,8 @@ class ParentBinding {
   void send_request(Request request, TimePoint now);
   void send(MessageBody body) const { context_->send(address_, std::move(body)); }
   void unbind() const;
+  /// Raises the round trip estimate, on evidence from an earlier binding.
+  void assume_round_trip_time(Duration round_trip_time);
 
   State get_state() const { return state_; }
   MemberIndex get_parent() const { return parent_; }
@@ -56,6 +58,7 @@ class ParentBinding {
   Timestamp heartbeat_timestamp_ = 0;
   uint32_t packet_size_ = kMinPacketSize;
   uint64_t reply_count_ = 0;
+  TimePoint reply_time_ = kInfinitePast;
   Duration round_trip_time_{};
   ConditionTimer silence_;
 };

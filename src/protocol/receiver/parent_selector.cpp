@@ -16,6 +16,7 @@ constexpr Duration kReplyTimeout = 200ms;
 constexpr Duration kSearchDuration = 600ms;
 constexpr Duration kImprovementInterval = 1900ms;
 constexpr Duration kMinHealthyTime = 5s;
+constexpr size_t kFirstProbedCount = 5;
 constexpr uint32_t kExpirySearchCount = 4;
 
 bool holds_needed_bytes(const HeadState& head, const ParentRequirement& requirement) {
@@ -66,7 +67,7 @@ std::optional<MemberIndex> ParentSelector::poll(const ParentBinding& binding, co
   }
 
   std::optional<MemberIndex> selected = select_candidate(binding.get_parent(), problem, requirement, now);
-  if (!selected && now - probe_time_ >= kProbeInterval) {
+  if (!selected && now - probe_time_ >= kProbeInterval + std::max<Duration>(probe_time_ - *search_start_time_, 0s)) {
     probe_time_ = now;
     send_probes(binding.get_parent(), problem, now - *search_start_time_ >= kReplyTimeout);
   }
@@ -201,7 +202,8 @@ void ParentSelector::send_probes(MemberIndex parent, Problem problem, bool is_wi
   for (size_t index = 0; index < candidates_.size(); ++index) {
     const Candidate& candidate = candidates_[index];
     if (problem == Problem::kUnplanned && candidate.node == parent) return;
-    if (candidate.is_out_of_order && (!is_widened || problem <= Problem::kSlow)) return;
+    if (!is_widened && (candidate.is_out_of_order || index >= kFirstProbedCount)) return;
+    if (candidate.is_out_of_order && problem <= Problem::kSlow) return;
     if (candidate.node == kSenderIndex && index > kSenderProberCount) {
       const bool is_drawn = context_.environment.generate_random() % context_.get_member_count() < kSenderProberCount;
       if (!is_widened || (problem <= Problem::kStalled && !is_drawn)) continue;

@@ -41,7 +41,8 @@ void Reporter::send(Summary summary, const ParentBinding& binding, PollTimer& ti
   is_urgent_ = false;
   reported_rate_ = rate_;
   report_time_ = timer.now;
-  earliest_time_ = timer.now + std::min(kDatagramInterval * part_count, 4 * kHeartbeatInterval);
+  earliest_time_ = timer.now + std::min(std::max(kDatagramInterval, binding.get_round_trip_time() / 4) * part_count,
+                                        4 * kHeartbeatInterval);
   timer.schedule(timer.now + kHeartbeatInterval);
 }
 

@@ -3,7 +3,9 @@
 namespace treecast {
 namespace {
 
-constexpr Duration kMinRequestInterval = 4ms;
+constexpr Duration kMinRequestInterval = 6ms;
+constexpr Duration kQuietInterval = 3 * kHeartbeatInterval;
+constexpr Duration kMaxRenewalInterval = 4 * kHeartbeatInterval;
 /// The sender's children together send it at most this many requests per second.
 constexpr uint32_t kSenderRequestRate = 300;
 constexpr uint32_t kMaxRequestDatagramCount = 4;
@@ -40,6 +42,11 @@ void Uplink::handle_data(const DataHeader& header, uint64_t size, TimePoint now)
 }
 
 bool Uplink::handle_heartbeat(const Heartbeat& heartbeat, MemberIndex origin, TimePoint now) {
+  if (heartbeat.child_token == previous_child_token_ && heartbeat.is_reply) {
+    // The previous parent was late, not dead, so the timeout is too short for the present delays.
+    previous_child_token_ = 0;
+    binding_.assume_round_trip_time(subtract_timestamps(to_timestamp(now), heartbeat.echoed_timestamp));
+  }
   if (heartbeat.child_token != binding_.get_child_token()) {
     if (!selector_ || !selector_->handle_heartbeat(heartbeat, origin, now)) return false;
     check_time_ = kInfinitePast;
@@ -83,7 +90,7 @@ void Uplink::poll(const StripeDemand& demand, PollTimer& timer) {
                                 ? Duration(1s) * std::max(context_.layout.get_stripe_count(), 2U) / kSenderRequestRate
                                 : kMinRequestInterval;
   request_time_ = timer.now;
-  earliest_request_time_ = timer.now + interval * datagram_count;
+  earliest_request_time_ = timer.now + std::max(interval, binding_.get_round_trip_time() / 4) * datagram_count;
   requested_demand_ = demand;
   scheduled_request_.reset();
   schedule_request(demand, timer);
@@ -106,6 +113,7 @@ void Uplink::check_parent(const StripeDemand& demand, TimePoint now) {
   const bool is_outstanding = needed_offset < demand.window_end && (needed_offset < sent_end || !context_.is_active());
   const Duration stall_time = stall_.update(is_outstanding && needed_offset == checked_needed_offset_, now);
   checked_needed_offset_ = needed_offset;
+  is_behind_ = stall_time > 0s;
   // The parent's progress reveals gaps that a group with beacons but without data does not.
   if (stall_time >= kGroupStallTimeout && has_live_parent(now)) {
     loss_detector_.advance_expected_end(binding_.get_head_state().available.end);
@@ -117,7 +125,7 @@ void Uplink::check_parent(const StripeDemand& demand, TimePoint now) {
       .lag_allowance = demand.window_size,
       .tolerates_slow_parent = demand.is_slow && !is_slowest_stripe,
       .is_path_congested = demand.is_path_congested,
-      .is_stalled = stall_time >= kStallTimeout,
+      .is_stalled = stall_time >= kStallTimeout + 4 * binding_.get_round_trip_time(),
       .is_dormant = demand.is_dormant};
   if (const std::optional<MemberIndex> parent = selector_->poll(binding_, requirement, now)) {
     ++context_.environment.counters.parent_changes;
@@ -135,7 +143,10 @@ void Uplink::rebind(MemberIndex parent, const Address& address) {
   binding_.unbind();
   Token token = context_.generate_token();
   while (get_path_tag(token) == get_path_tag(binding_.get_child_token())) token = context_.generate_token();
+  previous_child_token_ = binding_.get_child_token();
+  const Duration round_trip_time = binding_.get_round_trip_time();
   binding_ = ParentBinding(context_, parent, address, token);
+  binding_.assume_round_trip_time(round_trip_time);
   is_request_needed_ = true;
   earliest_request_time_ = kInfinitePast;
   scheduled_request_.reset();
@@ -143,9 +154,7 @@ void Uplink::rebind(MemberIndex parent, const Address& address) {
 }
 
 void Uplink::schedule_request(const StripeDemand& demand, PollTimer& timer) {
-  const Duration silence = binding_.get_silence(timer.now);
-  const bool is_dormant = demand.is_dormant && (silence == 0s || silence > kDormantInterval);
-  const TimePoint periodic_time = request_time_ + (is_dormant ? kDormantInterval : kHeartbeatInterval);
+  const TimePoint periodic_time = request_time_ + get_renewal_interval(demand, timer.now);
   const bool is_needed = is_request_needed_ || has_changed(demand);
   if (!timer.is_due(is_needed ? std::min(earliest_request_time_, periodic_time) : periodic_time)) return;
 
@@ -158,13 +167,22 @@ void Uplink::schedule_request(const StripeDemand& demand, PollTimer& timer) {
   if (has_gap) timer.schedule(scheduled_request_->send_time);
 }
 
+Duration Uplink::get_renewal_interval(const StripeDemand& demand, TimePoint now) const {
+  const Duration silence = binding_.get_silence(now);
+  if (demand.is_dormant && (silence == 0s || silence > kDormantInterval)) return kDormantInterval;
+  // Stripe 0 carries reports. In another stripe, a parent's failure matters only once that stripe falls behind.
+  const bool is_quiet = stripe_ != 0 && silence == 0s && !is_behind_;
+  // Slowing down with the round trip keeps control traffic from sustaining the congestion that delays it.
+  return std::clamp(binding_.get_round_trip_time(), is_quiet ? kQuietInterval : kHeartbeatInterval,
+                    kMaxRenewalInterval);
+}
+
 bool Uplink::has_changed(const StripeDemand& demand) const {
   const StripeDemand& requested = requested_demand_;
-  const bool needs_window = demand.is_relay || binding_.get_parent() == kSenderIndex;
   return binding_.get_state() == ParentBinding::State::kBound &&
          (demand.is_relay != requested.is_relay || (requested.window_end == 0 && demand.window_end > 0) ||
           demand.reception != requested.reception ||
-          (needs_window && demand.window_end > requested.window_end + demand.window_size / 8) ||
+          demand.window_end > requested.window_end + demand.window_size / 6 ||
           (demand.is_relay && demand.rate.bits_per_second > requested.rate.bits_per_second * 2));
 }
 

@@ -56,6 +56,7 @@ class Uplink {
   void check_parent(const StripeDemand& demand, TimePoint now);
   void rebind(MemberIndex parent, const Address& address);
   void schedule_request(const StripeDemand& demand, PollTimer& timer);
+  Duration get_renewal_interval(const StripeDemand& demand, TimePoint now) const;
   bool has_changed(const StripeDemand& demand) const;
   /// Returns the number of datagrams sent.
   uint32_t send_request(const StripeDemand& demand, const ScheduledRequest& scheduled, TimePoint now);
@@ -65,6 +66,7 @@ class Uplink {
   const RangeSet& received_;
   StripeIndex stripe_;
   ParentBinding binding_;
+  Token previous_child_token_ = 0;
   LossDetector loss_detector_;
   std::optional<ParentSelector> selector_;  ///< Absent while fetching the roster.
 
@@ -77,6 +79,7 @@ class Uplink {
   TimePoint check_time_ = kInfinitePast;
   TimePoint offer_time_ = kInfinitePast;
   Offset checked_needed_offset_ = 0;
+  bool is_behind_ = false;
   ConditionTimer stall_;
 };
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "base/units.h"
 #include "crypto/random.h"
 #include "runtime/log.h"
@@ -11,8 +13,8 @@ namespace {
 
 /// A wake-up this late means that the process was stopped or starved.
 constexpr Duration kPauseThreshold = 100ms;
-/// A batch is up to 1 MiB, so this empties the largest receive buffer.
-constexpr int kMaxDrainBatchCount = 64;
+/// A batch is at least 64 packets, so this empties the largest receive buffer.
+constexpr int kMaxDrainBatchCount = 512;
 /// Holds 30 ms of data at 1 Gbit/s.
 constexpr uint32_t kMinReceiveBufferSize = 4 * kMiB;
 
@@ -48,6 +50,7 @@ void NodeRuntime::run_until(const StopEvent& stop_event,
     turn_start_time_ = kInfiniteFuture;
 
     const TimePoint deadline = std::min(*poll_deadline, flush_deadline);
+    std::this_thread::sleep_until(std::min(deadline, coalescer_.compute_wake_time(counters_.packets_received, now)));
     loop_.run_once(deadline);
     if (TimePoint::clock::now() - std::max(deadline, now) > kPauseThreshold) drain_sockets();
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "net/event_loop.h"
+#include "net/wakeup_coalescer.h"
 #include "protocol/environment.h"
 #include "runtime/node/datagram_dispatcher.h"
 #include "runtime/node/sealed_transport.h"
@@ -42,6 +43,7 @@ class NodeRuntime {
   Endpoint endpoint_;
   SealedTransport transport_;
   Environment environment_;
+  WakeupCoalescer coalescer_;
   TimePoint turn_start_time_ = kInfiniteFuture;  ///< Of the first datagram of the current turn.
 };
 
