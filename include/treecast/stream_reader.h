@@ -5,6 +5,7 @@
 #include <memory>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "treecast/error.h"
 
@@ -16,11 +17,31 @@ class EjectedError : public Error {
   using Error::Error;
 };
 
+struct StreamReaderOptions {
+  /// A StoredStream::transfer_id. If empty, the stream that is current when reading starts.
+  std::string transfer_id;
+  /// Lets the receiver delete the bytes below the reader's first offset, as if they had been read. For a consumer that
+  /// resumes: a receiver that lost its disk fetches those bytes again, and would keep them as unread.
+  bool marks_skipped_as_read = false;
+};
+
+/// One stream in a receiver's spool. A replaced stream is kept until it was read and its space is needed.
+struct StoredStream {
+  std::string transfer_id;
+  uint64_t begin_offset = 0;
+  uint64_t end_offset = 0;
+  bool is_current = false;
+};
+
+/// Lists the current and the replaced streams of this name. Throws UsageError if `name` is invalid.
+std::vector<StoredStream> list_stored_streams(const std::filesystem::path& data_directory, const std::string& name);
+
 /// Reads a stream from a receiver's data directory, in any process. Readers are independent of each other.
 class StreamReader {
  public:
-  /// Throws UsageError if `name` is invalid.
-  StreamReader(const std::filesystem::path& data_directory, const std::string& name, uint64_t offset = 0);
+  /// Throws UsageError if `name` is invalid or options.transfer_id is not stored.
+  StreamReader(const std::filesystem::path& data_directory, const std::string& name, uint64_t offset = 0,
+               const StreamReaderOptions& options = {});
   ~StreamReader();
 
   /// Blocks until the stream has begun and has more verified bytes, and returns them. They are valid until the next

@@ -50,7 +50,7 @@ std::unique_ptr<FrameSink> StreamWorkload::create_sink(FileSystem& disk, const T
 }
 
 bool StreamWorkload::is_published(MemoryFileSystem& disk, const TransferIdentity&) const {
-  return SpoolReader(disk, kDataDirectory, name_, input_.size()).read().state == SpoolReadState::kEnded;
+  return SpoolReader(disk, kDataDirectory, name_, {input_.size()}).read().state == SpoolReadState::kEnded;
 }
 
 SenderTransfer<SenderSource> StreamWorkload::open_transfer(SenderStore& state, const TransferRequest& request) {
@@ -95,7 +95,9 @@ void StreamWorkload::run_reader(MemberIndex member) {
       std::exchange(reader.power_cut_count, machine.get_power_cut_count()) != machine.get_power_cut_count();
   try {
     if (!reader.spool || has_lost_power || reader.state == SpoolReadState::kEjected) {
-      reader.spool = std::make_unique<SpoolReader>(machine.file_system, kDataDirectory, name_, reader.offset);
+      reader.spool =
+          std::make_unique<SpoolReader>(machine.file_system, kDataDirectory, name_,
+                                        SpoolReadOptions{.offset = reader.offset, .marks_skipped_as_read = true});
     }
     do {
       const SpoolReadResult result = reader.spool->read();

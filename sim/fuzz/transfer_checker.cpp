@@ -26,7 +26,7 @@ void TransferChecker::check_message(const Message& message) {
 
 void TransferChecker::check_sender_start(const SenderSession& session) {
   // A dataset's source files are its buffer, so its release point starts again with each run.
-  if (transfer_.kind == TransferKind::kDataset) release_offset_ = 0;
+  if (transfer_.kind == TransferKind::kDataset) release_offset_ = confirmed_end_ = 0;
   for (MemberIndex member = 0; member < members_.size(); ++member) {
     MemberState& state = update_member(member);
     state.excused = {};
@@ -96,16 +96,20 @@ void TransferChecker::check_report(MemberIndex member, const Summary& summary) {
 }
 
 void TransferChecker::check_release(const SenderSession& session) {
-  const Offset previous_offset = std::exchange(release_offset_, session.get_progress().release_offset);
+  const SessionProgress progress = session.get_progress();
+  const Offset previous_offset = std::exchange(release_offset_, progress.release_offset);
   if (release_offset_ < previous_offset) {
     throw Violation("release: the release point fell from {} to {}", previous_offset, release_offset_);
   }
-  if (release_offset_ == previous_offset) return;
+  // A stream's sender announces an offset some time after it decided to release it. Both must have been confirmed.
+  const Offset released_end = std::max(release_offset_, progress.confirmed_end);
+  if (released_end <= confirmed_end_) return;
+  confirmed_end_ = released_end;
   for (MemberIndex member = 0; member < members_.size(); ++member) {
     const MemberRecord& record = session.get_members()[member];
-    if (record.is_ejected() || record.confirmed_end >= release_offset_) continue;
-    throw Violation("release: the release point {} passed offset {} of member {}", release_offset_,
-                    record.confirmed_end, member);
+    if (record.is_ejected() || record.confirmed_end >= released_end) continue;
+    throw Violation("release: the release point {} passed offset {} of member {}", released_end, record.confirmed_end,
+                    member);
   }
 }
 

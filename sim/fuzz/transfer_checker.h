@@ -65,6 +65,7 @@ class TransferChecker {
   LogInspector inspector_;
   std::vector<MemberState> members_;
   Offset release_offset_ = 0;
+  Offset confirmed_end_ = 0;  ///< The highest offset that all remaining members were seen to have confirmed.
 };
 
 }  // namespace treecast::sim

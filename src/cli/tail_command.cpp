@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "treecast/stream_reader.h"
@@ -9,10 +11,20 @@ struct TailArguments {
   std::string name;
   std::filesystem::path data_directory;
   uint64_t offset = 0;
+  StreamReaderOptions options;
+  bool lists_transfers = false;
 };
 
+int print_transfers(const TailArguments& arguments) {
+  for (const StoredStream& stream : list_stored_streams(arguments.data_directory, arguments.name)) {
+    print_output(fmt::format("{} {} {} {}\n", stream.transfer_id, stream.begin_offset, stream.end_offset,
+                             stream.is_current ? "current" : "replaced"));
+  }
+  return kExitSuccess;
+}
+
 int run_tail(const TailArguments& arguments) {
-  StreamReader reader(arguments.data_directory, arguments.name, arguments.offset);
+  StreamReader reader(arguments.data_directory, arguments.name, arguments.offset, arguments.options);
   try {
     for (auto bytes = reader.read(); !bytes.empty(); bytes = reader.read()) {
       print_output({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
@@ -36,7 +48,14 @@ void add_tail_command(CLI::App& application) {
   add_data_directory_option(command, arguments->data_directory)->required();
   add_size_option(command, "--from-offset", arguments->offset, "Offset of the first byte to print (default: 0)")
       ->type_name("N");
-  set_command_action(command, [arguments] { return run_tail(*arguments); });
+  command.add_flag("--mark-skipped-read", arguments->options.marks_skipped_as_read,
+                   "Let the receiver delete the bytes below --from-offset");
+  command.add_option("--transfer", arguments->options.transfer_id, "Read this transfer, which may be a replaced one")
+      ->type_name("ID");
+  command.add_flag("--list", arguments->lists_transfers,
+                   "Print each stored transfer's ID, offsets and state, and exit");
+  set_command_action(
+      command, [arguments] { return arguments->lists_transfers ? print_transfers(*arguments) : run_tail(*arguments); });
 }
 
 }  // namespace treecast

@@ -2,10 +2,33 @@
 
 #include <set>
 
+#include "protocol/head/aggregation.h"
+
 namespace treecast {
 namespace {
 
 constexpr Duration kContactTimeout = 5s;
+/// A member that can send but not receive must fall silent. Its reports would prevent its ejection, and their stale
+/// epoch would void the claims that they are merged with.
+constexpr Duration kMaxUnansweredReportTime = 1s;
+
+/// Removes what other nodes still repeat of `member`'s own reports, which may stem from an earlier incarnation.
+void remove_member(Summary& summary, MemberIndex member) {
+  for (Claim& claim : summary.claims) claim.members.erase({member, uint64_t{member} + 1});
+  std::erase_if(summary.claims, [](const Claim& claim) { return claim.members.empty(); });
+  const auto is_about_member = [&](const auto& entry) { return entry.member == member; };
+  std::erase_if(summary.registrations, is_about_member);
+  std::erase_if(summary.faults, is_about_member);
+}
+
+/// The offset from which `replica` can serve all of its durable bytes.
+Offset find_served_begin(const Replica& replica) {
+  const ReplicaStatus& status = replica.get_status();
+  for (const Range range : replica.get_available().get_ranges()) {
+    if (range.end >= status.durable_end) return range.begin < status.durable_end ? range.begin : status.retained_begin;
+  }
+  return status.retained_begin;
+}
 
 }  // namespace
 
@@ -72,6 +95,11 @@ void MemberSession::handle_data(const DataHeader& header, uint64_t size, ByteVie
 void MemberSession::poll(PollTimer& timer) {
   adopt_topology(timer.now);
   if (is_foreign_) return;
+  // After the verdict no sender advances the release point for a member that catches up.
+  const bool is_concluded = context_.get_announcement().phase == TransferPhase::kConcluded;
+  if (replica_.get_status().is_open && (is_concluded || context_.sender.tick > 0)) {
+    replica_.release(is_concluded ? kMaxOffset : context_.sender.release_offset);
+  }
   const bool is_background = !context_.is_active() || (is_ejected() && !context_.is_stream());
   fetcher_.poll(is_background, is_dormant(timer.now), timer);
   if (parent_role_) {
@@ -146,7 +174,6 @@ void MemberSession::handle_heartbeat(const Heartbeat& heartbeat, MemberIndex ori
     sender.tick = heartbeat.sender.tick;
     sender.rate = context_.is_active() ? std::min(heartbeat.sender.rate, kUnlimitedRate) : Rate{};
     sender.release_offset = heartbeat.sender.release_offset;
-    if (replica_.get_status().is_open) replica_.release(sender.release_offset);
   }
   sender.epoch = std::max(sender.epoch, heartbeat.sender.epoch);
   sender.sent_end = std::clamp(heartbeat.sender.sent_end, sender.sent_end, kMaxOffset);
@@ -195,6 +222,7 @@ void MemberSession::poll_reports(PollTimer& timer) {
   if (!context_.is_active() || fetcher_.get_uplinks().empty() || (!context_.topology && !status.failure)) return;
   reporter_.update_rate(fetcher_.get_flow().get_estimate().rate);
   const ParentBinding& binding = fetcher_.get_uplinks()[0].get_binding();
+  if (binding.get_silence(timer.now) > kMaxUnansweredReportTime + 2 * binding.get_round_trip_time()) return;
   if (!reporter_.is_due(binding, is_dormant(timer.now), timer)) return;
 
   spool_full_.update(status.is_spool_full, timer.now);
@@ -202,8 +230,18 @@ void MemberSession::poll_reports(PollTimer& timer) {
   rate_floor_.update(std::max(status.durable_end, fetcher_.get_fetched_byte_count()),
                      !status.is_spool_full && fetcher_.is_data_available(timer.now), timer.now);
   Summary summary = build_own_summary(timer.now);
-  if (parent_role_) parent_role_->collect_summaries(summary, timer.now);
+  if (parent_role_) merge_summary(summary, collect_child_summaries(binding, timer.now));
   reporter_.send(std::move(summary), binding, timer);
+}
+
+Summary MemberSession::collect_child_summaries(const ParentBinding& binding, TimePoint now) {
+  // A parent that is later in the stripe's order and detached may be a descendant, so summaries would circulate.
+  const MemberIndex parent = binding.get_parent();
+  const bool is_in_order = parent == kSenderIndex || context_.topology->plan.precedes(0, parent, context_.self);
+  Summary summary;
+  if (is_in_order || binding.get_head_state().is_attached) parent_role_->collect_summaries(summary, now);
+  remove_member(summary, context_.self);
+  return summary;
 }
 
 Summary MemberSession::build_own_summary(TimePoint now) const {
@@ -238,10 +276,11 @@ std::optional<HeadState> MemberSession::get_head_state(StripeIndex stripe, TimeP
   const ReplicaStatus& status = replica_.get_status();
   if (status.failure || context_.get_announcement().phase == TransferPhase::kCancelled) return std::nullopt;
   const RangeSet& available = replica_.get_available();
-  const Offset available_end = std::min(context_.layout.find_first_missing(stripe, available, status.retained_begin),
-                                        std::max(available.get_upper_bound(), status.retained_begin));
+  const Offset begin = find_served_begin(replica_);
+  const Offset available_end = std::min(context_.layout.find_first_missing(stripe, available, begin),
+                                        std::max(available.get_upper_bound(), begin));
   const std::vector<Uplink>& uplinks = fetcher_.get_uplinks();
-  return HeadState{.available = {status.retained_begin, available_end},
+  return HeadState{.available = {begin, available_end},
                    .window_end = available_end + fetcher_.get_flow().get_window_span(),
                    .is_attached = stripe < uplinks.size() ? uplinks[stripe].is_attached(now) : !fetcher_.needs_data(),
                    .is_slow = fetcher_.is_slow()};

@@ -42,6 +42,7 @@ class MemberSession {
   void handle_skip(const Skip& skip, MemberIndex origin);
   void poll_gateways(PollTimer& timer);
   void poll_reports(PollTimer& timer);
+  Summary collect_child_summaries(const ParentBinding& binding, TimePoint now);
   Summary build_own_summary(TimePoint now) const;
   std::optional<HeadState> get_head_state(StripeIndex stripe, TimePoint now) const;
   std::optional<Fault> find_fault(TimePoint now) const;

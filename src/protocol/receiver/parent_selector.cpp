@@ -181,7 +181,10 @@ std::optional<MemberIndex> ParentSelector::finish_search(const ParentBinding& bi
   const bool is_trimmed = std::any_of(candidates_.begin(), candidates_.end(), [&](const Candidate& candidate) {
     return has_replied(candidate) && candidate.state.available.begin > requirement.needed_offset.value_or(kMaxOffset);
   });
-  trimmed_search_count_ = is_trimmed ? trimmed_search_count_ + 1 : 0;
+  const bool is_retained = std::any_of(candidates_.begin(), candidates_.end(), [&](const Candidate& candidate) {
+    return has_replied(candidate) && holds_needed_bytes(candidate.state, requirement);
+  });
+  trimmed_search_count_ = is_trimmed && !is_retained ? trimmed_search_count_ + 1 : 0;
 
   // A new binding probes the packet size again, which recovers from a path whose MTU has shrunk.
   if (problem == Problem::kStalled && holds_needed_bytes(binding.get_head_state(), requirement)) {

@@ -32,12 +32,15 @@ SenderSession::SenderSession(Environment& environment, const Inputs& inputs, Tim
       membership_(context_, inputs.journal, members_, events_, policy_.max_ejected_count),
       ejection_policy_(context_, policy_, members_, now),
       notice_sender_(context_, signer_, members_),
+      inviter_(context_, members_, now),
       governor_(context_),
       transmitter_(context_, parent_role_.head, source_),
+      confirmed_end_(source_.get_status().release_offset),
+      initial_produced_end_(source_.get_status().produced_end),
       start_time_(now),
       tick_time_(now) {
   context_.sender.tick = 1;
-  context_.sender.release_offset = source_.get_status().release_offset;
+  context_.sender.release_offset = confirmed_end_;
   governor_.update(statistics_, 0s, now);
   for (const MemberIndex member : membership_.apply_durable_notices()) notice_sender_.enqueue(member);
 }
@@ -50,6 +53,7 @@ void SenderSession::handle_message(const Message& message, const Address& source
     notice_sender_.handle_acknowledgment(*acknowledgment, message.origin);
   } else {
     if (const auto* refusal = std::get_if<Refusal>(&message.body)) handle_refusal(*refusal, message.origin, now);
+    if (const auto* request = std::get_if<Request>(&message.body)) check_held_end(request->received_end, now);
     parent_role_.handle_message(message, source_address, now);
   }
 }
@@ -63,6 +67,7 @@ TimePoint SenderSession::poll(TimePoint now) {
     if (is_tick_due) {
       advance_tick(now);
       apply_policy(now);
+      inviter_.offer_to_next_member(now);
       timer.schedule(now + kTickInterval);
     }
     if (std::exchange(has_new_report_, false) || is_tick_due || !changed_members.empty()) process_reports(now);
@@ -98,6 +103,7 @@ SessionProgress SenderSession::get_progress() const {
     decision = {decision.rate, is_buffer_full ? RateLimitCause::kBufferFull : RateLimitCause::kSource};
   }
   return {context_.sender.sent_end,
+          confirmed_end_,
           context_.sender.release_offset,
           decision.rate,
           decision.cause,
@@ -110,6 +116,8 @@ std::vector<MemberEvent> SenderSession::take_events() { return std::exchange(eve
 
 void SenderSession::handle_report(const Report& report, TimePoint now) {
   if (verdict_ || !parent_role_.collector.handle_report(report, now)) return;
+  for (const Claim& claim : report.summary.claims) check_held_end(claim.durable_end, now);
+  if (verdict_) return;
   const size_t first_event_index = events_.size();
   ledger_.apply_summary(report.summary, source_.get_status().final_digest, now);
   ejection_policy_.record_feedback();
@@ -131,6 +139,16 @@ void SenderSession::handle_refusal(const Refusal& refusal, MemberIndex origin, T
   fail(fmt::format("a newer sender has taken over: {} holds generation {}, and this sender has generation {}",
                    context_.get_name(origin), refusal.held_generation, generation),
        now);
+}
+
+void SenderSession::check_held_end(Offset held_end, TimePoint now) {
+  const Offset known_end = std::max(initial_produced_end_, context_.sender.sent_end);
+  if (verdict_ || !context_.is_stream() || held_end <= known_end) return;
+  fail(fmt::format("a receiver holds the stream up to log offset {}, but --state-dir accounts only for {}, as after a "
+                   "restore from a backup. The stream cannot be resumed from this state; start a new one",
+                   held_end, known_end),
+       now);
+  verdict_->is_state_stale = true;
 }
 
 void SenderSession::process_reports(TimePoint now) {
@@ -156,7 +174,9 @@ void SenderSession::advance_tick(TimePoint now) {
 }
 
 void SenderSession::apply_policy(TimePoint now) {
-  const EjectionPolicy::Decisions decisions = ejection_policy_.evaluate(source_.get_status(), now);
+  SourceStatus source_status = source_.get_status();
+  source_status.release_offset = confirmed_end_;  // A pending trim cannot be revoked for a readmitted member.
+  const EjectionPolicy::Decisions decisions = ejection_policy_.evaluate(source_status, now);
   for (const MemberIndex member : decisions.readmissions) membership_.readmit(member);
   // A push that cannot eject them all ejects none, so that it can be resumed for the whole roster. A stream waits.
   if (!context_.is_stream() && !membership_.can_eject(decisions.ejections)) {
@@ -191,10 +211,11 @@ void SenderSession::release_confirmed_data(TimePoint now) {
     return;
   }
   confirmed_end = std::min(confirmed_end, source_.get_status().produced_end);
-  if (confirmed_end > context_.sender.release_offset) {
-    context_.sender.release_offset = confirmed_end;
+  if (confirmed_end > confirmed_end_) {
+    confirmed_end_ = confirmed_end;
     source_.release(confirmed_end);
   }
+  context_.sender.release_offset = context_.is_stream() ? source_.get_status().release_offset : confirmed_end_;
   if (is_published && !verdict_ && !membership_.has_pending_decisions() && !source_.get_status().error) {
     verdict_ = Verdict{.is_delivered = true, .time = now};
     announce_phase(TransferPhase::kConcluded);

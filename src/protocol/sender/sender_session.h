@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/head/parent_role.h"
+#include "protocol/sender/absent_member_inviter.h"
 #include "protocol/sender/claim_ledger.h"
 #include "protocol/sender/ejection_policy.h"
 #include "protocol/sender/membership.h"
@@ -52,6 +53,8 @@ class SenderSession {
  private:
   void handle_report(const Report& report, TimePoint now);
   void handle_refusal(const Refusal& refusal, MemberIndex origin, TimePoint now);
+  /// Fails a stream if a member holds bytes up to `held_end` that neither this run nor its stored state accounts for.
+  void check_held_end(Offset held_end, TimePoint now);
   void process_reports(TimePoint now);
   void advance_tick(TimePoint now);
   void apply_policy(TimePoint now);
@@ -75,11 +78,14 @@ class SenderSession {
   Membership membership_;
   EjectionPolicy ejection_policy_;
   NoticeSender notice_sender_;
+  AbsentMemberInviter inviter_;
   RateGovernor governor_;
   Transmitter transmitter_;
 
   SubtreeStatistics statistics_;
   std::vector<ConditionSet> conditions_;
+  Offset confirmed_end_;         ///< See SessionProgress.
+  Offset initial_produced_end_;  ///< Bounds what earlier runs of a stream have sent.
   bool has_new_report_ = false;
   TimePoint start_time_;
   TimePoint join_time_ = kInfiniteFuture;  ///< When the latest member joined.

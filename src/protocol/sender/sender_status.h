@@ -28,12 +28,14 @@ struct Verdict {
   bool is_delivered = false;
   std::string failure;  ///< If not delivered: the phase and the likely causes.
   TimePoint time;
+  bool is_state_stale = false;  ///< The stored log contradicts the members' copies, and must not be resumed.
 };
 
 struct SessionProgress {
   Offset sent_end = 0;
-  Offset release_offset = 0;
-  Rate rate;  ///< The pacing rate.
+  Offset confirmed_end = 0;   ///< The highest offset that all remaining members have confirmed at one time.
+  Offset release_offset = 0;  ///< As announced. For a stream, it follows confirmed_end once that is durable.
+  Rate rate;                  ///< The pacing rate.
   RateLimitCause cause = RateLimitCause::kProbing;
   std::optional<MemberIndex> limiting_member;
   SubtreeStatistics statistics;  ///< Of the whole tree.

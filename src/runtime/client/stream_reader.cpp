@@ -18,13 +18,24 @@ namespace {
 /// receiver has made no progress for this long.
 constexpr Duration kReadmissionTimeout = 5s;
 constexpr Duration kStatusInterval = 1s;
+/// The same for a damaged frame. Covers the receiver's search for a neighbour that retains it.
+constexpr Duration kRepairTimeout = 20s;
+
+std::string format_transfer_id(const SpoolFiles& files) { return fmt::format("{:016x}", files.get_transfer_id()); }
+
+TransferId find_stored_transfer(const Path& data_directory, const std::string& name, const std::string& transfer_id) {
+  for (const SpoolFiles& files : list_spools(get_posix_file_system(), get_spool_directory(data_directory, name))) {
+    if (format_transfer_id(files) == transfer_id) return files.get_transfer_id();
+  }
+  throw UsageError(fmt::format("{:?} holds no transfer {:?} of stream {}", data_directory.string(), transfer_id, name));
+}
 
 }  // namespace
 
 class StreamReader::Implementation {
  public:
-  Implementation(const std::filesystem::path& data_directory, const std::string& name, uint64_t offset)
-      : data_directory_(data_directory), name_(name), spool_(get_posix_file_system(), data_directory, name, offset) {}
+  Implementation(const std::filesystem::path& data_directory, const std::string& name, const SpoolReadOptions& options)
+      : data_directory_(data_directory), name_(name), spool_(get_posix_file_system(), data_directory, name, options) {}
 
   ByteView read() {
     progress_time_ = TimePoint::clock::now();
@@ -35,7 +46,7 @@ class StreamReader::Implementation {
       if (result.state == SpoolReadState::kReplaced) {
         throw Error(describe_failure("the stream was cancelled or replaced before its end"));
       }
-      check_ejection(result.ejection_reason);
+      check_progress(result);
       watcher_.wait_for_change(spool_.get_watch_directory(), kStatusInterval);
     }
   }
@@ -47,11 +58,11 @@ class StreamReader::Implementation {
     return fmt::format("cannot read stream {} at offset {}: {}", name_, get_offset(), cause);
   }
 
-  /// Throws EjectedError if the receiver is ejected and cannot be expected to deliver more bytes.
-  void check_ejection(std::optional<EjectionReason> stored_reason) {
+  /// Throws if the receiver is ejected or the next frame is damaged, and no more bytes can be expected.
+  void check_progress(const SpoolReadResult& result) {
     const TimePoint now = TimePoint::clock::now();
-    std::optional<std::string> reason = get_reason_name(stored_reason);
-    if (stored_reason != EjectionReason::kDataExpired) {
+    std::optional<std::string> reason = get_reason_name(result.ejection_reason);
+    if (result.ejection_reason != EjectionReason::kDataExpired) {
       if (now - progress_time_ < kStatusInterval) return;
       const TransferStatus transfer =
           find_transfer_status(data_directory_, TransferKind::kStream, name_).value_or(TransferStatus{});
@@ -59,9 +70,10 @@ class StreamReader::Implementation {
       if (transfer.state == "ejected") reason = transfer.ejection_reason;
       // Re-verification, and catch-up below the reader's offset, are progress that yields no bytes for this reader.
       const bool has_advanced = std::exchange(receiver_offset_, transfer.durable_offset) != transfer.durable_offset;
-      if (!reason || has_advanced) progress_time_ = now;
-      if (now - progress_time_ < kReadmissionTimeout) return;
+      if (has_advanced || (!reason && result.state != SpoolReadState::kDamaged)) progress_time_ = now;
+      if (now - progress_time_ < (reason ? kReadmissionTimeout : kRepairTimeout)) return;
     }
+    if (!reason) throw Error(describe_failure("the stored data is damaged, and no running receiver has repaired it"));
     throw EjectedError(describe_failure(fmt::format("this receiver was ejected ({})", *reason)));
   }
 
@@ -73,9 +85,28 @@ class StreamReader::Implementation {
   TimePoint progress_time_;
 };
 
-StreamReader::StreamReader(const std::filesystem::path& data_directory, const std::string& name, uint64_t offset) {
+std::vector<StoredStream> list_stored_streams(const std::filesystem::path& data_directory, const std::string& name) {
   check_label("stream name", name);
-  implementation_ = std::make_unique<Implementation>(data_directory, name, offset);
+  FileSystem& file_system = get_posix_file_system();
+  const auto current = SpoolReader(file_system, data_directory, name, {}).load_current_transfer();
+  std::vector<StoredStream> streams;
+  for (const SpoolFiles& files : list_spools(file_system, get_spool_directory(data_directory, name))) {
+    const SpoolCheckpoint checkpoint = files.load_checkpoint();
+    streams.push_back({format_transfer_id(files), checkpoint.retained_begin.content_offset,
+                       checkpoint.synced_end.content_offset,
+                       current && current->announcement.value.transfer.id == files.get_transfer_id()});
+  }
+  return streams;
+}
+
+StreamReader::StreamReader(const std::filesystem::path& data_directory, const std::string& name, uint64_t offset,
+                           const StreamReaderOptions& options) {
+  check_label("stream name", name);
+  SpoolReadOptions spool_options{.offset = offset, .marks_skipped_as_read = options.marks_skipped_as_read};
+  if (!options.transfer_id.empty()) {
+    spool_options.transfer_id = find_stored_transfer(data_directory, name, options.transfer_id);
+  }
+  implementation_ = std::make_unique<Implementation>(data_directory, name, spool_options);
 }
 
 StreamReader::~StreamReader() = default;

@@ -19,10 +19,14 @@ Path get_parent_directory(const Path& path) { return path.has_parent_path() ? pa
 }  // namespace
 
 void create_directories(FileSystem& file_system, const Path& path) {
-  if (file_system.get_status(path)) return;
   const Path parent = get_parent_directory(path);
-  if (parent != path) create_directories(file_system, parent);
-  file_system.create_directory(path);
+  if (const std::optional<FileStatus> status = file_system.get_status(path)) {
+    // Callers fill a directory only after this function returned, so only an empty one can lack the sync.
+    if (status->type != FileType::kDirectory || !file_system.list_directory(path).empty()) return;
+  } else {
+    if (parent != path) create_directories(file_system, parent);
+    file_system.create_directory(path);
+  }
   file_system.sync_directory(parent);
 }
 

@@ -7,7 +7,7 @@
 
 namespace treecast {
 
-/// Creates `path` and its missing ancestors, and makes each new entry durable.
+/// Creates `path` and its missing ancestors, and makes their entries durable, also after an interrupted call.
 void create_directories(FileSystem& file_system, const Path& path);
 /// Removes `path` and everything below it, read-only directories included. Never follows a symbolic link.
 void remove_recursively(FileSystem& file_system, const Path& path);

@@ -92,7 +92,11 @@ class PosixFileSystem final : public FileSystem {
     check_io_result(utimensat(AT_FDCWD, path.c_str(), times, AT_SYMLINK_NOFOLLOW), "set the time of", path);
   }
 
-  void sync_directory(const Path& path) override { sync_paths({&path, 1}); }
+  void sync_directory(const Path& path) override {
+    // This process has changed no entry of a directory that it cannot write, and may be unable to open it.
+    if (faccessat(AT_FDCWD, path.c_str(), W_OK, AT_EACCESS) != 0 && (errno == EACCES || errno == EROFS)) return;
+    sync_paths({&path, 1});
+  }
 
   void sync_paths(std::span<const Path> paths) override {
     if (paths.size() <= kMaxSeparateSyncCount) {

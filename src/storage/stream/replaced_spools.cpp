@@ -9,7 +9,8 @@ constexpr uint64_t kMaxSpoolCount = 256;
 
 ReplacedSpools::ReplacedSpools(const SpoolFiles& current, uint64_t capacity)
     : overhead_size_(capacity / kMaxSpoolCount) {
-  for (const SpoolFiles& files : current.list_other_transfers()) {
+  for (const SpoolFiles& files : list_spools(current.get_file_system(), current.get_directory())) {
+    if (files.get_transfer_id() == current.get_transfer_id()) continue;
     ReplacedSpool& spool = spools_.emplace_back(ReplacedSpool{files});
     for (const LogPosition segment : files.list_segments()) {
       const auto status = files.get_file_system().get_status(files.get_segment_path(segment));

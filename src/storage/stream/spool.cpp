@@ -50,10 +50,10 @@ void Spool::recover() {
   sync(end);
 }
 
-LogPosition Spool::verify_frames(LogPosition position, const FrameVisitor& visit) const {
+LogPosition Spool::verify_frames(LogPosition position, const FrameVisitor& visit, Offset end) const {
   std::optional<SegmentCursor> cursor;
   Bytes frame;
-  while (true) {
+  while (position.log_offset < end) {
     const LogPosition segment = find_segment(position.log_offset).first;
     if (!cursor || cursor->get_begin() != segment) cursor = SegmentCursor::open(files_, segment, position);
     const std::optional<FrameHeader> header = cursor ? cursor->read_header() : std::nullopt;
@@ -63,6 +63,13 @@ LogPosition Spool::verify_frames(LogPosition position, const FrameVisitor& visit
     cursor->advance_past(*header);
     position = cursor->get_position();
   }
+  return position;
+}
+
+Range Spool::verify_segment(Offset offset) const {
+  const auto [begin, end] = find_segment(offset);
+  const auto ignore_frame = [](const FrameHeader&, ByteView) {};
+  return {begin.log_offset, verify_frames(begin, ignore_frame, end).log_offset};
 }
 
 // Durable, because a sender writes other frames at these offsets next, and the old ones must not reappear.

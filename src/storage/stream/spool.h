@@ -11,7 +11,8 @@ namespace treecast {
 /// A stream's log on disk, at the sender or a receiver: segment files of whole frames. The roster has the first
 /// segment to itself, and is never trimmed.
 ///
-/// Functions block and throw Error. One thread makes the changes; sync() and read() may run on others.
+/// Functions block and throw Error. One thread makes the changes; sync(), read() and verify_segment() may run on
+/// others.
 class Spool {
  public:
   /// `capacity` is the size that the owner keeps the spool within, and determines the size of the segments.
@@ -21,7 +22,9 @@ class Spool {
   void recover();
   using FrameVisitor = std::function<void(const FrameHeader& header, ByteView frame)>;
   /// Passes the frames from `position` on to `visit`, up to the first missing or invalid one, and returns its position.
-  LogPosition verify_frames(LogPosition position, const FrameVisitor& visit) const;
+  LogPosition verify_frames(LogPosition position, const FrameVisitor& visit, Offset end = kMaxOffset) const;
+  /// Returns the valid prefix of the segment that contains `offset`.
+  Range verify_segment(Offset offset) const;
 
   /// Starts a new segment if the frame at `position` needs one, which lets the previous one be trimmed.
   void prepare_segment(LogPosition position);

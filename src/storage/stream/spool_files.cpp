@@ -43,17 +43,6 @@ std::vector<LogPosition> SpoolFiles::list_segments() const {
   return segments;
 }
 
-std::vector<SpoolFiles> SpoolFiles::list_other_transfers() const {
-  std::vector<SpoolFiles> others;
-  for (const SegmentName& segment : list_segment_names(file_system_, directory_)) {
-    const bool is_listed = !others.empty() && others.back().transfer_id_ == segment.transfer_id;
-    if (segment.transfer_id != transfer_id_ && !is_listed) {
-      others.emplace_back(file_system_, directory_, segment.transfer_id);
-    }
-  }
-  return others;
-}
-
 void SpoolFiles::remove_all() const {
   const std::string prefix = format_file_name("");
   for (const Path& directory : {directory_ / kMarkDirectoryName, directory_}) {
@@ -93,6 +82,16 @@ Path SpoolFiles::get_damage_mark_path() const { return directory_ / kMarkDirecto
 
 std::string SpoolFiles::format_file_name(std::string_view suffix) const {
   return fmt::format("{:016x}.{}", transfer_id_, suffix);
+}
+
+std::vector<SpoolFiles> list_spools(FileSystem& file_system, const Path& directory) {
+  std::vector<SpoolFiles> spools;
+  for (const SegmentName& segment : list_segment_names(file_system, directory)) {
+    if (spools.empty() || spools.back().get_transfer_id() != segment.transfer_id) {
+      spools.emplace_back(file_system, directory, segment.transfer_id);
+    }
+  }
+  return spools;
 }
 
 Path get_spool_directory(const Path& data_directory, const std::string& name) {

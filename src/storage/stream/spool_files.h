@@ -27,8 +27,6 @@ class SpoolFiles {
   Path get_segment_path(LogPosition begin) const;
   /// The first position of each segment, in log order.
   std::vector<LogPosition> list_segments() const;
-  /// The other transfers that have segments in the same directory.
-  std::vector<SpoolFiles> list_other_transfers() const;
   void remove_all() const;
 
   /// A missing or damaged checkpoint is all zeros.
@@ -51,6 +49,9 @@ class SpoolFiles {
   Path directory_;
   TransferId transfer_id_;
 };
+
+/// The transfers that have segments in `directory`.
+std::vector<SpoolFiles> list_spools(FileSystem& file_system, const Path& directory);
 
 /// The directory of a receiver's spools for the stream `name`.
 Path get_spool_directory(const Path& data_directory, const std::string& name);

@@ -10,13 +10,14 @@
 namespace treecast {
 
 SpoolReader::SpoolReader(FileSystem& file_system, const Path& data_directory, const std::string& name,
-                         uint64_t content_offset, std::optional<TransferId> transfer_id)
+                         const SpoolReadOptions& options)
     : file_system_(file_system),
       data_directory_(data_directory),
       name_(name),
       spool_directory_(get_spool_directory(data_directory, name)),
-      offset_(content_offset) {
-  if (transfer_id) files_.emplace(file_system_, spool_directory_, *transfer_id);
+      offset_(options.offset),
+      marks_skipped_as_read_(options.marks_skipped_as_read) {
+  if (options.transfer_id) files_.emplace(file_system_, spool_directory_, *options.transfer_id);
 }
 
 SpoolReadResult SpoolReader::read() {
@@ -88,6 +89,9 @@ bool SpoolReader::seek_segment() {
   for (const LogPosition segment : files_->list_segments()) {
     if (segment.log_offset == 0 || segment < retained_begin) continue;
     if (segment.content_offset < offset_ || (!selected && segment.content_offset == offset_)) selected = segment;
+    if (marks_skipped_as_read_ && segment > retained_begin && segment.content_offset <= offset_) {
+      create_mark(files_->get_read_mark_path(segment.log_offset));
+    }
   }
   if (selected) cursor_ = SegmentCursor::open(*files_, *selected, *selected);
   return cursor_.has_value();
@@ -114,7 +118,7 @@ SpoolReadResult SpoolReader::get_end_result() const {
 
 void SpoolReader::mark_segment_read() const {
   const LogPosition end = cursor_->get_position();
-  const bool was_skipped = end.content_offset < offset_;
+  const bool was_skipped = end.content_offset < offset_ && !marks_skipped_as_read_;
   if (!was_skipped && !cursor_->is_unlinked(*files_)) create_mark(files_->get_read_mark_path(end.log_offset));
 }
 

@@ -22,13 +22,18 @@ struct SpoolReadResult {
   std::optional<EjectionReason> ejection_reason;  ///< Set with kEjected.
 };
 
+struct SpoolReadOptions {
+  uint64_t offset = 0;  ///< The content offset of the first byte.
+  /// May name a replaced transfer. By default, the one that is current at the first read() after the stream began.
+  std::optional<TransferId> transfer_id;
+  bool marks_skipped_as_read = false;  ///< The bytes below `offset` count as read.
+};
+
 /// Reads a stream from a receiver's data directory, in any process. Readers are independent of each other.
 class SpoolReader {
  public:
-  /// Reads the transfer that is current at the first read() after the stream began, or else `transfer_id`, which may
-  /// be a replaced one.
-  SpoolReader(FileSystem& file_system, const Path& data_directory, const std::string& name, uint64_t content_offset,
-              std::optional<TransferId> transfer_id = std::nullopt);
+  SpoolReader(FileSystem& file_system, const Path& data_directory, const std::string& name,
+              const SpoolReadOptions& options);
 
   /// Returns the next verified bytes, at most one frame's, and never waits for more. Bytes count as read, which lets
   /// the receiver trim them, at the call after the one that returned them. Throws Error on an I/O error.
@@ -39,8 +44,10 @@ class SpoolReader {
   /// ejection or a cancellation does not, so also call read() periodically.
   const Path& get_watch_directory() const { return spool_directory_; }
 
- private:
+  /// The receiver's current transfer of this stream, which need not be the one that is read.
   std::optional<StoredTransfer> load_current_transfer() const;
+
+ private:
   /// Returns kData or kEnded, or nullopt if the next frame is not readable.
   std::optional<SpoolReadResult> read_frames();
   /// Returns kReplaced or kEjected, or nullopt if the transfer continues.
@@ -56,6 +63,7 @@ class SpoolReader {
   std::string name_;
   Path spool_directory_;
   uint64_t offset_;
+  bool marks_skipped_as_read_;
   std::optional<SpoolFiles> files_;
   std::optional<SegmentCursor> cursor_;
   Bytes frame_;

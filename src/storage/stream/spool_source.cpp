@@ -14,7 +14,8 @@ namespace {
 /// Input after an idle period is committed at once; continuous input at most this often, unless it fills a frame.
 /// Each frame costs every receiver a signature check. See journal/stream-spool.md.
 constexpr Duration kMinCommitInterval = 10ms;
-constexpr Duration kMinTrimInterval = 1s;
+/// Receivers trim only up to the durable release point, so their spools must hold at least this much of the stream.
+constexpr Duration kMinTrimInterval = 200ms;
 /// In frames: the input that collects during one slow sync.
 constexpr uint64_t kMaxPendingFrameCount = 8;
 /// At least ten minutes of commits for get_content_offset().

@@ -32,7 +32,21 @@ StoredLog StreamSink::open() {
     log.trimmed_content_size = begin.content_offset;
     log.stored.erase(log.trimmed);
   }
+  const std::lock_guard lock(verification_mutex_);
+  unverified_ = {{spool_.get_trimmed().end, begin.log_offset}};
   return log;
+}
+
+RangeSet StreamSink::read(Offset offset, MutableByteView output) {
+  const Range requested{offset, offset + output.size()};
+  std::unique_lock lock(verification_mutex_);
+  for (Range range; !(range = unverified_.find_first_overlap(requested)).empty();) {
+    const Range verified = spool_.verify_segment(range.begin);
+    if (!verified.contains(range.begin)) return {requested};
+    unverified_.erase(verified);
+  }
+  lock.unlock();
+  return spool_.read(offset, output);
 }
 
 // Older segments are reported as trimmed: they are neither re-verified nor served, but stay on disk for the readers,

@@ -18,7 +18,7 @@ class StreamSink final : public FrameSink {
   void sync(Offset end, uint64_t content_size) override { spool_.sync({end, content_size}); }
   /// The synced trailer frame is the stream's end.
   void publish() override {}
-  RangeSet read(Offset offset, MutableByteView output) override { return spool_.read(offset, output); }
+  RangeSet read(Offset offset, MutableByteView output) override;
   bool has_damage_mark() override;
 
  private:
@@ -31,6 +31,8 @@ class StreamSink final : public FrameSink {
   const uint64_t capacity_;
   Spool spool_;
   Offset verification_begin_ = 0;
+  std::mutex verification_mutex_;
+  RangeSet unverified_;  ///< Retained bytes that the pipeline does not re-verify, and that read() has not verified yet.
   std::optional<ReplacedSpools> replaced_spools_;
 };
 

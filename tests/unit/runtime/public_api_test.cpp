@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <unistd.h>
 
 #include <fstream>
 #include <future>
@@ -170,6 +171,36 @@ TEST_F(PublicApiTest, KilledHookRunsAgainAfterRestart) {
   }
   const RunningReceiver receiver(receiver_options);
   EXPECT_TRUE(has_log("v1\nv1\n"));
+}
+
+TEST_F(PublicApiTest, StreamReaderGetsEachWriteBeforeTheEnd) {
+  std::array<int, 2> descriptors{};
+  ASSERT_EQ(pipe(descriptors.data()), 0);
+  const Descriptor read_end(descriptors[0], "pipe");
+  std::optional<Descriptor> write_end(std::in_place, descriptors[1], "pipe");
+  const RunningReceiver receiver(receiver_options);
+  Sender sender(sender_options);
+  auto report = std::async(std::launch::async, [&] { return sender.send_stream({"updates", read_end.get()}); });
+  StreamReader reader(query.data_directory, "updates");
+  // read() has no timeout, so it is called only once the receiver holds the bytes.
+  const auto has_unread_bytes = [&] {
+    const ReceiverStatus status = get_receiver_status(query.data_directory);
+    return !status.transfers.empty() && status.transfers.front().durable_offset > reader.get_offset();
+  };
+
+  for (const std::string_view line : {"first\n", "second\n"}) {
+    ASSERT_EQ(write(write_end->get(), line.data(), line.size()), line.size());
+    ASSERT_TRUE(wait_until(has_unread_bytes));
+    EXPECT_EQ(as_text(reader.read()), line);
+  }
+  write_end.reset();
+  ASSERT_EQ(report.get().result, SendResult::kDelivered);
+  EXPECT_TRUE(reader.read().empty());
+
+  const std::vector<StoredStream> streams = list_stored_streams(query.data_directory, "updates");
+  ASSERT_THAT(streams, testing::ElementsAre(testing::FieldsAre(testing::_, 0, 13, true)));
+  EXPECT_EQ(as_text(StreamReader(query.data_directory, "updates", 6, {streams[0].transfer_id}).read()), "second\n");
+  EXPECT_THROW(StreamReader(query.data_directory, "updates", 0, {"unknown"}), UsageError);
 }
 
 TEST_F(PublicApiTest, DataDirectoryIsLocked) {

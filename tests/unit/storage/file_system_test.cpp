@@ -117,6 +117,15 @@ TEST(MemoryFileSystemTest, CrashKeepsDropsOrTearsAnUnsyncedWrite) {
   EXPECT_EQ(outcomes, (std::set<std::string>{"aa", "ab", "ba", "bb"}));
 }
 
+TEST(MemoryFileSystemTest, CreateDirectoriesRepeatsAFailedSync) {
+  MemoryFileSystem disk;
+  disk.set_fault_injector([](FileOperation operation, const Path&) { return operation == FileOperation::kSync; });
+  EXPECT_THROW(create_directories(disk, "/a/b"), Error);
+  disk.set_fault_injector(nullptr);
+  create_directories(disk, "/a/b");
+  EXPECT_TRUE(disk.copy_durable_state().get_status("/a/b"));
+}
+
 TEST(MemoryFileSystemTest, RetryingAFailedSyncSavesNothing) {
   MemoryFileSystem disk;
   replace_file(disk, "/file", Bytes{1});

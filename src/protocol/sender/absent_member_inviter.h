@@ -1,0 +1,40 @@
+#pragma once
+
+#include "protocol/sender/sender_status.h"
+#include "protocol/timing.h"
+#include "protocol/transfer_context.h"
+
+namespace treecast {
+
+/// Sends offers directly to the members that no recent report has named, in turn. A member without the roster knows no
+/// backup parents, so it depends on offers if its supplier and its planned parents fail together.
+class AbsentMemberInviter {
+ public:
+  AbsentMemberInviter(const TransferContext& context, const std::vector<MemberRecord>& members, TimePoint now)
+      : context_(context), members_(members), round_time_(now + kMinSilence) {}
+
+  /// Sends at most one offer, so the caller's interval bounds the rate of replies.
+  void offer_to_next_member(TimePoint now) {
+    if (now < round_time_) return;
+    while (next_member_ < members_.size()) {
+      const MemberIndex member = next_member_++;
+      const MemberRecord& record = members_[member];
+      if (record.is_ejected() || record.last_seen_time > now - kMinSilence) continue;
+      context_.send_offer(member);
+      return;
+    }
+    next_member_ = 0;
+    round_time_ = now + kRoundInterval;
+  }
+
+ private:
+  static constexpr Duration kMinSilence = 1s;
+  static constexpr Duration kRoundInterval = 250ms;
+
+  const TransferContext& context_;
+  const std::vector<MemberRecord>& members_;
+  MemberIndex next_member_ = 0;
+  TimePoint round_time_;
+};
+
+}  // namespace treecast

@@ -1,0 +1,275 @@
+#include "sender_fixture.h"
+#include "storage/stream/spool_reader.h"
+#include "storage/stream/stream_sink.h"
+
+namespace treecast::sender_test {
+namespace {
+
+class StreamSpoolTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kSmallSpoolSize = 8000;
+
+  StreamSpoolTest() { start_transfer(); }
+  void start_transfer() {
+    receiver_.reset();
+    if (sender_) sender_->store.record_outcome(TransferOutcome::kCancelled);
+    source_ = &sender_.emplace(sender_file_system_, TransferKind::kStream).open_stream();
+  }
+  void restart_receiver(uint64_t spool_size = 50'000) { receiver_.emplace(file_system_, *sender_, spool_size); }
+  /// Sends more content, and releases it.
+  void send_content(size_t size) {
+    sender_->feed(ByteView(content_).subspan(source_->get_spooled_offset(), size));
+    receiver_->replica->release(source_->get_status().produced_end);
+    receiver_->fetch_missing();
+  }
+  void end_stream() {
+    source_->finish();
+    sender_->run_until_idle();
+    receiver_->fetch_missing();
+  }
+  SpoolReader create_reader(uint64_t offset = 0, std::optional<TransferId> transfer_id = std::nullopt) {
+    return {file_system_, "/data", "genome", {offset, transfer_id}};
+  }
+  /// Reads and checks all available bytes.
+  SpoolReadState drain_reader(SpoolReader& reader) {
+    while (true) {
+      const uint64_t offset = reader.get_offset();
+      const SpoolReadResult result = reader.read();
+      if (result.state != SpoolReadState::kData) return result.state;
+      EXPECT_EQ(as_text(result.data), as_text(content_).substr(offset, reader.get_offset() - offset));
+    }
+  }
+  SpoolFiles get_files() { return {file_system_, get_spool_directory("/data", "genome"), sender_->identity.id}; }
+  Path get_segment_path(size_t index) { return get_files().get_segment_path(get_files().list_segments().at(index)); }
+  const ReplicaStatus& get_status() const { return receiver_->replica->get_status(); }
+
+  MemoryFileSystem sender_file_system_;
+  MemoryFileSystem file_system_;
+  Bytes content_ = generate_bytes(30'000, 1);
+  std::optional<SenderProcess> sender_;
+  StreamSource* source_ = nullptr;
+  std::optional<ReceiverProcess> receiver_;
+  SpoolReader reader_ = create_reader();
+};
+
+TEST_F(StreamSpoolTest, ReaderSeesTheBeginningTheDataAndTheEnd) {
+  EXPECT_EQ(drain_reader(reader_), SpoolReadState::kNotBegun);
+  EXPECT_FALSE(file_system_.get_status("/data"));
+  restart_receiver();
+  EXPECT_EQ(drain_reader(reader_), SpoolReadState::kNoData);
+  send_content(1);
+  EXPECT_EQ(drain_reader(reader_), SpoolReadState::kNoData);
+  EXPECT_EQ(reader_.get_offset(), 1u);
+  send_content(19'999);
+  end_stream();
+  EXPECT_EQ(drain_reader(reader_), SpoolReadState::kEnded);
+  EXPECT_EQ(get_status().published_digest, source_->get_status().final_digest);
+  for (const uint64_t offset : {0, 1, 777, 15'001, 20'000}) {
+    SpoolReader reader = create_reader(offset);
+    EXPECT_EQ(drain_reader(reader), SpoolReadState::kEnded);
+    EXPECT_EQ(reader.get_offset(), 20'000u);
+  }
+  EXPECT_THROW(create_reader(20'001).read(), Error);
+}
+
+TEST_F(StreamSpoolTest, EmptyStreamEnds) {
+  restart_receiver();
+  end_stream();
+  EXPECT_EQ(reader_.read().state, SpoolReadState::kEnded);
+}
+
+TEST_F(StreamSpoolTest, UnreadDataFillsTheSpoolUntilItIsRead) {
+  restart_receiver(kSmallSpoolSize);
+  send_content(100);
+  SpoolReader late_reader = create_reader(5000);
+  drain_reader(late_reader);
+  send_content(9900);
+  drain_reader(late_reader);
+  receiver_->run_until_idle();
+  EXPECT_TRUE(get_status().is_spool_full);
+
+  EXPECT_EQ(drain_reader(reader_), SpoolReadState::kNoData);
+  receiver_->run_until_idle();
+  EXPECT_FALSE(get_status().is_spool_full);
+  EXPECT_EQ(get_status().durable_content_size, 10'000u);
+}
+
+TEST_F(StreamSpoolTest, ResumedReaderMarksSkippedSegmentsAsRead) {
+  restart_receiver(kSmallSpoolSize);
+  send_content(30'000);
+  ASSERT_TRUE(get_status().is_spool_full);
+  SpoolReader reader(file_system_, "/data", "genome", {.offset = 25'000, .marks_skipped_as_read = true});
+  for (int round = 0; round < 10; ++round) {
+    drain_reader(reader);
+    receiver_->run_until_idle();
+  }
+  EXPECT_EQ(reader.get_offset(), 30'000u);
+}
+
+TEST_F(StreamSpoolTest, UnreleasedDataIsNotTrimmed) {
+  restart_receiver(kSmallSpoolSize);
+  sender_->feed(ByteView(content_).first(10'000));
+  receiver_->fetch_missing();
+  drain_reader(reader_);
+  receiver_->run_until_idle();
+  EXPECT_FALSE(get_status().is_spool_full);
+  EXPECT_LT(get_status().durable_content_size, kSmallSpoolSize);
+  EXPECT_EQ(create_reader().read().state, SpoolReadState::kData);
+}
+
+TEST_F(StreamSpoolTest, StoppedReaderDelaysNobodyAndGetsAnErrorInsteadOfAGap) {
+  restart_receiver(kSmallSpoolSize);
+  send_content(3000);
+  drain_reader(reader_);
+  send_content(3000);
+  SpoolReader stopped_reader = create_reader();
+  EXPECT_EQ(stopped_reader.read().state, SpoolReadState::kData);  // Nothing is trimmed while there is room.
+  for (int round = 0; round < 8; ++round) {
+    drain_reader(reader_);
+    send_content(3000);
+    EXPECT_LE(get_files().list_segments().size(), 9u);
+  }
+  EXPECT_EQ(drain_reader(stopped_reader), SpoolReadState::kTrimmed);
+  file_system_.crash(1);
+  restart_receiver(kSmallSpoolSize);
+  EXPECT_EQ(get_status().durable_content_size, 30'000u);
+  EXPECT_EQ(create_reader().read().state, SpoolReadState::kTrimmed);
+}
+
+TEST_F(StreamSpoolTest, EjectionIsReportedAfterTheStoredDataAndEndsWithReadmission) {
+  restart_receiver();
+  send_content(1000);
+  const auto save_notice = [&](uint64_t sequence_number, std::optional<EjectionReason> reason) {
+    receiver_->replica->save_notice(
+        Signed<Notice>::create({sender_->identity.id, 0, sequence_number, reason}, get_signer()));
+    receiver_->run_until_idle();
+  };
+  save_notice(1, EjectionReason::kUnreachable);
+  EXPECT_EQ(drain_reader(reader_), SpoolReadState::kEjected);
+  EXPECT_EQ(reader_.get_offset(), 1000u);
+  EXPECT_EQ(reader_.read().ejection_reason, EjectionReason::kUnreachable);
+  save_notice(2, std::nullopt);
+  EXPECT_EQ(drain_reader(reader_), SpoolReadState::kNoData);
+}
+
+TEST_F(StreamSpoolTest, ReplacedTransferKeepsItsUnreadDataUntilItIsRead) {
+  restart_receiver(kSmallSpoolSize);
+  EXPECT_EQ(drain_reader(reader_), SpoolReadState::kNoData);
+  send_content(3000);
+  const SpoolFiles old_files = get_files();
+  Bytes other_content = generate_bytes(content_.size(), 2);
+
+  content_.swap(other_content);
+  start_transfer();
+  restart_receiver(kSmallSpoolSize);
+  SpoolReader new_reader = create_reader();
+  const auto cycle_spool = [&] {
+    for (int round = 0; round < 10; ++round) {
+      send_content(1000);
+      drain_reader(new_reader);
+    }
+    EXPECT_EQ(new_reader.get_offset(), source_->get_spooled_offset());
+  };
+  cycle_spool();
+
+  content_.swap(other_content);
+  EXPECT_EQ(create_reader(0, old_files.get_transfer_id()).read().state, SpoolReadState::kData);
+  EXPECT_EQ(drain_reader(reader_), SpoolReadState::kReplaced);
+  EXPECT_EQ(reader_.get_offset(), 3000u);
+  content_.swap(other_content);
+  cycle_spool();
+  EXPECT_TRUE(old_files.list_segments().empty());
+}
+
+TEST_F(StreamSpoolTest, ReaderWithholdsDamagedBytesAndHasThemRepaired) {
+  restart_receiver();
+  send_content(30'000);
+  file_system_.corrupt_byte(get_segment_path(2), 300);
+  file_system_.remove(get_segment_path(4));
+  EXPECT_EQ(drain_reader(reader_), SpoolReadState::kDamaged);
+  receiver_->store.check_damage_marks();
+  receiver_->run_until_idle();
+  EXPECT_LE(get_status().durable_content_size, reader_.get_offset());
+  end_stream();
+  EXPECT_EQ(drain_reader(reader_), SpoolReadState::kEnded);
+  EXPECT_EQ(reader_.get_offset(), 30'000u);
+}
+
+TEST_F(StreamSpoolTest, RestartRefetchesDamagedTruncatedAndMissingSegments) {
+  restart_receiver();
+  send_content(30'000);
+  file_system_.corrupt_byte(get_segment_path(0), 30);
+  file_system_.corrupt_byte(get_segment_path(2), 300);
+  file_system_.open_file(get_segment_path(6), OpenMode::kWrite)->resize(100);
+  for (const size_t index : {4, 1}) file_system_.remove(get_segment_path(index));
+  restart_receiver();
+  EXPECT_EQ(get_status().durable_content_size, 0u);
+  end_stream();
+  EXPECT_EQ(get_status().durable_content_size, 30'000u);
+  EXPECT_EQ(drain_reader(reader_), SpoolReadState::kEnded);
+  EXPECT_EQ(reader_.get_offset(), 30'000u);
+}
+
+TEST_F(StreamSpoolTest, CrashesAndIoErrorsLoseNoDurableByteAndBlockNoTrim) {
+  sender_->feed(content_);
+  for (uint64_t seed = 0; seed < 30; ++seed) {
+    std::mt19937_64 random(seed);
+    receiver_.reset();
+    file_system_ = MemoryFileSystem();
+    uint64_t durable_size = 0;
+    uint64_t read_offset = 0;
+    for (int round = 0; read_offset < content_.size(); ++round) {
+      ASSERT_LT(round, 200) << seed;
+      restart_receiver(kSmallSpoolSize);
+      ASSERT_GE(get_status().durable_content_size, durable_size) << seed;
+      file_system_.set_fault_injector([&](FileOperation, const Path&) { return random() % 60 == 0; });
+      send_content(0);
+      file_system_.set_fault_injector({});
+      durable_size = get_status().durable_content_size;
+      SpoolReader reader = create_reader(read_offset);
+      ASSERT_EQ(drain_reader(reader), SpoolReadState::kNoData) << seed;
+      read_offset = reader.get_offset();
+      if (random() % 2 == 0) file_system_.crash(random());
+    }
+  }
+}
+
+TEST_F(StreamSpoolTest, RestartReverifiesOnlyTheLatestReleasedSegments) {
+  restart_receiver(36'000);
+  send_content(28'000);
+  // A smaller capacity gives more segments; the sink is bypassed so that none is trimmed.
+  Spool spool(get_files(), sender_->identity.roster_end, Verifier({get_signer().get_public_key()}), 8);
+  spool.recover();
+  sender_->feed(ByteView(content_).subspan(28'000));
+  for (const FrameHeader& header : verify_log(sender_->read_log(), sender_->identity.id)) {
+    if (header.log_offset < spool.get_end()) continue;
+    spool.raise_release_offset(header.log_offset);
+    const Bytes frame = sender_->read({header.log_offset, header.get_log_end()});
+    spool.write(get_begin_position(header), std::array{ByteView(frame)});
+    spool.sync(get_end_position(header));
+  }
+  restart_receiver();
+  EXPECT_GT(get_status().retained_begin, sender_->identity.roster_end);
+  EXPECT_EQ(get_status().durable_content_size, 30'000u);
+  drain_reader(reader_);
+  EXPECT_EQ(reader_.get_offset(), 30'000u);
+}
+
+TEST_F(StreamSpoolTest, OffsetsPass32Bits) {
+  restart_receiver();
+  send_content(0);
+  LogPosition position{(uint64_t{1} << 32) - 50, (uint64_t{1} << 32) - 100};
+  SpoolReader reader = create_reader(position.content_offset);
+  get_files().save_checkpoint({position, position, position.log_offset});
+  restart_receiver();
+  const Offset begin = position.log_offset;
+  const Bytes frame =
+      FrameBuilder{sender_->identity.id, get_signer()}.build_frames(FrameKind::kContent, content_, position);
+  receiver_->replica->write({begin, position.log_offset}, frame);
+  receiver_->run_until_idle();
+  EXPECT_EQ(get_status().durable_content_size, position.content_offset);
+  EXPECT_EQ(as_text(reader.read().data), as_text(content_));
+}
+
+}  // namespace
+}  // namespace treecast::sender_test
