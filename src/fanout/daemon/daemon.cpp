@@ -10,7 +10,6 @@ namespace {
 
 constexpr uint32_t kReceiveBufferSize = 256 * kMiB;
 constexpr uint32_t kSendBufferSize = 32 * kMiB;
-/// Under load, several reads share one wake-up of each sending thread.
 constexpr Duration kExpiryInterval = 1s;
 constexpr Duration kCreditCheckInterval = 250us;
 

@@ -99,8 +99,10 @@ uint64_t ChildBinding::send_bytes(LogReader& reader, Range offsets, TimePoint no
   const Announcement& announcement = context_->get_announcement();
   const Rate rate = get_rate();
   const uint32_t payload_size = get_payload_size();
-  const uint64_t size =
-      std::min(offsets.size(), Pacer::compute_batch_size(rate * layout.get_stripe_count(), payload_size));
+  // Batches from all of a child's parents can coincide on its link, so on a slow link they are smaller than a run.
+  const Rate link_rate = rate * layout.get_stripe_count();
+  const Rate batch_rate = std::clamp(Rate::from_mbit(10), link_rate * 0.15, link_rate);
+  const uint64_t size = std::min(offsets.size(), Pacer::compute_batch_size(batch_rate, payload_size));
   const DataHeader header{.path_tag = get_path_tag(request_.child_token),
                           .transfer_tag = static_cast<uint32_t>(announcement.transfer.id),
                           .timestamp = timestamps_.allocate(now, (size + payload_size - 1) / payload_size),
