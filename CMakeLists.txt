@@ -2,6 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 project(treecast VERSION 0.1.0 LANGUAGES CXX)
 
 option(TREECAST_BUILD_TESTS "Build the unit tests and the simulator" ${PROJECT_IS_TOP_LEVEL})
+option(TREECAST_BUILD_FUZZERS "Build the libFuzzer targets; needs clang" OFF)
 set(TREECAST_SANITIZE "" CACHE STRING "Value for -fsanitize=, such as address,undefined")
 
 set(CMAKE_CXX_STANDARD 20)
@@ -12,6 +13,10 @@ add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers)
 if(TREECAST_SANITIZE)
   add_compile_options(-fsanitize=${TREECAST_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${TREECAST_SANITIZE})
+endif()
+if(TREECAST_BUILD_FUZZERS)
+  add_compile_options(-fsanitize=fuzzer-no-link)
+  add_subdirectory(fuzz)
 endif()
 
 find_package(fmt REQUIRED)

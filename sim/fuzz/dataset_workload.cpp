@@ -94,8 +94,8 @@ SenderTransfer<SenderSource> DatasetWorkload::open_transfer(SenderStore& state, 
 
 void DatasetWorkload::run_applications() {
   if (get_version_index() == 0 && context_.cluster.get_time() >= context_.options.abandonment_time) {
-    is_first_version_abandoned_ = true;
-    get_sender_machine().get_node().kill();
+    is_first_version_abandoned_ = !context_.options.cancels_abandoned_version || cancel_send();
+    if (!context_.options.cancels_abandoned_version) get_sender_machine().get_node().kill();
   }
   // A job starts on a random receiver. Damage to a published copy stays visible until the receiver has re-verified it.
   Machine& machine = context_.receivers[context_.random.draw_integer(0, context_.receivers.size() - 1)];

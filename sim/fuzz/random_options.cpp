@@ -54,6 +54,14 @@ void draw_workloads(Random& random, Duration duration, WorldOptions& options) {
   options.stream_spool_size = random.draw_element({2 * options.stream_buffer_size, 16 * kMiB});
 }
 
+void draw_operator_options(Random& random, WorldOptions& options) {
+  options.cancels_abandoned_version = random.draw_boolean(0.6);
+  if (!random.draw_boolean(0.25)) return;
+  options.announcement.min_rate = options.stream_rate * random.draw_element({0.1, 0.5});
+  options.announcement.rate_window_ms = random.draw_element({3000, 10'000});
+  options.policy.ejects_buffer_laggards = false;
+}
+
 }  // namespace
 
 WorldOptions draw_world_options(Random& random, Duration duration) {
@@ -71,6 +79,9 @@ WorldOptions draw_world_options(Random& random, Duration duration) {
   const uint32_t receiver_count = options.cluster.receiver_count;
   options.policy.max_ejected_count =
       random.draw_element({0U, receiver_count / 2, receiver_count - 1, receiver_count - 1});
+  // A separate generator keeps a seed's faults independent of these draws.
+  Random operator_random(options.cluster.seed + 1);
+  draw_operator_options(operator_random, options);
   return options;
 }
 
@@ -81,13 +92,14 @@ std::string describe_options(const WorldOptions& options) {
   return fmt::format(
       "{} receivers, {} sites, {} stripes, max children {}, {}, {} unicast racks; links {}, queue {}, loss {}, MTU {}; "
       "packet {}, run {}, max rate {}, eject after {}, max ejected {}; {} versions of {}; stream {}, buffer {}, spool "
-      "{}",
+      "{}; min rate {} over {} ms",
       cluster.receiver_count, cluster.site_count, cluster.plan.stripe_count, cluster.plan.max_children,
       kDataPathNames.at(static_cast<size_t>(cluster.data_path)), cluster.unicast_rack_count, format_rate(link.rate),
       link.queue_size, link.loss, link.mtu, options.announcement.max_packet_size, options.announcement.run_size,
       format_rate(options.announcement.max_rate), format_duration(options.policy.eject_after),
       options.policy.max_ejected_count, options.version_count, options.dataset_size, options.stream_size,
-      options.stream_buffer_size, options.stream_spool_size);
+      options.stream_buffer_size, options.stream_spool_size, format_rate(options.announcement.min_rate),
+      options.announcement.rate_window_ms);
 }
 
 }  // namespace treecast::sim

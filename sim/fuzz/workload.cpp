@@ -50,6 +50,7 @@ class Workload::SenderProcess final : public Process {
   SenderTransfer<SenderSource> transfer;
   SenderSession session;
   TransferChecker& checker;
+  bool is_cancelled = false;
 
  private:
   Announcement create_announcement(const Node& node) {
@@ -93,6 +94,16 @@ const SenderSession* Workload::get_session() const {
   return process ? &process->session : nullptr;
 }
 
+bool Workload::cancel_send() {
+  Node& node = sender_.get_node();
+  auto* process = node.get_process<SenderProcess>();
+  if (!process || node.is_paused() || process->session.get_verdict()) return false;
+  node.write_log(LogLevel::kInfo, "cancelled");
+  process->session.cancel(node.get_local_time());
+  process->is_cancelled = true;
+  return true;
+}
+
 void Workload::start_sender() {
   if (!sender_.start_process<SenderProcess>(*this)) retry_time_ = context_.cluster.get_time() + kRetryDelay;
 }
@@ -101,10 +112,14 @@ void Workload::finish_sender(SenderProcess& process) {
   Node& node = sender_.get_node();
   const Verdict& verdict = *process.session.get_verdict();
   try {
-    if (!verdict.is_delivered) throw Error(verdict.failure);
-    deliveries_.push_back(process.session.get_members());
-    process.state.record_outcome(TransferOutcome::kDelivered);
-    node.write_log(LogLevel::kInfo, "delivered");
+    if (process.is_cancelled) {
+      process.state.record_outcome(TransferOutcome::kCancelled);
+    } else {
+      if (!verdict.is_delivered) throw Error(verdict.failure);
+      deliveries_.push_back(process.session.get_members());
+      process.state.record_outcome(TransferOutcome::kDelivered);
+      node.write_log(LogLevel::kInfo, "delivered");
+    }
   } catch (const Error& error) {
     node.write_log(LogLevel::kWarning, failures_.emplace_back(error.what()));
   }

@@ -45,6 +45,9 @@ class Workload : public DiskReader {
   virtual TimePoint poll_source(SenderSource& /*source*/, TimePoint /*now*/) { return kInfiniteFuture; }
   virtual void run_applications() = 0;
 
+  /// Returns false if the sender is not running or has a verdict.
+  bool cancel_send();
+
   std::string describe_sender() const;
   /// Returns nullopt if the receiver is down or has no transfer of this workload.
   std::optional<TransferSnapshot> find_snapshot(MemberIndex member) const;

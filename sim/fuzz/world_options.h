@@ -18,6 +18,7 @@ struct WorldOptions {
   uint64_t dataset_size = 100'000;
   /// If the first version is not delivered by then, its sender is killed and the second version is sent.
   TimePoint abandonment_time = kInfiniteFuture;
+  bool cancels_abandoned_version = false;  ///< Cancels that version instead of killing its sender.
 
   uint64_t stream_size = 0;  ///< 0 for no stream.
   Rate stream_rate = Rate::from_mbit(0.25);

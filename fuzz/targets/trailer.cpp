@@ -1,0 +1,10 @@
+#include "storage/log/trailer.h"
+#include "../harness.h"
+
+namespace treecast::fuzz {
+
+std::vector<Bytes> generate_seeds() { return {encode(Trailer{.file_digests = std::vector<Digest>(2)})}; }
+
+void check_input(ByteView input) { check_round_trip<Trailer>(input); }
+
+}  // namespace treecast::fuzz

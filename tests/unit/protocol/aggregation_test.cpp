@@ -1,0 +1,56 @@
+#include <gmock/gmock.h>
+#include <rapidcheck/gtest.h>
+
+#include "generators.h"
+#include "protocol/head/aggregation.h"
+
+namespace treecast {
+namespace {
+
+RC_GTEST_PROP(AggregationTest, CompactionAndSplittingNameEachMemberOnceAndOverstateNothing, ()) {
+  std::vector<Claim> originals(generate_integer(1, 600));
+  Summary summary;
+  for (uint64_t member = 0; member < originals.size(); ++member) {
+    originals[member] = {{{member, member + 1}}, generate_integer(0, 10'000), generate_integer(0, 4)};
+    if (const uint8_t digest = generate_integer(0, 3); digest > 0) originals[member].published_digest = Digest{digest};
+    merge_summary(summary, {.claims = {originals[member]}});
+    if (member % 50 == 49) compact_summary(summary, generate_integer(0, 5000));
+  }
+  const size_t capacity = generate_integer(100, 1000);
+  constexpr size_t kListHeaderSize = 8;
+  RangeSet named_members;
+  for (const Summary& part : split_summary(summary, capacity)) {
+    RC_ASSERT(encode(part).size() <= capacity + kListHeaderSize);
+    for (const Claim& claim : part.claims) {
+      for (const Range range : claim.members.get_ranges()) {
+        RC_ASSERT(named_members.insert(range) == range.size());
+        for (const Claim& original : std::span(originals).subspan(range.begin, range.size())) {
+          RC_ASSERT(claim.durable_end <= original.durable_end);
+          RC_ASSERT(claim.epoch <= original.epoch);
+          RC_ASSERT(claim.published_digest == original.published_digest);
+        }
+      }
+    }
+  }
+  RC_ASSERT(named_members.count_values() == originals.size());
+}
+
+RC_GTEST_PROP(AggregationTest, RateBucketsKeepTheMemberCountAndTheLowestRate, ()) {
+  const uint32_t member_count = generate_integer(1, 200);
+  Summary summary;
+  Rate lowest_rate = kUnlimitedRate;
+  for (MemberIndex member = 0; member < member_count; ++member) {
+    const Rate rate = Rate::from_mbit(generate_integer(1, 1000));
+    lowest_rate = std::min(lowest_rate, rate);
+    merge_summary(summary, {SubtreeStatistics{.rates = {{rate, 1, member}}}});
+  }
+  compact_summary(summary, 0);
+  uint32_t total_count = 0;
+  for (const RateBucket& bucket : summary.statistics->rates) total_count += bucket.member_count;
+  RC_ASSERT(total_count == member_count);
+  RC_ASSERT(summary.statistics->rates.front().rate == lowest_rate);
+  RC_ASSERT(encode(summary).size() < 200U);
+}
+
+}  // namespace
+}  // namespace treecast

@@ -1,0 +1,62 @@
+#include <gmock/gmock.h>
+#include <rapidcheck/gtest.h>
+
+#include "generators.h"
+#include "protocol/sender/claim_ledger.h"
+
+namespace treecast {
+namespace {
+
+struct ClaimLedgerTest : testing::Test {
+  static constexpr Digest kDigest{1};
+
+  void apply_registration(Registration registration) {
+    ledger.apply_summary({.registrations = {registration}}, kDigest, {});
+  }
+  void apply_claim(const Claim& claim) { ledger.apply_summary({.claims = {claim}}, kDigest, {}); }
+
+  std::vector<MemberRecord> members{3};
+  std::vector<MemberEvent> events;
+  ClaimLedger ledger{members, events};
+};
+
+TEST_F(ClaimLedgerTest, ClaimCountsOnlyForRegisteredMembersThatItNames) {
+  for (const MemberIndex member : {0, 1, 99}) apply_registration({member, 7});
+  apply_claim({{{1, kMaxOffset}}, 500});
+  apply_claim({{{1, 2}}, 400});
+  EXPECT_EQ(members[0].confirmed_end, 0U);
+  EXPECT_EQ(members[1].confirmed_end, 500U);
+  EXPECT_EQ(members[2].confirmed_end, 0U);
+  EXPECT_EQ(ledger.get_joined_count(), 2U);
+}
+
+TEST_F(ClaimLedgerTest, PublicationNeedsTheFinalDigestAndEndsWithTheIncarnation) {
+  apply_registration({0, 7});
+  ledger.apply_summary({.claims = {{{{0, 1}}, 500}}}, std::nullopt, {});
+  apply_claim({{{0, 1}}, 500, 0, Digest{2}});
+  EXPECT_FALSE(members[0].published_time);
+  apply_claim({{{0, 1}}, 500, 0, kDigest});
+  apply_registration({0, 7});
+  EXPECT_TRUE(members[0].published_time);
+  apply_registration({0, 8});
+  EXPECT_FALSE(members[0].published_time);
+}
+
+RC_GTEST_FIXTURE_PROP(ClaimLedgerTest, ReplaysNeverRestoreAnEarlierIncarnationsClaim, ()) {
+  std::vector<Claim> claims;
+  for (uint32_t incarnation = 0; incarnation < 6; ++incarnation) {
+    apply_registration({0, incarnation});
+    const Offset durable_end = generate_integer(0, 1000);
+    claims.push_back({{{0, 1}}, durable_end, ledger.get_epoch()});
+    apply_claim(claims.back());
+    RC_ASSERT(members[0].confirmed_end == durable_end);
+    for (int count = 0; count < 8; ++count) {
+      const uint32_t replayed = generate_integer(0, incarnation + 1);
+      *rc::gen::arbitrary<bool>() ? apply_registration({0, replayed}) : apply_claim(claims[replayed]);
+      RC_ASSERT(members[0].confirmed_end <= durable_end);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace treecast

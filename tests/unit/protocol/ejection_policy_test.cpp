@@ -1,0 +1,95 @@
+#include <gmock/gmock.h>
+
+#include "protocol/sender/ejection_policy.h"
+#include "protocol/timing.h"
+#include "topology/roster_csv.h"
+
+namespace treecast {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+auto match_fault(MemberIndex member, EjectionReason reason) { return testing::FieldsAre(member, reason, testing::_); }
+
+class NullTransport final : public Transport {
+  void send_message(const Destination&, const Message&) override {}
+  bool send_data(const Destination&, const DataHeader&, uint64_t, uint32_t, LogReader&) override { return true; }
+  void join_group(const Announcement&) override {}
+  void leave_group(const Announcement&) override {}
+};
+
+struct EjectionPolicyTest : testing::Test {
+  /// Evaluates for `duration`, in which the first `reporting_count` members report, and returns the last decisions.
+  EjectionPolicy::Decisions run_for(Duration duration, size_t reporting_count) {
+    EjectionPolicy::Decisions decisions;
+    for (const TimePoint end_time = now + duration; now < end_time;) {
+      now += kHeartbeatInterval;
+      for (MemberRecord& record : std::span(members).first(reporting_count)) record.last_seen_time = now;
+      if (reporting_count > 0) policy.record_feedback();
+      decisions = policy.evaluate(source, now);
+    }
+    return decisions;
+  }
+  void start_stream(const SourceStatus& status) {
+    context.signed_announcement.value.transfer.kind = TransferKind::kStream;
+    source = status;
+    members[0].confirmed_end = members[1].confirmed_end = source.produced_end;
+  }
+
+  NullTransport transport;
+  Environment environment{transport};
+  TransferContext context{
+      environment,
+      {},
+      kSenderIndex,
+      build_topology(parse_roster_csv("name,address\na,127.0.0.1\nb,127.0.0.2\nc,127.0.0.3\n"), {})};
+  SenderPolicy options{.eject_after = 10s};
+  std::vector<MemberRecord> members{3};
+  SourceStatus source;
+  TimePoint now;
+  EjectionPolicy policy{context, options, members, now};
+};
+
+TEST_F(EjectionPolicyTest, SilentMembersAreEjectedAfterTheTimeoutUnlessTheyPublished) {
+  run_for(1s, 2);
+  EXPECT_THAT(run_for(8s, 1).ejections, IsEmpty());
+  EXPECT_THAT(run_for(3s, 1).ejections,
+              ElementsAre(match_fault(1, EjectionReason::kUnreachable), match_fault(2, EjectionReason::kNeverSeen)));
+  members[1].published_time = now;
+  EXPECT_THAT(run_for(1s, 1).ejections, ElementsAre(match_fault(2, EjectionReason::kNeverSeen)));
+}
+
+TEST_F(EjectionPolicyTest, IsolationOrPauseOfTheSenderEjectsNobody) {
+  run_for(1s, 3);
+  EXPECT_THAT(run_for(60s, 0).ejections, IsEmpty());
+  EXPECT_THAT(run_for(2s, 1).ejections, IsEmpty());
+  now += 60s;
+  EXPECT_THAT(run_for(2s, 1).ejections, IsEmpty());
+}
+
+TEST_F(EjectionPolicyTest, ReportsRefuteAWrongNameButNotAStorageError) {
+  policy.record_faults({{0, EjectionReason::kWrongName}, {1, EjectionReason::kStorageError}, {99}}, now);
+  EXPECT_THAT(run_for(1s, 3).ejections, ElementsAre(match_fault(1, EjectionReason::kStorageError)));
+}
+
+TEST_F(EjectionPolicyTest, LaggingMemberIsEjectedOnlyWhenItFillsTheStreamBuffer) {
+  start_stream({.produced_end = 1000, .buffer_usage = 0.4});
+  EXPECT_THAT(run_for(20s, 3).ejections, IsEmpty());
+  source.buffer_usage = 1;
+  EXPECT_THAT(run_for(2s, 3).ejections, IsEmpty());
+  EXPECT_THAT(run_for(5s, 3).ejections, ElementsAre(match_fault(2, EjectionReason::kBelowRateFloor)));
+}
+
+TEST_F(EjectionPolicyTest, MemberIsReadmittedAtTheReleasePointUnlessAnOperatorEjectedIt) {
+  start_stream({.produced_end = 1000, .release_offset = 900, .buffer_usage = 0.1});
+  members[2] = {.confirmed_end = 899, .notice = Notice{.reason = EjectionReason::kUnreachable}};
+  EXPECT_THAT(run_for(1s, 3).readmissions, IsEmpty());
+  members[2].confirmed_end = 900;
+  EXPECT_THAT(run_for(1s, 3).readmissions, ElementsAre(2));
+  members[2].notice->reason = EjectionReason::kOperator;
+  EXPECT_THAT(run_for(1s, 3).readmissions, IsEmpty());
+}
+
+}  // namespace
+}  // namespace treecast
