@@ -53,6 +53,8 @@ void VersionCleaner::retire_versions(uint32_t kept_count) {
 void VersionCleaner::retire_logs(size_t kept_count) {
   try_action([&] {
     const std::vector<Path> logs = list_abandoned_logs();
+    // Otherwise a power loss could bring a retired version back without its log.
+    if (logs.size() > kept_count) file_system_.sync_directory(layout_.get_versions_directory());
     for (size_t index = kept_count; index < logs.size(); ++index) {
       retire_unless_held(logs[index], DatasetLayout::get_staging_directory(logs[index]));
     }
