@@ -73,31 +73,27 @@ ContentTree DatasetSink::get_tree() const {
 
 FrameSink::WriteResult DatasetSink::write(const FrameHeader& header, std::span<const ByteView> pieces, Offset) {
   mark_damaged();
-  if (header.kind == FrameKind::kContent) write_content(header, pieces);
   const FrameLocation location(header);
-  const Range file_range = location.get_file_range();
-  Bytes metadata;
-  append_pieces(slice_pieces(pieces, {0, file_range.size()}), metadata);
-
-  const std::lock_guard lock(state_mutex_);
-  if (has_sync_failed_) throw Error(fmt::format("cannot write {} after a failed sync", frame_file_path_.string()));
-  dirty_.first_written_position = std::min(dirty_.first_written_position, file_range.begin);
-  frame_file_->write(file_range.begin, metadata);
-  frame_index_.insert(location);
+  const uint64_t metadata_size = location.get_metadata_range().size();
+  if (header.kind == FrameKind::kContent) {
+    if (!write_state_.content_writer) write_state_.content_writer = std::make_unique<ContentWriter>(get_tree());
+    write_state_.content_writer->write(header.content_offset, slice_pieces(pieces, {metadata_size, kMaxFrameSize}));
+  }
+  write_state_.unflushed_frames.push_back({location});
+  append_pieces(slice_pieces(pieces, {0, metadata_size}), write_state_.unflushed_frames.back().metadata);
   return {};
 }
 
-void DatasetSink::write_content(const FrameHeader& header, std::span<const ByteView> pieces) {
-  const ContentTree tree = get_tree();
-  uint64_t position = header.get_header_size();
-  for (const FileExtent& extent : tree.find_extents({header.content_offset, header.get_content_end()})) {
-    if (!write_state_.open_file || write_state_.open_entry_index != extent.entry_index) {
-      write_state_.open_file = tree.open_for_writing(extent.entry_index);
-      write_state_.open_entry_index = extent.entry_index;
-    }
-    const uint64_t end = position + extent.content_range.size();
-    write_state_.open_file->write_uncached(extent.file_offset, slice_pieces(pieces, {position, end}));
-    position = end;
+// Content comes first, so that the sync which takes a frame's first_written_position also covers its content.
+void DatasetSink::flush() {
+  if (write_state_.content_writer) write_state_.content_writer->flush();
+  const std::lock_guard lock(state_mutex_);
+  for (const UnflushedFrame& frame : std::exchange(write_state_.unflushed_frames, {})) {
+    if (has_sync_failed_) throw Error(fmt::format("cannot write {} after a failed sync", frame_file_path_.string()));
+    const uint64_t position = frame.location.get_file_range().begin;
+    dirty_.first_written_position = std::min(dirty_.first_written_position, position);
+    frame_file_->write(position, frame.metadata);
+    frame_index_.insert(frame.location);
   }
 }
 
@@ -162,7 +158,7 @@ void DatasetSink::commit_trailer(ByteView section) {
                             transfer_.version));
   }
   record.file_count = manifest_->count_files();
-  write_state_.open_file.reset();
+  write_state_.content_writer.reset();
   finish_entries(record.content_size);
   for (size_t index = 0; index < manifest_->entries.size(); ++index) {
     if (manifest_->entries[index].type == EntryType::kDirectory) tree.apply_attributes(index);

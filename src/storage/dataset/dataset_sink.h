@@ -2,6 +2,7 @@
 
 #include <shared_mutex>
 
+#include "storage/dataset/content_writer.h"
 #include "storage/dataset/frame_file.h"
 #include "storage/dataset/version_cleaner.h"
 #include "storage/dataset/version_publisher.h"
@@ -18,7 +19,9 @@ class DatasetSink final : public FrameSink {
 
   StoredLog open() override;
   WriteResult write(const FrameHeader& header, std::span<const ByteView> pieces, Offset release_offset) override;
+  void flush() override;
   void commit(const FrameHeader& header, ByteView section) override;
+  uint64_t get_content_size() const override { return manifest_ ? manifest_->get_content_size() : 0; }
   void mark_damaged() override;
   void sync(Offset end, uint64_t content_size) override;
   void publish() override;
@@ -34,12 +37,16 @@ class DatasetSink final : public FrameSink {
     std::vector<Path> directories;
     uint64_t first_written_position = kMaxOffset;  ///< In the frame file.
   };
-  /// Used by write(), commit() and mark_damaged(), and after the last of them by publish().
+  struct UnflushedFrame {
+    FrameLocation location;
+    Bytes metadata;
+  };
+  /// Used by the first group of FrameSink's functions, and after the last of them by publish().
   struct WriteState {
     VersionRecord record;  ///< Describes the committed frames.
     size_t finished_entry_count = 0;
-    size_t open_entry_index = 0;
-    std::unique_ptr<File> open_file;
+    std::unique_ptr<ContentWriter> content_writer;
+    std::vector<UnflushedFrame> unflushed_frames;
     std::optional<uint64_t> repaired_mark_size;
   };
 
@@ -48,7 +55,6 @@ class DatasetSink final : public FrameSink {
   bool has_valid_signature(const FrameLocation& location) const;
   /// Throws Error before the manifest is committed.
   ContentTree get_tree() const;
-  void write_content(const FrameHeader& header, std::span<const ByteView> pieces);
   void commit_manifest(ByteView section);
   void require_free_space(uint64_t byte_count);
   /// Applies the attributes of the files and links that end at or below `content_end`.

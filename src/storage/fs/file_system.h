@@ -45,8 +45,8 @@ class File {
   virtual size_t read(uint64_t offset, MutableByteView output) = 0;
   virtual void write(uint64_t offset, ByteView bytes) = 0;
   /// Writes the concatenation of `pieces`, which will not be read soon. Large writes bypass the page cache where the
-  /// file system has direct I/O. Needs no alignment.
-  virtual void write_uncached(uint64_t offset, std::span<const ByteView> pieces) = 0;
+  /// file system has direct I/O; they are copied through `aligned_buffer`, which consists of whole pages.
+  virtual void write_uncached(uint64_t offset, std::span<const ByteView> pieces, MutableByteView aligned_buffer) = 0;
   /// Allocates disk space for the first `size` bytes, extending a shorter file with zeros.
   virtual void allocate(uint64_t size) = 0;
   virtual void resize(uint64_t size) = 0;

@@ -8,22 +8,30 @@
 
 namespace treecast {
 
+constexpr size_t kHugePageSize = 2 * kMiB;
+
 /// Page-aligned memory that becomes resident when it is touched and, unlike heap memory, always returns to the
 /// operating system when it is destroyed.
 class MappedMemory {
  public:
-  explicit MappedMemory(size_t size) {
-    void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  /// Huge pages cost fewer page faults and TLB misses, but become resident as a whole. The kernel may deny them.
+  explicit MappedMemory(size_t size, bool prefers_huge_pages = false) {
+    const size_t padding_size = prefers_huge_pages ? kHugePageSize : 0;
+    void* address = mmap(nullptr, size + padding_size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     if (address == MAP_FAILED) throw std::bad_alloc();
-    bytes_ = {static_cast<uint8_t*>(address), size};
+    bytes_ = mapping_ = {static_cast<uint8_t*>(address), size + padding_size};
+    if (!prefers_huge_pages) return;
+    bytes_ = mapping_.subspan(-reinterpret_cast<uintptr_t>(address) % kHugePageSize, size);
+    madvise(bytes_.data(), size, MADV_HUGEPAGE);
   }
   MappedMemory(const MappedMemory&) = delete;
   MappedMemory& operator=(const MappedMemory&) = delete;
-  ~MappedMemory() { munmap(bytes_.data(), bytes_.size()); }
+  ~MappedMemory() { munmap(mapping_.data(), mapping_.size()); }
 
   MutableByteView get_bytes() const { return bytes_; }
 
  private:
+  MutableByteView mapping_;
   MutableByteView bytes_;
 };
 

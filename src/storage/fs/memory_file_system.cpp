@@ -29,9 +29,9 @@ class MemoryFile final : public File {
     return size;
   }
 
-  void write(uint64_t offset, ByteView bytes) override { write_uncached(offset, {&bytes, 1}); }
+  void write(uint64_t offset, ByteView bytes) override { write_uncached(offset, {&bytes, 1}, {}); }
 
-  void write_uncached(uint64_t offset, std::span<const ByteView> pieces) override {
+  void write_uncached(uint64_t offset, std::span<const ByteView> pieces, MutableByteView) override {
     Bytes bytes;
     append_pieces(pieces, bytes);
     if (!bytes.empty()) apply_write({offset, std::move(bytes)});

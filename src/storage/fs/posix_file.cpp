@@ -16,7 +16,6 @@ constexpr mode_t kCreationMode = 0644;
 constexpr uint64_t kDirectAlignment = 4 * kKiB;
 /// A direct write waits for the device, so smaller writes go through the page cache.
 constexpr uint64_t kMinDirectSize = 256 * kKiB;
-constexpr uint64_t kMaxDirectSize = kMiB;
 
 int64_t convert_to_nanoseconds(const timespec& time) { return time.tv_sec * 1'000'000'000 + time.tv_nsec; }
 
@@ -71,7 +70,7 @@ void PosixFile::write(uint64_t offset, ByteView bytes) {
 }
 
 // Whole pages are written directly, and the partial pages at both ends through the page cache.
-void PosixFile::write_uncached(uint64_t offset, std::span<const ByteView> pieces) {
+void PosixFile::write_uncached(uint64_t offset, std::span<const ByteView> pieces, MutableByteView aligned_buffer) {
   const auto write_buffered = [&](Range range) {
     for (const ByteView piece : slice_pieces(pieces, range)) {
       write(offset + range.begin, piece);
@@ -83,9 +82,9 @@ void PosixFile::write_uncached(uint64_t offset, std::span<const ByteView> pieces
   if (size < kMinDirectSize || !prepare_direct_io()) return write_buffered({0, size});
 
   const Range aligned{-offset % kDirectAlignment, size - (offset + size) % kDirectAlignment};
-  for (uint64_t begin = aligned.begin; begin < aligned.end; begin += kMaxDirectSize) {
-    const Range range = aligned.intersect({begin, begin + kMaxDirectSize});
-    const MutableByteView buffer = aligned_buffer_->get_bytes().first(range.size());
+  for (uint64_t begin = aligned.begin; begin < aligned.end; begin += aligned_buffer.size()) {
+    const Range range = aligned.intersect({begin, begin + aligned_buffer.size()});
+    const MutableByteView buffer = aligned_buffer.first(range.size());
     auto output = buffer.begin();
     for (const ByteView piece : slice_pieces(pieces, range)) output = std::copy(piece.begin(), piece.end(), output);
     write_direct(offset + begin, buffer);
@@ -127,7 +126,6 @@ bool PosixFile::prepare_direct_io() {
   if (!direct_descriptor_) {
     // tmpfs accepts O_DIRECT since Linux 6.6, but the aligned copy would gain nothing there.
     direct_descriptor_ = is_memory_backed() ? -1 : open(path_.c_str(), O_WRONLY | O_DIRECT | O_NOFOLLOW | O_CLOEXEC);
-    if (direct_descriptor_ >= 0) aligned_buffer_.emplace(kMaxDirectSize);
   }
   return direct_descriptor_ >= 0;
 }

@@ -5,7 +5,6 @@
 #include <mutex>
 
 #include "storage/fs/file_system.h"
-#include "storage/fs/mapped_memory.h"
 
 namespace treecast {
 
@@ -23,7 +22,7 @@ class PosixFile final : public File {
   FileStatus get_status() override;
   size_t read(uint64_t offset, MutableByteView output) override;
   void write(uint64_t offset, ByteView bytes) override;
-  void write_uncached(uint64_t offset, std::span<const ByteView> pieces) override;
+  void write_uncached(uint64_t offset, std::span<const ByteView> pieces, MutableByteView aligned_buffer) override;
   void allocate(uint64_t size) override;
   void resize(uint64_t size) override;
   void sync() override;
@@ -38,9 +37,8 @@ class PosixFile final : public File {
 
   Path path_;
   int descriptor_;
-  std::mutex direct_mutex_;               ///< Guards the members below.
+  std::mutex direct_mutex_;               ///< Guards direct_descriptor_.
   std::optional<int> direct_descriptor_;  ///< Negative if direct I/O is unavailable.
-  std::optional<MappedMemory> aligned_buffer_;
 };
 
 }  // namespace treecast

@@ -4,13 +4,19 @@
 #include <mutex>
 
 namespace treecast {
+namespace {
+
+constexpr size_t kCacheLineSize = 64;
+constexpr size_t kPrefetchSize = 1536;
+
+}  // namespace
 
 /// Thread-safe, because a worker thread may drop the last reference to a block.
 class BlockBuffer::Pool : public std::enable_shared_from_this<Pool> {
  public:
-  std::shared_ptr<MappedMemory> acquire_block() {
+  std::shared_ptr<MappedMemory> acquire_block(bool prefers_huge_pages) {
     const std::lock_guard lock(mutex_);
-    if (free_blocks_.empty()) free_blocks_.push_back(std::make_unique<MappedMemory>(kBlockSize));
+    if (free_blocks_.empty()) free_blocks_.push_back(std::make_unique<MappedMemory>(kBlockSize, prefers_huge_pages));
     MappedMemory* const block = free_blocks_.back().release();
     free_blocks_.pop_back();
     unused_count_ = std::min(unused_count_, free_blocks_.size());
@@ -46,6 +52,11 @@ void BlockBuffer::write(Offset offset, ByteView bytes) {
     const MutableByteView piece = get_first_piece({offset + copied_size, offset + bytes.size()});
     std::memcpy(piece.data(), &bytes[copied_size], piece.size());
     copied_size += piece.size();
+    // The next packet usually follows this one. Its destination reaches the CPU's cache while it is decrypted.
+    const size_t prefetch_size = std::min<uint64_t>(kPrefetchSize, -(offset + copied_size) % kBlockSize);
+    for (size_t distance = 0; distance < prefetch_size; distance += kCacheLineSize) {
+      __builtin_prefetch(piece.data() + piece.size() + distance, 1);
+    }
   }
 }
 
@@ -83,7 +94,8 @@ uint64_t BlockBuffer::get_allocated_size() const { return (blocks_.size() + pool
 
 MutableByteView BlockBuffer::get_first_piece(Range range) {
   Block& block = blocks_[range.begin / kBlockSize];
-  if (!block.memory) block.memory = pool_->acquire_block();
+  // A small or slow transfer touches only parts of its few blocks.
+  if (!block.memory) block.memory = pool_->acquire_block(blocks_.size() > 2);
   const MutableByteView rest = block.memory->get_bytes().subspan(range.begin % kBlockSize);
   return rest.first(std::min<uint64_t>(rest.size(), range.size()));
 }

@@ -39,7 +39,7 @@ class VersionConflictError : public Error {
 ///
 /// Functions run on executors, may block, and throw Error, which fails the replica. They form three groups. Calls
 /// within the first or the second group never overlap, but the groups run concurrently:
-///   1. write, commit, mark_damaged
+///   1. write, flush, commit, get_content_size, mark_damaged
 ///   2. sync, publish
 ///   3. all others, which may also overlap each other
 /// open() overlaps only group 3, of this sink or of an earlier sink of the same name.
@@ -60,9 +60,13 @@ class FrameSink {
   /// order, but during re-verification, rewrites of damaged frames interleave with appends of new content frames.
   /// To make room, a stream may trim frames that end at or below `release_offset`.
   virtual WriteResult write(const FrameHeader& header, std::span<const ByteView> pieces, Offset release_offset) = 0;
+  /// Completes the preceding writes, whose `pieces` stay valid until then. Called before they are committed.
+  virtual void flush() {}
   /// Called once for each untrimmed frame, strictly in log order, after it was written or re-verified: the log is now
   /// correct up to the frame's end. If the frame ends a section, `section` is the section's concatenated payload.
   virtual void commit(const FrameHeader& header, ByteView section) = 0;
+  /// The size of the whole content, or 0 while it is unknown.
+  virtual uint64_t get_content_size() const { return 0; }
   /// Stored bytes failed re-verification.
   virtual void mark_damaged() {}
 

@@ -9,7 +9,7 @@ constexpr size_t kMaxPendingFrameCount = 1024;
 constexpr size_t kMaxHeaderBatchCount = 32;
 /// Hashing several frames together keeps the SIMD lanes occupied although chunk sizes differ.
 constexpr uint64_t kMaxPayloadBatchSize = 4 * kMiB;
-constexpr size_t kMaxPayloadJobCount = 2;
+constexpr size_t kMaxJobCount = 2;
 
 /// Checks the chunk sizes of an incomplete header. With a corrupt chunk count near the end of the log, the rest of
 /// the header would never arrive; the signature then appears as a chunk of an impossible size.
@@ -33,9 +33,31 @@ FrameVerifier::FrameVerifier(PipelineContext& context, Range bounds, JobScope::O
       next_header_offset_(skip_trimmed(bounds.begin)),
       jobs_(std::move(observer)) {}
 
-void FrameVerifier::start_jobs() {
-  if (!is_header_job_pending_ && frames_.size() < kMaxPendingFrameCount) start_header_job();
-  if (payload_job_count_ < kMaxPayloadJobCount) start_payload_job();
+void FrameVerifier::start_job() {
+  if (job_count_ == kMaxJobCount) return;
+  Job job;
+  if (!has_pending_headers_ && frames_.size() < kMaxPendingFrameCount) job.headers = collect_header_candidates();
+  for (PendingFrame& frame : frames_) add_payload_check(frame, job);
+  for (HeaderCandidate& candidate : job.headers) {
+    if (candidate.frame && candidate.frame->range.end <= bounds_.end) add_payload_check(*candidate.frame, job);
+  }
+  if (job.headers.empty() && job.payloads.empty()) return;
+  has_pending_headers_ = has_pending_headers_ || !job.headers.empty();
+  ++job_count_;
+  jobs_.submit(
+      context_.executors.hash,
+      [batch = std::move(job), id = context_.transfer.id, verifier = context_.verifier]() mutable {
+        for (HeaderCandidate& candidate : batch.headers) {
+          if (!verify_frame_header(candidate.bytes, id, candidate.offset, verifier)) candidate.frame.reset();
+        }
+        hash_payloads(batch.payloads);
+        return std::move(batch);
+      },
+      [this](Job batch) {
+        --job_count_;
+        if (!batch.headers.empty()) finish_header_checks(std::move(batch.headers));
+        for (const PayloadCheck& check : batch.payloads) finish_payload_check(check);
+      });
 }
 
 Offset FrameVerifier::skip_trimmed(Offset offset) const {
@@ -57,68 +79,37 @@ std::vector<FrameVerifier::HeaderCandidate> FrameVerifier::collect_header_candid
     Bytes bytes(range.intersect({offset, context_.window.get_resident().get_contiguous_end(offset)}).size());
     context_.window.read(offset, bytes);
     if (bytes.size() < range.size() && is_plausible_partial_header(bytes, range.size())) break;
-    const std::optional<FrameHeader> header = decode_frame_header(bytes);
+    std::optional<FrameHeader> header = decode_frame_header(bytes);
     candidates.push_back({offset, std::move(bytes)});
-    if (!header) break;
-    offset = skip_trimmed(range.end + header->get_payload_size());
+    if (!header || header->log_offset != offset) break;
+    const Range frame_range{offset, header->get_log_end()};
+    candidates.back().frame = PendingFrame{std::move(*header), frame_range};
+    offset = skip_trimmed(frame_range.end);
   }
   return candidates;
 }
 
-void FrameVerifier::start_header_job() {
-  std::vector<HeaderCandidate> batch = collect_header_candidates();
-  if (batch.empty()) return;
-  is_header_job_pending_ = true;
-  jobs_.submit(
-      context_.executors.hash,
-      [candidates = std::move(batch), id = context_.transfer.id, verifier = context_.verifier]() mutable {
-        for (HeaderCandidate& candidate : candidates) {
-          candidate.verified_header = verify_frame_header(candidate.bytes, id, candidate.offset, verifier);
-        }
-        return std::move(candidates);
-      },
-      [this](std::vector<HeaderCandidate> candidates) { finish_header_job(std::move(candidates)); });
+void FrameVerifier::add_payload_check(PendingFrame& frame, Job& job) {
+  if (frame.state != PendingFrame::State::kIncomplete || job.payload_size >= kMaxPayloadBatchSize) return;
+  const Range range = frame.get_payload_range();
+  if (!context_.window.get_resident().contains(range)) return;
+  frame.state = PendingFrame::State::kHashing;
+  job.payloads.push_back({range, frame.header.chunks, context_.window.pin_range(range)});
+  job.payload_size += range.size();
 }
 
-void FrameVerifier::finish_header_job(std::vector<HeaderCandidate> candidates) {
-  is_header_job_pending_ = false;
+void FrameVerifier::finish_header_checks(std::vector<HeaderCandidate> candidates) {
+  has_pending_headers_ = false;
   for (HeaderCandidate& candidate : candidates) {
     if (candidate.offset >= bounds_.end) return;
-    if (!candidate.verified_header) {
+    if (!candidate.frame) {
       const Range range{candidate.offset, candidate.offset + candidate.bytes.size()};
       return failure_handler_(context_.window.discard_suspect_bytes(range));
     }
-    FrameHeader& header = *candidate.verified_header;
-    const Range range{header.log_offset, header.get_log_end()};
-    if (header.kind == FrameKind::kTrailer && header.is_section_end) bounds_.end = range.end;
-    next_header_offset_ = skip_trimmed(range.end);
-    frames_.push_back({std::move(header), range});
+    const PendingFrame& frame = frames_.emplace_back(std::move(*candidate.frame));
+    if (frame.header.kind == FrameKind::kTrailer && frame.header.is_section_end) bounds_.end = frame.range.end;
+    next_header_offset_ = skip_trimmed(frame.range.end);
   }
-}
-
-void FrameVerifier::start_payload_job() {
-  std::vector<PayloadCheck> batch;
-  uint64_t batch_size = 0;
-  for (PendingFrame& frame : frames_) {
-    const Range range = frame.get_payload_range();
-    if (frame.state != PendingFrame::State::kIncomplete || !context_.window.get_resident().contains(range)) continue;
-    frame.state = PendingFrame::State::kHashing;
-    batch.push_back({range, frame.header.chunks, context_.window.pin_range(range)});
-    batch_size += range.size();
-    if (batch_size >= kMaxPayloadBatchSize) break;
-  }
-  if (batch.empty()) return;
-  ++payload_job_count_;
-  jobs_.submit(
-      context_.executors.hash,
-      [checks = std::move(batch)]() mutable {
-        hash_payloads(checks);
-        return std::move(checks);
-      },
-      [this](const std::vector<PayloadCheck>& checks) {
-        --payload_job_count_;
-        for (const PayloadCheck& check : checks) finish_payload_check(check);
-      });
 }
 
 void FrameVerifier::hash_payloads(std::vector<PayloadCheck>& checks) {
@@ -148,6 +139,7 @@ void FrameVerifier::hash_payloads(std::vector<PayloadCheck>& checks) {
 void FrameVerifier::finish_payload_check(const PayloadCheck& check) {
   const auto frame = std::partition_point(frames_.begin(), frames_.end(),
                                           [&](const PendingFrame& other) { return other.range.end < check.range.end; });
+  if (frame == frames_.end()) return;  // Its header, or an earlier one, failed in the same job.
   frame->state = check.failed.empty() ? PendingFrame::State::kVerified : PendingFrame::State::kIncomplete;
   std::optional<ByteSource> previous_source;
   for (const Range range : check.failed.get_ranges()) {

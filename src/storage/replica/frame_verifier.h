@@ -27,8 +27,8 @@ class FrameVerifier {
   /// `bounds.begin` is a frame boundary.
   FrameVerifier(PipelineContext& context, Range bounds, JobScope::Observer observer, FailureHandler failure_handler);
 
-  /// Starts the jobs whose input is resident. Discards nothing.
-  void start_jobs();
+  /// Starts to verify the headers and payloads that are resident. Discards nothing.
+  void start_job();
 
   /// Consecutive frames, apart from a trimmed range. The owner removes verified frames from the front.
   std::deque<PendingFrame>& get_frames() { return frames_; }
@@ -42,7 +42,7 @@ class FrameVerifier {
   struct HeaderCandidate {
     Offset offset = 0;
     Bytes bytes;
-    std::optional<FrameHeader> verified_header;
+    std::optional<PendingFrame> frame;  ///< Unset if the header is malformed or its signature failed.
   };
   struct PayloadCheck {
     Range range;
@@ -50,14 +50,19 @@ class FrameVerifier {
     PinnedRange memory;
     RangeSet failed;
   };
+  /// A payload is hashed together with its header if both are resident, which saves a hand-over between threads.
+  struct Job {
+    std::vector<HeaderCandidate> headers;
+    std::vector<PayloadCheck> payloads;
+    uint64_t payload_size = 0;
+  };
 
   Offset skip_trimmed(Offset offset) const;
   Range find_header_range(Offset offset) const;
   /// Follows the chain of resident headers, trusting their sizes before their signatures are checked.
   std::vector<HeaderCandidate> collect_header_candidates() const;
-  void start_header_job();
-  void finish_header_job(std::vector<HeaderCandidate> candidates);
-  void start_payload_job();
+  void add_payload_check(PendingFrame& frame, Job& job);
+  void finish_header_checks(std::vector<HeaderCandidate> candidates);
   static void hash_payloads(std::vector<PayloadCheck>& checks);
   void finish_payload_check(const PayloadCheck& check);
 
@@ -66,8 +71,8 @@ class FrameVerifier {
   FailureHandler failure_handler_;
   std::deque<PendingFrame> frames_;
   Offset next_header_offset_;
-  bool is_header_job_pending_ = false;
-  size_t payload_job_count_ = 0;
+  bool has_pending_headers_ = false;
+  size_t job_count_ = 0;
   JobScope jobs_;
 };
 

@@ -23,9 +23,11 @@ FrameWriter::Result FrameWriter::write_batch(const std::vector<Frame>& frames, b
         break;
       }
     }
-    if (is_in_order) commit_frame(frame, result);
     ++result.frame_count;
   }
+  sink_->flush();
+  for (size_t index = 0; is_in_order && index < result.frame_count; ++index) commit_frame(frames[index], result);
+  result.content_size = sink_->get_content_size();
   return result;
 }
 

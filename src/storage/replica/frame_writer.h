@@ -21,6 +21,7 @@ class FrameWriter {
     size_t frame_count = 0;  ///< Less than the batch's size if the spool is full.
     bool is_spool_unread = false;
     Range trimmed;
+    uint64_t content_size = 0;                 ///< See FrameSink::get_content_size().
     std::shared_ptr<const Topology> topology;  ///< Set if the batch completed the roster.
     std::optional<Digest> checksum;            ///< Set if the batch completed the log.
   };

@@ -9,6 +9,9 @@ constexpr uint64_t kMaxWriteBatchSize = 8 * kMiB;
 /// Bounds a job's duration when each chunk is a file of its own.
 constexpr size_t kMaxWriteBatchChunkCount = 1024;
 constexpr Duration kWriteRetryDelay = 100ms;
+/// A dataset's received bytes accumulate up to either limit before they wake the workers (journal/storage-cpu.md).
+constexpr uint64_t kMaxDeferredSize = 4 * kMiB;
+constexpr Duration kMaxDeferral = 60ms;
 
 }  // namespace
 
@@ -34,10 +37,13 @@ ReplicaPipeline::ReplicaPipeline(PipelineContext& context, const StoredLog& log,
 }
 
 uint64_t ReplicaPipeline::write(Range range, ByteView payload) {
-  has_changed_ = true;
   const uint64_t new_byte_count = context_.window.write(range, payload);
-  // The new bytes may reveal that the rest of their header was skipped.
   const RangeSet& unresolved = context_.window.get_unresolved();
+  deferred_size_ += new_byte_count;
+  // A log is longer than its content, so the bytes that complete it are never deferred.
+  const bool may_defer = context_.window.get_received().get_upper_bound() < content_size_ && unresolved.empty();
+  if (!may_defer || deferred_size_ >= kMaxDeferredSize) has_changed_ = true;
+  // The new bytes may reveal that the rest of their header was skipped.
   if (!unresolved.empty() && !unresolved.find_first_overlap(main_verifier_->get_next_header_range()).empty()) {
     update_state();
   }
@@ -57,9 +63,10 @@ TimePoint ReplicaPipeline::poll(TimePoint now, Offset release_offset, bool may_p
     has_changed_ = true;
   }
   if (std::exchange(should_evict_, false)) context_.window.evict_cache(now);
+  if (deferred_size_ > 0) deferral_deadline_ = std::min(deferral_deadline_, now + kMaxDeferral);
   // Frames that are not yet re-verified and durable must not be trimmed.
-  if (std::exchange(has_changed_, false)) start_jobs(std::min(release_offset, context_.status.durable_end));
-  return std::min(write_retry_time_, sync_scheduler_.start_jobs(now, may_publish));
+  if (has_changed_ || now >= deferral_deadline_) start_jobs(std::min(release_offset, context_.status.durable_end));
+  return std::min({write_retry_time_, deferral_deadline_, sync_scheduler_.start_jobs(now, may_publish)});
 }
 
 JobScope::Observer ReplicaPipeline::create_observer() {
@@ -102,11 +109,14 @@ void ReplicaPipeline::merge_verifiers() {
 }
 
 void ReplicaPipeline::start_jobs(Offset release_offset) {
+  has_changed_ = false;
+  deferred_size_ = 0;
+  deferral_deadline_ = kInfiniteFuture;
   if (!is_write_pending_ && !sync_scheduler_.is_backlogged()) start_write(release_offset);
   loader_.start_jobs(*main_verifier_, is_content_accessible_);
   for (FrameVerifier* verifier : {main_verifier_.get(), ahead_verifier_.get()}) {
     if (!verifier) continue;
-    verifier->start_jobs();
+    verifier->start_job();
     reuser_.start_jobs(verifier->get_begin());
   }
 }
@@ -165,6 +175,7 @@ void ReplicaPipeline::finish_write(FrameVerifier& verifier, size_t batch_size, c
   }
   context_.window.mark_trimmed(result.trimmed);
   if (result.topology && !context_.status.topology) context_.status.topology = result.topology;
+  content_size_ = result.content_size;
   if (result.checksum) sync_scheduler_.set_checksum(*result.checksum);
   if (result.frame_count < batch_size) {
     is_write_refused_ = true;

@@ -62,6 +62,9 @@ class ReplicaPipeline {
   bool is_write_refused_ = false;  ///< The spool was full; writing resumes at write_retry_time_.
   bool is_damage_marked_ = false;
   bool should_evict_ = false;
+  uint64_t content_size_ = 0;   ///< See FrameSink::get_content_size().
+  uint64_t deferred_size_ = 0;  ///< The bytes received since the last start_jobs().
+  TimePoint deferral_deadline_ = kInfiniteFuture;
   TimePoint write_retry_time_ = kInfiniteFuture;
   JobScope jobs_;
 };

@@ -3,9 +3,12 @@
 namespace treecast {
 namespace {
 
-constexpr Duration kSyncDelay = 100ms;
-/// Three sync delays at 10 Gbit/s.
-constexpr uint64_t kMaxUnsyncedSize = 384 * kMiB;
+/// A stream's syncs free the sender's buffer. A dataset's only bound what a restart fetches again.
+constexpr Duration kStreamSyncDelay = 100ms;
+constexpr Duration kDatasetSyncDelay = 400ms;
+/// This many unsynced bytes start a sync at once.
+constexpr uint64_t kSyncSize = 128 * kMiB;
+constexpr uint64_t kMaxUnsyncedSize = 3 * kSyncSize;
 
 }  // namespace
 
@@ -22,7 +25,9 @@ bool SyncScheduler::is_backlogged() const { return committed_end_ - context_.sta
 TimePoint SyncScheduler::start_jobs(TimePoint now, bool may_publish) {
   const bool has_unsynced_frames = committed_end_ > requested_end_;
   if (has_unsynced_frames) {
-    sync_deadline_ = std::min(sync_deadline_, checksum_ || is_backlogged() ? now : now + kSyncDelay);
+    const Duration delay = context_.transfer.kind == TransferKind::kStream ? kStreamSyncDelay : kDatasetSyncDelay;
+    const bool is_urgent = checksum_ || committed_end_ - requested_end_ >= kSyncSize;
+    sync_deadline_ = std::min(sync_deadline_, is_urgent ? now : now + delay);
   }
   if (is_job_pending_) return kInfiniteFuture;
   if (now >= sync_deadline_) {

@@ -2,6 +2,7 @@
 
 #include "replica_fixture.h"
 #include "storage/fs/file_operations.h"
+#include "storage/fs/mapped_memory.h"
 #include "storage/fs/posix_file_system.h"
 
 namespace treecast::replica_test {
@@ -32,7 +33,7 @@ TEST_P(FileSystemTest, UncachedWritesNeedNoAlignment) {
   const std::unique_ptr<File> file = file_system_.open_file(root_ / "file", OpenMode::kWrite);
   file->allocate(bytes.size());
   for (const Range range : {Range{300'001, 2 * kMiB}, {0, 5}, {2 * kMiB, bytes.size()}, {5, 300'001}}) {
-    file->write_uncached(range.begin, slice_pieces(pieces, range));
+    file->write_uncached(range.begin, slice_pieces(pieces, range), MappedMemory(kMiB, true).get_bytes());
   }
   EXPECT_TRUE(read_file(file_system_, root_ / "file") == bytes);
 }
