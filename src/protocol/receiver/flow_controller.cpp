@@ -75,6 +75,14 @@ void FlowController::take_sample(const PathSignals& signals, bool is_background,
   update_lagging(lag, now);
   update_estimate(lag);
   update_request_rates(group_goodput, is_background);
+  if (goodput.is_zero() || now - log_time_ < 250ms) return;
+  log_time_ = now;
+  context_.write_log(LogLevel::kDebug,
+                     "goodput {:.0f}, sender {:.0f}, path limit {:.0f}, estimate {:.0f} Mbit/s ({}); queue {:.1f} ms, "
+                     "loss {:.1f}%; {} kB missing, {} kB unstored, {} kB behind",
+                     goodput_.to_mbit(), context_.sender.rate.to_mbit(), network_estimate_.rate.to_mbit(),
+                     estimate_.rate.to_mbit(), to_string(estimate_.cause), to_seconds(signals.queueing_delay) * 1e3,
+                     loss_ * 100, lag.missing_size / 1000, lag.unstored_size / 1000, lag.distance / 1000);
 }
 
 Rate FlowController::get_request_rate(StripeIndex stripe, bool is_relay) const {

@@ -60,6 +60,7 @@ class FlowController {
   std::unique_ptr<RateController> rate_controller_;
 
   TimePoint sample_time_;
+  TimePoint log_time_ = kInfinitePast;
   uint64_t sample_byte_count_ = 0;
   uint64_t sample_group_byte_count_ = 0;
   uint64_t polled_byte_count_ = 0;

@@ -26,7 +26,7 @@ class MulticastTest : public NetworkNamespaceTest, public testing::WithParamInte
             .group = {kind, Address::parse_ip(version_.group_prefix + std::to_string(group), 7400).value()}};
   }
 
-  IpVersion version_ = GetParam() ? IpVersion{"::", "fd77::", "ff35::"} : IpVersion{"0.0.0.0", "10.77.0.", "232.1.1."};
+  IpVersion version_ = GetParam() ? IpVersion{"::", "fd77::", "ff35::"} : IpVersion{"0.0.0.0", "10.201.0.", "232.1.1."};
   TestNetwork network_;
 };
 INSTANTIATE_TEST_SUITE_P(UsesIpv6, MulticastTest, testing::Bool());
@@ -64,7 +64,7 @@ TEST_P(MulticastTest, ReceivesEachJoinedGroupOnceAndNoOther) {
 }
 
 TEST_P(MulticastTest, SourceSpecificGroupExcludesOtherSources) {
-  run_command("ip address add 10.77.0.3/24 dev test0 && ip address add fd77::3/64 dev test0 nodad");
+  run_command("ip address add 10.201.0.3/24 dev test0 && ip address add fd77::3/64 dev test0 nodad");
   const Announcement announcement = make_announcement(1, 1, GroupKind::kSourceSpecificMulticast);
   TestEndpoint& receiver = network_.add_endpoint({get_host_address(1)});
   TestEndpoint& other_source = network_.add_endpoint({get_host_address(3)});

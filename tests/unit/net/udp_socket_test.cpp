@@ -149,7 +149,7 @@ TEST(Route, UnknownInterfaceIsRefused) {
 }
 
 TEST_F(NetworkNamespaceTest, RouteHasLocalAddressInterfaceAndMtu) {
-  for (const std::string prefix : {"10.77.0.", "fd77::"}) {
+  for (const std::string prefix : {"10.201.0.", "fd77::"}) {
     const Route route = find_route(make_address(prefix + "2", 7400)).value();
     EXPECT_EQ(route.local_address, make_address(prefix + "1"));
     EXPECT_EQ(route.interface_index, get_interface_index("test0"));
@@ -174,9 +174,9 @@ TEST_F(NetworkNamespaceTest, FailedSendDropsOnlyItsOwnDatagrams) {
   TestSocket sender("0.0.0.0");
   TestSocket receiver("127.0.0.1");
   sender.queue_data({receiver.address}, 1, 1);
-  sender.queue_data({make_address("10.77.0.2", 7400)}, 1372, 1372);
-  sender.queue_data({make_address("10.77.0.2", 7400)}, 1373, 1373);
-  sender.queue_data({make_address("10.77.0.2", 7400)}, 3000, 1500);
+  sender.queue_data({make_address("10.201.0.2", 7400)}, 1372, 1372);
+  sender.queue_data({make_address("10.201.0.2", 7400)}, 1373, 1373);
+  sender.queue_data({make_address("10.201.0.2", 7400)}, 3000, 1500);
   sender.queue_data({make_address("10.78.0.1", 7400)}, 1, 1);
   sender.send_data({receiver.address}, 2, 2);
   EXPECT_THAT(receiver.receive_datagrams(2), ElementsAre(SizeIs(1), SizeIs(2)));
@@ -190,7 +190,7 @@ TEST_F(NetworkNamespaceTest, FullSocketBufferRefusesDataButKeepsControlMessages)
   TestSocket sender(SocketOptions{.address = make_address("0.0.0.0"), .send_buffer_size = 64 * kKiB});
   TestSocket receiver("127.0.0.1");
   int batch_count = 0;
-  while (sender.queue_data({make_address("10.77.0.2", 7400)}, 60'000, 1000)) ASSERT_LT(++batch_count, 100);
+  while (sender.queue_data({make_address("10.201.0.2", 7400)}, 60'000, 1000)) ASSERT_LT(++batch_count, 100);
 
   const MutableByteView message = sender.queue.allocate_message({receiver.address}, 1);
   ASSERT_THAT(message, SizeIs(1));
