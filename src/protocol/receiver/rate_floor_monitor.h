@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
 #include "base/rate.h"
 
@@ -13,6 +14,8 @@ class RateFloorMonitor {
 
   /// `progress` is a cumulative count of received, reused and re-verified bytes.
   void update(uint64_t progress, bool is_data_available, TimePoint now) {
+    // Nothing is known of the data's availability during a gap between calls.
+    if (now - std::exchange(update_time_, now) > kMaxUpdateGap) is_data_available = false;
     const Duration elapsed = now - start_time_;
     const uint64_t byte_count = progress - std::min(progress, start_progress_);
     const bool is_below_floor = is_data_available && elapsed > 0s && byte_count < floor_.get_byte_count(elapsed);
@@ -28,9 +31,12 @@ class RateFloorMonitor {
   const std::optional<Rate>& get_violation() const { return violation_; }
 
  private:
+  static constexpr Duration kMaxUpdateGap = 1s;
+
   Rate floor_;
   Duration window_;
   TimePoint start_time_ = kInfiniteFuture;
+  TimePoint update_time_ = kInfinitePast;
   uint64_t start_progress_ = 0;
   std::optional<Rate> violation_;
 };

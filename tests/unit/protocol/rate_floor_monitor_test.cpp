@@ -1,0 +1,20 @@
+#include "protocol/receiver/rate_floor_monitor.h"
+
+#include <gtest/gtest.h>
+
+namespace treecast {
+namespace {
+
+TEST(RateFloorMonitorTest, ViolationNeedsAWholeObservedWindow) {
+  RateFloorMonitor monitor(Rate::from_mbit(1), 3s);
+  monitor.update(0, true, TimePoint{});
+  for (Duration time = 60s; time < 63s; time += 100ms) {
+    monitor.update(0, true, TimePoint(time));
+    EXPECT_FALSE(monitor.get_violation());
+  }
+  monitor.update(3000, true, TimePoint(63s));
+  EXPECT_EQ(monitor.get_violation(), Rate::from_bytes(1000, 1s));
+}
+
+}  // namespace
+}  // namespace treecast
