@@ -44,6 +44,25 @@ void FaultInjector::run_faults(uint32_t fault_count, Duration period) {
   }
 }
 
+void FaultInjector::run_permanent_fault(Duration period) {
+  world_.run_for(random_.draw_duration(1ms, period));
+  Machine& machine = world_.get_receiver(draw_member());
+  machine.unhealthy_until = kInfiniteFuture;
+  const Range nodes = get_node_range(machine);
+  const Range peer = get_node_range(draw_machine());
+  Callback end_fault;
+  if (peer == nodes || random_.draw_boolean(0.6)) {
+    end_fault = isolate_nodes(nodes);
+  } else {
+    log_fault(peer, fmt::format("no packets to node {}", nodes.begin));
+    end_fault = cluster_.get_network().add_partition({peer}, {nodes});
+  }
+  for (const auto& workload : world_.get_workloads()) {
+    world_.run_until([&] { return !workload->get_deliveries().empty(); }, 180s);
+  }
+  end_fault();
+}
+
 void FaultInjector::start_random_fault() {
   using Self = FaultInjector;
   const auto start_fault =

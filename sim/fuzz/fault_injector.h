@@ -12,6 +12,8 @@ class FaultInjector {
 
   /// Starts `fault_count` faults, most within `period`, and returns when all have ended.
   void run_faults(uint32_t fault_count, Duration period);
+  /// Cuts off one receiver, or one path to it, within `period` and until every workload has a delivery.
+  void run_permanent_fault(Duration period);
 
  private:
   // Each of these starts a fault that lasts until end_time_, and returns the function that ends it.

@@ -60,11 +60,13 @@ void run_seed(uint64_t seed, const SeedOutput& output) {
   }
 
   World world(options);
-  FaultInjector(world, random, fails_heads_only)
-      .run_faults(fault_count, std::max(options.version_count, 1U) * (transfer_duration + 500ms));
+  FaultInjector injector(world, random, fails_heads_only);
+  const bool has_permanent_fault = fails_heads_only && fault_count == 0 && options.cluster.receiver_count > 1;
+  if (has_permanent_fault) injector.run_permanent_fault(transfer_duration);
+  injector.run_faults(fault_count, std::max(options.version_count, 1U) * (transfer_duration + 500ms));
   world.run_to_completion();
   if (fails_heads_only) check_survivor_stalls(world);
-  if (fault_count == 0) check_no_send_failed(world);
+  if (fault_count == 0 && !has_permanent_fault) check_no_send_failed(world);
 }
 
 uint64_t run_seeds(Range seeds, uint32_t job_count) {

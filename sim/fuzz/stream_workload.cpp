@@ -54,7 +54,7 @@ bool StreamWorkload::is_published(MemoryFileSystem& disk, const TransferIdentity
 }
 
 SenderTransfer<SenderSource> StreamWorkload::open_transfer(SenderStore& state, const TransferRequest& request) {
-  if (get_sender_machine().get_data_loss_count() > 0) spooled_offset_ = 0;
+  if (get_sender_machine().get_data_loss_count() > 0) spooled_offset_ = 0;  // The spool may be an older one.
   appended_offset_ = spooled_offset_ - context_.random.draw_integer(0, std::min<uint64_t>(spooled_offset_, 5000));
   is_input_closed_ = false;
   auto transfer = open_stream_transfer(state, request, {context_.options.stream_buffer_size, appended_offset_});

@@ -1,5 +1,3 @@
-// Faults that the fault finder does not inject: permanent ones, and a sender with an old disk.
-
 #include "scripted_tree.h"
 
 namespace treecast::sim {
@@ -9,19 +7,21 @@ using PermanentFault = ScriptedTree;
 
 TEST_F(PermanentFault, MemberThatSendsButCannotReceiveIsEjected) {
   run_until_partly_released();
+  world.get_receiver(leaf).unhealthy_until = kInfiniteFuture;
   world.get_cluster().block_input({leaf, leaf + 1});
   world.run_until([&] { return !workload.get_deliveries().empty(); }, 2 * kEjectAfter);
   EXPECT_THAT(heal_and_complete(), testing::ElementsAre(leaf));
 }
 
 TEST(StaleSenderState, StreamFailsIfMembersHoldMoreThanItsSpool) {
-  World world({.version_count = 0, .stream_size = 200'000});
+  World world({.version_count = 0, .stream_size = 400'000});
   Workload& workload = *world.get_workloads().front();
   Machine& sender = workload.get_sender_machine();
-  world.run_for(1s);
+  world.get_receiver(0).kill();  // Holds the release point, which the backup would otherwise lower.
+  world.run_for(3s);
   const MemoryFileSystem backup = sender.file_system.copy_durable_state();
   const Offset backup_end = workload.get_session()->get_progress().sent_end;
-  world.run_until([&] { return workload.get_session()->get_progress().confirmed_end > backup_end + 30'000; });
+  world.run_until([&] { return workload.get_session()->get_members()[1].confirmed_end > backup_end + 60'000; });
   sender.replace_disk(backup);
   sender.start();
   world.run_until([&] { return !workload.get_failures().empty(); });
