@@ -1,0 +1,19 @@
+# Gating Slurm jobs on a version
+
+A job that needs version V must not start on a node without V. It should be possible to submit it before the push, and
+5,000 nodes must not each call `scontrol`. The observations are from Slurm 22.05 with two or three nodes.
+
+| Option | Result |
+| --- | --- |
+| `treecast wait` in the Prolog | Not tried. The job is allocated first, and a failed Prolog drains the node |
+| Drain all nodes, resume each as it publishes | Not tried. It also stops jobs that need no dataset, or an older version |
+| A partition per version, which grows | Jobs queue on an empty partition and start by themselves, so this looked best at first. But `scontrol reconfigure` deleted the partition, and both its running and its pending job ended as `NODE_FAIL` |
+| A feature per version, with `sbatch --constraint` | `sbatch` rejects the job while no node has the feature, even if it is among `AvailableFeatures` |
+| A feature per version, with held jobs | Chosen. `scontrol reconfigure` clears the features too, but running jobs continue and pending jobs stay pending |
+
+A wrong guess: a released job with too few matching nodes would start when more nodes got the feature. It stays in
+`BadConstraints` until another `scontrol release`, so the script releases such jobs after each batch that adds nodes.
+
+Because a reconfiguration clears the features, the script is a resident process that compares the events with `sinfo`,
+and not a filter on one send's events. Late nodes are found by repeating the send, which keeps all `scontrol` calls and
+Slurm privileges on one host; an `on-complete` hook would need those privileges on every node.

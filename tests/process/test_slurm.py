@@ -1,0 +1,152 @@
+"""examples/slurm against a real slurmctld, with one slurmd and one receiver in each host's network namespace."""
+
+import pytest
+from installation import run_command
+from support import DATASET, generate_source, wait_for_version
+
+from tools.testbed.layout import SENDER_NAME
+from tools.testbed.polling import wait_until
+from tools.testbed.processes import REPOSITORY_ROOT, get_binary_path
+from tools.testbed.spec import DataPath
+
+EXAMPLE_DIRECTORY = REPOSITORY_ROOT / "examples/slurm"
+
+# The daemons are reachable only inside the test's namespaces, so they need no authentication.
+SLURM_CONFIG = """
+ClusterName=test
+SlurmctldHost=localhost({controller_address})
+AuthType=auth/none
+CredType=cred/none
+MailProg=/bin/true
+ProctrackType=proctrack/pgid
+SchedulerParameters=batch_sched_delay=0,sched_interval=1
+SlurmctldPidFile={directory}/slurmctld.pid
+SlurmdPidFile={directory}/%n.pid
+SlurmdSpoolDir={directory}/%n
+StateSaveLocation={directory}/state
+PartitionName=main Nodes=ALL Default=YES
+"""
+
+# Stands in for the installed program: the hosts share one file system, so each has its own data directory.
+TREECAST_WRAPPER = """#!/bin/sh
+subcommand=$1
+shift
+exec {binary} "$subcommand" --data-dir "{data_root}/$SLURMD_NODENAME" "$@"
+"""
+
+
+class Slurm:
+    """A Slurm cluster whose controller and sync_features.py run on the sender's host."""
+
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.directory = cluster.directory / "slurm"
+        self.events_path = self.directory / "events.jsonl"
+        self.directory.mkdir()
+        self.events_path.touch()
+        self._write_files()
+        self._start_daemon(SENDER_NAME, "slurmctld", "-D")
+        for receiver in cluster.receivers:
+            self._start_daemon(receiver.name, "slurmd", "-D", "-N", receiver.name)
+        command = [EXAMPLE_DIRECTORY / "sync_features.py", self.events_path, "--interval", 0.5]
+        self.synchronizer = cluster.start_process("sync_features", [*self._build_wrapper(SENDER_NAME), *command])
+        expected = f"idle {len(cluster.receivers)}"
+        wait_until(lambda: self.run_client("sinfo", "--noheader", "--format=%t %D") == expected, "all nodes are idle")
+
+    def _write_files(self):
+        get_address = self.cluster.fabric.get_ip_address
+        config = SLURM_CONFIG.format(controller_address=get_address(SENDER_NAME), directory=self.directory)
+        for receiver in self.cluster.receivers:
+            config += f"NodeName={receiver.name} NodeAddr={get_address(receiver.name)} Features=ssd\n"
+        (self.directory / "slurm.conf").write_text(config)
+        # Cgroups are unused, but slurmd's detection of their version fails where /sys/fs/cgroup is not mounted.
+        (self.directory / "cgroup.conf").write_text("CgroupPlugin=cgroup/v1\n")
+        (self.directory / "treecast.toml").touch()
+        wrapper = self.directory / "treecast"
+        wrapper.write_text(TREECAST_WRAPPER.format(binary=get_binary_path(), data_root=self.cluster.directory / "data"))
+        wrapper.chmod(0o755)
+
+    def _build_wrapper(self, host):
+        variables = [f"SLURM_CONF={self.directory}/slurm.conf", f"TREECAST_CONFIG={self.directory}/treecast.toml"]
+        variables.append(f"PATH={self.directory}:/usr/sbin:/usr/bin")
+        return [*self.cluster.fabric.get_command_prefix(host), "env", "-i", "--chdir", self.directory, *variables]
+
+    def _start_daemon(self, host, *command):
+        # The PID namespace ends the daemon's jobs together with it, and the shell, as its init, reaps orphans.
+        isolation = ["unshare", "--pid", "--mount-proc", "--kill-child", "sh", "-c", '"$@"; exit', "init"]
+        self.cluster.start_process(command[0], [*self._build_wrapper(host), *isolation, *command])
+
+    def run_client(self, *command):
+        return run_command(*self._build_wrapper(SENDER_NAME), *command).strip()
+
+    def push_version(self, source, version, expected_exit_code=0):
+        options = ["--version", version, "--events", self.events_path, "--eject-after", "5s"]
+        self.cluster.start_send(source, DATASET, *options).wait_for_report(expected_exit_code)
+
+    def submit_job(self, source, version, *options):
+        """The job compares its node's copy with `source` and prints the node's name."""
+        command = ["sh", "-c", 'diff -r "$TREECAST_PATH" "$0" && echo "$SLURMD_NODENAME"', source]
+        options += ("--parsable", "--output=%j.out", f"--error={self.cluster.log_directory}/job-%j.log")
+        return self.run_client(EXAMPLE_DIRECTORY / "submit_job.sh", DATASET, version, *options, "--", *command)
+
+    def get_job_state(self, job_id):
+        return self.run_client("squeue", "--noheader", "--states=all", "--jobs", job_id, "--format=%T %r")
+
+    def wait_for_job(self, job_id):
+        """Returns the nodes on which the job found a correct copy."""
+        wait_until(lambda: self.get_job_state(job_id).startswith("COMPLETED"), f"job {job_id} is complete")
+        return sorted((self.directory / f"{job_id}.out").read_text().split())
+
+    def wait_for_features(self, *versions):
+        expected = ",".join(["ssd", *(f"{DATASET}@{version}" for version in versions)])
+        wait_until(lambda: self.run_client("sinfo", "--noheader", "--format=%b") == expected, f"nodes have {expected}")
+
+
+@pytest.fixture
+def slurm(start_cluster):
+    return Slurm(start_cluster(data_path=DataPath.MULTICAST))
+
+
+def test_job_starts_only_on_nodes_that_hold_its_version(slurm):
+    cluster = slurm.cluster
+    names = [receiver.name for receiver in cluster.receivers]
+    late_receiver = cluster.receivers[0]  # Slurm would choose this node first.
+    slurm.push_version(generate_source(cluster), "v1")
+    source = generate_source(cluster, seed=2)
+    two_node_job = slurm.submit_job(source, "v2", "--nodes=2", "--constraint=ssd")
+    three_node_job = slurm.submit_job(source, "v2", "--nodes=3")
+    slurm.wait_for_features("v1")
+    assert slurm.get_job_state(two_node_job) == "PENDING JobHeldUser"
+
+    late_receiver.kill()
+    slurm.push_version(source, "v2", expected_exit_code=3)
+    assert slurm.wait_for_job(two_node_job) == names[1:]
+    wait_until(lambda: slurm.get_job_state(three_node_job) == "PENDING BadConstraints", "Slurm holds the larger job")
+
+    late_receiver.start()
+    wait_for_version(late_receiver, "v2")
+    slurm.push_version(source, "v2")
+    assert slurm.wait_for_job(three_node_job) == names
+
+
+def test_features_follow_clean_up_and_return_after_reconfiguration(slurm):
+    for seed in 1, 2, 3:
+        source = generate_source(slurm.cluster, seed=seed)
+        slurm.push_version(source, f"v{seed}")
+    slurm.wait_for_features("v2", "v3")
+
+    update_count = slurm.synchronizer.read_log().count("update NodeName")
+    slurm.run_client("scontrol", "reconfigure")
+    wait_until(lambda: slurm.synchronizer.read_log().count("update NodeName") > update_count, "features are restored")
+    slurm.wait_for_features("v2", "v3")
+    assert len(slurm.wait_for_job(slurm.submit_job(source, "v3", "--nodes=3"))) == 3
+    assert slurm.synchronizer.read_log().count("update NodeName") == update_count + 1
+
+
+def test_job_array_is_released_and_other_held_jobs_stay_held(slurm):
+    source = generate_source(slurm.cluster)
+    other_job = slurm.run_client("sbatch", "--parsable", "--hold", "--comment", "two\nlines\t|", "--wrap", "true")
+    array_job = slurm.submit_job(source, "v1", "--array=1-4")
+    slurm.push_version(source, "v1")
+    wait_until(lambda: slurm.get_job_state(array_job).count("COMPLETED") == 4, "all tasks are complete")
+    assert slurm.get_job_state(other_job) == "PENDING JobHeldUser"
