@@ -8,6 +8,7 @@
 #include <unordered_map>
 
 #include "topology/csv_reader.h"
+#include "topology/roster_checks.h"
 #include "treecast/error.h"
 
 namespace treecast {
@@ -148,7 +149,9 @@ Roster parse_roster_csv(std::string_view text, const AddressResolver& resolver) 
   if (const auto line_number = reader.get_error_line_number()) {
     throw_line_error(*line_number, "unbalanced quotation mark; quote the whole field, and double the marks inside it");
   }
+  check_label_spellings(rows);
   resolve_hosts(rows, hosts, resolver);
+  check_ip_versions(rows);
   return build_roster(std::move(rows));
 }
 

@@ -15,16 +15,16 @@ Roster parse_without_resolver(const std::string& text) {
 
 TEST(RosterCsv, ReadsTheFormsThatSpreadsheetsAndEditorsSave) {
   const Bytes expected = encode_roster(build_roster(
-      {{"a", resolve_address("127.0.0.1:7400"), "east", "r1"}, {"b", resolve_address("[::1]:9"), "", "r2"}}));
+      {{"a", resolve_address("127.0.0.1:7400"), "east", "r1"}, {"b", resolve_address("127.0.0.2:9"), "", "r2"}}));
   for (const char* text : {
-           "name,address,site,rack\na,127.0.0.1,east,r1\nb,[::1]:9,,r2",
-           "\xef\xbb\xbfName;ADDRESS;Site;Rack\r\na;127.0.0.1;east;r1\r\nb;[::1]:9;;r2\r\n;;;\r\n",
-           "name\taddress\tsite\track\ra\t127.0.0.1\teast\tr1\r\"b\"\t[::1]:9\t\tr2\r",
-           "sep=|\nname|address|site|rack\na|127.0.0.1|east|r1\nb|[::1]:9||r2\n",
-           "19\" racks, all sites\n\nname,address,site,rack,\n\na,127.0.0.1,east,r1,,\n \nb,[::1]:9,,r2\n",
-           "rack,note,address,name,site\nr2,\"x,\ny\",[::1]:9,b\nr1,\xe9,127.0.0.1,a,east\n",
-           "\"name\";\"address\";\"site\";\"rack\"\n a\xc2\xa0; \" 127.0.0.1 \" ;east ;r1\nb;[::1]:9;\"\";\"r2\"",
-           "name,address,site,rack\na,127.0.0.1,east,r1\nname,address,site,rack\nb,[::1]:9,,r2\n",
+           "name,address,site,rack\na,127.0.0.1,east,r1\nb,127.0.0.2:9,,r2",
+           "\xef\xbb\xbfName;ADDRESS;Site;Rack\r\na;127.0.0.1;east;r1\r\nb;127.0.0.2:9;;r2\r\n;;;\r\n",
+           "name\taddress\tsite\track\ra\t127.0.0.1\teast\tr1\r\"b\"\t127.0.0.2:9\t\tr2\r",
+           "sep=|\nname|address|site|rack\na|127.0.0.1|east|r1\nb|127.0.0.2:9||r2\n",
+           "19\" racks, all sites\n\nname,address,site,rack,\n\na,127.0.0.1,east,r1,,\n \nb,127.0.0.2:9,,r2\n",
+           "rack,note,address,name,site\nr2,\"x,\ny\",127.0.0.2:9,b\nr1,\xe9,127.0.0.1,a,east\n",
+           "\"name\";\"address\";\"site\";\"rack\"\n a\xc2\xa0; \" 127.0.0.1 \" ;east ;r1\nb;127.0.0.2:9;\"\";\"r2\"",
+           "name,address,site,rack\na,127.0.0.1,east,r1\nname,address,site,rack\nb,127.0.0.2:9,,r2\n",
        }) {
     SCOPED_TRACE(text);
     EXPECT_EQ(encode_roster(parse_without_resolver(text)), expected);
@@ -52,6 +52,25 @@ TEST(RosterCsv, ReportsTheLineAndCauseOfABadRow) {
   EXPECT_USAGE_ERROR(parse_without_resolver(prefix + "\xfc,::2"), "line 7: the name is not UTF-8");
   EXPECT_USAGE_ERROR(parse_without_resolver(prefix + std::string(129, 'x') + ",::2"), "line 7: the name has 129 bytes");
   EXPECT_USAGE_ERROR(parse_without_resolver(prefix + "b,first\nc,second"), "line 7: unknown host first");
+}
+
+TEST(RosterCsv, RefusesMixedIpVersions) {
+  EXPECT_USAGE_ERROR(parse_without_resolver("name,address\na,127.0.0.1\nb,::1\n"),
+                     "line 3: ::1 and 127.0.0.1 of line 2 are of different IP versions");
+}
+
+TEST(RosterCsv, RefusesTwoSpellingsOfOneSiteOrRack) {
+  const std::string prefix = "name,address,site,rack\na,::1,us-east,r1-11\nb,::2,";
+  for (const std::string site : {"US-East", "us east", "us_east", "useast"}) {
+    EXPECT_USAGE_ERROR(parse_without_resolver(prefix + site),
+                       "line 3: site '" + site + "' differs from 'us-east' of line 2");
+  }
+  for (const std::string rack : {"R1-11", "r01-11", "r-1.11"}) {
+    EXPECT_USAGE_ERROR(parse_without_resolver(prefix + ("us-east," + rack)), "line 3: rack '" + rack + "'");
+  }
+  for (const char* labels : {"us-east,r11-1", "us-east,r111", "us-east,r10-11", "us-west,R1-11"}) {
+    EXPECT_EQ(parse_without_resolver(prefix + labels).rack_names.size(), 2);
+  }
 }
 
 TEST(RosterCsv, ReportsABadHeaderOrEncoding) {

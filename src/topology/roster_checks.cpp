@@ -1,0 +1,60 @@
+#include "topology/roster_checks.h"
+
+#include <fmt/format.h>
+
+#include <cctype>
+#include <map>
+
+#include "treecast/error.h"
+
+namespace treecast {
+namespace {
+
+/// Maps "Rack-01" and "rack 1" to one value. Each number is terminated, so "r1-11" and "r11-1" stay distinct.
+std::string normalize_label(std::string_view label) {
+  std::string normalized;
+  while (!label.empty()) {
+    const std::string_view number = label.substr(0, label.find_first_not_of("0123456789"));
+    if (!number.empty()) {
+      normalized.append(number, std::min(number.find_first_not_of('0'), number.size() - 1)).append(" ");
+    } else if (std::string_view(" \t-_.").find(label.front()) == std::string_view::npos) {
+      normalized += static_cast<char>(std::tolower(static_cast<unsigned char>(label.front())));
+    }
+    label.remove_prefix(std::max<size_t>(number.size(), 1));
+  }
+  return normalized;
+}
+
+void require_same_spelling(std::string_view column, std::string RosterRow::*field, const RosterRow& first,
+                           const RosterRow& row) {
+  if (row.*field == first.*field) return;
+  throw UsageError(
+      fmt::format("line {}: {} '{}' differs from '{}' of line {} only in letter case, separators or leading zeros; "
+                  "use one spelling, or distinct names",
+                  row.line_number, column, row.*field, first.*field, first.line_number));
+}
+
+}  // namespace
+
+void check_ip_versions(const std::vector<RosterRow>& rows) {
+  for (const RosterRow& row : rows) {
+    if (row.address.is_ipv4() == rows.front().address.is_ipv4()) continue;
+    throw UsageError(fmt::format(
+        "line {}: {} and {} of line {} are of different IP versions; members send to each other, so a roster must be "
+        "all IPv4 or all IPv6 (a host name with both resolves to IPv4)",
+        row.line_number, row.address.format_ip(), rows.front().address.format_ip(), rows.front().line_number));
+  }
+}
+
+void check_label_spellings(const std::vector<RosterRow>& rows) {
+  std::map<std::string, const RosterRow*> sites;
+  std::map<std::pair<std::string_view, std::string>, const RosterRow*> racks;
+  for (const RosterRow& row : rows) {
+    const RosterRow* first_of_site = sites.try_emplace(normalize_label(row.site), &row).first->second;
+    require_same_spelling("site", &RosterRow::site, *first_of_site, row);
+    const RosterRow* first_of_rack = racks.try_emplace({row.site, normalize_label(row.rack)}, &row).first->second;
+    require_same_spelling("rack", &RosterRow::rack, *first_of_rack, row);
+  }
+}
+
+}  // namespace treecast

@@ -1,0 +1,15 @@
+#pragma once
+
+// Checks for mistakes in a roster that a person wrote. Each throws UsageError that names two conflicting lines.
+
+#include "topology/roster.h"
+
+namespace treecast {
+
+/// Refuses a mix of IPv4 and IPv6 addresses, because any member may become the parent of any other.
+void check_ip_versions(const std::vector<RosterRow>& rows);
+
+/// Refuses two sites, or two racks of one site, that differ only in ASCII letter case, separators or leading zeros.
+void check_label_spellings(const std::vector<RosterRow>& rows);
+
+}  // namespace treecast
