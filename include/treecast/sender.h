@@ -31,6 +31,9 @@ struct SenderOptions {
   std::string site;  ///< The sender's site in the roster. Default: that of the member with the most similar address.
   uint32_t stripe_count = 8;
   uint32_t max_children = 0;  ///< Per head and stripe. 0 selects the default.
+  /// Lets remote sites relay to each other, which lowers the upload of the sender's site. Off because it adds a WAN hop
+  /// and makes remote sites depend on each other; turn it on to relay over a full WAN mesh (journal/tree-planner.md).
+  bool chains_sites = false;
 
   std::optional<uint64_t> max_rate;
   std::optional<uint64_t> max_site_rate;  ///< Caps the data that enters a site from another.

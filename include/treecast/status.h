@@ -82,6 +82,9 @@ struct SendStatus {
   CounterValues counters;
 };
 
+/// Returns the words that follow "limited by", such as "packet loss" for the cause "loss".
+std::string describe_limit_cause(const std::string& cause);
+
 /// Invalid UTF-8 becomes U+FFFD.
 std::string format_json(const ReceiverStatus& status);
 std::string format_json(const std::vector<SendStatus>& statuses);

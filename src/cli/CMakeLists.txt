@@ -7,4 +7,3 @@ treecast_add_module(cli treecast_runtime CLI11::CLI11 tomlplusplus::tomlplusplus
 add_executable(treecast main.cpp)
 target_link_libraries(treecast PRIVATE treecast_cli)
 set_target_properties(treecast PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
-set_source_files_properties(application.cpp PROPERTIES COMPILE_DEFINITIONS TREECAST_VERSION="${PROJECT_VERSION}")

@@ -8,6 +8,7 @@
 #include "cli/config_file.h"
 #include "treecast/error.h"
 #include "treecast/logging.h"
+#include "treecast/version.h"
 
 namespace treecast {
 namespace {
@@ -23,6 +24,7 @@ void add_commands(CLI::App& application) {
   add_tail_command(application);
   add_status_command(application);
   add_verify_command(application);
+  add_doctor_command(application);
   add_cancel_command(application);
   add_eject_command(application);
   add_reports_command(application);
@@ -74,7 +76,7 @@ void set_command_action(CLI::App& command, std::function<int()> action) {
 int run_application(int argument_count, const char* const* arguments) {
   CLI::App application("Pushes datasets and streams to thousands of servers, and proves that each holds every byte.",
                        "treecast");
-  application.set_version_flag("--version", "treecast " TREECAST_VERSION);
+  application.set_version_flag("--version", std::string("treecast ") + get_software_version());
   application.require_subcommand(0, 1);
   application.get_formatter()->column_width(36);
   application.option_defaults()->take_last();

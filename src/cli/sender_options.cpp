@@ -33,6 +33,7 @@ void add_network_options(CLI::App& command, SenderOptions& options) {
   command.add_option("--mtu", options.mtu, "Largest IP packet (default: the route's MTU)")->type_name("BYTES");
   command.add_option("--site", options.site, "The sender's site in the roster (default: by address)")
       ->type_name("NAME");
+  command.add_flag("--chain-sites", options.chains_sites, "Let remote sites relay to each other");
   command.add_option("--stripes", options.stripe_count, "Number of acknowledgment trees (default: 8)")->type_name("N");
   command.add_option("--max-children", options.max_children, "Children per head and stripe (default: automatic)")
       ->type_name("N");
@@ -60,7 +61,8 @@ void add_sender_options(CLI::App& command, SenderOptions& options) {
   add_file_option(command, "--key", options.key_file, "sender.key")->required();
   add_state_directory_option(command, options.state_directory);
   add_file_option(command, "--report", options.report_file, "Write the JSON report to this file");
-  add_address_option(command, "--metrics", options.metrics_address, "Serve Prometheus metrics at /metrics");
+  add_address_option(command, "--metrics", options.metrics_address,
+                     "Serve a live page at / and Prometheus metrics at /metrics");
   const std::string default_group = command.option_defaults()->get_group();
   command.option_defaults()->group("Network");
   add_network_options(command, options);

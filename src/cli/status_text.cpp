@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <span>
 
 #include "base/units.h"
 #include "treecast/logging.h"
@@ -11,31 +10,12 @@
 namespace treecast {
 namespace {
 
-std::string format_names(std::span<const std::string> names) {
-  constexpr size_t kMaxListedCount = 10;
-  if (names.empty()) return "none";
-  const size_t listed_count = std::min(names.size(), kMaxListedCount);
-  const std::string text = escape_text(fmt::to_string(fmt::join(names.first(listed_count), ", ")));
-  return listed_count == names.size() ? text : fmt::format("{} and {} more", text, names.size() - listed_count);
-}
-
 std::string format_title(const std::string& kind, const std::string& name, const std::string& version) {
   return fmt::format("{} {}{}", kind, name, version.empty() ? "" : " version " + version);
 }
 
 std::string describe_limit(const SendLimit& limit) {
-  static const std::map<std::string, std::string> kDescriptions{{"probing", "nothing yet"},
-                                                                {"queueing", "a saturated link or CPU"},
-                                                                {"loss", "packet loss"},
-                                                                {"storage", "disk or hashing"},
-                                                                {"upstream", "slow parents"},
-                                                                {"max_rate", "--max-rate"},
-                                                                {"min_rate", "members below --min-rate"},
-                                                                {"source", "the source"},
-                                                                {"buffer_full", "the full --buffer"},
-                                                                {"no_feedback", "missing feedback"}};
-  const std::string cause = kDescriptions.contains(limit.cause) ? kDescriptions.at(limit.cause) : limit.cause;
-  return "limited by " + cause + (limit.member ? " at " + escape_text(*limit.member) : "");
+  return "limited by " + describe_limit_cause(limit.cause) + (limit.member ? " at " + escape_text(*limit.member) : "");
 }
 
 std::string format_member_counts(const SendStatus& status) {
@@ -49,6 +29,13 @@ std::string format_byte_counts(const CounterValues& counters) {
   const uint64_t reused_bytes = counters.at("reused_bytes");
   return format_size(counters.at("data_bytes_sent")) + " sent" +
          (reused_bytes > 0 ? ", " + format_size(reused_bytes) + " reused" : "");
+}
+
+/// Names the slowest member if it is further behind the sender than the delay of a confirmation explains.
+std::optional<std::string> format_lag(const SendStatus& status, uint64_t rate_bps) {
+  const uint64_t lag_size = status.sent_offset - std::min(status.confirmed_offset, status.sent_offset);
+  if (status.slowest.empty() || lag_size <= Rate{rate_bps}.get_byte_count(5s)) return std::nullopt;
+  return fmt::format("{} is {} behind", escape_text(status.slowest.front()), format_size(lag_size));
 }
 
 std::string format_slowest_members(const SendStatus& status) {
@@ -76,6 +63,14 @@ std::string format_transfer(const TransferStatus& transfer) {
 
 }  // namespace
 
+std::string format_names(std::span<const std::string> names) {
+  constexpr size_t kMaxListedCount = 10;
+  if (names.empty()) return "none";
+  const size_t listed_count = std::min(names.size(), kMaxListedCount);
+  const std::string text = escape_text(fmt::to_string(fmt::join(names.first(listed_count), ", ")));
+  return listed_count == names.size() ? text : fmt::format("{} and {} more", text, names.size() - listed_count);
+}
+
 std::string format_progress(const SendStatus& status, uint64_t rate_bps) {
   std::vector<std::string> parts;
   const bool is_stream = status.kind == "stream";
@@ -97,6 +92,7 @@ std::string format_progress(const SendStatus& status, uint64_t rate_bps) {
   if (!is_stream) parts.push_back(format_byte_counts(status.counters));
   if (is_transmitting) {
     parts.push_back(describe_limit(status.limit));
+    if (const auto lag = format_lag(status, rate_bps)) parts.push_back(*lag);
   } else if (status.state == "sending" && !status.slowest.empty()) {
     parts.push_back("waiting for " + escape_text(status.slowest.front()));
   }

@@ -2,9 +2,14 @@
 
 // Status and reports as text for people. Text from other hosts is escaped.
 
+#include <span>
+
 #include "treecast/report.h"
 
 namespace treecast {
+
+/// Lists the first few names, and counts the others.
+std::string format_names(std::span<const std::string> names);
 
 /// Returns one line without a line feed. `rate_bps` is the measured rate of content, from which the ETA follows.
 std::string format_progress(const SendStatus& status, uint64_t rate_bps);

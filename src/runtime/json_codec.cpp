@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "treecast/doctor.h"
 #include "treecast/error.h"
 
 template <typename T>
@@ -24,7 +25,15 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TransferStatus, kind, name, version, state, d
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReceiverStatus, name, running, transfers, warnings, counters)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberStatus, name, site, rack, state, confirmed_offset, completion_s,
                                    ejection_reason, conditions)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SendLimit, cause, member)
+
+static void to_json(json& document, const SendLimit& limit) {
+  document = {{"cause", limit.cause}, {"description", describe_limit_cause(limit.cause)}, {"member", limit.member}};
+}
+static void from_json(const json& document, SendLimit& limit) {
+  document.at("cause").get_to(limit.cause);
+  document.at("member").get_to(limit.member);
+}
+
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SendStatus, kind, name, version, state, running, elapsed_s, bytes, sent_offset,
                                    confirmed_offset, spooled_offset, rate_bps, limit, member_count, joined_count,
                                    complete_count, ejected_count, slowest, racks_in_relay, members, counters)
@@ -35,6 +44,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SendReport, result, error, kind, dataset, ver
                                    finished_at, duration_s, files, delivered, ejected, unconfirmed, completion_s,
                                    conditions, repair_origins, counters)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SendEvent, time, event, dataset, version, member, reason, elapsed_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DoctorFinding, problem, detail)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberDiagnosis, name, address, site, rack, findings, software_version, round_trip_s,
+                                   path_mtu, receives_multicast, receive_buffer_bytes, free_bytes, disk_rate_bps)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DoctorReport, software_version, mtu, has_group, duration_s, members, remedies)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ControlRequest, command, member)
 
 namespace {
@@ -61,6 +74,7 @@ std::string format_json(const SendStatus& status) { return format_document(statu
 std::string format_json(const std::vector<SendStatus>& statuses) { return format_document({{"transfers", statuses}}); }
 std::string format_json(const SendReport& report) { return format_document(report); }
 std::string format_json(const SendEvent& event) { return format_document(event); }
+std::string format_json(const DoctorReport& report) { return format_document(report); }
 std::string format_json(const ControlRequest& request) { return format_document(request); }
 std::string format_control_error(const std::string& message) { return format_document({{"error", message}}); }
 

@@ -1,6 +1,7 @@
 // An LD_PRELOAD library that gives one process the faults that its environment selects:
 //   FAULT_SOCKET_BUFFER_LIMIT  caps socket buffers at this many bytes, as net.core.rmem_max and wmem_max do.
 //   FAULT_SYNC_TRIGGER_FILE    fails fsync and fdatasync with EIO while this file exists.
+//   FAULT_SYNC_DELAY_MS        delays fsync and fdatasync.
 
 #include <sys/socket.h>
 #include <sys/syscall.h>
@@ -19,6 +20,7 @@ int fail_with(int error_number) {
 }
 
 int run_sync_call(long call_number, int descriptor) {
+  if (const char* delay_ms = std::getenv("FAULT_SYNC_DELAY_MS")) usleep(std::atoi(delay_ms) * 1000);
   const char* trigger_path = std::getenv("FAULT_SYNC_TRIGGER_FILE");
   if (trigger_path != nullptr && access(trigger_path, F_OK) == 0) return fail_with(EIO);
   return static_cast<int>(syscall(call_number, descriptor));

@@ -11,6 +11,10 @@ namespace {
 /// An idle client delays the others by at most this.
 constexpr std::chrono::seconds kClientTimeout = 1s;
 
+constexpr char kContentSecurityPolicy[] =
+    "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; base-uri 'none'; "
+    "form-action 'none'; require-trusted-types-for 'script'";
+
 /// Replaces the library's thread pool.
 class InlineTaskQueue final : public httplib::TaskQueue {
  public:
@@ -33,6 +37,9 @@ HttpServer::HttpServer(const Address& address, const std::vector<HttpResource>& 
     const int enabled = 1;
     setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled);
   });
+  server_->set_default_headers({{"Content-Security-Policy", kContentSecurityPolicy},
+                                {"X-Content-Type-Options", "nosniff"},
+                                {"Cache-Control", "no-store"}});
   for (const HttpResource& resource : resources) {
     server_->Get(resource.path, [resource](const httplib::Request&, httplib::Response& response) {
       response.set_content(resource.produce_body(), resource.content_type);

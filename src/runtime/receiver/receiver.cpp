@@ -5,8 +5,10 @@
 
 #include <utility>
 
+#include "protocol/doctor/doctor_responder.h"
 #include "protocol/receiver/receiver_node.h"
 #include "runtime/control/control_server.h"
+#include "runtime/doctor/disk_measurement.h"
 #include "runtime/input_file.h"
 #include "runtime/log.h"
 #include "runtime/metrics/http_server.h"
@@ -20,6 +22,7 @@
 #include "storage/fs/posix_file_system.h"
 #include "storage/replica/disk_replica_store.h"
 #include "treecast/data_directory.h"
+#include "treecast/version.h"
 
 namespace treecast {
 namespace {
@@ -77,6 +80,18 @@ TransferStatus convert_snapshot(const TransferSnapshot& snapshot) {
           .lagging = snapshot.is_lagging};
 }
 
+/// Returns the size that the kernel grants to a socket of this process.
+uint32_t probe_receive_buffer_size(const Address& listen_address) {
+  SocketCounters counters;
+  return UdpSocket({.address = {listen_address.ip}}, counters).get_receive_buffer_size();
+}
+
+/// An ejected member may still be catching up.
+bool is_receiving(const TransferSnapshot& snapshot) {
+  return snapshot.state == TransferState::kReceiving ||
+         (snapshot.state == TransferState::kEjected && !snapshot.replica.failure);
+}
+
 }  // namespace
 
 /// Uses at most 8 threads: the network thread, the six workers and the metrics server.
@@ -94,6 +109,7 @@ class Receiver::Implementation final : private PacketSink {
         hook_runner_(options_, Catalog(get_posix_file_system(), options_.data_directory), executors_.background),
         metrics_server_(start_metrics_server()),
         control_server_(runtime_.get_loop(), options_.data_directory, kControlSocketMode, create_control_handlers()),
+        doctor_responder_(runtime_.get_environment(), create_doctor_inputs()),
         node_(runtime_.get_environment(),
               {options_.name, runtime_.get_key_ring().get_verifier(), keyed_store_,
                options_.uses_loss_driven_rate_control ? RateControllerKind::kLossDriven
@@ -114,6 +130,7 @@ class Receiver::Implementation final : private PacketSink {
 
  private:
   void handle_message(const Message& message, const Address& source_address, TimePoint now) override {
+    doctor_responder_.handle_message(message, source_address, now);
     node_.handle_message(message, source_address, now);
   }
 
@@ -125,7 +142,8 @@ class Receiver::Implementation final : private PacketSink {
     if (damage_check_timer_.restart_if_due(now)) disk_store_.check_damage_marks();
     if (watchdog_timer_.restart_if_due(now) && options_.on_watchdog) options_.on_watchdog();
     return std::min({node_.poll(now), disk_store_.poll(now), refresh_status(now), hook_runner_.poll(now),
-                     control_server_.poll(now), damage_check_timer_.get_deadline(), watchdog_timer_.get_deadline()});
+                     control_server_.poll(now), doctor_responder_.poll(now), damage_check_timer_.get_deadline(),
+                     watchdog_timer_.get_deadline()});
   }
 
   /// Follows every loop turn within kRefreshInterval, and causes no further turn if nothing changed.
@@ -164,6 +182,26 @@ class Receiver::Implementation final : private PacketSink {
     return {{"status", handle_status}, {"check_damage", handle_damage_check}};
   }
 
+  DoctorResponder::Inputs create_doctor_inputs() {
+    const auto may_join_group = [this](TimePoint now) {
+      return std::ranges::none_of(node_.get_snapshots(now), &TransferSnapshot::is_lagging);
+    };
+    return {options_.name,
+            get_software_version(),
+            probe_receive_buffer_size(runtime_.get_local_address()),
+            runtime_.get_key_ring().get_verifier(),
+            may_join_group,
+            std::bind_front(&Implementation::start_disk_measurement, this)};
+  }
+
+  void start_disk_measurement(TimePoint now, const DoctorResponder::DiskCallback& callback) {
+    const bool tests_writes = std::ranges::none_of(node_.get_snapshots(now), is_receiving);
+    const auto result = std::make_shared<DiskMeasurement>();
+    executors_.background.submit(
+        [=, this] { *result = measure_disk(get_posix_file_system(), options_.data_directory, tests_writes); },
+        [=] { callback(*result); });
+  }
+
   /// The server's thread is a client of the control socket, so it shares no state with the network thread.
   std::unique_ptr<HttpServer> start_metrics_server() const {
     const std::optional<Address> address = resolve_address_option("--metrics", options_.metrics_address);
@@ -188,6 +226,7 @@ class Receiver::Implementation final : private PacketSink {
   HookRunner hook_runner_;
   std::unique_ptr<HttpServer> metrics_server_;
   ControlServer control_server_;
+  DoctorResponder doctor_responder_;
   ReceiverNode node_;  ///< Constructed last, because it submits the first jobs.
   IntervalTimer refresh_timer_{kRefreshInterval};
   IntervalTimer damage_check_timer_{kDamageCheckInterval};

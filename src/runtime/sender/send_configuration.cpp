@@ -131,7 +131,7 @@ SendConfiguration resolve_send_configuration(const SenderOptions& options) {
   const Announcement announcement = build_announcement(options, listen_address, route);
   const SenderPolicy policy = build_policy(options, roster.members.size());
   const PlanParameters plan{options.stripe_count, options.max_children,
-                            resolve_sender_site(options, roster, announcement.sender_address)};
+                            resolve_sender_site(options, roster, announcement.sender_address), options.chains_sites};
   return {
       .key = key,
       .topology = build_topology(std::move(roster), plan),

@@ -2,6 +2,7 @@
 
 #include "runtime/control/control_client.h"
 #include "runtime/metrics/prometheus_format.h"
+#include "runtime/metrics/status_page.h"
 
 namespace treecast {
 
@@ -13,9 +14,9 @@ std::unique_ptr<HttpServer> start_sender_http_server(const SendConfiguration& co
     if (!reply) throw Error("the network thread does not answer");
     return *reply;
   };
-  const std::vector<HttpResource> resources{
-      {"/metrics", kMetricsContentType, [query_status] { return format_metrics(parse_send_status(query_status())); }},
-  };
+  std::vector<HttpResource> resources = create_page_resources(configuration.topology, query_status);
+  resources.push_back(
+      {"/metrics", kMetricsContentType, [query_status] { return format_metrics(parse_send_status(query_status())); }});
   return std::make_unique<HttpServer>(*configuration.metrics_address, resources);
 }
 

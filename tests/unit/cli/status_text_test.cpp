@@ -10,6 +10,7 @@ SendStatus create_send_status() {
           .state = "sending",
           .bytes = 40'000'000'000,
           .sent_offset = 10'000'000'000,
+          .confirmed_offset = 9'900'000'000,
           .limit = {"storage", "an\n42"},
           .member_count = 5,
           .joined_count = 4,
@@ -22,6 +23,12 @@ TEST(StatusText, ProgressNamesRateEtaAndLimit) {
   EXPECT_EQ(format_progress(create_send_status(), 1'000'000'000),
             "25% of 40GB, 1gbit, ETA 4:00, 4/5 joined, 1 ejected, 6GB sent, 4GB reused, "
             "limited by disk or hashing at an\\n42");
+}
+
+TEST(StatusText, ProgressNamesAMemberThatIsFarBehind) {
+  SendStatus status = create_send_status();
+  status.confirmed_offset = 3'000'000'000;
+  EXPECT_THAT(format_progress(status, 1'000'000'000), testing::EndsWith(", an7 is 7GB behind"));
 }
 
 TEST(StatusText, ProgressOfEmptyDatasetNamesTheAwaitedMember) {

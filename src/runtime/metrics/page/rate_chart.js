@@ -1,0 +1,41 @@
+import {createElement, setContent} from "./dom.js";
+import {formatDuration, formatRate} from "./format.js";
+
+const MAX_POINT_COUNT = 1800;
+
+/** The content rate between successive statuses of one run. */
+export class RateChart {
+  #points = [];
+  #previousStatus = null;
+
+  addStatus(status) {
+    const previous = this.#previousStatus;
+    this.#previousStatus = status;
+    if (!previous || status.elapsed_s <= previous.elapsed_s) return;
+    const byteCount = Math.max(status.sent_offset - previous.sent_offset, 0);
+    this.#points.push({time: status.elapsed_s, rate: byteCount * 8 / (status.elapsed_s - previous.elapsed_s)});
+    if (this.#points.length > MAX_POINT_COUNT) this.#points.shift();
+  }
+
+  /** Returns the mean of the last three points in bit/s, or null before the first. */
+  getRate() {
+    const points = this.#points.slice(-3);
+    return points.length ? points.reduce((sum, point) => sum + point.rate, 0) / points.length : null;
+  }
+
+  renderChart() {
+    const points = this.#points;
+    const startTime = points[0]?.time ?? this.#previousStatus.elapsed_s;
+    const duration = Math.max(this.#previousStatus.elapsed_s - startTime, 1);
+    const peakRate = Math.max(1e6, ...points.map(point => point.rate));
+    const step = 10 ** Math.floor(Math.log10(peakRate)) / 2;
+    const maxRate = Math.ceil(peakRate * 1.05 / step) * step;
+    const coordinates = points.map(point => `${(point.time - startTime) / duration},${1 - point.rate / maxRate}`);
+    document.getElementById("rate-line").setAttribute("points", coordinates.join(" "));
+    const outline = points.length > 1 ? ["0,1", ...coordinates, "1,1"] : [];
+    document.getElementById("rate-area").setAttribute("points", outline.join(" "));
+    const createLabel = text => createElement("span", {}, text);
+    setContent("rate-axis", ...[1, 0.5, 0].map(share => createLabel(formatRate(maxRate * share))));
+    setContent("time-axis", ...[0, 0.5, 1].map(share => createLabel(formatDuration(startTime + duration * share))));
+  }
+}
