@@ -14,8 +14,9 @@ find_sources = $(shell find . \( -path './build*' -o -path './.*' \) -prune -o -
 .PHONY: build demo test lint lint-format lint-python lint-tidy format sanitize sanitize-address sanitize-thread clean
 .PHONY: package package-deb package-tarball package-contents build-packages release-packages test-packages
 
+# Leaves the tests enabled in a build directory that `make test` has configured.
 build: build-packages
-	$(CONFIGURE) -B build -DTREECAST_BUILD_TESTS=OFF
+	$(CONFIGURE) -B build $(if $(wildcard build/build.ninja),,-DTREECAST_BUILD_TESTS=OFF)
 	cmake --build build --parallel $(JOBS) --target treecast
 
 demo: build

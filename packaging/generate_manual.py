@@ -34,7 +34,7 @@ def read_help_paragraphs(*command: str) -> list[list[str]]:
 
 
 def escape_roff(text: str) -> str:
-    return r"\&" + text.translate(str.maketrans({"\\": r"\e", "-": r"\-", "'": r"\(aq", "~": r"\(ti"}))
+    return r"\&" + text.translate({ord("\\"): r"\e", ord("-"): r"\-", ord("'"): r"\(aq", ord("~"): r"\(ti"})
 
 
 def parse_table(lines: list[str]) -> Iterator[tuple[str, str]]:
