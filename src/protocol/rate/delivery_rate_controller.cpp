@@ -1,4 +1,5 @@
 #include <cmath>
+#include <utility>
 
 #include "protocol/rate/rate_controller.h"
 
@@ -26,6 +27,7 @@ class DeliveryRateController final : public RateController {
   RateEstimate update(const RateSample& sample) override {
     average_goodput_ = update_average(average_goodput_, sample.goodput, sample.interval, 500ms);
     peak_goodput_ = std::max(peak_goodput_, average_goodput_);
+    measure_jitter(sample);
     const std::optional<RateLimitCause> congestion = detect_congestion(sample);
     // One congested sample is usually a stall of this process or of the source.
     congested_sample_count_ = congestion ? congested_sample_count_ + 1 : 0;
@@ -34,18 +36,26 @@ class DeliveryRateController final : public RateController {
     } else if (congested_sample_count_ >= 2) {
       decrease_rate(sample, *congestion);
     }
-    previous_goodput_ = sample.goodput;
+    recent_goodput_ = update_average(recent_goodput_, sample.goodput, sample.interval, 100ms);
     estimate_.rate = std::clamp(estimate_.rate, kLowestRate, kUnlimitedRate);
     return estimate_;
   }
 
  private:
-  /// The target rises as the goodput falls below its peak, so that a loss-based TCP flow that keeps the queue full
-  /// takes a share of the link and not all of it.
+  /// Jitter is the second difference of the delay, so that a queue that fills or drains steadily does not count.
+  void measure_jitter(const RateSample& sample) {
+    const double delay = to_seconds(sample.signals.queueing_delay);
+    const double change = delay - std::exchange(previous_delay_, delay);
+    const double deviation = std::abs(change - std::exchange(previous_delay_change_, change));
+    jitter_ = update_average(jitter_, std::min(deviation, 3 * jitter_ + 0.002), sample.interval, 500ms);
+  }
+
+  /// The target lies above the jitter of busy hosts. It rises as the goodput falls below its peak, so that a loss-based
+  /// TCP flow that keeps the queue full takes a share of the link and not all of it.
   Duration get_delay_target() const {
     const Duration base = is_stream_ ? kStreamDelayTarget : kDatasetDelayTarget;
     const double shortfall = capacity_.is_zero() ? 1 : std::clamp(peak_goodput_ / capacity_, 1.0, 10.0);
-    return std::min(from_seconds(to_seconds(base) * std::pow(shortfall, 3)), kMaxDelayTarget);
+    return std::min(from_seconds(to_seconds(base) * std::pow(shortfall, 3) + 4 * jitter_), kMaxDelayTarget);
   }
 
   std::optional<RateLimitCause> detect_congestion(const RateSample& sample) {
@@ -53,7 +63,8 @@ class DeliveryRateController final : public RateController {
     const bool has_queue = signals.queueing_delay > kEmptyQueueDelay;
     if (!has_queue && signals.sent_byte_count > 0) {
       const double loss = static_cast<double>(signals.lost_byte_count) / static_cast<double>(signals.sent_byte_count);
-      random_loss_ = update_average(random_loss_, loss, sample.interval, 1s);
+      random_loss_ = update_average(random_loss_, loss, sample.interval, random_loss_time_);
+      random_loss_time_ = std::min<Duration>(random_loss_time_ + sample.interval, 1s);
     }
     const double loss_limit = has_queue && !is_stream_ ? random_loss_ + 0.005 : kRandomLossLimit;
     if (signals.loss > std::max(loss_limit, is_link_faulty_ ? std::min(random_loss_ + 0.02, 0.5) : 0))
@@ -66,7 +77,7 @@ class DeliveryRateController final : public RateController {
     if (congested_sample_count_ == 2) {
       previous_capacity_ = capacity_;
       const bool is_new_level = std::abs(sample.goodput / std::max(capacity_, kLowestRate) - 1) > 0.1;
-      if (is_new_level) capacity_ = sample.goodput;
+      if (is_new_level) capacity_ = capacity_.is_zero() ? sample.goodput : recent_goodput_;
       congested_time_ = {};
     }
     congested_time_ += sample.interval;
@@ -77,6 +88,10 @@ class DeliveryRateController final : public RateController {
     const Duration excess_delay = sample.signals.queueing_delay - get_delay_target() / 2;
     const double max_gain = cause == RateLimitCause::kLoss ? 0.97 : 1.0;
     estimate_ = {capacity_ * std::clamp(1 - to_seconds(excess_delay) / to_seconds(kDrainPeriod), 0.7, max_gain), cause};
+    // Moderate delay that persists at a fraction of the peak rate has another cause, which a lower rate cannot remove.
+    if (cause == RateLimitCause::kQueueing && sample.signals.queueing_delay < 3 * kMaxDelayTarget) {
+      estimate_.rate = std::max(estimate_.rate, peak_goodput_ * 0.125);
+    }
     uncongested_time_ = {};
   }
 
@@ -85,13 +100,14 @@ class DeliveryRateController final : public RateController {
     if (uncongested_time_ > 2s) estimate_.cause = RateLimitCause::kProbing;
     const double seconds = std::min(to_seconds(uncongested_time_), 5.0);
     const bool is_recovering = estimate_.rate < previous_capacity_ * 0.9;
-    const double growth_per_second = is_recovering ? 2 : 0.03 + 0.15 * seconds * seconds;
+    const double growth_per_second = is_recovering ? 2 : 0.03 + std::min(30 * jitter_, 0.3) + 0.15 * seconds * seconds;
     const Rate by_time = estimate_.rate * (1 + growth_per_second * to_seconds(sample.interval));
-    const Rate goodput = capacity_.is_zero() ? sample.goodput : std::min(sample.goodput, previous_goodput_);
+    const Rate goodput = capacity_.is_zero() ? sample.goodput : std::min(sample.goodput, recent_goodput_);
     const Rate surplus = goodput - capacity_ * 1.05;
     const Rate by_goodput = surplus.is_zero() ? Rate{} : goodput + surplus * (kMaxGain - 1);
     const Rate after_drain = sample.signals.queueing_delay < get_delay_target() / 2 ? capacity_ : Rate{};
-    const Rate increased = std::min(std::max({by_time, by_goodput, after_drain}), sample.goodput * kMaxGain);
+    const Rate increased =
+        std::min(std::max({by_time, by_goodput, after_drain}), goodput * (capacity_.is_zero() ? kMaxGain : 1.6));
     estimate_.rate = std::max(estimate_.rate, increased);
   }
 
@@ -99,10 +115,14 @@ class DeliveryRateController final : public RateController {
   RateEstimate estimate_;
   Rate capacity_;           ///< The goodput during the latest congestion episode; zero before the first.
   Rate previous_capacity_;  ///< The same at the end of the episode before it.
-  Rate previous_goodput_;
+  Rate recent_goodput_;
   Rate average_goodput_;
   Rate peak_goodput_;
-  double random_loss_ = kRandomLossLimit;
+  double previous_delay_ = 0;
+  double previous_delay_change_ = 0;
+  double jitter_ = 0;  ///< In seconds.
+  double random_loss_ = 0;
+  Duration random_loss_time_{};
   bool is_link_faulty_ = false;
   Duration congested_time_{};
   uint32_t congested_sample_count_ = 0;

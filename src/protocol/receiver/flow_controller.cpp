@@ -63,6 +63,8 @@ void FlowController::take_sample(const PathSignals& signals, bool is_background,
   polled_byte_count_ = 0;
 
   goodput_ = update_average(goodput_, goodput, interval, 200ms);
+  sustained_goodput_ =
+      update_average(sustained_goodput_, goodput_, interval, goodput_ > sustained_goodput_ ? 500ms : 3s);
   if (signals.sent_byte_count > 0) {
     const double loss = static_cast<double>(signals.lost_byte_count) / static_cast<double>(signals.sent_byte_count);
     loss_ = update_average(loss_, loss, interval, 300ms);
@@ -73,7 +75,7 @@ void FlowController::take_sample(const PathSignals& signals, bool is_background,
   const Lag lag = measure_lag();
   update_storage_rate(lag, interval);
   update_lagging(lag, now);
-  update_estimate(lag);
+  update_estimate(lag, now);
   update_request_rates(group_goodput, is_background);
   if (goodput.is_zero() || now - log_time_ < 250ms) return;
   log_time_ = now;
@@ -136,7 +138,7 @@ void FlowController::update_storage_rate(const Lag& lag, Duration interval) {
       update_average(storage_rate_, rate, interval, std::min<Duration>(storage_busy_time_ - interval, 400ms));
 }
 
-void FlowController::update_estimate(const Lag& lag) {
+void FlowController::update_estimate(const Lag& lag, TimePoint now) {
   const uint64_t allowance = get_lag_allowance();
   // The rate at which a backlog above the allowance drains.
   const auto compute_limit = [&](uint64_t backlog_size, Rate service_rate) {
@@ -151,9 +153,15 @@ void FlowController::update_estimate(const Lag& lag) {
 
   const uint64_t unordered_size = lag.distance - std::min(lag.distance, lag.unstored_size);
   const uint64_t window_pressure = unordered_size - std::min(unordered_size, window_size_ / 2);
+  Rate backlog_limit = compute_limit(std::max(lag.missing_size, window_pressure), goodput_);
+  if (backlog_limit != kUnlimitedRate) {
+    backlog_time_ = now;
+  } else if (const double seconds = to_seconds(now - backlog_time_); seconds < 5) {
+    // The bottleneck is further up the tree and still there, so the limit is lifted gradually.
+    backlog_limit = std::max({goodput_, sustained_goodput_, kLowestRate}) * (1.05 + 0.1 * seconds * seconds);
+  }
   // The sender ignores so low a rate from a minority, and lets a majority that is far behind catch up.
-  const Rate backlog_limit = is_catching_up_ ? std::max(goodput_ * 0.1, kLowestRate)
-                                             : compute_limit(std::max(lag.missing_size, window_pressure), goodput_);
+  if (is_catching_up_) backlog_limit = std::max(sustained_goodput_ * 0.15, kLowestRate);
   if (backlog_limit >= estimate_.rate) return;
   if (estimate_.cause == RateLimitCause::kProbing || own_limit_ > goodput_ * 1.5)
     estimate_.cause = RateLimitCause::kUpstream;
@@ -163,7 +171,7 @@ void FlowController::update_estimate(const Lag& lag) {
 void FlowController::update_lagging(const Lag& lag, TimePoint now) {
   const Rate sender_rate = context_.sender.rate;
   const uint64_t backlog_size = lag.missing_size + lag.unstored_size;
-  const bool is_overloaded = own_limit_ < sender_rate * 0.75 && backlog_size > sender_rate.get_byte_count(50ms);
+  const bool is_overloaded = own_limit_ < sender_rate * 0.75 && backlog_size > get_lag_allowance() / 2;
   const Duration overload_time = overload_.update(is_overloaded, now);
   const bool is_in_step = backlog_size <= get_lag_allowance();
   const bool has_recovered = recovery_.update(is_in_step && own_limit_ >= sender_rate * 0.9, now) >= kRecoveryDelay;

@@ -51,7 +51,7 @@ class FlowController {
   uint64_t get_lag_allowance() const;
   void update_window();
   void update_storage_rate(const Lag& lag, Duration interval);
-  void update_estimate(const Lag& lag);
+  void update_estimate(const Lag& lag, TimePoint now);
   void update_lagging(const Lag& lag, TimePoint now);
   void update_request_rates(Rate group_goodput, bool is_background);
 
@@ -68,6 +68,8 @@ class FlowController {
   Offset arrived_end_ = 0;
 
   Rate goodput_;
+  Rate sustained_goodput_;
+  TimePoint backlog_time_ = kInfinitePast;
   Rate storage_rate_;
   bool is_storage_busy_ = false;
   Duration storage_busy_time_{};

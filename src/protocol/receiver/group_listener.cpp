@@ -1,5 +1,6 @@
 #include "protocol/receiver/group_listener.h"
 
+#include <bit>
 #include <utility>
 
 #include "protocol/head/group_source.h"
@@ -90,6 +91,11 @@ GroupReception GroupListener::get_reception(StripeIndex stripe, MemberIndex pare
     }
   }
   return has_listened(now) ? GroupReception::kSilent : GroupReception::kUnknown;
+}
+
+bool GroupListener::is_silent(size_t gateway_count, TimePoint now) const {
+  return has_listened(now) && (audible_stripes_ == 0 ||
+                               std::popcount(audible_stripes_) + gateway_count < context_.layout.get_stripe_count());
 }
 
 bool GroupListener::needs_gateway(StripeIndex stripe, TimePoint now) const {

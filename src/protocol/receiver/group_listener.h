@@ -25,8 +25,9 @@ class GroupListener {
 
   bool is_receiving(StripeIndex stripe) const { return (received_stripes_ >> stripe & 1) != 0; }
   GroupReception get_reception(StripeIndex stripe, MemberIndex parent, TimePoint now) const;
-  /// True if the receiver has been a member for long enough to conclude that no source reaches it.
-  bool is_silent(TimePoint now) const { return has_listened(now) && audible_stripes_ == 0; }
+  /// True if the receiver has been a member for long enough to conclude that some stripe has no source that
+  /// reaches it, apart from the `gateway_count` stripes that it sends to the group itself.
+  bool is_silent(size_t gateway_count, TimePoint now) const;
   /// True if nothing that should take precedence over this node as the gateway of `stripe` is audible.
   bool needs_gateway(StripeIndex stripe, TimePoint now) const;
   Duration get_reordering_delay() const;

@@ -266,7 +266,7 @@ Summary MemberSession::build_own_summary(TimePoint now) const {
   const auto add_condition = [&](Condition condition, bool is_true) {
     if (is_true) summary.conditions.push_back({{{context_.self, uint64_t{context_.self} + 1}}, condition});
   };
-  add_condition(Condition::kNoGroupData, fetcher_.get_group().is_silent(now));
+  add_condition(Condition::kNoGroupData, fetcher_.get_group().is_silent(gateways_.size(), now));
   add_condition(Condition::kLagging, fetcher_.get_flow().is_lagging());
   add_condition(Condition::kSmallPackets, fetcher_.has_small_path());
   return summary;

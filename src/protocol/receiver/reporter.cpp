@@ -21,7 +21,9 @@ void Reporter::update_rate(Rate rate) {
 }
 
 bool Reporter::is_due(const ParentBinding& binding, bool is_dormant, PollTimer& timer) const {
-  if (binding.get_state() != ParentBinding::State::kBound) return false;
+  // A member that receives nothing must not appear alive, or the sender would wait for it forever.
+  const bool is_answered = binding.get_silence(timer.now) < 1s + 2 * binding.get_round_trip_time();
+  if (binding.get_state() != ParentBinding::State::kBound || !is_answered) return false;
   if (is_urgent_ || binding.get_parent_token() != parent_token_) return timer.is_due(earliest_time_);
   return timer.is_due(std::max(earliest_time_, report_time_ + (is_dormant ? kDormantInterval : kHeartbeatInterval)));
 }
