@@ -158,7 +158,7 @@ class Host(Namespace):
         super().__init__(f"{switch.namespace}.{index}")
         self.spec = spec
         self.name = spec.name
-        self.address = f"10.77.{index // 250}.{index % 250 + 1}"
+        self.address = f"10.201.{index // 250}.{index % 250 + 1}"
         self.second_address = f"10.78.{index // 250}.{index % 250 + 1}"
         self.ipv6_address = f"fd77::{index + 1:x}"
         self.bridge_port = f"port{index}"
