@@ -3,13 +3,10 @@
 #include <fmt/format.h>
 
 #include "base/units.h"
-#include "net/udp_socket.h"
+#include "runtime/node/node_runtime.h"
 
 namespace treecast {
 namespace {
-
-/// Holds 30 ms of data at 1 Gbit/s.
-constexpr uint32_t kMinReceiveBufferSize = 4 * kMiB;
 
 void check_identity(const DoctorReply& reply, const DoctorRequirements& requirements, MemberDiagnosis& diagnosis) {
   diagnosis.software_version = reply.software_version;

@@ -15,8 +15,6 @@ namespace {
 constexpr Duration kPauseThreshold = 100ms;
 /// A batch is at least 64 packets, so this empties the largest receive buffer.
 constexpr int kMaxDrainBatchCount = 512;
-/// Holds 30 ms of data at 1 Gbit/s.
-constexpr uint32_t kMinReceiveBufferSize = 4 * kMiB;
 
 void write_protocol_log(LogLevel level, const std::string& text) {
   constexpr std::array kSeverities{LogSeverity::kDebug, LogSeverity::kInfo, LogSeverity::kWarning};
@@ -70,7 +68,7 @@ std::vector<std::string> NodeRuntime::get_warnings(TimePoint now) const {
 }
 
 std::optional<std::string> NodeRuntime::get_socket_buffer_warning() const {
-  const uint32_t granted_size = endpoint_.get_socket().get_receive_buffer_size();
+  const uint32_t granted_size = get_receive_buffer_size();
   if (granted_size >= kMinReceiveBufferSize) return std::nullopt;
   return fmt::format(
       "the socket's receive buffer is only {}, which drops packets at high rates; "

@@ -10,6 +10,9 @@
 
 namespace treecast {
 
+/// Holds 30 ms of data at 1 Gbit/s.
+constexpr uint32_t kMinReceiveBufferSize = 4 * kMiB;
+
 /// What a sender and a receiver have in common: the event loop, sockets, keys, worker threads and counters.
 /// Used on one thread.
 class NodeRuntime {
@@ -26,6 +29,7 @@ class NodeRuntime {
   KeyRing& get_key_ring() { return key_ring_; }
   Environment& get_environment() { return environment_; }
   const Address& get_local_address() const { return endpoint_.get_socket().get_local_address(); }
+  uint32_t get_receive_buffer_size() const { return endpoint_.get_socket().get_receive_buffer_size(); }
   CounterValues get_counters() const;
   /// The problems that an operator should fix on this host.
   std::vector<std::string> get_warnings(TimePoint now) const;

@@ -80,12 +80,6 @@ TransferStatus convert_snapshot(const TransferSnapshot& snapshot) {
           .lagging = snapshot.is_lagging};
 }
 
-/// Returns the size that the kernel grants to a socket of this process.
-uint32_t probe_receive_buffer_size(const Address& listen_address) {
-  SocketCounters counters;
-  return UdpSocket({.address = {listen_address.ip}}, counters).get_receive_buffer_size();
-}
-
 /// An ejected member may still be catching up.
 bool is_receiving(const TransferSnapshot& snapshot) {
   return snapshot.state == TransferState::kReceiving ||
@@ -188,7 +182,7 @@ class Receiver::Implementation final : private PacketSink {
     };
     return {options_.name,
             get_software_version(),
-            probe_receive_buffer_size(runtime_.get_local_address()),
+            runtime_.get_receive_buffer_size(),
             runtime_.get_key_ring().get_verifier(),
             may_join_group,
             std::bind_front(&Implementation::start_disk_measurement, this)};

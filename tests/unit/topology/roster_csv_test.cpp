@@ -65,8 +65,9 @@ TEST(RosterCsv, RefusesTwoSpellingsOfOneSiteOrRack) {
     EXPECT_USAGE_ERROR(parse_without_resolver(prefix + site),
                        "line 3: site '" + site + "' differs from 'us-east' of line 2");
   }
+  const std::string rack_prefix = prefix + "us-east,";
   for (const std::string rack : {"R1-11", "r01-11", "r-1.11"}) {
-    EXPECT_USAGE_ERROR(parse_without_resolver(prefix + ("us-east," + rack)), "line 3: rack '" + rack + "'");
+    EXPECT_USAGE_ERROR(parse_without_resolver(rack_prefix + rack), "line 3: rack '" + rack + "'");
   }
   for (const char* labels : {"us-east,r11-1", "us-east,r111", "us-east,r10-11", "us-west,R1-11"}) {
     EXPECT_EQ(parse_without_resolver(prefix + labels).rack_names.size(), 2);
