@@ -60,14 +60,14 @@ def eject_member(sender, name):
 
 def test_page_follows_a_push(start_cluster, browser):
     cluster = start_cluster(8, site_count=2, rack_size=2)
-    cluster.get_fanout().update_links({f"receiver.{cluster.receivers[-1].name}": {"group": False}})
+    cluster.get_fanout().update_links({'rack."site0/site0-rack1"': {"group": False}})  # It holds stripe roots.
     address = reserve_address(cluster)
     sender, _ = start_slow_push(cluster, 60, "--metrics", address)
     browser.get(f"http://{address}/")
     wait_for_text(browser, "#members", "8 of 8 joined")
     wait_for_text(browser, "#limit", "--max-rate")
     wait_for_text(browser, "#rate", "Mbit/s")
-    wait_for_text(browser, "#relay", "site1/site1-rack1")
+    wait_for_text(browser, "#relay", "site0/site0-rack1")
     racks = get_texts(browser, ".rack")
     assert len(racks) == 4 and len(get_texts(browser, "#slowest a")) == 5
     wait_until(lambda: get_texts(browser, ".rack") != racks, "the racks advance")
