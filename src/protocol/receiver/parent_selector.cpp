@@ -29,6 +29,11 @@ bool can_supply(const HeadState& head, const ParentRequirement& requirement) {
          Range{head.available.begin, head.window_end}.contains(*requirement.needed_offset);
 }
 
+/// A head that is later in the stripe's order may be a descendant, unless it has its own path to the sender.
+bool is_independent(const HeadState& head, const ParentRequirement& requirement) {
+  return head.is_attached || holds_needed_bytes(head, requirement);
+}
+
 bool is_too_slow(const HeadState& head, const ParentRequirement& requirement) {
   return head.is_slow && !requirement.tolerates_slow_parent;
 }
@@ -117,7 +122,7 @@ ParentSelector::Problem ParentSelector::diagnose_parent(const ParentBinding& bin
   const Duration detached_time = detachment_.update(!head.is_attached && context_.is_active(), now);
   // The parent's state is up to one heartbeat old, in which a fast receiver can pass the parent's former window.
   if (shortage_.update(!can_supply(head, requirement), now) > 3 * kHeartbeatInterval) return Problem::kUnsuitable;
-  if (!holds_needed_bytes(head, requirement) && is_out_of_order(binding.get_parent())) return Problem::kUnsuitable;
+  if (!is_independent(head, requirement) && is_out_of_order(binding.get_parent())) return Problem::kUnsuitable;
   if (is_parent_distrusted_) return Problem::kCorrupt;
   if (requirement.is_stalled) return Problem::kStalled;
   if (detached_time >= kDetachmentTimeout) return Problem::kDetached;
@@ -133,7 +138,7 @@ bool ParentSelector::is_solution(const Candidate& candidate, Problem problem, co
   const HeadState& head = candidate.state;
   if (!candidate.is_accepting || !can_supply(head, requirement)) return false;
   if (problem == Problem::kStalled || problem == Problem::kCorrupt) return holds_needed_bytes(head, requirement);
-  if (candidate.is_out_of_order) return problem > Problem::kSlow && holds_needed_bytes(head, requirement);
+  if (candidate.is_out_of_order) return problem > Problem::kSlow && is_independent(head, requirement);
   if (problem <= Problem::kSlow && !head.is_attached) return false;
   return problem == Problem::kDetached || !is_too_slow(head, requirement);
 }

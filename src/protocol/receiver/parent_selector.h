@@ -16,7 +16,7 @@ struct ParentRequirement {
 
 /// Failover for one stripe. A search probes the planned parent and the backups in parallel, and takes the first, in
 /// plan order, that solves the problem. Only if none does, it widens to the sender and to neighbours that may be later
-/// in the stripe's order; those are used only while they hold the needed bytes.
+/// in the stripe's order; those are used only while they hold the needed bytes or have a path to the sender.
 class ParentSelector {
  public:
   /// Requires context.topology.

@@ -7,6 +7,9 @@ namespace {
 
 /// A longer gap between evaluations means that the sender was paused.
 constexpr Duration kMaxEvaluationGap = 3 * kHeartbeatInterval;
+/// Without feedback the timers run backwards, because the tree then needs time to form again. Resetting them would let
+/// occasional lost reports prevent every ejection.
+constexpr int kOutageRewindFactor = 3;
 constexpr Duration kFaultLifetime = 2s;
 /// How long a member may block a full stream buffer. Both exceed a failover, so that orphans are not ejected.
 constexpr Duration kBlockingSilence = 4s;
@@ -26,8 +29,10 @@ EjectionPolicy::Decisions EjectionPolicy::evaluate(const SourceStatus& source, T
   const Duration elapsed = std::min(now - previous_time, kMaxEvaluationGap);
   feedback_silence_ += elapsed;
   if (feedback_silence_ > 5 * kHeartbeatInterval) {
-    // When feedback returns, the tree needs time to form again.
-    timers_.assign(members_.size(), {});
+    for (MemberTimers& timers : timers_) {
+      timers.silence -= std::min(timers.silence, kOutageRewindFactor * elapsed);
+      timers.lag -= std::min(timers.lag, kOutageRewindFactor * elapsed);
+    }
     return {};
   }
 

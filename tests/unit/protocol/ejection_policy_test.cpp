@@ -68,6 +68,14 @@ TEST_F(EjectionPolicyTest, IsolationOrPauseOfTheSenderEjectsNobody) {
   EXPECT_THAT(run_for(2s, 1).ejections, IsEmpty());
 }
 
+TEST_F(EjectionPolicyTest, ShortFeedbackGapsDoNotPreventAnEjection) {
+  for (int round = 0; round < 4; ++round) {
+    run_for(3s, 2);
+    run_for(600ms, 0);
+  }
+  EXPECT_THAT(run_for(1s, 2).ejections, ElementsAre(match_fault(2, EjectionReason::kNeverSeen)));
+}
+
 TEST_F(EjectionPolicyTest, ReportsRefuteAWrongNameButNotAStorageError) {
   policy.record_faults({{0, EjectionReason::kWrongName}, {1, EjectionReason::kStorageError}, {99}}, now);
   EXPECT_THAT(run_for(1s, 3).ejections, ElementsAre(match_fault(1, EjectionReason::kStorageError)));
