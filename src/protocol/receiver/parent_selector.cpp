@@ -1,5 +1,7 @@
 #include "protocol/receiver/parent_selector.h"
 
+#include <utility>
+
 #include "protocol/head/announcer.h"
 
 namespace treecast {
@@ -54,7 +56,7 @@ bool ParentSelector::handle_heartbeat(const Heartbeat& heartbeat, MemberIndex or
 std::optional<MemberIndex> ParentSelector::poll(const ParentBinding& binding, const ParentRequirement& requirement,
                                                 TimePoint now) {
   const Problem problem = diagnose_parent(binding, requirement, now);
-  if (problem < Problem::kStalled) trimmed_search_count_ = 0;
+  if (std::exchange(needed_offset_, requirement.needed_offset) != requirement.needed_offset) trimmed_search_count_ = 0;
   if (problem != unsolved_problem_) {
     const bool is_same_search = unsolved_problem_ == Problem::kSuspected && problem == Problem::kDead;
     if (!is_same_search) search_start_time_.reset();
@@ -138,7 +140,8 @@ bool ParentSelector::is_solution(const Candidate& candidate, Problem problem, co
   const HeadState& head = candidate.state;
   if (!candidate.is_accepting || !can_supply(head, requirement)) return false;
   if (problem == Problem::kStalled || problem == Problem::kCorrupt) return holds_needed_bytes(head, requirement);
-  if (candidate.is_out_of_order) return problem > Problem::kSlow && is_independent(head, requirement);
+  if (candidate.is_out_of_order && problem >= Problem::kSuspected) return is_independent(head, requirement);
+  if (candidate.is_out_of_order) return problem > Problem::kSlow && holds_needed_bytes(head, requirement);
   if (problem <= Problem::kSlow && !head.is_attached) return false;
   return problem == Problem::kDetached || !is_too_slow(head, requirement);
 }

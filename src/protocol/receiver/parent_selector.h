@@ -82,7 +82,8 @@ class ParentSelector {
   TimePoint search_end_time_ = kInfinitePast;
   Problem unsolved_problem_ = Problem::kNone;
   uint32_t failed_search_count_ = 0;
-  uint32_t trimmed_search_count_ = 0;
+  std::optional<Offset> needed_offset_;
+  uint32_t trimmed_search_count_ = 0;  ///< Consecutive searches that found needed_offset_ trimmed.
   bool is_parent_distrusted_ = false;
   ConditionTimer detachment_;
   ConditionTimer shortage_;
