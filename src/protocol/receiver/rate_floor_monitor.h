@@ -19,11 +19,14 @@ class RateFloorMonitor {
     const Duration elapsed = now - start_time_;
     const uint64_t byte_count = progress - std::min(progress, start_progress_);
     const bool is_below_floor = is_data_available && elapsed > 0s && byte_count < floor_.get_byte_count(elapsed);
-    if (is_below_floor && elapsed < window_) return;
+    if (std::exchange(progress_, progress) != progress || !is_data_available) progress_time_ = now;
+    has_stalled_ |= now - progress_time_ > kMaxUpdateGap;
+    if (is_below_floor && elapsed < (has_stalled_ ? std::max(window_, kMinStalledWindow) : window_)) return;
     // Arrivals are bursty, so a short interval above the floor does not restart the window.
     if (is_data_available && elapsed >= 0s && elapsed < window_ / 4) return;
     violation_ = is_below_floor ? std::optional(Rate::from_bytes(byte_count, elapsed)) : std::nullopt;
     start_time_ = now;
+    has_stalled_ = false;
     start_progress_ = progress;
   }
 
@@ -32,11 +35,16 @@ class RateFloorMonitor {
 
  private:
   static constexpr Duration kMaxUpdateGap = 1s;
+  /// A path that stops delivering data is replaced after about 3 s, and the receiver then needs time to catch up.
+  static constexpr Duration kMinStalledWindow = 7s;
 
   Rate floor_;
   Duration window_;
   TimePoint start_time_ = kInfiniteFuture;
   TimePoint update_time_ = kInfinitePast;
+  TimePoint progress_time_;
+  uint64_t progress_ = 0;
+  bool has_stalled_ = false;  ///< In the current window.
   uint64_t start_progress_ = 0;
   std::optional<Rate> violation_;
 };
