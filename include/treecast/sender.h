@@ -68,8 +68,8 @@ struct StreamInput {
 
 /// Sends datasets and streams to a roster of running receivers, one at a time.
 ///
-/// Both send functions block until the verdict. They throw UsageError or Error if the send cannot start; any later
-/// failure is returned in the report. Repeating a failed or interrupted send resumes it.
+/// The functions that return a report block until the verdict. They throw UsageError or Error if the send cannot start;
+/// any later failure is returned in the report. Repeating a failed or interrupted send resumes it.
 class Sender {
  public:
   explicit Sender(SenderOptions options);
@@ -77,6 +77,9 @@ class Sender {
 
   SendReport send_dataset(const DatasetInput& input);
   SendReport send_stream(const StreamInput& input);
+  /// Makes a recently delivered version current again, from the receivers' own copies. The state directory, the roster,
+  /// the key and the tree options must be those that it was sent with.
+  SendReport roll_back_dataset(const std::string& name, const std::string& version);
 
   /// Makes the running send, and every later one, return a failed report. Thread-safe and async-signal-safe.
   void stop();

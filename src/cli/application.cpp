@@ -19,6 +19,7 @@ void add_commands(CLI::App& application) {
   add_keygen_command(application);
   add_receive_command(application);
   add_send_command(application);
+  add_rollback_command(application);
   add_stream_command(application);
   add_wait_command(application);
   add_tail_command(application);

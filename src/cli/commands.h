@@ -27,6 +27,7 @@ void add_demo_command(CLI::App& application);
 void add_keygen_command(CLI::App& application);
 void add_receive_command(CLI::App& application);
 void add_send_command(CLI::App& application);
+void add_rollback_command(CLI::App& application);
 void add_stream_command(CLI::App& application);
 void add_wait_command(CLI::App& application);
 void add_tail_command(CLI::App& application);

@@ -1,9 +1,16 @@
+#include <fmt/core.h>
+
+#include <utility>
+
 #include "runtime/naming.h"
 #include "runtime/sender/send_input.h"
-#include "storage/source/dataset_transfer.h"
+#include "storage/source/rollback_transfer.h"
 
 namespace treecast {
 namespace {
+
+/// Added to --eject-after, so that an unreachable member is ejected before a rollback counts as stalled.
+constexpr Duration kStallMargin = 10s;
 
 DatasetRequest create_dataset_request(const DatasetInput& input) {
   // A colon in a directory name would break search paths such as PATH.
@@ -12,10 +19,9 @@ DatasetRequest create_dataset_request(const DatasetInput& input) {
   return {input.path, input.version.empty() ? std::nullopt : std::optional(input.version), timestamp};
 }
 
-class DatasetSendInput final : public SendInput {
+class DatasetSendInput : public SendInput {
  public:
-  DatasetSendInput(const DatasetInput& input, const InputContext& context)
-      : source_(adopt_transfer(open_dataset_transfer(context.store, context.request, create_dataset_request(input)))) {}
+  explicit DatasetSendInput(SenderTransfer<DatasetSource> transfer) : source_(adopt_transfer(std::move(transfer))) {}
 
   TimePoint poll(TimePoint) override { return kInfiniteFuture; }
   uint64_t get_content_size() const override { return source_.get_manifest().get_content_size(); }
@@ -35,10 +41,45 @@ class DatasetSendInput final : public SendInput {
   DatasetSource& source_;
 };
 
+/// The sender has no data, so the rollback can complete only while some member makes progress.
+class RollbackSendInput final : public DatasetSendInput {
+ public:
+  RollbackSendInput(const std::string& version, const InputContext& context)
+      : DatasetSendInput(open_rollback_transfer(context.store, context.request, version)),
+        stall_timeout_(context.eject_after + kStallMargin) {}
+
+  void check_progress(std::span<const MemberRecord> members, TimePoint now) override {
+    uint64_t progress = 0;
+    for (const MemberRecord& member : members) {
+      progress += member.confirmed_end + member.is_ejected();
+      has_holder_ = has_holder_ || member.published_time;
+    }
+    if (std::exchange(progress_, progress) != progress) stall_deadline_ = now + stall_timeout_;
+    if (now >= stall_deadline_) throw Error(fmt::format("no progress for {:g} s", to_seconds(stall_timeout_)));
+  }
+
+  std::string describe_failure(const std::string& cause) const override {
+    if (has_holder_) return cause;
+    return fmt::format("no receiver has confirmed an intact copy of version {}: {}", get_transfer().identity.version,
+                       cause);
+  }
+
+ private:
+  const Duration stall_timeout_;
+  std::optional<uint64_t> progress_;
+  TimePoint stall_deadline_;
+  bool has_holder_ = false;
+};
+
 }  // namespace
 
 std::unique_ptr<SendInput> open_dataset_input(const DatasetInput& input, const InputContext& context) {
-  return std::make_unique<DatasetSendInput>(input, context);
+  return std::make_unique<DatasetSendInput>(
+      open_dataset_transfer(context.store, context.request, create_dataset_request(input)));
+}
+
+std::unique_ptr<SendInput> open_rollback_input(const std::string& version, const InputContext& context) {
+  return std::make_unique<RollbackSendInput>(version, context);
 }
 
 }  // namespace treecast

@@ -1,12 +1,13 @@
 #pragma once
 
 #include "net/event_loop.h"
+#include "protocol/sender/sender_status.h"
 #include "storage/source/sender_transfer.h"
 #include "treecast/sender.h"
 
 namespace treecast {
 
-/// What differs between sending a dataset and sending a stream.
+/// What differs between sending a dataset, rolling one back and sending a stream.
 class SendInput {
  public:
   virtual ~SendInput() = default;
@@ -17,6 +18,10 @@ class SendInput {
   /// A dataset's size, or a stream's spooled offset.
   virtual uint64_t get_content_size() const = 0;
   virtual std::vector<ReportedFile> list_files() const = 0;
+  /// Called several times a second. Throws Error if the members cannot complete the transfer from this input.
+  virtual void check_progress(std::span<const MemberRecord> /*members*/, TimePoint /*now*/) {}
+  /// Returns the report's error message for a send that failed with `cause`.
+  virtual std::string describe_failure(const std::string& cause) const { return cause; }
 
  protected:
   /// Takes ownership of `transfer`, and returns its source.
@@ -35,10 +40,12 @@ struct InputContext {
   EventLoop& loop;
   SenderStore& store;
   TransferRequest request;
+  Duration eject_after{};
 };
 
 /// Resume or start a transfer. They block, and throw UsageError or Error.
 std::unique_ptr<SendInput> open_dataset_input(const DatasetInput& input, const InputContext& context);
+std::unique_ptr<SendInput> open_rollback_input(const std::string& version, const InputContext& context);
 std::unique_ptr<SendInput> open_stream_input(const StreamInput& input, const InputContext& context);
 
 }  // namespace treecast

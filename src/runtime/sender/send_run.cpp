@@ -26,7 +26,8 @@ SendRun::SendRun(const SenderOptions& options, TransferKind kind, const std::str
       input_(open_input({runtime_.get_loop(),
                          archive_.get_store(),
                          {runtime_.get_workers().get_executors(), configuration_.topology->roster, configuration_.plan,
-                          signer_, generate_random<TransferId>()}})),
+                          signer_, generate_random<TransferId>()},
+                         configuration_.policy.eject_after})),
       control_server_(runtime_.get_loop(), archive_.get_directory(), kControlSocketMode,
                       {{"status", std::bind_front(&SendRun::handle_status_request, this)},
                        {"cancel", std::bind_front(&SendRun::handle_cancel_request, this)},
@@ -48,7 +49,8 @@ SendReport SendRun::run(const StopEvent& stop_event) {
                         transfer.name, transfer.version.empty() ? "" : " version " + transfer.version,
                         announcement_.sender_address.to_string(), configuration_.topology->roster.members.size(),
                         describe_data_path(announcement_, configuration_.endpoint), announcement_.max_packet_size));
-  const Verdict verdict = run_sessions(stop_event);
+  Verdict verdict = run_sessions(stop_event);
+  if (!verdict.is_delivered) verdict.failure = input_->describe_failure(verdict.failure);
   runtime_.get_workers().stop();
   record_conditions();
 
@@ -99,6 +101,7 @@ std::optional<TimePoint> SendRun::poll(TimePoint now) {
   // The input follows the session, whose release of data makes room in a stream's buffer.
   const TimePoint deadline = std::min({session_->poll(now), input_->poll(now), control_server_.poll(now)});
   if (progress_timer_.restart_if_due(now)) {
+    if (!session_->get_verdict()) input_->check_progress(session_->get_members(), now);
     record_conditions();
     if (observer_.is_ready_for_progress()) observer_.report_progress(take_snapshot());
   }

@@ -20,6 +20,10 @@ SendReport Sender::send_dataset(const DatasetInput& input) {
   return implementation_->send(TransferKind::kDataset, input.name, std::bind_front(open_dataset_input, input));
 }
 
+SendReport Sender::roll_back_dataset(const std::string& name, const std::string& version) {
+  return implementation_->send(TransferKind::kDataset, name, std::bind_front(open_rollback_input, version));
+}
+
 SendReport Sender::send_stream(const StreamInput& input) {
   return implementation_->send(TransferKind::kStream, input.name, std::bind_front(open_stream_input, input));
 }

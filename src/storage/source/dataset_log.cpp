@@ -13,7 +13,8 @@ Path get_header_path(const Path& state_directory, TransferId transfer_id) {
 
 std::vector<Path> list_base_header_paths(const Path& state_directory, const TransferRecord& record) {
   std::vector<Path> paths;
-  for (const std::optional<TransferId>& id : {record.delivered_id, record.abandoned_id}) {
+  const auto delivered_id = record.delivered_ids.empty() ? std::nullopt : std::optional(record.delivered_ids.front());
+  for (const std::optional<TransferId>& id : {delivered_id, record.abandoned_id}) {
     if (id && *id != record.identity.id) paths.push_back(get_header_path(state_directory, *id));
   }
   return paths;
@@ -94,6 +95,14 @@ void DatasetLog::finish() {
   trailer_.file_digests = file_hasher_.take_digests();
   LogPosition position = read_position_;
   trailer_frames_ = builder_.build_frames(FrameKind::kTrailer, encode(trailer_), position);
+  save_log_summary(file_system_, state_directory_,
+                   {record_.identity,
+                    record_.configuration_digest,
+                    encode_manifest(tree_.manifest),
+                    trailer_,
+                    {get_content_begin(), 0},
+                    read_position_,
+                    position.log_offset});
   trailer_offset_ = read_position_.log_offset;
 }
 

@@ -73,8 +73,8 @@ SenderTransfer<DatasetSource> open_dataset_transfer(SenderStore& state, const Tr
   const bool is_resumed = is_resumable(state, record);
   if (!is_resumed) {
     if (const std::optional<TransferRecord>& previous = state.get_transfer()) {
-      record.delivered_id = previous->delivered_id;
-      if (previous->delivered_id != previous->identity.id) record.abandoned_id = previous->identity.id;
+      record.delivered_ids = previous->delivered_ids;
+      if (!previous->was_delivered(previous->identity.id)) record.abandoned_id = previous->identity.id;
     }
     state.begin_transfer(std::move(record));
   }

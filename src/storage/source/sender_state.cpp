@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::string_view kTransferFileName = "transfer";
 constexpr std::string_view kReportDirectoryName = "reports";
+constexpr size_t kMaxDeliveredTransferCount = 8;
 
 Path get_kind_directory(const Path& state_directory, TransferKind kind) {
   return state_directory / (kind == TransferKind::kDataset ? "datasets" : "streams");
@@ -53,7 +54,8 @@ void SenderStore::begin_transfer(TransferRecord record) {
     const auto belongs_to = [&](std::optional<TransferId> id) {
       return id && path == get_transfer_directory(directory_, *id);
     };
-    if (path != transfer_directory && !belongs_to(record.delivered_id) && !belongs_to(record.abandoned_id)) {
+    if (path != transfer_directory && std::ranges::none_of(record.delivered_ids, belongs_to) &&
+        !belongs_to(record.abandoned_id)) {
       remove_recursively(file_system_, path);
     }
   }
@@ -63,7 +65,12 @@ void SenderStore::begin_transfer(TransferRecord record) {
 void SenderStore::record_outcome(TransferOutcome outcome) {
   TREECAST_CHECK(transfer_.has_value());
   transfer_->outcome = outcome;
-  if (outcome == TransferOutcome::kDelivered) transfer_->delivered_id = transfer_->identity.id;
+  if (outcome == TransferOutcome::kDelivered && kind_ == TransferKind::kDataset) {
+    std::vector<TransferId>& ids = transfer_->delivered_ids;
+    std::erase(ids, transfer_->identity.id);
+    ids.insert(ids.begin(), transfer_->identity.id);
+    ids.resize(std::min(ids.size(), kMaxDeliveredTransferCount));
+  }
   save_record(file_system_, directory_ / kTransferFileName, *transfer_);
 }
 

@@ -23,11 +23,15 @@ struct TransferRecord {
   TransferIdentity identity;
   Digest configuration_digest{};  ///< Covers the roster, the plan, the sender key and the frame parameters.
   TransferOutcome outcome = TransferOutcome::kUnfinished;
-  SourceFingerprint source;                ///< Datasets only.
-  std::optional<TransferId> delivered_id;  ///< The latest delivered dataset transfer, whose chunks are reusable.
+  SourceFingerprint source;  ///< Datasets only.
+  /// The dataset transfers that were delivered last, the latest first. That one's chunks are reusable.
+  std::vector<TransferId> delivered_ids;
   std::optional<TransferId> abandoned_id;  ///< The preceding dataset transfer if it was not delivered.
 
-  void visit_fields(auto& visit) { visit(identity, configuration_digest, outcome, source, delivered_id, abandoned_id); }
+  bool was_delivered(TransferId id) const { return std::ranges::count(delivered_ids, id) > 0; }
+  void visit_fields(auto& visit) {
+    visit(identity, configuration_digest, outcome, source, delivered_ids, abandoned_id);
+  }
 };
 
 /// The state of one dataset or stream, locked for the lifetime of this object.

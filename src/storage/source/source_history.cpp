@@ -11,6 +11,10 @@ Path get_mark_path(const Path& directory, TransferId transfer_id) {
   return get_transfer_directory(directory, transfer_id) / "source-changed";
 }
 
+Path get_summary_path(const Path& directory, TransferId transfer_id) {
+  return get_transfer_directory(directory, transfer_id) / "summary";
+}
+
 }  // namespace
 
 std::optional<LabelBinding> load_label_binding(FileSystem& file_system, const Path& directory,
@@ -24,6 +28,14 @@ bool bind_label(FileSystem& file_system, const Path& directory, const std::strin
   create_directories(file_system, path.parent_path());
   save_record(file_system, path, binding);
   return true;
+}
+
+void save_log_summary(FileSystem& file_system, const Path& directory, const LogSummary& summary) {
+  save_record(file_system, get_summary_path(directory, summary.identity.id), summary);
+}
+
+std::optional<LogSummary> load_log_summary(FileSystem& file_system, const Path& directory, TransferId transfer_id) {
+  return load_record<LogSummary>(file_system, get_summary_path(directory, transfer_id));
 }
 
 void mark_source_changed(FileSystem& file_system, const Path& directory, TransferId transfer_id) {

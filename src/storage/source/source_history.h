@@ -2,6 +2,8 @@
 
 // What the sender remembers about a dataset's sources. `directory` is SenderStore::get_directory().
 
+#include "storage/log/frame_builder.h"
+#include "storage/log/trailer.h"
 #include "storage/source/sender_state.h"
 
 namespace treecast {
@@ -20,6 +22,24 @@ std::optional<LabelBinding> load_label_binding(FileSystem& file_system, const Pa
 /// Returns false if `label` is bound to other contents.
 [[nodiscard]] bool bind_label(FileSystem& file_system, const Path& directory, const std::string& label,
                               const LabelBinding& binding);
+
+/// What a rollback needs of a complete log. Durable before the trailer is sent.
+struct LogSummary {
+  TransferIdentity identity;
+  Digest configuration_digest{};  ///< See TransferRecord.
+  Bytes encoded_manifest;
+  Trailer trailer;
+  LogPosition content_begin;
+  LogPosition content_end;
+  Offset log_size = 0;
+
+  void visit_fields(auto& visit) {
+    visit(identity, configuration_digest, encoded_manifest, trailer, content_begin, content_end, log_size);
+  }
+};
+
+void save_log_summary(FileSystem& file_system, const Path& directory, const LogSummary& summary);
+std::optional<LogSummary> load_log_summary(FileSystem& file_system, const Path& directory, TransferId transfer_id);
 
 /// Records that a transfer's source changed, which its fingerprint may not show.
 void mark_source_changed(FileSystem& file_system, const Path& directory, TransferId transfer_id);

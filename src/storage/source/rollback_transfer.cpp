@@ -1,0 +1,87 @@
+#include "storage/source/rollback_transfer.h"
+
+#include <fmt/format.h>
+
+#include "crypto/sha256.h"
+#include "storage/source/notice_journal.h"
+#include "storage/source/source_cache.h"
+#include "storage/source/source_history.h"
+#include "treecast/error.h"
+
+namespace treecast {
+namespace {
+
+/// A log that is complete and released, so that the sender transmits none of it and members look elsewhere.
+class RollbackSource final : public DatasetSource {
+ public:
+  RollbackSource(LogSummary summary, const TransferRequest& request)
+      : summary_(std::move(summary)),
+        manifest_(decode_manifest(summary_.encoded_manifest).value()),
+        available_{{0, summary_.identity.roster_end}},
+        status_{.produced_end = summary_.log_size,
+                .release_offset = summary_.log_size,
+                .final_digest = summary_.trailer.checksum} {
+    const FrameBuilder builder{summary_.identity.id, request.signer, request.frame_parameters.max_payload_size};
+    LogPosition position;
+    roster_frames_ = builder.build_frames(FrameKind::kRoster, encode_roster(request.roster), position);
+  }
+
+  const RangeSet& get_available() const override { return available_; }
+  const RangeSet& get_reusable() const override { return reusable_; }
+  bool prefetch(Range) override { return true; }
+  void read(Offset offset, MutableByteView output) override { copy_overlap(0, roster_frames_, offset, output); }
+  void set_cache_begin(Offset) override {}
+  void release(Offset) override {}
+  const SourceStatus& get_status() const override { return status_; }
+  void set_read_ahead_end(Offset) override {}
+  uint64_t get_content_offset(Offset log_offset) const override {
+    return interpolate_content_offset(summary_.content_begin, summary_.content_end, log_offset);
+  }
+  const Manifest& get_manifest() const override { return manifest_; }
+  const std::vector<Digest>& get_file_digests() const override { return summary_.trailer.file_digests; }
+
+ private:
+  const LogSummary summary_;
+  const Manifest manifest_;
+  const RangeSet available_;
+  const RangeSet reusable_{};
+  const SourceStatus status_;
+  Bytes roster_frames_;
+};
+
+LogSummary find_delivered_log(const SenderStore& state, const std::string& version) {
+  std::vector<std::string> labels;
+  for (const TransferId id : state.get_transfer().value_or(TransferRecord{}).delivered_ids) {
+    std::optional<LogSummary> summary = load_log_summary(state.get_file_system(), state.get_directory(), id);
+    if (!summary) continue;
+    if (summary->identity.version == version) return std::move(*summary);
+    labels.push_back(summary->identity.version);
+  }
+  throw UsageError(fmt::format("cannot roll back to version {:?}: the delivered versions recorded in {:?} are [{}]",
+                               version, state.get_directory().string(), fmt::join(labels, ", ")));
+}
+
+}  // namespace
+
+SenderTransfer<DatasetSource> open_rollback_transfer(SenderStore& state, const TransferRequest& request,
+                                                     const std::string& version) {
+  LogSummary summary = find_delivered_log(state, version);
+  if (summary.configuration_digest != request.build_record(state).configuration_digest) {
+    throw UsageError(
+        fmt::format("cannot roll back to version {:?}: it was sent with another --roster, --key or tree option "
+                    "(such as --site or --stripes); use the same ones, or send its files again",
+                    version));
+  }
+  // As a delivered transfer, it readmits its ejected members, and no `send` without --version resumes it.
+  state.begin_transfer({.identity = summary.identity,
+                        .configuration_digest = summary.configuration_digest,
+                        .outcome = TransferOutcome::kDelivered,
+                        .source = {.manifest_digest = compute_sha256(summary.encoded_manifest)},
+                        .delivered_ids = state.get_transfer()->delivered_ids});
+  return {.identity = summary.identity,
+          .is_resumed = true,
+          .source = std::make_unique<RollbackSource>(std::move(summary), request),
+          .journal = std::make_unique<NoticeJournal>(state, request.executors.sync)};
+}
+
+}  // namespace treecast
