@@ -39,5 +39,6 @@ unmarked for ever. So the limit on frames per segment is a hash of the offset, a
 Claims wait for re-verification. A full 16 GB spool of 250 kB frames would take about 20 s (calculated: 11 s of SHA-256
 and 8 s of signatures), and far longer with small frames. Verifying only unreleased data would be quickest, but after a
 restart of the whole fleet nobody could serve a returning member. The compromise verifies the unreleased data and the
-last eight released segments, which is up to 21 s of a 25 MB/s stream. Older segments stay readable locally and are not
-served.
+last eight released segments, which is up to 21 s of a 25 MB/s stream. At first, older segments were not served, so a
+member could be told `data_expired` although its neighbours retained the bytes. Each is now verified when it is first
+requested, which, unlike a background pass, costs nothing after a restart that nobody needs old data from.

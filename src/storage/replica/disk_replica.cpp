@@ -136,7 +136,8 @@ void DiskReplica::restart_verification() {
 
 void DiskReplica::handle_read_error(Range range) {
   // A concurrent write may have trimmed released bytes, which is no damage.
-  const Range released = range.intersect({context_.transfer.roster_end, release_offset_});
+  const Offset released_end = std::max(release_offset_, context_.window.get_trimmed().end);
+  const Range released = range.intersect({context_.transfer.roster_end, released_end});
   if (context_.transfer.kind == TransferKind::kStream && !released.empty()) {
     context_.window.mark_unavailable(released);
   } else {

@@ -12,6 +12,8 @@ struct StoredLog {
   RangeSet stored;
   /// The frames that a stream has trimmed: from the roster's end to a frame boundary. Disjoint from `stored`.
   Range trimmed;
+  /// The end of `trimmed` that is still on disk. read() verifies it, so it is served without delaying claims.
+  Range verified_on_read;
   uint64_t trimmed_content_size = 0;  ///< The content bytes below trimmed.end.
   bool has_base = false;              ///< load_base() would find chunks.
 };

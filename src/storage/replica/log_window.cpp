@@ -19,6 +19,7 @@ void LogWindow::reset(const StoredLog& log) {
   reused_byte_count_ = reused_byte_count;
   received_ = stored_ = unloaded_ = log.stored;
   mark_trimmed(log.trimmed);
+  available_.insert(log.verified_on_read);
 }
 
 uint64_t LogWindow::write(Range range, ByteView payload) {
@@ -50,7 +51,7 @@ void LogWindow::mark_verified(Range range) {
 
 void LogWindow::mark_trimmed(Range range) {
   if (range.empty()) return;
-  trimmed_ = range;
+  trimmed_ = {range.begin, std::max(range.end, trimmed_.end)};
   for (RangeSet* set : {&received_, &stored_, &verified_}) set->insert(range);
   available_.erase(range);
 }

@@ -3,8 +3,8 @@
 namespace treecast {
 namespace {
 
-/// The released segments that are re-verified after a restart, so that they can be served to returning members: at
-/// most 512 MiB and about 16,000 signatures. See journal/stream-spool.md.
+/// The released segments that are re-verified after a restart, and repaired if they are damaged: at most
+/// 512 MiB and about 16,000 signatures. See journal/stream-spool.md.
 constexpr ptrdiff_t kReverifiedSegmentCount = 8;
 
 }  // namespace
@@ -22,7 +22,6 @@ StoredLog StreamSink::open() {
   spool_.recover();
   replaced_spools_.emplace(spool_.get_files(), capacity_);
   const LogPosition begin = select_verification_begin();
-  verification_begin_ = begin.log_offset;
   file_system_.remove(spool_.get_files().get_damage_mark_path());
 
   StoredLog log;
@@ -30,10 +29,11 @@ StoredLog StreamSink::open() {
   if (begin.log_offset > roster_end_) {
     log.trimmed = {roster_end_, begin.log_offset};
     log.trimmed_content_size = begin.content_offset;
+    log.verified_on_read = {spool_.get_trimmed().end, begin.log_offset};
     log.stored.erase(log.trimmed);
   }
   const std::lock_guard lock(verification_mutex_);
-  unverified_ = {{spool_.get_trimmed().end, begin.log_offset}};
+  unverified_ = {log.verified_on_read};
   return log;
 }
 
@@ -49,8 +49,7 @@ RangeSet StreamSink::read(Offset offset, MutableByteView output) {
   return spool_.read(offset, output);
 }
 
-// Older segments are reported as trimmed: they are neither re-verified nor served, but stay on disk for the readers,
-// which verify what they read.
+// Older segments are reported as trimmed: read() verifies each when a neighbour first requests it.
 LogPosition StreamSink::select_verification_begin() {
   const SpoolCheckpoint checkpoint = spool_.get_checkpoint();
   const std::deque<LogPosition>& segments = spool_.get_segments();
@@ -88,7 +87,7 @@ FrameSink::WriteResult StreamSink::make_room(Offset end, Offset release_offset) 
     if (!result.is_written) break;
     spool_.trim(segment_end);
     file_system_.remove(mark_path);
-    result.trimmed = {roster_end_, std::max(segment_end, verification_begin_)};
+    result.trimmed = {roster_end_, segment_end};
   }
   return result;
 }

@@ -30,7 +30,6 @@ class StreamSink final : public FrameSink {
   const Offset roster_end_;
   const uint64_t capacity_;
   Spool spool_;
-  Offset verification_begin_ = 0;
   std::mutex verification_mutex_;
   RangeSet unverified_;  ///< Retained bytes that the pipeline does not re-verify, and that read() has not verified yet.
   std::optional<ReplacedSpools> replaced_spools_;

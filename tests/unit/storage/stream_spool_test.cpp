@@ -234,7 +234,7 @@ TEST_F(StreamSpoolTest, CrashesAndIoErrorsLoseNoDurableByteAndBlockNoTrim) {
   }
 }
 
-TEST_F(StreamSpoolTest, RestartReverifiesOnlyTheLatestReleasedSegments) {
+TEST_F(StreamSpoolTest, RestartVerifiesOldReleasedSegmentsWhenTheyAreServed) {
   restart_receiver(36'000);
   send_content(28'000);
   // A smaller capacity gives more segments; the sink is bypassed so that none is trimmed.
@@ -253,6 +253,17 @@ TEST_F(StreamSpoolTest, RestartReverifiesOnlyTheLatestReleasedSegments) {
   EXPECT_EQ(get_status().durable_content_size, 30'000u);
   drain_reader(reader_);
   EXPECT_EQ(reader_.get_offset(), 30'000u);
+
+  const auto is_served = [&](size_t segment_index) {
+    const Offset begin = get_files().list_segments().at(segment_index).log_offset;
+    EXPECT_LT(begin, get_status().retained_begin);
+    receiver_->replica->prefetch({begin, begin + 400});
+    receiver_->run_until_idle();
+    return receiver_->replica->get_available().contains_value(begin);
+  };
+  file_system_.corrupt_byte(get_segment_path(1), 300);
+  EXPECT_FALSE(is_served(1));
+  EXPECT_TRUE(is_served(2));
 }
 
 TEST_F(StreamSpoolTest, OffsetsPass32Bits) {
