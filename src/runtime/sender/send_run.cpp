@@ -60,7 +60,7 @@ SendReport SendRun::run(const StopEvent& stop_event) {
   SendReport report = build_send_report(snapshot, condition_history_);
   report.files = input_->list_files();
   const std::string report_text = format_json(report) + "\n";
-  archive_.end_run(report.result, is_cancelled_, report_text, build_send_status(snapshot));
+  archive_.end_run(report.result, is_cancelled_ || verdict.is_state_stale, report_text, build_send_status(snapshot));
   if (!configuration_.report_file.empty()) {
     replace_file(get_posix_file_system(), configuration_.report_file, as_bytes(report_text));
   }
