@@ -16,7 +16,7 @@ namespace treecast {
 
 constexpr size_t kDatagramHeaderSize = 15;
 constexpr size_t kDatagramTagSize = 16;
-constexpr size_t kDatagramOverhead = kDatagramHeaderSize + kDatagramTagSize;
+constexpr uint32_t kDatagramOverhead = kDatagramHeaderSize + kDatagramTagSize;
 
 /// 2^32 AES blocks per key keep the distinguishing advantage below 2^-60.
 constexpr uint64_t kMaxSessionByteCount = uint64_t{1} << 36;

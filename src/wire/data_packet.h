@@ -4,6 +4,7 @@
 
 #include "base/bytes.h"
 #include "base/range_set.h"
+#include "crypto/datagram.h"
 
 namespace treecast {
 
@@ -11,8 +12,6 @@ namespace treecast {
 /// is also the binding's sequence number.
 using Timestamp = uint32_t;
 
-/// Bytes that sealing adds to a datagram: a 15-byte header and a 16-byte tag.
-constexpr uint32_t kDatagramOverhead = 31;
 constexpr uint32_t kDataHeaderSize = 17;
 constexpr uint8_t kPathTagCount = 64;
 

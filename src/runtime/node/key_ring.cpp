@@ -1,7 +1,5 @@
 #include "runtime/node/key_ring.h"
 
-#include "crypto/datagram.h"
-
 namespace treecast {
 namespace {
 
@@ -15,24 +13,15 @@ std::vector<Field> extract_fields(const std::vector<ReceiverKey>& keys, Field Re
 
 }  // namespace
 
-struct KeyRing::Ciphers {
-  DatagramOpener opener;
-  std::vector<DatagramSealer> sealers;
-};
-
 KeyRing::KeyRing(const std::vector<ReceiverKey>& keys)
     : public_keys_(extract_fields(keys, &ReceiverKey::public_key)),
       verifier_(public_keys_),
-      ciphers_(new Ciphers{DatagramOpener(extract_fields(keys, &ReceiverKey::cluster_key))}) {
-  for (const ReceiverKey& key : keys) ciphers_->sealers.emplace_back(key.cluster_key);
+      opener_(extract_fields(keys, &ReceiverKey::cluster_key)) {
+  for (const ReceiverKey& key : keys) sealers_.emplace_back(key.cluster_key);
 }
 
-KeyRing::~KeyRing() = default;
-
-size_t KeyRing::get_plaintext_offset() { return kDatagramHeaderSize; }
-
 OpenedDatagram KeyRing::open_datagram(MutableByteView datagram) {
-  const OpenResult result = ciphers_->opener.open(datagram);
+  const OpenResult result = opener_.open(datagram);
   if (result.status != OpenStatus::kOk) return {.has_unknown_key = result.status == OpenStatus::kUnknownKey};
   latest_key_index_ = result.key_index;
   return {.plaintext = result.plaintext};
@@ -53,7 +42,7 @@ void KeyRing::assign_key(const Signed<Announcement>& announcement) {
 void KeyRing::seal_datagram(TransferId transfer_id, MutableByteView datagram) {
   const auto assignment =
       std::ranges::find(assignments_, transfer_id, [](const Assignment& entry) { return entry.transfer.id; });
-  ciphers_->sealers[assignment == assignments_.end() ? latest_key_index_ : assignment->key_index].seal(datagram);
+  sealers_[assignment == assignments_.end() ? latest_key_index_ : assignment->key_index].seal(datagram);
 }
 
 }  // namespace treecast

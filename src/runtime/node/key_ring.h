@@ -1,5 +1,6 @@
 #pragma once
 
+#include "crypto/datagram.h"
 #include "crypto/keys.h"
 #include "wire/announcement.h"
 
@@ -15,10 +16,6 @@ class KeyRing {
  public:
   /// Requires at least one key.
   explicit KeyRing(const std::vector<ReceiverKey>& keys);
-  ~KeyRing();
-
-  /// Where the plaintext starts in a datagram, which is kDatagramOverhead bytes longer.
-  static size_t get_plaintext_offset();
 
   /// Decrypts in place.
   [[nodiscard]] OpenedDatagram open_datagram(MutableByteView datagram);
@@ -31,7 +28,6 @@ class KeyRing {
   const Verifier& get_verifier() const { return verifier_; }
 
  private:
-  struct Ciphers;
   struct Assignment {
     TransferIdentity transfer;
     size_t key_index = 0;
@@ -39,7 +35,8 @@ class KeyRing {
 
   std::vector<PublicKey> public_keys_;
   Verifier verifier_;
-  std::unique_ptr<Ciphers> ciphers_;
+  DatagramOpener opener_;
+  std::vector<DatagramSealer> sealers_;
   std::vector<Assignment> assignments_;  ///< One for each kind and name.
   size_t latest_key_index_ = 0;
 };

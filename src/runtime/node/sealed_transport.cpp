@@ -16,9 +16,9 @@ constexpr uint32_t kDataPacketOverhead = kDatagramOverhead + kDataHeaderSize;
 }  // namespace
 
 void SealedTransport::send_message(const Destination& destination, const Message& message) {
-  datagram_.resize(KeyRing::get_plaintext_offset());
+  datagram_.resize(kDatagramHeaderSize);
   Encoder{datagram_}(message);
-  datagram_.resize(datagram_.size() - KeyRing::get_plaintext_offset() + kDatagramOverhead);
+  datagram_.resize(datagram_.size() - kDatagramHeaderSize + kDatagramOverhead);
   key_ring_.seal_datagram(message.transfer_id, datagram_);
   endpoint_.send_message(destination, datagram_);
   ++counters_.packets_sent;
@@ -58,8 +58,7 @@ bool SealedTransport::send_data(const Destination& destination, const DataHeader
 
 void SealedTransport::write_data_packet(TransferId transfer_id, DataHeader& header, LogReader& log,
                                         MutableByteView datagram) {
-  const MutableByteView plaintext =
-      datagram.subspan(KeyRing::get_plaintext_offset(), datagram.size() - kDatagramOverhead);
+  const MutableByteView plaintext = datagram.subspan(kDatagramHeaderSize, datagram.size() - kDatagramOverhead);
   encode_data_header(header, plaintext.first<kDataHeaderSize>());
   log.read(header.offset, plaintext.subspan(kDataHeaderSize));
   key_ring_.seal_datagram(transfer_id, datagram);

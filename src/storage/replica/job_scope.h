@@ -3,56 +3,48 @@
 #include <exception>
 #include <memory>
 #include <optional>
+#include <string>
 
 #include "base/executor.h"
 
 namespace treecast {
 
-/// Submits jobs whose completions are cancelled when the scope is destroyed, so that they may refer to its owner.
-/// The work itself always runs, and must share ownership of what it uses. Used on the event loop only.
+/// Submits jobs whose work may throw, and whose completions are cancelled when the scope is destroyed, so that they
+/// may refer to its owner. Used on the event loop only.
 class JobScope {
  public:
   /// Called after each completion with nullptr, or instead of the completion with what the work threw.
   using Observer = std::function<void(const std::exception_ptr& error)>;
 
-  explicit JobScope(Observer observer) : observer_(std::make_shared<Observer>(std::move(observer))) {}
+  /// The work always runs, even after the scope is destroyed, and must share ownership of what it uses.
+  explicit JobScope(Observer observer);
+  /// The first exception cancels all later jobs, and its message is stored in `first_error`. The destructor
+  /// cancels them too, and waits for running work, which may therefore refer to an owner whose last member this is.
+  explicit JobScope(std::optional<std::string>& first_error);
+  JobScope(const JobScope&) = delete;
+  JobScope& operator=(const JobScope&) = delete;
+  ~JobScope();
 
   /// Runs `work` on `executor`, and then passes its result, if it has one, to `completion` on the event loop.
   template <typename Work, typename Completion>
   void submit(Executor& executor, Work work, Completion completion) {
     using Result = std::invoke_result_t<Work&>;
     if constexpr (std::is_void_v<Result>) {
-      submit(
-          executor, [run = std::move(work)]() mutable { return run(), true; },
-          [complete = std::move(completion)](bool) mutable { complete(); });
+      submit_job(executor, std::move(work), std::move(completion));
     } else {
-      const auto outcome = std::make_shared<Outcome<Result>>();
-      executor.submit([outcome, run = std::move(work)]() mutable { outcome->capture(run); },
-                      [outcome, complete = std::move(completion), scope = std::weak_ptr(observer_)]() mutable {
-                        const std::shared_ptr<Observer> observer = scope.lock();
-                        if (!observer) return;
-                        if (outcome->result) complete(std::move(*outcome->result));
-                        (*observer)(outcome->error);
-                      });
+      const auto result = std::make_shared<std::optional<Result>>();
+      submit_job(
+          executor, [result, run = std::move(work)]() mutable { result->emplace(run()); },
+          [result, complete = std::move(completion)]() mutable { complete(std::move(**result)); });
     }
   }
 
  private:
-  template <typename Result>
-  struct Outcome {
-    std::optional<Result> result;
-    std::exception_ptr error;
+  struct State;
 
-    void capture(auto& work) {
-      try {
-        result.emplace(work());
-      } catch (const std::exception&) {
-        error = std::current_exception();
-      }
-    }
-  };
+  void submit_job(Executor& executor, std::function<void()> work, std::function<void()> completion);
 
-  std::shared_ptr<Observer> observer_;
+  std::shared_ptr<State> state_;
 };
 
 }  // namespace treecast

@@ -1,8 +1,8 @@
 #pragma once
 
+#include "storage/replica/job_scope.h"
 #include "storage/source/dataset_log.h"
 #include "storage/source/dataset_transfer.h"
-#include "storage/source/job_group.h"
 #include "storage/source/source_cache.h"
 
 namespace treecast {
@@ -48,7 +48,7 @@ class DatasetPipeline final : public DatasetSource {
   Offset read_ahead_end_ = 0;
   uint64_t pending_frame_count_ = 0;
   bool is_content_read_ = false;
-  JobGroup jobs_{status_.error};
+  JobScope jobs_{status_.error};
 };
 
 }  // namespace treecast

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "protocol/log_store.h"
-#include "storage/source/job_group.h"
+#include "storage/replica/job_scope.h"
 #include "storage/source/sender_state.h"
 
 namespace treecast {
@@ -27,7 +27,7 @@ class NoticeJournal final : public MembershipJournal {
   std::vector<Notice> committing_notices_;
   std::vector<Notice> queued_notices_;
   std::optional<std::string> error_;
-  JobGroup jobs_{error_};
+  JobScope jobs_{error_};
 };
 
 }  // namespace treecast

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "storage/source/job_group.h"
+#include "storage/replica/job_scope.h"
 #include "storage/source/source_cache.h"
 #include "storage/stream/spool.h"
 #include "storage/stream/stream_transfer.h"
@@ -61,7 +61,7 @@ class SpoolSource final : public StreamSource {
   bool is_job_pending_ = false;
   TimePoint commit_time_ = kInfinitePast;
   TimePoint trim_time_ = kInfinitePast;
-  JobGroup jobs_{status_.error};
+  JobScope jobs_{status_.error};
 };
 
 }  // namespace treecast
