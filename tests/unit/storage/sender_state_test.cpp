@@ -96,7 +96,14 @@ TEST_F(SenderStoreTest, DefaultLabelIsNeverUsedTwice) {
     restart_sender().open_dataset(std::nullopt);
     EXPECT_EQ(sender_->identity.version, expected_label);
   }
-  EXPECT_EQ(file_system_.list_directory("/state/datasets/genome/transfers").size(), 2u);
+}
+
+TEST_F(SenderStoreTest, KeepsEightDeliveredTransfersBesideTheCurrentOne) {
+  for (int count = 0; count < 10; ++count) {
+    deliver_transfer();
+    restart_sender().open_dataset(std::nullopt);
+  }
+  EXPECT_EQ(file_system_.list_directory("/state/datasets/genome/transfers").size(), 9u);
 }
 
 TEST_F(SenderStoreTest, RepeatedDeliveryOfEqualContentKeepsTheTransferAndReadmits) {
