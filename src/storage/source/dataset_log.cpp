@@ -42,7 +42,6 @@ DatasetLog::DatasetLog(const SenderStore& state, const TransferRequest& request,
       content_(file_system_, tree_, get_header_path(state_directory_, record_.identity.id), builder_,
                get_content_begin()),
       reader_(file_system_, tree_),
-      read_buffer_(parameters_.max_payload_size),
       read_position_{get_content_begin(), 0},
       file_hasher_(tree_.manifest) {
   TREECAST_CHECK(parameters_.average_chunk_size >= 4 &&
@@ -56,20 +55,19 @@ DatasetLog::DatasetLog(const SenderStore& state, const TransferRequest& request,
 
 void DatasetLog::read_next_frame(ContentFrame& frame) {
   if (read_position_.content_offset == tree_.manifest.get_content_size()) return;
+  frame.payload.resize(parameters_.max_payload_size);
   frame.header = {
       .log_offset = read_position_.log_offset,
       .content_offset = read_position_.content_offset,
-      .chunks = reader_.read_chunks(read_position_.content_offset, parameters_.average_chunk_size, read_buffer_)};
-  const ByteView payload = ByteView(read_buffer_).first(frame.header.get_payload_size());
-  frame.bytes.resize(frame.header.get_header_size());
-  frame.bytes.insert(frame.bytes.end(), payload.begin(), payload.end());
+      .chunks = reader_.read_chunks(read_position_.content_offset, parameters_.average_chunk_size, frame.payload)};
+  frame.payload.resize(frame.header.get_payload_size());
   read_position_ = get_end_position(frame.header);
 }
 
 void DatasetLog::sign_frame(ContentFrame& frame) {
-  hash_chunks(frame.get_payload(), frame.header.chunks);
+  hash_chunks(frame.payload, frame.header.chunks);
   try {
-    copy_overlap(0, content_.append_header(frame.header), 0, frame.bytes);
+    frame.encoded_header = content_.append_header(frame.header);
   } catch (const SourceChangedError&) {
     mark_source_changed(file_system_, state_directory_, record_.identity.id);
     throw;

@@ -13,10 +13,9 @@ namespace treecast {
 /// A content frame on its way through the stages of DatasetLog.
 struct ContentFrame {
   FrameHeader header;
-  Bytes bytes;  ///< The frame's log bytes: room for the header, then the payload.
+  Bytes encoded_header;
+  Bytes payload;
   RangeSet reusable;
-
-  ByteView get_payload() const { return ByteView(bytes).subspan(header.get_header_size()); }
 };
 
 /// The blocking work of producing and re-reading the log of the state's current transfer. Each frame passes through
@@ -28,7 +27,7 @@ class DatasetLog {
 
   /// Reads and chunks the next frame. After the last one, leaves `frame` without chunks.
   void read_next_frame(ContentFrame& frame);
-  void hash_files(const ContentFrame& frame) { file_hasher_.update(frame.get_payload()); }
+  void hash_files(const ContentFrame& frame) { file_hasher_.update(frame.payload); }
   /// Hashes the chunks, and completes and stores the header.
   void sign_frame(ContentFrame& frame);
   /// Checks that the files among these manifest entries are unchanged since the scan.
@@ -58,7 +57,6 @@ class DatasetLog {
   const ReuseIndex reuse_index_;
   ContentLog content_;
   ContentReader reader_;
-  Bytes read_buffer_;
   LogPosition read_position_;
   FileHasher file_hasher_;
   Trailer trailer_;

@@ -38,7 +38,7 @@ void DatasetPipeline::start_reads() {
   while (!is_content_read_ && !status_.error && pending_frame_count_ < kMaxPendingFrameCount &&
          status_.produced_end + pending_frame_count_ * max_payload_size_ < read_ahead_end_) {
     ++pending_frame_count_;
-    const auto frame = std::make_shared<ContentFrame>(ContentFrame{.bytes = cache_.take_spare_buffer()});
+    const auto frame = std::make_shared<ContentFrame>(ContentFrame{.payload = cache_.take_spare_buffer()});
     jobs_.submit(
         executors_.read, [this, frame] { log_->read_next_frame(*frame); }, [this, frame] { start_hashing(frame); });
   }
@@ -60,7 +60,8 @@ void DatasetPipeline::start_hashing(const FramePointer& frame) {
 void DatasetPipeline::publish_frame(ContentFrame& frame) {
   --pending_frame_count_;
   for (const Range range : frame.reusable.get_ranges()) reusable_.insert(range);
-  publish_bytes(std::move(frame.bytes));
+  publish_bytes(std::move(frame.encoded_header));
+  publish_bytes(std::move(frame.payload));
   if (frame.header.get_content_end() == get_manifest().get_content_size()) start_final_check(0);
   start_reads();
 }

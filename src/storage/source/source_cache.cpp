@@ -1,14 +1,16 @@
 #include "storage/source/source_cache.h"
 
+#include <utility>
+
 namespace treecast {
 namespace {
 
 // Sizes in units of max_payload_size, which is 1 MiB in production.
 constexpr uint64_t kLatestCapacity = 96;
-constexpr uint64_t kReadCacheCapacity = 64;
+constexpr uint64_t kReadCacheCapacity = 32;
 constexpr uint64_t kReadAheadSize = 2;
 
-constexpr size_t kMaxSpareBufferCount = 8;
+constexpr size_t kMaxSpareBufferCount = 24;
 /// Holds many runs even if frames are smaller than a run.
 constexpr uint64_t kMinReadCacheCapacity = 4 * kMiB;
 
@@ -30,6 +32,8 @@ SourceCache::SourceCache(Executor& read_executor, uint32_t max_payload_size, Rea
 void SourceCache::append(Offset offset, Bytes bytes) {
   const Offset end = offset + bytes.size();
   available_.insert({offset, end});
+  // The capacity limit counts log bytes, so a frame of small files must not occupy a buffer of the maximum size.
+  if (bytes.size() < bytes.capacity() / 4 * 3) recycle_buffer(std::exchange(bytes, Bytes(bytes)));
   latest_buffers_.push_back({offset, std::move(bytes)});
   set_cache_begin(end - std::min(end, kLatestCapacity * max_payload_size_));
 }
@@ -59,10 +63,14 @@ void SourceCache::read(Offset offset, MutableByteView output) const {
 
 void SourceCache::set_cache_begin(Offset offset) {
   while (!latest_buffers_.empty() && latest_buffers_.front().get_end() <= offset) {
-    if (spare_buffers_.size() < kMaxSpareBufferCount)
-      spare_buffers_.push_back(std::move(latest_buffers_.front().bytes));
+    recycle_buffer(std::move(latest_buffers_.front().bytes));
     latest_buffers_.pop_front();
   }
+}
+
+void SourceCache::recycle_buffer(Bytes buffer) {
+  if (buffer.capacity() < max_payload_size_ || spare_buffers_.size() == kMaxSpareBufferCount) return;
+  spare_buffers_.push_back(std::move(buffer));
 }
 
 Bytes SourceCache::take_spare_buffer() {

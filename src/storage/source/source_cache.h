@@ -38,6 +38,7 @@ class SourceCache {
     Offset get_end() const { return offset + bytes.size(); }
   };
 
+  void recycle_buffer(Bytes buffer);
   /// The part of `range` that precedes the latest frames.
   Range get_old_part(Range range) const;
 
