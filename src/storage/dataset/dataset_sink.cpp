@@ -1,5 +1,7 @@
 #include "storage/dataset/dataset_sink.h"
 
+#include <malloc.h>
+
 #include <utility>
 
 #include "storage/fs/io_error.h"
@@ -23,7 +25,8 @@ DatasetSink::DatasetSink(FileSystem& file_system, const Path& data_directory, co
 StoredLog DatasetSink::open() {
   const std::scoped_lock lock(location_mutex_, state_mutex_);
   is_installed_ = publisher_.is_installed();
-  manifest_.reset();
+  encoded_manifest_.clear();
+  manifest_ = cached_manifest_ = nullptr;
   write_state_ = {.record = {.transfer = transfer_}, .repaired_mark_size = publisher_.get_damage_mark_size()};
   dirty_.entry_indexes.clear();
   create_directories();
@@ -67,8 +70,11 @@ bool DatasetSink::has_valid_signature(const FrameLocation& location) const {
 
 ContentTree DatasetSink::get_tree() const {
   if (!manifest_) throw Error(fmt::format("the log of dataset {} has no manifest before its content", transfer_.name));
-  return {file_system_, is_installed_ ? publisher_.get_version_directory() : publisher_.get_staging_directory(),
-          manifest_};
+  return {file_system_, get_content_directory(), manifest_};
+}
+
+Path DatasetSink::get_content_directory() const {
+  return is_installed_ ? publisher_.get_version_directory() : publisher_.get_staging_directory();
 }
 
 FrameSink::WriteResult DatasetSink::write(const FrameHeader& header, std::span<const ByteView> pieces, Offset) {
@@ -114,8 +120,9 @@ void DatasetSink::commit_manifest(ByteView section) {
         fmt::format("the manifest of dataset {} is malformed, or has a path that leaves the dataset", transfer_.name));
   }
   {
-    const std::lock_guard lock(location_mutex_);
-    manifest_ = std::make_shared<Manifest>(std::move(*manifest));
+    const std::scoped_lock lock(location_mutex_, state_mutex_);
+    encoded_manifest_.assign(section.begin(), section.end());
+    manifest_ = cached_manifest_ = std::make_shared<Manifest>(std::move(*manifest));
   }
   const ContentTree tree = get_tree();
   if (!is_installed_ && file_system_.list_directory(publisher_.get_staging_directory()).empty()) {
@@ -215,6 +222,17 @@ void DatasetSink::publish() {
   publisher_.activate_version(write_state_.record, write_state_.repaired_mark_size);
   cleaner_.retire_versions(kept_version_count_);
   cleaner_.retire_logs(0);
+  const std::lock_guard lock(location_mutex_);
+  manifest_.reset();
+}
+
+void DatasetSink::release_memory() {
+  constexpr size_t kLargeManifestEntryCount = 1000;
+  std::unique_lock lock(state_mutex_);
+  const bool is_large = cached_manifest_ && cached_manifest_->entries.size() >= kLargeManifestEntryCount;
+  cached_manifest_.reset();
+  lock.unlock();
+  if (is_large) malloc_trim(0);
 }
 
 RangeSet DatasetSink::read(Offset offset, MutableByteView output) {
@@ -223,6 +241,10 @@ RangeSet DatasetSink::read(Offset offset, MutableByteView output) {
   std::unique_lock state_lock(state_mutex_);
   const std::span<const FrameLocation> indexed_frames = frame_index_.find_frames(range);
   const std::vector<FrameLocation> frames(indexed_frames.begin(), indexed_frames.end());
+  if (!cached_manifest_ && !encoded_manifest_.empty() && range.end > transfer_.roster_end) {
+    cached_manifest_ = std::make_shared<Manifest>(decode_manifest(encoded_manifest_).value());
+  }
+  const std::shared_ptr<const Manifest> manifest = cached_manifest_;
   state_lock.unlock();
 
   RangeSet unreadable{range};
@@ -232,9 +254,9 @@ RangeSet DatasetSink::read(Offset offset, MutableByteView output) {
       unreadable.erase(
           {part.begin, part.begin + frame_file_->read(part.begin - frame.content_offset, get_output(part))});
     }
-    if (const Range part = range.intersect(frame.get_content_range()); !part.empty() && manifest_) {
-      const RangeSet failed =
-          get_tree().read(frame.content_offset + (part.begin - frame.content_begin), get_output(part));
+    if (const Range part = range.intersect(frame.get_content_range()); !part.empty() && manifest) {
+      const RangeSet failed = ContentTree(file_system_, get_content_directory(), manifest)
+                                  .read(frame.content_offset + (part.begin - frame.content_begin), get_output(part));
       unreadable.erase(part);
       for (const Range gap : failed.get_ranges()) unreadable.insert({part.begin + gap.begin, part.begin + gap.end});
     }

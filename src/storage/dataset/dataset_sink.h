@@ -28,6 +28,7 @@ class DatasetSink final : public FrameSink {
   RangeSet read(Offset offset, MutableByteView output) override;
   bool has_damage_mark() override { return publisher_.get_damage_mark_size().has_value(); }
   std::shared_ptr<const ChunkBase> load_base() override;
+  void release_memory() override;
   bool collect_garbage() override { return cleaner_.empty_trash(); }
 
  private:
@@ -55,6 +56,7 @@ class DatasetSink final : public FrameSink {
   bool has_valid_signature(const FrameLocation& location) const;
   /// Throws Error before the manifest is committed.
   ContentTree get_tree() const;
+  Path get_content_directory() const;
   void commit_manifest(ByteView section);
   void require_free_space(uint64_t byte_count);
   /// Applies the attributes of the files and links that end at or below `content_end`.
@@ -78,12 +80,14 @@ class DatasetSink final : public FrameSink {
   /// functions need no lock to read them, because the pipeline orders them with every change.
   std::shared_mutex location_mutex_;
   std::unique_ptr<File> frame_file_;
-  std::shared_ptr<const Manifest> manifest_;
+  Bytes encoded_manifest_;
+  std::shared_ptr<const Manifest> manifest_;  ///< Null before it is committed and after publish().
   bool is_installed_ = false;
   std::vector<BaseVersion> bases_;
 
   std::mutex state_mutex_;  ///< Guards the members below.
   FrameIndex frame_index_;
+  std::shared_ptr<const Manifest> cached_manifest_;  ///< For read().
   DirtyState dirty_;
   bool has_sync_failed_ = false;
 };

@@ -23,8 +23,9 @@ class BlockBuffer::Pool : public std::enable_shared_from_this<Pool> {
     return {block, [pool = shared_from_this()](MappedMemory* released) { pool->recycle_block(released); }};
   }
 
-  void free_unused_blocks() {
+  void free_unused_blocks(bool is_idle) {
     const std::lock_guard lock(mutex_);
+    if (is_idle) unused_count_ = free_blocks_.size();
     free_blocks_.erase(free_blocks_.begin(), free_blocks_.begin() + unused_count_);
     unused_count_ = free_blocks_.size();
   }
@@ -88,7 +89,7 @@ void BlockBuffer::evict_blocks(TimePoint now, const std::function<bool(Range, Du
   }
 }
 
-void BlockBuffer::shrink_pool() { pool_->free_unused_blocks(); }
+void BlockBuffer::shrink_pool() { pool_->free_unused_blocks(blocks_.empty()); }
 
 uint64_t BlockBuffer::get_allocated_size() const { return (blocks_.size() + pool_->get_block_count()) * kBlockSize; }
 

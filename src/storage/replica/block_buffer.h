@@ -35,7 +35,8 @@ class BlockBuffer {
   /// Visits the blocks in descending order, and frees those for which `should_evict(range, age)` returns true.
   /// A block's age counts from the first call that visits it.
   void evict_blocks(TimePoint now, const std::function<bool(Range range, Duration age)>& should_evict);
-  /// Returns the pooled blocks that no allocation has needed since the previous call to the operating system.
+  /// Returns the pooled blocks that no allocation has needed since the previous call to the operating system,
+  /// or all of them if the buffer is empty.
   void shrink_pool();
   /// Includes pooled blocks.
   uint64_t get_allocated_size() const;

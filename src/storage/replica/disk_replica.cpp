@@ -162,8 +162,12 @@ void DiskReplica::collect_garbage() {
 void DiskReplica::free_idle_memory(TimePoint now) {
   memory_check_time_ = now + kMemoryCheckInterval;
   if (!is_read_cache_used_) read_cache_.clear();
+  const bool held_memory = may_hold_memory_;
   may_hold_memory_ = context_.window.free_idle_memory(now) || is_read_cache_used_;
   is_read_cache_used_ = read_cache_.has_pending_loads();
+  if (may_hold_memory_ || !held_memory || !context_.status.published_digest) return;
+  const auto release_memory = [sink = context_.sink] { sink->release_memory(); };
+  jobs_.submit(context_.executors.background, release_memory, [] {});
 }
 
 }  // namespace treecast

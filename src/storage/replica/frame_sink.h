@@ -85,6 +85,8 @@ class FrameSink {
   virtual bool has_damage_mark() { return false; }
   /// Indexes the chunks of other versions. Returns nullptr if there are none.
   virtual std::shared_ptr<const ChunkBase> load_base() { return nullptr; }
+  /// Frees what read() can rebuild. Called when a published log is idle.
+  virtual void release_memory() {}
   /// Deletes some obsolete files, and returns true if more remain. Called after open() and after publish().
   virtual bool collect_garbage() { return false; }
 };
