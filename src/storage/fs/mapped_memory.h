@@ -20,9 +20,8 @@ class MappedMemory {
     void* address = mmap(nullptr, size + padding_size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     if (address == MAP_FAILED) throw std::bad_alloc();
     bytes_ = mapping_ = {static_cast<uint8_t*>(address), size + padding_size};
-    if (!prefers_huge_pages) return;
-    bytes_ = mapping_.subspan(-reinterpret_cast<uintptr_t>(address) % kHugePageSize, size);
-    madvise(bytes_.data(), size, MADV_HUGEPAGE);
+    if (prefers_huge_pages) bytes_ = mapping_.subspan(-reinterpret_cast<uintptr_t>(address) % kHugePageSize, size);
+    madvise(bytes_.data(), size, prefers_huge_pages ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
   }
   MappedMemory(const MappedMemory&) = delete;
   MappedMemory& operator=(const MappedMemory&) = delete;

@@ -2,6 +2,7 @@
 
 #include <cstring>
 #include <mutex>
+#include <utility>
 
 namespace treecast {
 namespace {
@@ -48,9 +49,15 @@ class BlockBuffer::Pool : public std::enable_shared_from_this<Pool> {
 
 BlockBuffer::BlockBuffer() : pool_(std::make_shared<Pool>()) {}
 
-void BlockBuffer::write(Offset offset, ByteView bytes) {
+void BlockBuffer::write(Offset offset, ByteView bytes, bool is_sparse) {
   for (size_t copied_size = 0; copied_size < bytes.size();) {
-    const MutableByteView piece = get_first_piece({offset + copied_size, offset + bytes.size()});
+    const Offset begin = offset + copied_size;
+    Block& block = blocks_[begin / kBlockSize];
+    const bool is_block_sparse = block.memory ? !block.sparse_ranges.empty() : is_sparse;
+    if (!block.memory && is_sparse) block.memory = std::make_shared<MappedMemory>(kBlockSize);
+    if (!block.memory) make_dense(block);
+    const MutableByteView piece = get_first_piece({begin, offset + bytes.size()});
+    if (is_block_sparse) block.sparse_ranges.insert({begin, begin + piece.size()});
     std::memcpy(piece.data(), &bytes[copied_size], piece.size());
     copied_size += piece.size();
     // The next packet usually follows this one. Its destination reaches the CPU's cache while it is decrypted.
@@ -63,21 +70,25 @@ void BlockBuffer::write(Offset offset, ByteView bytes) {
 
 void BlockBuffer::read(Offset offset, MutableByteView output) const {
   while (!output.empty()) {
-    const ByteView piece = blocks_.at(offset / kBlockSize).memory->get_bytes().subspan(offset % kBlockSize);
-    const size_t size = std::min(piece.size(), output.size());
-    std::memcpy(output.data(), piece.data(), size);
-    offset += size;
-    output = output.subspan(size);
+    const ByteView piece = get_first_piece({offset, offset + output.size()});
+    std::memcpy(output.data(), piece.data(), piece.size());
+    offset += piece.size();
+    output = output.subspan(piece.size());
   }
 }
 
-PinnedRange BlockBuffer::pin_range(Range range) {
+PinnedRange BlockBuffer::pin_range(Range range) const {
   PinnedRange pinned;
   for (; !range.empty(); range.begin += pinned.pieces.back().size()) {
     pinned.pieces.push_back(get_first_piece(range));
     pinned.owners.push_back(blocks_.at(range.begin / kBlockSize).memory);
   }
   return pinned;
+}
+
+PinnedRange BlockBuffer::allocate_range(Range range) {
+  for (uint64_t index = range.begin / kBlockSize; index * kBlockSize < range.end; ++index) make_dense(blocks_[index]);
+  return pin_range(range);
 }
 
 void BlockBuffer::evict_blocks(TimePoint now, const std::function<bool(Range, Duration)>& should_evict) {
@@ -93,11 +104,20 @@ void BlockBuffer::shrink_pool() { pool_->free_unused_blocks(blocks_.empty()); }
 
 uint64_t BlockBuffer::get_allocated_size() const { return (blocks_.size() + pool_->get_block_count()) * kBlockSize; }
 
-MutableByteView BlockBuffer::get_first_piece(Range range) {
-  Block& block = blocks_[range.begin / kBlockSize];
+void BlockBuffer::make_dense(Block& block) {
+  if (block.memory && block.sparse_ranges.empty()) return;
   // A small or slow transfer touches only parts of its few blocks.
-  if (!block.memory) block.memory = pool_->acquire_block(blocks_.size() > 2);
-  const MutableByteView rest = block.memory->get_bytes().subspan(range.begin % kBlockSize);
+  const auto sparse_memory = std::exchange(block.memory, pool_->acquire_block(blocks_.size() > 2));
+  for (const Range range : block.sparse_ranges.get_ranges()) {
+    const size_t position = range.begin % kBlockSize;
+    std::memcpy(&block.memory->get_bytes()[position], &sparse_memory->get_bytes()[position], range.size());
+  }
+  block.sparse_ranges.clear();
+}
+
+MutableByteView BlockBuffer::get_first_piece(Range range) const {
+  const MutableByteView rest =
+      blocks_.at(range.begin / kBlockSize).memory->get_bytes().subspan(range.begin % kBlockSize);
   return rest.first(std::min<uint64_t>(rest.size(), range.size()));
 }
 

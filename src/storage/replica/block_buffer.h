@@ -26,11 +26,14 @@ class BlockBuffer {
 
   BlockBuffer();
 
-  void write(Offset offset, ByteView bytes);
+  /// `is_sparse` means that most nearby bytes will not be written, so a new block allocates only the pages in use.
+  void write(Offset offset, ByteView bytes, bool is_sparse);
   /// The blocks concerned must be allocated.
   void read(Offset offset, MutableByteView output) const;
-  /// Allocates the blocks of `range` if necessary.
-  PinnedRange pin_range(Range range);
+  /// For a job that reads `range`, whose blocks must be allocated.
+  PinnedRange pin_range(Range range) const;
+  /// For a job that fills `range`.
+  PinnedRange allocate_range(Range range);
 
   /// Visits the blocks in descending order, and frees those for which `should_evict(range, age)` returns true.
   /// A block's age counts from the first call that visits it.
@@ -45,11 +48,14 @@ class BlockBuffer {
   class Pool;
   struct Block {
     std::shared_ptr<MappedMemory> memory;
+    RangeSet sparse_ranges;  ///< The bytes written to a sparse block. Empty if `memory` is from the pool.
     TimePoint first_visit_time = kInfiniteFuture;
   };
 
   /// The memory for the longest prefix of `range` that lies in one block.
-  MutableByteView get_first_piece(Range range);
+  MutableByteView get_first_piece(Range range) const;
+  /// Gives a new or sparse block memory from the pool.
+  void make_dense(Block& block);
 
   std::shared_ptr<Pool> pool_;
   std::map<uint64_t, Block, std::greater<>> blocks_;  ///< By offset / kBlockSize.

@@ -26,7 +26,7 @@ uint64_t LogWindow::write(Range range, ByteView payload) {
   TREECAST_CHECK(payload.size() == range.size());
   uint64_t new_byte_count = 0;
   for (Range gap = received_.find_first_gap(range); !gap.empty();) {
-    buffer_.write(gap.begin, payload.subspan(gap.begin - range.begin, gap.size()));
+    buffer_.write(gap.begin, payload.subspan(gap.begin - range.begin, gap.size()), !skipped_.empty());
     for (RangeSet* set : {&received_, &available_, &resident_}) set->insert(gap);
     new_byte_count += gap.size();
     gap = received_.find_first_gap({gap.end, range.end});

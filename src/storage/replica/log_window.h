@@ -41,7 +41,8 @@ class LogWindow {
   void skip(Range range);
   /// Copies resident bytes.
   void read(Offset offset, MutableByteView output) const { buffer_.read(offset, output); }
-  PinnedRange pin_range(Range range) { return buffer_.pin_range(range); }
+  PinnedRange pin_range(Range range) const { return buffer_.pin_range(range); }
+  PinnedRange allocate_range(Range range) { return buffer_.allocate_range(range); }
 
   void mark_loading(Range range) { unloaded_.erase(range); }
   void mark_resolved(Range range) { unresolved_.erase(range); }

@@ -42,7 +42,7 @@ void StoredLogLoader::start_load(Range range) {
   ++job_count_;
   jobs_.submit(
       context_.executors.background,
-      [sink = context_.sink, range, memory = context_.window.pin_range(range)] {
+      [sink = context_.sink, range, memory = context_.window.allocate_range(range)] {
         try {
           return sink->read(range.begin, memory.pieces.front());
         } catch (const Error&) {
