@@ -38,7 +38,7 @@ void TransferChecker::check_sender_start(const SenderSession& session) {
   }
 }
 
-void TransferChecker::check_sender(const SenderSession& session, Duration eject_after) {
+void TransferChecker::check_sender(const SenderSession& session) {
   for (MemberIndex member = 0; member < members_.size(); ++member) {
     const MemberRecord& record = session.get_members()[member];
     MemberState& state = update_member(member);
@@ -47,10 +47,7 @@ void TransferChecker::check_sender(const SenderSession& session, Duration eject_
       throw Violation("confirmation: the sender confirms offset {} for member {}, whose disk holds {}",
                       confirmed.to_string(), member, state.proven.to_string());
     }
-    if (record.notice && record.notice->sequence_number > state.notice_number) {
-      state.notice_number = record.notice->sequence_number;
-      if (record.is_ejected()) check_ejection(*record.notice, eject_after);
-    }
+    if (record.notice) state.notice_number = std::max(state.notice_number, record.notice->sequence_number);
   }
   check_release(session);
   if (session.get_verdict() && session.get_verdict()->is_delivered) check_delivery(session);

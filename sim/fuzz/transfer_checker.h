@@ -28,7 +28,9 @@ class TransferChecker {
   /// Call when a run of the sender starts.
   void check_sender_start(const SenderSession& session);
   /// Call after each poll of the sender.
-  void check_sender(const SenderSession& session, Duration eject_after);
+  void check_sender(const SenderSession& session);
+  /// Call when the sender decides on an ejection.
+  void check_ejection(const Notice& notice, Duration eject_after) const;
 
  private:
   struct Holding {
@@ -56,7 +58,6 @@ class TransferChecker {
   bool is_durable(MemberIndex member, Holding holding);
   void check_report(MemberIndex member, const Summary& summary);
   void check_release(const SenderSession& session);
-  void check_ejection(const Notice& notice, Duration eject_after) const;
   static void check_delivery(const SenderSession& session);
 
   TransferIdentity transfer_;

@@ -8,7 +8,7 @@ namespace treecast::sim {
 constexpr Duration kRetryDelay = 1s;
 
 /// One run of the production sender on production storage.
-class Workload::SenderProcess final : public Process {
+class Workload::SenderProcess final : public Process, private MembershipJournal {
  public:
   SenderProcess(Node& node, Workload& owner)
       : workload(owner),
@@ -21,7 +21,7 @@ class Workload::SenderProcess final : public Process {
                     cluster.get_signer(), node.get_random().draw_bits(), options.frames})),
         session(node.get_environment(),
                 {create_announcement(node), options.policy, cluster.get_topology(), cluster.get_signer(),
-                 *transfer.source, *transfer.journal},
+                 *transfer.source, *this},
                 node.get_local_time()),
         checker(owner.checkers_
                     .try_emplace(transfer.identity.id, transfer.identity, owner.context_.receivers, owner,
@@ -38,7 +38,7 @@ class Workload::SenderProcess final : public Process {
     if (session.is_finished()) return kInfiniteFuture;
     const TimePoint session_deadline = session.poll(now);
     session.take_events();
-    checker.check_sender(session, options.policy.eject_after);
+    checker.check_sender(session);
     return std::min(session_deadline, workload.poll_source(*transfer.source, now));
   }
 
@@ -53,6 +53,13 @@ class Workload::SenderProcess final : public Process {
   bool is_cancelled = false;
 
  private:
+  void append(const Notice& notice) override {
+    if (notice.reason) checker.check_ejection(notice, options.policy.eject_after);
+    transfer.journal->append(notice);
+  }
+  const std::vector<Notice>& get_durable_notices() const override { return transfer.journal->get_durable_notices(); }
+  const std::optional<std::string>& get_error() const override { return transfer.journal->get_error(); }
+
   Announcement create_announcement(const Node& node) {
     Announcement announcement = options.announcement;
     announcement.transfer = transfer.identity;
