@@ -80,7 +80,7 @@ std::optional<MemberIndex> ParentSelector::poll(const ParentBinding& binding, co
   }
   if (problem == Problem::kSuspected) return std::nullopt;
   if (!selected) {
-    if (now - *search_start_time_ < kSearchDuration + 2 * binding.get_round_trip_time()) return std::nullopt;
+    if (now - *search_start_time_ < kSearchDuration + get_delay_allowance(binding)) return std::nullopt;
     selected = finish_search(binding, problem, requirement, now);
   }
   search_start_time_.reset();
@@ -115,7 +115,7 @@ bool ParentSelector::is_data_expired() const { return trimmed_search_count_ >= k
 
 ParentSelector::Problem ParentSelector::diagnose_parent(const ParentBinding& binding,
                                                         const ParentRequirement& requirement, TimePoint now) {
-  const Duration silence = binding.get_silence(now) - 2 * binding.get_round_trip_time();
+  const Duration silence = binding.get_silence(now) - get_delay_allowance(binding);
   if (binding.get_state() == ParentBinding::State::kRefused || silence >= kParentTimeout) return Problem::kDead;
   if (silence >= kSuspicionTimeout) return Problem::kSuspected;
   if (binding.get_state() != ParentBinding::State::kBound) return Problem::kNone;
@@ -240,6 +240,12 @@ void ParentSelector::load_candidates() {
   std::stable_sort(candidates_.begin() + 1, candidates_.end(), [&](const Candidate& left, const Candidate& right) {
     return get_sort_key(left) < get_sort_key(right);
   });
+}
+
+Duration ParentSelector::get_delay_allowance(const ParentBinding& binding) const {
+  // Stripe 0 carries the reports, so its failover must end before the sender may eject a silent member.
+  const Duration allowance = 2 * binding.get_round_trip_time();
+  return stripe_ == 0 ? std::min<Duration>(allowance, 800ms) : allowance;
 }
 
 int ParentSelector::get_distance(MemberIndex node) const {

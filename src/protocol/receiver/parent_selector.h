@@ -70,6 +70,8 @@ class ParentSelector {
   void send_probes(MemberIndex parent, Problem problem, bool is_widened);
   void load_candidates();
   bool has_replied(const Candidate& candidate) const { return candidate.reply_time >= *search_start_time_; }
+  /// What timeouts add for the path's delay.
+  Duration get_delay_allowance(const ParentBinding& binding) const;
   /// 0 for the same host, 1 for the same rack, 2 for the same site and 3 otherwise.
   int get_distance(MemberIndex node) const;
 
