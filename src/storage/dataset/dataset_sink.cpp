@@ -37,6 +37,7 @@ StoredLog DatasetSink::open() {
 
   StoredLog log{.has_base = !bases_.empty()};
   for (const FrameLocation& frame : frame_index_.find_frames()) log.stored.insert(frame.log_range);
+  if (file_system_.get_status(get_sync_failure_mark_path())) write_state_.possibly_unsynced = log.stored;
   const std::optional<VersionRecord> record = publisher_.load_version_record();
   if (record && !log.stored.contains({0, record->log_size})) mark_damaged();
   return log;
@@ -103,7 +104,22 @@ void DatasetSink::flush() {
   }
 }
 
+Path DatasetSink::get_sync_failure_mark_path() const { return layout_.get_log_directory(transfer_.id) / "sync-failed"; }
+
+void DatasetSink::rewrite_frame(const FrameHeader& header) {
+  Bytes frame(header.get_log_end() - header.log_offset);
+  const bool is_intact = read(header.log_offset, frame).empty() &&
+                         verify_frame_header(frame, transfer_.id, header.log_offset, verifier_) &&
+                         verify_frame_payload(header, ByteView(frame).subspan(header.get_header_size()));
+  if (!is_intact) throw Error(fmt::format("the frame at log offset {} changed after a failed sync", header.log_offset));
+  write(header, std::array{ByteView(frame)}, 0);
+  flush();
+}
+
 void DatasetSink::commit(const FrameHeader& header, ByteView section) {
+  // An installed copy without a damage mark has not been written since its last successful sync.
+  const bool is_synced = is_installed_ && !write_state_.repaired_mark_size;
+  if (!is_synced && write_state_.possibly_unsynced.contains_value(header.log_offset)) rewrite_frame(header);
   VersionRecord& record = write_state_.record;
   record.checksum = extend_checksum(record.checksum, header);
   record.log_size = header.get_log_end();
@@ -204,14 +220,17 @@ void DatasetSink::sync(Offset, uint64_t) {
 }
 
 // After a failed sync, the page cache can hold pages that are marked clean but are not on the disk. They would pass
-// re-verification, so the frames concerned are removed, to be fetched and written again.
+// re-verification, so the frames concerned are removed, to be fetched and written again. Frames that an earlier sink
+// left may be unsynced too, but may also have been claimed. The mark has them rewritten in place instead.
 void DatasetSink::forget_unsynced_frames(uint64_t first_position) {
   const std::lock_guard lock(state_mutex_);
   has_sync_failed_ = true;
   frame_file_->resize(std::min({first_position, dirty_.first_written_position, frame_file_->get_status().size}));
+  file_system_.open_file(get_sync_failure_mark_path(), OpenMode::kWrite);
 }
 
 void DatasetSink::publish() {
+  file_system_.remove(get_sync_failure_mark_path());
   if (!is_installed_) {
     publisher_.prepare_installation(write_state_.record);
     const std::lock_guard lock(location_mutex_);

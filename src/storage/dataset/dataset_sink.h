@@ -44,7 +44,8 @@ class DatasetSink final : public FrameSink {
   };
   /// Used by the first group of FrameSink's functions, and after the last of them by publish().
   struct WriteState {
-    VersionRecord record;  ///< Describes the committed frames.
+    VersionRecord record;        ///< Describes the committed frames.
+    RangeSet possibly_unsynced;  ///< Frames that were stored before a failed sync.
     size_t finished_entry_count = 0;
     std::unique_ptr<ContentWriter> content_writer;
     std::vector<UnflushedFrame> unflushed_frames;
@@ -63,6 +64,8 @@ class DatasetSink final : public FrameSink {
   void finish_entries(uint64_t content_end);
   void commit_trailer(ByteView section);
   void mark_directories_dirty();
+  Path get_sync_failure_mark_path() const;
+  void rewrite_frame(const FrameHeader& header);
   void forget_unsynced_frames(uint64_t first_position);
 
   FileSystem& file_system_;
