@@ -73,14 +73,8 @@ void VersionPublisher::save_version_record(VersionRecord record) const {
   const Path label_directory = layout_.get_label_directory(transfer_.version);
   file_system_.create_directory(label_directory);
   file_system_.open_file(layout_.get_hook_mark_path(transfer_.version), OpenMode::kWrite);
-  const Path path = layout_.get_record_path(transfer_.version);
-  if (file_system_.get_status(path) || file_system_.get_status(get_version_directory())) {
-    file_system_.sync_paths(std::array{label_directory, layout_.get_labels_directory()});
-    return save_record(file_system_, path, record);
-  }
-  // A first record replaces nothing and opens no gate, so it can share one journal commit with its directories.
-  file_system_.open_file(path, OpenMode::kWrite)->write(0, wrap_record(encode(record)));
-  file_system_.sync_paths(std::array{path, label_directory, layout_.get_labels_directory()});
+  file_system_.sync_paths(std::array{label_directory, layout_.get_labels_directory()});
+  save_record(file_system_, layout_.get_record_path(transfer_.version), record);
 }
 
 uint64_t VersionPublisher::find_next_sequence_number() const {

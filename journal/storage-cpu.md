@@ -1,0 +1,62 @@
+# CPU time and memory of the storage stages
+
+## Problem
+
+Several receivers may share one core, so CPU time per GB sets their rate. In a profile of a leaf at 1 Gbit/s on ext4, the
+event loop had 51% of the samples, SHA-256 16%, the write thread 17%, Ed25519 7% and the sync thread 3%. The worker
+threads slept and woke about 4,000 times per GB.
+
+Unless stated otherwise, figures are from a 32-core virtual machine with a load average of 25 to 70, on loopback with
+1,500-byte packets. Versions ran alternately, three times each. The same binary cost 1.2 to 3.0 s per GB within minutes,
+so only neighbouring runs can be compared, and the wake-up counts are more reliable than the times.
+
+## Receiving
+
+500 MB at 1 Gbit/s to one receiver on ext4. Each row adds one change to the row above.
+
+| Change | CPU of the process (s) | Of the write thread (s) | Median wake-ups: hash, write, sync |
+| --- | --- | --- | --- |
+| Before | 0.73, 0.62, 0.63 | 0.14, 0.12, 0.11 | 593, 967, 464 |
+| One job for headers and payloads, started every 4 MiB or 60 ms | 0.72, 0.60, 0.56 | 0.11, 0.11, 0.08 | 192, 668, 416 |
+| Sync every 400 ms instead of 100 ms | 0.60, 0.52, 0.51 | 0.11, 0.08, 0.08 | 163, 645, 158 |
+| One direct I/O buffer per transfer, in huge pages | 0.55, 0.50, 0.53 | 0.08, 0.06, 0.07 | 160, 645, 176 |
+| One write for consecutive frames | 0.56, 0.54, 0.47 | 0.07, 0.06, 0.05 | 156, 328, 152 |
+| Prefetch the next packet's destination | 0.47, 0.51, 0.38 | 0.06, 0.06, 0.04 | 161, 326, 149 |
+| Window blocks in huge pages | 0.55, 0.50, 0.45 | 0.07, 0.06, 0.05 | 163, 332, 156 |
+
+- The first run of the second row took 18 s instead of 4.4 s. The cause was not found.
+- Huge window blocks gain nothing at this rate, and may cost a little. They are kept for a full window, where page
+  faults fell from 41,861 to 4,569 per GB (one run each).
+- The remaining 8,000 wake-ups are the event loop's, one for each burst of packets.
+- libsodium verifies a signature in 33 us and OpenSSL in 58 us. That is 0.025 s per GB, too little for a new dependency.
+
+## Reuse
+
+1 GB with 2% overwritten or inserted, to one receiver.
+
+| Change | Measure | Before | After |
+| --- | --- | --- | --- |
+| The sender reads into the frame's own buffer | CPU of its reading thread (s) | 0.77, 1.12, 0.99 | 0.84, 0.83, 0.98 |
+| | The same, with the receiver on tmpfs | 1.25, 2.72, 0.99 | 0.96, 1.90, 1.08 |
+| Its read cache holds 32 instead of 64 MiB, in the same runs | Its peak memory (MiB) | 120, 175, 215 | 122, 118, 143 |
+| Headers of skipped frames wait in sparse blocks | The receiver's peak memory (MiB) | 150, 156, 168 | 69, 103, 90 |
+
+The window assumed that untouched pages are free. That is false for huge or recycled blocks: each 2 kB header ahead of
+the verifier kept a whole block resident, over a range that can exceed 2 GB.
+
+## Idle memory
+
+After 100,000 files a receiver stayed at 64 MiB resident. Keeping only the encoded manifest and calling `malloc_trim`
+gives 29 MiB after 2 s. A fixed `M_MMAP_THRESHOLD`, which also stops glibc from raising its trim threshold, gives 20 MiB,
+of which 5 MiB are anonymous (one run each).
+
+## Small pushes
+
+1 kB to 300 receivers takes 0.15 to 0.20 s on tmpfs, so the disk is the limit. Writing a label's first record in place,
+to save two of its three journal commits, gained nothing: over seven runs each on ext4, 0.49 to 1.34 s (median 0.83)
+before and 0.57 to 1.30 s (median 0.86) after. It was reverted. Issuing a receiver's 17 syncs concurrently was not tried.
+
+## A trap
+
+On this virtual machine, the first tool of each benchmark round often ran far slower, probably because it touched memory
+that the host had reclaimed. One build took 5.2 to 8.5 s in the first position and 3.2 to 3.6 s in the fourth.
