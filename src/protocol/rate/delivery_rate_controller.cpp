@@ -8,14 +8,17 @@ namespace {
 
 /// Loss without queueing counts as random up to this fraction.
 constexpr double kRandomLossLimit = 0.06;
-constexpr Duration kEmptyQueueDelay = 1500us;
+constexpr Duration kEmptyQueueDelay = 1ms;
 /// A stream tolerates a longer queue than a dataset, so a dataset yields to it.
-constexpr Duration kDatasetDelayTarget = 10ms;
+constexpr Duration kDatasetDelayTarget = 2ms;
 constexpr Duration kStreamDelayTarget = 60ms;
 constexpr Duration kMaxDelayTarget = 200ms;
 /// The time over which a queue is drained. It exceeds the feedback delay of a deep tree, for stability.
 constexpr Duration kDrainPeriod = 800ms;
 constexpr double kMaxGain = 3;
+constexpr double kShareTolerance = 0.015;
+constexpr double kMaxYieldJitter = 0.006;
+constexpr double kMaxYieldedShare = 0.35;
 
 /// While a path is congested, the goodput is its capacity, and the estimate is slightly less, to drain the queue.
 /// Otherwise the estimate grows: slowly near the last capacity, and faster the further the goodput exceeds it.
@@ -38,6 +41,7 @@ class DeliveryRateController final : public RateController {
     }
     recent_goodput_ = update_average(recent_goodput_, sample.goodput, sample.interval, 100ms);
     estimate_.rate = std::clamp(estimate_.rate, kLowestRate, kUnlimitedRate);
+    estimate_.random_loss = random_loss_;
     return estimate_;
   }
 
@@ -52,10 +56,10 @@ class DeliveryRateController final : public RateController {
 
   /// The target lies above the jitter of busy hosts. It rises as the goodput falls below its peak, so that a loss-based
   /// TCP flow that keeps the queue full takes a share of the link and not all of it.
-  Duration get_delay_target() const {
+  Duration get_delay_target(double jitter_weight = 4) const {
     const Duration base = is_stream_ ? kStreamDelayTarget : kDatasetDelayTarget;
     const double shortfall = capacity_.is_zero() ? 1 : std::clamp(peak_goodput_ / capacity_, 1.0, 10.0);
-    return std::min(from_seconds(to_seconds(base) * std::pow(shortfall, 3) + 4 * jitter_), kMaxDelayTarget);
+    return std::min(from_seconds(to_seconds(base) * std::pow(shortfall, 3) + jitter_weight * jitter_), kMaxDelayTarget);
   }
 
   std::optional<RateLimitCause> detect_congestion(const RateSample& sample) {
@@ -69,7 +73,9 @@ class DeliveryRateController final : public RateController {
     const double loss_limit = has_queue && !is_stream_ ? random_loss_ + 0.005 : kRandomLossLimit;
     if (signals.loss > std::max(loss_limit, is_link_faulty_ ? std::min(random_loss_ + 0.02, 0.5) : 0))
       return RateLimitCause::kLoss;
-    if (signals.queueing_delay > get_delay_target()) return RateLimitCause::kQueueing;
+    // Jitter empties the queue now and then; a queue that stays above the plain target does not come from it.
+    standing_time_ = signals.queueing_delay > get_delay_target(1) ? standing_time_ + sample.interval : 0s;
+    if (signals.queueing_delay > get_delay_target() || standing_time_ > 150ms) return RateLimitCause::kQueueing;
     return std::nullopt;
   }
 
@@ -81,13 +87,24 @@ class DeliveryRateController final : public RateController {
       congested_time_ = {};
     }
     congested_time_ += sample.interval;
+    // A queue that overflows is too short to absorb the jitter, which is then the transfer's own oscillation.
+    if (cause == RateLimitCause::kLoss) jitter_ = std::min(jitter_, to_seconds(sample.signals.queueing_delay) / 40);
     capacity_ = update_average(capacity_, sample.goodput, sample.interval, 100ms);
     // Loss that persists without a queue, although the rate was reduced, comes from a faulty link.
     is_link_faulty_ |=
         random_loss_ > kRandomLossLimit && sample.signals.queueing_delay <= kEmptyQueueDelay && congested_time_ > 1s;
     const Duration excess_delay = sample.signals.queueing_delay - get_delay_target() / 2;
-    const double max_gain = cause == RateLimitCause::kLoss ? 0.97 : 1.0;
+    const double max_gain = cause == RateLimitCause::kLoss ? 0.95 : 0.99;
     estimate_ = {capacity_ * std::clamp(1 - to_seconds(excess_delay) / to_seconds(kDrainPeriod), 0.7, max_gain), cause};
+    // Capacity that is missing from the peak is in use by other traffic. Leaving that traffic three times its share
+    // lets a TCP
+    // flow grow, which it cannot do behind this transfer's queue.
+    const double other_share = 1 - capacity_ / std::max(peak_goodput_, kLowestRate);
+    // Relayed goodput varies with the parents' supply, and busy hosts' with their load, so neither shows that share.
+    is_yielding_ = sample.is_from_group && jitter_ < kMaxYieldJitter && other_share > kShareTolerance &&
+                   other_share < kMaxYieldedShare;
+    if (is_yielding_)
+      estimate_.rate = std::min(estimate_.rate, peak_goodput_ * (1 - std::min(3 * other_share, kMaxYieldedShare)));
     // Moderate delay that persists at a fraction of the peak rate has another cause, which a lower rate cannot remove.
     if (cause == RateLimitCause::kQueueing && sample.signals.queueing_delay < 3 * kMaxDelayTarget) {
       estimate_.rate = std::max(estimate_.rate, peak_goodput_ * 0.125);
@@ -99,13 +116,15 @@ class DeliveryRateController final : public RateController {
     uncongested_time_ += sample.interval;
     if (uncongested_time_ > 2s) estimate_.cause = RateLimitCause::kProbing;
     const double seconds = std::min(to_seconds(uncongested_time_), 5.0);
-    const bool is_recovering = estimate_.rate < previous_capacity_ * 0.9;
-    const double growth_per_second = is_recovering ? 2 : 0.03 + std::min(30 * jitter_, 0.3) + 0.15 * seconds * seconds;
+    const bool is_recovering = !is_yielding_ && estimate_.rate < previous_capacity_ * 0.9;
+    const double growth_per_second =
+        is_recovering ? 2 : 0.03 + std::clamp(30 * jitter_ - 0.08, 0.0, 0.3) + 0.15 * seconds * seconds;
     const Rate by_time = estimate_.rate * (1 + growth_per_second * to_seconds(sample.interval));
     const Rate goodput = capacity_.is_zero() ? sample.goodput : std::min(sample.goodput, recent_goodput_);
     const Rate surplus = goodput - capacity_ * 1.05;
     const Rate by_goodput = surplus.is_zero() ? Rate{} : goodput + surplus * (kMaxGain - 1);
-    const Rate after_drain = sample.signals.queueing_delay < get_delay_target() / 2 ? capacity_ : Rate{};
+    const Rate after_drain =
+        !is_yielding_ && sample.signals.queueing_delay < get_delay_target(0) / 2 ? capacity_ : Rate{};
     const Rate increased =
         std::min(std::max({by_time, by_goodput, after_drain}), goodput * (capacity_.is_zero() ? kMaxGain : 1.6));
     estimate_.rate = std::max(estimate_.rate, increased);
@@ -124,6 +143,8 @@ class DeliveryRateController final : public RateController {
   double random_loss_ = 0;
   Duration random_loss_time_{};
   bool is_link_faulty_ = false;
+  bool is_yielding_ = false;
+  Duration standing_time_{};
   Duration congested_time_{};
   uint32_t congested_sample_count_ = 0;
   Duration uncongested_time_{};

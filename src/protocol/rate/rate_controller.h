@@ -19,11 +19,13 @@ struct RateSample {
   Duration interval{};
   Rate goodput;  ///< Payload that arrived over all paths, less duplicates.
   PathSignals signals;
+  bool is_from_group = false;  ///< Most of the goodput came from the group.
 };
 
 struct RateEstimate {
   Rate rate = kInitialRate;
   RateLimitCause cause = RateLimitCause::kProbing;
+  double random_loss = 0;  ///< The fraction of packets that are lost at any rate, and must be sent on top of it.
 };
 
 /// Estimates the goodput that one receiver's network paths can carry. The estimate paces that receiver's repairs,

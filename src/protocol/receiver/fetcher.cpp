@@ -3,6 +3,8 @@
 namespace treecast {
 namespace {
 
+/// Batches from several parents queue behind each other even below a link's capacity; a group source's do not.
+constexpr Duration kRelayDelayAllowance = 12ms;
 /// Equal to 2 ms of queueing delay.
 constexpr double kMinCongestionLevel = 0.002;
 
@@ -99,8 +101,9 @@ void Fetcher::poll(bool is_background, bool is_dormant, PollTimer& timer) {
   if (is_fetching && flow_.is_sample_due(timer)) {
     PathSignals signals;
     const uint32_t packet_size = get_packet_size();
-    group_.take_signals(signals, packet_size, timer.now);
     for (Uplink& uplink : uplinks_) uplink.get_binding().get_monitor().take_signals(signals, packet_size, timer.now);
+    signals.queueing_delay -= std::min(signals.queueing_delay * 7 / 8, kRelayDelayAllowance);
+    group_.take_signals(signals, packet_size, timer.now);
     flow_.take_sample(signals, is_background, timer.now);
     locate_bottleneck(timer.now);
   }

@@ -65,11 +65,8 @@ void FlowController::take_sample(const PathSignals& signals, bool is_background,
   goodput_ = update_average(goodput_, goodput, interval, 200ms);
   sustained_goodput_ =
       update_average(sustained_goodput_, goodput_, interval, goodput_ > sustained_goodput_ ? 500ms : 3s);
-  if (signals.sent_byte_count > 0) {
-    const double loss = static_cast<double>(signals.lost_byte_count) / static_cast<double>(signals.sent_byte_count);
-    loss_ = update_average(loss_, loss, interval, 300ms);
-  }
-  if (!goodput.is_zero()) network_estimate_ = rate_controller_->update({interval, goodput, signals});
+  if (!goodput.is_zero())
+    network_estimate_ = rate_controller_->update({interval, goodput, signals, group_goodput > goodput * 0.5});
 
   update_window();
   const Lag lag = measure_lag();
@@ -84,7 +81,7 @@ void FlowController::take_sample(const PathSignals& signals, bool is_background,
                      "loss {:.1f}%; {} kB missing, {} kB unstored, {} kB behind",
                      goodput_.to_mbit(), context_.sender.rate.to_mbit(), network_estimate_.rate.to_mbit(),
                      estimate_.rate.to_mbit(), to_string(estimate_.cause), to_seconds(signals.queueing_delay) * 1e3,
-                     loss_ * 100, lag.missing_size / 1000, lag.unstored_size / 1000, lag.distance / 1000);
+                     signals.loss * 100, lag.missing_size / 1000, lag.unstored_size / 1000, lag.distance / 1000);
 }
 
 Rate FlowController::get_request_rate(StripeIndex stripe, bool is_relay) const {
@@ -195,8 +192,8 @@ void FlowController::update_request_rates(Rate group_goodput, bool is_background
                                is_background ? announcement.catch_up_rate : kUnlimitedRate});
   // Each relayed stripe gets its share of the live rate, and the stripes that are behind share the rest.
   const Rate live_rate = std::min(total, std::max(context_.sender.rate, group_goodput));
-  const double loss = std::min(loss_, 0.25);
-  const Rate min_repair_rate = total * std::min(0.03 + 2 * loss, 0.15);
+  const double loss = std::min(network_estimate_.random_loss, 0.25);
+  const Rate min_repair_rate = total * (0.07 + 1.5 * loss);
   backlogged_stripes_ = 0;
   const Offset end = std::min(get_sent_end(), get_window_end());
   for (StripeIndex stripe = 0; stripe < layout.get_stripe_count(); ++stripe) {

@@ -73,7 +73,6 @@ class FlowController {
   Rate storage_rate_;
   bool is_storage_busy_ = false;
   Duration storage_busy_time_{};
-  double loss_ = 0;
   RateEstimate network_estimate_;
   RateEstimate estimate_;
   Rate own_limit_;  ///< Of the receiver's own paths and storage, whatever its parents deliver.
