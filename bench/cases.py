@@ -54,7 +54,7 @@ class Case:
 
 _SLOW_LINKS = Case(32, 100 * MBIT, 250 * MB, cpu_count=5)
 _FAST_LINKS = Case(8, GBIT, 2500 * MB, cpu_count=7)
-_HEAD_KILL_TOOLS = tuple(tool + suffix for tool in TREECAST for suffix in ("", ":kill-head-at=0.4"))
+_HEAD_KILL_TOOLS = tuple(f"{tool}:kill-head-at=0.4" for tool in TREECAST)
 
 CASES: dict[str, Case] = {
     **{f"8x1gbit-loss{percent}": replace(_FAST_LINKS, loss=percent / 100) for percent in (5, 1, 0)},

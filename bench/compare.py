@@ -34,6 +34,10 @@ def parse_tool(text: str) -> str:
     return text
 
 
+def is_peer(tool: str) -> bool:
+    return tool.partition(":")[0] in DRIVERS and not tool.startswith("treecast")
+
+
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m bench.compare", description=__doc__)
     parser.add_argument("case", choices=ALL_CASES, metavar="CASE", help=", ".join(ALL_CASES))
@@ -42,6 +46,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--timeout", type=float, help="seconds per run (default: 3 T1, and at least 60)")
     parser.add_argument("--output-directory", type=Path, default=DEFAULT_OUTPUT_DIRECTORY)
     parser.add_argument("--disk-directory", type=Path, default=Path("/var/tmp"), help="for cases that store on disk")
+    parser.add_argument("--no-peers", action="store_true", help="run only the treecast tools of the case")
     overrides = parser.add_argument_group("overrides of the case", argument_default=argparse.SUPPRESS)
     overrides.add_argument("--tools", nargs="+", type=parse_tool, metavar="NAME[:K=V,...]", help=", ".join(DRIVERS))
     overrides.add_argument("--runs", dest="run_count", type=int)
@@ -98,6 +103,8 @@ def main() -> int:
         os.environ["TREECAST_BINARY"] = str(arguments.binary.resolve())
     case = ALL_CASES[arguments.case]
     case = dataclasses.replace(case, **{name: value for name, value in vars(arguments).items() if name in vars(case)})
+    if arguments.no_peers:
+        case = dataclasses.replace(case, tools=tuple(tool for tool in case.tools if not is_peer(tool)))
     log_directory = arguments.output_directory.resolve() / "logs" / arguments.case
     log_directory.mkdir(parents=True, exist_ok=True)
     result = create_result(arguments.case, case)
@@ -113,8 +120,7 @@ def main() -> int:
                 write_result(result, arguments.output_directory / f"{arguments.case}.json")
     print(format_case(result))
     print(format_headline(result))
-    peer_names = {name for name in DRIVERS if not name.startswith("treecast")}
-    return int(any(run.status != "ok" and run.tool.partition(":")[0] not in peer_names for run in result.runs))
+    return int(any(run.status != "ok" and not is_peer(run.tool) for run in result.runs))
 
 
 if __name__ == "__main__":

@@ -10,6 +10,7 @@ from matplotlib import rc_context  # type: ignore[import]
 from matplotlib.figure import Figure  # type: ignore[import]
 
 from bench.results import CaseResult, read_result
+from bench.summary import read_summary
 from bench.tables import convert_times, format_case, get_bulk_bytes, get_unit, select_successful
 
 MAX_COLUMN_COUNT = 3
@@ -52,10 +53,17 @@ def write_plot(results: list[CaseResult], path: Path) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python3 -m bench.report", description=__doc__)
-    parser.add_argument("results", nargs="+", type=Path, help="JSON files from bench.compare")
+    parser.add_argument("results", nargs="+", type=Path, help=".json from bench.compare, or text from bench.summary")
+    parser.add_argument("--machine", default="Unknown machine", help="where the summaries were measured")
+    parser.add_argument("--commit", default="unknown", help="the commit that the summaries measured")
     parser.add_argument("--plot", type=Path, help="an .svg or .png file, with one panel for each bulk transfer")
     arguments = parser.parse_args()
-    results = [read_result(path) for path in arguments.results]
+    results: list[CaseResult] = []
+    for path in arguments.results:
+        if path.suffix == ".json":
+            results.append(read_result(path))
+        else:
+            results += read_summary(path, arguments.machine, arguments.commit)
     print("\n".join(map(format_case, results)))
     if arguments.plot:
         bulk_results = [result for result in results if get_bulk_bytes(result)]

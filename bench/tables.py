@@ -79,7 +79,7 @@ def _make_usage_rows(result: CaseResult, tool: str, all_runs: list[RunResult]) -
 def format_case(result: CaseResult) -> str:
     """Cells hold the median and range of the successful runs. Every other run is listed below the table."""
     groups = result.group_runs_by_tool().items()
-    failures = [f"- {run.tool}: {run.status}, {run.detail}" for run in result.runs if run.status != "ok"]
+    failures = [f"- {run.tool}: {run.status}, {run.detail}".rstrip(", ") for run in result.runs if run.status != "ok"]
     sections = [
         f"### {result.name}",
         f"{result.description}.\n{result.machine}; commit {result.commit}.",
