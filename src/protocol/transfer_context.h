@@ -40,7 +40,7 @@ struct TransferContext {
   void send(const Address& address, MessageBody body) const;
   void send_to_group(MessageBody body) const;
   void count_sent_bytes(uint64_t repair_size, uint64_t relay_size) const;
-  void send_offer(MemberIndex member) const;
+  void send_offer(MemberIndex member, bool is_unreported = false) const;
   /// The whole group for the sender, and the part within its site for a receiver.
   Destination get_group_destination() const;
 

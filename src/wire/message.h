@@ -22,8 +22,9 @@ struct Offer {
   Signed<Announcement> announcement;
   MemberIndex recipient = 0;
   std::string recipient_name;
+  bool is_unreported = false;  ///< Set by the sender if no recent report has named the recipient.
 
-  void visit_fields(auto& visit) { visit(announcement, recipient, recipient_name); }
+  void visit_fields(auto& visit) { visit(announcement, recipient, recipient_name, is_unreported); }
 };
 
 /// Answers an offer for another name, or one that a later generation has fenced.

@@ -22,6 +22,9 @@ class Fetcher {
   void handle_mtu_probe(const MtuProbe& probe);
   void handle_beacon(const Beacon& beacon, MemberIndex origin, TimePoint now);
   void handle_skip(const Skip& skip);
+  void handle_report_loss(TimePoint now) {
+    if (!uplinks_.empty()) uplinks_[0].handle_report_loss(now);
+  }
   /// `is_background`: see FlowController::take_sample().
   void poll(bool is_background, bool is_dormant, PollTimer& timer);
   /// Leaves the group and ends all bindings.

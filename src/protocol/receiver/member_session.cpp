@@ -73,6 +73,7 @@ void MemberSession::handle_message(const Message& message, const Address& source
   } else if (const auto* offer = std::get_if<Offer>(&message.body)) {
     if (!context_.topology) context_.self = offer->recipient;
     fetcher_.handle_offer(origin, source_address, now);
+    if (offer->is_unreported) fetcher_.handle_report_loss(now);
   } else if (!parent_role_) {
     return;
   } else if (const auto* report = std::get_if<Report>(&message.body)) {

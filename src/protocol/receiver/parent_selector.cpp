@@ -12,6 +12,7 @@ constexpr Duration kSuspicionTimeout = 400ms;
 constexpr Duration kParentTimeout = 700ms;
 /// A parent that is cut off upward keeps its children this long, while it or an ancestor searches.
 constexpr Duration kDetachmentTimeout = 2500ms;
+constexpr Duration kReportLossLifetime = 1s;
 constexpr Duration kProbeInterval = 70ms;
 /// How long a more preferred candidate's reply is awaited.
 constexpr Duration kReplyTimeout = 200ms;
@@ -121,7 +122,8 @@ ParentSelector::Problem ParentSelector::diagnose_parent(const ParentBinding& bin
   if (binding.get_state() != ParentBinding::State::kBound) return Problem::kNone;
 
   const HeadState& head = binding.get_head_state();
-  const Duration detached_time = detachment_.update(!head.is_attached && context_.is_active(), now);
+  const bool is_detached = !head.is_attached || now - report_loss_time_ < kReportLossLifetime;
+  const Duration detached_time = detachment_.update(is_detached && context_.is_active(), now);
   // The parent's state is up to one heartbeat old, in which a fast receiver can pass the parent's former window.
   if (shortage_.update(!can_supply(head, requirement), now) > 3 * kHeartbeatInterval) return Problem::kUnsuitable;
   if (!is_independent(head, requirement) && is_out_of_order(binding.get_parent())) return Problem::kUnsuitable;

@@ -25,6 +25,8 @@ class ParentSelector {
 
   /// Returns true if `heartbeat` answers one of this selector's probes.
   bool handle_heartbeat(const Heartbeat& heartbeat, MemberIndex origin, TimePoint now);
+  /// The sender lacks this member's reports, so the parent counts as detached whatever its heartbeats say.
+  void handle_report_loss(TimePoint now) { report_loss_time_ = now; }
   /// The current parent may have sent corrupt bytes.
   void distrust_parent() { is_parent_distrusted_ = true; }
   /// Returns the node to bind to in place of `binding`, if any.
@@ -80,6 +82,7 @@ class ParentSelector {
   Token probe_token_;
   std::vector<Candidate> candidates_;  ///< Most preferred first. Loaded by the first search.
   std::optional<TimePoint> search_start_time_;
+  TimePoint report_loss_time_ = kInfinitePast;
   TimePoint probe_time_ = kInfinitePast;
   TimePoint search_end_time_ = kInfinitePast;
   Problem unsolved_problem_ = Problem::kNone;

@@ -33,6 +33,9 @@ class Uplink {
   void handle_mtu_probe(const MtuProbe& probe) { is_request_needed_ |= binding_.handle_mtu_probe(probe); }
   /// An offer shows that `origin` has just become able to answer.
   void handle_offer(MemberIndex origin);
+  void handle_report_loss(TimePoint now) {
+    if (selector_) selector_->handle_report_loss(now);
+  }
   /// Storage has discarded received bytes.
   void handle_discard(bool is_corrupt);
   void advance_expected_end(Offset offset) { loss_detector_.advance_expected_end(offset); }

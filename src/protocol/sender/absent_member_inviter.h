@@ -20,7 +20,7 @@ class AbsentMemberInviter {
       const MemberIndex member = next_member_++;
       const MemberRecord& record = members_[member];
       if (record.is_ejected() || record.last_seen_time > now - kMinSilence) continue;
-      context_.send_offer(member);
+      context_.send_offer(member, /*is_unreported=*/true);
       return;
     }
     next_member_ = 0;
