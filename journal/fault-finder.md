@@ -14,6 +14,8 @@ table names causes and not seeds.
 | Healthy member ejected | Without the roster it knew no backup for its dead supplier | The sender offers directly to absent members, at most 20 times a second |
 | Healthy member ejected | Later members had taken the sender's two spare bindings, and it could bind only to earlier ones | After its parent's failure, a member accepts any neighbour with a path to the sender |
 | Healthy member ejected | One late reply raised the failover timeout to 4.7 s, above a stream's 4 s | Bound the round trip's share of it in stripe 0 |
+| Healthy member ejected | A parent behind a full queue answered some requests but lost every report | The direct offer says so, and the parent then counts as detached |
+| No catch-up | The last intact copy discarded a range after a transient read error | After the verdict, a replica that stalls for 60 s is re-verified, with exponential backoff |
 | Healthy member below the floor | A 3 s window ended just before a stalled path was replaced | A window with a stall lasts at least 7 s |
 
 The missing verdict needed a new kind of fault. While every fault ended within 15 s, a member that was never ejected

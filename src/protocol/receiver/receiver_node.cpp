@@ -48,7 +48,11 @@ TimePoint ReceiverNode::poll(TimePoint now) {
                                                 failure->detail);
       transfer.reopen_time = now + kReopenInterval;
     }
-    if (failure && failure->reason == EjectionReason::kStorageError && timer.is_due(transfer.reopen_time)) {
+    const bool is_concluded = transfer.get_announcement().value.phase == TransferPhase::kConcluded;
+    const bool needs_reopening =
+        failure ? failure->reason == EjectionReason::kStorageError && timer.is_due(transfer.reopen_time)
+                : is_concluded && transfer.watchdog.poll(*transfer.replica, timer.now);
+    if (needs_reopening) {
       start_session(transfer, transfer.get_announcement(), true, now);
     }
     transfer.session->poll(timer);
@@ -90,6 +94,7 @@ bool ReceiverNode::accept_offer(const Offer& offer, MemberIndex origin, const Ad
   }
   if (transfer == nullptr) transfer = &transfers_.emplace_back();
   if (!is_same_transfer) transfer->notice.reset();
+  transfer->watchdog = {};
   start_session(*transfer, offer.announcement, !is_same_transfer || transfer->replica->get_status().failure, now);
   transfer->session->get_context().write_log(LogLevel::kInfo, "{} version \"{}\" from {}",
                                              is_same_transfer ? "resuming" : "receiving", offered.transfer.version,

@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "protocol/receiver/catch_up_watchdog.h"
 #include "protocol/receiver/member_session.h"
 
 namespace treecast {
@@ -37,6 +38,7 @@ class ReceiverNode {
     std::optional<Notice> notice;
     std::optional<MemberSession> session;
     TimePoint reopen_time = kInfiniteFuture;  ///< When to retry after a storage error.
+    CatchUpWatchdog watchdog;
 
     const Signed<Announcement>& get_announcement() const { return session->get_context().signed_announcement; }
   };

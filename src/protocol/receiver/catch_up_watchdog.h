@@ -1,0 +1,31 @@
+#pragma once
+
+#include <utility>
+
+#include "protocol/log_store.h"
+#include "protocol/timing.h"
+
+namespace treecast {
+
+/// Detects a catch-up that no neighbour can complete. The missing bytes may be on this receiver's own disk, discarded
+/// after a transient read error, so the replica is then opened again, at doubling intervals.
+class CatchUpWatchdog {
+ public:
+  /// Returns true if `replica` should be reopened.
+  bool poll(const Replica& replica, TimePoint now) {
+    const ReplicaStatus& status = replica.get_status();
+    const uint64_t progress = status.durable_end + replica.get_received().get_contiguous_end(0);
+    const bool is_stalled = std::exchange(progress_, progress) == progress && !status.published_digest;
+    if (stall_.update(is_stalled, now) < timeout_) return false;
+    stall_ = {};
+    timeout_ *= 2;
+    return true;
+  }
+
+ private:
+  uint64_t progress_ = 0;
+  ConditionTimer stall_;
+  Duration timeout_ = 60s;
+};
+
+}  // namespace treecast
