@@ -31,7 +31,7 @@ so one writing thread could not reach 10 Gbit/s there at that load.
 Writes of 256 KiB or more are direct. Whole pages go through an aligned buffer, and the partial pages at both ends
 through the page cache, which needs no state between frames. Direct writes cost a third less CPU than the best buffered
 run, and have the better worst case. They are slower at best, because only one 1 MiB write is in flight; deeper queues
-were not tried. On tmpfs, writes are buffered and space is not allocated in advance.
+were not tried, and `storage-cpu.md` covers larger writes. On tmpfs, writes are buffered and space is not allocated in advance.
 
 ## Small files
 

@@ -21,7 +21,7 @@ These were compared by reasoning, not built.
 | A checkpoint file with the durable offset | Everything is re-verified after a restart, so the offset would be only a hint, at the price of more syncs. The stored headers give the same hint. |
 | One verifier after a restart | The window would stay at the re-verification point, and live data would be dropped until it caught up. A second verifier handles the frames after the stored ones. |
 | A ring buffer in virtual memory | Frames would be contiguous, but every pass would fault its pages in again. With pooled 1 MiB blocks, only the one chunk in 32 that crosses a block is copied. |
-| Reflinks or `copy_file_range` for reuse | Reused bytes must be read to be verified, so a kernel copy saves no read, and could copy other bytes than those verified. Reflinks also need equal alignment, which an insertion destroys. They would still save the write of unchanged files on XFS and Btrfs; that is unmeasured. |
+| Reflinks or `copy_file_range` for reuse | Reused bytes must be read to be verified, so a kernel copy saves no read, and could copy other bytes than those verified. Reflinks also need equal alignment, which an insertion destroys. They would still save the write of unchanged files on XFS and Btrfs; see `storage-cpu.md`. |
 | Renaming each file over the old one when a label is sent again | A crash midway leaves claimed bytes missing from staging. One `RENAME_EXCHANGE` has no intermediate state. |
 
 ## Mistakes

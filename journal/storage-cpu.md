@@ -44,6 +44,18 @@ so only neighbouring runs can be compared, and the wake-up counts are more relia
 The window assumed that untouched pages are free. That is false for huge or recycled blocks: each 2 kB header ahead of
 the verifier kept a whole block resident, over a range that can exceed 2 GB.
 
+Kernel copies were tried outside the product, on one cached 1 GB file, until it was synced:
+
+| File system | Method | Time (s) | System CPU (s) |
+| --- | --- | --- | --- |
+| ext4 | Read and direct write, as a receiver does | 0.73, 0.62, 0.70 | 0.16, 0.17, 0.19 |
+| ext4 | `copy_file_range` | 0.77, 0.84, 0.70 | 0.54, 0.69, 0.50 |
+| XFS on a loop device | Read and direct write | 9.75, 0.84, 0.76 | 0.25, 0.21, 0.20 |
+| XFS on a loop device | Reflink | 0.014, 0.011, 0.010 | 0.007, 0.006, 0.004 |
+
+`copy_file_range` does not pay. Reflinks would remove the write of aligned, unchanged ranges, which matters on a disk slower
+than the sender's whole-file SHA-256 (about 0.9 s per GB). They are not built.
+
 ## Idle memory
 
 After 100,000 files a receiver stayed at 64 MiB resident. Keeping only the encoded manifest and calling `malloc_trim`

@@ -1,3 +1,4 @@
+#include <malloc.h>
 #include <systemd/sd-daemon.h>
 
 #include "cli/commands.h"
@@ -8,7 +9,11 @@
 namespace treecast {
 namespace {
 
+constexpr int kMmapThreshold = 2 * 1024 * 1024;
+
 int run_receiver(ReceiverOptions options) {
+  // Without a fixed threshold, glibc raises its trim threshold too, and an idle receiver keeps freed memory.
+  mallopt(M_MMAP_THRESHOLD, kMmapThreshold);
   std::signal(SIGPIPE, SIG_IGN);  // A closed log must not stop the receiver.
   if (uint64_t timeout_us = 0; sd_watchdog_enabled(0, &timeout_us) > 0) {
     options.on_watchdog = [] { sd_notify(0, "WATCHDOG=1"); };

@@ -295,8 +295,9 @@ std::optional<Fault> MemberSession::find_fault(TimePoint now) const {
   if (!fetcher_.needs_data()) return std::nullopt;
   const std::vector<Uplink>& uplinks = fetcher_.get_uplinks();
   if (std::any_of(uplinks.begin(), uplinks.end(), [](const Uplink& uplink) { return uplink.is_data_expired(); })) {
-    return Fault{context_.self, EjectionReason::kDataExpired,
-                 fmt::format("no reachable node retains stream offset {}", replica_.get_status().durable_content_size)};
+    return Fault{
+        context_.self, EjectionReason::kDataExpired,
+        fmt::format("no reachable node retains content offset {}", replica_.get_status().durable_content_size)};
   }
   if (spool_full_.get_duration(now) > announcement.get_rate_window()) {
     return Fault{context_.self, EjectionReason::kSpoolFull, "unread data fills --stream-spool"};
