@@ -4,6 +4,7 @@
 
 #include <cstring>
 
+#include "base/process.h"
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "cli/signal_handler.h"
@@ -21,11 +22,7 @@ struct WaitArguments {
 
 /// Runs `command` as a child, so that this process keeps holding the version. Returns its exit code as a shell does.
 int run_gated_command(std::vector<std::string> command) {
-  constexpr int kSignalExitCodeBase = 128;
-  std::vector<char*> arguments;
-  arguments.reserve(command.size() + 1);
-  for (std::string& argument : command) arguments.push_back(argument.data());
-  arguments.push_back(nullptr);
+  const std::vector<char*> arguments = build_pointer_array(command);
   pid_t process_id = 0;
   if (const int error = posix_spawnp(&process_id, arguments[0], nullptr, nullptr, arguments.data(), environ)) {
     throw Error("cannot run " + command.front() + ": " + std::strerror(error));
@@ -34,7 +31,7 @@ int run_gated_command(std::vector<std::string> command) {
                                            {SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2});
   int wait_status = 0;
   if (waitpid(process_id, &wait_status, 0) < 0) throw Error(std::string("waitpid: ") + std::strerror(errno));
-  return WIFEXITED(wait_status) ? WEXITSTATUS(wait_status) : kSignalExitCodeBase + WTERMSIG(wait_status);
+  return get_shell_exit_code(wait_status);
 }
 
 int run_wait(const WaitArguments& arguments) {

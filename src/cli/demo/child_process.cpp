@@ -9,6 +9,7 @@
 #include <fstream>
 #include <thread>
 
+#include "base/process.h"
 #include "base/time.h"
 #include "cli/demo/interruption.h"
 #include "net/descriptor.h"
@@ -17,7 +18,6 @@ namespace treecast {
 namespace {
 
 constexpr int kExecFailureCode = 127;
-constexpr int kSignalExitBase = 128;
 
 Descriptor open_file(const std::filesystem::path& path, int flags) {
   const std::string operation = "open " + path.string();
@@ -35,10 +35,9 @@ void wait_until(const std::function<bool()>& condition) {
 
 ChildProcess::ChildProcess(std::vector<std::string> arguments, const Redirections& redirections)
     : subcommand_(arguments.front()), log_path_(redirections.log) {
-  std::string executable = std::filesystem::read_symlink("/proc/self/exe");
-  std::vector<char*> argument_pointers{executable.data()};
-  for (std::string& argument : arguments) argument_pointers.push_back(argument.data());
-  argument_pointers.push_back(nullptr);
+  const std::string executable = std::filesystem::read_symlink("/proc/self/exe");
+  arguments.insert(arguments.begin(), executable);
+  const std::vector<char*> argument_pointers = build_pointer_array(arguments);
 
   const Descriptor input = open_file(redirections.input, O_RDONLY);
   const Descriptor output = open_file(redirections.output, O_WRONLY | O_CREAT);
@@ -81,7 +80,7 @@ std::string ChildProcess::describe_exit() const {
 bool ChildProcess::has_exited() {
   int status = 0;
   if (!exit_code_ && check_system_call(waitpid(process_id_, &status, WNOHANG), "waitpid") != 0) {
-    exit_code_ = WIFEXITED(status) ? WEXITSTATUS(status) : kSignalExitBase + WTERMSIG(status);
+    exit_code_ = get_shell_exit_code(status);
   }
   return exit_code_.has_value();
 }

@@ -10,6 +10,7 @@
 #include <cstring>
 #include <vector>
 
+#include "base/process.h"
 #include "treecast/error.h"
 
 namespace treecast {
@@ -28,10 +29,7 @@ std::vector<std::string> merge_environment(const std::map<std::string, std::stri
 
 pid_t spawn_shell_command(const std::string& command, const std::map<std::string, std::string>& variables) {
   std::vector<std::string> entries = merge_environment(variables);
-  std::vector<char*> environment;
-  environment.reserve(entries.size() + 1);
-  for (std::string& entry : entries) environment.push_back(entry.data());
-  environment.push_back(nullptr);
+  const std::vector<char*> environment = build_pointer_array(entries);
   const std::array<const char*, 4> arguments{"/bin/sh", "-c", command.c_str(), nullptr};
 
   posix_spawn_file_actions_t actions;
