@@ -16,10 +16,16 @@
 namespace treecast {
 namespace {
 
+/// These address the service's main process only; see sd_notify(3).
+bool is_service_manager_variable(std::string_view name) {
+  return name == "NOTIFY_SOCKET" || name == "WATCHDOG_USEC" || name == "WATCHDOG_PID";
+}
+
 std::vector<std::string> merge_environment(const std::map<std::string, std::string>& variables) {
   std::vector<std::string> entries;
   for (char** entry = environ; *entry != nullptr; ++entry) {
-    if (!variables.contains(std::string(*entry, std::strcspn(*entry, "=")))) entries.emplace_back(*entry);
+    const std::string name(*entry, std::strcspn(*entry, "="));
+    if (!variables.contains(name) && !is_service_manager_variable(name)) entries.emplace_back(*entry);
   }
   for (const auto& [name, value] : variables) entries.push_back(fmt::format("{}={}", name, value));
   return entries;
@@ -39,10 +45,13 @@ pid_t spawn_shell_command(const std::string& command, const std::map<std::string
   posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
   sigset_t all_signals;
   sigfillset(&all_signals);
+  sigset_t no_signals;
+  sigemptyset(&no_signals);
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
   posix_spawnattr_setsigdefault(&attributes, &all_signals);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGDEF);
+  posix_spawnattr_setsigmask(&attributes, &no_signals);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGDEF | POSIX_SPAWN_SETSIGMASK);
 
   pid_t process_id = 0;
   const int error = posix_spawn(&process_id, arguments[0], &actions, &attributes,
