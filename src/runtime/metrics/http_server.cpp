@@ -2,6 +2,7 @@
 
 #include <httplib.h>
 
+#include <csignal>
 #include "base/time.h"
 #include "treecast/error.h"
 
@@ -22,10 +23,27 @@ class InlineTaskQueue final : public httplib::TaskQueue {
   void shutdown() override {}
 };
 
+/// The library's constructor ignores SIGPIPE for the whole process, whose signal actions belong to the application.
+std::unique_ptr<httplib::Server> create_server() {
+  struct sigaction action {};
+  sigaction(SIGPIPE, nullptr, &action);
+  auto server = std::make_unique<httplib::Server>();
+  sigaction(SIGPIPE, &action, nullptr);
+  return server;
+}
+
+/// Blocks SIGPIPE in the calling thread, because the library sends without MSG_NOSIGNAL.
+void run_server(httplib::Server& server) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGPIPE);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  server.listen_after_bind();
+}
+
 }  // namespace
 
-HttpServer::HttpServer(const Address& address, const std::vector<HttpResource>& resources)
-    : server_(std::make_unique<httplib::Server>()) {
+HttpServer::HttpServer(const Address& address, const std::vector<HttpResource>& resources) : server_(create_server()) {
   server_->new_task_queue = [] { return new InlineTaskQueue; };
   server_->set_keep_alive_max_count(1)
       .set_keep_alive_timeout(kClientTimeout.count())
@@ -48,7 +66,7 @@ HttpServer::HttpServer(const Address& address, const std::vector<HttpResource>& 
   if (!server_->bind_to_port(address.format_ip(), address.port)) {
     throw Error("cannot listen on --metrics " + address.to_string() + ": the address is in use or not local");
   }
-  thread_ = std::thread([this] { server_->listen_after_bind(); });
+  thread_ = std::thread([this] { run_server(*server_); });
   // stop() has no effect before the server runs.
   while (!server_->is_running()) std::this_thread::sleep_for(100us);
 }

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/process.h"
+#include "runtime/metrics/http_server.h"
 #include "runtime/receiver/hook_process.h"
 
 namespace treecast {
@@ -32,6 +33,12 @@ TEST(HookProcess, DoesNotInheritTheSignalMask) {
     pthread_sigmask(SIG_BLOCK, &signals, nullptr);
     EXPECT_EQ(run_hook("kill -TERM $$"), 128 + SIGTERM);
   }).join();
+}
+
+TEST(HttpServer, KeepsTheActionForSigpipe) {
+  const auto previous_action = std::signal(SIGPIPE, SIG_DFL);
+  const HttpServer server(*Address::parse_ip("127.0.0.1", 0), {});
+  EXPECT_EQ(std::signal(SIGPIPE, previous_action), SIG_DFL);
 }
 
 }  // namespace
