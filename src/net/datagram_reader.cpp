@@ -55,7 +55,7 @@ bool DatagramReader::read_batch(UdpSocket& socket, const DatagramHandler& handle
                                .msg_controllen = entry.control.size()};
   }
 
-  // An unconnected socket reports no ICMP errors, so a failure means that there is nothing to read.
+  // A failure is EAGAIN or a pending network error, which this call clears. epoll reports unread datagrams again.
   const int message_count = recvmmsg(socket.get_descriptor(), messages.data(), kBufferCount, 0, nullptr);
   for (int index = 0; index < message_count; ++index) {
     msghdr& message = messages[index].msg_hdr;

@@ -20,14 +20,14 @@ SendQueue::SendQueue(UdpSocket& socket)
 
 MutableByteView SendQueue::allocate_data(const SendOptions& options, uint32_t size, uint32_t segment_size) {
   TREECAST_CHECK(size <= kMaxBatchSize && size <= uint64_t{segment_size} * kMaxSegmentCount);
-  const bool needs_flush = is_blocked_ || !has_room(size, kDataByteLimit, kDataBatchLimit);
+  const bool needs_flush = is_blocked_ || !has_capacity(size, kDataByteLimit, kDataBatchLimit);
   if (needs_flush && !flush()) return {};
   return append_batch(options, size, segment_size);
 }
 
 MutableByteView SendQueue::allocate_message(const SendOptions& options, uint32_t size) {
-  if (!has_room(size, kTotalByteLimit, kTotalBatchLimit)) flush();
-  if (has_room(size, kTotalByteLimit, kTotalBatchLimit)) return append_batch(options, size, size);
+  if (!has_capacity(size, kTotalByteLimit, kTotalBatchLimit)) flush();
+  if (has_capacity(size, kTotalByteLimit, kTotalBatchLimit)) return append_batch(options, size, size);
   ++socket_.get_counters().send_queue_drops;
   return {};
 }
@@ -42,7 +42,7 @@ bool SendQueue::flush() {
   return true;
 }
 
-bool SendQueue::has_room(uint32_t size, size_t byte_limit, size_t batch_limit) const {
+bool SendQueue::has_capacity(uint32_t size, size_t byte_limit, size_t batch_limit) const {
   return used_size_ + size <= byte_limit && batches_.size() < batch_limit;
 }
 

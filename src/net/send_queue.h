@@ -23,7 +23,7 @@ class SendQueue {
   bool flush();
 
  private:
-  bool has_room(uint32_t size, size_t byte_limit, size_t batch_limit) const;
+  bool has_capacity(uint32_t size, size_t byte_limit, size_t batch_limit) const;
   MutableByteView append_batch(const SendOptions& options, uint32_t size, uint32_t segment_size);
 
   UdpSocket& socket_;

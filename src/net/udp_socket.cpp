@@ -107,7 +107,7 @@ UdpSocket::UdpSocket(const SocketOptions& options, SocketCounters& counters)
 size_t UdpSocket::send_batches(std::span<const OutgoingBatch> batches) {
   size_t consumed_count = 0;
   while (consumed_count < batches.size()) {
-    // After a partial success, sendmmsg reports the failing message's error in the next call.
+    // After a partial success, sendmmsg loses the error. The next call starts with the message that failed.
     const int sent_count = send_messages(get_descriptor(), batches.subspan(consumed_count));
     if (sent_count < 0 && !handle_send_error(batches[consumed_count], errno)) break;
     consumed_count += sent_count < 0 ? 1 : sent_count;
@@ -173,10 +173,6 @@ void UdpSocket::set_multicast_interface(uint32_t interface_index) {
 // The kernel doubles a requested size, to allow for its own bookkeeping.
 uint32_t UdpSocket::get_receive_buffer_size() const {
   return get_socket_option(get_descriptor(), SOL_SOCKET, SO_RCVBUF) / 2;
-}
-
-uint32_t UdpSocket::get_send_buffer_size() const {
-  return get_socket_option(get_descriptor(), SOL_SOCKET, SO_SNDBUF) / 2;
 }
 
 }  // namespace treecast

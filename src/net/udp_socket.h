@@ -15,6 +15,9 @@ namespace treecast {
 constexpr uint32_t kMaxSegmentCount = 64;
 constexpr uint32_t kMaxBatchSize = 65'487;
 
+/// Holds 30 ms of data at 1 Gbit/s. A smaller receive buffer causes a warning.
+constexpr uint32_t kMinReceiveBufferSize = 4 * kMiB;
+
 struct SendOptions {
   Address destination;
   uint8_t dscp = 0;
@@ -71,9 +74,8 @@ class UdpSocket {
   SocketCounters& get_counters() { return counters_; }
   int get_descriptor() const { return descriptor_.get(); }
   const Address& get_local_address() const { return local_address_; }
-  /// The sizes that the kernel granted, in the units of SocketOptions.
+  /// The size that the kernel granted, in the units of SocketOptions.
   uint32_t get_receive_buffer_size() const;
-  uint32_t get_send_buffer_size() const;
 
  private:
   friend class DatagramReader;

@@ -17,7 +17,6 @@ namespace treecast {
 namespace {
 
 constexpr Duration kConfigCheckInterval = 50ms;
-constexpr uint32_t kMinReceiveBufferSize = 4 * kMiB;
 constexpr int kNiceValue = -15;
 
 /// Inode, size and change time; all 0 if the file does not exist.

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/units.h"
-#include "runtime/node/node_runtime.h"
+#include "net/udp_socket.h"
 
 namespace treecast {
 namespace {

@@ -10,9 +10,6 @@
 
 namespace treecast {
 
-/// Holds 30 ms of data at 1 Gbit/s.
-constexpr uint32_t kMinReceiveBufferSize = 4 * kMiB;
-
 /// What a sender and a receiver have in common: the event loop, sockets, keys, worker threads and counters.
 /// Used on one thread.
 class NodeRuntime {
