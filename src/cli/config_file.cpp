@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
+#include "runtime/input_file.h"
 #include "treecast/error.h"
 
 namespace treecast {
@@ -16,10 +17,9 @@ using Settings = std::map<std::string, const toml::node*>;
 }
 
 toml::table parse_config_file(const std::string& path) {
-  std::ifstream file(path, std::ios::binary);
-  if (!file) throw UsageError(fmt::format("cannot read --config {}: {}", path, std::strerror(errno)));
+  const std::string text = parse_input_file("--config", path, [](std::string contents) { return contents; });
   try {
-    return toml::parse(std::string(std::istreambuf_iterator<char>(file), {}), path);
+    return toml::parse(text, path);
   } catch (const toml::parse_error& error) {
     throw_config_error(error.source(), error.description());
   }

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "base/bytes.h"
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "treecast/stream_reader.h"
@@ -26,9 +27,7 @@ int print_transfers(const TailArguments& arguments) {
 int run_tail(const TailArguments& arguments) {
   StreamReader reader(arguments.data_directory, arguments.name, arguments.offset, arguments.options);
   try {
-    for (auto bytes = reader.read(); !bytes.empty(); bytes = reader.read()) {
-      print_output({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
-    }
+    for (auto bytes = reader.read(); !bytes.empty(); bytes = reader.read()) print_output(as_text(bytes));
   } catch (const EjectedError& error) {
     return print_error(error.what(), kExitEjected);
   }

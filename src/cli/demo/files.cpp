@@ -8,6 +8,8 @@
 
 #include "cli/demo/interruption.h"
 #include "crypto/random.h"
+#include "storage/fs/file_operations.h"
+#include "storage/fs/posix_file_system.h"
 
 namespace treecast {
 namespace {
@@ -16,14 +18,6 @@ namespace fs = std::filesystem;
 
 constexpr uint64_t kBlockSize = 256 * kKiB;
 constexpr int kGeneratedFileCount = 20;
-
-/// A dataset may have read-only directories, whose entries cannot be deleted.
-void make_directories_writable(const fs::path& directory) {
-  fs::permissions(directory, fs::perms::owner_all, fs::perm_options::add);
-  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
-    if (fs::is_directory(entry.symlink_status())) make_directories_writable(entry);
-  }
-}
 
 std::string read_block(std::ifstream& file) {
   std::string block(kBlockSize, '\0');
@@ -53,10 +47,9 @@ ScratchDirectory::ScratchDirectory(const fs::path& parent_directory) {
 
 ScratchDirectory::~ScratchDirectory() {
   try {
-    make_directories_writable(path_);
-    fs::remove_all(path_);
-  } catch (const fs::filesystem_error& error) {
-    fmt::print(stderr, "treecast: cannot delete {}: {}\n", path_.c_str(), error.code().message());
+    remove_recursively(get_posix_file_system(), path_);
+  } catch (const Error& error) {
+    fmt::print(stderr, "treecast: cannot delete {}: {}\n", path_.c_str(), error.what());
   }
 }
 
