@@ -1,6 +1,6 @@
 #pragma once
 
-// The outcome of a send. Field names equal the JSON names in docs/cli.md. All offsets count content bytes.
+// The outcome of a send. Field names equal the JSON names in docs/json.md. All offsets count content bytes.
 
 #include "treecast/status.h"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// The state of receivers and senders. Field names equal the JSON names in docs/cli.md, which also lists the values of
+// The state of receivers and senders. Field names equal the JSON names in docs/json.md, which also lists the values of
 // `state`, `cause`, `ejection_reason` and `conditions`. All offsets count content bytes.
 
 #include <cstdint>
