@@ -44,6 +44,10 @@ so only neighbouring runs can be compared, and the wake-up counts are more relia
 The window assumed that untouched pages are free. That is false for huge or recycled blocks: each 2 kB header ahead of
 the verifier kept a whole block resident, over a range that can exceed 2 GB.
 
+That push took 1.79, 1.28 and 1.50 s without a rate cap, against about 8.7 s for a full one at 1 Gbit/s. The
+`change-2-percent` case (4 GB, three receivers on tmpfs) took 55.9 and 15.8 s on eight shared CPUs at a load average of
+76, although the sender sent only 2 to 3% of the data. Those runs were not profiled.
+
 Kernel copies were tried outside the product, on one cached 1 GB file, until it was synced:
 
 | File system | Method | Time (s) | System CPU (s) |
