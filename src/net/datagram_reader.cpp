@@ -11,7 +11,6 @@ namespace treecast {
 namespace {
 
 constexpr int kBufferCount = 16;
-constexpr int kMaxBatchCount = 4;
 constexpr size_t kBufferSize = 64 * kKiB;
 
 /// What a msghdr points to: the source, the buffer, and the GRO segment size and overflow count.
@@ -35,8 +34,8 @@ std::optional<uint32_t> find_control_value(msghdr& message, int level, int type)
 
 DatagramReader::DatagramReader() : buffers_(std::make_unique_for_overwrite<uint8_t[]>(kBufferCount * kBufferSize)) {}
 
-void DatagramReader::read_datagrams(UdpSocket& socket, const DatagramHandler& handler) {
-  for (int batch_count = 0; batch_count < kMaxBatchCount; ++batch_count) {
+void DatagramReader::read_datagrams(UdpSocket& socket, const DatagramHandler& handler, int max_count) {
+  for (int count = 0; count < max_count; count += kBufferCount) {
     if (!read_batch(socket, handler)) return;
   }
 }

@@ -20,8 +20,8 @@ class DatagramReader {
  public:
   DatagramReader();
 
-  /// Reads up to 64 datagrams or GRO batches without blocking, and calls `handler` for each datagram.
-  void read_datagrams(UdpSocket& socket, const DatagramHandler& handler);
+  /// Reads up to `max_count` datagrams or GRO batches without blocking, and calls `handler` for each datagram.
+  void read_datagrams(UdpSocket& socket, const DatagramHandler& handler, int max_count = 64);
 
  private:
   /// Makes one system call. Returns true if the socket may hold more.

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "protocol/environment.h"
+#include "protocol/probe_limiter.h"
 #include "protocol/stripe_layout.h"
 #include "protocol/timing.h"
 
@@ -23,6 +24,7 @@ struct TransferContext {
   StripeLayout layout{signed_announcement.value};
   SenderState sender{.generation = signed_announcement.value.generation};  ///< The latest known.
   mutable TransferCounters counters;
+  mutable ProbeLimiter probe_limiter;
 
   const Announcement& get_announcement() const { return signed_announcement.value; }
   bool is_stream() const { return get_announcement().transfer.kind == TransferKind::kStream; }

@@ -8,8 +8,10 @@
 namespace treecast {
 namespace {
 
-constexpr uint32_t kReceiveBufferSize = 256 * kMiB;
+constexpr uint32_t kReceiveBufferSize = 16 * kMiB;
 constexpr uint32_t kSendBufferSize = 32 * kMiB;
+/// Under load, many datagrams share one wake-up of each sending thread.
+constexpr int kMaxDatagramsPerTurn = 1024;
 constexpr Duration kExpiryInterval = 1s;
 constexpr Duration kCreditCheckInterval = 250us;
 
@@ -141,7 +143,7 @@ void FanoutDaemon::read_socket() {
   const DatagramHandler handler = [this](const Address& source, MutableByteView datagram) {
     if (!handle_datagram(std::chrono::steady_clock::now(), source, datagram)) ++counters_.invalid_datagrams;
   };
-  reader_.read_datagrams(socket_, handler);
+  reader_.read_datagrams(socket_, handler, kMaxDatagramsPerTurn);
 }
 
 bool FanoutDaemon::handle_datagram(TimePoint now, const Address& source, MutableByteView datagram) {

@@ -9,6 +9,8 @@ namespace {
 // Limits on what waits in the links' delays and queues: 10 Gbit/s for 0.8 s.
 constexpr uint64_t kMaxScheduledSize = 1024 * kMiB;
 constexpr size_t kMaxScheduledHopCount = 4'000'000;
+constexpr uint32_t kMinMergedMemberCount = 20;
+constexpr Duration kMergeWindowPerMember = 100us;
 
 PacketRun describe_run(const PacketBatch& batch, PacketMask mask) {
   const auto get_packet_size = [&](size_t index) {
@@ -119,10 +121,12 @@ void Router::enter_link(const SharedBatch& batch, const Hop& hop) {
   link.model.transmit(hop.time, run, deliveries, counters);
 
   // Packets that arrive together stay together, whatever was lost between them.
+  const Duration merge_window = is_group ? get_merge_window(batch->route.group, hop) : 0s;
   Hop merged{hop.node, hop.direction, 0, hop.time};
   for (const LinkDelivery& delivery : deliveries) {
     const PacketMask mask = select_packets(hop.mask, delivery);
-    if (delivery.arrival_time != merged.time || delivery.is_corrupted || (mask & merged.mask) != 0) {
+    if (merged.mask == 0 || std::chrono::abs(delivery.arrival_time - merged.time) > merge_window ||
+        delivery.is_corrupted || (mask & merged.mask) != 0) {
       schedule_exit(batch, merged, hop.time);
       merged = {hop.node, hop.direction, 0, delivery.arrival_time};
     }
@@ -134,6 +138,15 @@ void Router::enter_link(const SharedBatch& batch, const Hop& hop) {
     }
   }
   schedule_exit(batch, merged, hop.time);
+}
+
+// A rate limit spreads a batch over time. Delivering each piece to hundreds of members would overload the machine, so
+// in front of many members the later pieces leave with the first. The queue and the average rate are unaffected.
+Duration Router::get_merge_window(TransferId group, const Hop& hop) const {
+  const auto counts = member_counts_.find(group);
+  if (counts == member_counts_.end()) return 0s;
+  const uint32_t member_count = counts->second[hop.direction == kDown ? hop.node : LinkTree::kCoreNode];
+  return member_count < kMinMergedMemberCount ? 0s : member_count * kMergeWindowPerMember;
 }
 
 void Router::schedule_exit(const SharedBatch& batch, const Hop& hop, TimePoint entry_time) {

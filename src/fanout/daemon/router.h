@@ -67,6 +67,7 @@ class Router {
   };
 
   void enter_link(const SharedBatch& batch, const Hop& hop);
+  Duration get_merge_window(TransferId group, const Hop& hop) const;
   void schedule_exit(const SharedBatch& batch, const Hop& hop, TimePoint entry_time);
   void exit_link(const SharedBatch& batch, const Hop& hop);
   void forward_unicast(const SharedBatch& batch, const Hop& hop, NodeIndex node);

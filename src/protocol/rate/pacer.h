@@ -26,7 +26,8 @@ class Pacer {
   /// The bytes to send in one batch: whole packets, and few enough not to fill a queue on a link of `link_rate`.
   /// Smaller batches would keep the wake-ups per second constant, so that a lower rate could not relieve a busy CPU.
   static uint64_t compute_batch_size(Rate link_rate, uint32_t payload_size) {
-    return std::max<uint64_t>(link_rate.get_byte_count(20ms) / payload_size, 1) * payload_size;
+    return std::max<uint64_t>(std::max<uint64_t>(link_rate.get_byte_count(20ms), 6000) / payload_size, 1) *
+           payload_size;
   }
 
  private:

@@ -45,6 +45,7 @@ bool is_too_slow(const HeadState& head, const ParentRequirement& requirement) {
 
 bool ParentSelector::handle_heartbeat(const Heartbeat& heartbeat, MemberIndex origin, TimePoint now) {
   if (heartbeat.child_token != probe_token_) return false;
+  context_.probe_limiter.record_reply(origin, now);
   for (Candidate& candidate : candidates_) {
     if (candidate.node != origin) continue;
     candidate.is_accepting = heartbeat.is_accepting;
@@ -77,7 +78,7 @@ std::optional<MemberIndex> ParentSelector::poll(const ParentBinding& binding, co
   std::optional<MemberIndex> selected = select_candidate(binding.get_parent(), problem, requirement, now);
   if (!selected && now - probe_time_ >= kProbeInterval + std::max<Duration>(probe_time_ - *search_start_time_, 0s)) {
     probe_time_ = now;
-    send_probes(binding.get_parent(), problem, now - *search_start_time_ >= kReplyTimeout);
+    send_probes(binding.get_parent(), problem, now);
   }
   if (problem == Problem::kSuspected) return std::nullopt;
   if (!selected) {
@@ -209,7 +210,8 @@ std::optional<MemberIndex> ParentSelector::finish_search(const ParentBinding& bi
   return binding.get_parent() == planned_parent ? std::nullopt : std::optional(planned_parent);
 }
 
-void ParentSelector::send_probes(MemberIndex parent, Problem problem, bool is_widened) {
+void ParentSelector::send_probes(MemberIndex parent, Problem problem, TimePoint now) {
+  const bool is_widened = now - *search_start_time_ >= kReplyTimeout;
   // When the whole tree is cut off or stalled, only the members next to the root, and a few others, ask the sender.
   constexpr size_t kSenderProberCount = 3;
   for (size_t index = 0; index < candidates_.size(); ++index) {
@@ -221,7 +223,9 @@ void ParentSelector::send_probes(MemberIndex parent, Problem problem, bool is_wi
       const bool is_drawn = context_.environment.generate_random() % context_.get_member_count() < kSenderProberCount;
       if (!is_widened || (problem <= Problem::kStalled && !is_drawn)) continue;
     }
-    if (!has_replied(candidate)) context_.send(candidate.node, Probe{stripe_, probe_token_});
+    if (!has_replied(candidate) && context_.probe_limiter.allow_probe(candidate.node, now)) {
+      context_.send(candidate.node, Probe{stripe_, probe_token_});
+    }
   }
 }
 

@@ -90,7 +90,9 @@ void Uplink::poll(const StripeDemand& demand, PollTimer& timer) {
                                 ? Duration(1s) * std::max(context_.layout.get_stripe_count(), 2U) / kSenderRequestRate
                                 : kMinRequestInterval;
   request_time_ = timer.now;
-  earliest_request_time_ = timer.now + std::max(interval, binding_.get_round_trip_time() / 4) * datagram_count;
+  earliest_request_time_ =
+      timer.now +
+      std::max({interval, binding_.get_round_trip_time() / 3, binding_.get_silence(timer.now) / 2}) * datagram_count;
   requested_demand_ = demand;
   scheduled_request_.reset();
   schedule_request(demand, timer);
@@ -173,8 +175,8 @@ Duration Uplink::get_renewal_interval(const StripeDemand& demand, TimePoint now)
   // Stripe 0 carries reports. In another stripe, a parent's failure matters only once that stripe falls behind.
   const bool is_quiet = stripe_ != 0 && silence == 0s && !is_behind_;
   // Slowing down with the round trip keeps control traffic from sustaining the congestion that delays it.
-  return std::clamp(binding_.get_round_trip_time(), is_quiet ? kQuietInterval : kHeartbeatInterval,
-                    kMaxRenewalInterval);
+  return std::clamp(std::max(binding_.get_round_trip_time(), silence / 4),
+                    is_quiet ? kQuietInterval : kHeartbeatInterval, kMaxRenewalInterval);
 }
 
 bool Uplink::has_changed(const StripeDemand& demand) const {
