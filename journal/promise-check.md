@@ -1,0 +1,58 @@
+# An independent check of the promises
+
+The fault runner shares its authors' assumptions. This check used the real binary (94d48ad, then bef81b0) and the testbed's
+clusters, with its own schedules and oracles. It reads spools and staged files directly, and hashes a copy as soon as the job
+gate opens. Its scripts are not in the repository.
+
+## What ran
+
+| Part | Workload | Result |
+| --- | --- | --- |
+| 18 schedules: fan-out, multicast and relay; striped and classic; 3 seeds | 7 receivers, 2 sites, 1% loss. A 24 MB stream beside a 13 MB push, a reusing push, a cancelled push and a rollback. 636 kills, pauses, one-way partitions and stale, damaged or empty disks, up to 3 at once | No wrong byte, verdict or report. At 352 kills, no claim exceeded the disk |
+| Head faults, in the same 6 configurations | 10 receivers; the busiest head is cut off in each direction, paused and killed | The survivors read the next 1.2 s of input within 2.0 s |
+| Keys | Foreign keys, a receiver key, and a receiver key relabelled as a sender key, during a push | Nothing published or disturbed |
+| Directed cases | Full disks, damaged sender state, trimmed spools, the rate floor, and the manual's caveats and defaults | The findings below |
+
+Not covered: power loss, more than 36 receivers, and rates near the link's. The schedules skip the gate of a receiver whose
+disk they damaged; finding 3 covers it.
+
+## Findings at bef81b0
+
+| | Promise | Observation | Cause |
+| --- | --- | --- | --- |
+| 1 | P2, P3 | A staged file that is truncated or overwritten under a running receiver is published | The checksum comes from the headers |
+| 2 | P3 | A repeated send lists members with deleted copies as delivered | They answer from memory |
+| 3 | P2, P7 | `wait` accepts a damaged version before and during re-verification, and any version but the latest transfer's afterwards | The gate tests only the record and the damage mark |
+| 4 | P1, P7 | A stream resumed from a stale state is delivered, and members hold different bytes | A stream's checksum covers only its id and size |
+| 5 | Default | Files of mode 0600 are world-readable while staged; those under a 0700 root stay so | Modes are applied last, and the root has none |
+| 6 | Default | A fast reader lets the receiver trim what a slow one needs: it got 2.6 of 40 MB | One read mark for all readers |
+| 7 | P1 | `tail --from-offset` continues in a newer stream without a message | An offset names no transfer |
+| 8 | Default | Input that differs from the spool is dropped as overlap | No comparison |
+| 9 | Default | A 0666 file is world-writable in a published version | The mode is not masked |
+| 10 | Manual | `tail` fails at a damaged frame that neighbours hold | It waits 20 s; the receiver looks every 30 s |
+| 11 | P7 | A 12 s pause of the only holder fails a rollback, with `--eject-after 20s` | `data_expired` ejects after 4 s |
+| 12 | P7 | After the sender loses its state, one label has two contents in the fleet | Each receiver detects the conflict alone, at publication |
+| 13 | Cost | After an immediate restart in relay, a receiver gets 1.19 to 1.32 times the missing bytes; 1.00 after 4 s | The parent keeps the old binding |
+
+## Wrong expectations of the check
+
+- A push fails, resumably, if its sender is cut off for `--eject-after`, and a rollback fails without an intact copy. The check now
+  accepts each only with that cause, and then requires a repeated `send` to deliver.
+- It ended a stream 3 s after a member's restart, and waited 15 s for a retry that comes every 30 s. It now waits 20 s and 45 s
+  for the readmission.
+- It gave the foreign sender and the foreign receiver the same key pair.
+- Wrong guess: SIGTERM to a whole pipeline would end the stream normally. All 12 attempts of each run were resumable. A producer
+  that dies alone does end it normally, because that is an end of file.
+
+## Review of changed tests
+
+| Change | Judgement |
+| --- | --- |
+| Stored offset after a kill | Weaker. For a stream it is the sender's offset, so it cannot fail. For a push it sums the files' prefixes, which can hide a hole |
+| Clock steps | As strict |
+| Full spool | Right, but it drops the running receiver. That case passed here |
+| Fault finder: ejections judged at the decision | As strict |
+| Fault finder: release point | Weaker: it misses a readmission below a pending release |
+| Fault finder: readers mark skipped segments | Weaker: the default reader is no longer run |
+| Fault finder: permanent faults, cancellation | New coverage. The first accepts any failed attempt, and the second does not check the verdict |
+| Planner's load bound | Too loose: of 30,000 fleets with 3 to 5 sites, 16,462 get the allowance of one child, and 1 needs it |
