@@ -42,3 +42,11 @@ restart of the whole fleet nobody could serve a returning member. The compromise
 last eight released segments, which is up to 21 s of a 25 MB/s stream. At first, older segments were not served, so a
 member could be told `data_expired` although its neighbours retained the bytes. Each is now verified when it is first
 requested, which, unlike a background pass, costs nothing after a restart that nobody needs old data from.
+
+## Chained frames
+
+A stream's checksum at first covered only the transfer id and the size, on the assumption that one signed frame exists
+for each offset. A sender restored from a backup broke it: with fixed-size records, two members held AB and one AC, and
+all three were reported as delivered. A content checksum in the trailer alone would detect that only at the end, which a
+stream may never reach. An implicit chain, signed but not stored, would make each signature check depend on all earlier
+frames, trimmed ones included. Each frame therefore stores the checksum of its predecessors, for 32 bytes.

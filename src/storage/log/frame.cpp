@@ -7,6 +7,8 @@ namespace treecast {
 namespace {
 
 constexpr uint8_t kFormatVersion = 1;
+constexpr uint8_t kSectionEndFlag = 1;
+constexpr uint8_t kChainedFlag = 2;
 constexpr std::string_view kSignatureContext = "treecast frame 1";
 
 /// `unsigned_header` is an encoded header without its signature.
@@ -26,25 +28,28 @@ uint64_t FrameHeader::get_payload_size() const {
 
 std::optional<size_t> decode_header_size(ByteView bytes) {
   if (bytes.size() < kFramePrefixSize || bytes[0] != kFormatVersion) return std::nullopt;
-  if (bytes[1] > static_cast<uint8_t>(FrameKind::kMaxValue) || bytes[2] > 1) return std::nullopt;
+  if (bytes[1] > static_cast<uint8_t>(FrameKind::kMaxValue)) return std::nullopt;
+  if (bytes[2] > (kSectionEndFlag | kChainedFlag)) return std::nullopt;
   const uint16_t chunk_count = load_little_endian<uint16_t>(&bytes[3]);
   if (chunk_count == 0 || chunk_count > kMaxFrameChunkCount) return std::nullopt;
-  return compute_header_size(chunk_count);
+  return compute_header_size(chunk_count, (bytes[2] & kChainedFlag) != 0);
 }
 
 std::optional<FrameHeader> decode_frame_header(ByteView bytes) {
   const std::optional<size_t> header_size = decode_header_size(bytes);
   if (!header_size || bytes.size() < *header_size) return std::nullopt;
   FrameHeader header;
+  uint8_t flags = 0;
   uint16_t chunk_count = 0;
   Decoder decoder(bytes.subspan(sizeof(kFormatVersion)));
-  decoder(header.kind, header.is_section_end, Fixed{chunk_count}, Fixed{header.log_offset},
-          Fixed{header.content_offset});
+  decoder(header.kind, flags, Fixed{chunk_count}, Fixed{header.log_offset}, Fixed{header.content_offset});
+  header.is_section_end = (flags & kSectionEndFlag) != 0;
   header.chunks.resize(chunk_count);
   for (Chunk& chunk : header.chunks) {
     decoder(chunk);
     if (chunk.size == 0) return std::nullopt;
   }
+  if ((flags & kChainedFlag) != 0) decoder(header.previous_checksum.emplace());
   if (header.get_payload_size() > kMaxFramePayloadSize) return std::nullopt;
   if (header.log_offset > kMaxOffset - kMaxFrameSize || header.content_offset > header.log_offset) return std::nullopt;
   if (header.kind == FrameKind::kContent && header.is_section_end) return std::nullopt;
@@ -86,12 +91,15 @@ void hash_chunks(ByteView payload, std::span<Chunk> chunks) {
 Bytes sign_frame_header(const FrameHeader& header, TransferId transfer_id, const Signer& signer) {
   TREECAST_CHECK(!header.chunks.empty() && header.chunks.size() <= kMaxFrameChunkCount);
   const auto chunk_count = static_cast<uint16_t>(header.chunks.size());
+  const auto flags = static_cast<uint8_t>((header.is_section_end ? kSectionEndFlag : 0) |
+                                          (header.previous_checksum ? kChainedFlag : 0));
   Bytes bytes;
   bytes.reserve(header.get_header_size());
   Encoder encoder(bytes);
-  encoder(kFormatVersion, header.kind, header.is_section_end, Fixed{chunk_count}, Fixed{header.log_offset},
+  encoder(kFormatVersion, header.kind, flags, Fixed{chunk_count}, Fixed{header.log_offset},
           Fixed{header.content_offset});
   for (const Chunk& chunk : header.chunks) encoder(chunk);
+  if (header.previous_checksum) encoder(*header.previous_checksum);
   encoder(signer.sign(kSignatureContext, build_signed_message(transfer_id, bytes)));
   return bytes;
 }

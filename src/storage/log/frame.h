@@ -16,11 +16,11 @@ constexpr size_t kFramePrefixSize = 5;
 constexpr uint32_t kMaxFramePayloadSize = kMiB;
 constexpr uint32_t kMaxFrameChunkCount = 1024;
 
-constexpr size_t compute_header_size(size_t chunk_count) {
+constexpr size_t compute_header_size(size_t chunk_count, bool is_chained = false) {
   return kFramePrefixSize + 2 * sizeof(uint64_t) + chunk_count * (sizeof(uint32_t) + sizeof(Digest)) +
-         sizeof(Signature);
+         (is_chained ? sizeof(Digest) : 0) + sizeof(Signature);
 }
-constexpr size_t kMaxFrameSize = compute_header_size(kMaxFrameChunkCount) + kMaxFramePayloadSize;
+constexpr size_t kMaxFrameSize = compute_header_size(kMaxFrameChunkCount, true) + kMaxFramePayloadSize;
 
 /// The sender's framing parameters. Receivers accept any frame within the format's limits.
 struct FrameParameters {
@@ -47,8 +47,10 @@ struct FrameHeader {
   Offset log_offset = 0;  ///< Of the header's first byte.
   uint64_t content_offset = 0;  ///< The number of content bytes in all earlier frames.
   std::vector<Chunk> chunks;    ///< At least one. Their concatenation is the payload.
+  /// Set on a stream's content and trailer frames: the checksum of all earlier frames (see extend_checksum).
+  std::optional<Digest> previous_checksum;
 
-  size_t get_header_size() const { return compute_header_size(chunks.size()); }
+  size_t get_header_size() const { return compute_header_size(chunks.size(), previous_checksum.has_value()); }
   uint64_t get_payload_size() const;
   Offset get_payload_offset() const { return log_offset + get_header_size(); }
   /// The log_offset of the next frame.

@@ -32,11 +32,11 @@ struct FrameBuilder {
   uint32_t max_payload_size = kMaxFramePayloadSize;
 
   /// Returns the log bytes that start at `position` and carry `payload`, which is a whole section unless `kind` is
-  /// kContent. Advances `position` past them.
-  Bytes build_frames(FrameKind kind, ByteView payload, LogPosition& position) const;
+  /// kContent. Advances `position` past them. If `checksum` is not null, the frames are chained to it, and extend it.
+  Bytes build_frames(FrameKind kind, ByteView payload, LogPosition& position, Digest* checksum = nullptr) const;
 };
 
-/// The size of the result of FrameBuilder::build_frames().
+/// The size of the result of FrameBuilder::build_frames() without a checksum.
 constexpr uint64_t compute_framed_size(uint64_t payload_size, uint32_t max_payload_size) {
   return payload_size + (payload_size + max_payload_size - 1) / max_payload_size * compute_header_size(1);
 }

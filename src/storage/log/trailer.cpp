@@ -11,4 +11,9 @@ Digest extend_checksum(const Digest& checksum, const FrameHeader& header) {
   return compute_sha256(input);
 }
 
+std::optional<Digest> compute_chained_checksum(const FrameHeader& header) {
+  if (!header.previous_checksum) return std::nullopt;
+  return extend_checksum(*header.previous_checksum, header);
+}
+
 }  // namespace treecast

@@ -6,8 +6,7 @@ namespace treecast {
 
 /// The concatenated payload of the trailer frames, which end a log. Use encode() and decode<Trailer>().
 struct Trailer {
-  /// A dataset's checksum (see extend_checksum), or the digest of a stream's transfer id and content size.
-  /// It is the sender's final_digest and a receiver's published_digest.
+  /// See extend_checksum. It is the sender's final_digest and a receiver's published_digest.
   Digest checksum{};
   /// The SHA-256 of each regular file, empty ones included, in manifest order. Empty for a stream.
   std::vector<Digest> file_digests;
@@ -16,8 +15,11 @@ struct Trailer {
   void visit_fields(auto& visit) { visit(checksum, file_digests); }
 };
 
-/// A dataset's checksum is this function folded over its frames in log order, from an all-zero digest.
+/// A log's checksum is this function folded over its frames in log order, from an all-zero digest.
 /// Roster and trailer frames leave `checksum` unchanged.
 Digest extend_checksum(const Digest& checksum, const FrameHeader& header);
+
+/// The checksum up to the end of a frame that has a previous_checksum; nullopt for other frames.
+std::optional<Digest> compute_chained_checksum(const FrameHeader& header);
 
 }  // namespace treecast

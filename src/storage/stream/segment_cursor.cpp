@@ -37,6 +37,17 @@ bool SegmentCursor::read_frame(const FrameHeader& header, Bytes& frame) const {
          verify_frame_payload(header, ByteView(frame).subspan(header.get_header_size()));
 }
 
+std::optional<FrameHeader> SegmentCursor::advance_to(Offset end) {
+  std::optional<FrameHeader> last_header;
+  while (position_.log_offset < end) {
+    std::optional<FrameHeader> header = read_header();
+    if (!header) break;
+    advance_past(*header);
+    last_header = std::move(header);
+  }
+  return last_header;
+}
+
 bool SegmentCursor::is_unlinked(const SpoolFiles& files) const {
   const std::optional<FileStatus> status = files.get_file_system().get_status(files.get_segment_path(begin_));
   return !status || status->inode != file_->get_status().inode;

@@ -15,6 +15,8 @@ class SegmentCursor {
   /// Reads the whole frame into `frame`, and returns false if it is incomplete or a chunk lacks its digest.
   [[nodiscard]] bool read_frame(const FrameHeader& header, Bytes& frame) const;
   void advance_past(const FrameHeader& header) { position_ = get_end_position(header); }
+  /// Advances past the frames that begin below `end`, up to an unreadable header. Returns the last one's header.
+  std::optional<FrameHeader> advance_to(Offset end);
 
   LogPosition get_begin() const { return begin_; }
   LogPosition get_position() const { return position_; }

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "storage/log/trailer.h"
 #include "storage/stream/segment_cursor.h"
 #include "treecast/error.h"
 
@@ -70,6 +71,22 @@ Range Spool::verify_segment(Offset offset) const {
   const auto [begin, end] = find_segment(offset);
   const auto ignore_frame = [](const FrameHeader&, ByteView) {};
   return {begin.log_offset, verify_frames(begin, ignore_frame, end).log_offset};
+}
+
+std::optional<Digest> Spool::load_checksum(Offset end) const {
+  if (end == roster_end_) return Digest{};
+  const SpoolCheckpoint checkpoint = get_checkpoint();
+  if (end == checkpoint.retained_begin.log_offset) return checkpoint.trimmed_checksum;
+  const LogPosition segment = find_segment(end - 1).first;
+  std::optional<SegmentCursor> cursor = SegmentCursor::open(files_, segment, segment);
+  const std::optional<FrameHeader> last_header = cursor ? cursor->advance_to(end) : std::nullopt;
+  if (!last_header || last_header->get_log_end() != end) return std::nullopt;
+  std::optional<Digest> checksum;
+  const auto compute_checksum = [&](const FrameHeader& header, ByteView) {
+    checksum = compute_chained_checksum(header);
+  };
+  verify_frames(get_begin_position(*last_header), compute_checksum, end);
+  return checksum;
 }
 
 // Durable, because a sender writes other frames at these offsets next, and the old ones must not reappear.
@@ -169,7 +186,9 @@ void Spool::raise_release_offset(Offset offset) {
 void Spool::trim(Offset offset) {
   std::vector<LogPosition> trimmed_segments;
   while (segments_.size() > 1 && segments_[1].log_offset <= offset) {
+    const std::optional<Digest> checksum = load_checksum(segments_[1].log_offset);
     const std::lock_guard lock(mutex_);
+    checkpoint_.trimmed_checksum = checksum;
     trimmed_segments.push_back(segments_.front());
     segments_.pop_front();
     checkpoint_.retained_begin = segments_.front();

@@ -25,6 +25,8 @@ class Spool {
   LogPosition verify_frames(LogPosition position, const FrameVisitor& visit, Offset end = kMaxOffset) const;
   /// Returns the valid prefix of the segment that contains `offset`.
   Range verify_segment(Offset offset) const;
+  /// Returns the checksum of the frames below the frame boundary `end`, or nullopt if damage makes it unreadable.
+  std::optional<Digest> load_checksum(Offset end) const;
 
   /// Starts a new segment if the frame at `position` needs one, which lets the previous one be trimmed.
   void prepare_segment(LogPosition position);

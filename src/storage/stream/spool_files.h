@@ -9,8 +9,9 @@ struct SpoolCheckpoint {
   LogPosition retained_begin;  ///< The frames between the roster and this position are trimmed.
   LogPosition synced_end;      ///< A lower bound on the end of the durable frames.
   Offset release_offset = 0;
+  std::optional<Digest> trimmed_checksum;  ///< Of the frames below retained_begin. Unset if the last was damaged.
 
-  void visit_fields(auto& visit) { visit(retained_begin, synced_end, release_offset); }
+  void visit_fields(auto& visit) { visit(retained_begin, synced_end, release_offset, trimmed_checksum); }
 };
 
 /// The files of one transfer's spool, as its writer and the readers in other processes see them.

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "storage/log/trailer.h"
 #include "storage/replica/transfer_records.h"
 #include "treecast/error.h"
 
@@ -72,7 +73,8 @@ std::optional<SpoolReadResult> SpoolReader::read_frames() {
     if (!header) return std::nullopt;
     const uint64_t unread_size = Range{offset_, header->get_content_end()}.size();
     const bool is_trailer = header->kind == FrameKind::kTrailer;
-    if ((unread_size > 0 || is_trailer) && !cursor_->read_frame(*header, frame_)) return std::nullopt;
+    if ((unread_size > 0 || is_trailer) && !load_frame(*header)) return std::nullopt;
+    checksum_ = compute_chained_checksum(*header);
     cursor_->advance_past(*header);
     has_ended_ = is_trailer;
     offset_ += unread_size;
@@ -81,7 +83,12 @@ std::optional<SpoolReadResult> SpoolReader::read_frames() {
   return get_end_result();
 }
 
+bool SpoolReader::load_frame(const FrameHeader& header) {
+  return (!checksum_ || header.previous_checksum == checksum_) && cursor_->read_frame(header, frame_);
+}
+
 bool SpoolReader::seek_segment() {
+  checksum_.reset();
   // A segment that ends exactly at offset_ is preferred to the next one: an earlier reader may have stopped there
   // without marking it.
   std::optional<LogPosition> selected;

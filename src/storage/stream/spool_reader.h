@@ -52,6 +52,8 @@ class SpoolReader {
   std::optional<SpoolReadResult> read_frames();
   /// Returns kReplaced or kEjected, or nullopt if the transfer continues.
   std::optional<SpoolReadResult> find_interruption(const StoredTransfer& current) const;
+  /// Reads the frame into frame_. Returns false if it is damaged or does not continue the preceding frame.
+  bool load_frame(const FrameHeader& header);
   bool seek_segment();
   bool enter_next_segment();
   SpoolReadResult get_end_result() const;
@@ -66,6 +68,7 @@ class SpoolReader {
   bool marks_skipped_as_read_;
   std::optional<SpoolFiles> files_;
   std::optional<SegmentCursor> cursor_;
+  std::optional<Digest> checksum_;  ///< Of the frames below the cursor. Unset after a seek.
   Bytes frame_;
   bool has_ended_ = false;
   std::optional<uint64_t> reported_damage_offset_;

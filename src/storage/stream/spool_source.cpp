@@ -4,7 +4,6 @@
 
 #include <utility>
 
-#include "crypto/sha256.h"
 #include "storage/log/trailer.h"
 #include "treecast/error.h"
 
@@ -21,12 +20,6 @@ constexpr uint64_t kMaxPendingFrameCount = 8;
 /// At least ten minutes of commits for get_content_offset().
 constexpr size_t kMaxCommitEndCount = 65'536;
 
-Digest compute_stream_checksum(TransferId transfer_id, uint64_t content_size) {
-  Bytes input;
-  Encoder{input}(Fixed{transfer_id}, Fixed{content_size});
-  return compute_sha256(input);
-}
-
 ReadCache::Loader create_loader(const std::shared_ptr<const Spool>& spool) {
   return [spool](Offset offset, MutableByteView output) {
     if (spool->read(offset, output).empty()) return;
@@ -37,8 +30,8 @@ ReadCache::Loader create_loader(const std::shared_ptr<const Spool>& spool) {
 
 }  // namespace
 
-SpoolSource::SpoolSource(std::shared_ptr<Spool> spool, bool has_ended, const TransferRequest& request,
-                         const StreamRequest& stream)
+SpoolSource::SpoolSource(std::shared_ptr<Spool> spool, bool has_ended, const Digest& checksum,
+                         const TransferRequest& request, const StreamRequest& stream)
     : spool_(std::move(spool)),
       executor_(request.executors.stream),
       builder_{spool_->get_files().get_transfer_id(), request.signer, request.frame_parameters.max_payload_size},
@@ -49,6 +42,7 @@ SpoolSource::SpoolSource(std::shared_ptr<Spool> spool, bool has_ended, const Tra
                // A load fails harmlessly if its segment was trimmed in the meantime.
                if (range.intersect(spool_->get_trimmed()).empty()) status_.error = message;
              }),
+      checksum_(checksum),
       input_offset_(stream.input_offset.value_or(0)) {
   const SpoolCheckpoint checkpoint = spool_->get_checkpoint();
   commit_ends_ = {checkpoint.retained_begin, checkpoint.synced_end};
@@ -84,7 +78,7 @@ void SpoolSource::finish() {
                                 input_offset_, get_spooled_offset());
   } else if (has_stored_trailer_) {
     // Not earlier: a verdict before the end of the input would hide that the input is longer than the stream.
-    status_.final_digest = compute_stream_checksum(builder_.transfer_id, input_offset_);
+    status_.final_digest = checksum_;
   }
 }
 
@@ -111,21 +105,22 @@ TimePoint SpoolSource::poll(TimePoint now) {
 
 void SpoolSource::start_commit() {
   is_job_pending_ = true;
-  const auto commit =
-      std::make_shared<Commit>(Commit{.content = std::exchange(pending_input_, {}), .position = commit_ends_.back()});
-  if (is_input_finished_) commit->checksum = compute_stream_checksum(builder_.transfer_id, input_offset_);
+  const auto commit = std::make_shared<Commit>(Commit{.content = std::exchange(pending_input_, {}),
+                                                      .is_final = is_input_finished_,
+                                                      .position = commit_ends_.back(),
+                                                      .checksum = checksum_});
   jobs_.submit(
       executor_, [this, commit] { write_commit(*commit); }, [this, commit] { publish_commit(*commit); });
 }
 
 void SpoolSource::write_commit(Commit& commit) const {
   const LogPosition begin = commit.position;
-  commit.frames = builder_.build_frames(FrameKind::kContent, commit.content, commit.position);
-  if (commit.checksum) {
+  commit.frames = builder_.build_frames(FrameKind::kContent, commit.content, commit.position, &commit.checksum);
+  if (commit.is_final) {
     // One frame whatever max_payload_size is, so that a crash cannot leave a part of the trailer.
     const FrameBuilder trailer_builder{builder_.transfer_id, builder_.signer};
-    const Bytes trailer =
-        trailer_builder.build_frames(FrameKind::kTrailer, encode(Trailer{*commit.checksum}), commit.position);
+    const Bytes trailer = trailer_builder.build_frames(FrameKind::kTrailer, encode(Trailer{commit.checksum}),
+                                                       commit.position, &commit.checksum);
     commit.frames.insert(commit.frames.end(), trailer.begin(), trailer.end());
   }
   spool_->write(begin, std::array{ByteView(commit.frames)});
@@ -136,7 +131,8 @@ void SpoolSource::publish_commit(Commit& commit) {
   is_job_pending_ = false;
   cache_.append(status_.produced_end, std::move(commit.frames));
   status_.produced_end = commit.position.log_offset;
-  status_.final_digest = commit.checksum;
+  checksum_ = commit.checksum;
+  if (commit.is_final) status_.final_digest = checksum_;
   commit_ends_.push_back(commit.position);
   if (commit_ends_.size() > kMaxCommitEndCount) commit_ends_.pop_front();
   update_buffer_usage();

@@ -11,9 +11,9 @@ namespace treecast {
 /// One job runs at a time.
 class SpoolSource final : public StreamSource {
  public:
-  /// `spool` is recovered and holds at least the roster; `has_ended` tells whether it holds the trailer.
-  /// stream.input_offset is at or below its end.
-  SpoolSource(std::shared_ptr<Spool> spool, bool has_ended, const TransferRequest& request,
+  /// `spool` is recovered and holds at least the roster; `has_ended` tells whether it holds the trailer, and
+  /// `checksum` covers its frames. stream.input_offset is at or below its end.
+  SpoolSource(std::shared_ptr<Spool> spool, bool has_ended, const Digest& checksum, const TransferRequest& request,
               const StreamRequest& stream);
 
   const RangeSet& get_available() const override { return cache_.get_available(); }
@@ -33,9 +33,10 @@ class SpoolSource final : public StreamSource {
  private:
   struct Commit {
     Bytes content;
-    std::optional<Digest> checksum;  ///< Set if the commit ends the stream.
+    bool is_final = false;
     Bytes frames;
     LogPosition position;  ///< The start of the frames before the job, and their end after it.
+    Digest checksum{};     ///< Of the frames below `position`.
   };
 
   void start_commit();
@@ -54,6 +55,7 @@ class SpoolSource final : public StreamSource {
   SourceStatus status_;
   SourceCache cache_;
   std::deque<LogPosition> commit_ends_;  ///< Of the latest commits. Never empty.
+  Digest checksum_;                      ///< Of the committed frames.
   uint64_t input_offset_;                ///< The content offset of the next input byte.
   Bytes pending_input_;
   bool is_input_finished_ = false;

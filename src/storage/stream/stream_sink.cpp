@@ -20,6 +20,7 @@ StreamSink::StreamSink(FileSystem& file_system, const Path& data_directory, cons
 StoredLog StreamSink::open() {
   spool_.get_files().create_mark_directory();
   spool_.recover();
+  write_chain_ = commit_chain_ = {};
   replaced_spools_.emplace(spool_.get_files(), capacity_);
   const LogPosition begin = select_verification_begin();
   file_system_.remove(spool_.get_files().get_damage_mark_path());
@@ -69,7 +70,9 @@ FrameSink::WriteResult StreamSink::write(const FrameHeader& header, std::span<co
     spool_.prepare_segment(get_begin_position(header));
     result = make_room(header.get_log_end(), release_offset);
   }
-  if (result.is_written) spool_.write(get_begin_position(header), pieces);
+  if (!result.is_written) return result;
+  write_chain_.verify_frame(spool_, header);
+  spool_.write(get_begin_position(header), pieces);
   return result;
 }
 

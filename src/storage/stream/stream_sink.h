@@ -1,6 +1,7 @@
 #pragma once
 
 #include "storage/replica/frame_sink.h"
+#include "storage/stream/chain_verifier.h"
 #include "storage/stream/replaced_spools.h"
 #include "storage/stream/spool.h"
 
@@ -14,7 +15,7 @@ class StreamSink final : public FrameSink {
 
   StoredLog open() override;
   WriteResult write(const FrameHeader& header, std::span<const ByteView> pieces, Offset release_offset) override;
-  void commit(const FrameHeader&, ByteView) override {}
+  void commit(const FrameHeader& header, ByteView) override { commit_chain_.verify_frame(spool_, header); }
   void sync(Offset end, uint64_t content_size) override { spool_.sync({end, content_size}); }
   /// The synced trailer frame is the stream's end.
   void publish() override {}
@@ -30,6 +31,8 @@ class StreamSink final : public FrameSink {
   const Offset roster_end_;
   const uint64_t capacity_;
   Spool spool_;
+  ChainVerifier write_chain_;   ///< Readers see a frame as soon as it is written, before its commit.
+  ChainVerifier commit_chain_;  ///< Also covers the stored frames that follow a repaired one.
   std::mutex verification_mutex_;
   RangeSet unverified_;  ///< Retained bytes that the pipeline does not re-verify, and that read() has not verified yet.
   std::optional<ReplacedSpools> replaced_spools_;

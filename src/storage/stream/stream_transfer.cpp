@@ -13,6 +13,7 @@ struct RecoveredSpool {
   std::shared_ptr<Spool> spool;
   uint64_t spooled_offset = 0;
   bool has_ended = false;
+  Digest checksum{};
 };
 
 SpoolFiles get_spool_files(FileSystem& file_system, const Path& directory, TransferId transfer_id) {
@@ -59,8 +60,9 @@ RecoveredSpool recover_spool(const SenderStore& state, const TransferRequest& re
     has_ended = header.kind == FrameKind::kTrailer;
   };
   const LogPosition end = spool->verify_frames(spool->get_checkpoint().retained_begin, detect_trailer);
-  if (end.log_offset != spool->get_end()) report_damage(state, end.content_offset);
-  return {spool, end.content_offset, has_ended};
+  const std::optional<Digest> checksum = spool->load_checksum(end.log_offset);
+  if (end.log_offset != spool->get_end() || !checksum) report_damage(state, end.content_offset);
+  return {spool, end.content_offset, has_ended, *checksum};
 }
 
 /// Returns nullopt if the request starts a new transfer.
@@ -101,7 +103,8 @@ SenderTransfer<StreamSource> open_stream_transfer(SenderStore& state, const Tran
   }
   return {.identity = state.get_transfer()->identity,
           .is_resumed = is_resumed,
-          .source = std::make_unique<SpoolSource>(recovered->spool, recovered->has_ended, request, stream),
+          .source = std::make_unique<SpoolSource>(recovered->spool, recovered->has_ended, recovered->checksum, request,
+                                                  stream),
           .journal = std::make_unique<NoticeJournal>(state, request.executors.sync)};
 }
 

@@ -1,4 +1,5 @@
 #include "sender_fixture.h"
+#include "storage/log/trailer.h"
 
 namespace treecast::sender_test {
 namespace {
@@ -49,7 +50,7 @@ TEST_F(StreamSourceTest, FullBufferBlocksUntilReleaseAndTheSpoolStaysBounded) {
     offset += sender_->feed(input_.subspan(offset));
   }
   const Range unreleased{source.get_status().release_offset, source.get_status().produced_end};
-  EXPECT_LE(unreleased.size(), 4000 + compute_header_size(1));
+  EXPECT_LE(unreleased.size(), 4000 + compute_header_size(1, true));
   const Bytes expected = sender_->read(unreleased);
 
   file_system_.crash(1);
@@ -138,6 +139,19 @@ TEST_F(StreamSourceTest, CrashesAndIoErrorsNeverChangeProducedBytes) {
     ASSERT_EQ(verify_log(sent, sender_->identity.id).back().kind, FrameKind::kTrailer);
     ASSERT_EQ(extract_section(sent, FrameKind::kContent), content_) << seed;
   }
+}
+
+TEST_F(StreamSourceTest, ChecksumCoversTheContentsAcrossTrimsAndRestarts) {
+  spool_input(30'000);
+  Digest expected{};
+  for (const FrameHeader& header : verify_log(sender_->read_log(), sender_->identity.id)) {
+    expected = extend_checksum(expected, header);
+  }
+  sender_->source->release(kMaxOffset);
+  sender_->run_until_idle();
+  restart_sender().open_stream(30'000).finish();
+  sender_->run_until_idle();
+  EXPECT_EQ(sender_->get_status().final_digest, expected);
 }
 
 }  // namespace

@@ -282,5 +282,45 @@ TEST_F(StreamSpoolTest, OffsetsPass32Bits) {
   EXPECT_EQ(as_text(reader.read().data), as_text(content_));
 }
 
+class ForkedStreamTest : public StreamSpoolTest {
+ protected:
+  /// Returns one frame of a log that has the sender's transfer id and frame sizes, but other contents.
+  Bytes build_forked_frame(int frame_index) {
+    LogPosition position{sender_->identity.roster_end};
+    Digest checksum{};
+    Bytes frame;
+    for (int index = 0; index <= frame_index; ++index) {
+      frame = FrameBuilder{sender_->identity.id, get_signer()}.build_frames(FrameKind::kContent, generate_bytes(500, 2),
+                                                                            position, &checksum);
+    }
+    return frame;
+  }
+};
+
+TEST_F(ForkedStreamTest, FirstForkedFrameIsRefusedBeforeAndAfterARestart) {
+  restart_receiver();
+  send_content(500);
+  const Offset begin = source_->get_status().produced_end;
+  const Bytes frame = build_forked_frame(1);
+  for (int round = 0; round < 2; ++round) {
+    receiver_->replica->write({begin, begin + frame.size()}, frame);
+    receiver_->run_until_idle();
+    EXPECT_EQ(get_status().failure.value().reason, EjectionReason::kVersionConflict);
+    drain_reader(reader_);
+    EXPECT_EQ(reader_.get_offset(), 500u);
+    restart_receiver();
+  }
+}
+
+TEST_F(ForkedStreamTest, StoredFramesOfTwoBranchesAreNeitherConfirmedNorRead) {
+  restart_receiver();
+  send_content(1000);
+  file_system_.open_file(get_segment_path(1), OpenMode::kWrite)->write(0, build_forked_frame(0));
+  restart_receiver();
+  EXPECT_EQ(get_status().failure.value().reason, EjectionReason::kVersionConflict);
+  EXPECT_EQ(reader_.read().data.size(), 500u);
+  EXPECT_EQ(reader_.read().state, SpoolReadState::kDamaged);
+}
+
 }  // namespace
 }  // namespace treecast::sender_test

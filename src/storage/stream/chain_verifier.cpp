@@ -1,0 +1,23 @@
+#include "storage/stream/chain_verifier.h"
+
+#include <fmt/format.h>
+
+#include "storage/log/trailer.h"
+#include "storage/replica/frame_sink.h"
+
+namespace treecast {
+
+void ChainVerifier::verify_frame(const Spool& spool, const FrameHeader& header) {
+  if (header.kind == FrameKind::kRoster) return;
+  const std::optional<Digest> expected = header.log_offset == end_ ? checksum_ : spool.load_checksum(header.log_offset);
+  if (expected && header.previous_checksum != expected) {
+    throw VersionConflictError(
+        fmt::format("the stored stream differs from the sender's below offset {}, as after a restore of --state-dir "
+                    "from a backup; start a new stream",
+                    header.content_offset));
+  }
+  end_ = header.get_log_end();
+  checksum_ = compute_chained_checksum(header);
+}
+
+}  // namespace treecast
