@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "storage/log/trailer.h"
+#include "storage/stream/input_overlap.h"
 #include "treecast/error.h"
 
 namespace treecast {
@@ -46,6 +47,8 @@ SpoolSource::SpoolSource(std::shared_ptr<Spool> spool, bool has_ended, const Dig
       input_offset_(stream.input_offset.value_or(0)) {
   const SpoolCheckpoint checkpoint = spool_->get_checkpoint();
   commit_ends_ = {checkpoint.retained_begin, checkpoint.synced_end};
+  unverified_overlap_ = {std::max(input_offset_, checkpoint.retained_begin.content_offset),
+                         checkpoint.synced_end.content_offset};
   status_.produced_end = checkpoint.synced_end.log_offset;
   status_.release_offset = release_offset_ = checkpoint.release_offset;
   cache_.get_available().insert({0, status_.produced_end});
@@ -53,9 +56,21 @@ SpoolSource::SpoolSource(std::shared_ptr<Spool> spool, bool has_ended, const Dig
   update_buffer_usage();
 }
 
+size_t SpoolSource::append_overlap(ByteView input) {
+  const size_t trimmed_size = std::min<uint64_t>(input.size(), Range{input_offset_, unverified_overlap_.begin}.size());
+  input_offset_ += trimmed_size;
+  const size_t size =
+      std::min<uint64_t>({input.size() - trimmed_size, Range{input_offset_, unverified_overlap_.end}.size(),
+                          kMaxPendingFrameCount * builder_.max_payload_size - pending_overlap_.size()});
+  const ByteView overlap = input.subspan(trimmed_size, size);
+  pending_overlap_.insert(pending_overlap_.end(), overlap.begin(), overlap.end());
+  input_offset_ += size;
+  return trimmed_size + size;
+}
+
 size_t SpoolSource::append(ByteView input) {
-  const size_t overlap_size = std::min<uint64_t>(input.size(), Range{input_offset_, get_spooled_offset()}.size());
-  input_offset_ += overlap_size;
+  const size_t overlap_size = append_overlap(input);
+  if (input_offset_ < unverified_overlap_.end) return overlap_size;
   input = input.subspan(overlap_size);
   if (has_stored_trailer_ && !input.empty()) {
     status_.error = fmt::format("the input continues beyond offset {}, where the resumed stream ended", input_offset_);
@@ -76,9 +91,6 @@ void SpoolSource::finish() {
   if (input_offset_ < get_spooled_offset()) {
     status_.error = fmt::format("the input ends at offset {}, below the spooled offset {}; check --input-offset",
                                 input_offset_, get_spooled_offset());
-  } else if (has_stored_trailer_) {
-    // Not earlier: a verdict before the end of the input would hide that the input is longer than the stream.
-    status_.final_digest = checksum_;
   }
 }
 
@@ -89,6 +101,12 @@ void SpoolSource::release(Offset offset) {
 
 TimePoint SpoolSource::poll(TimePoint now) {
   if (is_job_pending_ || status_.error) return kInfiniteFuture;
+  if (!pending_overlap_.empty()) {
+    start_comparison();
+    return kInfiniteFuture;
+  }
+  // Not earlier: a verdict before the end of the input would hide that the input differs from the stream.
+  if (has_stored_trailer_ && is_input_finished_) status_.final_digest = checksum_;
   const uint64_t untrimmed_size = release_offset_ - status_.release_offset;
   const TimePoint trim_deadline = untrimmed_size == 0 ? kInfiniteFuture : trim_time_ + kMinTrimInterval;
   const TimePoint commit_deadline = pending_input_.empty() ? kInfiniteFuture : commit_time_ + kMinCommitInterval;
@@ -101,6 +119,22 @@ TimePoint SpoolSource::poll(TimePoint now) {
     start_commit();
   }
   return is_job_pending_ ? kInfiniteFuture : std::min(trim_deadline, commit_deadline);
+}
+
+void SpoolSource::start_comparison() {
+  is_job_pending_ = true;
+  jobs_.submit(
+      executor_,
+      [this, overlap = unverified_overlap_, input = std::exchange(pending_overlap_, {})] {
+        verify_input_overlap(*spool_, overlap.begin, input);
+        if (input.size() == overlap.size()) spool_->trim(spool_->get_checkpoint().release_offset);
+        return input.size();
+      },
+      [this](size_t size) {
+        is_job_pending_ = false;
+        unverified_overlap_.begin += size;
+        evict_trimmed_range();
+      });
 }
 
 void SpoolSource::start_commit() {
@@ -142,16 +176,21 @@ void SpoolSource::start_trim() {
   is_job_pending_ = true;
   jobs_.submit(
       executor_,
-      [this, offset = release_offset_] {
+      [this, offset = release_offset_, is_overlap_verified = unverified_overlap_.empty()] {
         spool_->raise_release_offset(offset);
-        spool_->trim(offset);
+        // The comparison needs the released segments, and the spool does not grow before it ends.
+        spool_->trim(is_overlap_verified ? offset : 0);
       },
       [this, offset = release_offset_] {
         is_job_pending_ = false;
         status_.release_offset = offset;
-        cache_.get_available().erase(spool_->get_trimmed());
-        cache_.set_cache_begin(spool_->get_trimmed().end);
+        evict_trimmed_range();
       });
+}
+
+void SpoolSource::evict_trimmed_range() {
+  cache_.get_available().erase(spool_->get_trimmed());
+  cache_.set_cache_begin(spool_->get_trimmed().end);
 }
 
 uint64_t SpoolSource::get_content_offset(Offset log_offset) const {

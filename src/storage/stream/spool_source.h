@@ -39,10 +39,14 @@ class SpoolSource final : public StreamSource {
     Digest checksum{};     ///< Of the frames below `position`.
   };
 
+  /// Takes the prefix of `input` that an earlier run spooled, as far as there is room, and returns its size.
+  size_t append_overlap(ByteView input);
+  void start_comparison();
   void start_commit();
   void write_commit(Commit& commit) const;
   void publish_commit(Commit& commit);
   void start_trim();
+  void evict_trimmed_range();
   void update_buffer_usage();
   uint64_t get_unreleased_size() const;
 
@@ -57,6 +61,8 @@ class SpoolSource final : public StreamSource {
   std::deque<LogPosition> commit_ends_;  ///< Of the latest commits. Never empty.
   Digest checksum_;                      ///< Of the committed frames.
   uint64_t input_offset_;                ///< The content offset of the next input byte.
+  Range unverified_overlap_;  ///< The retained content that the input repeats, and that was not compared yet.
+  Bytes pending_overlap_;     ///< Input that awaits the comparison.
   Bytes pending_input_;
   bool is_input_finished_ = false;
   Offset release_offset_ = 0;  ///< Ahead of status_.release_offset until it is durable.

@@ -9,7 +9,8 @@ namespace treecast {
 class StreamSource : public SenderSource {
  public:
   /// Takes a prefix of `input` and returns its size. After a short count, offer the rest in a later loop turn:
-  /// executor completions and release() make room. Bytes that an earlier run spooled are counted and discarded.
+  /// executor completions and release() make room. Bytes that an earlier run spooled are counted and discarded;
+  /// the source fails if they differ from those that the spool retains.
   virtual size_t append(ByteView input) = 0;
   /// Marks the end of the input, after append() has taken all of it.
   virtual void finish() = 0;

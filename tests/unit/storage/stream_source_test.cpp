@@ -154,5 +154,24 @@ TEST_F(StreamSourceTest, ChecksumCoversTheContentsAcrossTrimsAndRestarts) {
   EXPECT_EQ(sender_->get_status().final_digest, expected);
 }
 
+TEST_F(StreamSourceTest, DifferentOverlapFailsEvenIfItIsReleasedDuringTheResume) {
+  spool_input(29'000);
+  Bytes other_input = content_;
+  other_input[14'321] ^= 1;
+  StreamSource& source = restart_sender().open_stream(7);
+  source.release(kMaxOffset);
+  sender_->run_until_idle();
+  sender_->feed(ByteView(other_input).subspan(7));
+  EXPECT_THAT(sender_->get_status().error, Optional(HasSubstr("differs from the spooled stream at offset 14321")));
+  EXPECT_EQ(source.get_spooled_offset(), 29'000u);
+
+  for (int round = 0; round < 2; ++round) {  // The second overlap begins in trimmed segments.
+    restart_sender().open_stream(0);
+    EXPECT_EQ(sender_->feed(input_), input_.size());
+    EXPECT_EQ(sender_->get_status().error, std::nullopt);
+    EXPECT_EQ(list_files("segment").size(), 2u);
+  }
+}
+
 }  // namespace
 }  // namespace treecast::sender_test
