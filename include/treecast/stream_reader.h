@@ -18,7 +18,8 @@ class EjectedError : public Error {
 };
 
 struct StreamReaderOptions {
-  /// A StoredStream::transfer_id. If empty, the stream that is current when reading starts.
+  /// A StoredStream::transfer_id. If empty, the stream that is current when reading starts; read() then throws
+  /// UsageError if a stored, replaced stream also reaches the nonzero first offset.
   std::string transfer_id;
   /// Lets the receiver delete the bytes below the reader's first offset, as if they had been read. For a consumer that
   /// resumes: a receiver that lost its disk fetches those bytes again, and would keep them as unread.

@@ -9,6 +9,19 @@
 #include "treecast/error.h"
 
 namespace treecast {
+namespace {
+
+/// Includes the frames that are not synced, because readers see them.
+uint64_t find_content_end(const SpoolFiles& files) {
+  const uint64_t synced_end = files.load_checkpoint().synced_end.content_offset;
+  const std::vector<LogPosition> segments = files.list_segments();
+  auto cursor = segments.empty() ? std::nullopt : SegmentCursor::open(files, segments.back(), segments.back());
+  if (!cursor) return synced_end;
+  cursor->advance_to(kMaxOffset);
+  return std::max(synced_end, cursor->get_position().content_offset);
+}
+
+}  // namespace
 
 SpoolReader::SpoolReader(FileSystem& file_system, const Path& data_directory, const std::string& name,
                          const SpoolReadOptions& options)
@@ -26,7 +39,10 @@ SpoolReadResult SpoolReader::read() {
 
   const std::optional<StoredTransfer> current = load_current_transfer();
   if (!files_ && !current) return {SpoolReadState::kNotBegun};
-  if (!files_) files_.emplace(file_system_, spool_directory_, current->announcement.value.transfer.id);
+  if (!files_) {
+    check_offset_is_unambiguous(current->announcement.value.transfer.id);
+    files_.emplace(file_system_, spool_directory_, current->announcement.value.transfer.id);
+  }
   const LogPosition synced_end = files_->load_checkpoint().synced_end;
   // The state was loaded first, so every frame that was written before it is visible to this attempt.
   if (cursor_ && cursor_->is_unlinked(*files_)) cursor_.reset();
@@ -43,6 +59,17 @@ SpoolReadResult SpoolReader::read() {
   }
   if (const auto result = current ? find_interruption(*current) : std::nullopt) return *result;
   return {is_frame_missing ? SpoolReadState::kDamaged : SpoolReadState::kNoData};
+}
+
+void SpoolReader::check_offset_is_unambiguous(TransferId current_id) const {
+  if (offset_ == 0) return;
+  for (const SpoolFiles& files : list_spools(file_system_, spool_directory_)) {
+    if (files.get_transfer_id() == current_id || find_content_end(files) < offset_) continue;
+    throw UsageError(
+        fmt::format("offset {} of stream {:?} may refer to the replaced transfer {:016x} or to the current transfer "
+                    "{:016x}; select one with --transfer",
+                    offset_, name_, files.get_transfer_id(), current_id));
+  }
 }
 
 std::optional<SpoolReadResult> SpoolReader::find_interruption(const StoredTransfer& current) const {

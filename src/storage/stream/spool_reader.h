@@ -24,7 +24,8 @@ struct SpoolReadResult {
 
 struct SpoolReadOptions {
   uint64_t offset = 0;  ///< The content offset of the first byte.
-  /// May name a replaced transfer. By default, the one that is current at the first read() after the stream began.
+  /// May name a replaced transfer. By default, the one that is current at the first read() after the stream began;
+  /// that read() throws UsageError if a replaced transfer also reaches a nonzero `offset`.
   std::optional<TransferId> transfer_id;
   bool marks_skipped_as_read = false;  ///< The bytes below `offset` count as read.
 };
@@ -48,6 +49,8 @@ class SpoolReader {
   std::optional<StoredTransfer> load_current_transfer() const;
 
  private:
+  /// Throws UsageError if offset_ may be a position in a transfer other than `current_id`.
+  void check_offset_is_unambiguous(TransferId current_id) const;
   /// Returns kData or kEnded, or nullopt if the next frame is not readable.
   std::optional<SpoolReadResult> read_frames();
   /// Returns kReplaced or kEjected, or nullopt if the transfer continues.
