@@ -50,3 +50,12 @@ for each offset. A sender restored from a backup broke it: with fixed-size recor
 all three were reported as delivered. A content checksum in the trailer alone would detect that only at the end, which a
 stream may never reach. An implicit chain, signed but not stored, would make each signature check depend on all earlier
 frames, trimmed ones included. Each frame therefore stores the checksum of its predecessors, for 32 bytes.
+
+## Reader leases
+
+With read marks alone, the fastest reader decided what was trimmed: beside a fast reader, a blocked one got 2.6 of 40 MB
+from a 16 MB spool. A shared `flock` on the segment would protect it, but a stopped process keeps its locks and would
+block every other reader. Keeping deleted segments open would exceed `--stream-spool`. A reader now renews a lease
+whenever its consumer takes bytes. The timeout of 5 s is half of the longest permitted stall. It runs from the reader's
+last progress, so a stopped reader delays the others only if it is a whole spool behind within those 5 s. A consumer
+that takes nothing from the pipe counts as stopped.

@@ -107,3 +107,20 @@ def test_fresh_sender_state_never_appends_to_the_old_stream(cluster):
     StreamProducer(cluster, new_stream).sender.wait_for_report(timeout_s=120)
     assert old_reader.wait_for_exit(60) == 1
     StreamReader(cluster, cluster.receivers[0], new_stream).wait_for_end()
+
+
+def test_slow_reader_loses_nothing_to_a_faster_one(start_cluster):
+    cluster = start_cluster(receiver_count=1, receiver_options=("--stream-spool", "16MB"))
+    stream = StreamSpec(STREAM_NAME, seed=1, total_bytes=40 * MB)
+    slow_reader = cluster.start_tail(cluster.receivers[0], STREAM_NAME)
+    fast_reader = StreamReader(cluster, cluster.receivers[0], stream)
+    sender = StreamProducer(cluster, stream, "--buffer", "4MB").sender
+    output = b""
+    for _ in range(16):  # Less than one full frame in more than the lease timeout.
+        output += slow_reader.stdout_pipe.read(50_000)
+        time.sleep(0.5)
+    output += slow_reader.stdout_pipe.read()
+    assert slow_reader.wait_for_exit(30) == 0
+    assert output == SeededBytes(stream.seed).read(stream.total_bytes)
+    fast_reader.wait_for_end()
+    assert sender.wait_for_report(timeout_s=60)["ejected"] == []

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "crypto/random.h"
 #include "runtime/client/directory_watcher.h"
 #include "runtime/client/receiver_query.h"
 #include "runtime/naming.h"
@@ -20,6 +21,8 @@ constexpr Duration kReadmissionTimeout = 5s;
 constexpr Duration kStatusInterval = 1s;
 /// The same for a damaged frame. Covers the receiver's search for a neighbour that retains it.
 constexpr Duration kRepairTimeout = 20s;
+/// Each read() renews the lease, so a slow consumer must not get a whole frame at once.
+constexpr size_t kMaxReadSize = 64 * kKiB;
 
 std::string format_transfer_id(const SpoolFiles& files) { return fmt::format("{:016x}", files.get_transfer_id()); }
 
@@ -38,6 +41,17 @@ class StreamReader::Implementation {
       : data_directory_(data_directory), name_(name), spool_(get_posix_file_system(), data_directory, name, options) {}
 
   ByteView read() {
+    if (pending_bytes_.empty()) pending_bytes_ = read_frame();
+    spool_.renew_lease(lease_, TimePoint::clock::now());
+    const ByteView bytes = pending_bytes_.first(std::min(pending_bytes_.size(), kMaxReadSize));
+    pending_bytes_ = pending_bytes_.subspan(bytes.size());
+    return bytes;
+  }
+
+  uint64_t get_offset() const { return spool_.get_offset() - pending_bytes_.size(); }
+
+ private:
+  ByteView read_frame() {
     progress_time_ = TimePoint::clock::now();
     while (true) {
       const SpoolReadResult result = spool_.read();
@@ -47,13 +61,11 @@ class StreamReader::Implementation {
         throw Error(describe_failure("the stream was cancelled or replaced before its end"));
       }
       check_progress(result);
+      spool_.renew_lease(lease_, TimePoint::clock::now());
       watcher_.wait_for_change(spool_.get_watch_directory(), kStatusInterval);
     }
   }
 
-  uint64_t get_offset() const { return spool_.get_offset(); }
-
- private:
   std::string describe_failure(std::string_view cause) const {
     return fmt::format("cannot read stream {} at offset {}: {}", name_, get_offset(), cause);
   }
@@ -80,6 +92,8 @@ class StreamReader::Implementation {
   std::filesystem::path data_directory_;
   std::string name_;
   SpoolReader spool_;
+  ReaderLease lease_{get_posix_file_system(), generate_random<uint64_t>()};
+  ByteView pending_bytes_;  ///< The rest of the last frame.
   DirectoryWatcher watcher_;
   uint64_t receiver_offset_ = 0;
   TimePoint progress_time_;

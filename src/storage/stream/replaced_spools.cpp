@@ -1,5 +1,7 @@
 #include "storage/stream/replaced_spools.h"
 
+#include "storage/stream/reader_lease.h"
+
 namespace treecast {
 namespace {
 
@@ -34,8 +36,10 @@ bool ReplacedSpools::trim_read_segment() {
     const SpoolFiles& files = spool->files;
     const bool is_last = spool->segments.size() <= 1;
     const LogPosition next = is_last ? LogPosition{spool->end} : *std::next(spool->segments.begin());
-    const Path mark_path = files.get_read_mark_path(next.log_offset);
-    if (!spool->segments.empty() && !files.get_file_system().get_status(mark_path)) continue;
+    if (!spool->segments.empty() &&
+        !is_segment_consumed(files, {spool->segments.front().log_offset, next.log_offset})) {
+      continue;
+    }
     if (is_last) {
       files.remove_all();
       spools_.erase(spool);

@@ -80,6 +80,10 @@ Path SpoolFiles::get_read_mark_path(Offset segment_end) const {
 
 Path SpoolFiles::get_damage_mark_path() const { return directory_ / kMarkDirectoryName / format_file_name("damaged"); }
 
+Path SpoolFiles::get_lease_prefix(Offset segment_begin) const {
+  return directory_ / kMarkDirectoryName / format_file_name(fmt::format("lease.{:016x}.", segment_begin));
+}
+
 std::string SpoolFiles::format_file_name(std::string_view suffix) const {
   return fmt::format("{:016x}.{}", transfer_id_, suffix);
 }

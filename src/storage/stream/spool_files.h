@@ -37,11 +37,15 @@ class SpoolFiles {
   /// Raises the checkpoint's synced_end without a sync, so a power loss may lower it again.
   void save_synced_end(LogPosition synced_end) const;
 
-  // Marks are empty files through which readers, of any user, inform the receiver.
+  // Marks are files through which readers, of any user, inform the receiver.
   void create_mark_directory() const;
   /// Exists once a reader has read the segment that ends at `segment_end`.
   Path get_read_mark_path(Offset segment_end) const;
   Path get_damage_mark_path() const;
+  /// The path of a ReaderLease on the segment that starts at `segment_begin`, without the reader's id.
+  Path get_lease_prefix(Offset segment_begin) const;
+  /// The receiver writes this file to get the file system's current time.
+  Path get_clock_path() const { return directory_ / format_file_name("clock"); }
 
  private:
   std::string format_file_name(std::string_view suffix) const;

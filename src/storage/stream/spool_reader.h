@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/log_store.h"
+#include "storage/stream/reader_lease.h"
 #include "storage/stream/segment_cursor.h"
 
 namespace treecast {
@@ -39,6 +40,10 @@ class SpoolReader {
   /// Returns the next verified bytes, at most one frame's, and never waits for more. Bytes count as read, which lets
   /// the receiver trim them, at the call after the one that returned them. Throws Error on an I/O error.
   SpoolReadResult read();
+  /// Protects the bytes that this reader has yet to read. Call it after read(), and whenever the consumer progresses.
+  void renew_lease(ReaderLease& lease, TimePoint now) const {
+    if (cursor_ && !has_ended_) lease.renew(*files_, cursor_->get_begin().log_offset, now);
+  }
   /// The content offset of the next byte.
   uint64_t get_offset() const { return offset_; }
   /// New data creates or modifies a file in this directory, which does not exist before the stream begins. An

@@ -1,5 +1,7 @@
 #include "storage/stream/stream_sink.h"
 
+#include "storage/stream/reader_lease.h"
+
 namespace treecast {
 namespace {
 
@@ -84,12 +86,11 @@ FrameSink::WriteResult StreamSink::make_room(Offset end, Offset release_offset) 
     // The last segment is always writable, so that a frame larger than the capacity cannot block the stream.
     if (segments.size() == 1) break;
     const Offset segment_end = segments[1].log_offset;
-    const Path mark_path = spool_.get_files().get_read_mark_path(segment_end);
-    result.is_unread = !file_system_.get_status(mark_path);
+    result.is_unread = !is_segment_consumed(spool_.get_files(), {segments.front().log_offset, segment_end});
     result.is_written = !result.is_unread && segment_end <= release_offset;
     if (!result.is_written) break;
     spool_.trim(segment_end);
-    file_system_.remove(mark_path);
+    file_system_.remove(spool_.get_files().get_read_mark_path(segment_end));
     result.trimmed = {roster_end_, segment_end};
   }
   return result;

@@ -7,7 +7,7 @@
 
 namespace treecast {
 
-/// A receiver's spool. A segment is trimmed only to make room, and only once it is released and was read.
+/// A receiver's spool. A segment is trimmed only to make room, and only once it is released, read and not leased.
 class StreamSink final : public FrameSink {
  public:
   StreamSink(FileSystem& file_system, const Path& data_directory, const TransferIdentity& transfer,

@@ -136,6 +136,31 @@ TEST_F(StreamSpoolTest, StoppedReaderDelaysNobodyAndGetsAnErrorInsteadOfAGap) {
   EXPECT_EQ(create_reader().read().state, SpoolReadState::kTrimmed);
 }
 
+TEST_F(StreamSpoolTest, LeaseProtectsASlowReaderUntilItExpires) {
+  restart_receiver(kSmallSpoolSize);
+  send_content(30'000);
+  SpoolReader slow_reader = create_reader();
+  ReaderLease lease(file_system_, 1);
+  const auto run_fast_reader = [&] {
+    drain_reader(reader_);
+    receiver_->run_until_idle();
+  };
+  while (slow_reader.get_offset() < 10'000) {
+    ASSERT_EQ(slow_reader.read().state, SpoolReadState::kData);
+    slow_reader.renew_lease(lease, TimePoint());
+    run_fast_reader();
+  }
+  EXPECT_GT(reader_.get_offset(), 12'000u);
+  EXPECT_LT(reader_.get_offset(), 10'000 + kSmallSpoolSize);
+
+  for (const Path& path : file_system_.list_files_recursively(get_files().get_lease_prefix(0).parent_path())) {
+    file_system_.set_modification_time(path, -std::chrono::nanoseconds(kReaderLeaseTimeout).count());
+  }
+  for (int round = 0; round < 10; ++round) run_fast_reader();
+  EXPECT_EQ(reader_.get_offset(), 30'000u);
+  EXPECT_EQ(drain_reader(slow_reader), SpoolReadState::kTrimmed);
+}
+
 TEST_F(StreamSpoolTest, EjectionIsReportedAfterTheStoredDataAndEndsWithReadmission) {
   restart_receiver();
   send_content(1000);
