@@ -124,3 +124,13 @@ def test_slow_reader_loses_nothing_to_a_faster_one(start_cluster):
     assert output == SeededBytes(stream.seed).read(stream.total_bytes)
     fast_reader.wait_for_end()
     assert sender.wait_for_report(timeout_s=60)["ejected"] == []
+
+
+def test_reader_has_a_damaged_frame_repaired(cluster):
+    stream = StreamSpec(STREAM_NAME, seed=1, total_bytes=5 * MB)
+    StreamProducer(cluster, stream).sender.wait_for_report(timeout_s=60)
+    segments = (cluster.receivers[0].data_directory / "streams" / STREAM_NAME).glob("*.segment.*")
+    with max(segments, key=lambda path: path.stat().st_size).open("r+b") as segment:
+        segment.seek(500_000)
+        segment.write(bytes(16))
+    StreamReader(cluster, cluster.receivers[0], stream).wait_for_end()

@@ -7,6 +7,7 @@
 #include "crypto/random.h"
 #include "runtime/client/directory_watcher.h"
 #include "runtime/client/receiver_query.h"
+#include "runtime/control/control_client.h"
 #include "runtime/naming.h"
 #include "storage/fs/posix_file_system.h"
 #include "storage/source/sender_state.h"
@@ -60,6 +61,7 @@ class StreamReader::Implementation {
       if (result.state == SpoolReadState::kReplaced) {
         throw Error(describe_failure("the stream was cancelled or replaced before its end"));
       }
+      if (result.state == SpoolReadState::kDamaged) request_repair();
       check_progress(result);
       spool_.renew_lease(lease_, TimePoint::clock::now());
       watcher_.wait_for_change(spool_.get_watch_directory(), kStatusInterval);
@@ -68,6 +70,15 @@ class StreamReader::Implementation {
 
   std::string describe_failure(std::string_view cause) const {
     return fmt::format("cannot read stream {} at offset {}: {}", name_, get_offset(), cause);
+  }
+
+  /// The receiver's periodic check for damage marks may come after kRepairTimeout. The request is repeated, because a
+  /// receiver ignores it during re-verification.
+  void request_repair() {
+    const TimePoint now = TimePoint::clock::now();
+    if (now < next_repair_request_time_) return;
+    next_repair_request_time_ = now + kStatusInterval;
+    query_control_socket(data_directory_, {"check_damage"});
   }
 
   /// Throws if the receiver is ejected or the next frame is damaged, and no more bytes can be expected.
@@ -97,6 +108,7 @@ class StreamReader::Implementation {
   DirectoryWatcher watcher_;
   uint64_t receiver_offset_ = 0;
   TimePoint progress_time_;
+  TimePoint next_repair_request_time_ = kInfinitePast;
 };
 
 std::vector<StoredStream> list_stored_streams(const std::filesystem::path& data_directory, const std::string& name) {
