@@ -1,5 +1,6 @@
 """The behaviour of `stream` and `tail` that the stream scenarios do not cover."""
 
+import os
 import time
 
 from support import MB, get_ejections
@@ -134,3 +135,16 @@ def test_reader_has_a_damaged_frame_repaired(cluster):
         segment.seek(500_000)
         segment.write(bytes(16))
     StreamReader(cluster, cluster.receivers[0], stream).wait_for_end()
+
+
+def test_spools_follow_the_umask(start_cluster):
+    previous_umask = os.umask(0o027)
+    try:
+        cluster = start_cluster(receiver_count=1)
+        sender, _ = start_unfinished_stream(cluster)
+    finally:
+        os.umask(previous_umask)
+    for directory in sender.state_directory, cluster.receivers[0].data_directory:
+        segments = list(directory.rglob("*.segment.*"))
+        assert segments
+        assert not any((path.stat().st_mode | path.parent.stat().st_mode) & 0o027 for path in segments)
