@@ -45,6 +45,8 @@ class Endpoint {
   [[nodiscard]] MutableByteView allocate_data(const Destination& destination, uint32_t size, uint32_t segment_size);
   /// Sends what is queued. Call before each sleep. Returns the time by which it must be called again.
   TimePoint flush(TimePoint now);
+  /// True if a socket was not read to its end since the last call.
+  bool take_unread_flag() { return reader_.take_unread_flag(); }
 
   /// Does nothing if the announcement's kind of group is not available here. Throws Error if the kernel refuses.
   void join_group(const Announcement& announcement);

@@ -38,6 +38,7 @@ void DatagramReader::read_datagrams(UdpSocket& socket, const DatagramHandler& ha
   for (int count = 0; count < max_count; count += kBufferCount) {
     if (!read_batch(socket, handler)) return;
   }
+  has_unread_datagrams_ = true;
 }
 
 bool DatagramReader::read_batch(UdpSocket& socket, const DatagramHandler& handler) {

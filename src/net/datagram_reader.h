@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <utility>
 
 #include "net/udp_socket.h"
 
@@ -22,11 +23,14 @@ class DatagramReader {
 
   /// Reads up to `max_count` datagrams or GRO batches without blocking, and calls `handler` for each datagram.
   void read_datagrams(UdpSocket& socket, const DatagramHandler& handler, int max_count = 64);
+  /// True if a read since the last call ended at its `max_count`.
+  bool take_unread_flag() { return std::exchange(has_unread_datagrams_, false); }
 
  private:
   /// Makes one system call. Returns true if the socket may hold more.
   bool read_batch(UdpSocket& socket, const DatagramHandler& handler);
   std::unique_ptr<uint8_t[]> buffers_;
+  bool has_unread_datagrams_ = false;
 };
 
 }  // namespace treecast

@@ -7,30 +7,32 @@
 
 namespace treecast {
 
-/// Interrupt moderation for an event loop. Without GRO, each packet would wake the thread and be relayed alone;
+/// Interrupt moderation for an event loop. Each packet or GRO batch would wake the thread and be relayed alone;
 /// a short sleep lets a batch accumulate in the socket instead. Sparse traffic is not delayed.
 class WakeupCoalescer {
  public:
+  explicit WakeupCoalescer(uint32_t receive_buffer_size)
+      : batch_packet_count_(receive_buffer_size / kBufferBytesPerPacket) {}
+
   /// Takes the cumulative count of received packets after a loop turn. Returns the earliest time for the next turn.
-  TimePoint compute_wake_time(uint64_t packet_count, TimePoint now) {
+  TimePoint compute_wake_time(uint64_t packet_count, bool has_unread_packets, TimePoint now) {
     if (const Duration elapsed = now - period_start_time_; elapsed >= kPeriod) {
       const uint64_t period_packet_count = packet_count - std::exchange(period_start_count_, packet_count);
-      const Duration batch_time = elapsed * kBatchPacketCount / static_cast<int64_t>(period_packet_count + 1);
-      delay_ = batch_time > 8 * kMaxDelay ? 0s : std::min(batch_time, kMaxDelay);
+      const Duration packet_interval = elapsed / static_cast<int64_t>(period_packet_count + 1);
+      delay_ = packet_interval > kMaxDelay / 4 ? 0s : std::min(packet_interval * batch_packet_count_, kMaxDelay);
       period_start_time_ = now;
     }
     const uint64_t turn_packet_count = packet_count - std::exchange(turn_start_count_, packet_count);
-    return turn_packet_count > 0 && turn_packet_count < kFullBatchPacketCount ? now + delay_ : kInfinitePast;
+    return turn_packet_count > 0 && !has_unread_packets ? now + delay_ : kInfinitePast;
   }
 
  private:
-  /// A third of what the kernel's default socket buffer holds.
-  static constexpr int64_t kBatchPacketCount = 28;
-  /// A turn with this many packets has read a GRO batch, or may have left packets in the socket.
-  static constexpr uint64_t kFullBatchPacketCount = 44;
+  /// Lets a batch fill at most a third of the socket buffer, the kernel's overhead included.
+  static constexpr uint32_t kBufferBytesPerPacket = 7500;
   static constexpr Duration kMaxDelay = 1500us;
   static constexpr Duration kPeriod = 10ms;
 
+  int64_t batch_packet_count_;
   TimePoint period_start_time_;
   uint64_t period_start_count_ = 0;
   uint64_t turn_start_count_ = 0;

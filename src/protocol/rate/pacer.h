@@ -7,7 +7,7 @@
 namespace treecast {
 
 /// The rate of a transfer before any measurement.
-constexpr Rate kInitialRate = Rate::from_mbit(50);
+constexpr Rate kInitialRate = Rate::from_mbit(25);
 /// No rate controller goes below this.
 constexpr Rate kLowestRate = Rate::from_mbit(0.25);
 

@@ -114,7 +114,8 @@ void Fetcher::poll(bool is_background, bool is_dormant, PollTimer& timer) {
                       .window_size = flow_.get_window_span(),
                       .is_slow = is_slow_,
                       .is_dormant = is_dormant,
-                      .group_reordering_delay = group_.get_reordering_delay()};
+                      .group_reordering_delay = group_.get_reordering_delay(),
+                      .min_request_interval = flow_.get_min_request_interval()};
   for (StripeIndex stripe = 0; stripe < uplinks_.size(); ++stripe) {
     Uplink& uplink = uplinks_[stripe];
     demand.is_relay = !context_.topology || !group_.is_receiving(stripe);

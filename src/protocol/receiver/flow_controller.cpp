@@ -10,6 +10,7 @@ constexpr Duration kSampleInterval = 40ms;
 constexpr Duration kProbingSampleInterval = 20ms;
 constexpr Duration kIdleSampleInterval = 200ms;
 constexpr uint64_t kMinSamplePacketCount = 8;
+constexpr uint64_t kPacketsPerRequest = 16;
 
 /// The window covers a failover, within the memory limit.
 constexpr Duration kWindowDuration = 2500ms;
@@ -65,8 +66,8 @@ void FlowController::take_sample(const PathSignals& signals, bool is_background,
   goodput_ = update_average(goodput_, goodput, interval, 200ms);
   sustained_goodput_ =
       update_average(sustained_goodput_, goodput_, interval, goodput_ > sustained_goodput_ ? 500ms : 3s);
-  if (!goodput.is_zero())
-    network_estimate_ = rate_controller_->update({interval, goodput, signals, group_goodput > goodput * 0.5});
+  is_from_group_ = group_goodput > goodput * 0.5;
+  if (!goodput.is_zero()) network_estimate_ = rate_controller_->update({interval, goodput, signals, is_from_group_});
 
   update_window();
   const Lag lag = measure_lag();
@@ -136,21 +137,25 @@ void FlowController::update_storage_rate(const Lag& lag, Duration interval) {
 }
 
 void FlowController::update_estimate(const Lag& lag, TimePoint now) {
-  const uint64_t allowance = get_lag_allowance();
   // The rate at which a backlog above the allowance drains.
-  const auto compute_limit = [&](uint64_t backlog_size, Rate service_rate) {
+  const auto compute_limit = [](uint64_t backlog_size, uint64_t allowance, Rate service_rate) {
     if (backlog_size <= allowance) return kUnlimitedRate;
     const double excess = static_cast<double>(backlog_size - allowance) / static_cast<double>(allowance);
     return std::max(service_rate * std::max(1 - 0.2 * excess, 0.8), kLowestRate);
   };
   estimate_ = network_estimate_;
-  const Rate storage_limit = storage_busy_time_ > 0s ? compute_limit(lag.unstored_size, storage_rate_) : kUnlimitedRate;
+  const Rate storage_limit =
+      storage_busy_time_ > 0s ? compute_limit(lag.unstored_size, get_lag_allowance(), storage_rate_) : kUnlimitedRate;
   if (storage_limit < estimate_.rate) estimate_ = {storage_limit, RateLimitCause::kStorage};
   own_limit_ = estimate_.rate;
 
   const uint64_t unordered_size = lag.distance - std::min(lag.distance, lag.unstored_size);
   const uint64_t window_pressure = unordered_size - std::min(unordered_size, window_size_ / 2);
-  Rate backlog_limit = compute_limit(std::max(lag.missing_size, window_pressure), goodput_);
+  // Relayed stripes arrive out of step by whole runs, whereas every gap in the group's data is a loss.
+  const uint64_t loss_allowance = std::max(goodput_.get_byte_count(kLagAllowance), 2 * context_.layout.get_run_size());
+  const uint64_t missing_allowance = std::min(get_lag_allowance(), is_from_group_ ? loss_allowance : kMaxOffset);
+  Rate backlog_limit = std::min(compute_limit(lag.missing_size, missing_allowance, goodput_),
+                                compute_limit(window_pressure, get_lag_allowance(), goodput_));
   if (backlog_limit != kUnlimitedRate) {
     backlog_time_ = now;
   } else if (const double seconds = to_seconds(now - backlog_time_); seconds < 5) {
@@ -190,10 +195,12 @@ void FlowController::update_request_rates(Rate group_goodput, bool is_background
   const Announcement& announcement = context_.get_announcement();
   const Rate total = std::min({network_estimate_.rate, announcement.max_rate * kCatchUpHeadroom,
                                is_background ? announcement.catch_up_rate : kUnlimitedRate});
+  const uint64_t bytes_per_request = kPacketsPerRequest * kStandardPacketSize * layout.get_stripe_count();
+  min_request_interval_ = std::min<Duration>(network_estimate_.rate.get_transmission_time(bytes_per_request), 250ms);
   // Each relayed stripe gets its share of the live rate, and the stripes that are behind share the rest.
   const Rate live_rate = std::min(total, std::max(context_.sender.rate, group_goodput));
   const double loss = std::min(network_estimate_.random_loss, 0.25);
-  const Rate min_repair_rate = total * (0.07 + 1.5 * loss);
+  const Rate min_repair_rate = total * ((backlog_time_ == sample_time_ ? 0.25 : 0.07) + 1.5 * loss);
   backlogged_stripes_ = 0;
   const Offset end = std::min(get_sent_end(), get_window_end());
   for (StripeIndex stripe = 0; stripe < layout.get_stripe_count(); ++stripe) {

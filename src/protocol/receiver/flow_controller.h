@@ -28,6 +28,9 @@ class FlowController {
   bool is_acceptable(Range offsets) const { return offsets.end <= get_window_end() + window_size_ / 8; }
 
   const RateEstimate& get_estimate() const { return estimate_; }
+  /// Keeps each stripe's requests a small fraction of its data packets, so that a lower rate also lowers control
+  /// traffic.
+  Duration get_min_request_interval() const { return min_request_interval_; }
   Rate get_goodput() const { return goodput_; }
   Rate get_request_rate(StripeIndex stripe, bool is_relay) const;
   /// True if the receiver is slower than the sender or far behind it. Group packets would then only congest its link
@@ -69,6 +72,7 @@ class FlowController {
 
   Rate goodput_;
   Rate sustained_goodput_;
+  bool is_from_group_ = false;
   TimePoint backlog_time_ = kInfinitePast;
   Rate storage_rate_;
   bool is_storage_busy_ = false;
@@ -82,6 +86,7 @@ class FlowController {
   Rate backlog_rate_;
   Rate relay_rate_;
   Rate repair_rate_;
+  Duration min_request_interval_{};
 
   bool is_overloaded_ = false;
   bool is_catching_up_ = false;

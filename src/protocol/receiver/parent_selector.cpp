@@ -71,6 +71,8 @@ std::optional<MemberIndex> ParentSelector::poll(const ParentBinding& binding, co
         kHeartbeatInterval * (1 << std::min(failed_search_count_, requirement.is_dormant ? 6U : 4U));
     const bool is_optional = problem == Problem::kUnplanned && !is_out_of_order(binding.get_parent());
     if (now < search_end_time_ + (is_optional ? kImprovementInterval : backoff)) return std::nullopt;
+    const bool is_load_symptom = problem == Problem::kCongested || problem == Problem::kSlow;
+    if (is_load_symptom && !context_.probe_limiter.allow_optional_search(now)) return std::nullopt;
     load_candidates();
     search_start_time_ = now;
   }
@@ -211,7 +213,7 @@ std::optional<MemberIndex> ParentSelector::finish_search(const ParentBinding& bi
 }
 
 void ParentSelector::send_probes(MemberIndex parent, Problem problem, TimePoint now) {
-  const bool is_widened = now - *search_start_time_ >= kReplyTimeout;
+  const bool is_widened = now - *search_start_time_ >= kReplyTimeout && problem != Problem::kSlow;
   // When the whole tree is cut off or stalled, only the members next to the root, and a few others, ask the sender.
   constexpr size_t kSenderProberCount = 3;
   for (size_t index = 0; index < candidates_.size(); ++index) {

@@ -91,8 +91,9 @@ void Uplink::poll(const StripeDemand& demand, PollTimer& timer) {
                                 : kMinRequestInterval;
   request_time_ = timer.now;
   earliest_request_time_ =
-      timer.now +
-      std::max({interval, binding_.get_round_trip_time() / 3, binding_.get_silence(timer.now) / 2}) * datagram_count;
+      timer.now + std::max({interval, demand.min_request_interval, binding_.get_round_trip_time() / 3,
+                            binding_.get_silence(timer.now) / 2}) *
+                      datagram_count;
   requested_demand_ = demand;
   scheduled_request_.reset();
   schedule_request(demand, timer);
@@ -157,8 +158,9 @@ void Uplink::rebind(MemberIndex parent, const Address& address) {
 
 void Uplink::schedule_request(const StripeDemand& demand, PollTimer& timer) {
   const TimePoint periodic_time = request_time_ + get_renewal_interval(demand, timer.now);
+  const TimePoint earliest_time = std::min(earliest_request_time_, request_time_ + kMaxRenewalInterval);
   const bool is_needed = is_request_needed_ || has_changed(demand);
-  if (!timer.is_due(is_needed ? std::min(earliest_request_time_, periodic_time) : periodic_time)) return;
+  if (!timer.is_due(is_needed ? earliest_time : std::max(earliest_time, periodic_time))) return;
 
   const Offset expected_end = loss_detector_.get_expected_end();
   const PathMonitor& monitor = binding_.get_monitor();

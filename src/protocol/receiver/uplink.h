@@ -17,6 +17,7 @@ struct StripeDemand {
   bool is_dormant = false;
   GroupReception reception = GroupReception::kUnknown;
   Duration group_reordering_delay{};
+  Duration min_request_interval{};
 };
 
 /// The child's role in one stripe: times and builds requests, and replaces the binding when the selector says so.

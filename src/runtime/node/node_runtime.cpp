@@ -48,7 +48,8 @@ void NodeRuntime::run_until(const StopEvent& stop_event,
     turn_start_time_ = kInfiniteFuture;
 
     const TimePoint deadline = std::min(*poll_deadline, flush_deadline);
-    std::this_thread::sleep_until(std::min(deadline, coalescer_.compute_wake_time(counters_.packets_received, now)));
+    std::this_thread::sleep_until(std::min(
+        deadline, coalescer_.compute_wake_time(counters_.packets_received, endpoint_.take_unread_flag(), now)));
     loop_.run_once(deadline);
     if (TimePoint::clock::now() - std::max(deadline, now) > kPauseThreshold) drain_sockets();
   }

@@ -44,7 +44,7 @@ class NodeRuntime {
   Endpoint endpoint_;
   SealedTransport transport_;
   Environment environment_;
-  WakeupCoalescer coalescer_;
+  WakeupCoalescer coalescer_{endpoint_.get_socket().get_receive_buffer_size()};
   TimePoint turn_start_time_ = kInfiniteFuture;  ///< Of the first datagram of the current turn.
 };
 
