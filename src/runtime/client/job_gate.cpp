@@ -3,8 +3,10 @@
 #include "base/units.h"
 #include "runtime/client/directory_watcher.h"
 #include "runtime/client/receiver_query.h"
+#include "runtime/control/control_client.h"
 #include "storage/dataset/catalog.h"
 #include "storage/dataset/dataset_layout.h"
+#include "storage/dataset/tree_snapshot.h"
 #include "storage/fs/posix_file_system.h"
 #include "treecast/data_directory.h"
 
@@ -29,6 +31,13 @@ std::string describe_transfer(const DatasetQuery& query, const std::optional<Tra
 /// Returns kTimedOut if the version may still arrive.
 WaitResult check_dataset(const Catalog& catalog, const DatasetQuery& query) {
   if (std::optional<VersionHold> hold = catalog.hold_version(query.name, query.version)) {
+    if (const auto path =
+            TreeSnapshot::find_changed_path(get_posix_file_system(), query.data_directory, hold->version)) {
+      query_control_socket(query.data_directory, {"check_files"});
+      return {.message = fmt::format(
+                  "dataset {} version {} is not complete: {:?} changed or was deleted after the receiver verified it",
+                  query.name, hold->version.record.transfer.version, path->string())};
+    }
     return {.outcome = WaitOutcome::kPublished,
             .version = hold->version.record.transfer.version,
             .directory = hold->version.directory,

@@ -109,6 +109,7 @@ class Receiver::Implementation final : private PacketSink {
                options_.uses_loss_driven_rate_control ? RateControllerKind::kLossDriven
                                                       : RateControllerKind::kDeliveryRate},
               TimePoint::clock::now()) {
+    disk_store_.audit_versions();
     write_log(LogSeverity::kInfo,
               fmt::format("receiver {} is listening on {}, with data directory {}", options_.name,
                           runtime_.get_local_address().to_string(), options_.data_directory.string()));
@@ -173,7 +174,11 @@ class Receiver::Implementation final : private PacketSink {
       disk_store_.check_damage_marks();
       respond(kEmptyControlReply);
     };
-    return {{"status", handle_status}, {"check_damage", handle_damage_check}};
+    const auto handle_file_check = [this](const ControlRequest&, const ControlResponder& respond) {
+      disk_store_.check_files();
+      respond(kEmptyControlReply);
+    };
+    return {{"status", handle_status}, {"check_damage", handle_damage_check}, {"check_files", handle_file_check}};
   }
 
   DoctorResponder::Inputs create_doctor_inputs() {

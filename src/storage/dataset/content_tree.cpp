@@ -9,7 +9,7 @@
 namespace treecast {
 namespace {
 
-constexpr uint64_t kMinAllocatedFileSize = 256 * kKiB;
+constexpr uint32_t kPublishedModeMask = 0755;
 
 FileType get_file_type(EntryType type) {
   if (type == EntryType::kFile) return FileType::kRegular;
@@ -17,6 +17,12 @@ FileType get_file_type(EntryType type) {
 }
 
 }  // namespace
+
+void set_directory_permissions(FileSystem& file_system, const Path& path, uint32_t permissions) {
+  const std::optional<FileStatus> status = file_system.get_status(path);
+  if (!status) throw_io_error("set the mode of", path, ENOENT);
+  if ((status->mode & 0777) != permissions) file_system.set_mode(path, (status->mode & ~0777U) | permissions);
+}
 
 ContentTree::ContentTree(FileSystem& file_system, Path root, std::shared_ptr<const Manifest> manifest)
     : file_system_(&file_system), root_(std::move(root)), manifest_(std::move(manifest)) {}
@@ -63,13 +69,12 @@ RangeSet ContentTree::read(uint64_t content_offset, MutableByteView output) cons
   return unreadable;
 }
 
-std::optional<TreeDifference> ContentTree::compare_entry(const ManifestEntry& entry) const {
+std::optional<TreeDifference> ContentTree::compare_entry(const ManifestEntry& entry,
+                                                         const std::optional<FileStatus>& status) const {
   using Kind = TreeDifference::Kind;
-  const Path path = root_ / entry.path;
-  const std::optional<FileStatus> status = file_system_->get_status(path);
   if (!status) return TreeDifference{Kind::kMissing, entry.path};
   if (status->type != get_file_type(entry.type)) return TreeDifference{Kind::kWrongType, entry.path};
-  if (entry.type == EntryType::kSymlink && file_system_->read_symlink(path) != entry.link_target) {
+  if (entry.type == EntryType::kSymlink && file_system_->read_symlink(root_ / entry.path) != entry.link_target) {
     return TreeDifference{Kind::kWrongTarget, entry.path};
   }
   if (entry.type != EntryType::kFile || status->size == entry.size) return std::nullopt;
@@ -91,7 +96,7 @@ std::vector<TreeDifference> ContentTree::find_differences() const {
   std::string skipped_prefix = "/";
   for (const ManifestEntry& entry : manifest_->entries) {
     if (entry.path.starts_with(skipped_prefix)) continue;
-    if (std::optional<TreeDifference> difference = compare_entry(entry)) {
+    if (std::optional<TreeDifference> difference = compare_entry(entry, file_system_->get_status(root_ / entry.path))) {
       differences.push_back(std::move(*difference));
       skipped_prefix = entry.path + "/";
     } else if (entry.type == EntryType::kDirectory) {
@@ -99,6 +104,14 @@ std::vector<TreeDifference> ContentTree::find_differences() const {
     }
   }
   return differences;
+}
+
+size_t ContentTree::count_stored_entries() const {
+  size_t entry_count = file_system_->list_directory(root_).size();
+  for (const ManifestEntry& entry : manifest_->entries) {
+    if (entry.type == EntryType::kDirectory) entry_count += file_system_->list_directory(root_ / entry.path).size();
+  }
+  return entry_count;
 }
 
 uint64_t ContentTree::remove_differences(const std::vector<TreeDifference>& differences) const {
@@ -125,7 +138,7 @@ uint64_t ContentTree::remove_differences(const std::vector<TreeDifference>& diff
 void ContentTree::create_entries() const {
   for (size_t index = 0; index < manifest_->entries.size(); ++index) {
     const ManifestEntry& entry = manifest_->entries[index];
-    if ((entry.size > 0 && entry.size < kMinAllocatedFileSize) || !compare_entry(entry)) continue;
+    if ((entry.size > 0 && entry.size < kMinAllocatedFileSize) || !compare_entry(entry, get_status(index))) continue;
     if (entry.type == EntryType::kFile) open_for_writing(index)->allocate(entry.size);
     if (entry.type == EntryType::kDirectory) file_system_->create_directory(get_path(index));
     if (entry.type == EntryType::kSymlink) file_system_->create_symlink(entry.link_target, get_path(index));
@@ -147,11 +160,15 @@ void ContentTree::apply_attributes(size_t entry_index) const {
   const Path path = get_path(entry_index);
   const std::optional<FileStatus> status = file_system_->get_status(path);
   if (!status) throw_io_error("set the attributes of", path, ENOENT);
-  const uint32_t mode = entry.mode | (entry.type == EntryType::kDirectory ? 0500 : 0400);
+  const uint32_t mode = (entry.mode & kPublishedModeMask) | (entry.type == EntryType::kDirectory ? 0500 : 0400);
   if (entry.type != EntryType::kSymlink && status->mode != mode) file_system_->set_mode(path, mode);
   if (status->modification_time_ns != entry.modification_time_ns) {
     file_system_->set_modification_time(path, entry.modification_time_ns);
   }
+}
+
+void ContentTree::apply_root_mode() const {
+  set_directory_permissions(*file_system_, root_, (manifest_->root_mode & kPublishedModeMask) | 0700);
 }
 
 bool ContentTree::add_permissions(const Path& path, uint32_t mode) const {

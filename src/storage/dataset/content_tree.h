@@ -6,6 +6,9 @@
 
 namespace treecast {
 
+/// Files of at least this size have their full size before they are written.
+constexpr uint64_t kMinAllocatedFileSize = 256 * kKiB;
+
 /// A difference between a directory tree and its manifest.
 struct TreeDifference {
   enum class Kind : uint8_t { kMissing, kExtra, kWrongType, kWrongTarget, kTooShort, kTooLong };
@@ -23,13 +26,20 @@ struct FileExtent {
   Range content_range;
 };
 
+/// Sets the permission bits of a directory. Keeps its set-group-ID bit, through which new entries inherit the group.
+void set_directory_permissions(FileSystem& file_system, const Path& path, uint32_t permissions);
+
 /// The directory tree that holds a manifest's entries. Cheap to copy, and thread-safe. Throws Error on I/O failures.
 class ContentTree {
  public:
   ContentTree(FileSystem& file_system, Path root, std::shared_ptr<const Manifest> manifest);
 
   const Manifest& get_manifest() const { return *manifest_; }
+  const Path& get_root() const { return root_; }
   Path get_path(size_t entry_index) const { return root_ / manifest_->entries[entry_index].path; }
+  std::optional<FileStatus> get_status(size_t entry_index) const {
+    return file_system_->get_status(get_path(entry_index));
+  }
   /// Ignores the part of `content_range` that is beyond the content.
   std::vector<FileExtent> find_extents(Range content_range) const;
   /// The paths to sync so that the given entries are durable, provided that their ancestors are.
@@ -39,6 +49,11 @@ class ContentTree {
   RangeSet read(uint64_t content_offset, MutableByteView output) const;
   /// Omits the descendants of a directory that is missing or of another type. Does not compare attributes.
   std::vector<TreeDifference> find_differences() const;
+  /// `status` is that of the entry's path.
+  std::optional<TreeDifference> compare_entry(const ManifestEntry& entry,
+                                              const std::optional<FileStatus>& status) const;
+  /// The number of names in the root and in the manifest's directories.
+  size_t count_stored_entries() const;
 
   /// Removes extra and mismatched entries and the excess of long files, and makes their directories writable.
   /// Returns the number of content bytes for which the tree has no space yet.
@@ -48,11 +63,17 @@ class ContentTree {
   void create_entries() const;
   /// Creates the file if it is missing, and makes it writable if it is not.
   std::unique_ptr<File> open_for_writing(size_t entry_index) const;
+  /// See FileSystem.
+  bool detect_other_writer(size_t entry_index, const std::function<void()>& action) const {
+    return file_system_->detect_other_writer(get_path(entry_index), action);
+  }
   /// Sets the entry's mode and modification time. The owner always keeps read access, to verify and serve the entry.
+  /// No other user gets write access.
   void apply_attributes(size_t entry_index) const;
+  /// Sets the root's mode likewise. The owner also keeps write access, which renaming a directory requires.
+  void apply_root_mode() const;
 
  private:
-  std::optional<TreeDifference> compare_entry(const ManifestEntry& entry) const;
   /// Returns true if the mode changed.
   bool add_permissions(const Path& path, uint32_t mode) const;
 

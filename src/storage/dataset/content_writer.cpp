@@ -2,15 +2,18 @@
 
 #include <utility>
 
+#include "storage/replica/frame_sink.h"
+
 namespace treecast {
 
-ContentWriter::ContentWriter(ContentTree tree) : tree_(std::move(tree)), aligned_buffer_(2 * kHugePageSize, true) {}
+ContentWriter::ContentWriter(TreeSnapshot& snapshot) : snapshot_(snapshot), aligned_buffer_(2 * kHugePageSize, true) {}
 
 void ContentWriter::write(uint64_t content_offset, std::span<const ByteView> content) {
-  for (const FileExtent& extent : tree_.find_extents({content_offset, content_offset + count_bytes(content)})) {
-    const bool is_same_file = file_ && entry_index_ == extent.entry_index;
+  const ContentTree& tree = snapshot_.get_tree();
+  for (const FileExtent& extent : tree.find_extents({content_offset, content_offset + count_bytes(content)})) {
+    const bool is_same_file = entry_index_ == extent.entry_index;
     if (!is_same_file || pending_range_.end != extent.file_offset) flush();
-    if (!is_same_file) file_ = tree_.open_for_writing(extent.entry_index);
+    if (!is_same_file) file_.reset();
     entry_index_ = extent.entry_index;
     if (pending_pieces_.empty()) pending_range_.begin = extent.file_offset;
     pending_range_.end = extent.file_offset + extent.content_range.size();
@@ -22,7 +25,34 @@ void ContentWriter::write(uint64_t content_offset, std::span<const ByteView> con
 
 void ContentWriter::flush() {
   if (pending_pieces_.empty()) return;
-  file_->write_uncached(pending_range_.begin, std::exchange(pending_pieces_, {}), aligned_buffer_.get_bytes());
+  const Pieces pieces = std::exchange(pending_pieces_, {});
+  const uint64_t file_size = snapshot_.get_tree().get_manifest().entries[entry_index_].size;
+  if (file_size < kMinAllocatedFileSize || pending_range_.end < file_size) {
+    return write_file_range(pending_range_.begin, pieces);
+  }
+  // Writing the last byte would restore the size of a file that was truncated during the write.
+  const uint64_t last_byte_index = pending_range_.size() - 1;
+  write_file_range(pending_range_.begin, slice_pieces(pieces, {0, last_byte_index}));
+  write_file_range(file_size - 1, slice_pieces(pieces, {last_byte_index, last_byte_index + 1}));
+}
+
+void ContentWriter::write_file_range(uint64_t file_offset, const Pieces& pieces) {
+  const ContentTree& tree = snapshot_.get_tree();
+  const uint64_t file_size = tree.get_manifest().entries[entry_index_].size;
+  FileStatus status;
+  const auto write_pieces = [&] {
+    snapshot_.require_unchanged_entry(entry_index_);
+    if (!file_) file_ = tree.open_for_writing(entry_index_);
+    file_->write_uncached(file_offset, pieces, aligned_buffer_.get_bytes());
+    status = file_->get_status();
+  };
+  // The change time does not show a change during the write itself, which takes long for a large file.
+  if (file_size < kMinAllocatedFileSize) {
+    write_pieces();
+  } else if (tree.detect_other_writer(entry_index_, write_pieces) || status.size != file_size) {
+    throw StoredDataChangedError(tree.get_path(entry_index_));
+  }
+  snapshot_.record_entry(entry_index_, status);
 }
 
 }  // namespace treecast

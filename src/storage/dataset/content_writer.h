@@ -1,6 +1,6 @@
 #pragma once
 
-#include "storage/dataset/content_tree.h"
+#include "storage/dataset/tree_snapshot.h"
 #include "storage/fs/mapped_memory.h"
 #include "storage/fs/pieces.h"
 
@@ -9,18 +9,21 @@ namespace treecast {
 /// Writes content to the files of a tree, and merges consecutive writes to one file. Not thread-safe. Throws Error.
 class ContentWriter {
  public:
-  explicit ContentWriter(ContentTree tree);
+  /// Checks each file against `snapshot` before a write, and records it afterwards. `snapshot` outlives this object.
+  explicit ContentWriter(TreeSnapshot& snapshot);
 
   /// The memory of `content` must stay valid until flush().
   void write(uint64_t content_offset, std::span<const ByteView> content);
   void flush();
 
  private:
-  ContentTree tree_;
+  void write_file_range(uint64_t file_offset, const Pieces& pieces);
+
+  TreeSnapshot& snapshot_;
   MappedMemory aligned_buffer_;
-  std::unique_ptr<File> file_;
-  size_t entry_index_ = 0;  ///< Of file_.
-  Range pending_range_;     ///< In file_.
+  std::unique_ptr<File> file_;  ///< Null until the first flush() for the entry.
+  size_t entry_index_ = 0;      ///< Of file_.
+  Range pending_range_;         ///< In file_.
   Pieces pending_pieces_;
 };
 

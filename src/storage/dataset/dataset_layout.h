@@ -37,6 +37,7 @@ class DatasetLayout {
 
   Path get_logs_directory() const { return root_ / "logs"; }
   Path get_log_directory(TransferId id) const { return get_logs_directory() / fmt::format("{:016x}", id); }
+  Path get_snapshot_path(TransferId id) const { return get_log_directory(id) / "snapshot"; }
   static Path get_frame_file_path(const Path& log_directory) { return log_directory / "frames"; }
   static Path get_staging_directory(const Path& log_directory) { return log_directory / "staging"; }
 

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "storage/dataset/version_checker.h"
 #include "storage/fs/io_error.h"
 #include "storage/fs/pieces.h"
 #include "storage/log/trailer.h"
@@ -49,7 +50,11 @@ void DatasetSink::create_directories() {
   for (const Path& directory : chain) file_system_.create_directory(directory);
   file_system_.create_directory(layout_.get_versions_directory());
   file_system_.create_directory(layout_.get_labels_directory());
-  if (!is_installed_) file_system_.create_directory(publisher_.get_staging_directory());
+  if (!is_installed_) {
+    file_system_.create_directory(publisher_.get_staging_directory());
+    // Entries get the source's modes only when they are complete.
+    set_directory_permissions(file_system_, publisher_.get_staging_directory(), 0700);
+  }
   dirty_.directories = std::move(chain);
 }
 
@@ -69,9 +74,9 @@ bool DatasetSink::has_valid_signature(const FrameLocation& location) const {
   return verify_frame_header(bytes, transfer_.id, location.log_range.begin, verifier_).has_value();
 }
 
-ContentTree DatasetSink::get_tree() const {
+TreeSnapshot& DatasetSink::get_snapshot() {
   if (!manifest_) throw Error(fmt::format("the log of dataset {} has no manifest before its content", transfer_.name));
-  return {file_system_, get_content_directory(), manifest_};
+  return write_state_.snapshot.value();
 }
 
 Path DatasetSink::get_content_directory() const {
@@ -83,7 +88,7 @@ FrameSink::WriteResult DatasetSink::write(const FrameHeader& header, std::span<c
   const FrameLocation location(header);
   const uint64_t metadata_size = location.get_metadata_range().size();
   if (header.kind == FrameKind::kContent) {
-    if (!write_state_.content_writer) write_state_.content_writer = std::make_unique<ContentWriter>(get_tree());
+    if (!write_state_.content_writer) write_state_.content_writer = std::make_unique<ContentWriter>(get_snapshot());
     write_state_.content_writer->write(header.content_offset, slice_pieces(pieces, {metadata_size, kMaxFrameSize}));
   }
   write_state_.unflushed_frames.push_back({location});
@@ -140,14 +145,18 @@ void DatasetSink::commit_manifest(ByteView section) {
     encoded_manifest_.assign(section.begin(), section.end());
     manifest_ = cached_manifest_ = std::make_shared<Manifest>(std::move(*manifest));
   }
-  const ContentTree tree = get_tree();
-  if (!is_installed_ && file_system_.list_directory(publisher_.get_staging_directory()).empty()) {
+  const ContentTree tree(file_system_, get_content_directory(), manifest_);
+  write_state_.snapshot.emplace(tree);
+  const bool is_empty = !is_installed_ && file_system_.list_directory(tree.get_root()).empty();
+  if (is_empty) {
     require_free_space(manifest_->get_content_size());
   } else if (const std::vector<TreeDifference> differences = tree.find_differences(); !differences.empty()) {
     mark_damaged();
     require_free_space(tree.remove_differences(differences));
   }
   tree.create_entries();
+  // Stored content is re-verified only after this commit.
+  if (!is_empty) get_snapshot().record_all_entries();
   mark_directories_dirty();
 }
 
@@ -160,12 +169,15 @@ void DatasetSink::require_free_space(uint64_t byte_count) {
 }
 
 void DatasetSink::finish_entries(uint64_t content_end) {
-  const ContentTree tree = get_tree();
+  TreeSnapshot& snapshot = get_snapshot();
   const std::vector<ManifestEntry>& entries = manifest_->entries;
   size_t& index = write_state_.finished_entry_count;
   const size_t first_index = index;
   for (; index < entries.size() && entries[index].get_content_end() <= content_end; ++index) {
-    if (entries[index].type != EntryType::kDirectory) tree.apply_attributes(index);
+    if (entries[index].type == EntryType::kDirectory) continue;
+    snapshot.require_unchanged_entry(index);
+    snapshot.get_tree().apply_attributes(index);
+    snapshot.record_entry(index);
   }
   const bool has_partial_file = index < entries.size() && entries[index].content_offset < content_end;
   const std::lock_guard lock(state_mutex_);
@@ -186,6 +198,7 @@ void DatasetSink::commit_trailer(ByteView section) {
   for (size_t index = 0; index < manifest_->entries.size(); ++index) {
     if (manifest_->entries[index].type == EntryType::kDirectory) tree.apply_attributes(index);
   }
+  tree.apply_root_mode();
   mark_directories_dirty();
 }
 
@@ -195,7 +208,7 @@ void DatasetSink::mark_directories_dirty() {
     if (manifest_->entries[index].type == EntryType::kDirectory) dirty_.entry_indexes.insert_value(index);
   }
   // The root is synced as the parent of the first entry, if there is one.
-  if (manifest_->entries.empty() && is_installed_) dirty_.directories.push_back(publisher_.get_version_directory());
+  if (manifest_->entries.empty()) dirty_.directories.push_back(get_content_directory());
 }
 
 void DatasetSink::mark_damaged() {
@@ -230,6 +243,8 @@ void DatasetSink::forget_unsynced_frames(uint64_t first_position) {
 }
 
 void DatasetSink::publish() {
+  get_snapshot().require_unchanged_tree();
+  get_snapshot().save(file_system_, layout_.get_snapshot_path(transfer_.id));
   file_system_.remove(get_sync_failure_mark_path());
   if (!is_installed_) {
     publisher_.prepare_installation(write_state_.record);
@@ -243,6 +258,14 @@ void DatasetSink::publish() {
   cleaner_.retire_logs(0);
   const std::lock_guard lock(location_mutex_);
   manifest_.reset();
+  write_state_.snapshot.reset();
+}
+
+bool DatasetSink::has_changed_files() {
+  const auto version = Catalog(file_system_, data_directory_).find_usable_version(transfer_.name, std::nullopt);
+  return !version || version->record.transfer != transfer_ ||
+         TreeSnapshot::find_changed_path(file_system_, data_directory_, *version) ||
+         !VersionChecker(file_system_, data_directory_, *version).check_structure().empty();
 }
 
 void DatasetSink::release_memory() {

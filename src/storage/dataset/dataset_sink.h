@@ -27,6 +27,7 @@ class DatasetSink final : public FrameSink {
   void publish() override;
   RangeSet read(Offset offset, MutableByteView output) override;
   bool has_damage_mark() override { return publisher_.get_damage_mark_size().has_value(); }
+  bool has_changed_files() override;
   std::shared_ptr<const ChunkBase> load_base() override;
   void release_memory() override;
   bool collect_garbage() override { return cleaner_.empty_trash(); }
@@ -47,6 +48,7 @@ class DatasetSink final : public FrameSink {
     VersionRecord record;        ///< Describes the committed frames.
     RangeSet possibly_unsynced;  ///< Frames that were stored before a failed sync.
     size_t finished_entry_count = 0;
+    std::optional<TreeSnapshot> snapshot;  ///< Set from the commit of the manifest until publish().
     std::unique_ptr<ContentWriter> content_writer;
     std::vector<UnflushedFrame> unflushed_frames;
     std::optional<uint64_t> repaired_mark_size;
@@ -56,7 +58,8 @@ class DatasetSink final : public FrameSink {
   void load_frame_index();
   bool has_valid_signature(const FrameLocation& location) const;
   /// Throws Error before the manifest is committed.
-  ContentTree get_tree() const;
+  TreeSnapshot& get_snapshot();
+  const ContentTree& get_tree() { return get_snapshot().get_tree(); }
   Path get_content_directory() const;
   void commit_manifest(ByteView section);
   void require_free_space(uint64_t byte_count);

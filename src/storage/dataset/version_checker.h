@@ -20,6 +20,8 @@ class VersionChecker {
 
   /// Finds damaged metadata, and entries that are missing, extra, resized or of another type or link target.
   std::vector<Damage> check_structure() const;
+  /// Requires that check_structure() found no damage.
+  const ContentTree& get_tree() const { return tree_.value(); }
   /// The content is divided into pieces of a few MiB.
   size_t get_piece_count() const;
   /// Re-hashes one piece. Thread-safe. Several pieces may report the same Damage.

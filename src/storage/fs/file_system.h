@@ -4,6 +4,7 @@
 // Error, naming the path, on failure.
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -68,6 +69,11 @@ class FileSystem {
   virtual std::string read_symlink(const Path& path) = 0;
   /// The bytes that can still be allocated on the file system that holds `path`.
   virtual uint64_t get_free_space(const Path& path) = 0;
+  /// Runs `action`. Returns true if it is known that a writable descriptor of the file was closed meanwhile.
+  [[nodiscard]] virtual bool detect_other_writer(const Path&, const std::function<void()>& action) {
+    action();
+    return false;
+  }
 
   /// Returns false if `path` exists. The parent must exist.
   virtual bool create_directory(const Path& path) = 0;

@@ -1,6 +1,7 @@
 #include "storage/fs/posix_file_system.h"
 
 #include <fcntl.h>
+#include <sys/inotify.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
 
@@ -19,6 +20,35 @@ namespace {
 constexpr size_t kMaxSeparateSyncCount = 32;
 
 bool is_missing_error(int error_number) { return error_number == ENOENT || error_number == ENOTDIR; }
+
+/// An inotify watch for IN_CLOSE_WRITE on a file. Reports nothing if the user's inotify limits are reached.
+class CloseWatch {
+ public:
+  explicit CloseWatch(const Path& path) : watch_(inotify_add_watch(get_descriptor(), path.c_str(), IN_CLOSE_WRITE)) {}
+  CloseWatch(const CloseWatch&) = delete;
+  CloseWatch& operator=(const CloseWatch&) = delete;
+  ~CloseWatch() { inotify_rm_watch(get_descriptor(), watch_); }
+
+  bool read_close_event() const {
+    // The events of a watched file carry no name. Those of earlier watches are skipped.
+    for (inotify_event event; ::read(get_descriptor(), &event, sizeof(event)) > 0;) {
+      if (event.wd == watch_ && (event.mask & IN_CLOSE_WRITE) != 0) return true;
+    }
+    return false;
+  }
+
+ private:
+  /// One instance for each thread, because closing one waits for an RCU grace period.
+  static int get_descriptor() {
+    thread_local const struct Instance {
+      int descriptor = inotify_init1(IN_NONBLOCK | IN_CLOEXEC);
+      ~Instance() { close(descriptor); }
+    } instance;
+    return instance.descriptor;
+  }
+
+  int watch_;
+};
 
 class PosixFileSystem final : public FileSystem {
  public:
@@ -55,6 +85,12 @@ class PosixFileSystem final : public FileSystem {
     check_io_result(statvfs(path.c_str(), &status), "stat the file system of", path);
     // A file system without a size limit, such as ramfs, reports no blocks at all.
     return status.f_blocks == 0 ? std::numeric_limits<uint64_t>::max() : uint64_t{status.f_bavail} * status.f_frsize;
+  }
+
+  bool detect_other_writer(const Path& path, const std::function<void()>& action) override {
+    const CloseWatch watch(path);
+    action();
+    return watch.read_close_event();
   }
 
   bool create_directory(const Path& path) override {

@@ -8,7 +8,7 @@
 namespace treecast {
 namespace {
 
-constexpr uint8_t kFormatVersion = 1;
+constexpr uint8_t kFormatVersion = 2;
 
 /// An entry as it is stored: relative to the previous entry.
 struct EncodedEntry {
@@ -106,7 +106,7 @@ const ManifestEntry* Manifest::find_entry(std::string_view path) const {
 Bytes encode_manifest(const Manifest& manifest) {
   Bytes bytes;
   Encoder encoder(bytes);
-  encoder(kFormatVersion, manifest.entries.size());
+  encoder(kFormatVersion, manifest.root_mode, manifest.entries.size());
   const ManifestEntry root;
   const ManifestEntry* previous = &root;
   for (const ManifestEntry& entry : manifest.entries) {
@@ -120,10 +120,11 @@ std::optional<Manifest> decode_manifest(ByteView bytes) {
   Decoder decoder(bytes);
   uint8_t version = 0;
   size_t entry_count = 0;
-  decoder(version, entry_count);
-  if (version != kFormatVersion || entry_count > std::min(kMaxManifestEntryCount, bytes.size())) return std::nullopt;
-
   Manifest manifest;
+  decoder(version, manifest.root_mode, entry_count);
+  if (version != kFormatVersion || manifest.root_mode > 0777) return std::nullopt;
+  if (entry_count > std::min(kMaxManifestEntryCount, bytes.size())) return std::nullopt;
+
   manifest.entries.reserve(entry_count);
   const ManifestEntry root;
   uint64_t text_size = 0;

@@ -34,6 +34,7 @@ struct ManifestEntry {
 /// siblings are sorted bytewise by name. The dataset's content is its files, concatenated in this order.
 struct Manifest {
   std::vector<ManifestEntry> entries;
+  uint16_t root_mode = 0755;  ///< The permission bits of the root directory, at most 0777.
 
   uint64_t get_content_size() const { return entries.empty() ? 0 : entries.back().get_content_end(); }
   /// The number of regular files, empty ones included.

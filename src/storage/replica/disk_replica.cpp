@@ -9,6 +9,8 @@ namespace {
 
 constexpr uint64_t kReadCacheSize = 8 * kMiB;
 constexpr Duration kMemoryCheckInterval = 500ms;
+/// If files keep changing, the replica fails, so that the operator gets the path.
+constexpr size_t kMaxChangeRestartCount = 3;
 
 ReadCache::Loader create_loader(std::shared_ptr<FrameSink> frame_sink) {
   return [sink = std::move(frame_sink)](Offset offset, MutableByteView output) {
@@ -16,6 +18,14 @@ ReadCache::Loader create_loader(std::shared_ptr<FrameSink> frame_sink) {
       throw Error(fmt::format("cannot read {} bytes at log offset {}", output.size(), offset));
     }
   };
+}
+
+bool is_stored_data_change(const std::exception_ptr& exception) {
+  try {
+    std::rethrow_exception(exception);
+  } catch (const std::exception& error) {
+    return dynamic_cast<const StoredDataChangedError*>(&error) != nullptr;
+  }
 }
 
 ReplicaFailure convert_to_failure(const std::exception_ptr& exception) {
@@ -44,8 +54,9 @@ DiskReplica::DiskReplica(PipelineContext context, const Signed<Announcement>& an
 }
 
 TimePoint DiskReplica::poll(TimePoint now) {
-  if (pipeline_ && context_.status.published_digest) {
+  if (pipeline_ && (context_.status.published_digest || withheld_digest_)) {
     pipeline_.reset();
+    change_restart_count_ = 0;
     collect_garbage();
   }
   if (now >= memory_check_time_) free_idle_memory(now);
@@ -61,6 +72,27 @@ void DiskReplica::check_damage_mark() {
       context_.executors.background, [sink = context_.sink] { return sink->has_damage_mark(); },
       [this](bool has_damage_mark) {
         if (has_damage_mark && is_verification_finished()) restart_verification();
+      });
+}
+
+void DiskReplica::check_files() {
+  if (context_.status.published_digest && pending_file_check_count_ == 0) start_file_check();
+}
+
+bool DiskReplica::is_publishing(const TransferIdentity& transfer) const {
+  return transfer == context_.transfer && announcement_.value.phase != TransferPhase::kCancelled;
+}
+
+void DiskReplica::start_file_check() {
+  ++pending_file_check_count_;
+  jobs_.submit(
+      context_.executors.background, [sink = context_.sink] { return sink->has_changed_files(); },
+      [this](bool has_changed_files) {
+        --pending_file_check_count_;
+        if (has_changed_files && (context_.status.published_digest || withheld_digest_)) restart_verification();
+        if (withheld_digest_ && pending_file_check_count_ == 0) {
+          context_.status.published_digest = std::exchange(withheld_digest_, std::nullopt);
+        }
       });
 }
 
@@ -88,6 +120,12 @@ void DiskReplica::skip(Range range) {
 }
 
 void DiskReplica::save_announcement(const Signed<Announcement>& announcement) {
+  // A new run of the sender reports what the disk holds now, so the publication is claimed only after a check.
+  if (context_.transfer.kind == TransferKind::kDataset &&
+      announcement.value.generation != announcement_.value.generation) {
+    if (context_.status.published_digest) withheld_digest_ = std::exchange(context_.status.published_digest, {});
+    if (withheld_digest_) start_file_check();
+  }
   announcement_ = announcement;
   const auto save = [records = records_, announcement] { records.save_announcement(announcement); };
   jobs_.submit(context_.executors.sync, save, [] {});
@@ -131,6 +169,7 @@ void DiskReplica::restart_verification() {
   context_.status.durable_end = 0;
   context_.status.durable_content_size = 0;
   context_.status.published_digest.reset();
+  withheld_digest_.reset();
   if (!context_.status.failure) open_sink();
 }
 
@@ -147,6 +186,7 @@ void DiskReplica::handle_read_error(Range range) {
 
 void DiskReplica::handle_job_error(const std::exception_ptr& error) {
   if (!error || context_.status.failure) return;
+  if (is_stored_data_change(error) && ++change_restart_count_ <= kMaxChangeRestartCount) return restart_verification();
   context_.status.failure = convert_to_failure(error);
   pipeline_.reset();
 }

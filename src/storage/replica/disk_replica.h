@@ -9,7 +9,7 @@ namespace treecast {
 /// The Replica of datasets and streams. It serves reads, and runs a ReplicaPipeline until the log is published:
 ///
 ///   opening --> receiving --> published        any state --I/O error or version conflict--> failed
-///      ^------------+-------------+  on a damage mark, or if verified bytes cannot be read
+///      ^------------+-------------+  on a damage mark or a changed file, or if verified bytes cannot be read
 class DiskReplica final : public Replica {
  public:
   DiskReplica(PipelineContext context, const Signed<Announcement>& announcement, TransferRecords records,
@@ -20,6 +20,9 @@ class DiskReplica final : public Replica {
   /// See DiskReplicaStore.
   TimePoint poll(TimePoint now);
   void check_damage_mark();
+  void check_files();
+  /// True if this replica re-verifies and publishes `transfer`.
+  bool is_publishing(const TransferIdentity& transfer) const;
 
   const RangeSet& get_available() const override { return context_.window.get_available(); }
   const RangeSet& get_reusable() const override { return context_.window.get_reusable(); }
@@ -40,6 +43,7 @@ class DiskReplica final : public Replica {
   void start_pipeline(const StoredLog& log);
   /// True if no pipeline is going to read stored bytes, and so find reported damage by itself.
   bool is_verification_finished() const;
+  void start_file_check();
   void restart_verification();
   void handle_read_error(Range range);
   void handle_job_error(const std::exception_ptr& error);
@@ -52,6 +56,9 @@ class DiskReplica final : public Replica {
   TopologyLoader load_topology_;
   ReadCache read_cache_;
   std::unique_ptr<ReplicaPipeline> pipeline_;  ///< Null unless receiving.
+  std::optional<Digest> withheld_digest_;  ///< The published digest, while the files are checked for a new generation.
+  size_t pending_file_check_count_ = 0;
+  size_t change_restart_count_ = 0;  ///< Restarts for StoredDataChangedError since the last publication.
   Offset release_offset_ = 0;
   bool is_read_cache_used_ = false;  ///< Since the last free_idle_memory().
   bool may_hold_memory_ = false;

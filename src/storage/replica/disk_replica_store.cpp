@@ -31,7 +31,9 @@ DiskReplicaStore::DiskReplicaStore(FileSystem& file_system, const Executors& exe
       executors_(executors),
       verifier_(std::move(verifier)),
       options_(std::move(options)),
-      records_(file_system, options_.data_directory) {
+      records_(file_system, options_.data_directory),
+      auditor_(file_system, options_.data_directory, executors,
+               std::bind_front(&DiskReplicaStore::has_publishing_replica, this)) {
   if (!options_.load_topology) options_.load_topology = decode_topology;
 }
 
@@ -63,6 +65,20 @@ void DiskReplicaStore::check_damage_marks() {
   for (const std::weak_ptr<DiskReplica>& entry : replicas_) {
     if (const auto replica = entry.lock()) replica->check_damage_mark();
   }
+}
+
+void DiskReplicaStore::check_files() {
+  for (const std::weak_ptr<DiskReplica>& entry : replicas_) {
+    if (const auto replica = entry.lock()) replica->check_files();
+  }
+  auditor_.request_pass(VersionAuditor::Scope::kChangedVersions);
+}
+
+bool DiskReplicaStore::has_publishing_replica(const TransferIdentity& transfer) const {
+  return std::ranges::any_of(replicas_, [&](const std::weak_ptr<DiskReplica>& entry) {
+    const auto replica = entry.lock();
+    return replica && replica->is_publishing(transfer);
+  });
 }
 
 std::shared_ptr<FrameSink> DiskReplicaStore::create_sink(const TransferIdentity& transfer) const {

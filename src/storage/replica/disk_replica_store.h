@@ -3,6 +3,7 @@
 #include "base/executor.h"
 #include "base/time.h"
 #include "protocol/log_store.h"
+#include "storage/dataset/version_auditor.h"
 #include "storage/fs/file_system.h"
 #include "storage/replica/frame_writer.h"
 #include "storage/replica/transfer_records.h"
@@ -37,8 +38,13 @@ class DiskReplicaStore final : public ReplicaStore {
   /// Looks, in the background, for marks left by Catalog::mark_damaged(), and re-verifies and repairs the replicas
   /// concerned. Call it about once a second.
   void check_damage_marks();
+  /// Compares, in the background, every published version with its TreeSnapshot, and re-verifies those that differ.
+  void check_files();
+  /// Re-hashes, in the background, the published versions that have no replica. Call it once the replicas are opened.
+  void audit_versions() { auditor_.request_pass(VersionAuditor::Scope::kAllVersions); }
 
  private:
+  bool has_publishing_replica(const TransferIdentity& transfer) const;
   std::shared_ptr<FrameSink> create_sink(const TransferIdentity& transfer) const;
 
   FileSystem& file_system_;
@@ -47,6 +53,7 @@ class DiskReplicaStore final : public ReplicaStore {
   ReplicaStoreOptions options_;
   TransferRecords records_;
   std::vector<std::weak_ptr<DiskReplica>> replicas_;
+  VersionAuditor auditor_;
 };
 
 }  // namespace treecast

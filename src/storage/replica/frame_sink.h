@@ -37,6 +37,12 @@ class VersionConflictError : public Error {
   using Error::Error;
 };
 
+/// Thrown by a FrameSink if another process changed `path`. The replica then re-verifies the stored bytes.
+class StoredDataChangedError : public Error {
+ public:
+  explicit StoredDataChangedError(const std::string& path) : Error("another process changed " + path) {}
+};
+
 /// The disk side of a replica: all that differs between a dataset and a stream.
 ///
 /// Functions run on executors, may block, and throw Error, which fails the replica. They form three groups. Calls
@@ -83,6 +89,8 @@ class FrameSink {
   virtual RangeSet read(Offset offset, MutableByteView output) = 0;
   /// Returns true if another process has found damage in the published copy.
   virtual bool has_damage_mark() { return false; }
+  /// Returns true if the published copy's metadata shows a change since publish(). Reads no content.
+  virtual bool has_changed_files() { return false; }
   /// Indexes the chunks of other versions. Returns nullptr if there are none.
   virtual std::shared_ptr<const ChunkBase> load_base() { return nullptr; }
   /// Frees what read() can rebuild. Called when a published log is idle.

@@ -35,6 +35,7 @@ class Scanner {
     if (tree_.is_single_file) {
       add_entry(tree_.root, path.filename().string());
     } else {
+      tree_.manifest.root_mode = status.mode & 0777;
       add_children(tree_.root, "");
     }
     if (const ManifestEntry* link = tree_.manifest.find_escaping_link()) {

@@ -64,7 +64,7 @@ TEST_F(CatalogTest, SameContentsUnderANewTransferBecomeCurrent) {
             rollback.log.size() - rollback.dataset.content.size());
   EXPECT_EQ(get_current_label(), "v1");
   expect_published(file_system_, rollback);
-  EXPECT_THAT(list_entries("logs/0000000000000003"), ElementsAre("frames"));
+  EXPECT_THAT(list_entries("logs/0000000000000003"), ElementsAre("frames", "snapshot"));
   publish_version(4);
   EXPECT_THAT(list_entries("versions"), ElementsAre("v1", "v4"));
 }

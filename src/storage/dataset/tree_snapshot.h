@@ -1,0 +1,42 @@
+#pragma once
+
+#include "storage/dataset/catalog.h"
+#include "storage/dataset/content_tree.h"
+
+namespace treecast {
+
+/// The change times (ctime) that a tree's files had when their bytes were last written or read for verification. The
+/// kernel advances a change time with every write, so one stat per file finds the changes of other processes.
+/// Not thread-safe. Throws Error on I/O failures.
+class TreeSnapshot {
+ public:
+  /// Starts without recorded times. An entry without one counts as unchanged.
+  explicit TreeSnapshot(ContentTree tree);
+
+  const ContentTree& get_tree() const { return tree_; }
+  /// Does nothing unless the entry is a file.
+  void record_entry(size_t entry_index);
+  void record_entry(size_t entry_index, const FileStatus& status);
+  void record_all_entries();
+  /// Throws StoredDataChangedError if the file changed or disappeared after it was recorded.
+  void require_unchanged_entry(size_t entry_index) const;
+  /// Throws StoredDataChangedError if an entry changed, is missing or is extra.
+  void require_unchanged_tree() const;
+  /// Durably stores the snapshot and the manifest at `path`, unless it already holds them.
+  void save(FileSystem& file_system, const Path& path) const;
+
+  /// Compares a version with its saved snapshot. Returns the path of a changed or missing entry, or that of the
+  /// snapshot if it is missing or damaged. Ignores extra entries, and those that the calling user cannot stat.
+  static std::optional<Path> find_changed_path(FileSystem& file_system, const Path& data_directory,
+                                               const PublishedVersion& version);
+
+ private:
+  bool has_recorded_time(size_t entry_index, const std::optional<FileStatus>& status) const;
+  /// Also compares the entry, which is complete, with the manifest.
+  bool is_entry_changed(size_t entry_index) const;
+
+  ContentTree tree_;
+  std::vector<uint64_t> change_times_ns_;  ///< One per manifest entry; zero if none is recorded.
+};
+
+}  // namespace treecast

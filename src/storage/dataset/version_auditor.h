@@ -1,0 +1,38 @@
+#pragma once
+
+#include "storage/dataset/catalog.h"
+#include "storage/replica/job_scope.h"
+
+namespace treecast {
+
+/// Re-hashes, in the background, the published versions that no replica re-verifies. It marks a damaged version, and
+/// renews the TreeSnapshot of an intact one, which reopens its job gate. Used on the event loop only.
+class VersionAuditor {
+ public:
+  enum class Scope : uint8_t { kChangedVersions, kAllVersions };
+  /// Returns true if a replica re-verifies the transfer.
+  using ReplicaPredicate = std::function<bool(const TransferIdentity& transfer)>;
+
+  VersionAuditor(FileSystem& file_system, Path data_directory, const Executors& executors,
+                 ReplicaPredicate has_replica);
+
+  /// Requests that arrive during a pass are merged into one further pass.
+  void request_pass(Scope scope);
+
+ private:
+  class Audit;
+
+  void start_next_job();
+  void start_pass(Scope scope);
+
+  FileSystem& file_system_;
+  Path data_directory_;
+  Executors executors_;
+  ReplicaPredicate has_replica_;
+  std::optional<Scope> requested_scope_;
+  std::vector<std::shared_ptr<Audit>> audits_;  ///< The rest of the pass. The last one is in progress.
+  bool is_job_pending_ = false;
+  JobScope jobs_;
+};
+
+}  // namespace treecast
