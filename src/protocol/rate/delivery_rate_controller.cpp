@@ -17,7 +17,8 @@ constexpr Duration kMaxDelayTarget = 200ms;
 constexpr Duration kDrainPeriod = 800ms;
 constexpr double kMaxGain = 3;
 constexpr double kShareTolerance = 0.015;
-constexpr double kMaxYieldJitter = 0.006;
+constexpr Duration kSharePeriod = 800ms;
+constexpr double kMaxYieldJitter = 0.008;
 constexpr double kMaxYieldedShare = 0.35;
 
 /// While a path is congested, the goodput is its capacity, and the estimate is slightly less, to drain the queue.
@@ -57,7 +58,9 @@ class DeliveryRateController final : public RateController {
   /// The target lies above the jitter of busy hosts. It rises as the goodput falls below its peak, so that a loss-based
   /// TCP flow that keeps the queue full takes a share of the link and not all of it.
   Duration get_delay_target(double jitter_weight = 4) const {
-    const Duration base = is_stream_ ? kStreamDelayTarget : kDatasetDelayTarget;
+    // On a slow link, one batch is a queue by itself.
+    const Duration batch_time = std::max(capacity_, kInitialRate * 0.5).get_transmission_time(kMaxPacketSize);
+    const Duration base = is_stream_ ? kStreamDelayTarget : std::max(kDatasetDelayTarget, batch_time * 3 / 8);
     const double shortfall = capacity_.is_zero() ? 1 : std::clamp(peak_goodput_ / capacity_, 1.0, 10.0);
     return std::min(from_seconds(to_seconds(base) * std::pow(shortfall, 3) + jitter_weight * jitter_), kMaxDelayTarget);
   }
@@ -96,20 +99,32 @@ class DeliveryRateController final : public RateController {
     const Duration excess_delay = sample.signals.queueing_delay - get_delay_target() / 2;
     const double max_gain = cause == RateLimitCause::kLoss ? 0.95 : 0.99;
     estimate_ = {capacity_ * std::clamp(1 - to_seconds(excess_delay) / to_seconds(kDrainPeriod), 0.7, max_gain), cause};
-    // Capacity that is missing from the peak is in use by other traffic. Leaving that traffic three times its share
-    // lets a TCP
-    // flow grow, which it cannot do behind this transfer's queue.
-    const double other_share = 1 - capacity_ / std::max(peak_goodput_, kLowestRate);
-    // Relayed goodput varies with the parents' supply, and busy hosts' with their load, so neither shows that share.
-    is_yielding_ = sample.is_from_group && jitter_ < kMaxYieldJitter && other_share > kShareTolerance &&
-                   other_share < kMaxYieldedShare;
-    if (is_yielding_)
-      estimate_.rate = std::min(estimate_.rate, peak_goodput_ * (1 - std::min(3 * other_share, kMaxYieldedShare)));
+    yield_to_other_traffic(sample);
     // Moderate delay that persists at a fraction of the peak rate has another cause, which a lower rate cannot remove.
     if (cause == RateLimitCause::kQueueing && sample.signals.queueing_delay < 3 * kMaxDelayTarget) {
       estimate_.rate = std::max(estimate_.rate, peak_goodput_ * 0.125);
     }
     uncongested_time_ = {};
+  }
+
+  /// Capacity that is missing from the link's is in use by other traffic. Leaving that traffic three times its share
+  /// lets a TCP flow grow, which it cannot do behind this transfer's queue.
+  void yield_to_other_traffic(const RateSample& sample) {
+    // The link is busy throughout a sample only if the queue never empties.
+    if (sample.signals.queueing_delay > kEmptyQueueDelay) {
+      busy_goodput_ =
+          update_average(busy_goodput_, sample.goodput, sample.interval, std::min(busy_time_, kSharePeriod));
+      busy_time_ += sample.interval;
+    }
+    if (busy_time_ < kSharePeriod) return;
+    link_capacity_ = std::max(link_capacity_, busy_goodput_);
+    // Relayed goodput varies with the parents' supply, and busy hosts' with their load, so neither shows that share.
+    is_yielding_ = sample.is_from_group && jitter_ < kMaxYieldJitter &&
+                   busy_goodput_ < link_capacity_ * (1 - kShareTolerance) &&
+                   capacity_ > link_capacity_ * (1 - kMaxYieldedShare);
+    if (!is_yielding_) return;
+    const double other_share = 1 - std::min(capacity_, busy_goodput_) / link_capacity_;
+    estimate_.rate = std::min(estimate_.rate, link_capacity_ * (1 - std::min(3 * other_share, kMaxYieldedShare)));
   }
 
   void increase_rate(const RateSample& sample) {
@@ -137,6 +152,9 @@ class DeliveryRateController final : public RateController {
   Rate recent_goodput_;
   Rate average_goodput_;
   Rate peak_goodput_;
+  Rate busy_goodput_;
+  Rate link_capacity_;
+  Duration busy_time_{};
   double previous_delay_ = 0;
   double previous_delay_change_ = 0;
   double jitter_ = 0;  ///< In seconds.
