@@ -1,6 +1,8 @@
 """The behaviour of `stream` and `tail` that the stream scenarios do not cover."""
 
 import os
+import shutil
+import subprocess
 import time
 
 from support import MB, get_ejections
@@ -148,3 +150,35 @@ def test_spools_follow_the_umask(start_cluster):
         segments = list(directory.rglob("*.segment.*"))
         assert segments
         assert not any((path.stat().st_mode | path.parent.stat().st_mode) & 0o027 for path in segments)
+
+
+def test_sender_with_restored_state_fails_on_a_fork(start_cluster):
+    cluster = start_cluster(receiver_count=2)
+    ahead_receiver, behind_receiver = cluster.receivers
+
+    def wait_for_offset(receiver, offset):
+        wait_until(lambda: (receiver.get_transfer(STREAM_NAME) or {}).get("durable_offset") == offset, "it is stored")
+
+    sender, sender_input = cluster.start_stream(STREAM_NAME)
+    sender_input.write(b"A")
+    wait_for_offset(behind_receiver, 1)
+    behind_receiver.kill()
+    sender.kill()
+    backup = cluster.directory / "backup"
+    subprocess.run(["cp", "-a", sender.state_directory, backup], check=True)
+    sender, sender_input = cluster.start_stream(STREAM_NAME, "--input-offset", 1)
+    sender_input.write(b"B")
+    wait_for_offset(ahead_receiver, 2)
+    sender.kill()
+    shutil.rmtree(sender.state_directory)
+    backup.rename(sender.state_directory)
+
+    ahead_receiver.process.pause()
+    cluster.start_receivers([behind_receiver])
+    sender, sender_input = cluster.start_stream(STREAM_NAME, "--input-offset", 1)
+    for offset, record in (2, b"C"), (3, b"D"):
+        sender_input.write(record)
+        wait_for_offset(behind_receiver, offset)
+    ahead_receiver.process.resume()
+    assert sender.wait_for_exit(60) == 1
+    assert "other stream contents" in sender.read_log()

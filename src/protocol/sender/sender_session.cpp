@@ -117,6 +117,7 @@ std::vector<MemberEvent> SenderSession::take_events() { return std::exchange(eve
 void SenderSession::handle_report(const Report& report, TimePoint now) {
   if (verdict_ || !parent_role_.collector.handle_report(report, now)) return;
   for (const Claim& claim : report.summary.claims) check_held_end(claim.durable_end, now);
+  check_fork(report.summary, now);
   if (verdict_) return;
   const size_t first_event_index = events_.size();
   ledger_.apply_summary(report.summary, source_.get_status().final_digest, now);
@@ -144,10 +145,28 @@ void SenderSession::handle_refusal(const Refusal& refusal, MemberIndex origin, T
 void SenderSession::check_held_end(Offset held_end, TimePoint now) {
   const Offset known_end = std::max(initial_produced_end_, context_.sender.sent_end);
   if (verdict_ || !context_.is_stream() || held_end <= known_end) return;
-  fail(fmt::format("a receiver holds the stream up to log offset {}, but --state-dir accounts only for {}, as after a "
-                   "restore from a backup. The stream cannot be resumed from this state; start a new one",
-                   held_end, known_end),
-       now);
+  fail_on_stale_state(
+      fmt::format("a receiver holds the stream up to log offset {}, but --state-dir accounts only for {}", held_end,
+                  known_end),
+      now);
+}
+
+void SenderSession::check_fork(const Summary& summary, TimePoint now) {
+  if (verdict_ || !context_.is_stream()) return;
+  const std::optional<Digest>& final_digest = source_.get_status().final_digest;
+  bool is_forked = false;
+  for (const Fault& fault : summary.faults) is_forked |= fault.reason == EjectionReason::kVersionConflict;
+  for (const Claim& claim : summary.claims) {
+    is_forked |= final_digest && claim.published_digest && claim.published_digest != final_digest;
+  }
+  if (is_forked) fail_on_stale_state("a receiver holds other stream contents than --state-dir", now);
+}
+
+void SenderSession::fail_on_stale_state(std::string_view cause, TimePoint now) {
+  fail(
+      fmt::format("{}, as after a restore from a backup. The stream cannot be resumed from this state; start a new one",
+                  cause),
+      now);
   verdict_->is_state_stale = true;
 }
 
