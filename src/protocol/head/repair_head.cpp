@@ -29,7 +29,15 @@ void RepairHead::handle_request(const Request& request, MemberIndex origin, cons
   for (ChildBinding& binding : bindings_) {
     const Request& previous = binding.get_request();
     if (previous.child_token == request.child_token && previous.stripe == request.stripe) {
+      const bool was_confirmed = binding.is_confirmed();
       binding.handle_request(request, now);
+      if (was_confirmed || !binding.is_confirmed()) return;
+      // The member's earlier binding is a dead process's, whose relay request must not stay in force.
+      std::erase_if(bindings_, [&](const ChildBinding& other) {
+        const Request& earlier = other.get_request();
+        return other.get_member() == origin && other.is_confirmed() && earlier.stripe == request.stripe &&
+               earlier.child_token != request.child_token;
+      });
       return;
     }
   }

@@ -5,6 +5,7 @@ namespace {
 
 /// Batches from several parents queue behind each other even below a link's capacity; a group source's do not.
 constexpr Duration kRelayDelayAllowance = 12ms;
+constexpr Duration kParentTrialTime = 2s;
 /// Equal to 2 ms of queueing delay.
 constexpr double kMinCongestionLevel = 0.002;
 
@@ -112,6 +113,7 @@ void Fetcher::poll(bool is_background, bool is_dormant, PollTimer& timer) {
   StripeDemand demand{.window_end = is_fetching && status.is_open ? std::min(flow_.get_window_end(), needed_end) : 0,
                       .literal_end = status.has_base ? status.literal_end : kMaxOffset,
                       .window_size = flow_.get_window_span(),
+                      .path_limit = flow_.get_path_limit(),
                       .is_slow = is_slow_,
                       .is_dormant = is_dormant,
                       .group_reordering_delay = group_.get_reordering_delay(),
@@ -119,11 +121,18 @@ void Fetcher::poll(bool is_background, bool is_dormant, PollTimer& timer) {
   for (StripeIndex stripe = 0; stripe < uplinks_.size(); ++stripe) {
     Uplink& uplink = uplinks_[stripe];
     demand.is_relay = !context_.topology || !group_.is_receiving(stripe);
-    demand.is_path_congested = stripe == congested_stripe_;
+    demand.is_path_congested = stripe == congested_stripe_ || timer.now - trial_time_ < kParentTrialTime;
     demand.rate = flow_.get_request_rate(stripe, demand.is_relay);
     demand.reception = group_.get_reception(stripe, uplink.get_binding().get_parent(), timer.now);
     uplink.poll(demand, timer);
   }
+}
+
+bool Fetcher::try_other_parent(TimePoint now) {
+  const Duration lifetime = 10 * kParentTrialTime + 2 * context_.get_announcement().get_rate_window();
+  if (context_.layout.get_stripe_count() > 1 || now - trial_time_ < lifetime) return false;
+  trial_time_ = now;
+  return true;
 }
 
 void Fetcher::stop(TimePoint now) {
@@ -154,6 +163,7 @@ bool Fetcher::has_small_path() const {
 }
 
 bool Fetcher::is_data_available(TimePoint now) const {
+  if (now - trial_time_ < kParentTrialTime) return false;
   const Offset needed_offset = replica_.get_received().get_contiguous_end(0);
   const StripeIndex stripe = context_.layout.get_stripe(needed_offset);
   if (!needs_data() || congested_stripe_ || stripe >= uplinks_.size() || !uplinks_[stripe].has_live_parent(now))

@@ -27,6 +27,9 @@ class Fetcher {
   }
   /// `is_background`: see FlowController::take_sample().
   void poll(bool is_background, bool is_dormant, PollTimer& timer);
+  /// With a single stripe, only another parent can show whether the receiver's own link is the slow one.
+  /// Starts such a trial and returns true, unless there are several stripes or a trial was made recently.
+  bool try_other_parent(TimePoint now);
   /// Leaves the group and ends all bindings.
   void stop(TimePoint now);
 
@@ -57,6 +60,7 @@ class Fetcher {
   FlowController flow_;
   std::vector<Uplink> uplinks_;
   bool is_slow_ = false;
+  TimePoint trial_time_ = kInfinitePast;
   std::optional<StripeIndex> congested_stripe_;  ///< Set if only the path from this stripe's parent is too slow.
   uint64_t fetched_byte_count_ = 0;
   uint64_t corrupt_frame_count_;

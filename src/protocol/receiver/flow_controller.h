@@ -31,6 +31,7 @@ class FlowController {
   /// Keeps each stripe's requests a small fraction of its data packets, so that a lower rate also lowers control
   /// traffic.
   Duration get_min_request_interval() const { return min_request_interval_; }
+  Rate get_path_limit() const { return network_estimate_.rate; }
   Rate get_goodput() const { return goodput_; }
   Rate get_request_rate(StripeIndex stripe, bool is_relay) const;
   /// True if the receiver is slower than the sender or far behind it. Group packets would then only congest its link

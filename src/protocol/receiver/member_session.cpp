@@ -230,6 +230,7 @@ void MemberSession::poll_reports(PollTimer& timer) {
   // durable_end starts from zero and rises as stored bytes are re-verified, which counts as progress.
   rate_floor_.update(std::max(status.durable_end, fetcher_.get_fetched_byte_count()),
                      !status.is_spool_full && fetcher_.is_data_available(timer.now), timer.now);
+  if (rate_floor_.get_violation() && fetcher_.try_other_parent(timer.now)) rate_floor_.clear_violation();
   Summary summary = build_own_summary(timer.now);
   if (parent_role_) merge_summary(summary, collect_child_summaries(binding, timer.now));
   reporter_.send(std::move(summary), binding, timer);

@@ -183,9 +183,12 @@ Duration Uplink::get_renewal_interval(const StripeDemand& demand, TimePoint now)
 
 bool Uplink::has_changed(const StripeDemand& demand) const {
   const StripeDemand& requested = requested_demand_;
+  const bool has_new_limit =
+      binding_.get_parent() == kSenderIndex &&
+      (demand.path_limit < requested.path_limit * 0.98 || demand.path_limit > requested.path_limit * 1.01);
   return binding_.get_state() == ParentBinding::State::kBound &&
-         (demand.is_relay != requested.is_relay || (requested.window_end == 0 && demand.window_end > 0) ||
-          demand.reception != requested.reception ||
+         (has_new_limit || demand.is_relay != requested.is_relay ||
+          (requested.window_end == 0 && demand.window_end > 0) || demand.reception != requested.reception ||
           demand.window_end > requested.window_end + demand.window_size / 6 ||
           (demand.is_relay && demand.rate.bits_per_second > requested.rate.bits_per_second * 2));
 }
@@ -195,6 +198,7 @@ uint32_t Uplink::send_request(const StripeDemand& demand, const ScheduledRequest
   Request request{.stripe = stripe_,
                   .echoed_timestamp = scheduled.echoed_timestamp,
                   .rate = demand.rate,
+                  .path_limit = demand.path_limit,
                   .needed_offset = find_needed_offset(),
                   .flow_limit = selector_ ? Range{demand.window_size / 8, demand.window_end}.size() : 0,
                   .received_end = received_.get_upper_bound(),

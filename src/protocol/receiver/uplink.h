@@ -11,6 +11,7 @@ struct StripeDemand {
   Offset literal_end = 0;
   uint64_t window_size = 0;
   Rate rate;
+  Rate path_limit;
   bool is_relay = true;
   bool is_slow = false;
   bool is_path_congested = false;

@@ -1,10 +1,13 @@
 #include "protocol/sender/rate_governor.h"
 
+#include <map>
+
 namespace treecast {
 namespace {
 
 /// Longer than the failover of the root that carries the reports.
 constexpr Duration kBreakerSilence = 2s;
+constexpr size_t kMinRootCount = 3;
 
 /// The bucket of the member at `quantile` of those in `rates`.
 const RateBucket& find_quantile(std::span<const RateBucket> rates, double quantile) {
@@ -27,6 +30,23 @@ const RateBucket& select_followed_bucket(const std::vector<RateBucket>& rates) {
   return find_quantile({first, rates.end()}, 0.25);
 }
 
+// Reports from a deep tree take a second, and longer through a congested root. The roots' own requests reveal a
+// bottleneck that most members share at once.
+void RateGovernor::apply_root_limits(TimePoint now) {
+  std::map<MemberIndex, Rate> limits;
+  for (const ChildBinding& binding : head_.get_bindings()) {
+    const Request& request = binding.get_request();
+    if (RepairHead::is_live(binding, now) && request.flow_limit > 0) limits[binding.get_member()] = request.path_limit;
+  }
+  if (limits.size() < kMinRootCount) return;
+  std::vector<std::pair<Rate, MemberIndex>> roots;
+  roots.reserve(limits.size());
+  for (const auto& [member, limit] : limits) roots.emplace_back(std::max(limit, kLowestRate), member);
+  std::sort(roots.begin(), roots.end());
+  const auto [limit, member] = roots[roots.size() * 2 / 3];
+  if (limit < decision_.rate) decision_ = {limit, RateLimitCause::kQueueing, member};
+}
+
 void RateGovernor::update(const SubtreeStatistics& statistics, Duration feedback_silence, TimePoint now) {
   const Announcement& announcement = context_.get_announcement();
   if (!statistics.rates.empty()) {
@@ -35,6 +55,7 @@ void RateGovernor::update(const SubtreeStatistics& statistics, Duration feedback
     if (bucket.slowest_member < context_.get_member_count()) followed_.limiting_member = bucket.slowest_member;
   }
   decision_ = followed_;
+  apply_root_limits(now);
 
   // The circuit breaker of RFC 8084: the floor yields to lasting heavy loss, and without feedback the rate is cut.
   const bool is_floor_lossy = followed_.cause == RateLimitCause::kLoss && followed_.rate < announcement.min_rate * 0.7;

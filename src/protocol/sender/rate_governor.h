@@ -1,7 +1,6 @@
 #pragma once
 
-#include "protocol/rate/pacer.h"
-#include "protocol/transfer_context.h"
+#include "protocol/head/repair_head.h"
 
 namespace treecast {
 
@@ -18,13 +17,16 @@ class RateGovernor {
     std::optional<MemberIndex> limiting_member;
   };
 
-  explicit RateGovernor(const TransferContext& context) : context_(context) {}
+  RateGovernor(const TransferContext& context, const RepairHead& head) : context_(context), head_(head) {}
 
   void update(const SubtreeStatistics& statistics, Duration feedback_silence, TimePoint now);
   const Decision& get_decision() const { return decision_; }
 
  private:
+  void apply_root_limits(TimePoint now);
+
   const TransferContext& context_;
+  const RepairHead& head_;
   Decision followed_;
   Decision decision_;
   ConditionTimer floor_overload_;

@@ -33,7 +33,7 @@ SenderSession::SenderSession(Environment& environment, const Inputs& inputs, Tim
       ejection_policy_(context_, policy_, members_, now),
       notice_sender_(context_, signer_, members_),
       inviter_(context_, members_, now),
-      governor_(context_),
+      governor_(context_, parent_role_.head),
       transmitter_(context_, parent_role_.head, source_),
       confirmed_end_(source_.get_status().release_offset),
       initial_produced_end_(source_.get_status().produced_end),
@@ -55,6 +55,7 @@ void SenderSession::handle_message(const Message& message, const Address& source
     if (const auto* refusal = std::get_if<Refusal>(&message.body)) handle_refusal(*refusal, message.origin, now);
     if (const auto* request = std::get_if<Request>(&message.body)) check_held_end(request->received_end, now);
     parent_role_.handle_message(message, source_address, now);
+    governor_.update(statistics_, ejection_policy_.get_feedback_silence(), now);
   }
 }
 
