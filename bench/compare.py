@@ -46,7 +46,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--timeout", type=float, help="seconds per run (default: 3 T1, and at least 60)")
     parser.add_argument("--output-directory", type=Path, default=DEFAULT_OUTPUT_DIRECTORY)
     parser.add_argument("--disk-directory", type=Path, default=Path("/var/tmp"), help="for cases that store on disk")
-    parser.add_argument("--no-peers", action="store_true", help="run only the treecast tools of the case")
+    selection = parser.add_mutually_exclusive_group()
+    selection.add_argument("--no-peers", action="store_true", help="run only the treecast tools of the case")
+    selection.add_argument("--only-peers", action="store_true", help="run only the other tools of the case")
     overrides = parser.add_argument_group("overrides of the case", argument_default=argparse.SUPPRESS)
     overrides.add_argument("--tools", nargs="+", type=parse_tool, metavar="NAME[:K=V,...]", help=", ".join(DRIVERS))
     overrides.add_argument("--runs", dest="run_count", type=int)
@@ -103,8 +105,11 @@ def main() -> int:
         os.environ["TREECAST_BINARY"] = str(arguments.binary.resolve())
     case = ALL_CASES[arguments.case]
     case = dataclasses.replace(case, **{name: value for name, value in vars(arguments).items() if name in vars(case)})
-    if arguments.no_peers:
-        case = dataclasses.replace(case, tools=tuple(tool for tool in case.tools if not is_peer(tool)))
+    if arguments.no_peers or arguments.only_peers:
+        tools = tuple(tool for tool in case.tools if is_peer(tool) == arguments.only_peers)
+        if not tools:
+            sys.exit(f"--no-peers or --only-peers excludes every tool of {arguments.case}: {', '.join(case.tools)}")
+        case = dataclasses.replace(case, tools=tools)
     log_directory = arguments.output_directory.resolve() / "logs" / arguments.case
     log_directory.mkdir(parents=True, exist_ok=True)
     result = create_result(arguments.case, case)

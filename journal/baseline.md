@@ -1,0 +1,58 @@
+# The baseline
+
+Optimizations are measured against commit `50b63c8`. Commit `bc2dfd5` is beside it.
+
+The two binaries ran alternately, three times each, in an otherwise idle virtual machine (32 vCPUs of an AMD EPYC,
+128 GiB, Linux 6.18), with the later commit's scripts. Cases ran side by side on separate CPUs.
+
+    python3 -m bench.suite --binary BINARY --runs 1 --no-peers --cases CASE...
+
+Cells hold the median and range. Every finished run left correct copies. Each pass of the suite was stopped after 150 s,
+so the last three cases have fewer runs.
+
+## Time
+
+"Busy" is the median number of busy CPUs with `bc2dfd5`, out of those that the case had.
+
+| Case | Path | Unit | `50b63c8` | `bc2dfd5` | Goal | Busy |
+| --- | --- | --- | --- | --- | --- | --- |
+| `32x100mbit-loss1` | multicast | T1 | 1.10 (1.10-1.22) | 1.10 (1.10-1.11) | 1.10 | 3.4 of 5 |
+| | relay | T1 | 1.21 (1.20-1.24) | 1.18 (1.15-1.21) | 1.17 | 4.8 of 5 |
+| `32x100mbit-loss5` | multicast | T1 | 1.16 (1.16-1.17) | 1.16 (1.16-1.17) | 1.15 | 4.0 of 5 |
+| | relay | T1 | 1.35 (1.31-1.35) | 1.29 (1.26-1.34) | 1.22 | 4.8 of 5 |
+| `8x1gbit-loss1` | multicast | T1 | 1.16 (1.13-1.38) | 1.16 (1.12-1.17) | 1.10 | 6.2 of 7 |
+| | relay | T1 | 1.42 (1.28-1.43) | 1.29 (1.26-1.37) | 1.17 | 6.7 of 7 |
+| `three-sites` | multicast | T1 | 1.11 (1.11-1.15) | 1.11 (1.10-1.11) | 1.15 | 2.6 of 4 |
+| | relay | T1 | 1.47 (1.47-1.48) | 1.51 (1.48-1.51) | 1.15 | 2.4 of 4 |
+| `disk-4gb` | multicast | T1 | 1.08 (1.07-1.09) | 1.09 (1.09-1.09) | 1.08 at 40 GB | 1.1 of 3 |
+| `unshaped` | multicast | Gbit/s | 4.75 (1.64-5.11) | 5.08 (4.95-5.19) | 10 | 9.8 of 12 |
+| | relay | Gbit/s | 3.15 (1.95-3.16) | 3.38 (3.35-3.56) | 10 | 8.8 of 12 |
+| `1kb-to-300` | multicast | s | 0.44 (0.40-0.46) | 0.42 (0.40-0.45) | 0.5 | 10.3 of 12 |
+| | relay | s | 0.35 (0.34-0.35) | 0.34 (0.32-0.34) | 0.5 | 10.0 of 12 |
+| `head-kill` | multicast | s | 21.84 (21.77-21.85) | 21.88 (21.85-22.15) | 22.10 + 2 | 3.0 of 5 |
+| | relay | s | 25.39 (24.56-28.23) | 25.33 (25.19-25.59) | 23.52 + 2 | 4.5 of 5 |
+| `change-2-percent` | multicast | s | 6.72 (6.25-6.73) | 6.97 (6.45-7.00) | | 5.7 of 7 |
+| `small-files` | multicast | s | 4.95, one run | 5.17 (4.75-5.58), two runs | | 4.5 of 6 |
+| `tail` | | s | not run | 4.25 (4.24-4.40) | | |
+| `roster-50000` | relay | s | not run | 8.52 (8.32-8.64) | | |
+
+## CPU and memory in `unshaped`
+
+| Role | s/GB, `50b63c8` | s/GB, `bc2dfd5` | Goal | Peak MiB, `50b63c8` | Peak MiB, `bc2dfd5` |
+| --- | --- | --- | --- | --- | --- |
+| Sender, multicast | 3.98 (3.84-4.84) | 3.89 (3.76-4.00) | | 132 (128-142) | 125 (125-125) |
+| Leaf | 3.08 (3.04-7.50) | 2.81 (2.77-2.87) | 0.8 | 161 (122-175) | 128 (97-139) |
+| Sender, relay | 4.26 (4.21-4.52) | 4.61 (4.35-4.75) | | 198 (187-210) | 158 (158-162) |
+| Relaying head | 4.24 (4.14-7.05) | 3.81 (3.74-3.88) | 1.2 | 150 (144-161) | 170 (163-189) |
+
+## Reading the figures
+
+- The single-site relay cases kept 90 to 96% of their CPUs busy, and multicast at 1 Gbit/s 89%. These times are
+  therefore upper bounds for hosts with their own CPUs. They have not been repeated with more CPUs.
+- `three-sites` by relay is not limited by CPU, and sends no extra bytes (the sender 1.05 x the data, 12 receivers
+  10.9 x). The cause of its extra 0.35 T1 is not yet known.
+- The baseline's worst `unshaped` runs, and its worst multicast runs at 1% loss, were the first in the new virtual
+  machine. The probable cause is the host's page faults on memory that the guest had never touched.
+- The testbed carries 8 x 1 Gbit/s on 7 CPUs of this machine (`bench.capacity`, one run). With 1 / 40 packets per send,
+  the slowest receiver got 993 / 1,000 Mbit/s by multicast with 2.2 / 1.7 CPUs busy, and 1,000 / 1,000 all-to-all with
+  6.5 / 2.8 busy.
