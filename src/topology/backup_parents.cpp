@@ -8,6 +8,13 @@
 namespace treecast {
 namespace {
 
+/// One more than the failures that a scope survives with a single entry: a head and its parent.
+constexpr size_t kMinCandidateCount = 3;
+
+void append_unique(std::vector<MemberIndex>& members, MemberIndex member) {
+  if (std::find(members.begin(), members.end(), member) == members.end()) members.push_back(member);
+}
+
 /// Returns element `index` of the ranks other than `skipped_rank`.
 uint32_t skip_rank(uint32_t index, uint32_t skipped_rank) { return index < skipped_rank ? index : index + 1; }
 
@@ -24,10 +31,19 @@ class GroupBackupSelector {
 
   /// The uplink has a free slot if the scope's entry has failed. The scope's predecessor and the group's entry keep
   /// the binding inside the group after a failure of several members.
-  std::array<MemberIndex, 4> select_candidates() const {
+  /// Returns at least kMinCandidateCount distinct members if the earlier parts have that many.
+  std::vector<MemberIndex> select_candidates() const {
     const MemberIndex entry = get_entry(container_);
-    return {uplink_, select_member(select_adopting_rank()), get_predecessor(),
-            entry == uplink_ ? select_member(0) : entry};
+    MemberIndex predecessor = get_predecessor(tree_.get_part(group_, rank_));
+    std::vector<MemberIndex> candidates{uplink_};
+    append_unique(candidates, select_member(select_adopting_rank()));
+    append_unique(candidates, predecessor);
+    append_unique(candidates, entry == uplink_ ? select_member(0) : entry);
+    while (candidates.size() < kMinCandidateCount && predecessor != entry) {
+      predecessor = get_predecessor(predecessor);
+      append_unique(candidates, predecessor);
+    }
+    return candidates;
   }
 
  private:
@@ -36,8 +52,10 @@ class GroupBackupSelector {
     return scope;
   }
 
-  MemberIndex get_predecessor() const {
-    ScopeIndex scope = tree_.get_part(group_, rank_ - 1);
+  /// Returns the member before the entry of `scope` in the stripe's order. There must be one.
+  MemberIndex get_predecessor(ScopeIndex scope) const {
+    while (tree_.ranks[scope] == 0) scope = scopes_.get_container(scope);
+    scope = tree_.get_part(scopes_.get_group(scopes_.get_container(scope)), tree_.ranks[scope] - 1);
     while (!scopes_.is_member(scope))
       scope = tree_.get_part(scopes_.get_group(scope), scopes_.get_group(scope).part_count - 1);
     return scope;
@@ -97,8 +115,7 @@ class GroupBackupSelector {
 std::vector<MemberIndex> select_backup_parents(const ScopeTree& scopes, const StripeTree& tree, MemberIndex member) {
   std::vector<MemberIndex> backups;
   const auto add_backup = [&](MemberIndex candidate) {
-    const bool is_listed = std::find(backups.begin(), backups.end(), candidate) != backups.end();
-    if (!is_listed && candidate != tree.parents[member]) backups.push_back(candidate);
+    if (candidate != tree.parents[member]) append_unique(backups, candidate);
   };
   for (ScopeIndex scope = member; scope != kNoScope; scope = scopes.get_container(scope)) {
     if (tree.ranks[scope] == 0) continue;

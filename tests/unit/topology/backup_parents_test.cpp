@@ -94,6 +94,17 @@ RC_GTEST_PROP(BackupParents, KeepOneEntryPerScopeWhenAHeadFailsAloneOrWithItsPar
   }
 }
 
+// In small scopes, several of the planner's rules select the same backup. The general generator rarely draws that case.
+RC_GTEST_PROP(BackupParents, KeepOneEntryPerSmallScopeWhenTheRootFailsWithAnyChild, ()) {
+  const Roster roster = build_roster(generate_rows({.racks_per_site = {2},
+                                                    .hosts_per_rack = {1, 3},
+                                                    .members_per_host = {1, 3},
+                                                    .seed = generate_index(1'000'000)}));
+  const Scenario scenario{roster, Plan(roster, {.stripe_count = 1, .max_children = 32}), 0};
+  const MemberIndex root = scenario.plan.get_children(0, kSenderIndex)[0];
+  for (const MemberIndex child : scenario.plan.get_children(0, root)) check_single_entries(scenario, {root, child});
+}
+
 RC_GTEST_PROP(BackupParents, KeepOneEntryPerScopeWhenAWholeHostRackOrSiteFails, ()) {
   const Scenario scenario;
   const ScopeField field = kScopeFields[generate_index(kScopeFields.size())];
