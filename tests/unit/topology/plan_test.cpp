@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
+#include <random>
 #include <set>
 
 #include "../base/usage_error_matcher.h"
@@ -46,19 +47,44 @@ RC_GTEST_PROP(Plan, EachStripeEntersEachSiteRackAndHostOnce, ()) {
   }
 }
 
-RC_GTEST_PROP(Plan, HostLoadExceedsTheStripeCountOnlyByAShareOfTheExtraWanEdges, ()) {
-  const Roster roster = generate_roster();
-  PlanParameters parameters = generate_parameters(roster);
-  parameters.max_children = parameters.stripe_count;
+/// Returns the host load if the hosts of the sender's site share the extra WAN edges evenly.
+size_t compute_even_load(const Roster& roster, const PlanParameters& parameters) {
   std::set<uint32_t> local_hosts;
   for (const Member& member : roster.members) {
     if (member.site == parameters.sender_site) local_hosts.insert(member.host);
   }
   const size_t extra_site_count = parameters.chain_sites ? 0 : std::max<size_t>(roster.site_names.size(), 2) - 2;
-  const size_t extra_load = (extra_site_count * parameters.stripe_count + local_hosts.size() - 1) / local_hosts.size();
-  // With more extra edges than hosts, the planner's share can be one above the even one (journal/tree-planner.md).
-  const size_t max_load = parameters.stripe_count + extra_load + (extra_load > 1 ? 1 : 0);
-  RC_ASSERT(get_max_host_load(roster, Plan(roster, parameters)) <= max_load);
+  const size_t extra_edge_count = extra_site_count * parameters.stripe_count;
+  return parameters.stripe_count + (extra_edge_count + local_hosts.size() - 1) / local_hosts.size();
+}
+
+RC_GTEST_PROP(Plan, HostLoadExceedsTheStripeCountOnlyByAShareOfTheExtraWanEdges, ()) {
+  const Roster roster = generate_roster();
+  PlanParameters parameters = generate_parameters(roster);
+  parameters.max_children = parameters.stripe_count;
+  const size_t even_load = compute_even_load(roster, parameters);
+  // See journal/tree-planner.md. The next test limits how often this exception is needed.
+  const bool allows_extra_child = roster.site_names.size() == 5 && even_load > parameters.stripe_count + 1;
+  RC_ASSERT(get_max_host_load(roster, Plan(roster, parameters)) <= even_load + (allows_extra_child ? 1 : 0));
+}
+
+TEST(Plan, HostLoadWithFiveSitesRarelyExceedsTheEvenShare) {
+  std::mt19937 random(1);
+  const auto draw_element = [&](const std::vector<uint32_t>& values) { return values[random() % values.size()]; };
+  size_t total_excess = 0;
+  for (uint32_t seed = 0; seed < 2000; ++seed) {
+    const Roster roster = build_roster(generate_rows({.site_count = 5,
+                                                      .racks_per_site = {1, draw_element({1, 3, 14})},
+                                                      .hosts_per_rack = {1, draw_element({1, 3, 30})},
+                                                      .members_per_host = {1, draw_element({1, 1, 5})},
+                                                      .seed = seed}));
+    const uint32_t stripe_count = draw_element({1, 2, 3, 8, 8, kMaxStripeCount});
+    const PlanParameters parameters{
+        .stripe_count = stripe_count, .max_children = stripe_count, .sender_site = seed % 5};
+    const size_t load = get_max_host_load(roster, Plan(roster, parameters));
+    total_excess += load - std::min(load, compute_even_load(roster, parameters));
+  }
+  EXPECT_LE(total_excess, 1U);
 }
 
 RC_GTEST_PROP(Plan, RemoteSitesAreOneWanHopFromTheSenderSite, ()) {
