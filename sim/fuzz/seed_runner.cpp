@@ -27,7 +27,8 @@ void check_survivor_stalls(World& world) {
 
 void check_no_send_failed(World& world) {
   for (const auto& workload : world.get_workloads()) {
-    if (!workload->get_failures().empty()) throw Violation("failure: without a fault: {}", workload->get_failures()[0]);
+    if (!workload->get_failures().empty())
+      throw Violation("failure: a send failed with a healthy sender: {}", workload->get_failures()[0]);
   }
 }
 
@@ -66,7 +67,7 @@ void run_seed(uint64_t seed, const SeedOutput& output) {
   injector.run_faults(fault_count, std::max(options.version_count, 1U) * (transfer_duration + 500ms));
   world.run_to_completion();
   if (fails_heads_only) check_survivor_stalls(world);
-  if (fault_count == 0 && !has_permanent_fault) check_no_send_failed(world);
+  if (fault_count == 0) check_no_send_failed(world);
 }
 
 uint64_t run_seeds(Range seeds, uint32_t job_count) {

@@ -96,9 +96,10 @@ void StreamWorkload::run_reader(MemberIndex member) {
       std::exchange(reader.power_cut_count, machine.get_power_cut_count()) != machine.get_power_cut_count();
   try {
     if (!reader.spool || has_lost_power || reader.state == SpoolReadState::kEjected) {
-      reader.spool =
-          std::make_unique<SpoolReader>(machine.file_system, kDataDirectory, name_,
-                                        SpoolReadOptions{.offset = reader.offset, .marks_skipped_as_read = true});
+      // After a data loss, the receiver fetches segments again that the reader has already passed.
+      const SpoolReadOptions options{.offset = reader.offset,
+                                     .marks_skipped_as_read = machine.get_data_loss_count() > 0};
+      reader.spool = std::make_unique<SpoolReader>(machine.file_system, kDataDirectory, name_, options);
     }
     do {
       const SpoolReadResult result = reader.spool->read();

@@ -5,6 +5,15 @@
 #include "sim/fuzz/violation.h"
 
 namespace treecast::sim {
+namespace {
+
+/// A stream's sender announces an offset some time after it decided to release it.
+Offset get_released_end(const SenderSession& session) {
+  const SessionProgress progress = session.get_progress();
+  return std::max(progress.release_offset, progress.confirmed_end);
+}
+
+}  // namespace
 
 TransferChecker::TransferChecker(const TransferIdentity& transfer, std::deque<Machine>& receivers,
                                  const DiskReader& disk_reader, const Verifier& verifier)
@@ -27,9 +36,11 @@ void TransferChecker::check_message(const Message& message) {
 void TransferChecker::check_sender_start(const SenderSession& session) {
   // A dataset's source files are its buffer, so its release point starts again with each run.
   if (transfer_.kind == TransferKind::kDataset) release_offset_ = confirmed_end_ = 0;
+  confirmed_end_ = std::min(confirmed_end_, get_released_end(session));  // A crash discards a pending release.
   for (MemberIndex member = 0; member < members_.size(); ++member) {
     MemberState& state = update_member(member);
     state.excused = {};
+    state.is_readmission_pending = false;
     const uint64_t journalled_number = session.get_members()[member].notice.value_or(Notice{}).sequence_number;
     if (journalled_number < state.notice_number) {
       throw Violation("journal: the restarted sender lost notice {} for member {}", state.notice_number, member);
@@ -48,6 +59,7 @@ void TransferChecker::check_sender(const SenderSession& session) {
                       confirmed.to_string(), member, state.proven.to_string());
     }
     if (record.notice) state.notice_number = std::max(state.notice_number, record.notice->sequence_number);
+    state.is_readmission_pending &= record.is_ejected();
   }
   check_release(session);
   if (session.get_verdict() && session.get_verdict()->is_delivered) check_delivery(session);
@@ -93,18 +105,17 @@ void TransferChecker::check_report(MemberIndex member, const Summary& summary) {
 }
 
 void TransferChecker::check_release(const SenderSession& session) {
-  const SessionProgress progress = session.get_progress();
-  const Offset previous_offset = std::exchange(release_offset_, progress.release_offset);
+  const Offset previous_offset = std::exchange(release_offset_, session.get_progress().release_offset);
   if (release_offset_ < previous_offset) {
     throw Violation("release: the release point fell from {} to {}", previous_offset, release_offset_);
   }
-  // A stream's sender announces an offset some time after it decided to release it. Both must have been confirmed.
-  const Offset released_end = std::max(release_offset_, progress.confirmed_end);
+  const Offset released_end = get_released_end(session);
   if (released_end <= confirmed_end_) return;
   confirmed_end_ = released_end;
   for (MemberIndex member = 0; member < members_.size(); ++member) {
     const MemberRecord& record = session.get_members()[member];
-    if (record.is_ejected() || record.confirmed_end >= released_end) continue;
+    const bool is_counted = !record.is_ejected() || members_[member].is_readmission_pending;
+    if (!is_counted || record.confirmed_end >= released_end) continue;
     throw Violation("release: the release point {} passed offset {} of member {}", released_end, record.confirmed_end,
                     member);
   }
@@ -119,6 +130,16 @@ void TransferChecker::check_ejection(const Notice& notice, Duration eject_after)
   }
   throw Violation("ejection: healthy member {} was ejected from {} as {}: {}", notice.member, transfer_.name,
                   to_string(*notice.reason), notice.detail);
+}
+
+void TransferChecker::check_readmission(const Notice& notice, const SenderSession& session) {
+  check_release(session);
+  const Offset member_end = session.get_members()[notice.member].confirmed_end;
+  if (member_end < confirmed_end_) {
+    throw Violation("readmission: offset {} of member {} is below the release point {}", member_end, notice.member,
+                    confirmed_end_);
+  }
+  members_[notice.member].is_readmission_pending = true;
 }
 
 void TransferChecker::check_delivery(const SenderSession& session) {

@@ -31,6 +31,8 @@ class TransferChecker {
   void check_sender(const SenderSession& session);
   /// Call when the sender decides on an ejection.
   void check_ejection(const Notice& notice, Duration eject_after) const;
+  /// Call when the sender decides on a readmission.
+  void check_readmission(const Notice& notice, const SenderSession& session);
 
  private:
   struct Holding {
@@ -51,6 +53,7 @@ class TransferChecker {
     uint64_t power_cut_count = 0;
     uint64_t data_loss_count = 0;
     uint64_t notice_number = 0;  ///< Of the latest notice on which a sender acted.
+    bool is_readmission_pending = false;
   };
 
   /// Returns the member's state, updated for its machine's faults.
@@ -66,7 +69,7 @@ class TransferChecker {
   LogInspector inspector_;
   std::vector<MemberState> members_;
   Offset release_offset_ = 0;
-  Offset confirmed_end_ = 0;  ///< The highest offset that all remaining members were seen to have confirmed.
+  Offset confirmed_end_ = 0;  ///< The running sender's release point, announced or pending.
 };
 
 }  // namespace treecast::sim

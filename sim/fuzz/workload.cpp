@@ -54,7 +54,11 @@ class Workload::SenderProcess final : public Process, private MembershipJournal 
 
  private:
   void append(const Notice& notice) override {
-    if (notice.reason) checker.check_ejection(notice, options.policy.eject_after);
+    if (notice.reason) {
+      checker.check_ejection(notice, options.policy.eject_after);
+    } else {
+      checker.check_readmission(notice, session);
+    }
     transfer.journal->append(notice);
   }
   const std::vector<Notice>& get_durable_notices() const override { return transfer.journal->get_durable_notices(); }
@@ -120,6 +124,7 @@ void Workload::finish_sender(SenderProcess& process) {
   const Verdict& verdict = *process.session.get_verdict();
   try {
     if (process.is_cancelled) {
+      if (verdict.is_delivered) throw Violation("verdict: delivered, although the {} was cancelled", name_);
       process.state.record_outcome(TransferOutcome::kCancelled);
     } else {
       if (!verdict.is_delivered) throw Error(verdict.failure);
