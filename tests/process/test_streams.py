@@ -5,6 +5,8 @@ import shutil
 import subprocess
 import time
 
+import pytest
+
 from support import MB, get_ejections
 from tools.testbed.nodes import run_treecast
 from tools.testbed.polling import wait_until
@@ -61,7 +63,8 @@ def test_full_buffer_blocks_the_producer_and_drops_nothing(cluster):
         reader.wait_for_end()
 
 
-def test_unread_spool_is_ejected_and_a_trimmed_offset_is_an_error(start_cluster):
+@pytest.mark.parametrize("is_receiver_running", [False, True])
+def test_unread_spool_is_ejected_and_a_trimmed_offset_is_an_error(start_cluster, is_receiver_running):
     cluster = start_cluster(receiver_options=("--stream-spool", "16MB"))
     unread_receiver, *read_receivers = cluster.receivers
     stream = StreamSpec(STREAM_NAME, seed=1, total_bytes=48 * MB)
@@ -73,9 +76,11 @@ def test_unread_spool_is_ejected_and_a_trimmed_offset_is_an_error(start_cluster)
 
     late_reader = StreamReader(cluster, read_receivers[0], stream)
     assert (late_reader.wait_for_exit(30), late_reader.get_offset()) == (1, 0)
-    unread_receiver.kill()  # Reading would let a running receiver trim its spool and catch up.
+    if not is_receiver_running:
+        unread_receiver.kill()
     first_reader = StreamReader(cluster, unread_receiver, stream)
-    assert first_reader.wait_for_exit(60) == 3
+    # Reading lets a running receiver trim its spool and catch up. wait_for_exit accepts 0 only after the last byte.
+    assert first_reader.wait_for_exit(60) in ((0, 3) if is_receiver_running else (3,))
     assert first_reader.get_offset() > 8 * MB
 
 
