@@ -1,11 +1,13 @@
 """The fault runner's checks find violations that are planted in a record."""
 
+import os
+
 import pytest
 
 from tools.faults import promises
 from tools.faults.record import MemberRecord, MemberSample, ReceiverSample
+from tools.faults.stored_data import measure_copy_prefix, measure_frame_file_prefix, measure_spool_prefix
 from tools.testbed.datasets import (
-    count_matching_bytes,
     find_differing_files,
     generate_dataset,
     hash_files,
@@ -14,6 +16,7 @@ from tools.testbed.datasets import (
     write_seeded_file,
 )
 from tools.testbed.seeded_bytes import SeededBytes
+from tools.testbed.streams import StreamProducer, StreamSpec
 
 
 def build_record(durable_offsets, confirmed_offsets, available_offsets=None):
@@ -88,12 +91,44 @@ def test_changed_missing_and_extra_files_are_found(tmp_path):
     assert find_differing_files(digests, tmp_path) == sorted(expected_names)
 
 
-def test_only_the_correct_prefix_of_a_partial_copy_counts(tmp_path):
-    source = write_seeded_file(tmp_path / "data.bin", 200_000, seed=1)
-    copy_path = write_seeded_file(tmp_path / "copy" / "data.bin", 150_000, seed=1)
-    assert count_matching_bytes(source, copy_path.parent) == 150_000
-    invert_bytes(copy_path, 70_001)
-    assert count_matching_bytes(source, copy_path.parent) == 70_001
+def test_copy_prefix_ends_at_the_first_wrong_byte_in_manifest_order(tmp_path):
+    source, copy = tmp_path / "source", tmp_path / "copy"
+    for name, copied_bytes in (("a/z", 200_000), ("a.bin", 150_000), ("b", 200_000)):
+        write_seeded_file(source / name, 200_000, seed=name)
+        write_seeded_file(copy / name, copied_bytes, seed=name)
+    assert measure_copy_prefix(source, copy) == 350_000
+    assert measure_copy_prefix(source / "a.bin", copy) == 150_000
+    invert_bytes(copy / "a/z", 70_001)
+    assert measure_copy_prefix(source, copy) == 70_001
+    (copy / "a/z").unlink()
+    assert measure_copy_prefix(source, copy) == 0
+
+
+def test_frame_file_prefix_ends_at_the_first_missing_header(start_cluster):
+    cluster = start_cluster(1)
+    source = generate_dataset(cluster.directory / "source", 8_000_000, seed=1)
+    assert cluster.start_send(source, "reference", "--version", "v1").wait_for_exit() == 0
+    cluster.receivers[0].process.kill()
+    [path] = cluster.receivers[0].data_directory.glob("datasets/reference/logs/*/frames")
+    assert measure_frame_file_prefix(path) == 8_000_000
+    os.truncate(path, path.stat().st_size // 2)
+    assert 0 < measure_frame_file_prefix(path) < 8_000_000
+    invert_bytes(path, 0)
+    assert measure_frame_file_prefix(path) == 0
+
+
+def test_spool_prefix_ends_at_a_missing_segment_or_wrong_byte(start_cluster):
+    cluster = start_cluster(1, receiver_options=("--stream-spool", "16MB"))
+    spec = StreamSpec("updates", seed=1, total_bytes=10_000_000)
+    assert StreamProducer(cluster, spec).sender.wait_for_exit() == 0
+    cluster.receivers[0].process.kill()
+    directory = cluster.receivers[0].data_directory / "streams" / spec.name
+    assert measure_spool_prefix(directory, spec.seed) == spec.total_bytes
+    assert measure_spool_prefix(directory, spec.seed + 1) == 0
+    segments = {int(path.suffix[1:], 16): path for path in directory.glob("*.segment.*")}
+    _, second_offset, _, *_ = sorted(segments)
+    segments[second_offset].unlink()
+    assert measure_spool_prefix(directory, spec.seed) == second_offset
 
 
 def test_seeded_bytes_depend_only_on_seed_and_offset():

@@ -5,10 +5,11 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from tools.faults.recorder import take_fingerprint
+from tools.faults.stored_data import measure_copy_prefix, measure_frame_file_prefix
 from tools.faults.transfer import RecordedTransfer
 from tools.faults.trial import Trial
 from tools.testbed.cluster import Cluster
-from tools.testbed.datasets import count_file_bytes, count_matching_bytes, hash_files, invert_bytes
+from tools.testbed.datasets import count_file_bytes, hash_files, invert_bytes
 from tools.testbed.nodes import JsonObject, Receiver
 from tools.testbed.polling import wait_until
 from tools.testbed.processes import Argument
@@ -16,6 +17,8 @@ from tools.testbed.processes import Argument
 
 class Push(RecordedTransfer):
     """Starts `treecast send` of `source` with `options`."""
+
+    version: str
 
     def __init__(
         self,
@@ -71,12 +74,18 @@ class Push(RecordedTransfer):
         self._check_copies(receivers)
 
     def _measure_stored_bytes(self, receiver: Receiver) -> int:
-        """Compares the staged files with the source."""
+        """Returns the end of the prefix that is both correct in the staged files and listed in their frame file."""
         if self.probe_gate(receiver) == 0:
             return self.total_bytes
         dataset_directory = receiver.get_current_directory(self.name).parent
-        directories = [*dataset_directory.glob("**/staging"), *dataset_directory.glob(f"versions/{self.version}")]
-        return max((count_matching_bytes(self._source, directory) for directory in directories), default=0)
+        stored_bytes = 0
+        for frame_file in dataset_directory.glob("logs/*/frames"):
+            directory = frame_file.with_name("staging")
+            if not directory.exists():
+                directory = dataset_directory / "versions" / self.version
+            prefix_bytes = min(measure_frame_file_prefix(frame_file), measure_copy_prefix(self._source, directory))
+            stored_bytes = max(stored_bytes, prefix_bytes)
+        return stored_bytes
 
     def _check_copies(self, receivers: Sequence[Receiver]) -> None:
         for receiver in receivers:

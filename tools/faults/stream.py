@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 
+from tools.faults.stored_data import measure_spool_prefix
 from tools.faults.transfer import RecordedTransfer
 from tools.faults.trial import MBIT, Trial
 from tools.testbed.cluster import Cluster
@@ -59,5 +60,4 @@ class Stream(RecordedTransfer):
             self.trial.check_goal("latency_p99_s", 0.1 + 2 * self.cluster.spec.site_round_trip_s)
 
     def _measure_stored_bytes(self, receiver: Receiver) -> int:
-        """Returns the size of the input so far. What the spool holds is checked by the receiver's reader."""
-        return self.read_spooled_offset()
+        return measure_spool_prefix(receiver.data_directory / "streams" / self.name, self.spec.seed)

@@ -9,7 +9,6 @@ from pathlib import Path
 from tools.testbed.seeded_bytes import SeededBytes
 
 _WRITE_BYTES = 1 << 20
-_COMPARE_BYTES = 1 << 16
 
 
 def write_seeded_file(path: Path, byte_count: int, seed: int | str) -> Path:
@@ -69,21 +68,6 @@ def list_files_by_size(path: Path) -> list[Path]:
 
 def count_file_bytes(path: Path) -> int:
     return sum(file.stat().st_size for file in list_files_by_size(path))
-
-
-def count_matching_bytes(source: Path, copy_directory: Path) -> int:
-    """Sums, over the files of `source`, the length of the prefix that its partial copy shares with it."""
-    source_directory = source if source.is_dir() else source.parent
-    pairs = ((path, copy_directory / path.relative_to(source_directory)) for path in list_files_by_size(source))
-    return sum(_measure_common_prefix(path, copy_path) for path, copy_path in pairs if copy_path.exists())
-
-
-def _measure_common_prefix(first_path: Path, second_path: Path) -> int:
-    offset = 0
-    with first_path.open("rb") as first, second_path.open("rb") as second:
-        while (first_block := first.read(_COMPARE_BYTES)) == (second_block := second.read(_COMPARE_BYTES)) != b"":
-            offset += len(first_block)
-    return offset + len(os.path.commonprefix([first_block, second_block]))
 
 
 def invert_bytes(path: Path, offset: int, byte_count: int = 1) -> None:
