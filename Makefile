@@ -1,8 +1,8 @@
 # Each target installs the Debian packages that it needs, if any are missing.
 
 JOBS ?= $(shell nproc)
-# A process test runs a whole cluster, so each pytest worker gets four cores.
-PYTEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+# A process test runs a whole cluster, so each pytest worker gets four cores. The tests mostly wait, hence the minimum.
+PYTEST_JOBS ?= $(shell echo $$(( $(JOBS) > 16 ? $(JOBS) / 4 : 4 )))
 PYTHON := /usr/bin/python3
 # Property tests are reproducible by default. RC_PARAMS=max_success=10000 runs more cases from a random seed.
 export RC_PARAMS ?= seed=1
@@ -10,9 +10,14 @@ export RC_PARAMS ?= seed=1
 CONFIGURE := cmake -S . -G Ninja --log-level=WARNING -DCMAKE_BUILD_TYPE=RelWithDebInfo
 CTEST := ctest --output-on-failure --no-tests=error --parallel $(JOBS)
 find_sources = $(shell find . \( -path './build*' -o -path './.*' \) -prune -o -name '$(1)' -printf '%P\n')
+# `make lint SINCE=COMMIT` runs clang-tidy only on the .cpp files that differ from COMMIT, or whose own header does.
+changed_sources = $(patsubst %.h,%.cpp,$(shell git diff --name-only $(SINCE) -- && git ls-files -o --exclude-standard))\
+  $(if $(filter 0,$(.SHELLSTATUS)),,$(error SINCE=$(SINCE) is not a commit))
+tidy_sources = $(filter $(if $(SINCE),$(changed_sources),%),$(call find_sources,*.cpp))
+SANITIZED_SCENARIOS := uneven-directory-fanout receiver-restart-relay stream-sender-resume-relay
 
 .PHONY: build demo test lint lint-format lint-python lint-tidy format sanitize sanitize-address sanitize-thread clean
-.PHONY: package package-deb package-tarball package-contents build-packages release-packages test-packages
+.PHONY: fuzz package package-deb package-tarball package-contents build-packages release-packages test-packages
 
 # Leaves the tests enabled in a build directory that `make test` has configured.
 build: build-packages
@@ -45,6 +50,11 @@ sanitize-address sanitize-thread: test-packages
 	  -DCMAKE_CXX_FLAGS_RELWITHDEBINFO='-O1 -g1 -D_GLIBCXX_ASSERTIONS'
 	cmake --build build/$@ --parallel $(JOBS)
 	$(CTEST) --test-dir build/$@
+	TREECAST_BINARY=build/$@/treecast $(PYTHON) -m pytest --numprocesses $(words $(SANITIZED_SCENARIOS)) \
+	  $(SANITIZED_SCENARIOS:%='tests/process/test_scenarios.py::test_scenario[%-striped]')
+
+fuzz: test-packages
+	JOBS=$(JOBS) fuzz/run 3
 
 lint: lint-format lint-python lint-tidy
 
@@ -57,7 +67,7 @@ lint-python: test-packages
 
 lint-tidy: test-packages
 	$(CONFIGURE) -B build/lint
-	@printf '%s\n' $(call find_sources,*.cpp) | xargs -P $(JOBS) -n 1 clang-tidy --quiet -p build/lint
+	@printf '%s\n' $(tidy_sources) | xargs -r -P $(JOBS) -n 1 clang-tidy --quiet -p build/lint
 
 format: test-packages
 	@clang-format -i $(call find_sources,*.h) $(call find_sources,*.cpp)

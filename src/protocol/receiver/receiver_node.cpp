@@ -130,6 +130,7 @@ bool ReceiverNode::handle_notice(Transfer& transfer, const Signed<Notice>& notic
   return false;
 }
 
+// NOLINTNEXTLINE(performance-unnecessary-value-param): the argument may belong to the session that is destroyed here.
 void ReceiverNode::start_session(Transfer& transfer, Signed<Announcement> announcement, bool reopens_replica,
                                  TimePoint now) {
   if (transfer.session) transfer.session->stop(now);
