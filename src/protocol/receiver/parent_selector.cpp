@@ -20,6 +20,7 @@ constexpr Duration kSearchDuration = 600ms;
 constexpr Duration kImprovementInterval = 1900ms;
 constexpr Duration kMinHealthyTime = 5s;
 constexpr size_t kFirstProbedCount = 5;
+constexpr int kSiteDistance = 2;
 constexpr uint32_t kExpirySearchCount = 4;
 
 bool holds_needed_bytes(const HeadState& head, const ParentRequirement& requirement) {
@@ -71,8 +72,7 @@ std::optional<MemberIndex> ParentSelector::poll(const ParentBinding& binding, co
         kHeartbeatInterval * (1 << std::min(failed_search_count_, requirement.is_dormant ? 6U : 4U));
     const bool is_optional = problem == Problem::kUnplanned && !is_out_of_order(binding.get_parent());
     if (now < search_end_time_ + (is_optional ? kImprovementInterval : backoff)) return std::nullopt;
-    const bool is_load_symptom = problem == Problem::kCongested || problem == Problem::kSlow;
-    if (is_load_symptom && !context_.probe_limiter.allow_optional_search(now)) return std::nullopt;
+    if (is_load_symptom(problem) && !context_.probe_limiter.allow_optional_search(now)) return std::nullopt;
     load_candidates();
     search_start_time_ = now;
   }
@@ -104,7 +104,7 @@ std::optional<MemberIndex> ParentSelector::poll(const ParentBinding& binding, co
     context_.write_log(LogLevel::kInfo, "stripe {}: binding to {} because {} {}", stripe_, context_.get_name(*selected),
                        context_.get_name(binding.get_parent()), kCauses.at(static_cast<size_t>(problem)));
     detachment_ = shortage_ = congestion_ = {};
-    if (problem == Problem::kCongested) congestion_count_ = std::min(congestion_count_ + 1, 6U);
+    if (is_load_symptom(problem)) congestion_count_ = std::min(congestion_count_ + 1, 6U);
     for (Candidate& candidate : candidates_) candidate.health = {};
   }
   return selected;
@@ -148,7 +148,8 @@ bool ParentSelector::is_solution(const Candidate& candidate, Problem problem, co
   if (candidate.is_out_of_order && problem >= Problem::kSuspected) return is_independent(head, requirement);
   if (candidate.is_out_of_order) return problem > Problem::kSlow && holds_needed_bytes(head, requirement);
   if (problem <= Problem::kSlow && !head.is_attached) return false;
-  return problem == Problem::kDetached || !is_too_slow(head, requirement);
+  // An orphan takes the nearest parent, even a slow one; a later search, within the site, looks for a faster one.
+  return problem == Problem::kDetached || problem >= Problem::kSuspected || !is_too_slow(head, requirement);
 }
 
 std::optional<MemberIndex> ParentSelector::select_candidate(MemberIndex parent, Problem problem,
@@ -158,6 +159,9 @@ std::optional<MemberIndex> ParentSelector::select_candidate(MemberIndex parent, 
   int max_distance = get_distance(kSenderIndex);
   for (const Candidate& candidate : candidates_) {
     if (candidate.node == parent) continue;
+    // While the site has another candidate, load is no reason to bring a second copy into it.
+    if (is_load_symptom(problem) && get_distance(candidate.node) <= kSiteDistance)
+      max_distance = std::min(max_distance, kSiteDistance);
     if (!has_replied(candidate)) {
       if (now - *search_start_time_ < kReplyTimeout) return std::nullopt;
       continue;

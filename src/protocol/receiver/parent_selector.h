@@ -62,6 +62,7 @@ class ParentSelector {
   };
 
   Problem diagnose_parent(const ParentBinding& binding, const ParentRequirement& requirement, TimePoint now);
+  static bool is_load_symptom(Problem problem) { return problem == Problem::kCongested || problem == Problem::kSlow; }
   static bool is_solution(const Candidate& candidate, Problem problem, const ParentRequirement& requirement);
   std::optional<MemberIndex> select_candidate(MemberIndex parent, Problem problem, const ParentRequirement& requirement,
                                               TimePoint now) const;
@@ -93,7 +94,7 @@ class ParentSelector {
   ConditionTimer detachment_;
   ConditionTimer shortage_;
   ConditionTimer congestion_;
-  uint32_t congestion_count_ = 0;  ///< Moves away from congested paths. Each delays the next move or return.
+  uint32_t congestion_count_ = 0;  ///< Moves away from slow parents. Each delays the next move or return.
 };
 
 }  // namespace treecast
