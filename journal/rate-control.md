@@ -1,0 +1,65 @@
+# Rate control
+
+## Where the controller runs
+
+Reports take up to a second to climb a deep tree, so a sender that reacts to congestion signals would react to each one
+several times. Receivers that catch up need a controller of their own anyway. So each receiver estimates an absolute rate,
+which paces its parents, and the sender follows a quantile of the estimates.
+
+## Two controllers
+
+Simulated time / T1, T1 = 20 s, commit e66b6cd, one seed, `treecast-sim run --rate-controller`.
+
+| Case | Delivery rate and delay | Loss-driven, after TRAM |
+| --- | --- | --- |
+| Multicast, 32 x 100 Mbit/s, no loss | 1.08 | 1.14 |
+| 1% loss | 1.11 | over 15 |
+| 5% loss | 1.17 | over 15 |
+| Multicast, 8 x 1 Gbit/s, no loss | 1.08 | 1.12 |
+| 1% loss | 1.09 | over 15 |
+| 32 x 1 Gbit/s, 256 kB queues, 0.1% loss | 1.11 | 1.28 |
+| Three sites, 80 ms, 2% loss | 1.15 | over 15 |
+| Relay, 32 x 100 Mbit/s, no loss | 1.10 | 1.34 |
+| 1% loss | 1.13 | over 15 |
+
+The loss-driven controller takes a rise in loss between two windows for congestion, and random loss rises in about every
+other window. It got much less tuning than the other; longer windows would help it at 1%, at the cost of a slower reaction.
+It stays behind `receive --rate-controller loss-driven`.
+
+## What went wrong
+
+Each figure is one run.
+
+**Relay bursts looked like congestion.** A head sent each 62 kB run to 8 children at once, 40 ms of a 100 Mbit/s link.
+32 receivers took 2.09 T1, and with 256 kB queues the push did not finish. Children now take turns at the sum of their rates,
+in smaller batches on slow links, and the delay is the minimum over six bursts: 1.10 and 1.30 T1.
+
+**Busy hosts.** On 31 one-core virtual machines, which freeze for up to 4 s, estimates swung between 0.8 and 5 times the
+goodput. A delay target above the measured jitter, and a gradual return after a backlog, changed 1 GB from 24.3 to 22.2 s
+through the fan-out layer and from 23.8 to 24.9 s by relay, which is within those machines' noise. Simulated relay at 1% loss
+went from 1.13 to 1.12 T1.
+
+**TCP starved.** A BBR flow from the sender's own host shares its `tbf` queue, and the kernel keeps only a few of its packets
+there, so its rate is inversely proportional to treecast's queue. TCP's share of 100 Mbit/s:
+
+| Version | TCP | Simulated cost at 32 x 100 Mbit/s, 1% loss (T1) |
+| --- | --- | --- |
+| 10 ms target | 12%, 2% | multicast 1.09, relay 1.12 |
+| 2 ms target; the transfer's own oscillation counted as jitter and raised it again | 2% | 1.09, 1.15 |
+| A standing queue counts despite jitter | 18% | 1.11, 1.26 |
+| The same, with 12 ms more for relay paths | 8%, 25% | 1.10, 1.11 |
+| Yield twice the missing capacity, on both paths | 30%, 4% | 1.10, 1.20 |
+| Yield three times, on the group path only | 24%, 12%, 26%, 28% | 1.12, relay unchanged |
+| Measure the missing capacity over 800 ms of busy time (chosen) | 25%, 26%, 27% | 1.11 |
+
+Fairness thus costs multicast 1 to 2%. Relay does not yield, because its goodput varies too much to show another flow's
+share; TCP got 15% there.
+
+**Stale feedback.** With a slow root in stripe 0, the sender kept its last probing rate, three times the link's, for
+seconds: members left the group 57 times, and the healthy ones took 1.18 T1. The roots now put their own estimates in their
+requests, which gave 1 departure and 1.12 T1.
+
+## Still open
+
+A stream tolerates 60 ms of queueing so that a push yields to it. When the receivers' CPUs cannot carry the stream at all,
+that makes it back off late and oscillate (fleet-runs.md).
