@@ -19,6 +19,14 @@ constexpr uint64_t kMinDirectSize = 256 * kKiB;
 
 int64_t convert_to_nanoseconds(const timespec& time) { return time.tv_sec * 1'000'000'000 + time.tv_nsec; }
 
+/// O_NONBLOCK keeps open() from waiting if a FIFO has replaced the file. It also makes open() fail while the kernel
+/// recalls a lease, such as an NFS server's delegation, so that case is repeated as a blocking call.
+int open_descriptor(const Path& path, int flags) {
+  const int descriptor = open(path.c_str(), flags | O_CLOEXEC | O_NONBLOCK, kCreationMode);
+  if (descriptor >= 0 || errno != EWOULDBLOCK) return descriptor;
+  return TEMP_FAILURE_RETRY(open(path.c_str(), flags | O_CLOEXEC, kCreationMode));
+}
+
 FileType convert_type(mode_t mode) {
   if (S_ISREG(mode)) return FileType::kRegular;
   if (S_ISDIR(mode)) return FileType::kDirectory;
@@ -36,10 +44,8 @@ FileStatus convert_status(const struct stat& status) {
           .inode = status.st_ino};
 }
 
-// O_NONBLOCK has no effect on a regular file, and keeps open() from waiting if a FIFO has replaced the file.
 PosixFile::PosixFile(Path path, int flags)
-    : path_(std::move(path)),
-      descriptor_(check_io_result(open(path_.c_str(), flags | O_CLOEXEC | O_NONBLOCK, kCreationMode), "open", path_)) {}
+    : path_(std::move(path)), descriptor_(check_io_result(open_descriptor(path_, flags), "open", path_)) {}
 
 PosixFile::~PosixFile() {
   close(descriptor_);

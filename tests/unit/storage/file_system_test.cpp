@@ -1,8 +1,15 @@
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+
+#include <csignal>
 #include <set>
+#include <thread>
 
 #include "replica_fixture.h"
 #include "storage/fs/file_operations.h"
 #include "storage/fs/mapped_memory.h"
+#include "storage/fs/posix_file.h"
 #include "storage/fs/posix_file_system.h"
 
 namespace treecast::replica_test {
@@ -80,6 +87,22 @@ TEST_P(FileSystemTest, RepairsReadOnlyEntries) {
   file_system_.set_mode(version / "index", 0555);
   EXPECT_EQ(Process(file_system_, 1, root_).receive(transfer), 11'700U);
   expect_published(file_system_, transfer, root_);
+}
+
+class PosixFileTest : public FileSystemTest {};
+INSTANTIATE_TEST_SUITE_P(, PosixFileTest, testing::Values(true));
+
+TEST_P(PosixFileTest, OpenWaitsForTheRecallOfALease) {
+  replace_file(file_system_, root_ / "file", {});
+  const PosixFile holder(root_ / "file", O_RDONLY);
+  const int descriptor = holder.get_descriptor();
+  ASSERT_EQ(fcntl(descriptor, F_SETSIG, SIGURG), 0);  // Ignored by default, unlike SIGIO.
+  if (fcntl(descriptor, F_SETLEASE, F_RDLCK) != 0) GTEST_SKIP() << "the file system has no leases";
+  const std::jthread releaser([&](const std::stop_token& token) {
+    while (fcntl(descriptor, F_GETLEASE) == F_RDLCK && !token.stop_requested()) std::this_thread::yield();
+    fcntl(descriptor, F_SETLEASE, F_UNLCK);
+  });
+  EXPECT_NO_THROW(file_system_.open_file(root_ / "file", OpenMode::kWrite));
 }
 
 TEST(RecordTest, DetectsDamageOfAnyByte) {
