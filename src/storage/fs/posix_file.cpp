@@ -130,8 +130,10 @@ bool PosixFile::is_memory_backed() const {
 
 bool PosixFile::prepare_direct_io() {
   if (!direct_descriptor_) {
+    // The file may have been renamed or unlinked since it was opened.
+    const std::string link = fmt::format("/proc/self/fd/{}", descriptor_);
     // tmpfs accepts O_DIRECT since Linux 6.6, but the aligned copy would gain nothing there.
-    direct_descriptor_ = is_memory_backed() ? -1 : open(path_.c_str(), O_WRONLY | O_DIRECT | O_NOFOLLOW | O_CLOEXEC);
+    direct_descriptor_ = is_memory_backed() ? -1 : open(link.c_str(), O_WRONLY | O_DIRECT | O_CLOEXEC);
   }
   return direct_descriptor_ >= 0;
 }
