@@ -22,6 +22,8 @@ class MappedMemory {
     bytes_ = mapping_ = {static_cast<uint8_t*>(address), size + padding_size};
     if (prefers_huge_pages) bytes_ = mapping_.subspan(-reinterpret_cast<uintptr_t>(address) % kHugePageSize, size);
     madvise(bytes_.data(), size, prefers_huge_pages ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
+    // open(2) forbids direct I/O from private memory during a fork(), which an application may call at any time.
+    madvise(mapping_.data(), mapping_.size(), MADV_DONTFORK);
   }
   MappedMemory(const MappedMemory&) = delete;
   MappedMemory& operator=(const MappedMemory&) = delete;

@@ -105,6 +105,17 @@ TEST_P(PosixFileTest, OpenWaitsForTheRecallOfALease) {
   EXPECT_NO_THROW(file_system_.open_file(root_ / "file", OpenMode::kWrite));
 }
 
+TEST(MappedMemoryTest, IsNotInheritedByAChildProcess) {
+  const MappedMemory memory(kMiB);
+  const auto is_mapped = [&] { return msync(memory.get_bytes().data(), kMiB, MS_ASYNC) == 0; };
+  const pid_t child = fork();
+  if (child == 0) _exit(is_mapped() ? 1 : 0);
+  int wait_status = 0;
+  ASSERT_EQ(waitpid(child, &wait_status, 0), child);
+  EXPECT_EQ(wait_status, 0);
+  EXPECT_TRUE(is_mapped());
+}
+
 TEST(RecordTest, DetectsDamageOfAnyByte) {
   MemoryFileSystem original;
   save_record(original, "/record", Range{3, 500});
