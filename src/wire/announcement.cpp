@@ -1,6 +1,8 @@
 #include "wire/announcement.h"
 
+#include <fmt/format.h>
 #include <algorithm>
+#include "treecast/error.h"
 
 namespace treecast {
 namespace {
@@ -21,6 +23,13 @@ bool is_valid_label(std::string_view label) {
          std::all_of(label.begin(), label.end(), [](char character) {
            return is_alphanumeric(character) || std::string_view("._:+-").find(character) != std::string_view::npos;
          });
+}
+
+void check_label(std::string_view parameter, std::string_view label) {
+  if (is_valid_label(label)) return;
+  throw UsageError(
+      fmt::format("invalid {} {:?}: expected 1 to {} characters of [A-Za-z0-9._:+-], the first alphanumeric", parameter,
+                  label, kMaxLabelSize));
 }
 
 bool Announcement::is_valid() const {

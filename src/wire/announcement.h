@@ -23,6 +23,8 @@ constexpr uint32_t kMaxPacketSize = 65'000;
 /// True for a dataset name, stream name or version label: 1 to kMaxLabelSize characters of [A-Za-z0-9._:+-],
 /// the first alphanumeric. A valid label is safe as a file name.
 bool is_valid_label(std::string_view label);
+/// Throws UsageError, naming `parameter`, unless is_valid_label(label).
+void check_label(std::string_view parameter, std::string_view label);
 
 enum class TransferKind : uint8_t { kDataset, kStream, kMaxValue = kStream };
 

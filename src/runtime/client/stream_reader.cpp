@@ -10,7 +10,6 @@
 #include "runtime/control/control_client.h"
 #include "runtime/naming.h"
 #include "storage/fs/posix_file_system.h"
-#include "storage/source/sender_state.h"
 #include "storage/stream/spool_reader.h"
 
 namespace treecast {

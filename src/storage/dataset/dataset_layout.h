@@ -43,10 +43,8 @@ class DatasetLayout {
 
  private:
   static const std::string& validate_label(std::string_view parameter, const std::string& label) {
-    if (is_valid_label(label)) return label;
-    throw UsageError(
-        fmt::format("invalid {} \"{}\": expected 1 to {} characters of [A-Za-z0-9._:+-], the first alphanumeric",
-                    parameter, label, kMaxLabelSize));
+    check_label(parameter, label);
+    return label;
   }
 
   Path root_;

@@ -84,13 +84,6 @@ Path get_transfer_directory(const Path& directory, TransferId transfer_id) {
   return directory / "transfers" / fmt::format("{:016x}", transfer_id);
 }
 
-void check_label(std::string_view parameter, std::string_view label) {
-  if (is_valid_label(label)) return;
-  throw UsageError(
-      fmt::format("invalid {} {:?}: expected 1 to {} characters of [A-Za-z0-9._:+-], the first alphanumeric", parameter,
-                  label, kMaxLabelSize));
-}
-
 std::vector<SenderStateSummary> list_sender_states(FileSystem& file_system, const Path& state_directory) {
   std::vector<SenderStateSummary> summaries;
   for (const TransferKind kind : {TransferKind::kDataset, TransferKind::kStream}) {

@@ -68,9 +68,6 @@ class SenderStore {
 /// The directory for one transfer's files. `directory` is SenderStore::get_directory().
 Path get_transfer_directory(const Path& directory, TransferId transfer_id);
 
-/// Throws UsageError, naming `parameter`, unless is_valid_label(label).
-void check_label(std::string_view parameter, std::string_view label);
-
 struct SenderStateSummary {
   Path directory;  ///< SenderStore::get_directory().
   TransferRecord record;
