@@ -4,6 +4,7 @@
 #include <map>
 #include <unordered_map>
 
+#include "base/address_hash.h"
 #include "fanout/link_model.h"
 #include "protocol/transport.h"
 #include "sim/core/random.h"
@@ -111,12 +112,6 @@ class Network {
   bool is_partitioned(NodeIndex source, NodeIndex destination) const;
 
   static constexpr size_t kLevelCount = static_cast<size_t>(Level::kNode) + 1;
-
-  struct AddressHash {
-    size_t operator()(const Address& address) const {
-      return std::hash<std::string_view>{}(as_text(address.ip)) + address.port;
-    }
-  };
 
   Duration rack_delay_;
   Random random_;

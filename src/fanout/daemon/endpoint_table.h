@@ -2,8 +2,8 @@
 
 #include <unordered_map>
 
+#include "base/address_hash.h"
 #include "base/time.h"
-#include "fanout/daemon/address_hash.h"
 #include "fanout/daemon/link_tree.h"
 
 namespace treecast {

@@ -5,7 +5,7 @@
 #include <mutex>
 #include <thread>
 
-#include "fanout/daemon/address_hash.h"
+#include "base/address_hash.h"
 
 namespace treecast {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <unordered_map>
 
-#include "fanout/daemon/address_hash.h"
+#include "base/address_hash.h"
 #include "fanout/daemon/output_pool.h"
 #include "fanout/forest/forest_membership.h"
 #include "fanout/forest/resequencer.h"
