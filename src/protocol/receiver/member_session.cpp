@@ -8,9 +8,6 @@ namespace treecast {
 namespace {
 
 constexpr Duration kContactTimeout = 5s;
-/// A member that can send but not receive must fall silent. Its reports would prevent its ejection, and their stale
-/// epoch would void the claims that they are merged with.
-constexpr Duration kMaxUnansweredReportTime = 1s;
 
 /// Removes what other nodes still repeat of `member`'s own reports, which may stem from an earlier incarnation.
 void remove_member(Summary& summary, MemberIndex member) {
@@ -223,7 +220,6 @@ void MemberSession::poll_reports(PollTimer& timer) {
   if (!context_.is_active() || fetcher_.get_uplinks().empty() || (!context_.topology && !status.failure)) return;
   reporter_.update_rate(fetcher_.get_flow().get_estimate().rate);
   const ParentBinding& binding = fetcher_.get_uplinks()[0].get_binding();
-  if (binding.get_silence(timer.now) > kMaxUnansweredReportTime + 2 * binding.get_round_trip_time()) return;
   if (!reporter_.is_due(binding, is_dormant(timer.now), timer)) return;
 
   spool_full_.update(status.is_spool_full, timer.now);

@@ -9,6 +9,9 @@ namespace {
 constexpr Duration kDatagramInterval = 10ms;
 /// Members whose offsets are this close, at the sender's rate, share a claim.
 constexpr Duration kClaimTolerance = 200ms;
+/// A member that can send but not receive must fall silent. Its reports would prevent its ejection, and their stale
+/// epoch would void the claims that they are merged with.
+constexpr Duration kMaxUnansweredReportTime = 1s;
 
 }  // namespace
 
@@ -21,8 +24,8 @@ void Reporter::update_rate(Rate rate) {
 }
 
 bool Reporter::is_due(const ParentBinding& binding, bool is_dormant, PollTimer& timer) const {
-  // A member that receives nothing must not appear alive, or the sender would wait for it forever.
-  const bool is_answered = binding.get_silence(timer.now) < 1s + 2 * binding.get_round_trip_time();
+  const bool is_answered =
+      binding.get_silence(timer.now) < kMaxUnansweredReportTime + 2 * binding.get_round_trip_time();
   if (binding.get_state() != ParentBinding::State::kBound || !is_answered) return false;
   if (is_urgent_ || binding.get_parent_token() != parent_token_) return timer.is_due(earliest_time_);
   return timer.is_due(std::max(earliest_time_, report_time_ + (is_dormant ? kDormantInterval : kHeartbeatInterval)));
