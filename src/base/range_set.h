@@ -18,6 +18,8 @@ struct Range {
   uint64_t begin = 0;
   uint64_t end = 0;
 
+  static constexpr Range from_value(uint64_t value) { return {value, value + 1}; }
+
   constexpr bool empty() const { return end <= begin; }
   constexpr uint64_t size() const { return empty() ? 0 : end - begin; }
   constexpr bool contains(uint64_t value) const { return begin <= value && value < end; }
@@ -35,7 +37,7 @@ class RangeSet {
 
   /// Returns the number of values that were not yet in the set.
   uint64_t insert(Range range);
-  void insert_value(uint64_t value) { insert({value, value + 1}); }
+  void insert_value(uint64_t value) { insert(Range::from_value(value)); }
   void insert_all(const RangeSet& other);
   void erase(Range range);
   void erase_all(const RangeSet& other);
@@ -43,7 +45,7 @@ class RangeSet {
 
   bool empty() const { return ranges_.empty(); }
   bool contains(Range range) const { return find_first_gap(range).empty(); }
-  bool contains_value(uint64_t value) const { return contains({value, value + 1}); }
+  bool contains_value(uint64_t value) const { return contains(Range::from_value(value)); }
   /// Number of values of the set inside `bounds`.
   uint64_t count_values(Range bounds = {0, kMaxOffset}) const;
   /// One past the highest value, or 0 if the set is empty.

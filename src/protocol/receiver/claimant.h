@@ -38,7 +38,7 @@ class Claimant {
   void add_to_summary(Summary& summary) const {
     if (is_admitted_) {
       summary.claims.push_back(
-          {{{context_.self, uint64_t{context_.self} + 1}}, durable_end_, context_.sender.epoch, published_digest_});
+          {{Range::from_value(context_.self)}, durable_end_, context_.sender.epoch, published_digest_});
     } else {
       summary.registrations.push_back({context_.self, incarnation_});
     }

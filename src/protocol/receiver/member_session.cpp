@@ -11,7 +11,7 @@ constexpr Duration kContactTimeout = 5s;
 
 /// Removes what other nodes still repeat of `member`'s own reports, which may stem from an earlier incarnation.
 void remove_member(Summary& summary, MemberIndex member) {
-  for (Claim& claim : summary.claims) claim.members.erase({member, uint64_t{member} + 1});
+  for (Claim& claim : summary.claims) claim.members.erase(Range::from_value(member));
   std::erase_if(summary.claims, [](const Claim& claim) { return claim.members.empty(); });
   const auto is_about_member = [&](const auto& entry) { return entry.member == member; };
   std::erase_if(summary.registrations, is_about_member);
@@ -262,7 +262,7 @@ Summary MemberSession::build_own_summary(TimePoint now) const {
   }
   summary.statistics->min_packet_size = fetcher_.get_packet_size();
   const auto add_condition = [&](Condition condition, bool is_true) {
-    if (is_true) summary.conditions.push_back({{{context_.self, uint64_t{context_.self} + 1}}, condition});
+    if (is_true) summary.conditions.push_back({{Range::from_value(context_.self)}, condition});
   };
   add_condition(Condition::kNoGroupData, fetcher_.get_group().is_silent(gateways_.size(), now));
   add_condition(Condition::kLagging, fetcher_.get_flow().is_lagging());

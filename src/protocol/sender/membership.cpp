@@ -7,7 +7,7 @@ Membership::Membership(const TransferContext& context, MembershipJournal& journa
     : context_(context), journal_(journal), members_(members), events_(events), max_ejected_count_(max_ejected_count) {
   for (const Notice& notice : journal.get_durable_notices()) {
     sequence_number_ = std::max(sequence_number_, notice.sequence_number);
-    ejected_members_.erase({notice.member, uint64_t{notice.member} + 1});
+    ejected_members_.erase(Range::from_value(notice.member));
     if (notice.reason) ejected_members_.insert_value(notice.member);
   }
 }
@@ -23,13 +23,13 @@ bool Membership::eject(const Fault& fault) {
 bool Membership::can_eject(const std::vector<Fault>& faults) const {
   RangeSet ejected_members = ejected_members_;
   uint64_t added_count = 0;
-  for (const Fault& fault : faults) added_count += ejected_members.insert({fault.member, uint64_t{fault.member} + 1});
+  for (const Fault& fault : faults) added_count += ejected_members.insert(Range::from_value(fault.member));
   return added_count == 0 || ejected_members.count_values() <= max_ejected_count_;
 }
 
 void Membership::readmit(MemberIndex member) {
   if (is_pending(member)) return;
-  ejected_members_.erase({member, uint64_t{member} + 1});
+  ejected_members_.erase(Range::from_value(member));
   append_notice(member, std::nullopt, "");
 }
 
@@ -43,7 +43,7 @@ std::vector<MemberIndex> Membership::apply_durable_notices() {
     record.is_notice_acknowledged = false;
     changed_members.push_back(notice.member);
     if (!is_pending(notice.member)) continue;  // A decision of an earlier run.
-    pending_members_.erase({notice.member, uint64_t{notice.member} + 1});
+    pending_members_.erase(Range::from_value(notice.member));
     events_.push_back({notice.reason ? MemberEvent::Kind::kEjected : MemberEvent::Kind::kReadmitted, notice.member});
     if (notice.reason) {
       context_.write_log(LogLevel::kWarning, "ejected {}: {}: {}", context_.get_name(notice.member),
