@@ -59,7 +59,7 @@ void draw_operator_options(Random& random, WorldOptions& options) {
   if (!random.draw_boolean(0.25)) return;
   options.announcement.min_rate = options.stream_rate * random.draw_element({0.1, 0.5});
   options.announcement.rate_window_ms = random.draw_element({3000, 10'000});
-  options.policy.ejects_buffer_laggards = false;
+  options.policy.ejects_lagging_members = false;
 }
 
 }  // namespace

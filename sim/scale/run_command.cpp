@@ -144,7 +144,7 @@ void add_run_command(CLI::App& application, int& exit_code) {
   add_execution_options(command, *scenario);
   command.callback([&, scenario] {
     transfer.sender.policy.max_ejected_count = transfer.cluster.receiver_count / 2;
-    transfer.sender.policy.ejects_buffer_laggards = command.count("--min-rate") == 0;
+    transfer.sender.policy.ejects_lagging_members = command.count("--min-rate") == 0;
     const Json result = run_scenario(*scenario);
     print_result(result);
     exit_code = result["is_delivered"].get<bool>() ? 0 : 1;

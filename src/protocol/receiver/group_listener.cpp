@@ -94,8 +94,8 @@ GroupReception GroupListener::get_reception(StripeIndex stripe, MemberIndex pare
 }
 
 bool GroupListener::is_silent(size_t gateway_count, TimePoint now) const {
-  return has_listened(now) && (audible_stripes_ == 0 ||
-                               std::popcount(audible_stripes_) + gateway_count < context_.layout.get_stripe_count());
+  return has_listened(now) && (offered_stripes_ == 0 ||
+                               std::popcount(offered_stripes_) + gateway_count < context_.layout.get_stripe_count());
 }
 
 bool GroupListener::needs_gateway(StripeIndex stripe, TimePoint now) const {
@@ -115,10 +115,10 @@ Duration GroupListener::get_reordering_delay() const {
 bool GroupListener::has_listened(TimePoint now) const { return is_joined_ && now - join_time_ >= kListeningTime; }
 
 void GroupListener::update_stripes() {
-  audible_stripes_ = received_stripes_ = 0;
+  offered_stripes_ = received_stripes_ = 0;
   for (const auto& [path_tag, source] : sources_) {
     if (source.is_data_blocked) continue;
-    audible_stripes_ |= source.beacon.offered_stripes;
+    offered_stripes_ |= source.beacon.offered_stripes;
     received_stripes_ |= source.beacon.active_stripes;
   }
 }

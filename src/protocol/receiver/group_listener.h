@@ -28,7 +28,7 @@ class GroupListener {
   /// True if the receiver has been a member for long enough to conclude that some stripe has no source that
   /// reaches it, apart from the `gateway_count` stripes that it sends to the group itself.
   bool is_silent(size_t gateway_count, TimePoint now) const;
-  /// True if nothing that should take precedence over this node as the gateway of `stripe` is audible.
+  /// True if no beacon arrives from a source that takes precedence over this node as the gateway of `stripe`.
   bool needs_gateway(StripeIndex stripe, TimePoint now) const;
   Duration get_reordering_delay() const;
 
@@ -53,7 +53,7 @@ class GroupListener {
   TimePoint renewal_time_;
   TimePoint foreign_beacon_time_ = kInfinitePast;
   std::map<uint8_t, Source> sources_;  ///< By path tag.
-  uint32_t audible_stripes_ = 0;
+  uint32_t offered_stripes_ = 0;
   uint32_t received_stripes_ = 0;
 };
 

@@ -88,7 +88,7 @@ void EjectionPolicy::evaluate_stream_buffer(const SourceStatus& source, Duration
     if (!is_member || compute_share(source.produced_end) < kNearlyFullUsage) continue;
     if (timers.silence >= kBlockingSilence) {
       decisions.ejections.push_back(describe_absence(member));
-    } else if (policy_.ejects_buffer_laggards && timers.lag >= kBlockingLag &&
+    } else if (policy_.ejects_lagging_members && timers.lag >= kBlockingLag &&
                timers.silence < 5 * kHeartbeatInterval) {
       decisions.ejections.push_back(
           {member, EjectionReason::kBelowRateFloor, "fell a whole --buffer behind the other members"});

@@ -13,7 +13,7 @@ struct SenderPolicy {
   uint32_t max_ejected_count = 0;
   std::optional<Duration> deadline;
   /// Streams: eject a small minority that falls a whole buffer behind. True unless --min-rate is given.
-  bool ejects_buffer_laggards = true;
+  bool ejects_lagging_members = true;
 };
 
 }  // namespace treecast

@@ -102,7 +102,7 @@ SenderPolicy build_policy(const SenderOptions& options, size_t member_count) {
   return {.eject_after = validate_duration("--eject-after", options.eject_after),
           .max_ejected_count = options.max_ejected_count.value_or(static_cast<uint32_t>(fraction_count)),
           .deadline = options.deadline,
-          .ejects_buffer_laggards = !options.min_rate};
+          .ejects_lagging_members = !options.min_rate};
 }
 
 /// Finds an unusable path before the send, and not after it.

@@ -36,7 +36,7 @@ class DiskReplicaStore final : public ReplicaStore {
   /// ReplicaStatus.
   TimePoint poll(TimePoint now);
   /// Looks, in the background, for marks left by Catalog::mark_damaged(), and re-verifies and repairs the replicas
-  /// concerned. Call it about once a second.
+  /// concerned. Call it periodically, and when damage is reported.
   void check_damage_marks();
   /// Compares, in the background, every published version with its TreeSnapshot, and re-verifies those that differ.
   void check_files();

@@ -84,8 +84,8 @@ void LogWindow::evict_cache(TimePoint now) {
     buffer_size += block.size();
     if (received_.count_values(block) > verified_.count_values(block)) return false;
     cache_size += block.size();
-    const bool has_room = cache_size <= kMaxCacheSize && buffer_size <= kMaxBufferSize;
-    if (has_room && block.end > cache_begin_ && age < kMaxCacheAge) return false;
+    const bool has_capacity = cache_size <= kMaxCacheSize && buffer_size <= kMaxBufferSize;
+    if (has_capacity && block.end > cache_begin_ && age < kMaxCacheAge) return false;
     resident_.erase(block);
     return true;
   });

@@ -70,7 +70,7 @@ FrameSink::WriteResult StreamSink::write(const FrameHeader& header, std::span<co
   WriteResult result;
   if (header.log_offset >= std::max(spool_.get_end(), roster_end_)) {
     spool_.prepare_segment(get_begin_position(header));
-    result = make_room(header.get_log_end(), release_offset);
+    result = trim_to_capacity(header.get_log_end(), release_offset);
   }
   if (!result.is_written) return result;
   write_chain_.verify_frame(spool_, header);
@@ -78,7 +78,7 @@ FrameSink::WriteResult StreamSink::write(const FrameHeader& header, std::span<co
   return result;
 }
 
-FrameSink::WriteResult StreamSink::make_room(Offset end, Offset release_offset) {
+FrameSink::WriteResult StreamSink::trim_to_capacity(Offset end, Offset release_offset) {
   const std::deque<LogPosition>& segments = spool_.get_segments();
   WriteResult result;
   while (replaced_spools_->get_size() + (end - segments.front().log_offset) > capacity_) {

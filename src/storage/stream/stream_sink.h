@@ -24,7 +24,7 @@ class StreamSink final : public FrameSink {
 
  private:
   /// Trims until the log up to `end` fits, or reports why it does not.
-  WriteResult make_room(Offset end, Offset release_offset);
+  WriteResult trim_to_capacity(Offset end, Offset release_offset);
   LogPosition select_verification_begin();
 
   FileSystem& file_system_;
