@@ -26,6 +26,6 @@ sign and 169 us to verify.
 
 ## Sessions
 
-A session ends after 64 GiB. Its id has 64 random bits, and its counter starts at a random value, so that an id collision
+A session ends after 64 GiB. Its id has 96 random bits (design-review.md), and its counter starts at a random value, so that an id collision
 repeats a nonce only if the counter ranges overlap too. Key ids have 16 bits and can collide within a key ring; the opener
 restores the ciphertext after a failure and tries the next key.

@@ -9,7 +9,8 @@ namespace treecast::sim {
 struct WorldOptions {
   ClusterOptions cluster{.receiver_count = 4};
   /// The senders fill in the transfer, the generation and the addresses.
-  Announcement announcement{.run_size = 2848, .max_rate = Rate::from_mbit(0.5)};
+  Announcement announcement{.run_size = 2 * compute_payload_size(kStandardPacketSize, kIpAndUdpHeaderSize),
+                            .max_rate = Rate::from_mbit(0.5)};
   SenderPolicy policy;
   FrameParameters frames{.max_payload_size = 8 * kKiB, .average_chunk_size = kKiB};
   Duration max_job_latency = 2ms;

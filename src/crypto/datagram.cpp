@@ -18,9 +18,16 @@ namespace {
 constexpr uint8_t kVersion = 1;
 constexpr size_t kKeyIdOffset = 1;
 constexpr size_t kSessionIdOffset = 3;
-constexpr size_t kCounterOffset = 11;
+constexpr size_t kCounterOffset = 15;
 
-static_assert(kSessionIdOffset + kGcmNonceSize == kDatagramHeaderSize && kGcmTagSize == kDatagramTagSize);
+using SessionId = std::array<uint8_t, kCounterOffset - kSessionIdOffset>;
+
+/// The cache holds only authenticated ids, whose bytes are random.
+struct SessionIdHash {
+  size_t operator()(const SessionId& id) const { return load_little_endian<uint64_t>(id.data()); }
+};
+
+static_assert(kCounterOffset + sizeof(uint32_t) == kDatagramHeaderSize && kGcmTagSize == kDatagramTagSize);
 static_assert(kMaxSessionByteCount / kDatagramOverhead < std::numeric_limits<uint32_t>::max(),
               "the byte limit must end a session before a counter value repeats");
 
@@ -42,14 +49,14 @@ uint16_t derive_key_id(const ClusterKey& key) {
   return load_little_endian<uint16_t>(derive_key(key, encode(std::string("treecast v1 key id"))).data());
 }
 
-AesKey derive_session_key(const ClusterKey& key, uint64_t session_id) {
+AesKey derive_session_key(const ClusterKey& key, const SessionId& session_id) {
   Bytes info;
-  Encoder{info}(std::string("treecast v1 session key"), Fixed{session_id});
+  Encoder{info}(std::string("treecast v1 session key"), session_id);
   return derive_key(key, std::move(info));
 }
 
 GcmMessage split_datagram(MutableByteView datagram) {
-  return {.nonce = datagram.subspan<kSessionIdOffset, kGcmNonceSize>(),
+  return {.nonce = datagram.subspan<kDatagramHeaderSize - kGcmNonceSize, kGcmNonceSize>(),
           .associated_data = datagram.first(kDatagramHeaderSize),
           .payload = datagram.subspan(kDatagramHeaderSize, datagram.size() - kDatagramOverhead),
           .tag = datagram.last<kGcmTagSize>()};
@@ -60,7 +67,7 @@ GcmMessage split_datagram(MutableByteView datagram) {
 struct DatagramSealer::Session {
   explicit Session(const ClusterKey& key) : key_id(derive_key_id(key)), cipher(derive_session_key(key, id)) {}
 
-  uint64_t id = generate_random<uint64_t>();
+  SessionId id = generate_random<SessionId>();
   uint64_t byte_count = 0;
   /// A random start, with wrap-around, makes nonce reuse unlikely even if two session ids collide.
   uint32_t counter = generate_random<uint32_t>();
@@ -83,7 +90,7 @@ void DatagramSealer::seal(MutableByteView datagram) {
   session_->byte_count += datagram.size();
   datagram[0] = kVersion;
   store_little_endian(session_->key_id, &datagram[kKeyIdOffset]);
-  store_little_endian(session_->id, &datagram[kSessionIdOffset]);
+  std::copy(session_->id.begin(), session_->id.end(), &datagram[kSessionIdOffset]);
   store_little_endian(session_->counter++, &datagram[kCounterOffset]);
   session_->cipher.encrypt(split_datagram(datagram));
 }
@@ -93,13 +100,13 @@ class DatagramOpener::SessionCache {
  public:
   struct Entry {
     AesGcm cipher;
-    uint64_t session_id;
+    SessionId session_id;
     size_t key_index;
   };
 
   SessionCache(size_t key_count, size_t capacity) : capacity_(capacity), positions_by_key_(key_count) {}
 
-  AesGcm* find_cipher(size_t key_index, uint64_t session_id) {
+  AesGcm* find_cipher(size_t key_index, const SessionId& session_id) {
     const auto& positions = positions_by_key_[key_index];
     const auto position = positions.find(session_id);
     if (position == positions.end()) return nullptr;
@@ -120,7 +127,7 @@ class DatagramOpener::SessionCache {
  private:
   size_t capacity_;
   std::list<Entry> entries_;
-  std::vector<std::unordered_map<uint64_t, std::list<Entry>::iterator>> positions_by_key_;
+  std::vector<std::unordered_map<SessionId, std::list<Entry>::iterator, SessionIdHash>> positions_by_key_;
 };
 
 DatagramOpener::DatagramOpener(const std::vector<ClusterKey>& keys, size_t cache_capacity)
@@ -136,7 +143,8 @@ OpenResult DatagramOpener::open(MutableByteView datagram) {
   if (datagram.size() < kDatagramOverhead) return {OpenStatus::kTruncated};
   if (datagram[0] != kVersion) return {OpenStatus::kUnknownVersion};
   const auto key_id = load_little_endian<uint16_t>(&datagram[kKeyIdOffset]);
-  const auto session_id = load_little_endian<uint64_t>(&datagram[kSessionIdOffset]);
+  SessionId session_id;
+  std::copy_n(&datagram[kSessionIdOffset], session_id.size(), session_id.begin());
   const GcmMessage message = split_datagram(datagram);
 
   OpenStatus failure = OpenStatus::kUnknownKey;

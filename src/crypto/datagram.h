@@ -2,10 +2,11 @@
 
 // A sealed datagram (AES-256-GCM; integers are little-endian):
 //
-//   version (1) | key id (2) | session id (8) | counter (4) | ciphertext | tag (16)
+//   version (1) | key id (2) | session id (12) | counter (4) | ciphertext | tag (16)
 //
-// The 15 header bytes are authenticated, and the session id and counter are the nonce. The session id is random, and
-// the session key is HKDF-SHA-256 of the cluster key and the session id. Replays are not detected at this layer.
+// The 19 header bytes are authenticated, and the last 12 are the nonce. The session id is random, and the session key
+// is HKDF-SHA-256 of the cluster key and the session id. Replays are not detected at this layer.
+// journal/design-review.md derives the size of the session id.
 
 #include <memory>
 
@@ -14,7 +15,7 @@
 
 namespace treecast {
 
-constexpr size_t kDatagramHeaderSize = 15;
+constexpr size_t kDatagramHeaderSize = 19;
 constexpr size_t kDatagramTagSize = 16;
 constexpr uint32_t kDatagramOverhead = kDatagramHeaderSize + kDatagramTagSize;
 

@@ -38,7 +38,7 @@ std::vector<ClusterKey> find_keys_with_equal_id() {
 }
 
 TEST(Datagram, OpensInPlace) {
-  static_assert(kDatagramOverhead == 31);
+  static_assert(kDatagramOverhead == 35);
   DatagramSealer sealer(kKey);
   DatagramOpener opener({kOtherKey, kKey});
   for (const size_t size : {0, 1, 15, 16, 1441, 65'000}) {
