@@ -1,0 +1,64 @@
+# Design review
+
+A model that wrote none of the code read `src/`, `include/` and `sim/`, apart from the in-memory file system and the
+status page's scripts. Manual pages are those of man-pages 6.03 and Debian 12's systemd.
+
+## Assumptions
+
+| Document | Checked | Result |
+| --- | --- | --- |
+| NIST SP 800-38D, section 8 (quoted excerpts) | Repetition of a key and nonce | **Fixed**; see below |
+| open(2), fcntl(2) | `O_NONBLOCK` on regular files | **Fixed.** It makes `open` fail on a leased file, as on an NFS or Samba server. The call is now repeated without it |
+| open(2) | `O_DIRECT` and `fork` | **Fixed.** Direct writes from private memory must not overlap an embedding application's `fork`. The buffers are now `MADV_DONTFORK` |
+| open(2) | `O_DIRECT` alignment, `EINVAL`, the second descriptor | **Fixed.** That descriptor was opened by path, so `doctor`, which unlinks its file first, measured buffered writes |
+| sd_notify(3), sd_watchdog_enabled(3) | `READY=1` after binding; keep-alive at a third of the timeout; inheritance | **Fixed.** Hooks inherited `NOTIFY_SOCKET` and the watchdog's variables |
+| posix_spawn(3) | A hook's signal state | **Fixed.** It inherited the application's signal mask |
+| cpp-httplib, by test | Process-wide effects | **Fixed.** Its server replaced the application's `SIGPIPE` action |
+| udp(7) | Errors on unconnected sockets | A comment denied them. The code was right: an error costs one read or one batch |
+| sendmmsg(2) | Partial success, the limit on messages | A comment claimed that the error is kept. The code retries from the failed message, as required |
+| ip(7), socket(7) | `IP_PMTUDISC_PROBE`, `IP_MULTICAST_ALL`, doubled `SO_RCVBUF`, cumulative `SO_RXQ_OVFL` | No mismatch |
+| fsync(2), sync(2), rename(2) | Sync before rename, directory syncs, no write after a failed sync, `syncfs` errors before Linux 5.8 | One gap; see "Left" |
+| fallocate(2) | Zero length, `EINTR`, `EOPNOTSUPP` | No mismatch |
+| Prometheus text format 0.0.4 | Content type, UTF-8, one group per family, unique label sets | No mismatch; a test runs `promtool check metrics` |
+
+### The size of the session id
+
+Each node seals what it relays, and starts a session every 64 GiB, so the number of sessions grows with the fleet's
+total traffic. A key and nonce repeat if two sessions draw the same id and their counter ranges overlap. For n sessions
+of m datagrams and ids of b bits, the probability is about n² m / 2^(b + 32). The standard allows 2^-32, or 2.3e-10.
+
+| One year of relay at MTU 1500 (computed) | Sessions | 64 bits | 96 bits |
+| --- | --- | --- | --- |
+| 1,000 hosts at 100 Mbit/s | 5.7e6 | 1.9e-8 | 4.5e-18 |
+| 50,000 hosts at 1 Gbit/s | 2.9e9 | 4.9e-3 | 1.1e-12 |
+
+| Option | Outcome |
+| --- | --- |
+| Consecutive ids within a process | Rejected: collisions become rarer but longer, and the expected number of repeated nonces is unchanged |
+| 96-bit ids and a 12-byte tag | Rejected: it keeps the packet size by weakening authentication |
+| 96-bit ids | Chosen. The payload of a 1,500-byte packet falls from 1,424 to 1,420 bytes |
+
+## Design
+
+| Criterion | Finding |
+| --- | --- |
+| Dependencies point one way | Holds between modules, by their `#include` lines |
+| The protocol has no socket, clock, thread or disk | Holds: it includes only `base`, `wire`, fmt and standard containers and algorithms |
+| No class owns several of membership, repair, rate control and storage | Holds. `SenderSession`, `MemberSession` and `Fetcher` connect separate classes for them |
+| Shared logic | The sender and heads share `ParentRole`. Datasets and streams differ behind `FrameSink`, `SenderSource` and `SendInput` |
+| Repeated logic | A clone detector found no C++ copy. Reading found, and these were merged: label validation, the address hash, argument arrays and exit codes, tree removal, file reading, the suppression of unanswered reports, single-value ranges and one constant |
+| Dead code | One unused getter was removed. `RangeSet::erase_all` and `get_cached_session_count` are used by tests only |
+| Vocabulary | Four identifiers were renamed |
+| One packet can be followed to the verdict | It could not; `docs/architecture.md` now lists the steps and their files |
+
+## Left
+
+- `sync_paths` opens new descriptors, and fsync(2) promises a write-back error only to descriptors that were open when it
+  occurred. The code relies on the kernel also reporting an error that nobody has seen yet. That fails if another
+  process syncs the file first, or if the inode is evicted in the roughly 400 ms before the sync. Keeping descriptors
+  open would need one for each small file of that interval. Stream spools and the notice journal do keep theirs.
+- open(2) advises against mixing direct and buffered I/O on one file. Direct and buffered writes of one pass never
+  overlap, but repair reads are buffered and rely on the file system's coherence. Their recipients verify every chunk.
+- The control server retries `accept` in every loop turn while the process has no free descriptor.
+- Inside `src/storage`, the directories `replica`, `source` and `stream` include each other's headers.
+- `Endpoint` serves every data path but lives in `src/fanout`, because it depends on the fan-out client.
