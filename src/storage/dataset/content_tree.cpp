@@ -155,14 +155,10 @@ std::unique_ptr<File> ContentTree::open_for_writing(size_t entry_index) const {
   }
 }
 
-void ContentTree::apply_attributes(size_t entry_index) const {
-  const ManifestEntry& entry = manifest_->entries[entry_index];
-  const Path path = get_path(entry_index);
-  const std::optional<FileStatus> status = file_system_->get_status(path);
-  if (!status) throw_io_error("set the attributes of", path, ENOENT);
+void ContentTree::apply_attributes(const ManifestEntry& entry, const Path& path, const FileStatus& status) const {
   const uint32_t mode = (entry.mode & kPublishedModeMask) | (entry.type == EntryType::kDirectory ? 0500 : 0400);
-  if (entry.type != EntryType::kSymlink && status->mode != mode) file_system_->set_mode(path, mode);
-  if (status->modification_time_ns != entry.modification_time_ns) {
+  if (entry.type != EntryType::kSymlink && status.mode != mode) file_system_->set_mode(path, mode);
+  if (status.modification_time_ns != entry.modification_time_ns) {
     file_system_->set_modification_time(path, entry.modification_time_ns);
   }
 }

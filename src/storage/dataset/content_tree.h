@@ -34,6 +34,7 @@ class ContentTree {
  public:
   ContentTree(FileSystem& file_system, Path root, std::shared_ptr<const Manifest> manifest);
 
+  FileSystem& get_file_system() const { return *file_system_; }
   const Manifest& get_manifest() const { return *manifest_; }
   const Path& get_root() const { return root_; }
   Path get_path(size_t entry_index) const { return root_ / manifest_->entries[entry_index].path; }
@@ -63,13 +64,10 @@ class ContentTree {
   void create_entries() const;
   /// Creates the file if it is missing, and makes it writable if it is not.
   std::unique_ptr<File> open_for_writing(size_t entry_index) const;
-  /// See FileSystem.
-  bool detect_other_writer(size_t entry_index, const std::function<void()>& action) const {
-    return file_system_->detect_other_writer(get_path(entry_index), action);
-  }
   /// Sets the entry's mode and modification time. The owner always keeps read access, to verify and serve the entry.
   /// No other user gets write access.
-  void apply_attributes(size_t entry_index) const;
+  /// `path` and `status` are the entry's.
+  void apply_attributes(const ManifestEntry& entry, const Path& path, const FileStatus& status) const;
   /// Sets the root's mode likewise. The owner also keeps write access, which renaming a directory requires.
   void apply_root_mode() const;
 

@@ -49,7 +49,8 @@ void ContentWriter::write_file_range(uint64_t file_offset, const Pieces& pieces)
   // The change time does not show a change during the write itself, which takes long for a large file.
   if (file_size < kMinAllocatedFileSize) {
     write_pieces();
-  } else if (tree.detect_other_writer(entry_index_, write_pieces) || status.size != file_size) {
+  } else if (tree.get_file_system().detect_other_writer(tree.get_path(entry_index_), write_pieces) ||
+             status.size != file_size) {
     throw StoredDataChangedError(tree.get_path(entry_index_));
   }
   snapshot_.record_entry(entry_index_, status);

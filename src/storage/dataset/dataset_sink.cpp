@@ -174,10 +174,7 @@ void DatasetSink::finish_entries(uint64_t content_end) {
   size_t& index = write_state_.finished_entry_count;
   const size_t first_index = index;
   for (; index < entries.size() && entries[index].get_content_end() <= content_end; ++index) {
-    if (entries[index].type == EntryType::kDirectory) continue;
-    snapshot.require_unchanged_entry(index);
-    snapshot.get_tree().apply_attributes(index);
-    snapshot.record_entry(index);
+    if (entries[index].type != EntryType::kDirectory) snapshot.finish_entry(index);
   }
   const bool has_partial_file = index < entries.size() && entries[index].content_offset < content_end;
   const std::lock_guard lock(state_mutex_);
@@ -196,7 +193,7 @@ void DatasetSink::commit_trailer(ByteView section) {
   write_state_.content_writer.reset();
   finish_entries(record.content_size);
   for (size_t index = 0; index < manifest_->entries.size(); ++index) {
-    if (manifest_->entries[index].type == EntryType::kDirectory) tree.apply_attributes(index);
+    if (manifest_->entries[index].type == EntryType::kDirectory) get_snapshot().finish_entry(index);
   }
   tree.apply_root_mode();
   mark_directories_dirty();

@@ -19,22 +19,31 @@ struct SnapshotRecord {
 TreeSnapshot::TreeSnapshot(ContentTree tree)
     : tree_(std::move(tree)), change_times_ns_(tree_.get_manifest().entries.size()) {}
 
-void TreeSnapshot::record_entry(size_t entry_index) {
-  if (tree_.get_manifest().entries[entry_index].type != EntryType::kFile) return;
-  if (const std::optional<FileStatus> status = tree_.get_status(entry_index)) record_entry(entry_index, *status);
-}
-
 void TreeSnapshot::record_entry(size_t entry_index, const FileStatus& status) {
   change_times_ns_[entry_index] = status.change_time_ns;
 }
 
 void TreeSnapshot::record_all_entries() {
-  for (size_t index = 0; index < change_times_ns_.size(); ++index) record_entry(index);
+  for (size_t index = 0; index < change_times_ns_.size(); ++index) {
+    const std::optional<FileStatus> status = tree_.get_status(index);
+    if (status && status->type == FileType::kRegular) record_entry(index, *status);
+  }
 }
 
 void TreeSnapshot::require_unchanged_entry(size_t entry_index) const {
   if (change_times_ns_[entry_index] == 0 || has_recorded_time(entry_index, tree_.get_status(entry_index))) return;
   throw StoredDataChangedError(tree_.get_path(entry_index));
+}
+
+void TreeSnapshot::finish_entry(size_t entry_index) {
+  const Path path = tree_.get_path(entry_index);
+  std::optional<FileStatus> status = tree_.get_file_system().get_status(path);
+  if (!status || (change_times_ns_[entry_index] != 0 && !has_recorded_time(entry_index, status))) {
+    throw StoredDataChangedError(path);
+  }
+  tree_.apply_attributes(tree_.get_manifest().entries[entry_index], path, *status);
+  status = tree_.get_file_system().get_status(path);
+  if (status && status->type == FileType::kRegular) record_entry(entry_index, *status);
 }
 
 void TreeSnapshot::require_unchanged_tree() const {

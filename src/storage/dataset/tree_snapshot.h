@@ -14,12 +14,12 @@ class TreeSnapshot {
   explicit TreeSnapshot(ContentTree tree);
 
   const ContentTree& get_tree() const { return tree_; }
-  /// Does nothing unless the entry is a file.
-  void record_entry(size_t entry_index);
   void record_entry(size_t entry_index, const FileStatus& status);
   void record_all_entries();
   /// Throws StoredDataChangedError if the file changed or disappeared after it was recorded.
   void require_unchanged_entry(size_t entry_index) const;
+  /// Applies the attributes of a complete entry, and records it. Throws like require_unchanged_entry().
+  void finish_entry(size_t entry_index);
   /// Throws StoredDataChangedError if an entry changed, is missing or is extra.
   void require_unchanged_tree() const;
   /// Durably stores the snapshot and the manifest at `path`, unless it already holds them.
