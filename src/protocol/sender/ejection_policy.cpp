@@ -11,6 +11,8 @@ constexpr Duration kMaxEvaluationGap = 3 * kHeartbeatInterval;
 /// occasional lost reports prevent every ejection.
 constexpr int kOutageRewindFactor = 3;
 constexpr Duration kFaultLifetime = 2s;
+/// How long the other members get to find a dataset at a member that reports again after a silence.
+constexpr Duration kHolderSearchTimeout = 10s;
 /// How long a member may block a full stream buffer. Both exceed a failover, so that orphans are not ejected.
 constexpr Duration kBlockingSilence = 4s;
 constexpr Duration kBlockingLag = 4s;
@@ -40,6 +42,10 @@ EjectionPolicy::Decisions EjectionPolicy::evaluate(const SourceStatus& source, T
   for (MemberIndex member = 0; member < members_.size(); ++member) {
     Duration& silence = timers_[member].silence;
     silence = members_[member].last_seen_time >= previous_time ? 0s : silence + elapsed;
+    if (!context_.is_stream() && !members_[member].is_ejected() && silence >= kFaultLifetime &&
+        silence < policy_.eject_after) {
+      earliest_expiry_time_ = now + kHolderSearchTimeout;
+    }
     if (silence >= policy_.eject_after && is_awaited(member) && !faults_.contains(member)) {
       decisions.ejections.push_back(describe_absence(member));
     }
@@ -59,6 +65,7 @@ void EjectionPolicy::evaluate_faults(Decisions& decisions, TimePoint now) {
     const EjectionReason reason = reported.fault.reason;
     // Another node observed the wrong name, perhaps in a replayed refusal; the member's own reports refute it.
     if (reason == EjectionReason::kWrongName && timers_[member].silence < kFaultLifetime) continue;
+    if (reason == EjectionReason::kDataExpired && now < earliest_expiry_time_) continue;
     const bool has_expired =
         reason == EjectionReason::kDataExpired && record.is_ejected() && record.notice->reason != reason;
     if (!record.is_ejected() || has_expired) decisions.ejections.push_back(reported.fault);

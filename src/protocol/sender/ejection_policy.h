@@ -53,6 +53,8 @@ class EjectionPolicy {
   std::vector<MemberTimers> timers_;
   std::map<MemberIndex, ReportedFault> faults_;
   TimePoint evaluation_time_;
+  /// A silent member may hold the only copy of a rolled-back dataset, so kDataExpired ejects nobody before this time.
+  TimePoint earliest_expiry_time_ = kInfinitePast;
   Duration feedback_silence_{};
 };
 

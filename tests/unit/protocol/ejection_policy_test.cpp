@@ -60,6 +60,16 @@ TEST_F(EjectionPolicyTest, SilentMembersAreEjectedAfterTheTimeoutUnlessTheyPubli
   EXPECT_THAT(run_for(1s, 1).ejections, ElementsAre(match_fault(2, EjectionReason::kNeverSeen)));
 }
 
+TEST_F(EjectionPolicyTest, DatasetDoesNotExpireWhileAPossibleHolderIsSilent) {
+  run_for(4s, 2);
+  policy.record_faults({{0, EjectionReason::kDataExpired}}, now);
+  EXPECT_THAT(run_for(500ms, 2).ejections, IsEmpty());
+  EXPECT_THAT(run_for(500ms, 3).ejections, IsEmpty());
+  run_for(10s, 3);
+  policy.record_faults({{0, EjectionReason::kDataExpired}}, now);
+  EXPECT_THAT(run_for(1s, 3).ejections, ElementsAre(match_fault(0, EjectionReason::kDataExpired)));
+}
+
 TEST_F(EjectionPolicyTest, IsolationOrPauseOfTheSenderEjectsNobody) {
   run_for(1s, 3);
   EXPECT_THAT(run_for(60s, 0).ejections, IsEmpty());
