@@ -1,6 +1,7 @@
 """What operators do, and what happens to them, in a normal year."""
 
 import json
+import shutil
 import signal
 import time
 
@@ -69,6 +70,23 @@ def test_same_command_sends_only_the_rest_after_the_sender_dies(cluster, signal_
     report = check_delivery(cluster, resumed_sender, source)
     assert report["version"] == version and version in resumed_sender.read_output()
     assert report["counters"]["data_bytes_sent"] < 7.5 * MB
+
+
+def test_label_conflict_after_the_loss_of_the_senders_state_cancels_the_push(cluster):
+    new_receiver = cluster.receivers[0]
+    sender = cluster.start_send(generate_source(cluster), DATASET, "--version", "v1")
+    sender.wait_for_report()
+    new_receiver.kill()
+    for directory in (sender.state_directory, new_receiver.data_directory):
+        shutil.rmtree(directory)
+    cluster.start_receivers([new_receiver])
+
+    sender = cluster.start_send(
+        generate_source(cluster, 20_000_000, 2), DATASET, "--version", "v1", "--max-rate", "8mbit", "--max-ejected", "2"
+    )
+
+    assert "version_conflict" in sender.wait_for_report(1)["error"]
+    wait_until(lambda: new_receiver.get_transfer(DATASET, "v1").get("state") == "failed", "v1 is cancelled")
 
 
 def test_cancelled_push_publishes_nothing(cluster):

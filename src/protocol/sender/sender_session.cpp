@@ -198,6 +198,15 @@ void SenderSession::apply_policy(TimePoint now) {
   source_status.release_offset = confirmed_end_;  // A pending trim cannot be revoked for a readmitted member.
   const EjectionPolicy::Decisions decisions = ejection_policy_.evaluate(source_status, now);
   for (const MemberIndex member : decisions.readmissions) membership_.readmit(member);
+  // Ejecting the holder would let the other members publish different contents under its label.
+  const auto conflict = std::ranges::find(decisions.ejections, EjectionReason::kVersionConflict, &Fault::reason);
+  const bool is_push = !context_.is_stream() && source_.get_status().release_offset == 0;
+  if (is_push && conflict != decisions.ejections.end()) {
+    fail(fmt::format("{}: {}: {}; send with a new --version", context_.get_name(conflict->member),
+                     to_string(conflict->reason), conflict->detail),
+         now);
+    return announce_phase(TransferPhase::kCancelled);
+  }
   // A push that cannot eject them all ejects none, so that it can be resumed for the whole roster. A stream waits.
   if (!context_.is_stream() && !membership_.can_eject(decisions.ejections)) {
     const Fault& fault = decisions.ejections.front();

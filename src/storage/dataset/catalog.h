@@ -10,11 +10,14 @@ struct VersionRecord {
   TransferIdentity transfer;     ///< Holds the dataset's name and the version label.
   uint64_t sequence_number = 0;  ///< Orders the publications of one dataset at this receiver.
   Digest checksum{};
+  Digest manifest_checksum{};  ///< The checksum of the log up to the end of the manifest.
   Offset log_size = 0;
   uint64_t content_size = 0;
   uint64_t file_count = 0;
 
-  void visit_fields(auto& visit) { visit(transfer, sequence_number, checksum, log_size, content_size, file_count); }
+  void visit_fields(auto& visit) {
+    visit(transfer, sequence_number, checksum, manifest_checksum, log_size, content_size, file_count);
+  }
 };
 
 struct PublishedVersion {

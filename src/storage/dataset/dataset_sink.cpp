@@ -135,6 +135,8 @@ void DatasetSink::commit(const FrameHeader& header, ByteView section) {
 }
 
 void DatasetSink::commit_manifest(ByteView section) {
+  write_state_.record.manifest_checksum = write_state_.record.checksum;
+  publisher_.require_same_checksum(write_state_.record, &VersionRecord::manifest_checksum);
   std::optional<Manifest> manifest = decode_manifest(section);
   if (!manifest) {
     throw Error(
