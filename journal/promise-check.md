@@ -56,3 +56,12 @@ disk they damaged; finding 3 covers it.
 | Fault finder: readers mark skipped segments | Weaker: the default reader is no longer run |
 | Fault finder: permanent faults, cancellation | New coverage. The first accepts any failed attempt, and the second does not check the verdict |
 | Planner's load bound | Too loose: of 30,000 fleets with 3 to 5 sites, 16,462 get the allowance of one child, and 1 needs it |
+
+The weakened tests were then made strict:
+
+| Test | Check | Result |
+| --- | --- | --- |
+| Stored offset after a kill | Parses the spool or the frame file, and compares one prefix in manifest order | No violation |
+| Full spool | Runs with a stopped and with a running receiver | Both pass |
+| Fault finder | Readmissions against the pending release point; the default reader unless data was lost; no failed send under a permanent fault; no delivery after a cancellation | No violation of these. Seed 3593 found that one transient read error withheld a stream's released bytes until a restart; they are now offered again after 30 s |
+| Planner's load bound | The allowance needs 5 sites, and 2,000 fixed fleets may use it once | Passes |

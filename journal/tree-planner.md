@@ -49,3 +49,7 @@ is still entered once. They rejected two earlier rules:
 - Always adopting at a leaf put other racks below the failed head's own orphans, in chains of 9 or more for 32 orphans.
   Early members of that rack now adopt them, and chains stay within 7.
 - Listing the entry when it is also the uplink wasted a candidate, and a second failure split the scope.
+
+The head-with-parent property still failed for 3 of 8 other RapidCheck seeds at 3,000 cases each. In a small scope the four
+rules can name only two members, such as a root and the only member of its rack's second host. Of 50,000 small fleets, 293 had
+such a pair. A list with fewer than three members is now filled with further predecessors, which leaves none.
