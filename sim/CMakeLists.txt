@@ -10,3 +10,5 @@ target_link_libraries(treecast-sim PRIVATE treecast_sim CLI11::CLI11)
 set_target_properties(treecast-sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
 add_test(NAME sim_fuzz COMMAND treecast-sim fuzz --seeds 1..500 --jobs 2)
+# The only holder of a stream's released data has read errors while an emptied member requests it.
+add_test(NAME sim_fuzz_transient_read_error COMMAND treecast-sim fuzz --seed 3593)

@@ -9,6 +9,8 @@ namespace {
 
 constexpr uint64_t kReadCacheSize = 8 * kMiB;
 constexpr Duration kMemoryCheckInterval = 500ms;
+/// A read error may be transient, so a stream's released bytes are offered again after this interval.
+constexpr Duration kReadRetryInterval = 30s;
 /// If files keep changing, the replica fails, so that the operator gets the path.
 constexpr size_t kMaxChangeRestartCount = 3;
 
@@ -59,11 +61,16 @@ TimePoint DiskReplica::poll(TimePoint now) {
     change_restart_count_ = 0;
     collect_garbage();
   }
+  if (std::exchange(has_new_read_error_, false)) read_retry_time_ = now + kReadRetryInterval;
+  if (now >= read_retry_time_) {
+    context_.window.restore_unreadable();
+    read_retry_time_ = kInfiniteFuture;
+  }
   if (now >= memory_check_time_) free_idle_memory(now);
   may_hold_memory_ = may_hold_memory_ || pipeline_ || is_read_cache_used_;
   const bool may_publish = announcement_.value.phase != TransferPhase::kCancelled;
-  return std::min(pipeline_ ? pipeline_->poll(now, release_offset_, may_publish) : kInfiniteFuture,
-                  may_hold_memory_ ? memory_check_time_ : kInfiniteFuture);
+  return std::min({pipeline_ ? pipeline_->poll(now, release_offset_, may_publish) : kInfiniteFuture,
+                   may_hold_memory_ ? memory_check_time_ : kInfiniteFuture, read_retry_time_});
 }
 
 void DiskReplica::check_damage_mark() {
@@ -178,7 +185,8 @@ void DiskReplica::handle_read_error(Range range) {
   const Offset released_end = std::max(release_offset_, context_.window.get_trimmed().end);
   const Range released = range.intersect({context_.transfer.roster_end, released_end});
   if (context_.transfer.kind == TransferKind::kStream && !released.empty()) {
-    context_.window.mark_unavailable(released);
+    context_.window.mark_unreadable(released);
+    has_new_read_error_ = true;
   } else {
     restart_verification();
   }

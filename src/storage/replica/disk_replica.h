@@ -63,6 +63,8 @@ class DiskReplica final : public Replica {
   bool is_read_cache_used_ = false;  ///< Since the last free_idle_memory().
   bool may_hold_memory_ = false;
   TimePoint memory_check_time_ = kInfinitePast;
+  bool has_new_read_error_ = false;  ///< Since the last poll().
+  TimePoint read_retry_time_ = kInfiniteFuture;
   JobScope jobs_;
   std::shared_ptr<DiskReplica> self_;  ///< Does not own this object.
 };

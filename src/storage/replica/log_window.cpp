@@ -53,7 +53,22 @@ void LogWindow::mark_trimmed(Range range) {
   if (range.empty()) return;
   trimmed_ = {range.begin, std::max(range.end, trimmed_.end)};
   for (RangeSet* set : {&received_, &stored_, &verified_}) set->insert(range);
-  available_.erase(range);
+  mark_unavailable(range);
+}
+
+void LogWindow::mark_unavailable(Range range) {
+  for (RangeSet* set : {&available_, &unreadable_}) set->erase(range);
+}
+
+void LogWindow::mark_unreadable(Range range) {
+  for (Range overlap; !(overlap = available_.find_first_overlap(range)).empty(); available_.erase(overlap)) {
+    unreadable_.insert(overlap);
+  }
+}
+
+void LogWindow::restore_unreadable() {
+  for (const Range range : unreadable_.get_ranges()) available_.insert(range);
+  unreadable_ = {};
 }
 
 void LogWindow::discard(Range range) {
@@ -61,7 +76,8 @@ void LogWindow::discard(Range range) {
     rejected_.insert(overlap);
     literal_end_ = std::max(literal_end_, overlap.end);
   }
-  for (RangeSet* set : {&received_, &available_, &resident_, &stored_, &unloaded_, &unresolved_}) set->erase(range);
+  for (RangeSet* set : {&received_, &resident_, &stored_, &unloaded_, &unresolved_}) set->erase(range);
+  mark_unavailable(range);
 }
 
 ByteSource LogWindow::discard_suspect_bytes(Range range) {

@@ -51,7 +51,10 @@ class LogWindow {
   /// `range` is verified and the sink holds it.
   void mark_verified(Range range);
   void mark_trimmed(Range range);
-  void mark_unavailable(Range range) { available_.erase(range); }
+  void mark_unavailable(Range range);
+  /// Makes `range` unavailable until restore_unreadable().
+  void mark_unreadable(Range range);
+  void restore_unreadable();
   /// Makes `range` missing, so that the protocol fetches it. No job may be using its memory.
   void discard(Range range);
   /// Discards the bytes that probably made `range` fail verification: the local ones if there are any, else all.
@@ -70,6 +73,7 @@ class LogWindow {
   BlockBuffer buffer_;
   RangeSet received_;
   RangeSet available_;
+  RangeSet unreadable_;  ///< Would be available, had a read not failed.
   RangeSet reusable_;
   RangeSet resident_;
   RangeSet stored_;
