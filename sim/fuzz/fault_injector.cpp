@@ -194,7 +194,7 @@ Callback FaultInjector::degrade_link() {
 
 Callback FaultInjector::replay_transmissions() {
   log_fault({0, cluster_.get_nodes().size()}, "replayed datagrams");
-  const Callback replay = [this] {
+  Callback replay = [this] {
     if (recorded_transmissions_->empty()) return;
     const Transmission old = (*recorded_transmissions_)[random_.draw_integer(0, recorded_transmissions_->size() - 1)];
     world_.replay_transmission(old, old.scope == Destination::Scope::kUnicast ? old.destination : draw_member());

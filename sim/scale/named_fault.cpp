@@ -60,7 +60,7 @@ NodeAction parse_action(const std::string& action, const std::string& value, Tar
       domain.update_links([&](LinkParameters& link) { link.*field = field_value; });
     };
   };
-  const auto call_once = [&](Callback callback) {
+  const auto call_once = [&](const Callback& callback) {
     return [=](Node& node) {
       if (node.get_index() == target.nodes.begin) callback();
     };

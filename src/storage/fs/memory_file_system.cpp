@@ -118,7 +118,7 @@ MemoryFileSystem::MemoryFileSystem() : disk_(std::make_shared<MemoryDisk>()) {}
 MemoryFileSystem::MemoryFileSystem(const MemoryFileSystem& other) : disk_(copy_disk(*other.disk_, nullptr)) {}
 
 MemoryFileSystem& MemoryFileSystem::operator=(const MemoryFileSystem& other) {
-  disk_ = copy_disk(*other.disk_, disk_->fault_injector);
+  if (this != &other) disk_ = copy_disk(*other.disk_, disk_->fault_injector);
   return *this;
 }
 

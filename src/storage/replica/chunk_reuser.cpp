@@ -75,6 +75,7 @@ void ChunkReuser::start_jobs(Offset begin) {
     const std::vector<Copy> batch = take_batch({begin, begin + kReadAheadSize});
     if (batch.empty()) return;
     std::vector<std::pair<ChunkBase::Location, PinnedRange>> targets;
+    targets.reserve(batch.size());
     for (const Copy& copy : batch) targets.emplace_back(copy.location, context_.window.allocate_range(copy.range));
     jobs_.submit(
         context_.executors.background,

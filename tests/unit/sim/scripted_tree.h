@@ -37,7 +37,7 @@ class ScriptedTree : public testing::Test {
 
   /// Passes each report, before it is sent, to `rewrite` with the transmission that holds it.
   void intercept_reports(std::function<void(Report&, const Transmission&)> rewrite) {
-    world.add_send_filter([rewrite](Transmission& transmission) {
+    world.add_send_filter([rewrite = std::move(rewrite)](Transmission& transmission) {
       auto* message = std::get_if<Message>(&transmission.content);
       if (auto* report = message ? std::get_if<Report>(&message->body) : nullptr) rewrite(*report, transmission);
       return true;

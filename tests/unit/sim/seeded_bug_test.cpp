@@ -10,7 +10,7 @@ class SeededBug : public ScriptedTree, public testing::WithParamInterface<bool> 
  protected:
   void seed_bug(std::function<void(Claim&, const Transmission&)> rewrite) {
     if (!GetParam()) return;
-    intercept_reports([rewrite](Report& report, const Transmission& transmission) {
+    intercept_reports([rewrite = std::move(rewrite)](Report& report, const Transmission& transmission) {
       for (Claim& claim : report.summary.claims) rewrite(claim, transmission);
     });
   }

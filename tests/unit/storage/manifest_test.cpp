@@ -81,6 +81,7 @@ TEST(ManifestTest, AcceptsLinksThatStayInside) {
 
 TEST(ManifestTest, ResolvesALongChainOfLinksThatEachUseTheNextTwice) {
   std::vector<ManifestEntry> entries;
+  entries.reserve(50'000);
   for (int index = 0; index < 50'000; ++index) {
     entries.push_back(make_link(fmt::format("{:06}", index), fmt::format("{0:06}/{0:06}", index + 1)));
   }
