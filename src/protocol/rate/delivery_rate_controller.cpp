@@ -100,6 +100,7 @@ class DeliveryRateController final : public RateController {
     const double max_gain = cause == RateLimitCause::kLoss ? 0.95 : 0.99;
     estimate_ = {capacity_ * std::clamp(1 - to_seconds(excess_delay) / to_seconds(kDrainPeriod), 0.7, max_gain), cause};
     yield_to_other_traffic(sample);
+    estimate_.rate = std::max(estimate_.rate, std::min(kProgressRate, peak_goodput_ * 0.4));
     // Moderate delay that persists at a fraction of the peak rate has another cause, which a lower rate cannot remove.
     if (cause == RateLimitCause::kQueueing && sample.signals.queueing_delay < 3 * kMaxDelayTarget) {
       estimate_.rate = std::max(estimate_.rate, peak_goodput_ * 0.125);

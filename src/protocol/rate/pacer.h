@@ -11,6 +11,9 @@ constexpr Rate kInitialRate = Rate::from_mbit(25);
 /// No rate controller goes below this.
 constexpr Rate kLowestRate = Rate::from_mbit(0.25);
 
+/// Completes a frame every 4 s. Congestion signals do not take a path that has carried much more below this.
+constexpr Rate kProgressRate = Rate::from_mbit(2);
+
 /// Spaces transmissions to a rate.
 class Pacer {
  public:

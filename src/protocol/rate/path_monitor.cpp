@@ -71,7 +71,16 @@ void PathMonitor::take_signals(PathSignals& signals, uint32_t packet_size, TimeP
   if (now >= base_period_end_) {
     base_delays_ = {kNoDelay, base_delays_[0]};
     base_period_end_ = now + kBaseDelayPeriod;
+    if (base_delays_[1] != kNoDelay) shift_delays(base_delays_[1]);
   }
+}
+
+// Keeps the delays near zero, where months of clock drift cannot make them wrap.
+void PathMonitor::shift_delays(Duration shift) {
+  clock_difference_ += static_cast<Timestamp>(shift / 1us);
+  base_delays_[1] -= shift;
+  latest_delay_ -= shift;
+  for (Duration& delay : burst_delays_) delay -= shift;
 }
 
 void PathMonitor::take_loss(PathSignals& signals, uint32_t packet_size, TimePoint now) {

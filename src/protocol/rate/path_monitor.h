@@ -36,6 +36,7 @@ class PathMonitor {
 
   Duration compute_delay(Timestamp timestamp, TimePoint now) const;
   void record_delay(Timestamp timestamp, Duration delay);
+  void shift_delays(Duration shift);
   void take_loss(PathSignals& signals, uint32_t packet_size, TimePoint now);
 
   Timestamp clock_difference_ = 0;  ///< Arrival time less timestamp of the first packet; delays are relative to it.

@@ -20,6 +20,9 @@ constexpr uint64_t kMaxWindowSize = 140 * kMiB;
 constexpr uint64_t kSkippedBytesPerWindowByte = 16;
 
 constexpr Duration kLagAllowance = 250ms;
+constexpr double kSevereDeficitRatio = 0.4;
+constexpr double kModerateDeficitRatio = 0.75;
+constexpr Duration kModerateDeficitDelay = 1500ms;
 constexpr Duration kGroupLeaveDelay = 1s;
 constexpr Duration kRecoveryDelay = 1s;
 
@@ -83,11 +86,6 @@ void FlowController::take_sample(const PathSignals& signals, bool is_background,
                      goodput_.to_mbit(), context_.sender.rate.to_mbit(), network_estimate_.rate.to_mbit(),
                      estimate_.rate.to_mbit(), to_string(estimate_.cause), to_seconds(signals.queueing_delay) * 1e3,
                      signals.loss * 100, lag.missing_size / 1000, lag.unstored_size / 1000, lag.distance / 1000);
-}
-
-Rate FlowController::get_request_rate(StripeIndex stripe, bool is_relay) const {
-  if (!is_relay) return repair_rate_;
-  return (backlogged_stripes_ >> stripe & 1) != 0 ? backlog_rate_ : relay_rate_;
 }
 
 uint64_t FlowController::count_skipped(Range offsets) const {
@@ -164,6 +162,7 @@ void FlowController::update_estimate(const Lag& lag, TimePoint now) {
   }
   // The sender ignores so low a rate from a minority, and lets a majority that is far behind catch up.
   if (is_catching_up_) backlog_limit = std::max(sustained_goodput_ * 0.15, kLowestRate);
+  backlog_limit = std::max(backlog_limit, kProgressRate);
   if (backlog_limit >= estimate_.rate) return;
   if (estimate_.cause == RateLimitCause::kProbing || own_limit_ > goodput_ * 1.5)
     estimate_.cause = RateLimitCause::kUpstream;
@@ -173,7 +172,13 @@ void FlowController::update_estimate(const Lag& lag, TimePoint now) {
 void FlowController::update_lagging(const Lag& lag, TimePoint now) {
   const Rate sender_rate = context_.sender.rate;
   const uint64_t backlog_size = lag.missing_size + lag.unstored_size;
-  const bool is_overloaded = own_limit_ < sender_rate * 0.75 && backlog_size > get_lag_allowance() / 2;
+  // Estimates are noisy on a busy network, so a moderate deficit counts only if it lasts.
+  const Rate own_rate = backlog_size > get_lag_allowance() / 2 ? own_limit_ : kUnlimitedRate;
+  const bool has_lasting_deficit =
+      deficit_.update(own_rate < sender_rate * kModerateDeficitRatio, now) >= kModerateDeficitDelay;
+  const Rate achieved_rate = estimate_.cause == RateLimitCause::kStorage ? storage_rate_ : goodput_;
+  const bool is_overloaded =
+      has_lasting_deficit || std::max(own_rate, achieved_rate) < sender_rate * kSevereDeficitRatio;
   const Duration overload_time = overload_.update(is_overloaded, now);
   const bool is_in_step = backlog_size <= get_lag_allowance();
   const bool has_recovered = recovery_.update(is_in_step && own_limit_ >= sender_rate * 0.9, now) >= kRecoveryDelay;
@@ -197,22 +202,12 @@ void FlowController::update_request_rates(Rate group_goodput, bool is_background
                                is_background ? announcement.catch_up_rate : kUnlimitedRate});
   const uint64_t bytes_per_request = kPacketsPerRequest * kStandardPacketSize * layout.get_stripe_count();
   min_request_interval_ = std::min<Duration>(network_estimate_.rate.get_transmission_time(bytes_per_request), 250ms);
-  // Each relayed stripe gets its share of the live rate, and the stripes that are behind share the rest.
-  const Rate live_rate = std::min(total, std::max(context_.sender.rate, group_goodput));
-  const double loss = std::min(network_estimate_.random_loss, 0.25);
-  const Rate min_repair_rate = total * ((backlog_time_ == sample_time_ ? 0.25 : 0.07) + 1.5 * loss);
-  backlogged_stripes_ = 0;
-  const Offset end = std::min(get_sent_end(), get_window_end());
-  for (StripeIndex stripe = 0; stripe < layout.get_stripe_count(); ++stripe) {
-    const Range behind = layout.to_positions(stripe, {layout.find_first_missing(stripe, replica_.get_received()), end});
-    if (behind.size() > 2 * layout.get_run_size()) backlogged_stripes_ |= 1U << stripe;
-  }
-  const double stripe_share = 1.0 / layout.get_stripe_count();
-  const double backlog_share = std::max(1.0 / std::max(std::popcount(backlogged_stripes_), 2), stripe_share);
-  const double retransmission_factor = 1 / (1 - loss);
-  relay_rate_ = total * stripe_share * retransmission_factor;
-  backlog_rate_ = (live_rate * stripe_share + (total - live_rate) * backlog_share) * retransmission_factor;
-  repair_rate_ = std::max(total - live_rate, min_repair_rate) * backlog_share * retransmission_factor;
+  request_rates_ = RequestRates(layout, replica_.get_received(),
+                                {.total_rate = total,
+                                 .live_rate = std::max(context_.sender.rate, group_goodput),
+                                 .random_loss = network_estimate_.random_loss,
+                                 .is_repair_urgent = backlog_time_ == sample_time_,
+                                 .requested_end = std::min(get_sent_end(), get_window_end())});
 }
 
 }  // namespace treecast

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/rate/rate_controller.h"
+#include "protocol/receiver/request_rates.h"
 #include "protocol/transfer_context.h"
 
 namespace treecast {
@@ -33,7 +34,7 @@ class FlowController {
   Duration get_min_request_interval() const { return min_request_interval_; }
   Rate get_path_limit() const { return network_estimate_.rate; }
   Rate get_goodput() const { return goodput_; }
-  Rate get_request_rate(StripeIndex stripe, bool is_relay) const;
+  Rate get_request_rate(StripeIndex stripe, bool is_relay) const { return request_rates_.get_rate(stripe, is_relay); }
   /// True if the receiver is slower than the sender or far behind it. Group packets would then only congest its link
   /// or fall outside its window.
   bool is_lagging() const { return is_overloaded_ || is_catching_up_; }
@@ -83,14 +84,12 @@ class FlowController {
   Rate own_limit_;  ///< Of the receiver's own paths and storage, whatever its parents deliver.
   uint64_t window_size_ = 0;
   uint64_t window_span_ = 0;
-  uint32_t backlogged_stripes_ = 0;
-  Rate backlog_rate_;
-  Rate relay_rate_;
-  Rate repair_rate_;
+  RequestRates request_rates_;
   Duration min_request_interval_{};
 
   bool is_overloaded_ = false;
   bool is_catching_up_ = false;
+  ConditionTimer deficit_;
   ConditionTimer overload_;
   ConditionTimer recovery_;
 };

@@ -103,7 +103,7 @@ std::optional<MemberIndex> ParentSelector::poll(const ParentBinding& binding, co
                                  "does not accept or answer requests"};
     context_.write_log(LogLevel::kInfo, "stripe {}: binding to {} because {} {}", stripe_, context_.get_name(*selected),
                        context_.get_name(binding.get_parent()), kCauses.at(static_cast<size_t>(problem)));
-    detachment_ = shortage_ = congestion_ = {};
+    detachment_ = shortage_ = slowness_ = congestion_ = {};
     if (is_load_symptom(problem)) congestion_count_ = std::min(congestion_count_ + 1, 6U);
     for (Candidate& candidate : candidates_) candidate.health = {};
   }
@@ -133,7 +133,7 @@ ParentSelector::Problem ParentSelector::diagnose_parent(const ParentBinding& bin
   if (is_parent_distrusted_) return Problem::kCorrupt;
   if (requirement.is_stalled) return Problem::kStalled;
   if (detached_time >= kDetachmentTimeout) return Problem::kDetached;
-  if (is_too_slow(head, requirement)) return Problem::kSlow;
+  if (slowness_.update(is_too_slow(head, requirement), now) > 2s * congestion_count_) return Problem::kSlow;
   // The children of an overloaded parent leave at different times, so that the rest can stay.
   const Duration congestion_timeout = kHeartbeatInterval * (2 + probe_token_ / 2 % 12) * (1 << congestion_count_);
   if (congestion_.update(requirement.is_path_congested, now) > congestion_timeout) return Problem::kCongested;

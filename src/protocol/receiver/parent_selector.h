@@ -93,6 +93,7 @@ class ParentSelector {
   bool is_parent_distrusted_ = false;
   ConditionTimer detachment_;
   ConditionTimer shortage_;
+  ConditionTimer slowness_;
   ConditionTimer congestion_;
   uint32_t congestion_count_ = 0;  ///< Moves away from slow parents. Each delays the next move or return.
 };
