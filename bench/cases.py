@@ -52,8 +52,8 @@ class Case:
         return copy_count * (int(self.size_bytes * 1.02) + self.file_count * 4096) + GB
 
 
-_SLOW_LINKS = Case(32, 100 * MBIT, 250 * MB, cpu_count=5)
-_FAST_LINKS = Case(8, GBIT, 2500 * MB, cpu_count=7)
+_SLOW_LINKS = Case(32, 100 * MBIT, 250 * MB, cpu_count=8)
+_FAST_LINKS = Case(8, GBIT, 2500 * MB, cpu_count=10)
 _HEAD_KILL_TOOLS = tuple(f"{tool}:kill-head-at=0.4" for tool in TREECAST)
 
 CASES: dict[str, Case] = {
@@ -63,7 +63,7 @@ CASES: dict[str, Case] = {
         12, 100 * MBIT, 250 * MB, 0.01, site_count=3, site_round_trip_seconds=0.04, slow_receiver_rate=25 * MBIT
     ),
     "disk-40gb": Case(1, GBIT, 40 * GB, 0, TREECAST[:1], run_count=1, file_count=64, stores_on_disk=True, cpu_count=3),
-    "unshaped": Case(4, None, 2 * GB, offloads=Offloads.ON, cpu_count=12),
+    "unshaped": Case(4, None, 2 * GB, offloads=Offloads.ON, cpu_count=16),
     "change-2-percent": Case(
         3, GBIT, 4 * GB, 0, (TREECAST[0], "uftp", "rsync"), file_count=64, changed_fraction=0.02, cpu_count=7
     ),
