@@ -133,8 +133,10 @@ class DeliveryRateController final : public RateController {
     if (uncongested_time_ > 2s) estimate_.cause = RateLimitCause::kProbing;
     const double seconds = std::min(to_seconds(uncongested_time_), 5.0);
     const bool is_recovering = !is_yielding_ && estimate_.rate < previous_capacity_ * 0.9;
-    const double growth_per_second =
-        is_recovering ? 2 : 0.03 + std::clamp(30 * jitter_ - 0.08, 0.0, 0.3) + 0.15 * seconds * seconds;
+    const double growth_per_second = is_recovering
+                                         ? 2
+                                         : (is_stream_ ? kStreamGrowthPerSecond : 0.03) +
+                                               std::clamp(30 * jitter_ - 0.08, 0.0, 0.3) + 0.15 * seconds * seconds;
     const Rate by_time = estimate_.rate * (1 + growth_per_second * to_seconds(sample.interval));
     const Rate goodput = capacity_.is_zero() ? sample.goodput : std::min(sample.goodput, recent_goodput_);
     const Rate surplus = goodput - capacity_ * 1.05;

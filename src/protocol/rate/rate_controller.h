@@ -15,6 +15,9 @@ enum class RateControllerKind : uint8_t {
   kLossDriven
 };
 
+/// A stream needs spare rate soon after a disturbance, to drain the input that has accumulated.
+constexpr double kStreamGrowthPerSecond = 0.6;
+
 struct RateSample {
   Duration interval{};
   Rate goodput;  ///< Payload that arrived over all paths, less duplicates.

@@ -158,7 +158,8 @@ void FlowController::update_estimate(const Lag& lag, TimePoint now) {
     backlog_time_ = now;
   } else if (const double seconds = to_seconds(now - backlog_time_); seconds < 5) {
     // The bottleneck is further up the tree and still there, so the limit is lifted gradually.
-    backlog_limit = std::max({goodput_, sustained_goodput_, kLowestRate}) * (1.05 + 0.1 * seconds * seconds);
+    backlog_limit = std::max({goodput_, sustained_goodput_, kLowestRate}) *
+                    (1.05 + (context_.is_stream() ? kStreamGrowthPerSecond : 0.1 * seconds) * seconds);
   }
   // The sender ignores so low a rate from a minority, and lets a majority that is far behind catch up.
   if (is_catching_up_) backlog_limit = std::max(sustained_goodput_ * 0.15, kLowestRate);

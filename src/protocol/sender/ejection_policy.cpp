@@ -66,8 +66,10 @@ void EjectionPolicy::evaluate_faults(Decisions& decisions, TimePoint now) {
     // Another node observed the wrong name, perhaps in a replayed refusal; the member's own reports refute it.
     if (reason == EjectionReason::kWrongName && timers_[member].silence < kFaultLifetime) continue;
     if (reason == EjectionReason::kDataExpired && now < earliest_expiry_time_) continue;
-    const bool has_expired =
-        reason == EjectionReason::kDataExpired && record.is_ejected() && record.notice->reason != reason;
+    // A slow member's data expires sooner or later, and its slowness remains the reason to report.
+    const bool has_expired = reason == EjectionReason::kDataExpired && record.is_ejected() &&
+                             record.notice->reason != reason &&
+                             record.notice->reason != EjectionReason::kBelowRateFloor;
     if (!record.is_ejected() || has_expired) decisions.ejections.push_back(reported.fault);
   }
 }
