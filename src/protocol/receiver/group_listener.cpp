@@ -72,7 +72,6 @@ void GroupListener::poll(TimePoint now) {
   if (std::erase_if(sources_, [&](const auto& entry) { return now - entry.second.beacon_time > kSourceTimeout; }) > 0) {
     update_stripes();
   }
-  if (has_listened(now) && audible_stripes_ == 0) silence_time_ = now;
   // A switch that snoops IGMP without a querier forgets a member until it joins again.
   if (is_joined_ && sources_.empty() && now >= renewal_time_) {
     renewal_time_ = now + kRenewalInterval;
