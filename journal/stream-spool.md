@@ -59,3 +59,23 @@ block every other reader. Keeping deleted segments open would exceed `--stream-s
 whenever its consumer takes bytes. The timeout of 5 s is half of the longest permitted stall. It runs from the reader's
 last progress, so a stopped reader delays the others only if it is a whole spool behind within those 5 s. A consumer
 that takes nothing from the pipe counts as stopped.
+
+## Spools smaller than the buffer
+
+A stream to 1,300 receivers with `--stream-spool 1GB` and `--buffer 2GB` stalled 792 healthy ones for over 10 s, at most
+13.6 s. One dead or lagging member held the release point. The other spools filled at half the buffer, so the rules for
+a full buffer never applied, and status named a healthy member's disk. The fault finder had only drawn spools of at least
+twice the buffer. `SpoolSmallerThanBuffer` reproduces the missing ejection and the wrong cause with seven receivers.
+
+| Option | Outcome |
+| --- | --- |
+| Trim unreleased data | Not built. The lagging member's neighbours could no longer repair it |
+| Count the buffer as full once most members report a full spool | Not built. They have stalled by then, and the 4 s for which a member may lag would only begin |
+| Shrink the sender's buffer to the smallest spool | Not built. One misconfigured host would limit the fleet, and a producer can fill the buffer before the first report |
+| Aggregate a histogram of spool windows; transmit and eject by its lower quartile | Chosen. The producer keeps the whole `--buffer` |
+
+The same run ejected four receivers as `spool_full` for 3 to 5 s. The first guess was unreleased data, and the code did
+call a segment unread when it was also unreleased; it no longer does. One receiver's log contradicts the guess, however:
+the stream advanced 166 MB while it was blocked, so its oldest segment was released. All four were blocked for 10 to 13 s
+near offset 1.8 GB, which fits a reader that is a whole spool behind: below 54 Mbit/s, reading one segment takes longer
+than the default `--rate-window`. The readers' offsets were not recorded.

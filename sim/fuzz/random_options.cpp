@@ -51,7 +51,8 @@ void draw_workloads(Random& random, Duration duration, WorldOptions& options) {
   options.stream_size = has_stream ? size : 0;
   options.stream_rate = rate * 0.8;
   options.stream_buffer_size = random.draw_element({20 * kKiB, 40 * kKiB, kMiB});
-  options.stream_spool_size = random.draw_element({2 * options.stream_buffer_size, 16 * kMiB});
+  options.stream_spool_size = random.draw_element(
+      {std::min(options.stream_buffer_size, 64 * kKiB) * 3 / 4, 2 * options.stream_buffer_size, 16 * kMiB, 16 * kMiB});
 }
 
 void draw_operator_options(Random& random, WorldOptions& options) {

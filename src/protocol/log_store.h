@@ -39,6 +39,7 @@ struct SourceStatus {
   Offset release_offset = 0;
   std::optional<Digest> final_digest;  ///< Set once the log is complete; produced_end is then its size.
   double buffer_usage = 0;             ///< A stream's unreleased bytes as a fraction of its buffer; 1 if it is full.
+  uint64_t max_frame_size = 0;         ///< Of a stream.
   std::optional<std::string> error;    ///< Fails the send, for example because the source changed.
 };
 
@@ -67,6 +68,9 @@ struct ReplicaFailure {
   std::string detail;
 };
 
+/// Whether a stream's spool can take the next frame, or else why its oldest data cannot be trimmed.
+enum class SpoolState : uint8_t { kWritable, kUnreleased, kUnread };
+
 struct ReplicaStatus {
   /// False until stored state is loaded and the announcement is durable. The protocol writes nothing before that.
   bool is_open = false;
@@ -80,8 +84,10 @@ struct ReplicaStatus {
   Offset literal_end = 0;             ///< The end of the highest skipped range that was not found locally.
   uint64_t corrupt_frame_count = 0;   ///< Received frames that failed verification.
   uint64_t reused_byte_count = 0;
-  bool has_base = false;       ///< The receiver holds chunks of another version of this dataset.
-  bool is_spool_full = false;  ///< A stream's spool cannot take the next frame because of unread data.
+  bool has_base = false;  ///< The receiver holds chunks of another version of this dataset.
+  SpoolState spool_state = SpoolState::kWritable;
+  /// A stream's spool can hold this many bytes above the release point, if the released ones are read.
+  std::optional<uint64_t> spool_window;
   /// The checksum of the whole log, set once a dataset is durably published or a stream's end is durable.
   /// Cleared if damage is found.
   std::optional<Digest> published_digest;

@@ -3,16 +3,18 @@
 namespace treecast {
 
 std::string describe_limit_cause(const std::string& cause) {
-  static const std::map<std::string, std::string> kDescriptions{{"probing", "nothing yet"},
-                                                                {"queueing", "a saturated link or CPU"},
-                                                                {"loss", "packet loss"},
-                                                                {"storage", "disk or hashing"},
-                                                                {"upstream", "slow parents"},
-                                                                {"max_rate", "--max-rate"},
-                                                                {"min_rate", "members below --min-rate"},
-                                                                {"source", "the source"},
-                                                                {"buffer_full", "the full --buffer"},
-                                                                {"no_feedback", "missing feedback"}};
+  static const std::map<std::string, std::string> kDescriptions{
+      {"probing", "nothing yet"},
+      {"queueing", "a saturated link or CPU"},
+      {"loss", "packet loss"},
+      {"storage", "disk or hashing"},
+      {"upstream", "slow parents"},
+      {"max_rate", "--max-rate"},
+      {"min_rate", "members below --min-rate"},
+      {"source", "the source"},
+      {"buffer_full", "the full --buffer"},
+      {"spool_window", "--stream-spool, full of data not yet confirmed"},
+      {"no_feedback", "missing feedback"}};
   return kDescriptions.contains(cause) ? kDescriptions.at(cause) : cause;
 }
 

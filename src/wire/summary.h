@@ -50,7 +50,8 @@ enum class RateLimitCause : uint8_t {
   kSource,
   kBufferFull,
   kNoFeedback,
-  kMaxValue = kNoFeedback
+  kSpoolWindow,  ///< Stream spools are full of unreleased data. Also arises at a receiver.
+  kMaxValue = kSpoolWindow
 };
 
 /// The name used in status output, such as "max_rate".
@@ -66,25 +67,47 @@ struct RateBucket {
   void visit_fields(auto& visit) { visit(rate, member_count, slowest_member, cause); }
 };
 
+/// The stream spools of `member_count` members can hold `size` bytes above the release point, or more.
+struct SpoolWindowBucket {
+  uint64_t size = 0;
+  uint32_t member_count = 0;
+
+  void visit_fields(auto& visit) { visit(size, member_count); }
+};
+
+/// Returns the bucket of the member at `quantile` of those in `buckets`, which is ascending and not empty.
+const auto& find_quantile(const auto& buckets, double quantile) {
+  uint64_t member_count = 0;
+  for (const auto& bucket : buckets) member_count += bucket.member_count;
+  auto rank = static_cast<uint64_t>(static_cast<double>(member_count) * quantile);
+  for (const auto& bucket : buckets) {
+    if (rank < bucket.member_count) return bucket;
+    rank -= bucket.member_count;
+  }
+  return buckets.back();
+}
+
 /// Advisory figures. Release and the verdict never depend on them.
 struct SubtreeStatistics {
-  std::vector<RateBucket> rates;  ///< Ascending.
+  std::vector<RateBucket> rates;                 ///< Ascending.
+  std::vector<SpoolWindowBucket> spool_windows;  ///< Ascending.
   uint32_t min_packet_size = kMaxPacketSize;
   uint32_t base_holder_count = 0;  ///< Members that hold reusable chunks.
   uint64_t repair_bytes_sent = 0;
   uint64_t relay_bytes_sent = 0;
 
   void visit_fields(auto& visit) {
-    visit(rates, min_packet_size, base_holder_count, repair_bytes_sent, relay_bytes_sent);
+    visit(rates, spool_windows, min_packet_size, base_holder_count, repair_bytes_sent, relay_bytes_sent);
   }
 };
 
 enum class Condition : uint8_t {
-  kNoGroupData,    ///< A group is configured, but the member receives nothing from it.
-  kLagging,        ///< The member is slower than the sender and catches up at its own rate.
-  kSmallPackets,   ///< A path to the member carries less than the transfer's packet size.
-  kDuplicateName,  ///< A host at another address also uses the member's name.
-  kMaxValue = kDuplicateName
+  kNoGroupData,      ///< A group is configured, but the member receives nothing from it.
+  kLagging,          ///< The member is slower than the sender and catches up at its own rate.
+  kSmallPackets,     ///< A path to the member carries less than the transfer's packet size.
+  kDuplicateName,    ///< A host at another address also uses the member's name.
+  kAwaitingRelease,  ///< The member's stream spool is full of unreleased data.
+  kMaxValue = kAwaitingRelease
 };
 
 /// The name used in status output, such as "no_group_data".

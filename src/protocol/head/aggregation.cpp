@@ -7,7 +7,7 @@ namespace treecast {
 namespace {
 
 constexpr size_t kMaxClaimCount = 12;
-constexpr size_t kMaxRateBucketCount = 10;
+constexpr size_t kMaxBucketCount = 10;
 /// The others are reported once these are acknowledged.
 constexpr size_t kMaxRegistrationCount = 800;
 constexpr size_t kMaxFaultCount = 24;
@@ -48,14 +48,24 @@ void compact_claims(std::vector<Claim>& claims, uint64_t offset_tolerance) {
       });
 }
 
-void compact_rates(std::vector<RateBucket>& rates) {
-  std::sort(rates.begin(), rates.end(), [](const auto& left, const auto& right) { return left.rate < right.rate; });
+/// Sorts a histogram by `get_value`, and merges the buckets whose members' values are lowered the least by that.
+template <typename Bucket>
+void compact_histogram(std::vector<Bucket>& buckets, auto get_value) {
+  std::sort(buckets.begin(), buckets.end(),
+            [&](const Bucket& left, const Bucket& right) { return get_value(left) < get_value(right); });
   merge_adjacent(
-      rates, kMaxRateBucketCount,
-      [](const RateBucket& lower, const RateBucket& upper) {
-        return upper.member_count * ((upper.rate + Rate{1}) / (lower.rate + Rate{1}) - 1);
+      buckets, kMaxBucketCount,
+      [&](const Bucket& lower, const Bucket& upper) {
+        return upper.member_count * (get_value(upper) / get_value(lower) - 1);
       },
-      [](RateBucket& lower, const RateBucket& upper) { lower.member_count += upper.member_count; });
+      [](Bucket& lower, const Bucket& upper) { lower.member_count += upper.member_count; });
+}
+
+void compact_statistics(SubtreeStatistics& statistics) {
+  // Adding 1 prevents a division by zero.
+  compact_histogram(statistics.rates, [](const RateBucket& bucket) { return bucket.rate + Rate{1}; });
+  compact_histogram(statistics.spool_windows,
+                    [](const SpoolWindowBucket& bucket) { return static_cast<double>(bucket.size) + 1; });
 }
 
 template <typename T>
@@ -117,6 +127,7 @@ void merge_summary(Summary& summary, const Summary& other) {
   if (!other.statistics) return;
   SubtreeStatistics& statistics = summary.statistics ? *summary.statistics : summary.statistics.emplace();
   append_all(statistics.rates, other.statistics->rates);
+  append_all(statistics.spool_windows, other.statistics->spool_windows);
   statistics.min_packet_size = std::min(statistics.min_packet_size, other.statistics->min_packet_size);
   statistics.base_holder_count += other.statistics->base_holder_count;
   statistics.repair_bytes_sent += other.statistics->repair_bytes_sent;
@@ -125,7 +136,7 @@ void merge_summary(Summary& summary, const Summary& other) {
 
 void compact_summary(Summary& summary, uint64_t offset_tolerance) {
   compact_claims(summary.claims, offset_tolerance);
-  if (summary.statistics) compact_rates(summary.statistics->rates);
+  if (summary.statistics) compact_statistics(*summary.statistics);
   summary.registrations.resize(std::min(summary.registrations.size(), kMaxRegistrationCount));
   summary.faults.resize(std::min(summary.faults.size(), kMaxFaultCount));
 }

@@ -126,7 +126,9 @@ void FlowController::update_storage_rate(const Lag& lag, Duration interval) {
   const Offset consumed_end = replica_.get_status().consumed_end;
   const Range consumed{std::exchange(sample_consumed_end_, consumed_end), consumed_end};
   // Only intervals in which storage had a backlog throughout show its capacity.
-  const bool was_busy = std::exchange(is_storage_busy_, lag.unstored_size > get_lag_allowance() / 2);
+  const bool is_busy =
+      lag.unstored_size > get_lag_allowance() / 2 && replica_.get_status().spool_state != SpoolState::kUnreleased;
+  const bool was_busy = std::exchange(is_storage_busy_, is_busy);
   storage_busy_time_ = was_busy && is_storage_busy_ ? storage_busy_time_ + interval : 0s;
   if (storage_busy_time_ == 0s) return;
   const Rate rate = Rate::from_bytes(consumed.size() - count_skipped(consumed), interval);

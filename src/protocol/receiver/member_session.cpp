@@ -113,7 +113,7 @@ TransferSnapshot MemberSession::get_snapshot(TimePoint now) const {
                             .ejection_reason = notice_ ? notice_->reason : std::nullopt,
                             .replica = replica_.get_status(),
                             .receive_rate = fetcher_.needs_data() ? flow.get_goodput() : Rate{},
-                            .cause = flow.get_estimate().cause,
+                            .cause = is_awaiting_release() ? RateLimitCause::kSpoolWindow : flow.get_estimate().cause,
                             .is_lagging = fetcher_.needs_data() && flow.is_lagging()};
   const auto set_state = [&](TransferState state, std::string detail) {
     snapshot.state = state;
@@ -222,10 +222,10 @@ void MemberSession::poll_reports(PollTimer& timer) {
   const ParentBinding& binding = fetcher_.get_uplinks()[0].get_binding();
   if (!reporter_.is_due(binding, is_dormant(timer.now), timer)) return;
 
-  spool_full_.update(status.is_spool_full, timer.now);
+  spool_full_.update(status.spool_state == SpoolState::kUnread, timer.now);
   // durable_end starts from zero and rises as stored bytes are re-verified, which counts as progress.
   rate_floor_.update(std::max(status.durable_end, fetcher_.get_fetched_byte_count()),
-                     !status.is_spool_full && fetcher_.is_data_available(timer.now), timer.now);
+                     status.spool_state == SpoolState::kWritable && fetcher_.is_data_available(timer.now), timer.now);
   if (rate_floor_.get_violation() && fetcher_.try_other_parent(timer.now)) rate_floor_.clear_violation();
   Summary summary = build_own_summary(timer.now);
   if (parent_role_) merge_summary(summary, collect_child_summaries(binding, timer.now));
@@ -257,7 +257,9 @@ Summary MemberSession::build_own_summary(TimePoint now) const {
   if (!fetcher_.needs_data()) return summary;
 
   const RateEstimate& estimate = fetcher_.get_flow().get_estimate();
-  if (!is_ejected() && !replica_.get_status().is_spool_full) {
+  const ReplicaStatus& status = replica_.get_status();
+  if (!is_ejected() && status.spool_window) summary.statistics->spool_windows.push_back({*status.spool_window, 1});
+  if (!is_ejected() && status.spool_state == SpoolState::kWritable) {
     summary.statistics->rates.push_back({estimate.rate, 1, context_.self, estimate.cause});
   }
   summary.statistics->min_packet_size = fetcher_.get_packet_size();
@@ -267,6 +269,7 @@ Summary MemberSession::build_own_summary(TimePoint now) const {
   add_condition(Condition::kNoGroupData, fetcher_.get_group().is_silent(gateways_.size(), now));
   add_condition(Condition::kLagging, fetcher_.get_flow().is_lagging());
   add_condition(Condition::kSmallPackets, fetcher_.has_small_path());
+  add_condition(Condition::kAwaitingRelease, is_awaiting_release());
   return summary;
 }
 

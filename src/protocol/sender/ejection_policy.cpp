@@ -18,6 +18,13 @@ constexpr Duration kBlockingSilence = 4s;
 constexpr Duration kBlockingLag = 4s;
 constexpr double kNearlyFullUsage = 0.9;
 
+/// Changes `source` to what it would be with a buffer of at most `max_size` bytes.
+void limit_buffer(SourceStatus& source, uint64_t max_size) {
+  source.produced_end = std::min(source.produced_end, source.release_offset + max_size);
+  const auto unreleased_size = static_cast<double>(Range{source.release_offset, source.produced_end}.size());
+  source.buffer_usage = std::max(source.buffer_usage, unreleased_size / static_cast<double>(max_size));
+}
+
 }  // namespace
 
 void EjectionPolicy::record_faults(const std::vector<Fault>& faults, TimePoint now) {
@@ -26,7 +33,14 @@ void EjectionPolicy::record_faults(const std::vector<Fault>& faults, TimePoint n
   }
 }
 
-EjectionPolicy::Decisions EjectionPolicy::evaluate(const SourceStatus& source, TimePoint now) {
+void EjectionPolicy::record_conditions(const std::vector<ConditionSet>& conditions) {
+  members_awaiting_release_ = {};
+  for (const ConditionSet& set : conditions) {
+    if (set.condition == Condition::kAwaitingRelease) members_awaiting_release_ = set.members;
+  }
+}
+
+EjectionPolicy::Decisions EjectionPolicy::evaluate(SourceStatus source, TimePoint now) {
   const TimePoint previous_time = std::exchange(evaluation_time_, now);
   const Duration elapsed = std::min(now - previous_time, kMaxEvaluationGap);
   feedback_silence_ += elapsed;
@@ -52,6 +66,7 @@ EjectionPolicy::Decisions EjectionPolicy::evaluate(const SourceStatus& source, T
   }
   evaluate_faults(decisions, now);
   if (context_.is_stream()) {
+    limit_buffer(source, spool_window_);
     evaluate_stream_buffer(source, elapsed, decisions);
     evaluate_readmissions(source, decisions);
   }
@@ -93,7 +108,10 @@ void EjectionPolicy::evaluate_stream_buffer(const SourceStatus& source, Duration
     };
     MemberTimers& timers = timers_[member];
     const bool is_member = !members_[member].is_ejected() && unreleased_size > 0;
-    timers.lag = is_member && compute_share(*majority) > 0.5 ? timers.lag + elapsed : 0s;
+    // A member whose small spool is full cannot advance while another one holds the release point.
+    const bool is_blocked = confirmed_end > source.release_offset && members_awaiting_release_.contains_value(member);
+    if (!is_blocked) timers.lag += elapsed;
+    if (!is_member || compute_share(*majority) <= 0.5) timers.lag = 0s;
     if (!is_member || compute_share(source.produced_end) < kNearlyFullUsage) continue;
     if (timers.silence >= kBlockingSilence) {
       decisions.ejections.push_back(describe_absence(member));

@@ -23,8 +23,11 @@ class EjectionPolicy {
 
   void record_feedback() { feedback_silence_ = {}; }
   void record_faults(const std::vector<Fault>& faults, TimePoint now);
+  void record_conditions(const std::vector<ConditionSet>& conditions);
+  /// Most members can store `size` bytes above the release point, so a stream's buffer counts as full at that size.
+  void set_spool_window(uint64_t size) { spool_window_ = std::clamp<uint64_t>(size, 1, kMaxOffset); }
   /// Call at least every kHeartbeatInterval.
-  Decisions evaluate(const SourceStatus& source, TimePoint now);
+  Decisions evaluate(SourceStatus source, TimePoint now);
   /// How long the sender has run without receiving a report.
   Duration get_feedback_silence() const { return feedback_silence_; }
 
@@ -52,6 +55,8 @@ class EjectionPolicy {
   const std::vector<MemberRecord>& members_;
   std::vector<MemberTimers> timers_;
   std::map<MemberIndex, ReportedFault> faults_;
+  RangeSet members_awaiting_release_;
+  uint64_t spool_window_ = kMaxOffset;
   TimePoint evaluation_time_;
   /// A silent member may hold the only copy of a rolled-back dataset, so kDataExpired ejects nobody before this time.
   TimePoint earliest_expiry_time_ = kInfinitePast;

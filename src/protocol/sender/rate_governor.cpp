@@ -9,25 +9,13 @@ namespace {
 constexpr Duration kBreakerSilence = 2s;
 constexpr size_t kMinRootCount = 3;
 
-/// The bucket of the member at `quantile` of those in `rates`.
-const RateBucket& find_quantile(std::span<const RateBucket> rates, double quantile) {
-  uint64_t member_count = 0;
-  for (const RateBucket& bucket : rates) member_count += bucket.member_count;
-  auto rank = static_cast<uint64_t>(static_cast<double>(member_count) * quantile);
-  for (const RateBucket& bucket : rates) {
-    if (rank < bucket.member_count) return bucket;
-    rank -= bucket.member_count;
-  }
-  return rates.back();
-}
-
 }  // namespace
 
 const RateBucket& select_followed_bucket(const std::vector<RateBucket>& rates) {
   const Rate threshold = find_quantile(rates, 0.5).rate * (1.0 / 3);
   const auto first =
       std::find_if(rates.begin(), rates.end(), [&](const auto& bucket) { return bucket.rate >= threshold; });
-  return find_quantile({first, rates.end()}, 0.25);
+  return find_quantile(std::span(first, rates.end()), 0.25);
 }
 
 // Reports from a deep tree take a second, and longer through a congested root. The roots' own requests reveal a

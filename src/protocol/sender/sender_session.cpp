@@ -12,6 +12,8 @@ constexpr Duration kJoinTimeout = 400ms;
 constexpr Duration kTickInterval = 50ms;
 constexpr Duration kMaxLingerTime = 1s;
 constexpr Duration kMaxVerdictOfferTime = 200ms;
+/// Up to this fraction of the members may have a smaller spool window than the sender uses.
+constexpr double kSpoolWindowQuantile = 0.25;
 
 }  // namespace
 
@@ -97,12 +99,18 @@ bool SenderSession::eject_member(MemberIndex member) {
          membership_.eject({member, EjectionReason::kOperator, "ejected by an operator"});
 }
 
+RateGovernor::Decision SenderSession::find_rate_limit() const {
+  const RateGovernor::Decision& decision = governor_.get_decision();
+  const SourceStatus& source = source_.get_status();
+  if (!transmitter_.is_idle() || decision.cause == RateLimitCause::kNoFeedback) return decision;
+  if (transmitter_.is_spool_window_full()) return {decision.rate, RateLimitCause::kSpoolWindow, slowest_member_};
+  if (source.final_digest) return decision;
+  if (source.buffer_usage >= 1) return {decision.rate, RateLimitCause::kBufferFull, slowest_member_};
+  return {decision.rate, RateLimitCause::kSource};
+}
+
 SessionProgress SenderSession::get_progress() const {
-  RateGovernor::Decision decision = governor_.get_decision();
-  if (transmitter_.is_idle() && !source_.get_status().final_digest && decision.cause != RateLimitCause::kNoFeedback) {
-    const bool is_buffer_full = source_.get_status().buffer_usage >= 1;
-    decision = {decision.rate, is_buffer_full ? RateLimitCause::kBufferFull : RateLimitCause::kSource};
-  }
+  const RateGovernor::Decision decision = find_rate_limit();
   return {context_.sender.sent_end,
           confirmed_end_,
           context_.sender.release_offset,
@@ -179,6 +187,12 @@ void SenderSession::process_reports(TimePoint now) {
   ejection_policy_.record_faults(summary.faults, now);
   statistics_ = std::move(*summary.statistics);
   conditions_ = std::move(summary.conditions);
+  ejection_policy_.record_conditions(conditions_);
+  if (!statistics_.spool_windows.empty()) {
+    const uint64_t spool_window = find_quantile(statistics_.spool_windows, kSpoolWindowQuantile).size;
+    ejection_policy_.set_spool_window(spool_window);
+    transmitter_.set_spool_window(spool_window);
+  }
   governor_.update(statistics_, ejection_policy_.get_feedback_silence(), now);
   release_confirmed_data(now);
 }
@@ -231,6 +245,7 @@ void SenderSession::release_confirmed_data(TimePoint now) {
   bool is_published = true;
   for (MemberIndex member = 0; member < members_.size(); ++member) {
     if (!membership_.is_counted(member)) continue;
+    if (members_[member].confirmed_end < confirmed_end) slowest_member_ = member;
     confirmed_end = std::min(confirmed_end, members_[member].confirmed_end);
     is_published &= members_[member].published_time.has_value();
   }

@@ -57,6 +57,7 @@ class SenderSession {
   void check_held_end(Offset held_end, TimePoint now);
   void check_fork(const Summary& summary, TimePoint now);
   void fail_on_stale_state(std::string_view cause, TimePoint now);
+  RateGovernor::Decision find_rate_limit() const;
   void process_reports(TimePoint now);
   void advance_tick(TimePoint now);
   void apply_policy(TimePoint now);
@@ -86,8 +87,9 @@ class SenderSession {
 
   SubtreeStatistics statistics_;
   std::vector<ConditionSet> conditions_;
-  Offset confirmed_end_;         ///< See SessionProgress.
-  Offset initial_produced_end_;  ///< Bounds what earlier runs of a stream have sent.
+  Offset confirmed_end_;                       ///< See SessionProgress.
+  Offset initial_produced_end_;                ///< Bounds what earlier runs of a stream have sent.
+  std::optional<MemberIndex> slowest_member_;  ///< The remaining member with the lowest confirmed offset.
   bool has_new_report_ = false;
   TimePoint start_time_;
   TimePoint join_time_ = kInfiniteFuture;  ///< When the latest member joined.

@@ -41,7 +41,7 @@ void Transmitter::poll(Rate rate, uint32_t min_packet_size, PollTimer& timer) {
     timer.schedule(timer.now);
     break;
   }
-  is_idle_ = sent_end_ >= status.produced_end;
+  is_idle_ = sent_end_ >= get_sendable_end();
   group_.advance_sent_end(sent_end_);
   group_.poll(is_started_ && is_idle_, timer);
 
@@ -52,7 +52,7 @@ void Transmitter::poll(Rate rate, uint32_t min_packet_size, PollTimer& timer) {
 }
 
 bool Transmitter::send_next(Rate rate, uint32_t min_packet_size, PollTimer& timer) {
-  const Range unsent{sent_end_, source_.get_status().produced_end};
+  const Range unsent{sent_end_, get_sendable_end()};
   if (!unsent.empty() && sent_end_ >= flow_limit_) update_flow_limit(timer.now);
   if (unsent.empty() || sent_end_ >= flow_limit_) return false;
   const Range skipped = uses_skips_ ? source_.get_reusable().find_first_overlap(unsent) : Range{};
@@ -78,6 +78,12 @@ bool Transmitter::send_next(Rate rate, uint32_t min_packet_size, PollTimer& time
   pacer_.record_transmission(batch.size(), rate, 4ms, timer.now);
   advance(batch.end);
   return true;
+}
+
+Offset Transmitter::get_sendable_end() const {
+  const SourceStatus& status = source_.get_status();
+  const Offset window_begin = std::max(status.release_offset, context_.get_announcement().transfer.roster_end);
+  return std::min(status.produced_end, window_begin + std::max(spool_window_, status.max_frame_size));
 }
 
 void Transmitter::update_flow_limit(TimePoint now) {

@@ -13,10 +13,13 @@ class Transmitter {
   /// Until this call only the roster, or a log of a few runs, is released. Continues from what the children hold.
   void start(bool uses_skips);
   void poll(Rate rate, uint32_t min_packet_size, PollTimer& timer);
+  /// Limits a stream to `size` bytes above its release point, or to one frame if that is more.
+  void set_spool_window(uint64_t size) { spool_window_ = std::min(size, kMaxOffset); }
 
   bool is_started() const { return is_started_; }
-  /// True if the source, and not the rate, held back the last poll.
+  /// True if the source or the spool window, and not the rate, held back the last poll.
   bool is_idle() const { return is_idle_; }
+  bool is_spool_window_full() const { return get_sendable_end() < source_.get_status().produced_end; }
   ServedLog get_served_log() const { return {source_, sent_end_, uses_skips_}; }
   /// Log bytes transmitted, not counting skipped ones.
   uint64_t get_sent_byte_count() const { return sent_byte_count_; }
@@ -24,6 +27,7 @@ class Transmitter {
  private:
   /// Returns false if nothing more can be sent in this poll.
   bool send_next(Rate rate, uint32_t min_packet_size, PollTimer& timer);
+  Offset get_sendable_end() const;
   void update_flow_limit(TimePoint now);
   void advance(Offset end);
 
@@ -38,6 +42,7 @@ class Transmitter {
   Offset resume_offset_;  ///< Bytes below it are served on request only.
   Offset sent_end_ = 0;
   Offset flow_limit_ = 0;
+  uint64_t spool_window_ = kMaxOffset;
   Offset read_ahead_end_ = 0;
   uint64_t sent_byte_count_ = 0;
 };

@@ -47,7 +47,7 @@ class StoredDataChangedError : public Error {
 ///
 /// Functions run on executors, may block, and throw Error, which fails the replica. They form three groups. Calls
 /// within the first or the second group never overlap, but the groups run concurrently:
-///   1. write, flush, commit, get_content_size, mark_damaged
+///   1. write, flush, commit, get_content_size, get_spool_window, mark_damaged
 ///   2. sync, publish
 ///   3. all others, which may also overlap each other
 /// open() overlaps only group 3, of this sink or of an earlier sink of the same name.
@@ -61,7 +61,7 @@ class FrameSink {
 
   struct WriteResult {
     bool is_written = true;  ///< False if the spool is full. The pipeline retries about every 100 ms.
-    bool is_unread = false;  ///< The spool is full because of unread data, rather than unreleased data.
+    bool is_unread = false;  ///< The full spool's oldest data is released, so that only a reader is missing.
     Range trimmed;           ///< As in StoredLog; may be empty if this call trimmed nothing.
   };
   /// Stores a verified frame, whose header and payload are the concatenation of `pieces`. Frames usually come in log
@@ -75,6 +75,8 @@ class FrameSink {
   virtual void commit(const FrameHeader& header, ByteView section) = 0;
   /// The size of the whole content, or 0 while it is unknown.
   virtual uint64_t get_content_size() const { return 0; }
+  /// See ReplicaStatus::spool_window.
+  virtual std::optional<uint64_t> get_spool_window() const { return std::nullopt; }
   /// Stored bytes failed re-verification.
   virtual void mark_damaged() {}
 

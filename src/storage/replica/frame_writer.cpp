@@ -28,6 +28,7 @@ FrameWriter::Result FrameWriter::write_batch(const std::vector<Frame>& frames, b
   sink_->flush();
   for (size_t index = 0; is_in_order && index < result.frame_count; ++index) commit_frame(frames[index], result);
   result.content_size = sink_->get_content_size();
+  result.spool_window = sink_->get_spool_window();
   return result;
 }
 

@@ -20,6 +20,7 @@ class FrameWriter {
   struct Result {
     size_t frame_count = 0;  ///< Less than the batch's size if the spool is full.
     bool is_spool_unread = false;
+    std::optional<uint64_t> spool_window;
     Range trimmed;
     uint64_t content_size = 0;                 ///< See FrameSink::get_content_size().
     std::shared_ptr<const Topology> topology;  ///< Set if the batch completed the roster.

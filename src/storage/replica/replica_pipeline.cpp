@@ -165,7 +165,8 @@ void ReplicaPipeline::finish_write(FrameVerifier& verifier, size_t batch_size, c
   should_evict_ = true;
   std::deque<PendingFrame>& frames = verifier.get_frames();
   for (size_t index = 0; index < result.frame_count; ++index, frames.pop_front()) {
-    if (!context_.window.get_stored().contains(frames.front().range)) context_.status.is_spool_full = false;
+    if (!context_.window.get_stored().contains(frames.front().range))
+      context_.status.spool_state = SpoolState::kWritable;
     context_.window.mark_verified(frames.front().range);
     if (&verifier == main_verifier_.get()) {
       handle_commit(frames.front().header);
@@ -176,10 +177,11 @@ void ReplicaPipeline::finish_write(FrameVerifier& verifier, size_t batch_size, c
   context_.window.mark_trimmed(result.trimmed);
   if (result.topology && !context_.status.topology) context_.status.topology = result.topology;
   content_size_ = result.content_size;
+  context_.status.spool_window = result.spool_window;
   if (result.checksum) sync_scheduler_.set_checksum(*result.checksum);
   if (result.frame_count < batch_size) {
     is_write_refused_ = true;
-    context_.status.is_spool_full = result.is_spool_unread;
+    context_.status.spool_state = result.is_spool_unread ? SpoolState::kUnread : SpoolState::kUnreleased;
   }
 }
 

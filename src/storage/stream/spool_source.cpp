@@ -49,6 +49,7 @@ SpoolSource::SpoolSource(std::shared_ptr<Spool> spool, bool has_ended, const Dig
   commit_ends_ = {checkpoint.retained_begin, checkpoint.synced_end};
   unverified_overlap_ = {std::max(input_offset_, checkpoint.retained_begin.content_offset),
                          checkpoint.synced_end.content_offset};
+  status_.max_frame_size = compute_header_size(1, true) + builder_.max_payload_size;
   status_.produced_end = checkpoint.synced_end.log_offset;
   status_.release_offset = release_offset_ = checkpoint.release_offset;
   cache_.get_available().insert({0, status_.produced_end});

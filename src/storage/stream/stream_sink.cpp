@@ -82,18 +82,28 @@ FrameSink::WriteResult StreamSink::trim_to_capacity(Offset end, Offset release_o
   const std::deque<LogPosition>& segments = spool_.get_segments();
   WriteResult result;
   while (replaced_spools_->get_size() + (end - segments.front().log_offset) > capacity_) {
+    unread_replaced_size_ = 0;
     if (replaced_spools_->trim_read_segment()) continue;
+    unread_replaced_size_ = replaced_spools_->get_size();
     // The last segment is always writable, so that a frame larger than the capacity cannot block the stream.
     if (segments.size() == 1) break;
     const Offset segment_end = segments[1].log_offset;
-    result.is_unread = !is_segment_consumed(spool_.get_files(), {segments.front().log_offset, segment_end});
-    result.is_written = !result.is_unread && segment_end <= release_offset;
+    const bool is_released = segment_end <= release_offset;
+    result.is_unread =
+        is_released && !is_segment_consumed(spool_.get_files(), {segments.front().log_offset, segment_end});
+    result.is_written = is_released && !result.is_unread;
     if (!result.is_written) break;
     spool_.trim(segment_end);
     file_system_.remove(spool_.get_files().get_read_mark_path(segment_end));
     result.trimmed = {roster_end_, segment_end};
   }
   return result;
+}
+
+// The released part of the oldest segment stays until the whole segment is released.
+std::optional<uint64_t> StreamSink::get_spool_window() const {
+  const uint64_t segment_size = spool_.get_segment_size();
+  return std::max(Range{unread_replaced_size_ + segment_size, capacity_}.size(), segment_size);
 }
 
 bool StreamSink::has_damage_mark() {

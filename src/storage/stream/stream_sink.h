@@ -16,6 +16,7 @@ class StreamSink final : public FrameSink {
   StoredLog open() override;
   WriteResult write(const FrameHeader& header, std::span<const ByteView> pieces, Offset release_offset) override;
   void commit(const FrameHeader& header, ByteView) override { commit_chain_.verify_frame(spool_, header); }
+  std::optional<uint64_t> get_spool_window() const override;
   void sync(Offset end, uint64_t content_size) override { spool_.sync({end, content_size}); }
   /// The synced trailer frame is the stream's end.
   void publish() override {}
@@ -36,6 +37,7 @@ class StreamSink final : public FrameSink {
   std::mutex verification_mutex_;
   RangeSet unverified_;  ///< Retained bytes that the pipeline does not re-verify, and that read() has not verified yet.
   std::optional<ReplacedSpools> replaced_spools_;
+  uint64_t unread_replaced_size_ = 0;  ///< What make_room() last failed to trim from replaced_spools_.
 };
 
 }  // namespace treecast

@@ -99,6 +99,15 @@ TEST_F(EjectionPolicyTest, LaggingMemberIsEjectedOnlyWhenItFillsTheStreamBuffer)
   EXPECT_THAT(run_for(5s, 3).ejections, ElementsAre(match_fault(2, EjectionReason::kBelowRateFloor)));
 }
 
+TEST_F(EjectionPolicyTest, MemberAwaitingReleaseIsEjectedOnlyIfItHoldsTheReleasePoint) {
+  start_stream({.produced_end = 1000, .buffer_usage = 1});
+  members[2].confirmed_end = 50;
+  policy.record_conditions({{{{2, 3}}, Condition::kAwaitingRelease}});
+  EXPECT_THAT(run_for(20s, 3).ejections, IsEmpty());
+  source.release_offset = 50;
+  EXPECT_THAT(run_for(5s, 3).ejections, ElementsAre(match_fault(2, EjectionReason::kBelowRateFloor)));
+}
+
 TEST_F(EjectionPolicyTest, MemberIsReadmittedAtTheReleasePointUnlessAnOperatorEjectedIt) {
   start_stream({.produced_end = 1000, .release_offset = 900, .buffer_usage = 0.1});
   members[2] = {.confirmed_end = 899, .notice = Notice{.reason = EjectionReason::kUnreachable}};

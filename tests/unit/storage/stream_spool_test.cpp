@@ -86,18 +86,18 @@ TEST_F(StreamSpoolTest, UnreadDataFillsTheSpoolUntilItIsRead) {
   send_content(9900);
   drain_reader(late_reader);
   receiver_->run_until_idle();
-  EXPECT_TRUE(get_status().is_spool_full);
+  EXPECT_EQ(get_status().spool_state, SpoolState::kUnread);
 
   EXPECT_EQ(drain_reader(reader_), SpoolReadState::kNoData);
   receiver_->run_until_idle();
-  EXPECT_FALSE(get_status().is_spool_full);
+  EXPECT_EQ(get_status().spool_state, SpoolState::kWritable);
   EXPECT_EQ(get_status().durable_content_size, 10'000u);
 }
 
 TEST_F(StreamSpoolTest, ResumedReaderMarksSkippedSegmentsAsRead) {
   restart_receiver(kSmallSpoolSize);
   send_content(30'000);
-  ASSERT_TRUE(get_status().is_spool_full);
+  ASSERT_EQ(get_status().spool_state, SpoolState::kUnread);
   SpoolReader reader(file_system_, "/data", "genome", {.offset = 25'000, .marks_skipped_as_read = true});
   for (int round = 0; round < 10; ++round) {
     drain_reader(reader);
@@ -110,9 +110,11 @@ TEST_F(StreamSpoolTest, UnreleasedDataIsNotTrimmed) {
   restart_receiver(kSmallSpoolSize);
   sender_->feed(ByteView(content_).first(10'000));
   receiver_->fetch_missing();
+  receiver_->run_until_idle();
+  EXPECT_EQ(get_status().spool_state, SpoolState::kUnreleased) << "reading would not make room";
   drain_reader(reader_);
   receiver_->run_until_idle();
-  EXPECT_FALSE(get_status().is_spool_full);
+  EXPECT_EQ(get_status().spool_state, SpoolState::kUnreleased);
   EXPECT_LT(get_status().durable_content_size, kSmallSpoolSize);
   EXPECT_EQ(create_reader().read().state, SpoolReadState::kData);
 }
