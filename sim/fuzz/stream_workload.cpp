@@ -103,6 +103,8 @@ void StreamWorkload::run_reader(MemberIndex member) {
     }
     do {
       const SpoolReadResult result = reader.spool->read();
+      // After a power cut inside the sync of a read mark, read() would never have returned.
+      if (!machine.can_run_applications()) return;
       if (!as_text(input_).substr(reader.offset).starts_with(as_text(result.data))) {
         throw Violation("reader: member {} read wrong bytes at offset {}", member, reader.offset);
       }
