@@ -16,6 +16,18 @@ Json describe_distribution(std::vector<double> values) {
   return {{"p50", values[values.size() / 2]}, {"p99", values[values.size() * 99 / 100]}, {"max", values.back()}};
 }
 
+/// The highest mean of `rates`, which has one element per sample, over any second.
+double find_peak_rate(const std::vector<double>& rates) {
+  constexpr size_t kSamplesPerSecond = 1s / Metrics::kSampleInterval;
+  double sum = 0;
+  double max_sum = 0;
+  for (size_t index = 0; index < rates.size(); ++index) {
+    sum += rates[index] - (index < kSamplesPerSecond ? 0 : rates[index - kSamplesPerSecond]);
+    max_sum = std::max(max_sum, sum);
+  }
+  return divide(max_sum, kSamplesPerSecond);
+}
+
 uint64_t sum_over_nodes(Cluster& cluster, const std::function<uint64_t(Node&)>& get_value) {
   uint64_t sum = 0;
   for (Node& node : cluster.get_nodes()) sum += get_value(node);
@@ -142,6 +154,7 @@ Json Metrics::describe_sender() const {
   Node& sender = cluster_.get_sender();
   Json packet_rates = describe_distribution(sender_packet_rates_);
   packet_rates["mean"] = divide(sender_packet_count_, sender_packet_rates_.size() * to_seconds(kSampleInterval));
+  packet_rates["max_1s"] = find_peak_rate(sender_packet_rates_);
   return {{"packets_received_per_s", packet_rates},
           {"wire_bytes_sent_over_size", divide_by_content_size(sender.get_counters().wire_bytes_sent)},
           {"share_of_repairs", divide(sender.get_environment().counters.repair_bytes_sent,
