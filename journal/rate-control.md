@@ -59,6 +59,9 @@ share; TCP got 15% there.
 seconds: members left the group 57 times, and the healthy ones took 1.18 T1. The roots now put their own estimates in their
 requests, which gave 1 departure and 1.12 T1.
 
+**Yielding to nobody.** In a simulated 40 GB push, the remembered link capacity crept up with noise, and after 100 s the rate
+swung between 610 and 950 Mbit/s. Averaging it took 30 GB to 40 receivers from 1.12 to 1.08 T1; TCP still got 26% to 30%.
+
 ## Still open
 
 A stream tolerates 60 ms of queueing so that a push yields to it. When the receivers' CPUs cannot carry the stream at all,

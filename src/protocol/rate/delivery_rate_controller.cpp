@@ -31,6 +31,8 @@ class DeliveryRateController final : public RateController {
   RateEstimate update(const RateSample& sample) override {
     average_goodput_ = update_average(average_goodput_, sample.goodput, sample.interval, 500ms);
     peak_goodput_ = std::max(peak_goodput_, average_goodput_);
+    // Goodput that the link has just carried, busy or not, was not in use by other traffic.
+    busy_goodput_ = std::max(busy_goodput_, std::min(average_goodput_, link_capacity_));
     measure_jitter(sample);
     const std::optional<RateLimitCause> congestion = detect_congestion(sample);
     // One congested sample is usually a stall of this process or of the source.
@@ -118,10 +120,14 @@ class DeliveryRateController final : public RateController {
       busy_time_ += sample.interval;
     }
     if (busy_time_ < kSharePeriod) return;
-    link_capacity_ = std::max(link_capacity_, busy_goodput_);
+    // Averaged within the tolerance, because the maximum of a noisy value would creep up during a long push.
+    if (busy_goodput_ > link_capacity_ * (1 - kShareTolerance)) {
+      link_capacity_ = std::max(update_average(link_capacity_, busy_goodput_, sample.interval, 4 * kSharePeriod),
+                                busy_goodput_ * (1 - kShareTolerance / 3));
+    }
     // Relayed goodput varies with the parents' supply, and busy hosts' with their load, so neither shows that share.
     is_yielding_ = sample.is_from_group && jitter_ < kMaxYieldJitter &&
-                   busy_goodput_ < link_capacity_ * (1 - kShareTolerance) &&
+                   std::max(busy_goodput_, capacity_) < link_capacity_ * (1 - kShareTolerance) &&
                    capacity_ > link_capacity_ * (1 - kMaxYieldedShare);
     if (!is_yielding_) return;
     const double other_share = 1 - std::min(capacity_, busy_goodput_) / link_capacity_;

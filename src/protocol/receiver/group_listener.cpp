@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kSourceTimeout = 450ms;
 /// A starting sender's beacons are 25 ms apart, and an idle one's 100 ms.
 constexpr Duration kListeningTime = 220ms;
+/// An outage that ends between two reports still reaches the sender.
+constexpr Duration kSilenceMemory = 1s;
 constexpr Duration kRenewalInterval = 3s;
 constexpr uint64_t kMinBlockedPacketCount = 16;
 
@@ -72,6 +74,7 @@ void GroupListener::poll(TimePoint now) {
   if (std::erase_if(sources_, [&](const auto& entry) { return now - entry.second.beacon_time > kSourceTimeout; }) > 0) {
     update_stripes();
   }
+  if (has_listened(now) && offered_stripes_ == 0) silence_time_ = now;
   // A switch that snoops IGMP without a querier forgets a member until it joins again.
   if (is_joined_ && sources_.empty() && now >= renewal_time_) {
     renewal_time_ = now + kRenewalInterval;
@@ -94,8 +97,8 @@ GroupReception GroupListener::get_reception(StripeIndex stripe, MemberIndex pare
 }
 
 bool GroupListener::is_silent(size_t gateway_count, TimePoint now) const {
-  return has_listened(now) && (offered_stripes_ == 0 ||
-                               std::popcount(offered_stripes_) + gateway_count < context_.layout.get_stripe_count());
+  if (now - silence_time_ < kSilenceMemory) return true;
+  return has_listened(now) && std::popcount(offered_stripes_) + gateway_count < context_.layout.get_stripe_count();
 }
 
 bool GroupListener::needs_gateway(StripeIndex stripe, TimePoint now) const {

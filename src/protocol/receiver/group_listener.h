@@ -51,6 +51,7 @@ class GroupListener {
   bool is_joined_ = false;
   TimePoint join_time_;
   TimePoint renewal_time_;
+  TimePoint silence_time_ = kInfinitePast;
   TimePoint foreign_beacon_time_ = kInfinitePast;
   std::map<uint8_t, Source> sources_;  ///< By path tag.
   uint32_t offered_stripes_ = 0;

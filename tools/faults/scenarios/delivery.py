@@ -64,6 +64,11 @@ def measure_sender_load(trial: Trial) -> None:
     trial.record_figure("sender_packets_per_s", packet_rate, maximum=500)
 
 
+def push_to_many_receivers(trial: Trial) -> None:
+    cluster = trial.start_cluster(ClusterSpec(trial.select_size(2000, 20), site_count=3, rack_size=30))
+    Push(trial, cluster, trial.generate_source(cluster, trial.select_size(10 * MB, MB))).check_delivery()
+
+
 def probe_job_gate(trial: Trial) -> None:
     cluster = trial.start_cluster(ClusterSpec(4, loss=0.01))
     receiver = cluster.receivers[-1]
@@ -94,5 +99,6 @@ SCENARIOS = {
     "genomics-data": Scenario(push_genomics_data),
     "faulty-links": Scenario(push_over_faulty_links, FANOUT_LAYER_PATHS),
     "sender-load": Scenario(measure_sender_load, FANOUT_LAYER_PATHS),
+    "many-receivers": Scenario(push_to_many_receivers, (DataPath.LOOPBACK,)),
     "job-gate": Scenario(probe_job_gate),
 }
