@@ -16,7 +16,11 @@ constexpr size_t kMaxJobCount = 2;
 bool is_plausible_partial_header(ByteView bytes, size_t header_size) {
   constexpr size_t kChunkTableOffset = compute_header_size(0) - sizeof(Signature);
   if (bytes.size() <= kChunkTableOffset) return true;
-  bytes = bytes.first(std::min(header_size - sizeof(Signature), bytes.size()));
+  // Rounding down leaves out a stream frame's chained checksum, which follows the table and is shorter than an entry.
+  constexpr size_t kEntrySize = compute_header_size(1) - compute_header_size(0);
+  static_assert(compute_header_size(0, true) < compute_header_size(1));
+  const size_t table_size = Range{compute_header_size(0), header_size}.size() / kEntrySize * kEntrySize;
+  bytes = bytes.first(std::min(kChunkTableOffset + table_size, bytes.size()));
   Decoder decoder(bytes.subspan(kChunkTableOffset));
   uint64_t payload_size = 0;
   for (Chunk chunk; decoder.is_valid(); payload_size += chunk.size) decoder(chunk);

@@ -58,6 +58,8 @@ def run_bursty_stream(trial: Trial) -> None:
     spec = create_stream_spec(trial, trial.select_size(20, 6))
     stream = Stream(trial, cluster, dataclasses.replace(spec, burst_bytes=round(2 * spec.bits_per_s / 8)))
     stream.check_delivery()
+    corrupt_count = sum(receiver.get_status()["counters"]["corrupt_frames"] for receiver in cluster.receivers)
+    trial.check_condition(corrupt_count == 0, f"{corrupt_count} intact frames were discarded as corrupt")
     stream.check_reader_stalls(cluster.receivers)
     stream.record_rate_and_latency(cluster.receivers)
 
