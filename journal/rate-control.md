@@ -66,3 +66,6 @@ swung between 610 and 950 Mbit/s. Averaging it took 30 GB to 40 receivers from 1
 
 A stream tolerates 60 ms of queueing so that a push yields to it. When the receivers' CPUs cannot carry the stream at all,
 that makes it back off late and oscillate (fleet-runs.md).
+
+TCP got 12% in one of ten later runs, on a busy machine. The guess was that the link's capacity had not been measured before
+the flow began. Starting TCP at 0.2% of the push gave it 35% to 38% in four runs, so the cause is still unknown.
