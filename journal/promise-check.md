@@ -65,3 +65,24 @@ The weakened tests were then made strict:
 | Full spool | Runs with a stopped and with a running receiver | Both pass |
 | Fault finder | Readmissions against the pending release point; the default reader unless data was lost; no failed send under a permanent fault; no delivery after a cancellation | No violation of these. Seed 3593 found that one transient read error withheld a stream's released bytes until a restart; they are now offered again after 30 s |
 | Planner's load bound | The allowance needs 5 sites, and 2,000 fixed fleets may use it once | Passes |
+
+## Second check, at 43d6bec
+
+The 18 schedules passed with three new seeds: 630 faults, and at 324 kills no claim exceeded the disk. Six needed a
+repeated `send` after the sender was cut off. After a head fault, the survivors read the next 1.2 s of input within 1.6 s.
+Of the 40 earlier cases, two failed:
+
+| Case | Judgement | Replacement |
+| --- | --- | --- |
+| Second reader (finding 6) | The case is wrong. Its consumer reads nothing until the verdict, and gets a correct prefix and exit code 1, as P1 allows | Consumers at 2 MB/s, and at 64 KiB per 3.9 s for 23 s, get all 40 MB |
+| Repair of `current` after a cancelled push | No promise is broken, because the gate stays closed. `verify` wrongly says that the receiver will repair it | `rollback` repairs it |
+
+Thirteen new cases found that findings 4 and 12 were only partly fixed:
+
+| | Promise | Observation | Cause |
+| --- | --- | --- | --- |
+| 14 | P2, P7 | After the sender loses its state, `wait` accepts two contents under one label if the first holder is down during the push, or if the manifests are equal | The gate ignores the conflict |
+| 15 | P3, P7 | After a fork with different frame boundaries, a member with 100 common bytes confirmed 4,000,100, and the sender freed 1 MB. No verdict or ejection followed within 50 s | Until publication, a claim is only an offset |
+
+No test change from 81e796f to 43d6bec is weaker than what it replaced. Stopping the simulated reader at a power cut
+discards only a read that a real process could not have completed; the bytes are read and compared again.
