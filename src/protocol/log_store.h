@@ -49,6 +49,8 @@ class LogSource : public LogReader {
   virtual const SourceStatus& get_status() const = 0;
   /// A dataset source produces frames until produced_end reaches `offset`. Never decreases.
   virtual void set_read_ahead_end(Offset offset) = 0;
+  /// True if `offset` is strictly inside an unreleased frame of a stream, and so is no replica's durable_end.
+  virtual bool is_inside_stream_frame(Offset /*offset*/) const { return false; }
 };
 
 /// The sender's durable record of membership decisions.

@@ -89,6 +89,33 @@ def test_label_conflict_after_the_loss_of_the_senders_state_cancels_the_push(clu
     wait_until(lambda: new_receiver.get_transfer(DATASET, "v1").get("state") == "failed", "v1 is cancelled")
 
 
+def test_label_conflict_closes_the_gate_until_the_original_contents_return(cluster):
+    holder, *other_receivers = cluster.receivers
+    original_source = generate_source(cluster)
+    sender = cluster.start_send(original_source, DATASET, "--version", "v1")
+    sender.wait_for_report()
+    shutil.rmtree(sender.state_directory)
+    holder.kill()
+    for receiver in other_receivers:
+        receiver.kill()
+        shutil.rmtree(receiver.data_directory)
+    cluster.start_receivers(other_receivers)
+    options = ("--version", "v1", "--eject-after", "3s", "--max-ejected", len(other_receivers))
+    cluster.start_send(generate_source(cluster, MB, 2), DATASET, *options).wait_for_report(3)
+
+    cluster.start_receivers([holder])
+    wait_until(lambda: probe_gate(holder, "v1") != 0, "the holder's gate is closed")
+    for receiver in cluster.receivers:
+        receiver.kill()
+    result = holder.run_command("wait", DATASET, "--version", "v1")
+    assert result.returncode != 0 and "version_conflict" in result.stderr and "To reopen it" in result.stderr
+
+    shutil.rmtree(sender.state_directory)
+    cluster.start_receivers([holder])
+    cluster.start_send(original_source, DATASET, *options).wait_for_report(3)
+    assert probe_gate(holder, "v1") == 0
+
+
 def test_cancelled_push_publishes_nothing(cluster):
     published_source = generate_source(cluster)
     push_dataset(cluster, published_source, "--version", "v1")
@@ -144,6 +171,7 @@ def test_verify_finds_damage_and_closes_the_gate_until_neighbours_repair_it(clus
     cluster.fabric.set_inbound_loss(receiver.name, 1.0)
     result = receiver.run_command("verify", DATASET)
     assert result.returncode == 1 and damaged_path.name in result.stdout
+    assert f"treecast rollback --dataset {DATASET} --version v1" in result.stderr
     assert probe_gate(receiver, "v1") == 1
     cluster.fabric.set_inbound_loss(receiver.name, 0.0)
     wait_for_version(receiver, "v1")

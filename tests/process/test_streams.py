@@ -157,7 +157,8 @@ def test_spools_follow_the_umask(start_cluster):
         assert not any((path.stat().st_mode | path.parent.stat().st_mode) & 0o027 for path in segments)
 
 
-def test_sender_with_restored_state_fails_on_a_fork(start_cluster):
+@pytest.mark.parametrize("lost_record", [b"B", b"B" * 30], ids=["equal frame boundaries", "different frame boundaries"])
+def test_sender_with_restored_state_fails_on_a_fork(start_cluster, lost_record):
     cluster = start_cluster(receiver_count=2)
     ahead_receiver, behind_receiver = cluster.receivers
 
@@ -172,8 +173,8 @@ def test_sender_with_restored_state_fails_on_a_fork(start_cluster):
     backup = cluster.directory / "backup"
     subprocess.run(["cp", "-a", sender.state_directory, backup], check=True)
     sender, sender_input = cluster.start_stream(STREAM_NAME, "--input-offset", 1)
-    sender_input.write(b"B")
-    wait_for_offset(ahead_receiver, 2)
+    sender_input.write(lost_record)
+    wait_for_offset(ahead_receiver, 1 + len(lost_record))
     sender.kill()
     shutil.rmtree(sender.state_directory)
     backup.rename(sender.state_directory)

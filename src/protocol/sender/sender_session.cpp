@@ -167,6 +167,8 @@ void SenderSession::check_fork(const Summary& summary, TimePoint now) {
   for (const Fault& fault : summary.faults) is_forked |= fault.reason == EjectionReason::kVersionConflict;
   for (const Claim& claim : summary.claims) {
     is_forked |= final_digest && claim.published_digest && claim.published_digest != final_digest;
+    // Heads round a claim only to another member's durable_end, so each is a frame boundary of some member's branch.
+    is_forked |= source_.is_inside_stream_frame(claim.durable_end);
   }
   if (is_forked) fail_on_stale_state("a receiver holds other stream contents than --state-dir", now);
 }

@@ -28,6 +28,15 @@ std::string describe_transfer(const DatasetQuery& query, const std::optional<Tra
                      transfer->detail.empty() ? "" : ": " + transfer->detail);
 }
 
+std::string describe_conflict(const TransferIdentity& transfer) {
+  return fmt::format(
+      "the job gate of dataset {0} version {1} is closed (version_conflict): different contents were sent under this "
+      "label, and other members may hold them. To reopen it, send the original contents again with --version {1}, or "
+      "run `treecast rollback --dataset {0} --version {1}` with the original --state-dir. Send the new contents with "
+      "a new --version",
+      transfer.name, transfer.version);
+}
+
 /// Returns kTimedOut if the version may still arrive.
 WaitResult check_dataset(const Catalog& catalog, const DatasetQuery& query) {
   if (std::optional<VersionHold> hold = catalog.hold_version(query.name, query.version)) {
@@ -45,7 +54,13 @@ WaitResult check_dataset(const Catalog& catalog, const DatasetQuery& query) {
   }
   const auto transfer = find_transfer_status(query.data_directory, TransferKind::kDataset, query.name);
   WaitResult result{.message = describe_transfer(query, transfer)};
-  if (transfer && (!query.version || transfer->version == *query.version)) {
+  const bool is_queried_transfer = transfer && (!query.version || transfer->version == *query.version);
+  if (const auto version = catalog.find_version(query.name, query.version); version && version->has_conflict) {
+    result.message = describe_conflict(version->record.transfer);
+    // A transfer in progress may reopen the gate.
+    if (!is_queried_transfer || transfer->state != "receiving") result.outcome = WaitOutcome::kFailed;
+  }
+  if (is_queried_transfer) {
     if (transfer->state == "ejected") result.outcome = WaitOutcome::kEjected;
     if (transfer->state == "failed") result.outcome = WaitOutcome::kFailed;
   }

@@ -65,7 +65,7 @@ void HookRunner::start_next_hook(const std::string& dataset, HookRun& run) {
   for (const PublishedVersion& version : catalog_.list_versions(dataset)) {
     const bool was_started =
         !run.version.transfer.name.empty() && version.record.sequence_number <= run.version.sequence_number;
-    if (!version.is_hook_pending || version.is_damaged || was_started) continue;
+    if (!version.is_hook_pending || version.is_damaged || version.has_conflict || was_started) continue;
     run.process_id =
         spawn_shell_command(options_.completion_command, {{"TREECAST_DATASET", dataset},
                                                           {"TREECAST_VERSION", version.record.transfer.version},

@@ -53,13 +53,14 @@ std::optional<PublishedVersion> Catalog::find_version(const std::string& name,
       .directory = directory,
       .is_current = selected_label == current_label,
       .is_damaged = file_system_.get_status(layout.get_damage_mark_path(selected_label)).has_value(),
+      .has_conflict = file_system_.get_status(layout.get_conflict_mark_path(selected_label)).has_value(),
       .is_hook_pending = file_system_.get_status(layout.get_hook_mark_path(selected_label)).has_value()};
 }
 
 std::optional<PublishedVersion> Catalog::find_usable_version(const std::string& name,
                                                              const std::optional<std::string>& label) const {
   const std::optional<PublishedVersion> version = find_version(name, label);
-  return version && !version->is_damaged ? version : std::nullopt;
+  return version && !version->is_damaged && !version->has_conflict ? version : std::nullopt;
 }
 
 std::optional<VersionHold> Catalog::hold_version(const std::string& name,
@@ -82,6 +83,12 @@ void Catalog::mark_damaged(const std::string& name, const std::string& label) co
   create_directories(file_system_, path.parent_path());
   const std::unique_ptr<File> file = file_system_.open_file(path, OpenMode::kWrite);
   file->resize(file->get_status().size + 1);
+  file_system_.sync_paths(std::array{path, path.parent_path()});
+}
+
+void Catalog::mark_conflict(const std::string& name, const std::string& label) const {
+  const Path path = DatasetLayout(data_directory_, name).get_conflict_mark_path(label);
+  file_system_.open_file(path, OpenMode::kWrite);
   file_system_.sync_paths(std::array{path, path.parent_path()});
 }
 

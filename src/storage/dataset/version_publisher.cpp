@@ -34,6 +34,7 @@ std::optional<uint64_t> VersionPublisher::get_damage_mark_size() const {
 
 void VersionPublisher::require_same_checksum(const VersionRecord& record, Digest VersionRecord::*checksum) const {
   if (const auto previous = load_version_record(); previous && (*previous).*checksum != record.*checksum) {
+    catalog_.mark_conflict(transfer_.name, transfer_.version);
     throw VersionConflictError(fmt::format("version {} of dataset {} was already published with different contents",
                                            transfer_.version, transfer_.name));
   }
@@ -63,6 +64,7 @@ void VersionPublisher::activate_version(const VersionRecord& record, std::option
   if (repaired_mark_size && repaired_mark_size == get_damage_mark_size()) {
     file_system_.remove(layout_.get_damage_mark_path(transfer_.version));
   }
+  if (version && version->has_conflict) file_system_.remove(layout_.get_conflict_mark_path(transfer_.version));
   if (!version || !version->is_current) switch_current_link();
   // Unconditional, because a process that was killed may have made these changes without syncing them.
   file_system_.sync_paths(std::array{layout_.get_label_directory(transfer_.version), layout_.get_root()});

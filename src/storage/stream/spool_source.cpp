@@ -6,6 +6,7 @@
 
 #include "storage/log/trailer.h"
 #include "storage/stream/input_overlap.h"
+#include "storage/stream/segment_cursor.h"
 #include "treecast/error.h"
 
 namespace treecast {
@@ -54,7 +55,26 @@ SpoolSource::SpoolSource(std::shared_ptr<Spool> spool, bool has_ended, const Dig
   status_.release_offset = release_offset_ = checkpoint.release_offset;
   cache_.get_available().insert({0, status_.produced_end});
   cache_.get_available().erase(spool_->get_trimmed());
+  load_frame_boundaries();
   update_buffer_usage();
+}
+
+void SpoolSource::load_frame_boundaries() {
+  const std::deque<LogPosition>& segments = spool_->get_segments();
+  for (size_t index = 0; index < segments.size(); ++index) {
+    if (index + 1 < segments.size() && segments[index + 1].log_offset <= release_offset_) continue;
+    std::optional<SegmentCursor> cursor = SegmentCursor::open(spool_->get_files(), segments[index], segments[index]);
+    while (const std::optional<FrameHeader> header = cursor ? cursor->read_header() : std::nullopt) {
+      frame_boundaries_.push_back(header->log_offset);
+      cursor->advance_past(*header);
+    }
+  }
+  frame_boundaries_.push_back(status_.produced_end);
+}
+
+bool SpoolSource::is_inside_stream_frame(Offset offset) const {
+  return offset > frame_boundaries_.front() && offset < frame_boundaries_.back() &&
+         !std::binary_search(frame_boundaries_.begin(), frame_boundaries_.end(), offset);
 }
 
 size_t SpoolSource::append_overlap(ByteView input) {
@@ -97,6 +117,7 @@ void SpoolSource::finish() {
 
 void SpoolSource::release(Offset offset) {
   release_offset_ = std::max(release_offset_, std::min(offset, status_.produced_end));
+  while (frame_boundaries_.size() > 1 && frame_boundaries_[1] <= release_offset_) frame_boundaries_.pop_front();
   update_buffer_usage();
 }
 
@@ -164,6 +185,10 @@ void SpoolSource::write_commit(Commit& commit) const {
 
 void SpoolSource::publish_commit(Commit& commit) {
   is_job_pending_ = false;
+  while (frame_boundaries_.back() < commit.position.log_offset) {
+    const ByteView frame = ByteView(commit.frames).subspan(frame_boundaries_.back() - status_.produced_end);
+    frame_boundaries_.push_back(decode_frame_header(frame).value().get_log_end());
+  }
   cache_.append(status_.produced_end, std::move(commit.frames));
   status_.produced_end = commit.position.log_offset;
   checksum_ = commit.checksum;

@@ -24,6 +24,7 @@ class SpoolSource final : public StreamSource {
   void release(Offset offset) override;
   const SourceStatus& get_status() const override { return status_; }
   void set_read_ahead_end(Offset) override {}
+  bool is_inside_stream_frame(Offset offset) const override;
   uint64_t get_content_offset(Offset log_offset) const override;
   size_t append(ByteView input) override;
   void finish() override;
@@ -41,6 +42,7 @@ class SpoolSource final : public StreamSource {
 
   /// Takes the prefix of `input` that an earlier run spooled, as far as there is room, and returns its size.
   size_t append_overlap(ByteView input);
+  void load_frame_boundaries();
   void start_comparison();
   void start_commit();
   void write_commit(Commit& commit) const;
@@ -58,6 +60,8 @@ class SpoolSource final : public StreamSource {
   const RangeSet no_ranges_;
   SourceStatus status_;
   SourceCache cache_;
+  /// Consecutive, from the last one at or below the release point to produced_end. Never empty.
+  std::deque<Offset> frame_boundaries_;
   std::deque<LogPosition> commit_ends_;  ///< Of the latest commits. Never empty.
   Digest checksum_;                      ///< Of the committed frames.
   uint64_t input_offset_;                ///< The content offset of the next input byte.

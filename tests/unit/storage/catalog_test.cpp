@@ -84,6 +84,10 @@ TEST_F(CatalogTest, LabelNeverNamesTwoContents) {
   publish_version(1);
   process.receive(conflicting);
   EXPECT_EQ(process.get_status().failure.value().reason, EjectionReason::kVersionConflict);
+  EXPECT_FALSE(is_gate_open());
+  EXPECT_TRUE(catalog_.find_version("genome", "v1").value().has_conflict);
+  process.receive(transfer_);
+  EXPECT_TRUE(is_gate_open());
   expect_published(file_system_, transfer_);
 
   for (uint64_t number : {2, 3}) publish_version(number);
