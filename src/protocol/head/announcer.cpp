@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "protocol/rate/pacer.h"
+
 namespace treecast {
 namespace {
 
@@ -31,6 +33,10 @@ std::vector<MemberIndex> find_neighbours(const Topology& topology, MemberIndex n
     add_neighbour(static_cast<MemberIndex>((node + member_count - distance) % member_count));
   }
   return neighbours;
+}
+
+Duration compute_roster_transmission_time(const Announcement& announcement) {
+  return kInitialRate.get_transmission_time(announcement.transfer.roster_end);
 }
 
 Announcer::Announcer(const TransferContext& context, const RepairHead& head)
@@ -70,7 +76,8 @@ void Announcer::poll(PollTimer& timer) {
     ++round_count_;
   }
   const bool is_urgent = context_.self == kSenderIndex || neighbour_offer_count_ < neighbours_.size();
-  const Duration interval = context_.is_active() && is_urgent ? kHeartbeatInterval : kNeighbourInterval;
+  const Duration interval = std::max(context_.is_active() && is_urgent ? kHeartbeatInterval : kNeighbourInterval,
+                                     compute_roster_transmission_time(context_.get_announcement()));
   if (round_count_ >= kFirstBypassRound && !neighbours_.empty() && timer.renew_if_due(neighbour_time_, interval)) {
     offer_to_next_neighbour(timer.now);
   }

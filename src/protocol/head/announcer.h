@@ -10,6 +10,10 @@ namespace treecast {
 /// stay reachable when a whole host, rack or site is down. The sender's neighbours are the roots and such members.
 std::vector<MemberIndex> find_neighbours(const Topology& topology, MemberIndex node);
 
+/// The time to send the roster at the initial rate. A member that accepts an offer fetches the roster from its origin,
+/// so offers outside the plan are at least this far apart. See journal/scaling.md.
+Duration compute_roster_transmission_time(const Announcement& announcement);
+
 /// Spreads the announcement: quickly to planned children that are silent, and forever, at a low rate, to all
 /// neighbours, so that a member that was absent or lost its disk catches up without the sender.
 /// Also repeats to a neighbour the notice that the sender left for it.

@@ -80,7 +80,7 @@ std::optional<MemberIndex> ParentSelector::poll(const ParentBinding& binding, co
   std::optional<MemberIndex> selected = select_candidate(binding.get_parent(), problem, requirement, now);
   if (!selected && now - probe_time_ >= kProbeInterval + std::max<Duration>(probe_time_ - *search_start_time_, 0s)) {
     probe_time_ = now;
-    send_probes(binding.get_parent(), problem, now);
+    send_probes(binding, problem, now);
   }
   if (problem == Problem::kSuspected) return std::nullopt;
   if (!selected) {
@@ -216,18 +216,24 @@ std::optional<MemberIndex> ParentSelector::finish_search(const ParentBinding& bi
   return binding.get_parent() == planned_parent ? std::nullopt : std::optional(planned_parent);
 }
 
-void ParentSelector::send_probes(MemberIndex parent, Problem problem, TimePoint now) {
+void ParentSelector::send_probes(const ParentBinding& binding, Problem problem, TimePoint now) {
   const bool is_widened = now - *search_start_time_ >= kReplyTimeout && problem != Problem::kSlow;
   // When the whole tree is cut off or stalled, only the members next to the root, and a few others, ask the sender.
   constexpr size_t kSenderProberCount = 3;
+  // At start-up, thousands await a first reply from a parent that lacks the roster. Their share grows as searches fail.
+  constexpr uint64_t kUnansweredProberCount = 128;
+  const bool is_unanswered = binding.get_state() == ParentBinding::State::kRequested;
+  uint64_t prober_count =
+      is_unanswered ? kUnansweredProberCount << std::min(failed_search_count_, 16U) : kMaxMemberCount;
+  if (problem <= Problem::kStalled) prober_count = kSenderProberCount;
   for (size_t index = 0; index < candidates_.size(); ++index) {
     const Candidate& candidate = candidates_[index];
-    if (problem == Problem::kUnplanned && candidate.node == parent) return;
+    if (problem == Problem::kUnplanned && candidate.node == binding.get_parent()) return;
     if (!is_widened && (candidate.is_out_of_order || index >= kFirstProbedCount)) return;
     if (candidate.is_out_of_order && problem <= Problem::kSlow) return;
     if (candidate.node == kSenderIndex && index > kSenderProberCount) {
-      const bool is_drawn = context_.environment.generate_random() % context_.get_member_count() < kSenderProberCount;
-      if (!is_widened || (problem <= Problem::kStalled && !is_drawn)) continue;
+      const bool is_drawn = context_.environment.generate_random() % context_.get_member_count() < prober_count;
+      if (!is_widened || !is_drawn) continue;
     }
     if (!has_replied(candidate) && context_.probe_limiter.allow_probe(candidate.node, now)) {
       context_.send(candidate.node, Probe{stripe_, probe_token_});

@@ -70,7 +70,7 @@ class ParentSelector {
                                                 TimePoint now);
   std::optional<MemberIndex> finish_search(const ParentBinding& binding, Problem problem,
                                            const ParentRequirement& requirement, TimePoint now);
-  void send_probes(MemberIndex parent, Problem problem, TimePoint now);
+  void send_probes(const ParentBinding& binding, Problem problem, TimePoint now);
   void load_candidates();
   bool has_replied(const Candidate& candidate) const { return candidate.reply_time >= *search_start_time_; }
   /// What timeouts add for the path's delay.

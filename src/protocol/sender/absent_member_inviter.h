@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/head/announcer.h"
 #include "protocol/sender/sender_status.h"
 #include "protocol/timing.h"
 #include "protocol/transfer_context.h"
@@ -11,20 +12,21 @@ namespace treecast {
 class AbsentMemberInviter {
  public:
   AbsentMemberInviter(const TransferContext& context, const std::vector<MemberRecord>& members, TimePoint now)
-      : context_(context), members_(members), round_time_(now + kMinSilence) {}
+      : context_(context), members_(members), offer_time_(now + kMinSilence) {}
 
   /// Sends at most one offer, so the caller's interval bounds the rate of replies.
   void offer_to_next_member(TimePoint now) {
-    if (now < round_time_) return;
+    if (now < offer_time_) return;
     while (next_member_ < members_.size()) {
       const MemberIndex member = next_member_++;
       const MemberRecord& record = members_[member];
       if (record.is_ejected() || record.last_seen_time > now - kMinSilence) continue;
       context_.send_offer(member, /*is_unreported=*/true);
+      offer_time_ = now + compute_roster_transmission_time(context_.get_announcement());
       return;
     }
     next_member_ = 0;
-    round_time_ = now + kRoundInterval;
+    offer_time_ = now + kRoundInterval;
   }
 
  private:
@@ -34,7 +36,7 @@ class AbsentMemberInviter {
   const TransferContext& context_;
   const std::vector<MemberRecord>& members_;
   MemberIndex next_member_ = 0;
-  TimePoint round_time_;
+  TimePoint offer_time_;
 };
 
 }  // namespace treecast

@@ -7,8 +7,10 @@
 namespace treecast {
 namespace {
 
-/// Sending starts without the absent members once nobody has joined for this long.
+/// Sending starts without the absent members once nobody has joined for this long, plus the time for
+/// kJoinRosterCount transmissions of the roster, which a head sends to all its children at once.
 constexpr Duration kJoinTimeout = 400ms;
+constexpr int kJoinRosterCount = 4;
 constexpr Duration kTickInterval = 50ms;
 constexpr Duration kMaxLingerTime = 1s;
 constexpr Duration kMaxVerdictOfferTime = 200ms;
@@ -237,7 +239,9 @@ void SenderSession::apply_policy(TimePoint now) {
 
 void SenderSession::start_when_joined(PollTimer& timer) {
   if (transmitter_.is_started()) return;
-  if (ledger_.get_joined_count() == members_.size() || timer.is_due(join_time_ + kJoinTimeout)) {
+  const Duration timeout =
+      kJoinTimeout + kJoinRosterCount * compute_roster_transmission_time(context_.get_announcement());
+  if (ledger_.get_joined_count() == members_.size() || timer.is_due(join_time_ + timeout)) {
     transmitter_.start(statistics_.base_holder_count * 2 > ledger_.get_joined_count());
   }
 }

@@ -40,6 +40,14 @@ TEST(Scenario, ResultDependsOnlyOnSeedAndThreadCount) {
   }
 }
 
+TEST(Scenario, LargeRosterOnSlowLinksDoesNotOverloadTheSender) {
+  Scenario scenario{.time_limit = 4s};
+  scenario.transfer.cluster.receiver_count = 30'000;
+  scenario.transfer.cluster.host_link.rate = Rate::from_mbit(50);
+  scenario.transfer.sender.announcement.max_packet_size = 9000;
+  EXPECT_LT(run_scenario(scenario)["sender"]["packets_received_per_s"]["max_1s"], 200);
+}
+
 TEST(Scenario, StreamEjectsOnlyTheKilledHead) {
   Scenario scenario = create_scenario();
   scenario.transfer.sender.stream_rate = Rate::from_mbit(10);
