@@ -15,7 +15,8 @@ constexpr Duration kFaultLifetime = 2s;
 constexpr Duration kHolderSearchTimeout = 10s;
 /// How long a member may block a full stream buffer. Both exceed a failover, so that orphans are not ejected.
 constexpr Duration kBlockingSilence = 4s;
-constexpr Duration kBlockingLag = 4s;
+/// Longer, because replacing a parent that answers but delivers nothing takes 3 s, and may be needed twice.
+constexpr Duration kBlockingLag = 7s;
 constexpr double kNearlyFullUsage = 0.9;
 
 /// Changes `source` to what it would be with a buffer of at most `max_size` bytes.

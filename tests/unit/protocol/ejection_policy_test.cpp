@@ -105,7 +105,7 @@ TEST_F(EjectionPolicyTest, MemberAwaitingReleaseIsEjectedOnlyIfItHoldsTheRelease
   policy.record_conditions({{{{2, 3}}, Condition::kAwaitingRelease}});
   EXPECT_THAT(run_for(20s, 3).ejections, IsEmpty());
   source.release_offset = 50;
-  EXPECT_THAT(run_for(5s, 3).ejections, ElementsAre(match_fault(2, EjectionReason::kBelowRateFloor)));
+  EXPECT_THAT(run_for(8s, 3).ejections, ElementsAre(match_fault(2, EjectionReason::kBelowRateFloor)));
 }
 
 TEST_F(EjectionPolicyTest, MemberIsReadmittedAtTheReleasePointUnlessAnOperatorEjectedIt) {
