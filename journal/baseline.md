@@ -48,7 +48,7 @@ so the last three cases have fewer runs.
 ## Reading the figures
 
 - The single-site relay cases kept 90 to 96% of their CPUs busy, and multicast at 1 Gbit/s 89%. These times are
-  therefore upper bounds for hosts with their own CPUs. They have not been repeated with more CPUs.
+  therefore upper bounds for hosts with their own CPUs. The final figures below have more CPUs.
 - `three-sites` by relay is not limited by CPU, and sends no extra bytes (the sender 1.05 x the data, 12 receivers
   10.9 x). The cause of its extra 0.35 T1 is not yet known.
 - The baseline's worst `unshaped` runs, and its worst multicast runs at 1% loss, were the first in the new virtual
@@ -56,3 +56,25 @@ so the last three cases have fewer runs.
 - The testbed carries 8 x 1 Gbit/s on 7 CPUs of this machine (`bench.capacity`, one run). With 1 / 40 packets per send,
   the slowest receiver got 993 / 1,000 Mbit/s by multicast with 2.2 / 1.7 CPUs busy, and 1,000 / 1,000 all-to-all with
   6.5 / 2.8 busy.
+
+## The final figures
+
+Commit `7c1d85d` on the same kind of machine; docs/benchmarks.md has every case and the peers. It did not alternate with
+the baseline, and the first four cases and `head-kill` had more CPUs (8, 10 or 16 instead of 5, 7 or 12). That alone
+explains the relay's gain at 1 Gbit/s (roofline.md).
+
+| Case | Unit | Multicast, `50b63c8` | `7c1d85d` | Relay, `50b63c8` | `7c1d85d` |
+| --- | --- | --- | --- | --- | --- |
+| `32x100mbit-loss1` | T1 | 1.10 | 1.12 (1.11-1.16) | 1.21 | 1.17 (1.15-1.29) |
+| `32x100mbit-loss5` | T1 | 1.16 | 1.16 (1.16-1.19) | 1.35 | 1.20 (1.20-1.33) |
+| `8x1gbit-loss1` | T1 | 1.16 | 1.13 (1.12-1.42) | 1.42 | 1.11 (1.10-1.23) |
+| `unshaped` | Gbit/s | 4.75 | 5.23 (4.33-5.39) | 3.15 | 4.09 (3.55-4.19) |
+| | A receiver's s/GB | 3.08 | 2.65 (2.59-2.98) | 4.24 | 3.23 (3.19-3.35) |
+| `three-sites` | T1 | 1.11 | 1.12 (1.11-1.12) | 1.47 | 1.54 (1.51-2.36) |
+| `disk-4gb` | T1 | 1.08 | 1.09 (1.08-1.10) | | |
+| `1kb-to-300` | s | 0.44 | 0.45 (0.39-0.62) | 0.35 | 0.36 (0.35-0.39) |
+| `head-kill` | s | 21.84 | 22.13 (22.07-22.63) | 25.39 | 26.01 (25.52-26.14) |
+| `change-2-percent` | s | 6.72 | 6.74 (6.04-7.71) | | |
+| `small-files` | s | 4.95 | 7.08 (7.03-7.38) | | |
+
+`small-files` is 2 s slower than at either earlier commit. The cause was not found.

@@ -30,8 +30,10 @@ Slowest receiver in Mbit/s, as "1 packet per send / 40 per send":
 - GRO on the bridge ports (`coalescing`) helps senders that make one system call per packet, which the peers do.
   The receiver's port splits batches again, so injected loss stays per packet.
 
-Not shown: the full 1 Gbit/s to 8 receivers, and per-packet all-to-all traffic at either rate. Until `bench.capacity`
-shows them on an idle machine, part of any lead over UFTP, udpcast and NORM at 1 Gbit/s is the testbed's cost per packet.
+On an idle machine, 7 CPUs carry 8 x 1 Gbit/s: 993 / 1,000 Mbit/s by multicast and 1,000 / 1,000 all-to-all (one run).
+So the network itself does not cap UFTP, udpcast or NORM at that rate. The tools need CPUs on top of that: treecast's
+relay keeps 8.5 busy, so those cases have 10 (roofline.md). Per-packet all-to-all traffic among 32 hosts was not
+measured on an idle machine.
 
 ## Delay
 
