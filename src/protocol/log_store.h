@@ -43,14 +43,22 @@ struct SourceStatus {
   std::optional<std::string> error;    ///< Fails the send, for example because the source changed.
 };
 
+/// Whether a replica holds a prefix of the sender's log. A stream forks if the sender's state is restored from a
+/// backup.
+enum class BranchMatch : uint8_t {
+  kSame,     ///< It does, or the offset is already released.
+  kUnknown,  ///< The offset is an unreleased frame boundary, but the replica reports no run id.
+  kForked,
+};
+
 /// The sender's log.
 class LogSource : public LogReader {
  public:
   virtual const SourceStatus& get_status() const = 0;
   /// A dataset source produces frames until produced_end reaches `offset`. Never decreases.
   virtual void set_read_ahead_end(Offset offset) = 0;
-  /// True if `offset` is strictly inside an unreleased frame of a stream, and so is no replica's durable_end.
-  virtual bool is_inside_stream_frame(Offset /*offset*/) const { return false; }
+  /// Compares a replica's durable_end and durable_run_id with a stream's unreleased frames.
+  virtual BranchMatch match_branch(Offset /*offset*/, uint64_t /*run_id*/) const { return BranchMatch::kSame; }
 };
 
 /// The sender's durable record of membership decisions.
@@ -82,6 +90,9 @@ struct ReplicaStatus {
   /// Bytes below this were verified by this process, or trimmed, and would survive a power loss. A frame boundary.
   /// Decreases if damage is found.
   Offset durable_end = 0;
+  /// The run id of the stream frame that ends at durable_end. 0 for a dataset, for a roster frame, and for a frame that
+  /// this process has not verified because it counts as trimmed.
+  uint64_t durable_run_id = 0;
   uint64_t durable_content_size = 0;  ///< The content bytes below durable_end: the offset that users see.
   Offset literal_end = 0;             ///< The end of the highest skipped range that was not found locally.
   uint64_t corrupt_frame_count = 0;   ///< Received frames that failed verification.

@@ -14,8 +14,10 @@ struct Claim {
   uint64_t epoch = 0;
   /// If set, the members have also published the whole log, with this checksum.
   std::optional<Digest> published_digest;
+  /// The sender run that produced the stream frame that ends at `durable_end`, or 0 if there is none or it is unknown.
+  uint64_t run_id = 0;
 
-  void visit_fields(auto& visit) { visit(members, durable_end, epoch, published_digest); }
+  void visit_fields(auto& visit) { visit(members, durable_end, epoch, published_digest, run_id); }
 };
 
 /// A receiver takes a new random incarnation whenever it may hold less than it has claimed. It makes no claim until

@@ -157,8 +157,16 @@ def test_spools_follow_the_umask(start_cluster):
         assert not any((path.stat().st_mode | path.parent.stat().st_mode) & 0o027 for path in segments)
 
 
-@pytest.mark.parametrize("lost_record", [b"B", b"B" * 30], ids=["equal frame boundaries", "different frame boundaries"])
-def test_sender_with_restored_state_fails_on_a_fork(start_cluster, lost_record):
+@pytest.mark.parametrize(
+    "lost_record, new_records",
+    [
+        pytest.param(b"B", [b"C", b"D"], id="equal frame boundaries"),
+        pytest.param(b"B" * 30, [b"C", b"D"], id="different frame boundaries"),
+        # No later frame fails the receiver's chain check, so only the claim's run id shows the fork.
+        pytest.param(b"B", [b"C"], id="equal log ends"),
+    ],
+)
+def test_sender_with_restored_state_fails_on_a_fork(start_cluster, lost_record, new_records):
     cluster = start_cluster(receiver_count=2)
     ahead_receiver, behind_receiver = cluster.receivers
 
@@ -182,7 +190,7 @@ def test_sender_with_restored_state_fails_on_a_fork(start_cluster, lost_record):
     ahead_receiver.process.pause()
     cluster.start_receivers([behind_receiver])
     sender, sender_input = cluster.start_stream(STREAM_NAME, "--input-offset", 1)
-    for offset, record in (2, b"C"), (3, b"D"):
+    for offset, record in enumerate(new_records, start=2):
         sender_input.write(record)
         wait_for_offset(behind_receiver, offset)
     ahead_receiver.process.resume()

@@ -16,7 +16,7 @@ _CHUNK_ENTRY = struct.Struct("<I32x")
 _FORMAT_VERSION = 1
 _CONTENT_KIND = 2
 _CHAINED_FLAG = 2
-_CHECKSUM_BYTES = 32
+_CHAIN_BYTES = 40  # The checksum and the run id.
 _SIGNATURE_BYTES = 64
 
 
@@ -63,7 +63,7 @@ def _read_content_sizes(file: BinaryIO, log_offset: int, content_offset: int) ->
     while len(fixed_header := file.read(_FIXED_HEADER.size)) == _FIXED_HEADER.size:
         version, kind, flags, chunk_count, *offsets = _FIXED_HEADER.unpack(fixed_header)
         table_size = chunk_count * _CHUNK_ENTRY.size
-        remainder_size = table_size + (_CHECKSUM_BYTES if flags & _CHAINED_FLAG else 0) + _SIGNATURE_BYTES
+        remainder_size = table_size + (_CHAIN_BYTES if flags & _CHAINED_FLAG else 0) + _SIGNATURE_BYTES
         remainder = file.read(remainder_size)
         if version != _FORMAT_VERSION or offsets != [log_offset, content_offset] or len(remainder) < remainder_size:
             return

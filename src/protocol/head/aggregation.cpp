@@ -33,12 +33,16 @@ void merge_adjacent(std::vector<T>& elements, size_t max_count, auto compute_cos
 
 void compact_claims(std::vector<Claim>& claims, uint64_t offset_tolerance) {
   std::sort(claims.begin(), claims.end(), [](const Claim& left, const Claim& right) {
-    return std::tie(left.published_digest, left.durable_end) < std::tie(right.published_digest, right.durable_end);
+    return std::tie(left.published_digest, left.run_id, left.durable_end) <
+           std::tie(right.published_digest, right.run_id, right.durable_end);
   });
   merge_adjacent(
       claims, kMaxClaimCount,
       [&](const Claim& lower, const Claim& upper) {
-        if (lower.published_digest != upper.published_digest) return std::numeric_limits<double>::infinity();
+        // The frames of one run are on one branch, so only then do the upper members hold the lower frame.
+        if (lower.published_digest != upper.published_digest || lower.run_id != upper.run_id) {
+          return std::numeric_limits<double>::infinity();
+        }
         const uint64_t distance = upper.durable_end - lower.durable_end;
         return distance <= offset_tolerance ? 0 : static_cast<double>(distance);
       },

@@ -30,6 +30,7 @@ class Claimant {
       is_admitted_ = false;
     }
     durable_end_ = status.durable_end;
+    run_id_ = status.durable_run_id;
     published_digest_ = status.published_digest;
     return has_regressed || has_published;
   }
@@ -38,7 +39,7 @@ class Claimant {
   void add_to_summary(Summary& summary) const {
     if (is_admitted_) {
       summary.claims.push_back(
-          {{Range::from_value(context_.self)}, durable_end_, context_.sender.epoch, published_digest_});
+          {{Range::from_value(context_.self)}, durable_end_, context_.sender.epoch, published_digest_, run_id_});
     } else {
       summary.registrations.push_back({context_.self, incarnation_});
     }
@@ -49,6 +50,7 @@ class Claimant {
   uint64_t incarnation_;
   bool is_admitted_ = false;
   Offset durable_end_ = 0;
+  uint64_t run_id_ = 0;
   std::optional<Digest> published_digest_;
 };
 

@@ -131,7 +131,12 @@ void SenderSession::handle_report(const Report& report, TimePoint now) {
   check_fork(report.summary, now);
   if (verdict_) return;
   const size_t first_event_index = events_.size();
-  ledger_.apply_summary(report.summary, source_.get_status().final_digest, now);
+  Summary summary = report.summary;
+  for (Claim& claim : summary.claims) {
+    // Such a claim shows that its members are alive, but confirms no bytes.
+    if (source_.match_branch(claim.durable_end, claim.run_id) == BranchMatch::kUnknown) claim.durable_end = 0;
+  }
+  ledger_.apply_summary(summary, source_.get_status().final_digest, now);
   ejection_policy_.record_feedback();
   context_.sender.epoch = ledger_.get_epoch();
   parent_role_.collector.forward_admissions(report.summary.registrations);
@@ -169,8 +174,7 @@ void SenderSession::check_fork(const Summary& summary, TimePoint now) {
   for (const Fault& fault : summary.faults) is_forked |= fault.reason == EjectionReason::kVersionConflict;
   for (const Claim& claim : summary.claims) {
     is_forked |= final_digest && claim.published_digest && claim.published_digest != final_digest;
-    // Heads round a claim only to another member's durable_end, so each is a frame boundary of some member's branch.
-    is_forked |= source_.is_inside_stream_frame(claim.durable_end);
+    is_forked |= source_.match_branch(claim.durable_end, claim.run_id) == BranchMatch::kForked;
   }
   if (is_forked) fail_on_stale_state("a receiver holds other stream contents than --state-dir", now);
 }

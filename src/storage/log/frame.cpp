@@ -26,11 +26,13 @@ uint64_t FrameHeader::get_payload_size() const {
   return size;
 }
 
+uint16_t decode_chunk_count(ByteView bytes) { return load_little_endian<uint16_t>(&bytes[3]); }
+
 std::optional<size_t> decode_header_size(ByteView bytes) {
   if (bytes.size() < kFramePrefixSize || bytes[0] != kFormatVersion) return std::nullopt;
   if (bytes[1] > static_cast<uint8_t>(FrameKind::kMaxValue)) return std::nullopt;
   if (bytes[2] > (kSectionEndFlag | kChainedFlag)) return std::nullopt;
-  const uint16_t chunk_count = load_little_endian<uint16_t>(&bytes[3]);
+  const uint16_t chunk_count = decode_chunk_count(bytes);
   if (chunk_count == 0 || chunk_count > kMaxFrameChunkCount) return std::nullopt;
   return compute_header_size(chunk_count, (bytes[2] & kChainedFlag) != 0);
 }
@@ -49,7 +51,7 @@ std::optional<FrameHeader> decode_frame_header(ByteView bytes) {
     decoder(chunk);
     if (chunk.size == 0) return std::nullopt;
   }
-  if ((flags & kChainedFlag) != 0) decoder(header.previous_checksum.emplace());
+  if ((flags & kChainedFlag) != 0) decoder(header.previous_checksum.emplace(), Fixed{header.run_id});
   if (header.get_payload_size() > kMaxFramePayloadSize) return std::nullopt;
   if (header.log_offset > kMaxOffset - kMaxFrameSize || header.content_offset > header.log_offset) return std::nullopt;
   if (header.kind == FrameKind::kContent && header.is_section_end) return std::nullopt;
@@ -99,7 +101,7 @@ Bytes sign_frame_header(const FrameHeader& header, TransferId transfer_id, const
   encoder(kFormatVersion, header.kind, flags, Fixed{chunk_count}, Fixed{header.log_offset},
           Fixed{header.content_offset});
   for (const Chunk& chunk : header.chunks) encoder(chunk);
-  if (header.previous_checksum) encoder(*header.previous_checksum);
+  if (header.previous_checksum) encoder(*header.previous_checksum, Fixed{header.run_id});
   encoder(signer.sign(kSignatureContext, build_signed_message(transfer_id, bytes)));
   return bytes;
 }

@@ -18,7 +18,7 @@ constexpr uint32_t kMaxFrameChunkCount = 1024;
 
 constexpr size_t compute_header_size(size_t chunk_count, bool is_chained = false) {
   return kFramePrefixSize + 2 * sizeof(uint64_t) + chunk_count * (sizeof(uint32_t) + sizeof(Digest)) +
-         (is_chained ? sizeof(Digest) : 0) + sizeof(Signature);
+         (is_chained ? sizeof(Digest) + sizeof(uint64_t) : 0) + sizeof(Signature);
 }
 constexpr size_t kMaxFrameSize = compute_header_size(kMaxFrameChunkCount, true) + kMaxFramePayloadSize;
 
@@ -49,6 +49,8 @@ struct FrameHeader {
   std::vector<Chunk> chunks;    ///< At least one. Their concatenation is the payload.
   /// Set on a stream's content and trailer frames: the checksum of all earlier frames (see extend_checksum).
   std::optional<Digest> previous_checksum;
+  /// Identifies the sender run that produced a chained frame. Other frames do not encode it, and have 0.
+  uint64_t run_id = 0;
 
   size_t get_header_size() const { return compute_header_size(chunks.size(), previous_checksum.has_value()); }
   uint64_t get_payload_size() const;
@@ -60,6 +62,9 @@ struct FrameHeader {
 
   bool operator==(const FrameHeader&) const = default;
 };
+
+/// Returns the unvalidated chunk count of a header. `bytes` has at least kFramePrefixSize bytes.
+uint16_t decode_chunk_count(ByteView bytes);
 
 /// Returns the size of the header that `bytes` starts with, or nullopt if the first kFramePrefixSize bytes are
 /// missing or malformed.

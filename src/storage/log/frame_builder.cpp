@@ -16,7 +16,8 @@ Bytes FrameBuilder::build_frames(FrameKind kind, ByteView payload, LogPosition& 
                              .log_offset = position.log_offset,
                              .content_offset = position.content_offset,
                              .chunks = {{static_cast<uint32_t>(part.size()), compute_sha256(part)}},
-                             .previous_checksum = checksum ? std::optional(*checksum) : std::nullopt};
+                             .previous_checksum = checksum ? std::optional(*checksum) : std::nullopt,
+                             .run_id = checksum ? run_id : 0};
     if (checksum) *checksum = extend_checksum(*checksum, header);
     const Bytes header_bytes = sign_frame_header(header, transfer_id, signer);
     frames.insert(frames.end(), header_bytes.begin(), header_bytes.end());

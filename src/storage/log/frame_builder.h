@@ -30,6 +30,7 @@ struct FrameBuilder {
   TransferId transfer_id = 0;
   Signer signer;
   uint32_t max_payload_size = kMaxFramePayloadSize;
+  uint64_t run_id = 0;  ///< For chained frames.
 
   /// Returns the log bytes that start at `position` and carry `payload`, which is a whole section unless `kind` is
   /// kContent. Advances `position` past them. If `checksum` is not null, the frames are chained to it, and extend it.

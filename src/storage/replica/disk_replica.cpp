@@ -175,6 +175,7 @@ void DiskReplica::restart_verification() {
   context_.window.mark_unavailable({0, kMaxOffset});
   context_.status.durable_end = 0;
   context_.status.durable_content_size = 0;
+  context_.status.durable_run_id = 0;
   context_.status.published_digest.reset();
   withheld_digest_.reset();
   if (!context_.status.failure) open_sink();

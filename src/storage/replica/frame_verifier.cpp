@@ -12,15 +12,14 @@ constexpr uint64_t kMaxPayloadBatchSize = 4 * kMiB;
 constexpr size_t kMaxJobCount = 2;
 
 /// Checks the chunk sizes of an incomplete header. With a corrupt chunk count near the end of the log, the rest of
-/// the header would never arrive; the signature then appears as a chunk of an impossible size.
-bool is_plausible_partial_header(ByteView bytes, size_t header_size) {
+/// the header would never arrive; the signature then appears as a chunk of an impossible size. A corrupt chained flag
+/// also lengthens a header, and is recognizable in a dataset, which has no chained frames.
+bool is_plausible_partial_header(ByteView bytes, TransferKind kind) {
   constexpr size_t kChunkTableOffset = compute_header_size(0) - sizeof(Signature);
   if (bytes.size() <= kChunkTableOffset) return true;
-  // Rounding down leaves out a stream frame's chained checksum, which follows the table and is shorter than an entry.
-  constexpr size_t kEntrySize = compute_header_size(1) - compute_header_size(0);
-  static_assert(compute_header_size(0, true) < compute_header_size(1));
-  const size_t table_size = Range{compute_header_size(0), header_size}.size() / kEntrySize * kEntrySize;
-  bytes = bytes.first(std::min(kChunkTableOffset + table_size, bytes.size()));
+  const size_t unchained_size = compute_header_size(decode_chunk_count(bytes));
+  if (kind == TransferKind::kDataset && decode_header_size(bytes) != unchained_size) return false;
+  bytes = bytes.first(std::min(unchained_size - sizeof(Signature), bytes.size()));
   Decoder decoder(bytes.subspan(kChunkTableOffset));
   uint64_t payload_size = 0;
   for (Chunk chunk; decoder.is_valid(); payload_size += chunk.size) decoder(chunk);
@@ -82,7 +81,7 @@ std::vector<FrameVerifier::HeaderCandidate> FrameVerifier::collect_header_candid
     const Range range = find_header_range(offset);
     Bytes bytes(range.intersect({offset, context_.window.get_resident().get_contiguous_end(offset)}).size());
     context_.window.read(offset, bytes);
-    if (bytes.size() < range.size() && is_plausible_partial_header(bytes, range.size())) break;
+    if (bytes.size() < range.size() && is_plausible_partial_header(bytes, context_.transfer.kind)) break;
     std::optional<FrameHeader> header = decode_frame_header(bytes);
     candidates.push_back({offset, std::move(bytes)});
     if (!header || header->log_offset != offset) break;

@@ -188,9 +188,9 @@ void ReplicaPipeline::finish_write(FrameVerifier& verifier, size_t batch_size, c
 void ReplicaPipeline::handle_commit(const FrameHeader& header) {
   if (header.kind == FrameKind::kManifest && header.is_section_end) is_content_accessible_ = true;
   if (const Range trimmed = context_.window.get_trimmed(); trimmed.contains(header.get_log_end())) {
-    sync_scheduler_.handle_commit(trimmed.end, trimmed_content_size_);
+    sync_scheduler_.handle_commit(trimmed.end, trimmed_content_size_, /*run_id=*/0);
   } else {
-    sync_scheduler_.handle_commit(header.get_log_end(), header.get_content_end());
+    sync_scheduler_.handle_commit(header.get_log_end(), header.get_content_end(), header.run_id);
   }
 }
 

@@ -15,9 +15,10 @@ constexpr uint64_t kMaxUnsyncedSize = 3 * kSyncSize;
 SyncScheduler::SyncScheduler(PipelineContext& context, JobScope::Observer observer)
     : context_(context), jobs_(std::move(observer)) {}
 
-void SyncScheduler::handle_commit(Offset end, uint64_t content_size) {
+void SyncScheduler::handle_commit(Offset end, uint64_t content_size, uint64_t run_id) {
   committed_end_ = end;
   committed_content_size_ = content_size;
+  committed_run_id_ = run_id;
 }
 
 bool SyncScheduler::is_backlogged() const { return committed_end_ - context_.status.durable_end > kMaxUnsyncedSize; }
@@ -45,10 +46,11 @@ void SyncScheduler::start_sync() {
   jobs_.submit(
       context_.executors.sync,
       [sink = context_.sink, end = requested_end_, size = committed_content_size_] { sink->sync(end, size); },
-      [this, size = committed_content_size_] {
+      [this, size = committed_content_size_, run_id = committed_run_id_] {
         is_job_pending_ = false;
         context_.status.durable_end = requested_end_;
         context_.status.durable_content_size = size;
+        context_.status.durable_run_id = run_id;
       });
 }
 

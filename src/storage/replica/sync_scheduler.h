@@ -5,13 +5,14 @@
 namespace treecast {
 
 /// The last stage of a replica's pipeline: syncs the committed prefix of the log, and publishes the complete log.
-/// Sets durable_end, durable_content_size and published_digest.
+/// Sets durable_end, durable_content_size, durable_run_id and published_digest.
 class SyncScheduler {
  public:
   SyncScheduler(PipelineContext& context, JobScope::Observer observer);
 
   /// The sink has committed the frames below `end`, which hold `content_size` bytes of content.
-  void handle_commit(Offset end, uint64_t content_size);
+  /// See ReplicaStatus::durable_run_id for `run_id`.
+  void handle_commit(Offset end, uint64_t content_size, uint64_t run_id);
   /// The sink has committed the whole log.
   void set_checksum(const Digest& checksum) { checksum_ = checksum; }
   /// True if writing must wait, to bound the dirty pages.
@@ -27,6 +28,7 @@ class SyncScheduler {
   PipelineContext& context_;
   Offset committed_end_ = 0;
   uint64_t committed_content_size_ = 0;
+  uint64_t committed_run_id_ = 0;
   std::optional<Digest> checksum_;
   Offset requested_end_ = 0;  ///< The end of the latest sync, finished or not.
   TimePoint sync_deadline_ = kInfiniteFuture;

@@ -19,7 +19,8 @@ struct TransferRequest {
   const Roster& roster;
   PlanParameters plan;
   const Signer& signer;
-  TransferId new_transfer_id = 0;  ///< Random. Unused if a stored transfer is resumed.
+  /// Random for each run. The transfer's id unless a stored one is resumed, and the run id of new stream frames.
+  TransferId new_transfer_id = 0;
   FrameParameters frame_parameters;
 
   /// Returns the record that a new transfer for this request starts with.

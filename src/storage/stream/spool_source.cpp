@@ -36,7 +36,8 @@ SpoolSource::SpoolSource(std::shared_ptr<Spool> spool, bool has_ended, const Dig
                          const TransferRequest& request, const StreamRequest& stream)
     : spool_(std::move(spool)),
       executor_(request.executors.stream),
-      builder_{spool_->get_files().get_transfer_id(), request.signer, request.frame_parameters.max_payload_size},
+      builder_{spool_->get_files().get_transfer_id(), request.signer, request.frame_parameters.max_payload_size,
+               /*run_id=*/std::max<uint64_t>(request.new_transfer_id, 1)},
       buffer_size_(stream.buffer_size),
       has_stored_trailer_(has_ended),
       cache_(request.executors.read, builder_.max_payload_size, create_loader(spool_),
@@ -65,16 +66,25 @@ void SpoolSource::load_frame_boundaries() {
     if (index + 1 < segments.size() && segments[index + 1].log_offset <= release_offset_) continue;
     std::optional<SegmentCursor> cursor = SegmentCursor::open(spool_->get_files(), segments[index], segments[index]);
     while (const std::optional<FrameHeader> header = cursor ? cursor->read_header() : std::nullopt) {
-      frame_boundaries_.push_back(header->log_offset);
+      if (frame_boundaries_.empty()) frame_boundaries_.push_back({header->log_offset});
+      frame_boundaries_.push_back({header->get_log_end(), header->run_id});
       cursor->advance_past(*header);
     }
   }
-  frame_boundaries_.push_back(status_.produced_end);
+  if (frame_boundaries_.empty()) frame_boundaries_.push_back({status_.produced_end});
+  if (frame_boundaries_.back().offset != status_.produced_end) {
+    throw Error(fmt::format("the spool in {:?} has no valid frame header at log offset {}",
+                            spool_->get_files().get_directory().string(), frame_boundaries_.back().offset));
+  }
 }
 
-bool SpoolSource::is_inside_stream_frame(Offset offset) const {
-  return offset > frame_boundaries_.front() && offset < frame_boundaries_.back() &&
-         !std::binary_search(frame_boundaries_.begin(), frame_boundaries_.end(), offset);
+BranchMatch SpoolSource::match_branch(Offset offset, uint64_t run_id) const {
+  if (offset <= frame_boundaries_.front().offset) return BranchMatch::kSame;
+  const auto boundary = std::partition_point(frame_boundaries_.begin(), frame_boundaries_.end(),
+                                             [&](const FrameBoundary& other) { return other.offset < offset; });
+  if (boundary == frame_boundaries_.end() || boundary->offset != offset) return BranchMatch::kForked;
+  if (run_id == 0) return offset <= release_offset_ ? BranchMatch::kSame : BranchMatch::kUnknown;
+  return run_id == boundary->run_id ? BranchMatch::kSame : BranchMatch::kForked;
 }
 
 size_t SpoolSource::append_overlap(ByteView input) {
@@ -117,7 +127,7 @@ void SpoolSource::finish() {
 
 void SpoolSource::release(Offset offset) {
   release_offset_ = std::max(release_offset_, std::min(offset, status_.produced_end));
-  while (frame_boundaries_.size() > 1 && frame_boundaries_[1] <= release_offset_) frame_boundaries_.pop_front();
+  while (frame_boundaries_.size() > 1 && frame_boundaries_[1].offset <= release_offset_) frame_boundaries_.pop_front();
   update_buffer_usage();
 }
 
@@ -174,7 +184,7 @@ void SpoolSource::write_commit(Commit& commit) const {
   commit.frames = builder_.build_frames(FrameKind::kContent, commit.content, commit.position, &commit.checksum);
   if (commit.is_final) {
     // One frame whatever max_payload_size is, so that a crash cannot leave a part of the trailer.
-    const FrameBuilder trailer_builder{builder_.transfer_id, builder_.signer};
+    const FrameBuilder trailer_builder{builder_.transfer_id, builder_.signer, kMaxFramePayloadSize, builder_.run_id};
     const Bytes trailer = trailer_builder.build_frames(FrameKind::kTrailer, encode(Trailer{commit.checksum}),
                                                        commit.position, &commit.checksum);
     commit.frames.insert(commit.frames.end(), trailer.begin(), trailer.end());
@@ -185,9 +195,10 @@ void SpoolSource::write_commit(Commit& commit) const {
 
 void SpoolSource::publish_commit(Commit& commit) {
   is_job_pending_ = false;
-  while (frame_boundaries_.back() < commit.position.log_offset) {
-    const ByteView frame = ByteView(commit.frames).subspan(frame_boundaries_.back() - status_.produced_end);
-    frame_boundaries_.push_back(decode_frame_header(frame).value().get_log_end());
+  while (frame_boundaries_.back().offset < commit.position.log_offset) {
+    const ByteView frame = ByteView(commit.frames).subspan(frame_boundaries_.back().offset - status_.produced_end);
+    const FrameHeader header = decode_frame_header(frame).value();
+    frame_boundaries_.push_back({header.get_log_end(), header.run_id});
   }
   cache_.append(status_.produced_end, std::move(commit.frames));
   status_.produced_end = commit.position.log_offset;

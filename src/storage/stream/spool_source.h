@@ -24,7 +24,7 @@ class SpoolSource final : public StreamSource {
   void release(Offset offset) override;
   const SourceStatus& get_status() const override { return status_; }
   void set_read_ahead_end(Offset) override {}
-  bool is_inside_stream_frame(Offset offset) const override;
+  BranchMatch match_branch(Offset offset, uint64_t run_id) const override;
   uint64_t get_content_offset(Offset log_offset) const override;
   size_t append(ByteView input) override;
   void finish() override;
@@ -32,6 +32,11 @@ class SpoolSource final : public StreamSource {
   uint64_t get_spooled_offset() const override { return commit_ends_.back().content_offset; }
 
  private:
+  struct FrameBoundary {
+    Offset offset = 0;
+    uint64_t run_id = 0;  ///< Of the frame that ends at `offset`. Unused in the first of frame_boundaries_.
+  };
+
   struct Commit {
     Bytes content;
     bool is_final = false;
@@ -61,7 +66,7 @@ class SpoolSource final : public StreamSource {
   SourceStatus status_;
   SourceCache cache_;
   /// Consecutive, from the last one at or below the release point to produced_end. Never empty.
-  std::deque<Offset> frame_boundaries_;
+  std::deque<FrameBoundary> frame_boundaries_;
   std::deque<LogPosition> commit_ends_;  ///< Of the latest commits. Never empty.
   Digest checksum_;                      ///< Of the committed frames.
   uint64_t input_offset_;                ///< The content offset of the next input byte.

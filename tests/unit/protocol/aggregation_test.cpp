@@ -13,6 +13,7 @@ RC_GTEST_PROP(AggregationTest, CompactionAndSplittingNameEachMemberOnceAndOverst
   for (uint64_t member = 0; member < originals.size(); ++member) {
     originals[member] = {{{member, member + 1}}, generate_integer(0, 10'000), generate_integer(0, 4)};
     if (const uint8_t digest = generate_integer(0, 3); digest > 0) originals[member].published_digest = Digest{digest};
+    originals[member].run_id = generate_integer(0, 3);
     merge_summary(summary, {.claims = {originals[member]}});
     if (member % 50 == 49) compact_summary(summary, generate_integer(0, 5000));
   }
@@ -27,12 +28,27 @@ RC_GTEST_PROP(AggregationTest, CompactionAndSplittingNameEachMemberOnceAndOverst
         for (const Claim& original : std::span(originals).subspan(range.begin, range.size())) {
           RC_ASSERT(claim.durable_end <= original.durable_end);
           RC_ASSERT(claim.epoch <= original.epoch);
+          RC_ASSERT(claim.run_id == original.run_id);
           RC_ASSERT(claim.published_digest == original.published_digest);
         }
       }
     }
   }
   RC_ASSERT(named_members.count_values() == originals.size());
+}
+
+TEST(AggregationTest, MergesOnlyClaimsOfEqualRunId) {
+  Summary summary;
+  for (uint64_t member = 0; member < 40; ++member) {
+    summary.claims.push_back(
+        {.members = {Range::from_value(member)}, .durable_end = 100 + member, .run_id = member % 2});
+  }
+  compact_summary(summary, 1000);
+  ASSERT_EQ(summary.claims.size(), 2u);
+  for (const Claim& claim : summary.claims) {
+    EXPECT_EQ(claim.durable_end, 100 + claim.run_id);
+    EXPECT_EQ(claim.members.count_values(), 20u);
+  }
 }
 
 RC_GTEST_PROP(AggregationTest, RateBucketsKeepTheMemberCountAndTheLowestRate, ()) {

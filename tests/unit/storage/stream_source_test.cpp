@@ -61,6 +61,28 @@ TEST_F(StreamSourceTest, FullBufferBlocksUntilReleaseAndTheSpoolStaysBounded) {
   EXPECT_FALSE(sender_->source->get_available().contains_value(sender_->identity.roster_end));
 }
 
+TEST_F(StreamSourceTest, ClaimMatchesOnlyAFrameEndWithItsRunId) {
+  spool_input(1000);
+  restart_sender().open_stream(1000);
+  ASSERT_EQ(sender_->feed(input_.subspan(1000, 1000)), 1000u);
+  const std::vector<FrameHeader> frames = verify_log(sender_->read_log(), sender_->identity.id);
+  const FrameHeader& first = frames.at(1);
+  const FrameHeader& second = frames.back();  // Of the second run.
+  SenderSource& source = *sender_->source;
+  EXPECT_EQ(source.match_branch(sender_->identity.roster_end, 0), BranchMatch::kSame);
+  EXPECT_EQ(source.match_branch(first.get_log_end(), first.run_id), BranchMatch::kSame);
+  EXPECT_EQ(source.match_branch(second.get_log_end(), second.run_id), BranchMatch::kSame);
+  EXPECT_EQ(source.match_branch(second.get_log_end(), first.run_id), BranchMatch::kForked);
+  EXPECT_EQ(source.match_branch(second.get_log_end() - 1, second.run_id), BranchMatch::kForked);
+  EXPECT_EQ(source.match_branch(first.get_log_end(), 0), BranchMatch::kUnknown);
+
+  ReceiverProcess receiver(file_system_, *sender_);
+  receiver.fetch_missing();
+  EXPECT_EQ(receiver.replica->get_status().durable_run_id, second.run_id);
+  source.release(first.get_log_end());
+  EXPECT_EQ(source.match_branch(first.get_log_end(), 0), BranchMatch::kSame);
+}
+
 TEST_F(StreamSourceTest, ResumeNeedsTheSamePlanAndAnOffsetWithoutAGap) {
   spool_input(1000);
   EXPECT_EQ(read_spooled_offset(file_system_, list_sender_states(file_system_, "/state").at(0)), 1000u);
