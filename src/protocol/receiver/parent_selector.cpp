@@ -21,6 +21,7 @@ constexpr Duration kImprovementInterval = 1900ms;
 constexpr Duration kMinHealthyTime = 5s;
 constexpr size_t kFirstProbedCount = 5;
 constexpr int kSiteDistance = 2;
+constexpr uint32_t kSiteSearchCount = 3;
 constexpr uint32_t kExpirySearchCount = 4;
 
 bool holds_needed_bytes(const HeadState& head, const ParentRequirement& requirement) {
@@ -64,7 +65,7 @@ std::optional<MemberIndex> ParentSelector::poll(const ParentBinding& binding, co
     const bool is_same_search = unsolved_problem_ == Problem::kSuspected && problem == Problem::kDead;
     if (!is_same_search) search_start_time_.reset();
     unsolved_problem_ = problem;
-    failed_search_count_ = 0;
+    failed_search_count_ = declined_search_count_ = 0;
   }
   if (problem == Problem::kNone) return std::nullopt;
   if (!search_start_time_) {
@@ -77,7 +78,7 @@ std::optional<MemberIndex> ParentSelector::poll(const ParentBinding& binding, co
     search_start_time_ = now;
   }
 
-  std::optional<MemberIndex> selected = select_candidate(binding.get_parent(), problem, requirement, now);
+  std::optional<MemberIndex> selected = select_candidate(binding, problem, requirement, now);
   if (!selected && now - probe_time_ >= kProbeInterval + std::max<Duration>(probe_time_ - *search_start_time_, 0s)) {
     probe_time_ = now;
     send_probes(binding, problem, now);
@@ -152,11 +153,18 @@ bool ParentSelector::is_solution(const Candidate& candidate, Problem problem, co
   return problem == Problem::kDetached || problem >= Problem::kSuspected || !is_too_slow(head, requirement);
 }
 
-std::optional<MemberIndex> ParentSelector::select_candidate(MemberIndex parent, Problem problem,
+std::optional<MemberIndex> ParentSelector::select_candidate(const ParentBinding& binding, Problem problem,
                                                             const ParentRequirement& requirement, TimePoint now) const {
   if (problem == Problem::kUnplanned) return std::nullopt;
   const std::vector<Member>& members = context_.topology->roster.members;
-  int max_distance = get_distance(kSenderIndex);
+  const MemberIndex parent = binding.get_parent();
+  // A stall further up times out in the whole subtree at once. The site's entry gets time to resolve it for all.
+  // The same holds when other sites answer again after the whole site was cut off.
+  const bool is_ancestor_stalled =
+      problem == Problem::kStalled && !holds_needed_bytes(binding.get_head_state(), requirement);
+  const bool was_site_cut_off = problem == Problem::kDetached && failed_search_count_ > 0;
+  const bool awaits_ancestor = (is_ancestor_stalled || was_site_cut_off) && declined_search_count_ < kSiteSearchCount;
+  int max_distance = awaits_ancestor ? std::max(kSiteDistance, get_distance(parent)) : get_distance(kSenderIndex);
   for (const Candidate& candidate : candidates_) {
     if (candidate.node == parent) continue;
     // While the site has another candidate, load is no reason to bring a second copy into it.
@@ -195,6 +203,10 @@ std::optional<MemberIndex> ParentSelector::finish_search(const ParentBinding& bi
                                                          const ParentRequirement& requirement, TimePoint now) {
   ++failed_search_count_;
   if (problem == Problem::kUnplanned) return select_improvement(binding.get_parent(), requirement, now);
+  const bool has_declined = std::any_of(candidates_.begin(), candidates_.end(), [&](const Candidate& candidate) {
+    return has_replied(candidate) && is_solution(candidate, problem, requirement);
+  });
+  declined_search_count_ += has_declined ? 1 : 0;
   const bool is_trimmed = std::any_of(candidates_.begin(), candidates_.end(), [&](const Candidate& candidate) {
     return has_replied(candidate) && candidate.state.available.begin > requirement.needed_offset.value_or(kMaxOffset);
   });

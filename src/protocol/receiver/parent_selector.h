@@ -64,8 +64,8 @@ class ParentSelector {
   Problem diagnose_parent(const ParentBinding& binding, const ParentRequirement& requirement, TimePoint now);
   static bool is_load_symptom(Problem problem) { return problem == Problem::kCongested || problem == Problem::kSlow; }
   static bool is_solution(const Candidate& candidate, Problem problem, const ParentRequirement& requirement);
-  std::optional<MemberIndex> select_candidate(MemberIndex parent, Problem problem, const ParentRequirement& requirement,
-                                              TimePoint now) const;
+  std::optional<MemberIndex> select_candidate(const ParentBinding& binding, Problem problem,
+                                              const ParentRequirement& requirement, TimePoint now) const;
   std::optional<MemberIndex> select_improvement(MemberIndex parent, const ParentRequirement& requirement,
                                                 TimePoint now);
   std::optional<MemberIndex> finish_search(const ParentBinding& binding, Problem problem,
@@ -88,6 +88,7 @@ class ParentSelector {
   TimePoint search_end_time_ = kInfinitePast;
   Problem unsolved_problem_ = Problem::kNone;
   uint32_t failed_search_count_ = 0;
+  uint32_t declined_search_count_ = 0;  ///< Failed searches that found a solution only in another site.
   std::optional<Offset> needed_offset_;
   uint32_t trimmed_search_count_ = 0;  ///< Consecutive searches that found needed_offset_ trimmed.
   bool is_parent_distrusted_ = false;
