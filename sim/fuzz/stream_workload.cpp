@@ -91,7 +91,14 @@ void StreamWorkload::run_producer() {
 void StreamWorkload::run_reader(MemberIndex member) {
   Reader& reader = readers_[member];
   Machine& machine = context_.receivers[member];
-  if (reader.state == SpoolReadState::kEnded || !machine.can_run_applications()) return;
+  if (!machine.can_run_applications()) return;
+  // Segments that are fetched again after a data loss need a reader too, even if it had reached the end before.
+  if (std::exchange(reader.data_loss_count, machine.get_data_loss_count()) != machine.get_data_loss_count() &&
+      reader.state == SpoolReadState::kEnded) {
+    reader.state = SpoolReadState::kNoData;
+    reader.spool.reset();
+  }
+  if (reader.state == SpoolReadState::kEnded) return;
   const bool has_lost_power =
       std::exchange(reader.power_cut_count, machine.get_power_cut_count()) != machine.get_power_cut_count();
   try {

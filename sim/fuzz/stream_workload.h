@@ -17,6 +17,7 @@ class StreamWorkload final : public Workload {
     std::unique_ptr<SpoolReader> spool;
     uint64_t offset = 0;
     uint64_t power_cut_count = 0;
+    uint64_t data_loss_count = 0;
     SpoolReadState state = SpoolReadState::kNotBegun;
   };
 
