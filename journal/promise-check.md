@@ -86,3 +86,34 @@ Thirteen new cases found that findings 4 and 12 were only partly fixed:
 
 No test change from 81e796f to 43d6bec is weaker than what it replaced. Stopping the simulated reader at a power cut
 discards only a read that a real process could not have completed; the bytes are read and compared again.
+
+## After the fixes, at c4da536 and e60d6c3
+
+At each commit, 51 of the 53 cases passed, with three further seeds in all. The two failures are those judged above, and
+`verify` now names `rollback`. Finding 15 is fixed: the sender fails within 3 s of its start. For finding 14, the holder
+now closes its gate when it detects the conflict. One more case shows what remains: while the holder's receiver is
+stopped, `wait` still accepts two contents. [promises.md](../docs/promises.md) states this exception.
+
+| Test change | Judgement, by reading |
+| --- | --- |
+| A finished simulated reader runs again after a data loss | The checks are unchanged. The fault finder no longer runs a refetched spool without a reader |
+| The ejection policy's test runs for 8 s instead of 5 s | It follows the policy's change from 4 s to 7 s, with the same margin |
+
+## Power cuts on 30 machines
+
+60 receivers ran on single-core virtual machines in 3 sites, with an MTU of 60,000, and with 70 ms and 0.5% loss between
+two of the sites. Each transfer took 54 to 66 s, with power cuts of racks or sites and of the sender, a one-way partition
+and a paused rack. The first three, at c4da536, also had a two-way partition and clock steps of one hour, and ended with
+a power cut of every machine. The first such cut came 0.17 to 0.27 s after the verdict, and all 30 machines lost the end
+of an unsynced control file. `sha256sum` then checked the copies with the receivers stopped.
+
+| Transfer | Sender | Copies |
+| --- | --- | --- |
+| 301 MB, fan-out | Exit code 0, 60 delivered | 60 gates open; digests equal to the source's and the report's |
+| 391 MB with reuse, relay | The same | The same, and the previous version is intact |
+| 150 MB stream, with a cut of every machine midway | The same | 60 resumed readers' outputs and 60 new reads are correct |
+| The stream again, at e60d6c3 | The same | 60 resumed readers exit with 0 and correct output |
+
+At 210 receiver restarts, no sampled `durable_offset` exceeded the disk. After 3 of 5 cuts of a stream's sender, the stored
+`spooled_offset` was up to 3.8 MB below the last live one. That looked like data loss, but `status` reads an unsynced lower
+bound. The second stream resumed at the higher offsets, and lost nothing.
