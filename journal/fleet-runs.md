@@ -141,4 +141,4 @@ The site restriction of e66b6cd covers slow and congested parents, but not stall
 
 A child whose parent is stalled by an ancestor, or whose whole site was cut off, now declines a parent in another site for
 three searches. In the simulator, with 120 relaying receivers, the copies entering a site fell from 1.45 to 1.17 after a 2.4 s
-outage of its link, and from 4.1 to 1.2 after 3 s at 1 Mbit/s. The relay run with 5,000 receivers has not been repeated.
+outage of its link, and from 4.1 to 1.3 after 3 s at 1 Mbit/s. The relay run with 5,000 receivers has not been repeated.

@@ -39,3 +39,13 @@ The roster still travels store-and-forward, by unicast. At 100 Mbit/s, only 8,00
 With 500 receivers on 100 Mbit/s links and runs of 256 KiB, members left the group 518 times and caught up through heads
 with 32 children. The busiest head sent 22 times the data, and the push took 101 s. With the default run size, no
 receiver had finished after 40 s. This is not fixed; striped trees, the default, took 9.4 s.
+
+## 40 GB to 5,000 receivers
+
+One run at 94d48ad, with 1 Gbit/s links, 1 MB runs and 0.1% loss. Two heads were killed, one was paused, and a rack was down from
+120 s to 140 s. It was stopped after 465 simulated seconds and 76 minutes on a busy machine, without a verdict.
+
+The sender had sent everything by 375 s. But the lowest confirmed offset stayed at 10.3 GB from 165 s to 340 s, and had reached only
+13.1 GB at the end, so at least one member, probably of the restarted rack, hardly caught up. The cause is unknown. A 20 s rack outage
+with 150 receivers and 4 GB does not reproduce it, at that commit or at 92f7abe: the rack finishes at 64 and 72 s, and 1.6 copies
+enter its site.

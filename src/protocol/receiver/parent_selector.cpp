@@ -162,8 +162,11 @@ std::optional<MemberIndex> ParentSelector::select_candidate(const ParentBinding&
   // The same holds when other sites answer again after the whole site was cut off.
   const bool is_ancestor_stalled =
       problem == Problem::kStalled && !holds_needed_bytes(binding.get_head_state(), requirement);
+  // A member that the sender has told of its missing reports must not wait, or it could be ejected.
+  const bool is_unreported = now - report_loss_time_ < kDetachmentTimeout;
   const bool was_site_cut_off = problem == Problem::kDetached && failed_search_count_ > 0;
-  const bool awaits_ancestor = (is_ancestor_stalled || was_site_cut_off) && declined_search_count_ < kSiteSearchCount;
+  const bool awaits_ancestor =
+      (is_ancestor_stalled || was_site_cut_off) && !is_unreported && declined_search_count_ < kSiteSearchCount;
   int max_distance = awaits_ancestor ? std::max(kSiteDistance, get_distance(parent)) : get_distance(kSenderIndex);
   for (const Candidate& candidate : candidates_) {
     if (candidate.node == parent) continue;

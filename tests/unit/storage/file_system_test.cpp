@@ -1,5 +1,5 @@
 #include <fcntl.h>
-#include <sys/mman.h>
+#include <sys/uio.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -107,7 +107,15 @@ TEST_P(PosixFileTest, OpenWaitsForTheRecallOfALease) {
 
 TEST(MappedMemoryTest, IsNotInheritedByAChildProcess) {
   const MappedMemory memory(kMiB);
-  const auto is_mapped = [&] { return msync(memory.get_bytes().data(), kMiB, MS_ASYNC) == 0; };
+  // Looks for the contents, because a sanitizer's runtime may map something else at the address in the child.
+  constexpr uint64_t kMarker = 0x1122334455667788;
+  std::memcpy(memory.get_bytes().data(), &kMarker, sizeof kMarker);
+  const auto is_mapped = [&] {
+    uint64_t value = 0;
+    const iovec local{&value, sizeof value};
+    const iovec remote{memory.get_bytes().data(), sizeof value};
+    return process_vm_readv(getpid(), &local, 1, &remote, 1, 0) > 0 && value == kMarker;
+  };
   const pid_t child = fork();
   if (child == 0) _exit(is_mapped() ? 1 : 0);
   int wait_status = 0;
