@@ -62,6 +62,9 @@ requests, which gave 1 departure and 1.12 T1.
 **Yielding to nobody.** In a simulated 40 GB push, the remembered link capacity crept up with noise, and after 100 s the rate
 swung between 610 and 950 Mbit/s. Averaging it took 30 GB to 40 receivers from 1.12 to 1.08 T1; TCP still got 26% to 30%.
 
+**Yielding during a recovery.** After a halved link recovered, one run in three stayed at 65% of it and needed 6.4 s to reach 90%.
+Yielding now needs two consecutive congestion episodes above 65%; two runs then took 1.3 and 2.2 s, and TCP got 23% and 31%.
+
 ## Still open
 
 A stream tolerates 60 ms of queueing so that a push yields to it. When the receivers' CPUs cannot carry the stream at all,

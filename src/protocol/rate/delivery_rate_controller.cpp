@@ -128,7 +128,7 @@ class DeliveryRateController final : public RateController {
     // Relayed goodput varies with the parents' supply, and busy hosts' with their load, so neither shows that share.
     is_yielding_ = sample.is_from_group && jitter_ < kMaxYieldJitter &&
                    std::max(busy_goodput_, capacity_) < link_capacity_ * (1 - kShareTolerance) &&
-                   capacity_ > link_capacity_ * (1 - kMaxYieldedShare);
+                   std::min(capacity_, previous_capacity_) > link_capacity_ * (1 - kMaxYieldedShare);
     if (!is_yielding_) return;
     const double other_share = 1 - std::min(capacity_, busy_goodput_) / link_capacity_;
     estimate_.rate = std::min(estimate_.rate, link_capacity_ * (1 - std::min(3 * other_share, kMaxYieldedShare)));
