@@ -45,16 +45,19 @@ void Cluster::add_site(uint32_t number, std::vector<RosterRow>& rows) {
 
   const std::string site_name = fmt::format("from{:06}", nodes_.size());
   const size_t site_end = uint64_t{options_.receiver_count} * (options_.site_count - number) / options_.site_count;
+  std::vector<size_t> shard_loads(scheduler_.get_shard_count());
   while (nodes_.size() < site_end) {
     const size_t rack_index = network_.get_domains(Level::kRack).size();
-    // Interleaving the racks gives each shard a part of every site, and so equal work in every window.
-    Shard& shard = scheduler_.get_shard(rack_index % scheduler_.get_shard_count());
+    // Each shard gets an equal part of every site, and so equal work in every window.
+    const auto lowest_load = std::min_element(shard_loads.begin(), shard_loads.end());
+    Shard& shard = scheduler_.get_shard(lowest_load - shard_loads.begin());
     network_.add_domain(Level::kRack, shard).update_links([&](LinkParameters& link) {
       link.rate = options_.rack_rate;
       link.queue_size = options_.host_link.queue_size;
     });
     const double size_factor = 1 + options_.rack_size_spread * (2 * random_.draw_fraction() - 1);
     const size_t host_count = std::max(1L, std::lround(options_.mean_rack_size * size_factor));
+    *lowest_load += host_count;
     for (size_t index = 0; index < host_count * options_.receivers_per_host && nodes_.size() < site_end; ++index) {
       if (index % options_.receivers_per_host == 0) add_host(shard);
       const Node& node = add_node(fmt::format("n{}", nodes_.size()), shard);

@@ -1,9 +1,9 @@
 #include "sim/core/scheduler.h"
 
-#include <barrier>
 #include <thread>
 
 #include "base/check.h"
+#include "sim/core/spin_barrier.h"
 
 namespace treecast::sim {
 
@@ -64,13 +64,12 @@ void Scheduler::run_until(TimePoint end_time) {
 
 void Scheduler::run_in_parallel(TimePoint end_time) {
   TimePoint window_end;
-  std::barrier window_barrier(std::ssize(shards_),
-                              [&]() noexcept { window_end = std::min(publish_mailboxes() + lookahead_, end_time); });
+  SpinBarrier window_barrier(shards_.size());
   std::vector<std::jthread> threads;
   for (Shard& shard : shards_) {
     threads.emplace_back([&] {
       while (shard.now_ < end_time) {
-        window_barrier.arrive_and_wait();
+        window_barrier.arrive_and_wait([&] { window_end = std::min(publish_mailboxes() + lookahead_, end_time); });
         drain_mailboxes(shard);
         shard.run_events_before(window_end);
       }

@@ -75,18 +75,46 @@ Json Metrics::describe_progress() const {
   const VirtualSender* sender = transfer_.get_sender();
   if (!sender) return row;
   const SessionProgress progress = sender->get_session().get_progress();
-  const auto [slowest, fastest] =
-      std::minmax_element(transfer_.disks.begin(), transfer_.disks.end(),
-                          [](const auto& left, const auto& right) { return left.durable_end < right.durable_end; });
   row.update({{"rate_mbit", std::lround(progress.rate.to_mbit())},
               {"cause", to_string(progress.cause)},
               {"limiting_member", progress.limiting_member ? Json(*progress.limiting_member) : Json()},
               {"sent_end", progress.sent_end},
               {"release_offset", progress.release_offset},
-              {"min_durable_end", slowest->durable_end},
-              {"max_durable_end", fastest->durable_end},
               {"packets_received", sender_packet_count_}});
+  std::vector<std::pair<Offset, MemberIndex>> durable_ends;
+  for (MemberIndex member = 0; member < transfer_.disks.size(); ++member) {
+    if (cluster_.get_node(member).is_started()) durable_ends.emplace_back(transfer_.disks[member].durable_end, member);
+  }
+  if (durable_ends.empty()) return row;
+  std::sort(durable_ends.begin(), durable_ends.end());
+  row.update({{"min_durable_end", durable_ends.front().first},
+              {"median_durable_end", durable_ends[durable_ends.size() / 2].first},
+              {"max_durable_end", durable_ends.back().first},
+              {"slowest", describe_member(durable_ends.front().second)}});
   return row;
+}
+
+Json Metrics::describe_member(MemberIndex member) const {
+  const Node& node = cluster_.get_node(member);
+  const std::deque<Domain>& racks = cluster_.get_network().get_domains(Level::kRack);
+  const auto rack =
+      std::find_if(racks.begin(), racks.end(), [&](const Domain& domain) { return domain.nodes.contains(member); });
+  Json description = {{"name", node.get_name()}, {"rack", rack - racks.begin()}};
+  for (const TransferSnapshot& snapshot :
+       node.get_process<VirtualReceiver>()->get_receiver().get_snapshots(node.get_local_time())) {
+    description.update({{"state", to_string(snapshot.state)},
+                        {"rate_mbit", std::lround(snapshot.receive_rate.to_mbit())},
+                        {"cause", to_string(snapshot.cause)},
+                        {"relayed_stripes", snapshot.relayed_stripe_count}});
+    for (const MemberIndex parent : snapshot.parents) {
+      if (parent == kSenderIndex) {
+        description["parents"]["sender"] = transfer_.sender_disk.source_status.produced_end;
+      } else {
+        description["parents"][cluster_.get_node(parent).get_name()] = transfer_.disks[parent].durable_end;
+      }
+    }
+  }
+  return description;
 }
 
 Json Metrics::build_result() const {

@@ -30,6 +30,8 @@ class Metrics {
     TimePoint longest_end_time;
   };
 
+  /// Requires that `member` is started.
+  Json describe_member(MemberIndex member) const;
   Json describe_verdict() const;
   Json describe_ejections() const;
   Json describe_completion(const RangeSet& excluded_nodes) const;
