@@ -33,9 +33,21 @@ through the page cache, which needs no state between frames. Direct writes cost 
 run, and have the better worst case. They are slower at best, because only one 1 MiB write is in flight; deeper queues
 were not tried, and `storage-cpu.md` covers larger writes. On tmpfs, writes are buffered and space is not allocated in advance.
 
+## Mixing direct and buffered I/O
+
+open(2) advises against the mix, so it was checked against `mm/filemap.c` and `fs/iomap`.
+
+| Hazard | Why it does not apply |
+| --- | --- |
+| A dirty page or large folio is written back over direct bytes | A direct write first flushes and invalidates every cached page that it overlaps, and is buffered if that fails. One thread makes all writes to a file, so no page becomes dirty meanwhile |
+| The read-ahead of a repair read caches zeros during a direct write | `iomap_dio_complete` invalidates the range again before the write returns, and the bytes are not read from the file until then |
+| That invalidation fails | The disk is correct. `dio_warn_stale_pagecache` records `EIO` for the file's next `fsync`, and a repair's recipient verifies every chunk |
+
+`PosixFileTest.ConcurrentBufferedReadsDoNotHideOrUndoDirectWrites` runs this race. No code had to change.
+
 ## Small files
 
-A sync that covers more than 32 paths uses one `syncfs`, and then `sync_file_range` on each file to collect its
-write-back error. 100,000 files of 4,000 bytes took 8.2 s on ext4, and 12.5 s at a load average of 116. The write thread
+A sync that covers more than 32 paths uses one `syncfs`; see `write-back-errors.md`. In this measurement it also opened each
+file again. 100,000 files of 4,000 bytes took 8.2 s on ext4, and 12.5 s at a load average of 116. The write thread
 used 6.0 to 6.7 s of CPU, with ext4's directory search and insertion at the top of the profile, and the sync thread
 0.85 s. Creating files on several threads was not tried.

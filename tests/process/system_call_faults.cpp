@@ -2,17 +2,45 @@
 //   FAULT_SOCKET_BUFFER_LIMIT  caps socket buffers at this many bytes, as net.core.rmem_max and wmem_max do.
 //   FAULT_SYNC_TRIGGER_FILE    fails fsync and fdatasync with EIO while this file exists.
 //   FAULT_SYNC_DELAY_MS        delays fsync and fdatasync.
+//   FAULT_WRITE_BACK_FILE      fails the write-back of files with this name. As on Linux after another process has seen
+//                              the error, only the descriptors that were open during the write report it.
+//   FAULT_OVERLAY              makes every file system an overlayfs, whose syncfs reports no write-back error.
 
+#include <dlfcn.h>
+#include <linux/magic.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/timerfd.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cerrno>
 #include <cstdlib>
+#include <filesystem>
 
 namespace {
+
+constexpr int kMaxDescriptorCount = 256;
+std::atomic<bool> has_file_error[kMaxDescriptorCount];
+std::atomic<bool> has_file_system_error[kMaxDescriptorCount];
+
+bool take_error(std::atomic<bool>* errors, int descriptor) {
+  return descriptor >= 0 && descriptor < kMaxDescriptorCount && errors[descriptor].exchange(false);
+}
+
+void record_write_back_error(int written_descriptor) {
+  struct stat written {};
+  fstat(written_descriptor, &written);
+  for (int descriptor = 0; descriptor < kMaxDescriptorCount; ++descriptor) {
+    struct stat status {};
+    if (syscall(SYS_fstat, descriptor, &status) != 0 || status.st_dev != written.st_dev) continue;
+    has_file_system_error[descriptor] = std::getenv("FAULT_OVERLAY") == nullptr;
+    if (status.st_ino == written.st_ino) has_file_error[descriptor] = true;
+  }
+}
 
 int fail_with(int error_number) {
   errno = error_number;
@@ -23,6 +51,7 @@ int run_sync_call(long call_number, int descriptor) {
   if (const char* delay_ms = std::getenv("FAULT_SYNC_DELAY_MS")) usleep(std::atoi(delay_ms) * 1000);
   const char* trigger_path = std::getenv("FAULT_SYNC_TRIGGER_FILE");
   if (trigger_path != nullptr && access(trigger_path, F_OK) == 0) return fail_with(EIO);
+  if (take_error(has_file_error, descriptor)) return fail_with(EIO);
   return static_cast<int>(syscall(call_number, descriptor));
 }
 
@@ -31,6 +60,34 @@ int run_sync_call(long call_number, int descriptor) {
 extern "C" int fsync(int descriptor) { return run_sync_call(SYS_fsync, descriptor); }
 
 extern "C" int fdatasync(int descriptor) { return run_sync_call(SYS_fdatasync, descriptor); }
+
+extern "C" int syncfs(int descriptor) noexcept {
+  if (take_error(has_file_system_error, descriptor)) return fail_with(EIO);
+  return static_cast<int>(syscall(SYS_syncfs, descriptor));
+}
+
+extern "C" ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t offset) {
+  const char* name = std::getenv("FAULT_WRITE_BACK_FILE");
+  if (name != nullptr &&
+      std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor)).filename() == name) {
+    record_write_back_error(descriptor);
+  }
+  return syscall(SYS_pwrite64, descriptor, bytes, size, offset);
+}
+
+extern "C" int close(int descriptor) {
+  take_error(has_file_error, descriptor);
+  take_error(has_file_system_error, descriptor);
+  // ThreadSanitizer's wrapper must see the call.
+  static const auto close_descriptor = reinterpret_cast<int (*)(int)>(dlsym(RTLD_NEXT, "close"));
+  return close_descriptor(descriptor);
+}
+
+extern "C" int fstatfs(int descriptor, struct statfs* status) noexcept {
+  const int result = static_cast<int>(syscall(SYS_fstatfs, descriptor, status));
+  if (std::getenv("FAULT_OVERLAY") != nullptr) status->f_type = OVERLAYFS_SUPER_MAGIC;
+  return result;
+}
 
 // Hides the wrapper of libfaketime 0.9.10, which shifts absolute CLOCK_MONOTONIC timers as if they were wall-clock
 // ones.

@@ -158,6 +158,23 @@ def test_failed_sync_is_ejected_and_keeps_the_published_version(create_cluster, 
     check_storage_ejection(cluster, sender, published_source)
 
 
+@pytest.mark.parametrize("file_count, variables", [(3, {}), (300, {}), (300, {"FAULT_OVERLAY": 1})])
+def test_write_back_error_that_another_process_saw_first_is_ejected(
+    create_cluster, system_call_faults, file_count, variables
+):
+    cluster = create_cluster()
+    wrapper = build_preload_wrapper(system_call_faults, FAULT_WRITE_BACK_FILE=f"part{file_count // 2}", **variables)
+    cluster.receivers[0].start(wrapper=wrapper)
+    cluster.start_receivers(cluster.receivers[1:])
+    published_source = generate_source(cluster)
+    push_dataset(cluster, published_source, "--version", "v1")
+    source = cluster.directory / "parts"
+    source.mkdir()
+    for index in range(file_count):
+        (source / f"part{index}").write_text(f"contents {index}")
+    check_storage_ejection(cluster, cluster.start_send(source, DATASET, "--version", "v2"), published_source)
+
+
 def test_dropped_receiver_gets_the_notice_every_time_and_a_way_back(start_cluster):
     cluster = start_cluster(4)
     receiver = cluster.receivers[-1]

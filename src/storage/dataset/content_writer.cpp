@@ -6,7 +6,8 @@
 
 namespace treecast {
 
-ContentWriter::ContentWriter(TreeSnapshot& snapshot) : snapshot_(snapshot), aligned_buffer_(2 * kHugePageSize, true) {}
+ContentWriter::ContentWriter(TreeSnapshot& snapshot, SyncGroup& sync_group)
+    : snapshot_(snapshot), sync_group_(sync_group), aligned_buffer_(2 * kHugePageSize, true) {}
 
 void ContentWriter::write(uint64_t content_offset, std::span<const ByteView> content) {
   const ContentTree& tree = snapshot_.get_tree();
@@ -39,19 +40,19 @@ void ContentWriter::flush() {
 void ContentWriter::write_file_range(uint64_t file_offset, const Pieces& pieces) {
   const ContentTree& tree = snapshot_.get_tree();
   const uint64_t file_size = tree.get_manifest().entries[entry_index_].size;
+  const Path path = tree.get_path(entry_index_);
   FileStatus status;
   const auto write_pieces = [&] {
     snapshot_.require_unchanged_entry(entry_index_);
     if (!file_) file_ = tree.open_for_writing(entry_index_);
-    file_->write_uncached(file_offset, pieces, aligned_buffer_.get_bytes());
+    sync_group_.track_write(path, [&] { file_->write_uncached(file_offset, pieces, aligned_buffer_.get_bytes()); });
     status = file_->get_status();
   };
   // The change time does not show a change during the write itself, which takes long for a large file.
   if (file_size < kMinAllocatedFileSize) {
     write_pieces();
-  } else if (tree.get_file_system().detect_other_writer(tree.get_path(entry_index_), write_pieces) ||
-             status.size != file_size) {
-    throw StoredDataChangedError(tree.get_path(entry_index_));
+  } else if (tree.get_file_system().detect_other_writer(path, write_pieces) || status.size != file_size) {
+    throw StoredDataChangedError(path);
   }
   snapshot_.record_entry(entry_index_, status);
 }

@@ -9,8 +9,8 @@ namespace treecast {
 /// Writes content to the files of a tree, and merges consecutive writes to one file. Not thread-safe. Throws Error.
 class ContentWriter {
  public:
-  /// Checks each file against `snapshot` before a write, and records it afterwards. `snapshot` outlives this object.
-  explicit ContentWriter(TreeSnapshot& snapshot);
+  /// Checks each file against `snapshot` before a write, and records it afterwards. The arguments outlive this object.
+  ContentWriter(TreeSnapshot& snapshot, SyncGroup& sync_group);
 
   /// The memory of `content` must stay valid until flush().
   void write(uint64_t content_offset, std::span<const ByteView> content);
@@ -20,6 +20,7 @@ class ContentWriter {
   void write_file_range(uint64_t file_offset, const Pieces& pieces);
 
   TreeSnapshot& snapshot_;
+  SyncGroup& sync_group_;
   MappedMemory aligned_buffer_;
   std::unique_ptr<File> file_;  ///< Null until the first flush() for the entry.
   size_t entry_index_ = 0;      ///< Of file_.

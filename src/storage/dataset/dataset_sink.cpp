@@ -31,6 +31,10 @@ StoredLog DatasetSink::open() {
   write_state_ = {.record = {.transfer = transfer_}, .repaired_mark_size = publisher_.get_damage_mark_size()};
   dirty_.entry_indexes.clear();
   create_directories();
+  if (!sync_group_) {
+    evict_inherited_pages();
+    sync_group_ = file_system_.create_sync_group(layout_.get_log_directory(transfer_.id));
+  }
   frame_file_ = file_system_.open_file(frame_file_path_, OpenMode::kWrite);
   load_frame_index();
   cleaner_.retire_logs(1);
@@ -56,6 +60,14 @@ void DatasetSink::create_directories() {
     set_directory_permissions(file_system_, publisher_.get_staging_directory(), 0700);
   }
   dirty_.directories = std::move(chain);
+}
+
+// The write-back of an earlier process's pages may have failed while no descriptor was open to report it. Such pages
+// stay in the page cache, where they would pass re-verification.
+void DatasetSink::evict_inherited_pages() {
+  if (is_known_durable() || !file_system_.get_status(frame_file_path_)) return;
+  file_system_.evict_cached_files(layout_.get_log_directory(transfer_.id));
+  if (is_installed_) file_system_.evict_cached_files(get_content_directory());
 }
 
 void DatasetSink::load_frame_index() {
@@ -88,7 +100,9 @@ FrameSink::WriteResult DatasetSink::write(const FrameHeader& header, std::span<c
   const FrameLocation location(header);
   const uint64_t metadata_size = location.get_metadata_range().size();
   if (header.kind == FrameKind::kContent) {
-    if (!write_state_.content_writer) write_state_.content_writer = std::make_unique<ContentWriter>(get_snapshot());
+    if (!write_state_.content_writer) {
+      write_state_.content_writer = std::make_unique<ContentWriter>(get_snapshot(), *sync_group_);
+    }
     write_state_.content_writer->write(header.content_offset, slice_pieces(pieces, {metadata_size, kMaxFrameSize}));
   }
   write_state_.unflushed_frames.push_back({location});
@@ -99,6 +113,11 @@ FrameSink::WriteResult DatasetSink::write(const FrameHeader& header, std::span<c
 // Content comes first, so that the sync which takes a frame's first_written_position also covers its content.
 void DatasetSink::flush() {
   if (write_state_.content_writer) write_state_.content_writer->flush();
+  if (write_state_.unflushed_frames.empty()) return;
+  sync_group_->track_write(frame_file_path_, [this] { write_frame_metadata(); });
+}
+
+void DatasetSink::write_frame_metadata() {
   const std::lock_guard lock(state_mutex_);
   for (const UnflushedFrame& frame : std::exchange(write_state_.unflushed_frames, {})) {
     if (has_sync_failed_) throw Error(fmt::format("cannot write {} after a failed sync", frame_file_path_.string()));
@@ -122,9 +141,7 @@ void DatasetSink::rewrite_frame(const FrameHeader& header) {
 }
 
 void DatasetSink::commit(const FrameHeader& header, ByteView section) {
-  // An installed copy without a damage mark has not been written since its last successful sync.
-  const bool is_synced = is_installed_ && !write_state_.repaired_mark_size;
-  if (!is_synced && write_state_.possibly_unsynced.contains_value(header.log_offset)) rewrite_frame(header);
+  if (!is_known_durable() && write_state_.possibly_unsynced.contains_value(header.log_offset)) rewrite_frame(header);
   VersionRecord& record = write_state_.record;
   record.checksum = extend_checksum(record.checksum, header);
   record.log_size = header.get_log_end();
@@ -224,7 +241,7 @@ void DatasetSink::sync(Offset, uint64_t) {
   paths.push_back(frame_file_path_);
   paths.insert(paths.end(), dirty.directories.begin(), dirty.directories.end());
   try {
-    file_system_.sync_paths(paths);
+    sync_group_->sync(paths);
   } catch (const Error&) {
     forget_unsynced_frames(dirty.first_written_position);
     throw;

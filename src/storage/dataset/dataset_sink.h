@@ -55,7 +55,11 @@ class DatasetSink final : public FrameSink {
   };
 
   void create_directories();
+  /// True for an installed copy without a damage mark, which has not been written since its last successful sync.
+  bool is_known_durable() const { return is_installed_ && !write_state_.repaired_mark_size; }
+  void evict_inherited_pages();
   void load_frame_index();
+  void write_frame_metadata();
   bool has_valid_signature(const FrameLocation& location) const;
   /// Throws Error before the manifest is committed.
   TreeSnapshot& get_snapshot();
@@ -80,6 +84,7 @@ class DatasetSink final : public FrameSink {
   Path frame_file_path_;
   VersionPublisher publisher_;
   VersionCleaner cleaner_;
+  std::unique_ptr<SyncGroup> sync_group_;  ///< Set by the first open().
   WriteState write_state_;
 
   /// Held exclusively to change the members below, and shared by read() and load_base(). The other

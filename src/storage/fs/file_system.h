@@ -57,6 +57,18 @@ class File {
   [[nodiscard]] virtual bool try_lock(LockMode mode) = 0;
 };
 
+/// Syncs the writes to many files of one file system, which need not stay open until then.
+class SyncGroup {
+ public:
+  virtual ~SyncGroup() = default;
+
+  /// Runs `write`, which writes to the existing file `path`. Calls must not overlap each other.
+  virtual void track_write(const Path& path, const std::function<void()>& write) = 0;
+  /// Makes the contents, attributes and entries of the given files and directories durable. Far cheaper than one sync
+  /// for each. Fails if the write-back of a completed track_write() failed, even if another process saw that first.
+  virtual void sync(std::span<const Path> paths) = 0;
+};
+
 class FileSystem {
  public:
   virtual ~FileSystem() = default;
@@ -91,9 +103,13 @@ class FileSystem {
 
   /// Makes the entries of the directory durable.
   virtual void sync_directory(const Path& path) = 0;
-  /// Makes the contents, attributes and entries of the given files and directories durable. All are on one file
-  /// system. Far cheaper than one sync for each.
+  /// Makes the sizes, attributes and entries of a few files and directories durable. It can miss a write-back error,
+  /// so contents need File::sync() or a SyncGroup.
   virtual void sync_paths(std::span<const Path> paths) = 0;
+  /// For the file system that holds the existing `directory`. This object outlives the result.
+  virtual std::unique_ptr<SyncGroup> create_sync_group(const Path& directory) = 0;
+  /// Syncs the files below `directory` and evicts them from the page cache, so that reads show what the disk holds.
+  virtual void evict_cached_files(const Path& /*directory*/) {}
 };
 
 }  // namespace treecast

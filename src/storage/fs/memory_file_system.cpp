@@ -71,6 +71,17 @@ class MemoryFile final : public File {
   OpenMode mode_;
 };
 
+class MemorySyncGroup final : public SyncGroup {
+ public:
+  explicit MemorySyncGroup(FileSystem& file_system) : file_system_(file_system) {}
+
+  void track_write(const Path&, const std::function<void()>& write) override { write(); }
+  void sync(std::span<const Path> paths) override { file_system_.sync_paths(paths); }
+
+ private:
+  FileSystem& file_system_;
+};
+
 InodeNumber find_inode(const MemoryDisk& disk, const Path& path, bool follows_final_link = true) {
   const InodeNumber number = disk.resolve_path(path, follows_final_link);
   if (number == kNoInode) throw_io_error("open", path, ENOENT);
@@ -226,6 +237,10 @@ void MemoryFileSystem::sync_paths(std::span<const Path> paths) {
     disk_->sync_attributes(number);
     disk_->sync_entries(number);
   }
+}
+
+std::unique_ptr<SyncGroup> MemoryFileSystem::create_sync_group(const Path&) {
+  return std::make_unique<MemorySyncGroup>(*this);
 }
 
 }  // namespace treecast

@@ -55,6 +55,7 @@ class MemoryFileSystem final : public FileSystem {
   void set_modification_time(const Path& path, int64_t time_ns) override;
   void sync_directory(const Path& path) override;
   void sync_paths(std::span<const Path> paths) override;
+  std::unique_ptr<SyncGroup> create_sync_group(const Path& directory) override;
 
  private:
   std::shared_ptr<MemoryDisk> disk_;

@@ -75,7 +75,8 @@ void PosixFile::write(uint64_t offset, ByteView bytes) {
   }
 }
 
-// Whole pages are written directly, and the partial pages at both ends through the page cache.
+// Whole pages are written directly, and the partial pages at both ends through the page cache. The kernel keeps both
+// coherent, provided that no other write to the file is concurrent; see journal/direct-io.md.
 void PosixFile::write_uncached(uint64_t offset, std::span<const ByteView> pieces, MutableByteView aligned_buffer) {
   const auto write_buffered = [&](Range range) {
     for (const ByteView piece : slice_pieces(pieces, range)) {
@@ -122,11 +123,13 @@ bool PosixFile::try_lock(LockMode mode) {
   return false;
 }
 
-bool PosixFile::is_memory_backed() const {
+uint32_t PosixFile::get_file_system_type() const {
   struct statfs status {};
   check_io_result(fstatfs(descriptor_, &status), "stat the file system of", path_);
-  return status.f_type == TMPFS_MAGIC;
+  return static_cast<uint32_t>(status.f_type);
 }
+
+bool PosixFile::is_memory_backed() const { return get_file_system_type() == TMPFS_MAGIC; }
 
 bool PosixFile::prepare_direct_io() {
   if (!direct_descriptor_) {

@@ -18,6 +18,9 @@ class PosixFile final : public File {
   ~PosixFile() override;
 
   int get_descriptor() const { return descriptor_; }
+  const Path& get_path() const { return path_; }
+  /// The `f_type` of statfs(2).
+  uint32_t get_file_system_type() const;
 
   FileStatus get_status() override;
   size_t read(uint64_t offset, MutableByteView output) override;

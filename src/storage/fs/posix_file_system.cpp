@@ -11,13 +11,10 @@
 
 #include "storage/fs/io_error.h"
 #include "storage/fs/posix_file.h"
+#include "storage/fs/posix_sync_group.h"
 
 namespace treecast {
 namespace {
-
-/// Each fsync() flushes the device's cache. Above this many paths, one syncfs() is used, although it also waits for
-/// other processes' dirty pages.
-constexpr size_t kMaxSeparateSyncCount = 32;
 
 bool is_missing_error(int error_number) { return error_number == ENOENT || error_number == ENOTDIR; }
 
@@ -135,27 +132,30 @@ class PosixFileSystem final : public FileSystem {
   }
 
   void sync_paths(std::span<const Path> paths) override {
-    if (paths.size() <= kMaxSeparateSyncCount) {
-      // Writing all data out first lets one journal commit cover every file.
-      if (paths.size() > 1) apply_sync(paths, write_out_pages);
-      apply_sync(paths, fsync);
-    } else {
-      apply_sync(paths.first(1), syncfs);
-      // syncfs() omits write-back errors that another process has seen, and all of them before Linux 5.8.
-      apply_sync(paths, write_out_pages);
+    for (const Path& path : paths) check_io_result(fsync(PosixFile(path, O_RDONLY).get_descriptor()), "sync", path);
+  }
+
+  std::unique_ptr<SyncGroup> create_sync_group(const Path& directory) override {
+    return std::make_unique<PosixSyncGroup>(directory);
+  }
+
+  void evict_cached_files(const Path& directory) override {
+    std::vector<Path> paths;
+    append_readable_files(directory, paths);
+    PosixSyncGroup(directory).sync(paths);
+    for (const Path& path : paths) {
+      const int error_number = posix_fadvise(PosixFile(path, O_RDONLY).get_descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+      if (error_number != 0) throw_io_error("evict the cached pages of", path, error_number);
     }
   }
 
  private:
-  static int write_out_pages(int descriptor) {
-    return sync_file_range(descriptor, 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE);
-  }
-
-  static void apply_sync(std::span<const Path> paths, int (*sync_descriptor)(int)) {
-    for (const Path& path : paths) {
-      const PosixFile file(path, O_RDONLY);
-      check_io_result(sync_descriptor(file.get_descriptor()), "sync", path);
-    }
+  void append_readable_files(const Path& path, std::vector<Path>& files) {
+    if (faccessat(AT_FDCWD, path.c_str(), R_OK, AT_EACCESS) != 0) return;
+    const std::optional<FileStatus> status = get_status(path);
+    if (status && status->type == FileType::kRegular) files.push_back(path);
+    if (!status || status->type != FileType::kDirectory) return;
+    for (const std::string& name : list_directory(path)) append_readable_files(path / name, files);
   }
 };
 

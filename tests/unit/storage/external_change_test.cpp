@@ -75,7 +75,8 @@ TEST_F(ExternalChangeTest, WriterFindsATruncationDuringItsWrite) {
     if (!std::exchange(is_truncated, true)) file_system_.open_file(path, OpenMode::kWrite)->resize(10);
     return false;
   });
-  ContentWriter writer(snapshot);
+  const std::unique_ptr<SyncGroup> sync_group = snapshot.get_tree().get_file_system().create_sync_group("/");
+  ContentWriter writer(snapshot, *sync_group);
   writer.write(0, std::array{ByteView(dataset.content)});
   EXPECT_THROW(writer.flush(), StoredDataChangedError);
 }

@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/uio.h>
 #include <sys/wait.h>
 
@@ -7,6 +8,7 @@
 #include <thread>
 
 #include "replica_fixture.h"
+#include "storage/dataset/dataset_sink.h"
 #include "storage/fs/file_operations.h"
 #include "storage/fs/mapped_memory.h"
 #include "storage/fs/posix_file.h"
@@ -103,6 +105,52 @@ TEST_P(PosixFileTest, OpenWaitsForTheRecallOfALease) {
     fcntl(descriptor, F_SETLEASE, F_UNLCK);
   });
   EXPECT_NO_THROW(file_system_.open_file(root_ / "file", OpenMode::kWrite));
+}
+
+TEST_P(PosixFileTest, ConcurrentBufferedReadsDoNotHideOrUndoDirectWrites) {
+  constexpr size_t kWriteSize = 300'001;
+  const Bytes bytes = generate_bytes(40 * kWriteSize, 1);
+  const MappedMemory aligned_buffer(kMiB, true);
+  PosixFile file(root_ / "file", O_RDWR | O_CREAT);
+  file.allocate(bytes.size());
+  std::atomic<size_t> offset = 0;
+  {
+    const std::jthread reader([&](const std::stop_token& token) {
+      for (Bytes buffer(2 * kWriteSize); !token.stop_requested();) file.read(offset, buffer);
+    });
+    for (; offset < bytes.size(); offset += kWriteSize) {
+      file.write_uncached(offset, Pieces{ByteView(bytes).subspan(offset, kWriteSize)}, aligned_buffer.get_bytes());
+    }
+  }
+  EXPECT_TRUE(read_file(file_system_, root_ / "file") == bytes);
+  file.sync();
+  file_system_.evict_cached_files(root_);
+  EXPECT_TRUE(read_file(file_system_, root_ / "file") == bytes);
+}
+
+bool is_first_page_cached(const PosixFile& file) {
+  void* address = mmap(nullptr, 1, PROT_READ, MAP_SHARED, file.get_descriptor(), 0);
+  unsigned char residency = 0;
+  EXPECT_EQ(mincore(address, 1, &residency), 0);
+  munmap(address, 1);
+  return (residency & 1) != 0;
+}
+
+TEST_P(PosixFileTest, ResumedTransferIsVerifiedFromTheDiskRatherThanThePageCache) {
+  const Transfer transfer(build_sample_dataset());
+  const TransferIdentity identity = transfer.sign_announcement().value.transfer;
+  const auto open_sink = [&] {
+    DatasetSink(file_system_, root_, identity, Verifier(std::vector<PublicKey>{}), 2).open();
+  };
+  open_sink();
+  PosixFile file(VersionPublisher(file_system_, root_, identity).get_staging_directory() / "file", O_RDWR | O_CREAT);
+  file.write(0, Bytes(100));
+  file.sync();
+  posix_fadvise(file.get_descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+  if (is_first_page_cached(file)) GTEST_SKIP() << "the file system cannot evict pages";
+  file.write(0, Bytes(100));
+  open_sink();
+  EXPECT_FALSE(is_first_page_cached(file));
 }
 
 TEST(MappedMemoryTest, IsNotInheritedByAChildProcess) {
