@@ -31,6 +31,7 @@ DEFAULT_QUEUE_SECONDS = 0.02
 MIN_QUEUE_BYTES = 81920  # At least one offload batch.
 BURST_SECONDS = 0.01  # Holds an offload batch at 100 Mbit/s. A smaller bucket splits it and arms a timer per packet.
 COALESCING_NANOSECONDS = 250_000
+MAX_MTU = 65535
 
 
 class Offloads(enum.Enum):
@@ -107,6 +108,13 @@ def _format_coalescing(device: str) -> list[str]:
     ]
 
 
+def _format_redirection(device: str, target_device: str) -> list[str]:
+    return [
+        f"tc qdisc add dev {device} ingress",
+        f"tc filter add dev {device} ingress u32 match u32 0 0 action mirred egress redirect dev {target_device}",
+    ]
+
+
 def _delete_namespaces(names: Iterable[str]) -> None:
     script = "".join(f"netns delete {name}\n" for name in names)
     subprocess.run(["ip", "-force", "-batch", "-"], input=script, text=True, capture_output=True)
@@ -154,7 +162,7 @@ class Host(Namespace):
     interface = "eth0"
     second_interface = "eth1"
 
-    def __init__(self, spec: HostSpec, index: int, switch: Namespace) -> None:
+    def __init__(self, spec: HostSpec, index: int, switch: Namespace, has_access_link: bool) -> None:
         super().__init__(f"{switch.namespace}.{index}")
         self.spec = spec
         self.name = spec.name
@@ -162,6 +170,7 @@ class Host(Namespace):
         self.second_address = f"10.78.{index // 250}.{index % 250 + 1}"
         self.ipv6_address = f"fd77::{index + 1:x}"
         self.bridge_port = f"port{index}"
+        self.access_port = f"access{index}" if has_access_link else self.bridge_port  # The peer of `interface`.
         self._switch = switch
 
     def set_rate(self, rate: int | None, queue_seconds: float = DEFAULT_QUEUE_SECONDS) -> None:
@@ -191,12 +200,12 @@ class Host(Namespace):
 
     def set_link_up(self, is_up: bool) -> None:
         """Switches the carrier at the bridge port. The host keeps its addresses and routes."""
-        self._switch.run_script(f"ip link set {self.bridge_port} {'up' if is_up else 'down'}")
+        self._switch.run_script(f"ip link set {self.access_port} {'up' if is_up else 'down'}")
 
     def set_mtu(self, mtu: int) -> None:
         """Sets the MTU at both ends of the link. The bridge drops larger packets without an ICMP error."""
         self.run_script(f"ip link set {self.interface} mtu {mtu}")
-        self._switch.run_script(f"ip link set {self.bridge_port} mtu {mtu}")
+        self._switch.run_script(f"ip link set {self.access_port} mtu {mtu}")
 
     def read_drop_count(self) -> int:
         """Returns the number of packets that the injected loss has dropped."""
@@ -228,7 +237,8 @@ class Network:
 
     `coalescing` makes the bridge merge a host's consecutive packets into batches. That raises the rate of senders
     without segmentation offload (journal/testbed-capacity.md), so turn it on for benchmarks. It is off by default
-    because it delays packets by 0.25 ms, and a full queue then drops whole batches.
+    because it delays packets by 0.25 ms, and a full queue then drops whole batches. With Offloads.TRANSMIT it also
+    inserts a second veth pair before each host, so that batches are split on that host's CPU, not on the flooding one.
     """
 
     def __init__(
@@ -241,7 +251,8 @@ class Network:
         coalescing: bool = False,
     ) -> None:
         self._switch = Namespace(f"{NAMESPACE_PREFIX}.{os.getpid()}.{secrets.token_hex(3)}")
-        self.hosts = [Host(spec, index, self._switch) for index, spec in enumerate(host_specs)]
+        self._has_access_links = coalescing and offloads is Offloads.TRANSMIT
+        self.hosts = [Host(spec, index, self._switch, self._has_access_links) for index, spec in enumerate(host_specs)]
         self._sites = list(dict.fromkeys(spec.site for spec in host_specs))
         self._offloads = offloads
         self._coalescing = coalescing
@@ -306,13 +317,20 @@ class Network:
         bridges = ["core", "second", *map(self._get_bridge, self._sites)]
         commands = [f"link add name {bridge} up type bridge mcast_snooping 0" for bridge in bridges]
         for host in self.hosts:
-            links = [(host.bridge_port, self._get_bridge(host.spec.site), host.interface)]
+            attachment = f"master {self._get_bridge(host.spec.site)}"
+            if self._has_access_links:
+                commands += [
+                    f"link add {host.bridge_port} up mtu {MAX_MTU} {attachment} type veth "
+                    f"peer name {host.bridge_port}-peer mtu {MAX_MTU}",
+                    f"link set {host.bridge_port}-peer up",
+                ]
+            links = [(host.access_port, "" if self._has_access_links else attachment, host.interface)]
             if host.spec.second_interface:
-                links.append((f"{host.bridge_port}b", "second", host.second_interface))
+                links.append((f"{host.bridge_port}b", "master second", host.second_interface))
             commands += [
-                f"link add {port} up mtu {host.spec.mtu} master {bridge} type veth "
+                f"link add {port} up mtu {host.spec.mtu} {options} type veth "
                 f"peer name {interface} mtu {host.spec.mtu} netns {host.namespace}"
-                for port, bridge, interface in links
+                for port, options, interface in links
             ]
         self._switch.run_script(
             "sysctl -qe net.ipv6.conf.default.disable_ipv6=1",
@@ -342,10 +360,16 @@ class Network:
             switch_script.append(_format_packet_steering(host.bridge_port, self._cpus[0]))
         elif not self._coalescing:  # The shaper dequeues on any CPU. One receive queue keeps the packets in order.
             switch_script.append(_format_packet_steering(host.bridge_port, self._get_shared_cpu(index)))
+        if self._has_access_links:
+            switch_script += [
+                _format_packet_steering(f"{host.bridge_port}-peer", self._get_shared_cpu(index)),
+                *_format_redirection(f"{host.bridge_port}-peer", host.access_port),
+                *_format_redirection(host.access_port, f"{host.bridge_port}-peer"),
+            ]
         if self._offloads is Offloads.OFF:
             host_script.append(f"ethtool -K {host.interface} {DISABLE_SEGMENTATION}")
         if self._offloads is not Offloads.ON:
-            switch_script.append(f"ethtool -K {host.bridge_port} {DISABLE_SEGMENTATION}")
+            switch_script.append(f"ethtool -K {host.access_port} {DISABLE_SEGMENTATION}")
         host.run_script(*host_script)
         self._switch.run_script(*switch_script)
         if host.spec.rate:
