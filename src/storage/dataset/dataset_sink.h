@@ -4,6 +4,7 @@
 
 #include "storage/dataset/content_writer.h"
 #include "storage/dataset/frame_file.h"
+#include "storage/dataset/label_guard.h"
 #include "storage/dataset/version_cleaner.h"
 #include "storage/dataset/version_publisher.h"
 
@@ -82,6 +83,7 @@ class DatasetSink final : public FrameSink {
   Verifier verifier_;
   uint32_t kept_version_count_;
   Path frame_file_path_;
+  LabelGuard label_guard_;
   VersionPublisher publisher_;
   VersionCleaner cleaner_;
   std::unique_ptr<SyncGroup> sync_group_;  ///< Set by the first open().

@@ -1,7 +1,6 @@
 #include "storage/dataset/version_publisher.h"
 
 #include "storage/fs/file_operations.h"
-#include "storage/replica/frame_sink.h"
 
 namespace treecast {
 
@@ -32,16 +31,7 @@ std::optional<uint64_t> VersionPublisher::get_damage_mark_size() const {
   return status ? std::optional(status->size) : std::nullopt;
 }
 
-void VersionPublisher::require_same_checksum(const VersionRecord& record, Digest VersionRecord::*checksum) const {
-  if (const auto previous = load_version_record(); previous && (*previous).*checksum != record.*checksum) {
-    catalog_.mark_conflict(transfer_.name, transfer_.version);
-    throw VersionConflictError(fmt::format("version {} of dataset {} was already published with different contents",
-                                           transfer_.version, transfer_.name));
-  }
-}
-
 void VersionPublisher::prepare_installation(const VersionRecord& record) const {
-  require_same_checksum(record, &VersionRecord::checksum);
   // While an earlier copy occupies the version directory, the record must keep naming that copy's transfer.
   if (!file_system_.get_status(get_version_directory())) save_version_record(record);
 }

@@ -24,10 +24,7 @@ class VersionPublisher {
   /// Returns nullopt if the version has no damage mark. Each report of damage increases the size.
   std::optional<uint64_t> get_damage_mark_size() const;
 
-  /// Throws VersionConflictError if the label's record and `record` differ in the member `checksum`.
-  void require_same_checksum(const VersionRecord& record, Digest VersionRecord::*checksum) const;
-
-  /// Step 1, for staged content. Throws VersionConflictError if the label names other contents.
+  /// Step 1, for staged content that has passed its LabelGuard.
   void prepare_installation(const VersionRecord& record) const;
   /// Step 2, for staged content: one rename, which takes no noticeable time.
   void install_directory() const;

@@ -96,6 +96,44 @@ TEST_F(CatalogTest, LabelNeverNamesTwoContents) {
   EXPECT_EQ(get_current_label(), "v3");
 }
 
+/// Has the label and the manifest of the fixture's transfer.
+Transfer build_transfer_with_changed_first_byte() {
+  Dataset dataset = build_sample_dataset();
+  ++dataset.content.front();
+  return Transfer(dataset, 9, "v1");
+}
+
+TEST_F(CatalogTest, ConflictIsFoundAtTheFirstFrameThatDiffers) {
+  const Transfer conflicting = build_transfer_with_changed_first_byte();
+  Process process(file_system_);
+  process.receive(transfer_);
+  process.open_transfer(conflicting);
+  process.deliver({0, conflicting.log.size() / 2});
+  process.run_until_idle();
+  EXPECT_EQ(process.get_status().failure.value().reason, EjectionReason::kVersionConflict);
+  EXPECT_FALSE(is_gate_open());
+}
+
+TEST_F(CatalogTest, LabelOfADeletedVersionRefusesOtherBytesWithTheSameManifest) {
+  for (uint64_t number : {1, 2, 3}) publish_version(number);
+  ASSERT_FALSE(file_system_.get_status(kFrameFile));
+  const Transfer conflicting = build_transfer_with_changed_first_byte();
+  Process process(file_system_);
+  process.receive(conflicting);
+  EXPECT_EQ(process.get_status().failure.value().reason, EjectionReason::kVersionConflict);
+}
+
+TEST_F(CatalogTest, DamagedFrameFileCausesNoConflict) {
+  publish_version(1);
+  const Transfer repeated(build_sample_dataset(), 9, "v1");
+  for (uint64_t offset = 0; offset < file_system_.get_status(kFrameFile)->size; offset += 97) {
+    MemoryFileSystem disk = file_system_;
+    disk.corrupt_byte(kFrameFile, offset);
+    Process(disk).receive(repeated);
+    expect_published(disk, repeated);
+  }
+}
+
 TEST_F(CatalogTest, CheckerNamesEveryDamagedEntry) {
   publish_version(1);
   file_system_.corrupt_byte(kVersionDirectory / "genome.fa", 9'999);
