@@ -1,7 +1,7 @@
 #pragma once
 
 // Queries of a receiver's data directory. They work from any process, with or without a running receiver, and throw
-// UsageError for an invalid name or label and Error for an I/O failure.
+// UsageError for an invalid name, label or checksum, and Error for an I/O failure.
 
 #include <chrono>
 #include <filesystem>
@@ -15,11 +15,13 @@ namespace treecast {
 /// Throws UsageError if no receiver has used `data_directory`.
 ReceiverStatus get_receiver_status(const std::filesystem::path& data_directory);
 
-/// Selects a published version.
+/// Selects a published version. With neither `version` nor `checksum`, the current version, however old.
 struct DatasetQuery {
   std::filesystem::path data_directory;
   std::string name;
-  std::optional<std::string> version;  ///< If unset, the current version, however old.
+  std::optional<std::string> version;
+  /// SendReport::checksum. Unlike a label, it names one content even after the loss of the sender's state.
+  std::optional<std::string> checksum;
 };
 
 enum class WaitOutcome { kPublished, kTimedOut, kFailed, kEjected };
@@ -28,6 +30,7 @@ struct WaitResult {
   WaitOutcome outcome = WaitOutcome::kTimedOut;
   std::string message;              ///< Explains every outcome but kPublished.
   std::string version;              ///< This and the following fields are set with kPublished.
+  std::string checksum;             ///< In hexadecimal.
   std::filesystem::path directory;  ///< The immutable version directory, as an absolute path.
   std::shared_ptr<void> hold;       ///< Clean-up leaves the version while a copy of this pointer exists.
 };

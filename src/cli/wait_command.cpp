@@ -35,8 +35,8 @@ int run_gated_command(std::vector<std::string> command) {
 }
 
 int run_wait(const WaitArguments& arguments) {
-  if (!arguments.query.version && !arguments.accepts_any_version) {
-    throw UsageError("--version LABEL or --any-version is required");
+  if (!arguments.query.version && !arguments.query.checksum && !arguments.accepts_any_version) {
+    throw UsageError("--version LABEL, --checksum HEX or --any-version is required");
   }
   const WaitResult result = wait_for_dataset(arguments.query, arguments.timeout);
   if (result.outcome != WaitOutcome::kPublished) {
@@ -68,8 +68,12 @@ void add_wait_command(CLI::App& application) {
       ->type_name("");
   add_data_directory_option(command, arguments->query.data_directory)->required();
   CLI::Option* version = add_version_option(command, arguments->query.version, "The version that the job needs");
+  const auto assign_checksum = [arguments](const std::string& text) { arguments->query.checksum = text; };
+  CLI::Option* checksum =
+      add_parsed_option(command, "--checksum", assign_checksum, "The contents that the job needs, as printed by send")
+          ->type_name("HEX");
   command.add_flag("--any-version", arguments->accepts_any_version, "Accept the current version, however old")
-      ->excludes(version);
+      ->excludes(version, checksum);
   add_duration_option(command, "--timeout", arguments->timeout, "Fail after this time; 0s checks once");
   set_command_action(command, [arguments] { return run_wait(*arguments); });
 }

@@ -116,6 +116,51 @@ def test_label_conflict_closes_the_gate_until_the_original_contents_return(clust
     assert probe_gate(holder, "v1") == 0
 
 
+def run_gate(receiver, *options):
+    return receiver.run_command("wait", DATASET, "--timeout", "0s", *options)
+
+
+def test_checksum_selects_any_kept_version(cluster):
+    receiver = cluster.receivers[0]
+    sender = cluster.start_send(generate_source(cluster), DATASET, "--version", "v1")
+    checksum = sender.wait_for_report()["checksum"]
+    assert sender.read_output().split()[-2:] == ["checksum", checksum]
+    push_dataset(cluster, generate_source(cluster, seed=2), "--version", "v2")
+
+    assert run_gate(receiver, "--checksum", checksum.upper()).stdout.endswith("/versions/v1\n")
+    assert run_gate(receiver, "--checksum", "0" * 64).returncode == 1
+    for malformed_checksum in ("", checksum[:-2], checksum + "00", "g" * 64):
+        assert run_gate(receiver, "--version", "v1", "--checksum", malformed_checksum).returncode == 2
+    assert run_gate(receiver, "--checksum", checksum, "--any-version").returncode == 2
+
+    receiver.kill()
+    invert_bytes(list_files_by_size(receiver.data_directory / "datasets" / DATASET / "versions/v1")[0], 5)
+    assert run_gate(receiver, "--checksum", checksum).returncode == 1
+
+
+def test_checksum_tells_two_contents_of_one_label_apart_before_the_holder_hears_of_the_conflict(start_cluster):
+    cluster = start_cluster(2)
+    holder, other_receiver = cluster.receivers
+    sender = cluster.start_send(generate_source(cluster), DATASET, "--version", "v1")
+    old_checksum = sender.wait_for_report()["checksum"]
+    for receiver in cluster.receivers:
+        receiver.kill()
+    for directory in (sender.state_directory, other_receiver.data_directory):
+        shutil.rmtree(directory)
+    cluster.start_receivers([other_receiver])
+    sender = cluster.start_send(generate_source(cluster, seed=2), DATASET, "--version", "v1", "--eject-after", "5s")
+    new_checksum = sender.wait_for_report(3)["checksum"]
+
+    for options in (["--checksum", new_checksum], ["--checksum", new_checksum, "--version", "v1"]):
+        assert [run_gate(receiver, *options).returncode for receiver in (holder, other_receiver)] == [1, 0]
+    result = holder.run_command("wait", DATASET, "--version", "v1", "--checksum", new_checksum)
+    assert result.returncode == 1 and old_checksum in result.stderr
+
+    cluster.start_receivers([holder])
+    wait_until(lambda: probe_gate(holder, "v1") != 0, "the label's gate is closed")
+    assert run_gate(holder, "--checksum", old_checksum).returncode == 0
+
+
 def test_cancelled_push_publishes_nothing(cluster):
     published_source = generate_source(cluster)
     push_dataset(cluster, published_source, "--version", "v1")

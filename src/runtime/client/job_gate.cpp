@@ -4,6 +4,7 @@
 #include "runtime/client/directory_watcher.h"
 #include "runtime/client/receiver_query.h"
 #include "runtime/control/control_client.h"
+#include "runtime/naming.h"
 #include "storage/dataset/catalog.h"
 #include "storage/dataset/dataset_layout.h"
 #include "storage/dataset/tree_snapshot.h"
@@ -18,8 +19,7 @@ constexpr Duration kStatusInterval = 200ms;
 constexpr Duration kEjectionNoticeTimeout = 2s;
 
 std::string describe_transfer(const DatasetQuery& query, const std::optional<TransferStatus>& transfer) {
-  const std::string subject =
-      fmt::format("dataset {}{} is not complete", query.name, query.version ? " version " + *query.version : "");
+  const std::string subject = describe_query(query) + " is not complete";
   if (!transfer) return fmt::format("{}: {} has no transfer of it", subject, query.data_directory.string());
   std::string state = transfer->state;
   if (transfer->state == "ejected") state += fmt::format(" ({})", transfer->ejection_reason.value_or(""));
@@ -39,7 +39,8 @@ std::string describe_conflict(const TransferIdentity& transfer) {
 
 /// Returns kTimedOut if the version may still arrive.
 WaitResult check_dataset(const Catalog& catalog, const DatasetQuery& query) {
-  if (std::optional<VersionHold> hold = catalog.hold_version(query.name, query.version)) {
+  const std::optional<Digest> checksum = parse_checksum(query);
+  if (std::optional<VersionHold> hold = catalog.hold_version(query.name, query.version, checksum)) {
     if (const auto path =
             TreeSnapshot::find_changed_path(get_posix_file_system(), query.data_directory, hold->version)) {
       query_control_socket(query.data_directory, {"check_files"});
@@ -49,13 +50,20 @@ WaitResult check_dataset(const Catalog& catalog, const DatasetQuery& query) {
     }
     return {.outcome = WaitOutcome::kPublished,
             .version = hold->version.record.transfer.version,
+            .checksum = format_digest(hold->version.record.checksum),
             .directory = hold->version.directory,
             .hold = std::make_shared<VersionHold>(std::move(*hold))};
   }
   const auto transfer = find_transfer_status(query.data_directory, TransferKind::kDataset, query.name);
   WaitResult result{.message = describe_transfer(query, transfer)};
   const bool is_queried_transfer = transfer && (!query.version || transfer->version == *query.version);
-  if (const auto version = catalog.find_version(query.name, query.version); version && version->has_conflict) {
+  const std::optional<PublishedVersion> version = catalog.find_version(query.name, query.version);
+  if (version && query.version && checksum && version->record.checksum != *checksum) {
+    return {.outcome = WaitOutcome::kFailed,
+            .message = fmt::format("{} cannot arrive: this receiver holds that label with checksum {}",
+                                   describe_query(query), format_digest(version->record.checksum))};
+  }
+  if (version && version->has_conflict && !checksum) {
     result.message = describe_conflict(version->record.transfer);
     // A transfer in progress may reopen the gate.
     if (!is_queried_transfer || transfer->state != "receiving") result.outcome = WaitOutcome::kFailed;

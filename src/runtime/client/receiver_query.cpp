@@ -1,11 +1,14 @@
 #include "runtime/client/receiver_query.h"
 
+#include <fmt/format.h>
+
+#include <boost/algorithm/hex.hpp>
+
 #include "runtime/control/control_client.h"
 #include "runtime/naming.h"
 #include "runtime/receiver/status_file.h"
 #include "storage/dataset/catalog.h"
 #include "storage/fs/posix_file_system.h"
-#include "treecast/data_directory.h"
 
 namespace treecast {
 namespace {
@@ -48,6 +51,22 @@ std::optional<TransferStatus> find_transfer_status(const std::filesystem::path& 
     if (transfer.kind == get_kind_name(kind) && transfer.name == name) return transfer;
   }
   return std::nullopt;
+}
+
+std::optional<Digest> parse_checksum(const DatasetQuery& query) {
+  if (!query.checksum) return std::nullopt;
+  const std::string& text = *query.checksum;
+  Digest checksum{};
+  if (text.size() != 2 * checksum.size() || text.find_first_not_of("0123456789abcdefABCDEF") != std::string::npos) {
+    throw UsageError(fmt::format("--checksum {:?} is not 64 hexadecimal digits", text));
+  }
+  boost::algorithm::unhex(text, checksum.begin());
+  return checksum;
+}
+
+std::string describe_query(const DatasetQuery& query) {
+  return "dataset " + query.name + (query.version ? " version " + *query.version : "") +
+         (query.checksum ? " with checksum " + *query.checksum : "");
 }
 
 }  // namespace treecast

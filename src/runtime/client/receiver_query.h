@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "treecast/status.h"
+#include "treecast/data_directory.h"
 #include "wire/announcement.h"
 
 namespace treecast {
@@ -10,5 +10,10 @@ namespace treecast {
 /// Returns the current transfer of this kind and name, from the running receiver or else from its stored status.
 std::optional<TransferStatus> find_transfer_status(const std::filesystem::path& data_directory, TransferKind kind,
                                                    const std::string& name);
+
+/// Throws UsageError unless `query.checksum` is unset or has 64 hexadecimal digits.
+std::optional<Digest> parse_checksum(const DatasetQuery& query);
+/// For example "dataset grch38 version v1".
+std::string describe_query(const DatasetQuery& query);
 
 }  // namespace treecast

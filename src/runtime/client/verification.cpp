@@ -4,6 +4,7 @@
 #include <future>
 #include <set>
 
+#include "runtime/client/receiver_query.h"
 #include "runtime/control/control_client.h"
 #include "storage/dataset/version_checker.h"
 #include "storage/fs/posix_file_system.h"
@@ -34,11 +35,15 @@ std::set<Damage> find_damage(const VersionChecker& checker) {
 }
 
 PublishedVersion find_version(const Catalog& catalog, const DatasetQuery& query) {
-  for (const PublishedVersion& version : catalog.list_versions(query.name)) {
-    if (query.version ? version.record.transfer.version == *query.version : version.is_current) return version;
-  }
-  throw Error(fmt::format("dataset {}{} is not published in {}", query.name,
-                          query.version ? " version " + *query.version : "", query.data_directory.string()));
+  const std::optional<Digest> checksum = parse_checksum(query);
+  const auto is_selected = [&](const PublishedVersion& version) {
+    if (checksum && version.record.checksum != *checksum) return false;
+    return query.version ? version.record.transfer.version == *query.version : checksum || version.is_current;
+  };
+  const std::vector<PublishedVersion> versions = catalog.list_versions(query.name);
+  const auto newest = std::find_if(versions.rbegin(), versions.rend(), is_selected);
+  if (newest != versions.rend()) return *newest;
+  throw Error(fmt::format("{} is not published in {}", describe_query(query), query.data_directory.string()));
 }
 
 }  // namespace
@@ -48,7 +53,7 @@ VerificationResult verify_dataset(const DatasetQuery& query) {
   const PublishedVersion version = find_version(catalog, query);
   VerificationResult result{version.record.transfer.version, version.record.content_size, version.record.file_count};
   // Clean-up during the check would look like damage.
-  const std::optional<VersionHold> hold = catalog.hold_version(query.name, result.version);
+  const std::optional<VersionHold> hold = catalog.hold_version(query.name, result.version, version.record.checksum);
   for (const Damage& damage : find_damage(VersionChecker(get_posix_file_system(), query.data_directory, version))) {
     result.damage.push_back({damage.path, damage.description});
   }

@@ -58,20 +58,29 @@ std::optional<PublishedVersion> Catalog::find_version(const std::string& name,
 }
 
 std::optional<PublishedVersion> Catalog::find_usable_version(const std::string& name,
-                                                             const std::optional<std::string>& label) const {
+                                                             const std::optional<std::string>& label,
+                                                             const std::optional<Digest>& checksum) const {
+  const auto is_usable = [&](const PublishedVersion& version) {
+    return !version.is_damaged && (checksum ? version.record.checksum == *checksum : !version.has_conflict);
+  };
+  if (checksum && !label) {
+    const std::vector<PublishedVersion> versions = list_versions(name);
+    const auto newest = std::find_if(versions.rbegin(), versions.rend(), is_usable);
+    return newest != versions.rend() ? std::optional(*newest) : std::nullopt;
+  }
   const std::optional<PublishedVersion> version = find_version(name, label);
-  return version && !version->is_damaged && !version->has_conflict ? version : std::nullopt;
+  return version && is_usable(*version) ? version : std::nullopt;
 }
 
-std::optional<VersionHold> Catalog::hold_version(const std::string& name,
-                                                 const std::optional<std::string>& label) const {
-  std::optional<PublishedVersion> version = find_usable_version(name, label);
+std::optional<VersionHold> Catalog::hold_version(const std::string& name, const std::optional<std::string>& label,
+                                                 const std::optional<Digest>& checksum) const {
+  std::optional<PublishedVersion> version = find_usable_version(name, label, checksum);
   if (!version) return std::nullopt;
   const std::string selected_label = version->record.transfer.version;
   const Path label_directory = DatasetLayout(data_directory_, name).get_label_directory(selected_label);
   std::unique_ptr<File> label_lock = try_lock_path(file_system_, label_directory, LockMode::kShared);
   // Clean-up may have removed the version before the lock was taken.
-  version = find_usable_version(name, selected_label);
+  version = find_usable_version(name, selected_label, checksum);
   if (!label_lock || !version) return std::nullopt;
   return VersionHold{*version, std::move(label_lock),
                      try_lock_path(file_system_, version->directory, LockMode::kShared)};

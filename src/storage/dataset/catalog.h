@@ -49,12 +49,13 @@ class Catalog {
   std::vector<PublishedVersion> list_versions(const std::string& name) const;
   /// Returns a published version, damaged or not. Without a label, the current version.
   std::optional<PublishedVersion> find_version(const std::string& name, const std::optional<std::string>& label) const;
-  /// The job gate: returns the version if it is published, not damaged and has no conflict.
-  /// Without a label, the current version.
-  std::optional<PublishedVersion> find_usable_version(const std::string& name,
-                                                      const std::optional<std::string>& label) const;
+  /// The job gate: returns the version if it is published, not damaged, and has `checksum` or else no conflict.
+  /// With only a checksum, the newest such version. With neither argument, the current version.
+  std::optional<PublishedVersion> find_usable_version(const std::string& name, const std::optional<std::string>& label,
+                                                      const std::optional<Digest>& checksum = std::nullopt) const;
   /// Like find_usable_version(), and holds the version.
-  std::optional<VersionHold> hold_version(const std::string& name, const std::optional<std::string>& label) const;
+  std::optional<VersionHold> hold_version(const std::string& name, const std::optional<std::string>& label,
+                                          const std::optional<Digest>& checksum = std::nullopt) const;
 
   /// Durably closes the job gate for a version, until a receiver has re-verified and repaired it.
   void mark_damaged(const std::string& name, const std::string& label) const;

@@ -36,7 +36,8 @@ class VersionAuditor::Audit {
     const TransferIdentity& transfer = get_transfer();
     const Catalog catalog(file_system_, data_directory_);
     // The version may have been cleaned up or replaced during the audit.
-    const std::optional<PublishedVersion> version = catalog.find_usable_version(transfer.name, transfer.version);
+    const std::optional<PublishedVersion> version =
+        catalog.find_usable_version(transfer.name, transfer.version, version_.record.checksum);
     if (!version || version->record.transfer != transfer) return;
     if (is_damaged_) {
       catalog.mark_damaged(transfer.name, transfer.version);
