@@ -95,8 +95,10 @@ struct HeadState {
   Offset window_end = 0;     ///< The node is not yet fetching bytes above this offset.
   bool is_attached = false;  ///< The node has a working path to the sender.
   bool is_slow = false;      ///< The node's own link or storage is slower than the sender.
+  bool is_lagging = false;   ///< The node has fallen behind the sender, for whatever reason.
+  uint32_t relay_count = 0;  ///< Its bindings, over all stripes, on which it sends the whole stripe.
 
-  void visit_fields(auto& visit) { visit(available, window_end, is_attached, is_slow); }
+  void visit_fields(auto& visit) { visit(available, window_end, is_attached, is_slow, is_lagging, relay_count); }
 };
 
 /// Parent to child: answers a request or a probe, and marks the end of a burst.

@@ -16,7 +16,7 @@ constexpr size_t kMaxHeadAdoptionCount = 8;
 
 void RepairHead::handle_probe(const Probe& probe, MemberIndex origin, TimePoint now) const {
   if (probe.stripe >= context_.layout.get_stripe_count()) return;
-  const std::optional<HeadState> state = get_state_(probe.stripe, now);
+  const std::optional<HeadState> state = get_state(probe.stripe, now);
   send_state(probe, origin, state, state && can_adopt(probe.stripe, origin, now));
 }
 
@@ -41,7 +41,7 @@ void RepairHead::handle_request(const Request& request, MemberIndex origin, cons
       return;
     }
   }
-  const std::optional<HeadState> state = get_state_(request.stripe, now);
+  const std::optional<HeadState> state = get_state(request.stripe, now);
   if (!state || !(request.is_bootstrap || can_adopt(request.stripe, origin, now))) {
     send_state({request.stripe, request.child_token}, origin, state, false);
     return;
@@ -71,7 +71,7 @@ void RepairHead::poll(const ServedLog& log, PollTimer& timer) {
   for (ChildBinding& binding : bindings_) {
     if (!binding.is_heartbeat_due(timer)) continue;
     const Request& request = binding.get_request();
-    if (const std::optional<HeadState> state = get_state_(request.stripe, timer.now)) {
+    if (const std::optional<HeadState> state = get_state(request.stripe, timer.now)) {
       binding.send_heartbeat(*state, timer.now);
     } else {
       bindings_.clear();  // The children's next requests are refused.
@@ -123,6 +123,16 @@ RangeSet RepairHead::find_duplicate_names(TimePoint now) const {
     }
   }
   return members;
+}
+
+std::optional<HeadState> RepairHead::get_state(StripeIndex stripe, TimePoint now) const {
+  std::optional<HeadState> state = get_state_(stripe, now);
+  if (!state) return state;
+  state->relay_count = std::count_if(bindings_.begin(), bindings_.end(), [&](const ChildBinding& binding) {
+    const Request& request = binding.get_request();
+    return request.is_relay && request.flow_limit > 0 && binding.get_silence(now) < kLivenessTimeout;
+  });
+  return state;
 }
 
 bool RepairHead::can_adopt(StripeIndex stripe, MemberIndex member, TimePoint now) const {

@@ -31,10 +31,13 @@ class RepairHead {
   RangeSet find_duplicate_names(TimePoint now) const;
 
   static bool is_live(const ChildBinding& binding, TimePoint now) {
-    return binding.is_confirmed() && binding.get_silence(now) < 1s;
+    return binding.is_confirmed() && binding.get_silence(now) < kLivenessTimeout;
   }
 
  private:
+  static constexpr Duration kLivenessTimeout = 1s;
+
+  std::optional<HeadState> get_state(StripeIndex stripe, TimePoint now) const;
   bool can_adopt(StripeIndex stripe, MemberIndex member, TimePoint now) const;
   void send_state(const Probe& probe, MemberIndex member, const std::optional<HeadState>& state,
                   bool is_accepting) const;

@@ -45,6 +45,9 @@ class DeliveryRateController final : public RateController {
     recent_goodput_ = update_average(recent_goodput_, sample.goodput, sample.interval, 100ms);
     estimate_.rate = std::clamp(estimate_.rate, kLowestRate, kUnlimitedRate);
     estimate_.random_loss = random_loss_;
+    if (capacity_.is_zero())
+      start_goodput_ =
+          std::max(start_goodput_, std::min(sample.goodput, std::exchange(previous_goodput_, sample.goodput)));
     return estimate_;
   }
 
@@ -74,9 +77,13 @@ class DeliveryRateController final : public RateController {
       const double loss = static_cast<double>(signals.lost_byte_count) / static_cast<double>(signals.sent_byte_count);
       random_loss_ = update_average(random_loss_, loss, sample.interval, random_loss_time_);
       random_loss_time_ = std::min<Duration>(random_loss_time_ + sample.interval, 1s);
+      heavy_loss_time_ = std::clamp<Duration>(
+          heavy_loss_time_ + (loss > kRandomLossLimit ? sample.interval : -sample.interval), 0s, 2s);
     }
+    // Loss that persists without a queue, although the rate was reduced, comes from a faulty link.
+    const bool is_link_faulty = heavy_loss_time_ > 1s;
     const double loss_limit = has_queue && !is_stream_ ? random_loss_ + 0.005 : kRandomLossLimit;
-    if (signals.loss > std::max(loss_limit, is_link_faulty_ ? std::min(random_loss_ + 0.02, 0.5) : 0))
+    if (signals.loss > std::max(loss_limit, is_link_faulty ? std::min(random_loss_ + 0.02, 0.5) : 0))
       return RateLimitCause::kLoss;
     // Jitter empties the queue now and then; a queue that stays above the plain target does not come from it.
     standing_time_ = signals.queueing_delay > get_delay_target(1) ? standing_time_ + sample.interval : 0s;
@@ -86,7 +93,7 @@ class DeliveryRateController final : public RateController {
 
   void decrease_rate(const RateSample& sample, RateLimitCause cause) {
     if (congested_sample_count_ == 2) {
-      previous_capacity_ = capacity_;
+      previous_capacity_ = capacity_.is_zero() ? start_goodput_ : capacity_;
       const bool is_new_level = std::abs(sample.goodput / std::max(capacity_, kLowestRate) - 1) > 0.1;
       if (is_new_level) capacity_ = capacity_.is_zero() ? sample.goodput : recent_goodput_;
       congested_time_ = {};
@@ -94,10 +101,9 @@ class DeliveryRateController final : public RateController {
     congested_time_ += sample.interval;
     // A queue that overflows is too short to absorb the jitter, which is then the transfer's own oscillation.
     if (cause == RateLimitCause::kLoss) jitter_ = std::min(jitter_, to_seconds(sample.signals.queueing_delay) / 40);
-    capacity_ = update_average(capacity_, sample.goodput, sample.interval, 100ms);
-    // Loss that persists without a queue, although the rate was reduced, comes from a faulty link.
-    is_link_faulty_ |=
-        random_loss_ > kRandomLossLimit && sample.signals.queueing_delay <= kEmptyQueueDelay && congested_time_ > 1s;
+    const Rate lost_rate = Rate::from_bytes(sample.signals.lost_byte_count, sample.interval);
+    const Rate min_capacity = sample.signals.queueing_delay > kEmptyQueueDelay ? Rate{} : capacity_ - lost_rate;
+    capacity_ = std::max(update_average(capacity_, sample.goodput, sample.interval, 100ms), min_capacity);
     const Duration excess_delay = sample.signals.queueing_delay - get_delay_target() / 2;
     const double max_gain = cause == RateLimitCause::kLoss ? 0.95 : 0.99;
     estimate_ = {capacity_ * std::clamp(1 - to_seconds(excess_delay) / to_seconds(kDrainPeriod), 0.7, max_gain), cause};
@@ -150,7 +156,8 @@ class DeliveryRateController final : public RateController {
     const Rate after_drain =
         !is_yielding_ && sample.signals.queueing_delay < get_delay_target(0) / 2 ? capacity_ : Rate{};
     const Rate increased =
-        std::min(std::max({by_time, by_goodput, after_drain}), goodput * (capacity_.is_zero() ? kMaxGain : 1.6));
+        std::min({std::max({by_time, by_goodput, after_drain}), goodput * (capacity_.is_zero() ? kMaxGain : 1.6),
+                  goodput + Rate::from_mbit(3000)});
     estimate_.rate = std::max(estimate_.rate, increased);
   }
 
@@ -159,6 +166,8 @@ class DeliveryRateController final : public RateController {
   Rate capacity_;           ///< The goodput during the latest congestion episode; zero before the first.
   Rate previous_capacity_;  ///< The same at the end of the episode before it.
   Rate recent_goodput_;
+  Rate previous_goodput_;
+  Rate start_goodput_;
   Rate average_goodput_;
   Rate peak_goodput_;
   Rate busy_goodput_;
@@ -169,7 +178,7 @@ class DeliveryRateController final : public RateController {
   double jitter_ = 0;  ///< In seconds.
   double random_loss_ = 0;
   Duration random_loss_time_{};
-  bool is_link_faulty_ = false;
+  Duration heavy_loss_time_{};
   bool is_yielding_ = false;
   Duration standing_time_{};
   Duration congested_time_{};

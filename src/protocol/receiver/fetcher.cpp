@@ -31,7 +31,7 @@ void Fetcher::handle_offer(MemberIndex origin, const Address& address, TimePoint
   for (Uplink& uplink : uplinks_) uplink.handle_offer(origin);
 }
 
-void Fetcher::bind_planned_parents() {
+void Fetcher::unbind_roster_supplier() {
   remove_uplinks(0);
   uplinks_.reserve(context_.layout.get_stripe_count());
 }
@@ -115,6 +115,7 @@ void Fetcher::poll(bool is_background, bool is_dormant, PollTimer& timer) {
                       .window_size = flow_.get_window_span(),
                       .path_limit = flow_.get_path_limit(),
                       .is_slow = is_slow_,
+                      .is_in_step = flow_.is_in_step(),
                       .is_dormant = is_dormant,
                       .group_reordering_delay = group_.get_reordering_delay(),
                       .min_request_interval = flow_.get_min_request_interval()};

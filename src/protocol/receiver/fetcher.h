@@ -13,8 +13,8 @@ class Fetcher {
 
   /// Starts to fetch the roster from `origin`, unless the roster is known or another node is supplying it.
   void handle_offer(MemberIndex origin, const Address& address, TimePoint now);
-  /// Replaces that binding with the planned ones. Requires context.topology.
-  void bind_planned_parents();
+  /// Ends that binding. The next poll binds to the planned parents. Requires context.topology.
+  void unbind_roster_supplier();
   /// Returns true if any of the bytes were new.
   bool handle_data(const DataHeader& header, uint64_t size, ByteView payload, TimePoint now);
   /// Returns true if the heartbeat is authentic.
@@ -46,6 +46,7 @@ class Fetcher {
   bool is_data_available(TimePoint now) const;
   /// True if the receiver's own link or storage cannot keep up with the sender, which makes it unfit as a head.
   bool is_slow() const { return is_slow_ && needs_data(); }
+  bool is_lagging() const { return flow_.is_lagging() && needs_data(); }
   /// Bytes received or skipped in this generation.
   uint64_t get_fetched_byte_count() const { return fetched_byte_count_; }
 

@@ -26,6 +26,14 @@ constexpr Duration kModerateDeficitDelay = 1500ms;
 constexpr Duration kGroupLeaveDelay = 1s;
 constexpr Duration kRecoveryDelay = 1s;
 
+uint32_t find_head_stripes(const TransferContext& context) {
+  uint32_t stripes = 0;
+  for (StripeIndex stripe = 0; context.topology && stripe < context.layout.get_stripe_count(); ++stripe) {
+    if (!context.topology->plan.get_children(stripe, context.self).empty()) stripes |= 1U << stripe;
+  }
+  return stripes;
+}
+
 }  // namespace
 
 FlowController::FlowController(const TransferContext& context, const Replica& replica, RateControllerKind kind,
@@ -66,9 +74,10 @@ void FlowController::take_sample(const PathSignals& signals, bool is_background,
   const Rate group_goodput = Rate::from_bytes(std::exchange(sample_group_byte_count_, 0), interval);
   polled_byte_count_ = 0;
 
-  goodput_ = update_average(goodput_, goodput, interval, 200ms);
-  sustained_goodput_ =
-      update_average(sustained_goodput_, goodput_, interval, goodput_ > sustained_goodput_ ? 500ms : 3s);
+  // During start-up the rate multiplies with every sample, so that longer averages would be far too low.
+  goodput_ = update_average(goodput_, goodput, interval, is_starting_ ? 20ms : 200ms);
+  sustained_goodput_ = update_average(sustained_goodput_, goodput_, interval,
+                                      goodput_ > sustained_goodput_ ? (is_starting_ ? 20ms : 500ms) : 3s);
   is_from_group_ = group_goodput > goodput * 0.5;
   if (!goodput.is_zero()) network_estimate_ = rate_controller_->update({interval, goodput, signals, is_from_group_});
 
@@ -77,6 +86,7 @@ void FlowController::take_sample(const PathSignals& signals, bool is_background,
   update_storage_rate(lag, interval);
   update_lagging(lag, now);
   update_estimate(lag, now);
+  is_starting_ &= estimate_.cause == RateLimitCause::kProbing;
   update_request_rates(group_goodput, is_background);
   if (goodput.is_zero() || now - log_time_ < 250ms) return;
   log_time_ = now;
@@ -154,8 +164,10 @@ void FlowController::update_estimate(const Lag& lag, TimePoint now) {
   // Relayed stripes arrive out of step by whole runs, whereas every gap in the group's data is a loss.
   const uint64_t loss_allowance = std::max(goodput_.get_byte_count(kLagAllowance), 2 * context_.layout.get_run_size());
   const uint64_t missing_allowance = std::min(get_lag_allowance(), is_from_group_ ? loss_allowance : kMaxOffset);
-  Rate backlog_limit = std::min(compute_limit(lag.missing_size, missing_allowance, goodput_),
-                                compute_limit(window_pressure, get_lag_allowance(), goodput_));
+  const Rate service_rate = goodput_;
+  Rate backlog_limit = std::min(compute_limit(lag.missing_size, missing_allowance, service_rate),
+                                compute_limit(window_pressure, get_lag_allowance(), service_rate));
+  const bool is_upstream = estimate_.cause == RateLimitCause::kProbing || own_limit_ > goodput_ * 1.5;
   if (backlog_limit != kUnlimitedRate) {
     backlog_time_ = now;
   } else if (const double seconds = to_seconds(now - backlog_time_); seconds < 5) {
@@ -167,8 +179,7 @@ void FlowController::update_estimate(const Lag& lag, TimePoint now) {
   if (is_catching_up_) backlog_limit = std::max(sustained_goodput_ * 0.15, kLowestRate);
   backlog_limit = std::max(backlog_limit, kProgressRate);
   if (backlog_limit >= estimate_.rate) return;
-  if (estimate_.cause == RateLimitCause::kProbing || own_limit_ > goodput_ * 1.5)
-    estimate_.cause = RateLimitCause::kUpstream;
+  if (is_upstream) estimate_.cause = RateLimitCause::kUpstream;
   estimate_.rate = backlog_limit;
 }
 
@@ -183,12 +194,12 @@ void FlowController::update_lagging(const Lag& lag, TimePoint now) {
   const bool is_overloaded =
       has_lasting_deficit || std::max(own_rate, achieved_rate) < sender_rate * kSevereDeficitRatio;
   const Duration overload_time = overload_.update(is_overloaded, now);
-  const bool is_in_step = backlog_size <= get_lag_allowance();
-  const bool has_recovered = recovery_.update(is_in_step && own_limit_ >= sender_rate * 0.9, now) >= kRecoveryDelay;
+  is_in_step_ = backlog_size <= get_lag_allowance();
+  const bool has_recovered = recovery_.update(is_in_step_ && own_limit_ >= sender_rate * 0.9, now) >= kRecoveryDelay;
   const bool was_lagging = is_lagging();
   is_overloaded_ = overload_time >= kGroupLeaveDelay || (is_overloaded_ && !has_recovered);
   is_catching_up_ = lag.distance > window_size_ + window_size_ / 8 || lag.missing_size > window_size_ * 3 / 4 ||
-                    (is_catching_up_ && !is_in_step);
+                    (is_catching_up_ && !is_in_step_);
   if (is_lagging() && !was_lagging) {
     ++context_.environment.counters.group_leaves;
     context_.write_log(LogLevel::kInfo, "{} bytes behind the sender; catching up through the tree (limit: {})",
@@ -210,7 +221,8 @@ void FlowController::update_request_rates(Rate group_goodput, bool is_background
                                  .live_rate = std::max(context_.sender.rate, group_goodput),
                                  .random_loss = network_estimate_.random_loss,
                                  .is_repair_urgent = backlog_time_ == sample_time_,
-                                 .requested_end = std::min(get_sent_end(), get_window_end())});
+                                 .requested_end = std::min(get_sent_end(), get_window_end()),
+                                 .head_stripes = find_head_stripes(context_)});
 }
 
 }  // namespace treecast

@@ -38,6 +38,8 @@ class FlowController {
   /// True if the receiver is slower than the sender or far behind it. Group packets would then only congest its link
   /// or fall outside its window.
   bool is_lagging() const { return is_overloaded_ || is_catching_up_; }
+  /// True if the receiver lacked few of the sent bytes at its latest sample.
+  bool is_in_step() const { return is_in_step_; }
   /// How long the receiver's paths or storage have been much slower than the sender.
   Duration get_overload_time(TimePoint now) const { return overload_.get_duration(now); }
 
@@ -75,6 +77,7 @@ class FlowController {
   Rate goodput_;
   Rate sustained_goodput_;
   bool is_from_group_ = false;
+  bool is_starting_ = true;
   TimePoint backlog_time_ = kInfinitePast;
   Rate storage_rate_;
   bool is_storage_busy_ = false;
@@ -87,6 +90,7 @@ class FlowController {
   RequestRates request_rates_;
   Duration min_request_interval_{};
 
+  bool is_in_step_ = false;
   bool is_overloaded_ = false;
   bool is_catching_up_ = false;
   ConditionTimer deficit_;

@@ -114,7 +114,7 @@ TransferSnapshot MemberSession::get_snapshot(TimePoint now) const {
                             .replica = replica_.get_status(),
                             .receive_rate = fetcher_.needs_data() ? flow.get_goodput() : Rate{},
                             .cause = is_awaiting_release() ? RateLimitCause::kSpoolWindow : flow.get_estimate().cause,
-                            .is_lagging = fetcher_.needs_data() && flow.is_lagging()};
+                            .is_lagging = fetcher_.is_lagging()};
   const auto set_state = [&](TransferState state, std::string detail) {
     snapshot.state = state;
     snapshot.detail = std::move(detail);
@@ -159,7 +159,7 @@ void MemberSession::adopt_topology(TimePoint now) {
   }
   context_.topology = topology;
   context_.self = *self;
-  fetcher_.bind_planned_parents();
+  fetcher_.unbind_roster_supplier();
   parent_role_.emplace(context_, [this](StripeIndex stripe, TimePoint time) { return get_head_state(stripe, time); });
 }
 
@@ -267,7 +267,7 @@ Summary MemberSession::build_own_summary(TimePoint now) const {
     if (is_true) summary.conditions.push_back({{Range::from_value(context_.self)}, condition});
   };
   add_condition(Condition::kNoGroupData, fetcher_.get_group().is_silent(gateways_.size(), now));
-  add_condition(Condition::kLagging, fetcher_.get_flow().is_lagging());
+  add_condition(Condition::kLagging, fetcher_.is_lagging());
   add_condition(Condition::kSmallPackets, fetcher_.has_small_path());
   add_condition(Condition::kAwaitingRelease, is_awaiting_release());
   return summary;
@@ -284,7 +284,8 @@ std::optional<HeadState> MemberSession::get_head_state(StripeIndex stripe, TimeP
   return HeadState{.available = {begin, available_end},
                    .window_end = available_end + fetcher_.get_flow().get_window_span(),
                    .is_attached = stripe < uplinks.size() ? uplinks[stripe].is_attached(now) : !fetcher_.needs_data(),
-                   .is_slow = fetcher_.is_slow()};
+                   .is_slow = fetcher_.is_slow(),
+                   .is_lagging = fetcher_.is_lagging()};
 }
 
 std::optional<Fault> MemberSession::find_fault(TimePoint now) const {

@@ -14,7 +14,8 @@ constexpr uint64_t kBacklogRunCount = 2;
 
 }  // namespace
 
-RequestRates::RequestRates(const StripeLayout& layout, const RangeSet& received, const Inputs& inputs) {
+RequestRates::RequestRates(const StripeLayout& layout, const RangeSet& received, const Inputs& inputs)
+    : head_stripes_(inputs.head_stripes) {
   for (StripeIndex stripe = 0; stripe < layout.get_stripe_count(); ++stripe) {
     const Range behind =
         layout.to_positions(stripe, {layout.find_first_missing(stripe, received), inputs.requested_end});
@@ -32,6 +33,9 @@ RequestRates::RequestRates(const StripeLayout& layout, const RangeSet& received,
   relay_rate_ = total_rate * stripe_share * retransmission_factor;
   backlog_rate_ = (live_rate * stripe_share + (total_rate - live_rate) * backlog_share) * retransmission_factor;
   repair_rate_ = std::max(total_rate - live_rate, min_repair_rate) * backlog_share * retransmission_factor;
+  // A lossy head repairs first the stripes on which its subtree depends.
+  head_repair_rate_ =
+      repair_rate_ + total_rate * (kRepairSharePerLoss * loss / std::max(std::popcount(head_stripes_), 1));
 }
 
 }  // namespace treecast

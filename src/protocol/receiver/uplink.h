@@ -14,6 +14,7 @@ struct StripeDemand {
   Rate path_limit;
   bool is_relay = true;
   bool is_slow = false;
+  bool is_in_step = false;
   bool is_path_congested = false;
   bool is_dormant = false;
   GroupReception reception = GroupReception::kUnknown;

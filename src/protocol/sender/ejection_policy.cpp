@@ -18,6 +18,13 @@ constexpr Duration kBlockingSilence = 4s;
 /// Longer, because replacing a parent that answers but delivers nothing takes 3 s, and may be needed twice.
 constexpr Duration kBlockingLag = 7s;
 constexpr double kNearlyFullUsage = 0.9;
+/// A member lags if it is behind the majority by more than this share of the buffer.
+constexpr double kMaxLagShare = 0.5;
+
+double compute_buffer_share(const SourceStatus& source, Range offsets) {
+  const uint64_t unreleased_size = std::max<uint64_t>(Range{source.release_offset, source.produced_end}.size(), 1);
+  return source.buffer_usage * static_cast<double>(offsets.size()) / static_cast<double>(unreleased_size);
+}
 
 /// Changes `source` to what it would be with a buffer of at most `max_size` bytes.
 void limit_buffer(SourceStatus& source, uint64_t max_size) {
@@ -68,8 +75,9 @@ EjectionPolicy::Decisions EjectionPolicy::evaluate(SourceStatus source, TimePoin
   evaluate_faults(decisions, now);
   if (context_.is_stream()) {
     limit_buffer(source, spool_window_);
-    evaluate_stream_buffer(source, elapsed, decisions);
-    evaluate_readmissions(source, decisions);
+    const Offset majority_end = find_majority_end();
+    evaluate_stream_buffer(source, majority_end, elapsed, decisions);
+    evaluate_readmissions(source, majority_end, decisions);
   }
   return decisions;
 }
@@ -90,30 +98,29 @@ void EjectionPolicy::evaluate_faults(Decisions& decisions, TimePoint now) {
   }
 }
 
-void EjectionPolicy::evaluate_stream_buffer(const SourceStatus& source, Duration elapsed, Decisions& decisions) {
+Offset EjectionPolicy::find_majority_end() const {
   std::vector<Offset> offsets;
   for (const MemberRecord& record : members_) {
     if (!record.is_ejected()) offsets.push_back(record.confirmed_end);
   }
-  if (offsets.empty()) return;
+  if (offsets.empty()) return 0;
   // The members below this rank are the minority that the sender's rate does not follow.
   const auto majority = offsets.begin() + static_cast<ptrdiff_t>((offsets.size() + 2) / 4);
   std::nth_element(offsets.begin(), majority, offsets.end());
-  const uint64_t unreleased_size = source.produced_end - std::min(source.produced_end, source.release_offset);
-  const double buffer_size = static_cast<double>(unreleased_size) / std::max(source.buffer_usage, 1e-9);
+  return *majority;
+}
 
+void EjectionPolicy::evaluate_stream_buffer(const SourceStatus& source, Offset majority_end, Duration elapsed,
+                                            Decisions& decisions) {
   for (MemberIndex member = 0; member < members_.size(); ++member) {
     const Offset confirmed_end = std::max(members_[member].confirmed_end, source.release_offset);
-    const auto compute_share = [&](Offset end) {
-      return static_cast<double>(Range{confirmed_end, end}.size()) / buffer_size;
-    };
     MemberTimers& timers = timers_[member];
-    const bool is_member = !members_[member].is_ejected() && unreleased_size > 0;
+    const bool is_member = !members_[member].is_ejected() && source.produced_end > source.release_offset;
     // A member whose small spool is full cannot advance while another one holds the release point.
     const bool is_blocked = confirmed_end > source.release_offset && members_awaiting_release_.contains_value(member);
     if (!is_blocked) timers.lag += elapsed;
-    if (!is_member || compute_share(*majority) <= 0.5) timers.lag = 0s;
-    if (!is_member || compute_share(source.produced_end) < kNearlyFullUsage) continue;
+    if (!is_member || compute_buffer_share(source, {confirmed_end, majority_end}) <= kMaxLagShare) timers.lag = 0s;
+    if (!is_member || compute_buffer_share(source, {confirmed_end, source.produced_end}) < kNearlyFullUsage) continue;
     if (timers.silence >= kBlockingSilence) {
       decisions.ejections.push_back(describe_absence(member));
     } else if (policy_.ejects_lagging_members && timers.lag >= kBlockingLag &&
@@ -124,10 +131,16 @@ void EjectionPolicy::evaluate_stream_buffer(const SourceStatus& source, Duration
   }
 }
 
-void EjectionPolicy::evaluate_readmissions(const SourceStatus& source, Decisions& decisions) const {
+void EjectionPolicy::evaluate_readmissions(const SourceStatus& source, Offset majority_end,
+                                           Decisions& decisions) const {
   for (MemberIndex member = 0; member < members_.size(); ++member) {
     const MemberRecord& record = members_[member];
-    if (record.is_ejected() && record.notice->reason != EjectionReason::kOperator && record.last_seen_time &&
+    // Other slow members may hold the release point, so reaching it does not show that a slow member has recovered.
+    if (!record.is_ejected() || (record.notice->reason == EjectionReason::kBelowRateFloor &&
+                                 compute_buffer_share(source, {record.confirmed_end, majority_end}) > kMaxLagShare)) {
+      continue;
+    }
+    if (record.notice->reason != EjectionReason::kOperator && record.last_seen_time &&
         evaluation_time_ - *record.last_seen_time <= kMaxEvaluationGap && !faults_.contains(member) &&
         record.confirmed_end >= source.release_offset &&
         (record.confirmed_end > record.notice->durable_offset || source.buffer_usage < kNearlyFullUsage / 2)) {

@@ -42,8 +42,10 @@ class EjectionPolicy {
   };
 
   void evaluate_faults(Decisions& decisions, TimePoint now);
-  void evaluate_stream_buffer(const SourceStatus& source, Duration elapsed, Decisions& decisions);
-  void evaluate_readmissions(const SourceStatus& source, Decisions& decisions) const;
+  /// The offset that all remaining members but a slow minority have confirmed.
+  Offset find_majority_end() const;
+  void evaluate_stream_buffer(const SourceStatus& source, Offset majority_end, Duration elapsed, Decisions& decisions);
+  void evaluate_readmissions(const SourceStatus& source, Offset majority_end, Decisions& decisions) const;
   Fault describe_absence(MemberIndex member) const;
   /// False once a member is ejected, or has confirmed the whole log and so may fall silent.
   bool is_awaited(MemberIndex member) const {

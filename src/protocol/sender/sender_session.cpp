@@ -59,7 +59,7 @@ void SenderSession::handle_message(const Message& message, const Address& source
     if (const auto* refusal = std::get_if<Refusal>(&message.body)) handle_refusal(*refusal, message.origin, now);
     if (const auto* request = std::get_if<Request>(&message.body)) check_held_end(request->received_end, now);
     parent_role_.handle_message(message, source_address, now);
-    governor_.update(statistics_, ejection_policy_.get_feedback_silence(), now);
+    is_rate_stale_ = true;
   }
 }
 
@@ -76,6 +76,8 @@ TimePoint SenderSession::poll(TimePoint now) {
       timer.schedule(now + kTickInterval);
     }
     if (std::exchange(has_new_report_, false) || is_tick_due || !changed_members.empty()) process_reports(now);
+    if (std::exchange(is_rate_stale_, false))
+      governor_.update(statistics_, ejection_policy_.get_feedback_silence(), now);
     if (std::optional<std::string> failure = find_failure(now)) fail(std::move(*failure), now);
   }
   notice_sender_.poll(timer);
@@ -201,7 +203,7 @@ void SenderSession::process_reports(TimePoint now) {
     ejection_policy_.set_spool_window(spool_window);
     transmitter_.set_spool_window(spool_window);
   }
-  governor_.update(statistics_, ejection_policy_.get_feedback_silence(), now);
+  is_rate_stale_ = true;
   release_confirmed_data(now);
 }
 

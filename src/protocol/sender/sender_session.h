@@ -91,6 +91,7 @@ class SenderSession {
   Offset initial_produced_end_;                ///< Bounds what earlier runs of a stream have sent.
   std::optional<MemberIndex> slowest_member_;  ///< The remaining member with the lowest confirmed offset.
   bool has_new_report_ = false;
+  bool is_rate_stale_ = false;
   TimePoint start_time_;
   TimePoint join_time_ = kInfiniteFuture;  ///< When the latest member joined.
   TimePoint tick_time_;

@@ -108,6 +108,14 @@ TEST_F(EjectionPolicyTest, MemberAwaitingReleaseIsEjectedOnlyIfItHoldsTheRelease
   EXPECT_THAT(run_for(8s, 3).ejections, ElementsAre(match_fault(2, EjectionReason::kBelowRateFloor)));
 }
 
+TEST_F(EjectionPolicyTest, SlowMemberIsReadmittedOnlyWithinHalfABufferOfTheMajority) {
+  start_stream({.produced_end = 1000, .release_offset = 100, .buffer_usage = 1});
+  members[2] = {.confirmed_end = 500, .notice = Notice{.reason = EjectionReason::kBelowRateFloor}};
+  EXPECT_THAT(run_for(1s, 3).readmissions, IsEmpty());
+  members[2].confirmed_end = 600;
+  EXPECT_THAT(run_for(1s, 3).readmissions, ElementsAre(2));
+}
+
 TEST_F(EjectionPolicyTest, MemberIsReadmittedAtTheReleasePointUnlessAnOperatorEjectedIt) {
   start_stream({.produced_end = 1000, .release_offset = 900, .buffer_usage = 0.1});
   members[2] = {.confirmed_end = 899, .notice = Notice{.reason = EjectionReason::kUnreachable}};
