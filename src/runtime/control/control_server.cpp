@@ -16,6 +16,7 @@ constexpr size_t kMaxConnectionCount = 128;
 constexpr size_t kMaxAcceptsPerTurn = 16;
 constexpr Duration kConnectionTimeout = 10s;
 constexpr Duration kWriteRetryInterval = 2ms;
+constexpr Duration kAcceptRetryInterval = 100ms;
 
 }  // namespace
 
@@ -55,16 +56,17 @@ ControlServer::ControlServer(EventLoop& loop, const std::filesystem::path& direc
   // Nobody can connect before listen(), so the mode applies to every client.
   check_system_call(chmod(address_.get_path(), mode), operation);
   check_system_call(listen(listener_.get(), SOMAXCONN), operation);
-  loop_.watch_descriptor(listener_.get(), [this] { accept_connections(); });
+  watch_listener();
 }
 
 ControlServer::~ControlServer() {
-  loop_.unwatch_descriptor(listener_.get());
+  if (accept_retry_time_ == kInfiniteFuture) loop_.unwatch_descriptor(listener_.get());
   unlink(address_.get_path());
 }
 
 TimePoint ControlServer::poll(TimePoint now) {
-  TimePoint deadline = kInfiniteFuture;
+  if (now >= accept_retry_time_) watch_listener();
+  TimePoint deadline = accept_retry_time_;
   std::erase_if(connections_, [&](const std::shared_ptr<Connection>& connection) {
     if (!connection->reply.empty()) connection->write_reply();
     if (now >= connection->close_time) return true;
@@ -74,9 +76,19 @@ TimePoint ControlServer::poll(TimePoint now) {
   return deadline;
 }
 
+void ControlServer::watch_listener() {
+  loop_.watch_descriptor(listener_.get(), [this] { accept_connections(); });
+  accept_retry_time_ = kInfiniteFuture;
+}
+
 void ControlServer::accept_connections() {
   for (size_t count = 0; count < kMaxAcceptsPerTurn; ++count) {
     const int descriptor = accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
+    if (descriptor < 0 && errno != EAGAIN) {
+      // After an error such as EMFILE the listener stays readable, so the loop would not sleep.
+      loop_.unwatch_descriptor(listener_.get());
+      accept_retry_time_ = TimePoint::clock::now() + kAcceptRetryInterval;
+    }
     if (descriptor < 0) return;
     if (connections_.size() == kMaxConnectionCount) connections_.pop_front();
     const std::weak_ptr connection = connections_.emplace_back(std::make_shared<Connection>(loop_, descriptor));

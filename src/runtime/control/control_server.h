@@ -29,6 +29,7 @@ class ControlServer {
  private:
   struct Connection;
 
+  void watch_listener();
   void accept_connections();
   void read_request(const std::shared_ptr<Connection>& connection);
   void dispatch_request(const std::shared_ptr<Connection>& connection);
@@ -36,6 +37,7 @@ class ControlServer {
   EventLoop& loop_;
   ControlAddress address_;
   Descriptor listener_;
+  TimePoint accept_retry_time_ = kInfiniteFuture;  ///< Finite while listener_ is not watched.
   std::map<std::string, ControlHandler> handlers_;
   std::deque<std::shared_ptr<Connection>> connections_;  ///< Oldest first.
 };

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 
 #include <future>
 
@@ -51,6 +52,25 @@ TEST_F(ControlSocketTest, IdleClientsDoNotBlockOthers) {
     ASSERT_EQ(connect(clients.back().get(), address.get_socket_address(), sizeof(sockaddr_un)), 0);
     loop.run_once(kInfinitePast);
   }
+  EXPECT_EQ(run_query({"status"}), "{}\n");
+}
+
+TEST_F(ControlSocketTest, LoopSleepsWhileNoDescriptorIsFree) {
+  // UndefinedBehaviorSanitizer needs a pipe when it first checks a type.
+  ASSERT_EQ(run_query({"status"}), "{}\n");
+  const ControlAddress address(socket_directory);
+  const Descriptor client(socket(AF_UNIX, SOCK_STREAM, 0), "socket");
+  ASSERT_EQ(connect(client.get(), address.get_socket_address(), sizeof(sockaddr_un)), 0);
+  rlimit original_limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &original_limit), 0);
+  const rlimit zero_limit{0, original_limit.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &zero_limit), 0);
+  int turn_count = 0;
+  for (const TimePoint end = TimePoint::clock::now() + 50ms; TimePoint::clock::now() < end; ++turn_count) {
+    loop.run_once(std::min(server->poll(TimePoint::clock::now()), end));
+  }
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &original_limit), 0);
+  EXPECT_LT(turn_count, 10);
   EXPECT_EQ(run_query({"status"}), "{}\n");
 }
 
