@@ -1,1 +1,1 @@
-treecast_add_module(topology treecast_base csv)
+treecast_add_module(topology treecast_base csv unistring)

@@ -1,24 +1,37 @@
 #include "topology/roster_checks.h"
 
 #include <fmt/format.h>
+#include <unicase.h>
 
-#include <cctype>
 #include <map>
+#include <memory>
 
 #include "treecast/error.h"
 
 namespace treecast {
 namespace {
 
+/// Applies Unicode case folding and the normalization form NFKC.
+std::string fold_case(std::string_view text) {
+  size_t size = 0;
+  const std::unique_ptr<uint8_t, decltype(&std::free)> folded(
+      u8_casefold(reinterpret_cast<const uint8_t*>(text.data()), text.size(), nullptr, UNINORM_NFKC, nullptr, &size),
+      &std::free);
+  if (!folded) throw std::bad_alloc();
+  return {folded.get(), folded.get() + size};
+}
+
 /// Maps "Rack-01" and "rack 1" to one value. Each number is terminated, so "r1-11" and "r11-1" stay distinct.
-std::string normalize_label(std::string_view label) {
+std::string normalize_label(std::string_view text) {
+  const std::string folded_text = fold_case(text);
+  std::string_view label = folded_text;
   std::string normalized;
   while (!label.empty()) {
     const std::string_view number = label.substr(0, label.find_first_not_of("0123456789"));
     if (!number.empty()) {
       normalized.append(number, std::min(number.find_first_not_of('0'), number.size() - 1)).append(" ");
     } else if (std::string_view(" \t-_.").find(label.front()) == std::string_view::npos) {
-      normalized += static_cast<char>(std::tolower(static_cast<unsigned char>(label.front())));
+      normalized += label.front();
     }
     label.remove_prefix(std::max<size_t>(number.size(), 1));
   }
@@ -29,8 +42,8 @@ void require_same_spelling(std::string_view column, std::string RosterRow::*fiel
                            const RosterRow& row) {
   if (row.*field == first.*field) return;
   throw UsageError(
-      fmt::format("line {}: {} '{}' differs from '{}' of line {} only in letter case, separators or leading zeros; "
-                  "use one spelling, or distinct names",
+      fmt::format("line {}: {} '{}' differs from '{}' of line {} only in letter case, Unicode normalization, "
+                  "separators or leading zeros; use one spelling, or distinct names",
                   row.line_number, column, row.*field, first.*field, first.line_number));
 }
 

@@ -59,6 +59,14 @@ TEST(RosterCsv, RefusesMixedIpVersions) {
                      "line 3: ::1 and 127.0.0.1 of line 2 are of different IP versions");
 }
 
+TEST(RosterCsv, RefusesTwoUnicodeSpellingsOfOneSite) {
+  const std::string prefix = "name,address,site\na,::1,z\u00fcrich\nb,::2,";
+  for (const char* site : {"zu\u0308rich", "z\u00dcrich", "z\u00fc\u00a0rich"}) {
+    EXPECT_USAGE_ERROR(parse_without_resolver(prefix + site), "only in letter case, Unicode normalization");
+  }
+  EXPECT_EQ(parse_without_resolver(prefix + "zurich").site_names.size(), 2);
+}
+
 TEST(RosterCsv, RefusesTwoSpellingsOfOneSiteOrRack) {
   const std::string prefix = "name,address,site,rack\na,::1,us-east,r1-11\nb,::2,";
   for (const std::string site : {"US-East", "us east", "us_east", "useast"}) {
