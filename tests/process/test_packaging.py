@@ -2,6 +2,7 @@
 
 import json
 import re
+import shlex
 import signal
 import socket
 
@@ -86,6 +87,27 @@ def test_units_pass_verification_and_are_hardened(tmp_path):
     assert run_command("sh", "-c", '"$@" 2>&1', "sh", *verification) == ""
     for service in tmp_path.glob("*.service"):
         run_command("systemd-analyze", "security", "--offline=yes", "--threshold=20", service)
+
+
+def test_nightly_unit_uses_the_date_only_with_state_from_an_earlier_day(tmp_path):
+    unit = (PACKAGING_DIRECTORY / "systemd/treecast-send@.service").read_text().replace("\\\n", " ")
+    command = re.search("^ExecStart=(.*)", unit, re.M)[1].replace("$$", "$").replace("%i", DATASET).replace("%%", "%")
+    (tmp_path / "treecast").symlink_to("/bin/echo")
+
+    def run_unit(*wrapper):
+        variables = [f"PATH={tmp_path}:/usr/bin:/bin", f"STATE_DIRECTORY={tmp_path}", "NO_FAKE_STAT=1"]
+        output = run_command("env", *variables, *wrapper, *shlex.split(command))
+        assert f"send /srv/treecast/{DATASET} --dataset {DATASET}" in output
+        return output
+
+    assert "--version" not in run_unit()
+    state_directory = tmp_path / "datasets" / DATASET
+    state_directory.mkdir(parents=True)
+    creation_day = run_command("stat", "--format", "%w", state_directory).split()[0]
+    if creation_day == "-":
+        pytest.skip("the file system records no creation times")
+    assert "--version" not in run_unit("faketime", f"{creation_day} 23:59")
+    assert "--version 2099-01-02 " in run_unit("faketime", "2099-01-02 02:00")
 
 
 def test_receiver_notifies_readiness_watchdog_and_stop(create_cluster):
