@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <ctime>
 #include <thread>
 
 #include "base/units.h"
@@ -13,8 +14,14 @@ namespace {
 
 /// A wake-up this late means that the process was stopped or starved.
 constexpr Duration kPauseThreshold = 100ms;
-/// A batch is at least 64 packets, so this empties the largest receive buffer.
-constexpr int kMaxDrainBatchCount = 512;
+/// Enough to empty the largest receive buffer. CPU time, because the process may be descheduled again meanwhile.
+constexpr Duration kMaxDrainCpuTime = 100ms;
+
+Duration get_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * 1s + time.tv_nsec * 1ns;
+}
 
 void write_protocol_log(LogLevel level, const std::string& text) {
   constexpr std::array kSeverities{LogSeverity::kDebug, LogSeverity::kInfo, LogSeverity::kWarning};
@@ -84,12 +91,12 @@ void NodeRuntime::handle_datagram(const Address& source_address, MutableByteView
 }
 
 // After a pause, the heartbeats and reports that prove the peers alive wait in the socket, behind data. They must be
-// handled before any timeout is evaluated.
+// handled before any timeout is evaluated. Nothing is stored or reported meanwhile, so this must end even if packets
+// arrive faster than they are handled.
 void NodeRuntime::drain_sockets() {
-  for (int batch_count = 0; batch_count < kMaxDrainBatchCount; ++batch_count) {
-    const uint64_t previous_packet_count = counters_.packets_received;
+  for (const Duration end_time = get_thread_cpu_time() + kMaxDrainCpuTime; get_thread_cpu_time() < end_time;) {
     loop_.run_once(kInfinitePast);
-    if (counters_.packets_received == previous_packet_count) return;
+    if (!endpoint_.take_unread_flag()) return;
   }
 }
 
