@@ -4,13 +4,9 @@
 #include <mutex>
 #include <utility>
 
+#include "base/prefetch.h"
+
 namespace treecast {
-namespace {
-
-constexpr size_t kCacheLineSize = 64;
-constexpr size_t kPrefetchSize = 1536;
-
-}  // namespace
 
 /// Thread-safe, because a worker thread may drop the last reference to a block.
 class BlockBuffer::Pool : public std::enable_shared_from_this<Pool> {
@@ -60,11 +56,7 @@ void BlockBuffer::write(Offset offset, ByteView bytes, bool is_sparse) {
     if (is_block_sparse) block.sparse_ranges.insert({begin, begin + piece.size()});
     std::memcpy(piece.data(), &bytes[copied_size], piece.size());
     copied_size += piece.size();
-    // The next packet usually follows this one. Its destination reaches the CPU's cache while it is decrypted.
-    const size_t prefetch_size = std::min<uint64_t>(kPrefetchSize, -(offset + copied_size) % kBlockSize);
-    for (size_t distance = 0; distance < prefetch_size; distance += kCacheLineSize) {
-      __builtin_prefetch(piece.data() + piece.size() + distance, 1);
-    }
+    prefetch_next_packet({piece.data() + piece.size(), -(offset + copied_size) % kBlockSize});
   }
 }
 
@@ -73,6 +65,7 @@ void BlockBuffer::read(Offset offset, MutableByteView output) const {
     const ByteView piece = get_first_piece({offset, offset + output.size()});
     std::memcpy(output.data(), piece.data(), piece.size());
     offset += piece.size();
+    prefetch_next_packet({piece.data() + piece.size(), -offset % kBlockSize});
     output = output.subspan(piece.size());
   }
 }

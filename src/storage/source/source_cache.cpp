@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/prefetch.h"
+
 namespace treecast {
 namespace {
 
@@ -58,6 +60,7 @@ void SourceCache::read(Offset offset, MutableByteView output) const {
                                      [&](const Buffer& candidate) { return candidate.get_end() <= offset; });
   for (; buffer != latest_buffers_.end() && buffer->offset < offset + output.size(); ++buffer) {
     copy_overlap(buffer->offset, buffer->bytes, offset, output);
+    prefetch_next_packet(ByteView(buffer->bytes).last(Range{offset + output.size(), buffer->get_end()}.size()));
   }
 }
 
