@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <unicase.h>
+#include <unistr.h>
 
 #include <map>
 #include <memory>
@@ -11,12 +12,13 @@
 namespace treecast {
 namespace {
 
-/// Applies Unicode case folding and the normalization form NFKC.
+/// Applies Unicode case folding and the normalization form NFKC. Leaves invalid UTF-8, which has its own error.
 std::string fold_case(std::string_view text) {
+  const auto* bytes = reinterpret_cast<const uint8_t*>(text.data());
+  if (u8_check(bytes, text.size()) != nullptr) return std::string(text);
   size_t size = 0;
   const std::unique_ptr<uint8_t, decltype(&std::free)> folded(
-      u8_casefold(reinterpret_cast<const uint8_t*>(text.data()), text.size(), nullptr, UNINORM_NFKC, nullptr, &size),
-      &std::free);
+      u8_casefold(bytes, text.size(), nullptr, UNINORM_NFKC, nullptr, &size), &std::free);
   if (!folded) throw std::bad_alloc();
   return {folded.get(), folded.get() + size};
 }

@@ -65,6 +65,7 @@ TEST(RosterCsv, RefusesTwoUnicodeSpellingsOfOneSite) {
     EXPECT_USAGE_ERROR(parse_without_resolver(prefix + site), "only in letter case, Unicode normalization");
   }
   EXPECT_EQ(parse_without_resolver(prefix + "zurich").site_names.size(), 2);
+  EXPECT_USAGE_ERROR(parse_without_resolver(prefix + "\xe4\nc,::3,\xf6"), "is not UTF-8");
 }
 
 TEST(RosterCsv, RefusesTwoSpellingsOfOneSiteOrRack) {
