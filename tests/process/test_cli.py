@@ -1,5 +1,6 @@
 """The command-line contract: outputs, JSON fields and exit codes."""
 
+import fcntl
 import shlex
 from pathlib import Path
 
@@ -83,6 +84,23 @@ def test_hook_runs_after_publication_with_values_in_the_environment(create_clust
     push_dataset(cluster, write_seeded_file(cluster.directory / "x.bin", 100, seed=1), "--version", "v1")
     output = wait_until(lambda: output_path.exists() and output_path.read_text(), "the hook has run")
     assert output == f"{receiver.name} {DATASET} v1 x.bin\n"
+
+
+def test_version_is_kept_while_its_hook_runs(create_cluster):
+    cluster = create_cluster(1)
+    receiver = cluster.receivers[0]
+    hook = 'cd "$TREECAST_DATA_DIR"; touch started; '
+    hook += 'flock hook-lock ls "$TREECAST_PATH" >>listing; touch "$TREECAST_VERSION"'
+    receiver.start("--keep-versions", "1", "--on-complete", hook)
+    wait_until(receiver.get_status, "the receiver is ready")
+    with (receiver.data_directory / "hook-lock").open("w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        for version in ("v1", "v2"):
+            source = write_seeded_file(cluster.directory / f"{version}.bin", 100, seed=1)
+            push_dataset(cluster, source, "--version", version)
+            wait_until((receiver.data_directory / "started").exists, "the first hook has started")
+    wait_until((receiver.data_directory / "v2").exists, "the second hook has ended")
+    assert (receiver.data_directory / "listing").read_text() == "v1.bin\nv2.bin\n"
 
 
 def test_send_fails_resumably_rather_than_exceed_max_ejected(create_cluster):

@@ -50,6 +50,7 @@ void HookRunner::reap_hook(HookRun& run) {
   const pid_t result = waitpid(*run.process_id, &wait_status, WNOHANG);
   if (result == 0) return;
   run.process_id.reset();
+  run.hold.reset();
   check_system_call(result, "waitpid");
   const TransferIdentity& transfer = run.version.transfer;
   const std::string outcome =
@@ -66,6 +67,8 @@ void HookRunner::start_next_hook(const std::string& dataset, HookRun& run) {
     const bool was_started =
         !run.version.transfer.name.empty() && version.record.sequence_number <= run.version.sequence_number;
     if (!version.is_hook_pending || version.is_damaged || version.has_conflict || was_started) continue;
+    std::optional<VersionHold> hold = catalog_.hold_version(dataset, version.record.transfer.version);
+    if (!hold) continue;
     run.process_id =
         spawn_shell_command(options_.completion_command, {{"TREECAST_DATASET", dataset},
                                                           {"TREECAST_VERSION", version.record.transfer.version},
@@ -73,6 +76,7 @@ void HookRunner::start_next_hook(const std::string& dataset, HookRun& run) {
                                                           {"TREECAST_RECEIVER", options_.name},
                                                           {"TREECAST_DATA_DIR", options_.data_directory}});
     run.version = version.record;
+    run.hold = std::move(hold);
     return;
   }
 }

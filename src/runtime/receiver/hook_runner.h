@@ -27,6 +27,7 @@ class HookRunner {
   struct HookRun {
     VersionRecord version;
     std::optional<pid_t> process_id;  ///< Set until the hook ends.
+    std::optional<VersionHold> hold;  ///< Likewise.
   };
 
   /// Reaps and starts hooks. Returns the time of the next scan. This and the following functions run on the executor.
