@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <future>
@@ -6,6 +7,7 @@
 
 #include "runtime/client/receiver_query.h"
 #include "runtime/control/control_client.h"
+#include "storage/dataset/dataset_layout.h"
 #include "storage/dataset/version_checker.h"
 #include "storage/fs/posix_file_system.h"
 #include "treecast/data_directory.h"
@@ -46,11 +48,19 @@ PublishedVersion find_version(const Catalog& catalog, const DatasetQuery& query)
   throw Error(fmt::format("{} is not published in {}", describe_query(query), query.data_directory.string()));
 }
 
+/// Without this check, a missing permission would be reported as damage.
+void require_read_access(const DatasetQuery& query, TransferId transfer_id) {
+  const Path log_directory = DatasetLayout(query.data_directory, query.name).get_log_directory(transfer_id);
+  if (euidaccess(DatasetLayout::get_frame_file_path(log_directory).c_str(), R_OK) == 0 || errno != EACCES) return;
+  throw Error(fmt::format("this user may not read all of {}; verify it as the receiver's user", describe_query(query)));
+}
+
 }  // namespace
 
 VerificationResult verify_dataset(const DatasetQuery& query) {
   const Catalog catalog(get_posix_file_system(), query.data_directory);
   const PublishedVersion version = find_version(catalog, query);
+  require_read_access(query, version.record.transfer.id);
   VerificationResult result{version.record.transfer.version, version.record.content_size, version.record.file_count};
   // Clean-up during the check would look like damage.
   const std::optional<VersionHold> hold = catalog.hold_version(query.name, result.version, version.record.checksum);

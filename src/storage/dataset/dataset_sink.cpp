@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "storage/dataset/entry_access.h"
 #include "storage/dataset/version_checker.h"
 #include "storage/fs/io_error.h"
 #include "storage/fs/pieces.h"
@@ -36,7 +37,7 @@ StoredLog DatasetSink::open() {
     evict_inherited_pages();
     sync_group_ = file_system_.create_sync_group(layout_.get_log_directory(transfer_.id));
   }
-  frame_file_ = file_system_.open_file(frame_file_path_, OpenMode::kWrite);
+  frame_file_ = file_system_.open_file(frame_file_path_, OpenMode::kWritePrivate);
   load_frame_index();
   cleaner_.retire_logs(1);
   bases_ = cleaner_.list_bases();
@@ -265,6 +266,7 @@ void DatasetSink::forget_unsynced_frames(uint64_t first_position) {
 void DatasetSink::publish() {
   get_snapshot().require_unchanged_tree();
   get_snapshot().save(file_system_, layout_.get_snapshot_path(transfer_.id));
+  file_system_.set_mode(frame_file_path_, compute_metadata_mode(*manifest_, MetadataScope::kNamesAndDigests));
   file_system_.remove(get_sync_failure_mark_path());
   if (!is_installed_) {
     label_guard_.check_whole_log(write_state_.record);

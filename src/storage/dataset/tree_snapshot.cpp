@@ -1,6 +1,7 @@
 #include "storage/dataset/tree_snapshot.h"
 
 #include "storage/dataset/dataset_layout.h"
+#include "storage/dataset/entry_access.h"
 #include "storage/fs/file_operations.h"
 #include "storage/replica/frame_sink.h"
 
@@ -13,6 +14,25 @@ struct SnapshotRecord {
 
   void visit_fields(auto& visit) { visit(encoded_manifest, change_times_ns); }
 };
+
+Path get_class_path(Path path, UserClass user_class) {
+  return path.replace_extension(user_class == UserClass::kGroup ? "group" : "other");
+}
+
+/// Loads the fullest snapshot that the calling user can read.
+std::optional<SnapshotRecord> load_readable_record(FileSystem& file_system, const Path& path) {
+  std::exception_ptr error;
+  for (const Path& candidate :
+       {path, get_class_path(path, UserClass::kGroup), get_class_path(path, UserClass::kOther)}) {
+    try {
+      std::optional<SnapshotRecord> record = load_record<SnapshotRecord>(file_system, candidate);
+      if (record || !error) return record;
+    } catch (const Error&) {
+      error = std::current_exception();
+    }
+  }
+  std::rethrow_exception(error);
+}
 
 }  // namespace
 
@@ -54,15 +74,36 @@ void TreeSnapshot::require_unchanged_tree() const {
 }
 
 void TreeSnapshot::save(FileSystem& file_system, const Path& path) const {
+  const uint32_t mode = compute_metadata_mode(tree_.get_manifest(), MetadataScope::kNames);
+  for (const UserClass user_class : {UserClass::kGroup, UserClass::kOther}) {
+    const auto read_bit = static_cast<uint32_t>(user_class);
+    if ((mode & read_bit) != 0) continue;
+    select_entries(list_visible_entries(tree_.get_manifest(), user_class))
+        .save_file(file_system, get_class_path(path, user_class), 0600 | read_bit);
+  }
+  save_file(file_system, path, mode);
+}
+
+TreeSnapshot TreeSnapshot::select_entries(const std::vector<size_t>& entry_indexes) const {
+  const auto manifest = std::make_shared<Manifest>();
+  TreeSnapshot selection({tree_.get_file_system(), tree_.get_root(), manifest});
+  for (const size_t index : entry_indexes) {
+    manifest->entries.push_back(tree_.get_manifest().entries[index]);
+    selection.change_times_ns_.push_back(change_times_ns_[index]);
+  }
+  return selection;
+}
+
+void TreeSnapshot::save_file(FileSystem& file_system, const Path& path, uint32_t mode) const {
   const Bytes record = wrap_record(encode(SnapshotRecord{encode_manifest(tree_.get_manifest()), change_times_ns_}));
-  if (read_file(file_system, path) != record) replace_file(file_system, path, record);
+  if (read_file(file_system, path) != record) replace_file(file_system, path, record, mode);
 }
 
 std::optional<Path> TreeSnapshot::find_changed_path(FileSystem& file_system, const Path& data_directory,
                                                     const PublishedVersion& version) {
   const TransferIdentity& transfer = version.record.transfer;
   const Path path = DatasetLayout(data_directory, transfer.name).get_snapshot_path(transfer.id);
-  std::optional<SnapshotRecord> record = load_record<SnapshotRecord>(file_system, path);
+  std::optional<SnapshotRecord> record = load_readable_record(file_system, path);
   std::optional<Manifest> manifest = record ? decode_manifest(record->encoded_manifest) : std::nullopt;
   if (!manifest || manifest->entries.size() != record->change_times_ns.size()) return path;
 

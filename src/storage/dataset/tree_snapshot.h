@@ -22,15 +22,18 @@ class TreeSnapshot {
   void finish_entry(size_t entry_index);
   /// Throws StoredDataChangedError if an entry changed, is missing or is extra.
   void require_unchanged_tree() const;
-  /// Durably stores the snapshot and the manifest at `path`, unless it already holds them.
+  /// Durably stores the snapshot and the manifest at `path`, unless it already holds them. A class of users that
+  /// cannot list every entry gets a file beside it, with the entries that it can.
   void save(FileSystem& file_system, const Path& path) const;
 
   /// Compares a version with its saved snapshot. Returns the path of a changed or missing entry, or that of the
-  /// snapshot if it is missing or damaged. Ignores extra entries, and those that the calling user cannot stat.
+  /// snapshot if it is missing or damaged. Ignores extra entries, and those that the calling user cannot list.
   static std::optional<Path> find_changed_path(FileSystem& file_system, const Path& data_directory,
                                                const PublishedVersion& version);
 
  private:
+  TreeSnapshot select_entries(const std::vector<size_t>& entry_indexes) const;
+  void save_file(FileSystem& file_system, const Path& path, uint32_t mode) const;
   bool has_recorded_time(size_t entry_index, const std::optional<FileStatus>& status) const;
   /// Also compares the entry, which is complete, with the manifest.
   bool is_entry_changed(size_t entry_index) const;

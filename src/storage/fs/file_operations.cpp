@@ -53,11 +53,13 @@ std::optional<Bytes> read_file(FileSystem& file_system, const Path& path) {
   return contents;
 }
 
-void replace_file(FileSystem& file_system, const Path& path, ByteView contents) {
+void replace_file(FileSystem& file_system, const Path& path, ByteView contents, std::optional<uint32_t> mode) {
   const Path directory = get_parent_directory(path);
   const Path temporary_path = directory / ("." + path.filename().string() + ".tmp");
   file_system.remove(temporary_path);
-  const std::unique_ptr<File> file = file_system.open_file(temporary_path, OpenMode::kWrite);
+  const std::unique_ptr<File> file =
+      file_system.open_file(temporary_path, mode ? OpenMode::kWritePrivate : OpenMode::kWrite);
+  if (mode) file_system.set_mode(temporary_path, *mode);
   file->write(0, contents);
   file->sync();
   file_system.rename(temporary_path, path);

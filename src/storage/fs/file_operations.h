@@ -15,8 +15,10 @@ void remove_recursively(FileSystem& file_system, const Path& path);
 std::unique_ptr<File> try_lock_path(FileSystem& file_system, const Path& path, LockMode mode);
 /// Returns nullopt if `path` does not exist.
 std::optional<Bytes> read_file(FileSystem& file_system, const Path& path);
-/// Replaces `path` atomically and durably, through the temporary file ".NAME.tmp" beside it.
-void replace_file(FileSystem& file_system, const Path& path, ByteView contents);
+/// Replaces `path` atomically and durably, through the temporary file ".NAME.tmp" beside it. With `mode`, only
+/// the users that it admits can ever open the file.
+void replace_file(FileSystem& file_system, const Path& path, ByteView contents,
+                  std::optional<uint32_t> mode = std::nullopt);
 
 /// Prefixes `body` with the disk format version, its size and a checksum.
 Bytes wrap_record(ByteView body);

@@ -30,8 +30,9 @@ struct FileStatus {
 };
 
 enum class OpenMode : uint8_t {
-  kRead,   ///< An existing regular file, or a directory to lock. Follows a symbolic link.
-  kWrite,  ///< Reads and writes. Creates a missing file, never truncates, and refuses a symbolic link.
+  kRead,          ///< An existing regular file, or a directory to lock. Follows a symbolic link.
+  kWrite,         ///< Reads and writes. Creates a missing file, never truncates, and refuses a symbolic link.
+  kWritePrivate,  ///< Like kWrite, but a new file has the mode 0600.
 };
 
 enum class LockMode : uint8_t { kShared, kExclusive };

@@ -55,7 +55,7 @@ class MemoryFile final : public File {
 
  private:
   void apply_write(MemoryInode::Write change) {
-    if (mode_ != OpenMode::kWrite) throw_io_error("write", path_, EBADF);
+    if (mode_ == OpenMode::kRead) throw_io_error("write", path_, EBADF);
     disk_->inject_fault(FileOperation::kWrite, path_);
     const Range extension{inode_.visible.contents.size(), change.offset + change.bytes.size()};
     if (extension.size() > disk_->get_free_space()) throw_io_error("write", path_, ENOSPC);
@@ -168,10 +168,10 @@ std::vector<Path> MemoryFileSystem::list_files_recursively(const Path& directory
 }
 
 std::unique_ptr<File> MemoryFileSystem::open_file(const Path& path, OpenMode mode) {
-  if (mode == OpenMode::kWrite) create_entry(*disk_, path, FileType::kRegular);
+  if (mode != OpenMode::kRead) create_entry(*disk_, path, FileType::kRegular);
   const InodeNumber number = find_inode(*disk_, path, mode == OpenMode::kRead);
   const FileType type = disk_->inodes.at(number).type;
-  if (mode == OpenMode::kWrite && type != FileType::kRegular) {
+  if (mode != OpenMode::kRead && type != FileType::kRegular) {
     throw_io_error("open", path, type == FileType::kSymlink ? ELOOP : EISDIR);
   }
   return std::make_unique<MemoryFile>(disk_, number, path, mode);

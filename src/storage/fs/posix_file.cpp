@@ -12,7 +12,6 @@
 namespace treecast {
 namespace {
 
-constexpr mode_t kCreationMode = 0644;
 constexpr uint64_t kDirectAlignment = 4 * kKiB;
 /// A direct write waits for the device, so smaller writes go through the page cache.
 constexpr uint64_t kMinDirectSize = 256 * kKiB;
@@ -21,10 +20,10 @@ int64_t convert_to_nanoseconds(const timespec& time) { return time.tv_sec * 1'00
 
 /// O_NONBLOCK keeps open() from waiting if a FIFO has replaced the file. It also makes open() fail while the kernel
 /// recalls a lease, such as an NFS server's delegation, so that case is repeated as a blocking call.
-int open_descriptor(const Path& path, int flags) {
-  const int descriptor = open(path.c_str(), flags | O_CLOEXEC | O_NONBLOCK, kCreationMode);
+int open_descriptor(const Path& path, int flags, mode_t creation_mode) {
+  const int descriptor = open(path.c_str(), flags | O_CLOEXEC | O_NONBLOCK, creation_mode);
   if (descriptor >= 0 || errno != EWOULDBLOCK) return descriptor;
-  return TEMP_FAILURE_RETRY(open(path.c_str(), flags | O_CLOEXEC, kCreationMode));
+  return TEMP_FAILURE_RETRY(open(path.c_str(), flags | O_CLOEXEC, creation_mode));
 }
 
 FileType convert_type(mode_t mode) {
@@ -44,8 +43,9 @@ FileStatus convert_status(const struct stat& status) {
           .inode = status.st_ino};
 }
 
-PosixFile::PosixFile(Path path, int flags)
-    : path_(std::move(path)), descriptor_(check_io_result(open_descriptor(path_, flags), "open", path_)) {}
+PosixFile::PosixFile(Path path, int flags, mode_t creation_mode)
+    : path_(std::move(path)),
+      descriptor_(check_io_result(open_descriptor(path_, flags, creation_mode), "open", path_)) {}
 
 PosixFile::~PosixFile() {
   close(descriptor_);

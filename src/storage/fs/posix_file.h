@@ -13,8 +13,8 @@ FileStatus convert_status(const struct stat& status);
 /// Owns a file descriptor.
 class PosixFile final : public File {
  public:
-  /// `flags` are those of open(2).
-  PosixFile(Path path, int flags);
+  /// `flags` and `creation_mode` are those of open(2).
+  PosixFile(Path path, int flags, mode_t creation_mode = 0600);
   ~PosixFile() override;
 
   int get_descriptor() const { return descriptor_; }

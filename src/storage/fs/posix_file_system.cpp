@@ -50,7 +50,8 @@ class CloseWatch {
 class PosixFileSystem final : public FileSystem {
  public:
   std::unique_ptr<File> open_file(const Path& path, OpenMode mode) override {
-    return std::make_unique<PosixFile>(path, mode == OpenMode::kRead ? O_RDONLY : O_RDWR | O_CREAT | O_NOFOLLOW);
+    if (mode == OpenMode::kRead) return std::make_unique<PosixFile>(path, O_RDONLY);
+    return std::make_unique<PosixFile>(path, O_RDWR | O_CREAT | O_NOFOLLOW, mode == OpenMode::kWrite ? 0644 : 0600);
   }
 
   std::optional<FileStatus> get_status(const Path& path) override {
