@@ -39,12 +39,14 @@ void Node::kill() {
   deadline_ = kInfiniteFuture;
   is_paused_ = is_send_blocked_ = false;
   deferred_callbacks_.clear();
+  received_batches_.clear();
   buffered_byte_count_ = 0;
 }
 
 void Node::resume() {
   if (!std::exchange(is_paused_, false)) return;
   buffered_byte_count_ = 0;
+  for (ReceivedBatch& received : received_batches_) received.local_time = get_local_time();
   // A process may be stopped just before it polls, and then sees the new time before the buffered packets.
   if (random_->draw_boolean(0.5)) poll_process();
   for (const Callback& callback : std::exchange(deferred_callbacks_, {})) callback();
@@ -78,7 +80,9 @@ void Node::trace_batch(std::string_view direction, const PacketBatch& batch) con
   print_line(fmt::format("{} {}", direction, format_batch(batch)));
 }
 
-void Node::request_poll() { set_deadline(std::min(deadline_, get_virtual_time() + options_.wakeup_latency)); }
+void Node::request_poll() {
+  set_deadline(std::min(deadline_, get_virtual_time() + options_.wakeup_latency + options_.coalescing_interval));
+}
 
 void Node::set_deadline(TimePoint deadline) {
   deadline_ = std::max(deadline, get_virtual_time());
@@ -91,6 +95,8 @@ void Node::handle_timer() {
   timer_times_.pop_back();
   if (!process_ || is_paused_) return;
   if (deadline_ > get_virtual_time()) return set_deadline(deadline_);
+  for (const ReceivedBatch& received : received_batches_) dispatch_batch(received.batch, received.local_time);
+  received_batches_.clear();
   poll_process();
 }
 
@@ -107,20 +113,20 @@ void Node::poll_process() {
 void Node::receive_batch(const PacketBatch& batch) {
   if (!process_) return;
   if (!is_paused_) {
-    dispatch_batch(batch);
     request_poll();
-  } else if (buffered_byte_count_ < options_.receive_buffer_size) {
+  } else {
+    if (buffered_byte_count_ >= options_.receive_buffer_size) return;
     buffered_byte_count_ += batch.get_wire_sizes().get_prefix_size(batch.count);
-    deferred_callbacks_.push_back([this, batch] { dispatch_batch(batch); });
   }
+  received_batches_.push_back({batch, get_local_time()});
 }
 
-void Node::dispatch_batch(const PacketBatch& batch) {
+void Node::dispatch_batch(const PacketBatch& batch, TimePoint local_time) {
   trace_batch("receive", batch);
   counters_.packets_received += batch.count;
   if (const auto* message = std::get_if<Message>(&batch.transmission->content)) {
     ++counters_.messages_received;
-    return process_->handle_message(*message, batch.transmission->source_address, get_local_time());
+    return process_->handle_message(*message, batch.transmission->source_address, local_time);
   }
   const auto& run = std::get<DataRun>(batch.transmission->content);
   const uint64_t run_offset = uint64_t{batch.first_index} * run.payload_size;
@@ -129,7 +135,7 @@ void Node::dispatch_batch(const PacketBatch& batch) {
   header.offset += run_offset;
   header.timestamp += batch.first_index + batch.count - 1;
   const ByteView payload = run.payload.empty() ? ByteView() : ByteView(run.payload).subspan(run_offset, size);
-  process_->handle_data(header, size, payload, get_local_time());
+  process_->handle_data(header, size, payload, local_time);
 }
 
 void Node::send_message(const Destination& destination, const Message& message) {

@@ -25,6 +25,9 @@ struct NodeOptions {
   uint64_t receive_buffer_size = 4 * kMiB;  ///< Holds the packets that arrive during a pause.
   uint64_t send_buffer_size = 4 * kMiB;     ///< send_data() fails while the host's uplink queues more than this.
   Duration wakeup_latency = 20us;           ///< From a datagram or a completion to the poll that follows it.
+  /// Adds to wakeup_latency, except for timers, so that one poll handles several datagrams. 2 ms halves the time to
+  /// simulate thousands of nodes at 1 Gbit/s, but delays replies by as much. See journal/scaling.md.
+  Duration coalescing_interval{};
   double max_clock_drift = 50e-6;
   std::optional<LogLevel> log_level;  ///< Lines at or above this level go to stderr.
   std::set<NodeIndex> traced_nodes;   ///< The packets that these nodes send and receive go to stderr.
@@ -72,7 +75,7 @@ class Node final : private Transport {
 
   /// Runs `callback` in the current process at the virtual time `time`, or after a pause, and then polls.
   void schedule(TimePoint time, Callback callback);
-  /// Passes packets to the process, as the network does.
+  /// Queues packets, as the network does. The process handles them just before its next poll.
   void receive_batch(const PacketBatch& batch);
   void write_log(LogLevel level, std::string_view text) const;
 
@@ -87,6 +90,11 @@ class Node final : private Transport {
   const NodeCounters& get_counters() const { return counters_; }
 
  private:
+  struct ReceivedBatch {
+    PacketBatch batch;
+    TimePoint local_time;  ///< Of its arrival, or of the end of a pause.
+  };
+
   void send_message(const Destination& destination, const Message& message) override;
   bool send_data(const Destination& destination, const DataHeader& header, uint64_t size, uint32_t payload_size,
                  LogReader& log) override;
@@ -94,7 +102,7 @@ class Node final : private Transport {
   void leave_group(const Announcement& announcement) override;
 
   void send_transmission(const Destination& destination, std::shared_ptr<Transmission> transmission);
-  void dispatch_batch(const PacketBatch& batch);
+  void dispatch_batch(const PacketBatch& batch, TimePoint local_time);
   void trace_batch(std::string_view direction, const PacketBatch& batch) const;
   void print_line(std::string_view text) const;
   void request_poll();
@@ -118,6 +126,7 @@ class Node final : private Transport {
   uint64_t kill_count_ = 0;
   TimePoint deadline_ = kInfiniteFuture;  ///< Of the next poll, in virtual time.
   std::vector<TimePoint> timer_times_;    ///< Of the pending timer events, descending.
+  std::vector<ReceivedBatch> received_batches_;
   std::set<TransferId> groups_;
   bool is_paused_ = false;
   bool is_send_blocked_ = false;

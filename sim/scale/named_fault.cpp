@@ -34,13 +34,17 @@ std::optional<Target> parse_target(const std::string& text, Cluster& cluster) {
   const std::vector<size_t> counts = count_children(*cluster.get_topology());
   if (text == "sender") return select_node(receiver_count);
   if (text == "all") return Target{{0, receiver_count}};
-  if (text == "root-head") return select_node(cluster.get_topology()->plan.get_children(0, kSenderIndex).front());
+  if (text == "root-head") return parse_target("root-head=0", cluster);
   if (text == "busiest-head") return select_node(std::max_element(counts.begin(), counts.end()) - counts.begin());
   if (text == "leaf") return select_node(std::min_element(counts.begin(), counts.end()) - counts.begin());
 
   uint32_t index = 0;
   if (!boost::conversion::try_lexical_convert(text.substr(text.find('=') + 1), index)) return std::nullopt;
   const std::deque<Domain>& racks = cluster.get_network().get_domains(Level::kRack);
+  const Plan& plan = cluster.get_topology()->plan;
+  if (text.starts_with("root-head=") && index < plan.get_stripe_count()) {
+    return select_node(plan.get_children(index, kSenderIndex).front());
+  }
   if (text.starts_with("node=") && index < receiver_count) return select_node(index);
   if (text.starts_with("rack=") && index < racks.size() - 1) return Target{racks[index].nodes, Level::kRack};
   if (text.starts_with("site=") && index < cluster.get_options().site_count) {

@@ -6,7 +6,8 @@ namespace treecast::sim {
 
 constexpr std::string_view kFaultSyntax =
     "TIME:ACTION:TARGET[:VALUE]. Actions: kill, start, pause, resume, block-input, block-output, heal, link-rate:RATE, "
-    "loss:PERCENTAGE, disk-rate:RATE. Targets: sender, all, root-head, busiest-head, leaf, node=N, rack=N, site=N";
+    "loss:PERCENTAGE, disk-rate:RATE. Targets: sender, all, root-head[=STRIPE], busiest-head, leaf, node=N, rack=N, "
+    "site=N";
 
 struct NamedFault {
   TimePoint time;

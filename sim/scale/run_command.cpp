@@ -83,6 +83,8 @@ void add_host_options(CLI::App& command, NodeOptions& node, VirtualDisk& disk) {
       command, "--wakeup-latency", node.wakeup_latency,
       [](const std::string& text) { return std::max<Duration>(parse_duration(text), 1us); },
       "Delay from a packet to the next poll (20us)");
+  add_parsed(command, "--coalesce", node.coalescing_interval, parse_duration,
+             "Time for which a node collects packets before it polls (0s)");
   add_parsed(command, "--clock-drift", node.max_clock_drift, parse_percentage, "Largest clock drift (0.005%)");
 }
 
