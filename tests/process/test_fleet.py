@@ -46,8 +46,10 @@ class Fleet:
         command = f"summarize {run_name} {self.directory / 'output'} {options}"
         text = self.run_command([0], command, expected_code)
         print(text)
-        assert text.endswith("FAIL\n" if expected_code else "PASS\n")
-        return json.loads(self.run_command([0], f"{command} --json", expected_code))
+        summary = json.loads(self.run_command([0], f"{command} --json", expected_code))
+        suffix = ", with missed goals" if summary.get("missed_goals") else ""
+        assert text.splitlines()[-1] == ("FAIL" if expected_code else "PASS") + suffix
+        return summary
 
     def get_settings(self, index):
         return load_settings(self.directory / f"work{index}")
@@ -153,6 +155,18 @@ def test_stream_with_a_lost_host(fleet):
     summary = fleet.summarize_run("feed", f"--ejected {fleet.hosts[1]}")
     assert summary["members"] == {"roster": 18, "delivered": 16, "verified": 16}
     assert summary["healthy"]["reader_p50_latency_s"]["p50"] > 0
+
+    options = f"--ejected {fleet.hosts[1]} --max-site-ingress"
+    assert fleet.summarize_run("feed", f"{options} 0.5")["missed_goals"]["site_ingress.west"] > 0.5
+    assert "site_ingress.west" not in fleet.summarize_run("feed", f"{options} 100")["missed_goals"]
+
+    sender_path = fleet.get_settings(0).get_output_path("feed", "sender.json")
+    sender_record = json.loads(sender_path.read_text())
+    assert sender_record["ever_ejected"] == fleet.list_receivers(1)
+    sender_record["ever_ejected"] += fleet.list_receivers(2)
+    sender_path.write_text(json.dumps(sender_record))
+    summary = fleet.summarize_run("feed", f"--ejected {fleet.hosts[1]}", expected_code=1)
+    assert summary["violations"] == {"healthy_but_ejected": fleet.list_receivers(2)}
 
 
 def test_push_that_times_out_keeps_its_report_and_fails(fleet):

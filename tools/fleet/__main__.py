@@ -91,6 +91,7 @@ def _add_summary_options(parser: argparse.ArgumentParser) -> None:
         parser.add_argument(option, nargs="+", action="extend", default=[], help=f"receivers that {meaning}")
     parser.add_argument("--t1-rate", type=parse_rate, help="the bottleneck rate")
     parser.add_argument("--max-stall", type=parse_seconds, default=10, help="seconds")
+    parser.add_argument("--max-site-ingress", type=float, default=1.1, help="copies; add the site link's loss rate")
     parser.add_argument("--json", action="store_true")
 
 

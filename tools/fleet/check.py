@@ -18,7 +18,7 @@ from tools.testbed.polling import wait_until
 
 _MAX_WARNING_COUNT = 8
 _MAX_LINE_LENGTH = 220
-_READER_TIMEOUT_S = 10
+_READER_TIMEOUT_S = 30
 _STATUS_TIMEOUT_S = 10
 
 

@@ -113,6 +113,7 @@ def describe_resources(run: Run) -> Record:
         "sender": [run.sender["usage"]],
         "receiver": [receiver["usage"] for receiver in run.receivers.values()],
         "fanout": [check["fanout"].get("usage", {}) for check in run.checks.values()],
+        "tail": [receiver["reader"].get("tail_usage", {}) for receiver in run.receivers.values()],
         "sender_harness": [{"cpu_s": run.sender["harness_cpu_s"]}],
         "reader_harness": [receiver["reader"] for receiver in run.receivers.values()],
     }

@@ -2,6 +2,7 @@
 
 import argparse
 import contextlib
+import json
 import resource
 import subprocess
 import time
@@ -17,6 +18,7 @@ from tools.testbed.processes import Argument
 
 _STATE_DIRECTORY = "sender-state"
 _REPORT_FILE = "report.json"
+_EVENTS_FILE = "events.jsonl"
 
 
 def _start_sender(settings: Settings, arguments: argparse.Namespace, *subcommand: Argument) -> subprocess.Popen[bytes]:
@@ -27,7 +29,7 @@ def _start_sender(settings: Settings, arguments: argparse.Namespace, *subcommand
     command += ["--roster", settings.roster_path, "--key", settings.key_directory / "sender.key"]
     command += ["--listen", settings.format_local_address(SENDER_PORT_OFFSET), "--site", settings.local_host.site]
     command += ["--state-dir", settings.run_directory / _STATE_DIRECTORY, "--report", report_path]
-    command += ["--events", settings.get_output_path(arguments.run, "events.jsonl"), *arguments.pass_through]
+    command += ["--events", settings.get_output_path(arguments.run, _EVENTS_FILE), *arguments.pass_through]
     if not arguments.relay:
         if not Daemon(settings, "fanout").find_pid():
             raise FleetError("no fan-out daemon is running: use start --fanout, or pass --relay")
@@ -74,8 +76,15 @@ def _monitor_sender(settings: Settings, arguments: argparse.Namespace, process: 
     }
 
 
+def _list_ejected_members(settings: Settings, run_name: str) -> list[str]:
+    """Includes the members that were readmitted, which the report does not list as ejected."""
+    events = map(json.loads, settings.get_output_path(run_name, _EVENTS_FILE).read_text().splitlines())
+    return sorted({event["member"] for event in events if event["event"] == "ejected"})
+
+
 def _finish_run(settings: Settings, run_name: str, record: Record) -> int:
     roster = {"hosts": [vars(host) for host in settings.hosts], "roster_digest": settings.hash_roster()}
+    record["ever_ejected"] = _list_ejected_members(settings, run_name) if record["report"] else []
     write_record(settings.get_output_path(run_name, "sender.json"), record | roster)
     if not (report := record["report"]):
         log = settings.get_output_path(run_name, "sender.log").read_text(errors="replace")
@@ -97,10 +106,10 @@ def push_source(settings: Settings, arguments: argparse.Namespace) -> int:
 
 
 def send_stream(settings: Settings, arguments: argparse.Namespace) -> int:
-    """Streams seeded records at a fixed rate, and exits with the sender's exit code."""
+    """Streams random records at a fixed rate, and exits with the sender's exit code."""
     process = _start_sender(settings, arguments, "stream", arguments.run)
     assert process.stdin
     with ThreadPoolExecutor(1) as pool:
-        source = pool.submit(produce_records, process.stdin, arguments.rate, arguments.duration, arguments.run)
+        source = pool.submit(produce_records, process.stdin, arguments.rate, arguments.duration)
         record = _monitor_sender(settings, arguments, process)
     return _finish_run(settings, arguments.run, record | {"source": source.result()})

@@ -1,4 +1,4 @@
-"""The stream's producer and readers. The stream consists of fixed-size records: a Unix time, then seeded bytes.
+"""The stream's producer and readers. The stream consists of fixed-size records: a Unix time, then random bytes.
 
 Run as a program, it reads the stream from each receiver of this host.
 """
@@ -8,7 +8,8 @@ import contextlib
 import fcntl
 import hashlib
 import math
-import random
+import os
+import ssl
 import struct
 import subprocess
 import sys
@@ -33,9 +34,9 @@ def _enlarge_pipe(pipe: IO[bytes]) -> None:
         fcntl.fcntl(pipe, fcntl.F_SETPIPE_SZ, 1 << 20)
 
 
-def produce_records(pipe: IO[bytes], rate_bps: int, duration_s: float, seed: str) -> Record:
+def produce_records(pipe: IO[bytes], rate_bps: int, duration_s: float) -> Record:
     """Writes the stream on a fixed schedule and closes `pipe`. Returns its size, digest and lag behind the schedule."""
-    generator, digest = random.Random(seed), hashlib.sha256()
+    digest = hashlib.sha256()
     interval_s = _RECORD_BYTES * 8 / rate_bps
     start_time, max_lag_s, byte_count = time.monotonic(), 0.0, 0
     with contextlib.suppress(BrokenPipeError), pipe:
@@ -45,7 +46,7 @@ def produce_records(pipe: IO[bytes], rate_bps: int, duration_s: float, seed: str
             if lag_s < 0:
                 time.sleep(-lag_s)
             max_lag_s = max(max_lag_s, lag_s)
-            record = _TIMESTAMP.pack(time.time()) + generator.randbytes(_RECORD_BYTES - _TIMESTAMP.size)
+            record = _TIMESTAMP.pack(time.time()) + ssl.RAND_bytes(_RECORD_BYTES - _TIMESTAMP.size)
             pipe.write(record)
             pipe.flush()
             digest.update(record)
@@ -82,6 +83,9 @@ def _run_reader(settings: Settings, receiver_name: str, run_name: str, timeout_s
         assert process.stdout
         _enlarge_pipe(process.stdout)
         result = _consume_records(process.stdout)
+        _, wait_status, usage = os.wait4(process.pid, 0)
+        process.returncode = os.waitstatus_to_exitcode(wait_status)
+    result["tail_usage"] = {"cpu_s": round(usage.ru_utime + usage.ru_stime, 3)}
     write_record(result_path, result | {"exit_code": process.returncode, "cpu_s": round(time.thread_time(), 3)})
 
 

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from tools.fleet import figures
 from tools.fleet.values import FleetError, Record, read_record
-from tools.fleet.verdict import Expectations, Run, find_violations
+from tools.fleet.verdict import Expectations, Run, find_missed_goals, find_violations
 
 _MAX_LISTED_COUNT = 12
 
@@ -22,13 +22,15 @@ def _describe_run(run: Run, arguments: argparse.Namespace) -> Record:
     faulted = run.select_members(arguments.faulted) | ejected
     groups = {"healthy": run.member_hosts.keys() - faulted - subset, "subset": subset, "faulted": faulted}
     t1_s = run.report["bytes"] * 8 / arguments.t1_rate if arguments.t1_rate else None
+    traffic = figures.describe_traffic(run)
     return {
         **figures.describe_outcome(run),
         "t1_s": t1_s,
         "time_to_verdict_per_t1": run.report["duration_s"] / t1_s if t1_s else None,
         **{group: figures.describe_timing(run, names, t1_s) for group, names in groups.items() if names},
-        **figures.describe_traffic(run),
+        **traffic,
         **figures.describe_resources(run),
+        "missed_goals": find_missed_goals(traffic, arguments.max_site_ingress),
         "violations": find_violations(run, Expectations(faulted, ejected, arguments.max_stall)),
     }
 
@@ -67,5 +69,6 @@ def summarize_run(arguments: argparse.Namespace) -> int:
         print(json.dumps(summary, indent=1))
     else:
         _print_fields(summary)
-        print("FAIL" if summary["violations"] else "PASS")
+        suffix = ", with missed goals" if summary.get("missed_goals") else ""
+        print(("FAIL" if summary["violations"] else "PASS") + suffix)
     return 1 if summary["violations"] else 0

@@ -8,6 +8,8 @@ from tools.fleet.settings import Host
 from tools.fleet.values import FleetError, Record
 
 _EXIT_CODES = {"delivered": 0, "delivered_with_ejections": 3}
+_MAX_FEEDBACK_PACKETS_PER_S = 500
+_MIN_HEAD_REPAIR_SHARE = 0.99
 
 
 class Run:
@@ -91,10 +93,24 @@ def find_violations(run: Run, expectations: Expectations) -> dict[str, list[str]
         "unexpected_report_fields": _find_report_errors(run),
         "wrong_copy": hashed - run.find_verified_members(),
         "delivered_without_copy": without_copy & set(run.report["delivered"]),
-        "healthy_but_ejected": healthy & ejected,
+        "healthy_but_ejected": healthy & (ejected | set(run.sender["ever_ejected"])),
         "not_ejected": expectations.ejected - ejected,
         "healthy_host_missing": {run.member_hosts[name].name for name in healthy - run.receivers.keys()},
         "different_roster": {host for host, check in run.checks.items() if check["roster_digest"] != roster_digest},
         "stalled": {name for name in healthy if run.get_longest_stall(name) > expectations.max_stall_s},
     }
     return {kind: sorted(names) for kind, names in violations.items() if names}
+
+
+def find_missed_goals(traffic: Record, max_site_ingress: float) -> Record:
+    """Maps each missed efficiency goal to its measured value. `traffic` is the result of figures.describe_traffic."""
+    missed_goals = {
+        f"site_ingress.{site}": copy_count
+        for site, ingress in traffic["site_ingress_per_content_byte"].items()
+        if (copy_count := ingress["group"] + max(0, ingress["net_unicast"])) > max_site_ingress
+    }
+    if (packet_rate := traffic["sender_received_packets_per_s"].get("steady_max", 0)) > _MAX_FEEDBACK_PACKETS_PER_S:
+        missed_goals["sender_received_packets_per_s"] = packet_rate
+    if (repair_share := traffic["head_repair_share"]) is not None and repair_share <= _MIN_HEAD_REPAIR_SHARE:
+        missed_goals["head_repair_share"] = repair_share
+    return missed_goals
