@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <cstdio>
+
 #include "base/bytes.h"
 #include "cli/commands.h"
 #include "cli/options.h"
@@ -26,6 +28,8 @@ int print_transfers(const TailArguments& arguments) {
 
 int run_tail(const TailArguments& arguments) {
   StreamReader reader(arguments.data_directory, arguments.name, arguments.offset, arguments.options);
+  // A buffered stdout would split each write in two, and wake the consumer twice.
+  std::setvbuf(stdout, nullptr, _IONBF, 0);
   try {
     for (auto bytes = reader.read(); !bytes.empty(); bytes = reader.read()) print_output(as_text(bytes));
   } catch (const EjectedError& error) {

@@ -21,6 +21,8 @@ constexpr Duration kReadmissionTimeout = 5s;
 constexpr Duration kStatusInterval = 1s;
 /// The same for a damaged frame. Covers the receiver's search for a neighbour that retains it.
 constexpr Duration kRepairTimeout = 20s;
+/// A reader that keeps up runs out of data after every frame. It loads the transfer's state only this often.
+constexpr Duration kStateLoadInterval = 200ms;
 /// Each read() renews the lease, so a slow consumer must not get a whole frame at once.
 constexpr size_t kMaxReadSize = 64 * kKiB;
 
@@ -53,6 +55,11 @@ class StreamReader::Implementation {
  private:
   ByteView read_frame() {
     progress_time_ = TimePoint::clock::now();
+    for (TimePoint now = progress_time_; now < next_state_load_time_; now = TimePoint::clock::now()) {
+      if (const auto result = spool_.read_appended()) return result->data;
+      watcher_.wait_for_change(spool_.get_watch_directory(), next_state_load_time_ - now);
+    }
+    next_state_load_time_ = TimePoint::clock::now() + kStateLoadInterval;
     while (true) {
       const SpoolReadResult result = spool_.read();
       if (!result.data.empty() || result.state == SpoolReadState::kEnded) return result.data;
@@ -107,6 +114,7 @@ class StreamReader::Implementation {
   DirectoryWatcher watcher_;
   uint64_t receiver_offset_ = 0;
   TimePoint progress_time_;
+  TimePoint next_state_load_time_ = kInfinitePast;
   TimePoint next_repair_request_time_ = kInfinitePast;
 };
 

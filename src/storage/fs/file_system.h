@@ -54,6 +54,8 @@ class File {
   virtual void resize(uint64_t size) = 0;
   /// Makes contents and size durable, but not the directory entry. After a failure, unsynced contents are undefined.
   virtual void sync() = 0;
+  /// Advises the kernel to drop the synced pages among the first `size` bytes from the page cache. `size` is not 0.
+  virtual void evict_cache([[maybe_unused]] uint64_t size) {}
   /// Takes an advisory lock, held until this object is destroyed. Returns false if another File's lock conflicts.
   [[nodiscard]] virtual bool try_lock(LockMode mode) = 0;
 };

@@ -117,6 +117,8 @@ void PosixFile::resize(uint64_t size) {
 
 void PosixFile::sync() { check_io_result(fdatasync(descriptor_), "sync", path_); }
 
+void PosixFile::evict_cache(uint64_t size) { posix_fadvise(descriptor_, 0, size, POSIX_FADV_DONTNEED); }
+
 bool PosixFile::try_lock(LockMode mode) {
   if (flock(descriptor_, (mode == LockMode::kShared ? LOCK_SH : LOCK_EX) | LOCK_NB) == 0) return true;
   if (errno != EWOULDBLOCK) throw_io_error("lock", path_, errno);

@@ -29,6 +29,7 @@ class PosixFile final : public File {
   void allocate(uint64_t size) override;
   void resize(uint64_t size) override;
   void sync() override;
+  void evict_cache(uint64_t size) override;
   bool try_lock(LockMode mode) override;
 
  private:

@@ -25,7 +25,7 @@ constexpr uint64_t interpolate_content_offset(LogPosition begin, LogPosition end
   return end.content_offset - std::min(distance, end.content_offset - begin.content_offset);
 }
 
-/// Builds frames of one chunk each: the roster, the manifest, the trailer and a stream's content. Thread-safe.
+/// Builds the frames of the roster, the manifest, the trailer and a stream's content. Thread-safe.
 struct FrameBuilder {
   TransferId transfer_id = 0;
   Signer signer;
@@ -35,6 +35,7 @@ struct FrameBuilder {
   /// Returns the log bytes that start at `position` and carry `payload`, which is a whole section unless `kind` is
   /// kContent. Advances `position` past them. If `checksum` is not null, the frames are chained to it, and extend it.
   Bytes build_frames(FrameKind kind, ByteView payload, LogPosition& position, Digest* checksum = nullptr) const;
+  uint64_t get_max_chained_frame_size() const;
 };
 
 /// The size of the result of FrameBuilder::build_frames() without a checksum.

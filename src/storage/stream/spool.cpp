@@ -11,6 +11,9 @@ namespace {
 
 constexpr uint64_t kMaxSegmentSize = 64 * kMiB;
 constexpr uint64_t kMinSegmentCount = 8;
+/// The synced bytes that stay in the page cache for readers and repairs. See journal/stream-spool.md.
+constexpr uint64_t kCachedSize = 32 * kMiB;
+constexpr uint64_t kMinEvictionSize = 2 * kMiB;
 
 /// True for one offset in 2,048. Ending segments there bounds the frames that a seek or a restart visits when frames
 /// are small, and, unlike a counter, gives the same segments when frames are written again after a crash.
@@ -132,6 +135,18 @@ void Spool::write(LogPosition position, std::span<const ByteView> pieces) {
   } catch (const Error&) {
     open_file_->write(position.log_offset - open_segment_.log_offset, Bytes(kFramePrefixSize));
     throw;
+  }
+}
+
+void Spool::evict_cache() {
+  const Offset end = Range{kCachedSize, get_checkpoint().synced_end.log_offset}.size();
+  while (evicted_end_ + kMinEvictionSize <= end) {
+    const auto [segment, segment_end] = find_segment(evicted_end_);
+    evicted_end_ = std::min(end, segment_end);
+    const Path path = files_.get_segment_path(segment);
+    if (!file_system_.get_status(path)) continue;
+    // From the file's start each time, because the kernel keeps a large folio that a range covers only in part.
+    file_system_.open_file(path, OpenMode::kRead)->evict_cache(evicted_end_ - segment.log_offset);
   }
 }
 

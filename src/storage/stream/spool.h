@@ -36,6 +36,8 @@ class Spool {
   void sync(LogPosition end);
   /// Returns the ranges that are not stored.
   RangeSet read(Offset offset, MutableByteView output) const;
+  /// Drops all but the newest synced bytes from the page cache.
+  void evict_cache();
 
   /// The offset becomes durable with the next checkpoint.
   void raise_release_offset(Offset offset);
@@ -64,6 +66,7 @@ class Spool {
   const Verifier verifier_;
   const uint64_t segment_size_;
   Offset end_ = 0;
+  Offset evicted_end_ = 0;
   std::shared_ptr<File> open_file_;
   LogPosition open_segment_;
 

@@ -35,7 +35,7 @@ SpoolReader::SpoolReader(FileSystem& file_system, const Path& data_directory, co
 }
 
 SpoolReadResult SpoolReader::read() {
-  if (const auto result = cursor_ ? read_frames() : std::nullopt) return *result;
+  if (const auto result = read_appended()) return *result;
 
   const std::optional<StoredTransfer> current = load_current_transfer();
   if (!files_ && !current) return {SpoolReadState::kNotBegun};

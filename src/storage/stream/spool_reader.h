@@ -40,6 +40,8 @@ class SpoolReader {
   /// Returns the next verified bytes, at most one frame's, and never waits for more. Bytes count as read, which lets
   /// the receiver trim them, at the call after the one that returned them. Throws Error on an I/O error.
   SpoolReadResult read();
+  /// Like read(), but returns only kData or kEnded. Otherwise returns nullopt, without loading the transfer's state.
+  std::optional<SpoolReadResult> read_appended() { return cursor_ ? read_frames() : std::nullopt; }
   /// Protects the bytes that this reader has yet to read. Call it after read(), and whenever the consumer progresses.
   void renew_lease(ReaderLease& lease, TimePoint now) const {
     if (cursor_ && !has_ended_) lease.renew(*files_, cursor_->get_begin().log_offset, now);

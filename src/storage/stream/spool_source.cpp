@@ -15,6 +15,10 @@ namespace {
 /// Input after an idle period is committed at once; continuous input at most this often, unless it fills a frame.
 /// Each frame costs every receiver a signature check. See journal/stream-spool.md.
 constexpr Duration kMinCommitInterval = 10ms;
+/// While confirmations are slow, a commit waits up to kMaxCommitInterval for this fraction of the unreleased bytes.
+/// That adds at most the same fraction to the confirmation delay, and lowers the load on receivers that lag.
+constexpr uint64_t kUnreleasedSizeDivisor = 32;
+constexpr Duration kMaxCommitInterval = 40ms;
 /// Receivers trim only up to the durable release point, so their spools must hold at least this much of the stream.
 constexpr Duration kMinTrimInterval = 200ms;
 /// In frames: the input that collects during one slow sync.
@@ -51,7 +55,7 @@ SpoolSource::SpoolSource(std::shared_ptr<Spool> spool, bool has_ended, const Dig
   commit_ends_ = {checkpoint.retained_begin, checkpoint.synced_end};
   unverified_overlap_ = {std::max(input_offset_, checkpoint.retained_begin.content_offset),
                          checkpoint.synced_end.content_offset};
-  status_.max_frame_size = compute_header_size(1, true) + builder_.max_payload_size;
+  status_.max_frame_size = builder_.get_max_chained_frame_size();
   status_.produced_end = checkpoint.synced_end.log_offset;
   status_.release_offset = release_offset_ = checkpoint.release_offset;
   cache_.get_available().insert({0, status_.produced_end});
@@ -141,7 +145,9 @@ TimePoint SpoolSource::poll(TimePoint now) {
   if (has_stored_trailer_ && is_input_finished_) status_.final_digest = checksum_;
   const uint64_t untrimmed_size = release_offset_ - status_.release_offset;
   const TimePoint trim_deadline = untrimmed_size == 0 ? kInfiniteFuture : trim_time_ + kMinTrimInterval;
-  const TimePoint commit_deadline = pending_input_.empty() ? kInfiniteFuture : commit_time_ + kMinCommitInterval;
+  const bool is_small_commit = pending_input_.size() < get_unreleased_size() / kUnreleasedSizeDivisor;
+  const Duration commit_interval = is_small_commit ? kMaxCommitInterval : kMinCommitInterval;
+  const TimePoint commit_deadline = pending_input_.empty() ? kInfiniteFuture : commit_time_ + commit_interval;
   const bool needs_trailer = is_input_finished_ && !status_.final_digest;
   if (now >= trim_deadline || untrimmed_size >= spool_->get_segment_size()) {
     trim_time_ = now;

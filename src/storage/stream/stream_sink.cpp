@@ -74,6 +74,7 @@ FrameSink::WriteResult StreamSink::write(const FrameHeader& header, std::span<co
   }
   if (!result.is_written) return result;
   write_chain_.verify_frame(spool_, header);
+  spool_.evict_cache();
   spool_.write(get_begin_position(header), pieces);
   return result;
 }

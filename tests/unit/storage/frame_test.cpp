@@ -45,6 +45,20 @@ TEST_F(FrameTest, EveryBitFlipAndTruncationIsRejected) {
   }
 }
 
+TEST_F(FrameTest, LargeStreamFramesAreSplitIntoChunks) {
+  const FrameBuilder builder{9, get_signer()};
+  for (const auto& [size, chunk_count] : {std::pair(32'767u, 1u), {250'001, 16}, {kMaxFramePayloadSize, 32}}) {
+    LogPosition position = kBegin;
+    Digest checksum{};
+    Bytes frame = builder.build_frames(FrameKind::kContent, generate_bytes(size, 1), position, &checksum);
+    EXPECT_EQ(decode_frame_header(frame).value().chunks.size(), chunk_count);
+    EXPECT_LE(frame.size(), builder.get_max_chained_frame_size());
+    EXPECT_TRUE(is_valid(frame));
+    frame.back() ^= 1;
+    EXPECT_FALSE(is_valid(frame));
+  }
+}
+
 TEST_F(FrameTest, SignedHeadersBeyondTheLimitsAreRejected) {
   for (const FrameHeader& header : std::vector<FrameHeader>{{.chunks = {{0}}},
                                                             {.chunks = {{kMaxFramePayloadSize}, {1}}},

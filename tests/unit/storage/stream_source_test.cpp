@@ -39,6 +39,22 @@ TEST_F(StreamSourceTest, FirstLineIsCommittedAtOnceAndLaterOnesAreGrouped) {
   EXPECT_EQ(verify_log(sender_->read_log(), sender_->identity.id).size(), 12u);  // The roster and 11 commits.
 }
 
+TEST_F(StreamSourceTest, SmallCommitWaitsLongerWhileMuchIsUnreleased) {
+  spool_input(10'000);
+  StreamSource& source = restart_sender().open_stream(10'000);
+  const auto append_line = [&](Duration time) {
+    source.append(as_bytes("line\n"));
+    source.poll(TimePoint(time));
+    while (sender_->executors.run_step()) source.poll(TimePoint(time));
+    return source.get_spooled_offset();
+  };
+  EXPECT_EQ(append_line(0ms), 10'005u);
+  EXPECT_EQ(append_line(39ms), 10'005u);
+  EXPECT_EQ(append_line(40ms), 10'015u);
+  source.release(source.get_status().produced_end);
+  EXPECT_EQ(append_line(50ms), 10'020u);
+}
+
 TEST_F(StreamSourceTest, FullBufferBlocksUntilReleaseAndTheSpoolStaysBounded) {
   StreamSource& source = restart_sender().open_stream(std::nullopt, 4000);
   size_t offset = sender_->feed(input_);
