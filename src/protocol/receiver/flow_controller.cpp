@@ -19,6 +19,12 @@ constexpr uint64_t kMaxWindowSize = 140 * kMiB;
 /// Skipped bytes need no RAM, but the frame headers between them do, and copying them takes time.
 constexpr uint64_t kSkippedBytesPerWindowByte = 16;
 
+constexpr Duration kRepairPeriod = 1s;
+constexpr double kMaxReservedShare = 0.3;
+constexpr double kSpareCapacityRatio = 1.5;
+/// The sender ignores so low a rate from a minority, and lets a majority that is far behind catch up.
+constexpr double kCatchUpReportShare = 0.15;
+
 constexpr Duration kLagAllowance = 250ms;
 constexpr double kSevereDeficitRatio = 0.4;
 constexpr double kModerateDeficitRatio = 0.75;
@@ -43,6 +49,7 @@ FlowController::FlowController(const TransferContext& context, const Replica& re
       rate_controller_(kind == RateControllerKind::kLossDriven
                            ? create_loss_driven_controller()
                            : create_delivery_rate_controller(context.get_announcement().transfer.kind)),
+      backlog_limiter_(context.is_stream()),
       sample_time_(now) {
   update_window();
   update_request_rates({}, !context.is_active());
@@ -85,7 +92,7 @@ void FlowController::take_sample(const PathSignals& signals, bool is_background,
   const Lag lag = measure_lag();
   update_storage_rate(lag, interval);
   update_lagging(lag, now);
-  update_estimate(lag, now);
+  update_estimate(lag, interval, now);
   is_starting_ &= estimate_.cause == RateLimitCause::kProbing;
   update_request_rates(group_goodput, is_background);
   if (goodput.is_zero() || now - log_time_ < 250ms) return;
@@ -146,37 +153,35 @@ void FlowController::update_storage_rate(const Lag& lag, Duration interval) {
       update_average(storage_rate_, rate, interval, std::min<Duration>(storage_busy_time_ - interval, 400ms));
 }
 
-void FlowController::update_estimate(const Lag& lag, TimePoint now) {
-  // The rate at which a backlog above the allowance drains.
-  const auto compute_limit = [](uint64_t backlog_size, uint64_t allowance, Rate service_rate) {
-    if (backlog_size <= allowance) return kUnlimitedRate;
-    const double excess = static_cast<double>(backlog_size - allowance) / static_cast<double>(allowance);
-    return std::max(service_rate * std::max(1 - 0.2 * excess, 0.8), kLowestRate);
-  };
-  estimate_ = network_estimate_;
-  const Rate storage_limit =
-      storage_busy_time_ > 0s ? compute_limit(lag.unstored_size, get_lag_allowance(), storage_rate_) : kUnlimitedRate;
-  if (storage_limit < estimate_.rate) estimate_ = {storage_limit, RateLimitCause::kStorage};
-  own_limit_ = estimate_.rate;
-
+Rate FlowController::compute_missing_drain_rate(const Lag& lag) const {
   const uint64_t unordered_size = lag.distance - std::min(lag.distance, lag.unstored_size);
   const uint64_t window_pressure = unordered_size - std::min(unordered_size, window_size_ / 2);
   // Relayed stripes arrive out of step by whole runs, whereas every gap in the group's data is a loss.
   const uint64_t loss_allowance = std::max(goodput_.get_byte_count(kLagAllowance), 2 * context_.layout.get_run_size());
   const uint64_t missing_allowance = std::min(get_lag_allowance(), is_from_group_ ? loss_allowance : kMaxOffset);
-  const Rate service_rate = goodput_;
-  Rate backlog_limit = std::min(compute_limit(lag.missing_size, missing_allowance, service_rate),
-                                compute_limit(window_pressure, get_lag_allowance(), service_rate));
-  const bool is_upstream = estimate_.cause == RateLimitCause::kProbing || own_limit_ > goodput_ * 1.5;
-  if (backlog_limit != kUnlimitedRate) {
-    backlog_time_ = now;
-  } else if (const double seconds = to_seconds(now - backlog_time_); seconds < 5) {
-    // The bottleneck is further up the tree and still there, so the limit is lifted gradually.
-    backlog_limit = std::max({goodput_, sustained_goodput_, kLowestRate}) *
-                    (1.05 + (context_.is_stream() ? kStreamGrowthPerSecond : 0.1 * seconds) * seconds);
+  return std::min(compute_drain_rate(lag.missing_size, missing_allowance, goodput_),
+                  compute_drain_rate(window_pressure, get_lag_allowance(), goodput_));
+}
+
+void FlowController::update_estimate(const Lag& lag, Duration interval, TimePoint now) {
+  estimate_ = network_estimate_;
+  const Rate storage_limit = storage_busy_time_ > 0s
+                                 ? compute_drain_rate(lag.unstored_size, get_lag_allowance(), storage_rate_)
+                                 : kUnlimitedRate;
+  if (storage_limit < estimate_.rate) estimate_ = {storage_limit, RateLimitCause::kStorage};
+  own_limit_ = estimate_.rate;
+  if (is_from_group_ && !is_lagging()) {
+    // The group's data and the repairs of its gaps must fit the path together.
+    const Rate path_limit = network_estimate_.rate;
+    const Rate repair_rate =
+        std::min(Rate::from_bytes(lag.missing_size, kRepairPeriod), path_limit * kMaxReservedShare);
+    estimate_.rate = std::min(estimate_.rate, path_limit - repair_rate);
   }
-  // The sender ignores so low a rate from a minority, and lets a majority that is far behind catch up.
-  if (is_catching_up_) backlog_limit = std::max(sustained_goodput_ * 0.15, kLowestRate);
+
+  const bool is_upstream = estimate_.cause == RateLimitCause::kProbing || own_limit_ > goodput_ * kSpareCapacityRatio;
+  Rate backlog_limit = backlog_limiter_.update(
+      {interval, compute_missing_drain_rate(lag), std::max(goodput_, sustained_goodput_), is_upstream}, now);
+  if (is_catching_up_) backlog_limit = sustained_goodput_ * kCatchUpReportShare;
   backlog_limit = std::max(backlog_limit, kProgressRate);
   if (backlog_limit >= estimate_.rate) return;
   if (is_upstream) estimate_.cause = RateLimitCause::kUpstream;
@@ -220,7 +225,7 @@ void FlowController::update_request_rates(Rate group_goodput, bool is_background
                                 {.total_rate = total,
                                  .live_rate = std::max(context_.sender.rate, group_goodput),
                                  .random_loss = network_estimate_.random_loss,
-                                 .is_repair_urgent = backlog_time_ == sample_time_,
+                                 .is_repair_urgent = backlog_limiter_.has_backlog(),
                                  .requested_end = std::min(get_sent_end(), get_window_end()),
                                  .head_stripes = find_head_stripes(context_)});
 }

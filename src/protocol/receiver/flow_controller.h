@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/rate/rate_controller.h"
+#include "protocol/receiver/backlog_limiter.h"
 #include "protocol/receiver/request_rates.h"
 #include "protocol/transfer_context.h"
 
@@ -58,13 +58,15 @@ class FlowController {
   uint64_t get_lag_allowance() const;
   void update_window();
   void update_storage_rate(const Lag& lag, Duration interval);
-  void update_estimate(const Lag& lag, TimePoint now);
+  Rate compute_missing_drain_rate(const Lag& lag) const;
+  void update_estimate(const Lag& lag, Duration interval, TimePoint now);
   void update_lagging(const Lag& lag, TimePoint now);
   void update_request_rates(Rate group_goodput, bool is_background);
 
   const TransferContext& context_;
   const Replica& replica_;
   std::unique_ptr<RateController> rate_controller_;
+  BacklogLimiter backlog_limiter_;
 
   TimePoint sample_time_;
   TimePoint log_time_ = kInfinitePast;
@@ -78,7 +80,6 @@ class FlowController {
   Rate sustained_goodput_;
   bool is_from_group_ = false;
   bool is_starting_ = true;
-  TimePoint backlog_time_ = kInfinitePast;
   Rate storage_rate_;
   bool is_storage_busy_ = false;
   Duration storage_busy_time_{};

@@ -123,14 +123,15 @@ void Uplink::check_parent(const StripeDemand& demand, TimePoint now) {
   }
 
   const bool is_slowest_stripe = received_.get_upper_bound() > needed_offset + demand.window_size / 2;
-  ParentRequirement requirement{.needed_offset = demand.window_end > 0 ? std::optional(needed_offset) : std::nullopt,
-                                .lag_allowance = demand.window_size,
-                                .is_relay = demand.is_relay,
-                                .tolerates_slow_parent = demand.is_slow && !is_slowest_stripe,
-                                .tolerates_lagging_parent = demand.is_relay || !demand.is_in_step,
-                                .is_path_congested = demand.is_path_congested,
-                                .is_stalled = stall_time >= kStallTimeout + 4 * binding_.get_round_trip_time(),
-                                .is_dormant = demand.is_dormant};
+  ParentRequirement requirement{
+      .needed_offset = demand.window_end > 0 ? std::optional(needed_offset) : std::nullopt,
+      .lag_allowance = demand.window_size,
+      .is_relay = demand.is_relay,
+      .tolerates_slow_parent = demand.is_slow && !is_slowest_stripe,
+      .tolerates_lagging_parent = demand.is_relay || !demand.is_in_step || context_.sender.rate.is_zero(),
+      .is_path_congested = demand.is_path_congested,
+      .is_stalled = stall_time >= kStallTimeout + 4 * binding_.get_round_trip_time(),
+      .is_dormant = demand.is_dormant};
   if (demand.is_relay && demand.window_end > 0) {
     const PlanParameters& plan = context_.get_announcement().transfer.plan;
     requirement.planned_relay_count = std::max(plan.stripe_count, plan.max_children);
