@@ -17,7 +17,9 @@ status page's scripts. Manual pages are those of man-pages 6.03 and Debian 12's 
 | udp(7) | Errors on unconnected sockets | A comment denied them. The code was right: an error costs one read or one batch |
 | sendmmsg(2) | Partial success, the limit on messages | A comment claimed that the error is kept. The code retries from the failed message, as required |
 | ip(7), socket(7) | `IP_PMTUDISC_PROBE`, `IP_MULTICAST_ALL`, doubled `SO_RCVBUF`, cumulative `SO_RXQ_OVFL` | No mismatch |
-| fsync(2), sync(2), rename(2) | Sync before rename, directory syncs, no write after a failed sync, `syncfs` errors before Linux 5.8 | One gap; see "Left" |
+| fsync(2), sync(2), rename(2) | Sync before rename, directory syncs, no write after a failed sync, `syncfs` errors before Linux 5.8 | **Fixed.** Reopened descriptors could miss a write-back error; see `write-back-errors.md` |
+| open(2), kernel source | Direct and buffered I/O on one file | Safe as used; see `direct-io.md` |
+| accept(2) | `EMFILE` | **Fixed.** The control server retried in every loop turn |
 | fallocate(2) | Zero length, `EINTR`, `EOPNOTSUPP` | No mismatch |
 | Prometheus text format 0.0.4 | Content type, UTF-8, one group per family, unique label sets | No mismatch; a test runs `promtool check metrics` |
 
@@ -51,14 +53,32 @@ of m datagrams and ids of b bits, the probability is about n² m / 2^(b + 32). T
 | Vocabulary | Four identifiers were renamed |
 | One packet can be followed to the verdict | It could not; `docs/architecture.md` now lists the steps and their files |
 
+## Defaults
+
+The warnings and caveats of the manual and of `--help` were reread for defaults that give a wrong result, lose data or leak it.
+
+| Caveat | Result |
+| --- | --- |
+| Every user could read names and chunk digests, whatever the source's modes | **Fixed.** Making the snapshot private was not enough, because other users' `wait` needs it; they get a filtered one |
+| The hook's version directory is immutable | **Fixed.** Clean-up could delete it while the hook ran. Versions with queued hooks are not held, or a hung hook would fill the disk |
+| Site and rack spellings were compared in ASCII only | **Fixed** with libunistring |
+| A label can be reused after a loss of state | Narrowed; see below |
+| Streams are readable by all local users | Kept: they follow the umask, and jobs of any user read them |
+| A user without write access cannot close the gate with `verify` | Kept: the command says so, and otherwise any user could stop all jobs |
+
+### Reuse of a label
+
+| Option | Outcome |
+| --- | --- |
+| A sender with fresh state ejects nobody | Rejected: the first push to a large fleet always meets a dead member |
+| `wait` needs a running receiver, or recent contact | Rejected: the gate must work alone |
+| Close the gate as soon as another transfer announces the label | Rejected: resending a version to a longer roster would stop all jobs for the whole push |
+| Compare each frame with the kept version's | Chosen. With equal manifests, the conflict used to show only at publication |
+| The nightly unit always labels by timestamp | Rejected: jobs could not name tonight's version |
+| It labels by date only with state from an earlier day | Chosen |
+| Gate on the checksum | Chosen, as `wait --checksum`; only this is free of the exception |
+
 ## Left
 
-- `sync_paths` opens new descriptors, and fsync(2) promises a write-back error only to descriptors that were open when it
-  occurred. The code relies on the kernel also reporting an error that nobody has seen yet. That fails if another
-  process syncs the file first, or if the inode is evicted in the roughly 400 ms before the sync. Keeping descriptors
-  open would need one for each small file of that interval. Stream spools and the notice journal do keep theirs.
-- open(2) advises against mixing direct and buffered I/O on one file. Direct and buffered writes of one pass never
-  overlap, but repair reads are buffered and rely on the file system's coherence. Their recipients verify every chunk.
-- The control server retries `accept` in every loop turn while the process has no free descriptor.
 - Inside `src/storage`, the directories `replica`, `source` and `stream` include each other's headers.
 - `Endpoint` serves every data path but lives in `src/fanout`, because it depends on the fan-out client.
