@@ -13,6 +13,7 @@ FrameWriter::FrameWriter(std::shared_ptr<FrameSink> sink, PlanParameters plan, T
 
 FrameWriter::Result FrameWriter::write_batch(const std::vector<Frame>& frames, bool is_in_order,
                                              Offset release_offset) {
+  if (std::exchange(has_incomplete_batch_, true)) throw Error("an earlier batch of frames could not be written");
   Result result;
   for (const Frame& frame : frames) {
     if (!frame.is_stored) {
@@ -29,6 +30,7 @@ FrameWriter::Result FrameWriter::write_batch(const std::vector<Frame>& frames, b
   for (size_t index = 0; is_in_order && index < result.frame_count; ++index) commit_frame(frames[index], result);
   result.content_size = sink_->get_content_size();
   result.spool_window = sink_->get_spool_window();
+  has_incomplete_batch_ = false;
   return result;
 }
 

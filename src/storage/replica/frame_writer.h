@@ -30,7 +30,7 @@ class FrameWriter {
   FrameWriter(std::shared_ptr<FrameSink> sink, PlanParameters plan, TopologyLoader load_topology);
 
   /// Writes the frames that are not stored. If `is_in_order`, the batch follows the last committed frame, and is
-  /// committed too. Throws Error.
+  /// committed too. Throws Error; after that, later calls throw without using the sink.
   Result write_batch(const std::vector<Frame>& frames, bool is_in_order, Offset release_offset);
 
  private:
@@ -40,6 +40,7 @@ class FrameWriter {
   PlanParameters plan_;
   TopologyLoader load_topology_;
   Bytes section_;  ///< The payloads of the current section's committed frames.
+  bool has_incomplete_batch_ = false;
 };
 
 }  // namespace treecast

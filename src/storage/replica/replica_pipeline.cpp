@@ -88,7 +88,7 @@ void ReplicaPipeline::handle_verification_failure(ByteSource source) {
 }
 
 void ReplicaPipeline::update_state() {
-  if (ahead_verifier_ && !is_write_pending_) merge_verifiers();
+  if (ahead_verifier_ && write_job_count_ == 0) merge_verifiers();
   reuser_.resolve_skips(*main_verifier_);
   if (ahead_verifier_) reuser_.resolve_skips(*ahead_verifier_);
 
@@ -112,7 +112,7 @@ void ReplicaPipeline::start_jobs(Offset release_offset) {
   has_changed_ = false;
   deferred_size_ = 0;
   deferral_deadline_ = kInfiniteFuture;
-  if (!is_write_pending_ && !sync_scheduler_.is_backlogged()) start_write(release_offset);
+  start_writes(release_offset);
   loader_.start_jobs(*main_verifier_, is_content_accessible_);
   for (FrameVerifier* verifier : {main_verifier_.get(), ahead_verifier_.get()}) {
     if (!verifier) continue;
@@ -126,6 +126,7 @@ std::vector<FrameWriter::Frame> ReplicaPipeline::collect_write_batch(FrameVerifi
   uint64_t batch_size = 0;
   size_t chunk_count = 0;
   for (const PendingFrame& frame : verifier.get_frames()) {
+    if (write_job_count_ > 0 && frame.range.end <= submitted_end_) continue;
     if (frame.state != PendingFrame::State::kVerified) break;
     const bool is_content = frame.header.kind == FrameKind::kContent;
     const bool is_stored = context_.window.get_stored().contains(frame.range);
@@ -136,32 +137,38 @@ std::vector<FrameWriter::Frame> ReplicaPipeline::collect_write_batch(FrameVerifi
     batch_size += frame.range.size();
     chunk_count += frame.header.chunks.size();
     // The protocol waits for the roster, whereas committing a manifest can take long.
-    if (batch_size >= kMaxWriteBatchSize || chunk_count >= kMaxWriteBatchChunkCount || frame.header.is_section_end)
-      break;
+    if (frame.header.is_section_end) break;
+    if (batch_size >= kMaxWriteBatchSize || chunk_count >= kMaxWriteBatchChunkCount) return batch;
   }
+  if (write_job_count_ > 0) batch.clear();  // A partial batch can grow until the pending job is finished.
   return batch;
 }
 
-void ReplicaPipeline::start_write(Offset release_offset) {
+void ReplicaPipeline::start_writes(Offset release_offset) {
+  if (sync_scheduler_.is_backlogged()) return;
+  // A second job keeps the write thread busy while the event loop completes the first. It must be certain to follow
+  // the first in the log, which rules out a stream, whose spool may refuse frames, and a second verifier.
+  const size_t max_job_count = context_.transfer.kind == TransferKind::kDataset && !ahead_verifier_ ? 2 : 1;
   for (FrameVerifier* verifier : {main_verifier_.get(), ahead_verifier_.get()}) {
-    if (!verifier) continue;
-    std::vector<FrameWriter::Frame> batch = collect_write_batch(*verifier);
-    const size_t batch_size = batch.size();
-    if (batch_size == 0) continue;
-    is_write_pending_ = true;
-    return jobs_.submit(
-        context_.executors.write,
-        [writer = writer_, frames = std::move(batch), is_in_order = verifier == main_verifier_.get(), release_offset] {
-          return writer->write_batch(frames, is_in_order, release_offset);
-        },
-        [this, verifier, batch_size](const FrameWriter::Result& result) {
-          finish_write(*verifier, batch_size, result);
-        });
+    while (verifier && write_job_count_ < max_job_count) {
+      std::vector<FrameWriter::Frame> batch = collect_write_batch(*verifier);
+      const size_t batch_size = batch.size();
+      if (batch_size == 0) break;
+      ++write_job_count_;
+      submitted_end_ = batch.back().header.get_log_end();
+      jobs_.submit(
+          context_.executors.write,
+          [writer = writer_, frames = std::move(batch), is_in_order = verifier == main_verifier_.get(),
+           release_offset] { return writer->write_batch(frames, is_in_order, release_offset); },
+          [this, verifier, batch_size](const FrameWriter::Result& result) {
+            finish_write(*verifier, batch_size, result);
+          });
+    }
   }
 }
 
 void ReplicaPipeline::finish_write(FrameVerifier& verifier, size_t batch_size, const FrameWriter::Result& result) {
-  is_write_pending_ = false;
+  --write_job_count_;
   should_evict_ = true;
   std::deque<PendingFrame>& frames = verifier.get_frames();
   for (size_t index = 0; index < result.frame_count; ++index, frames.pop_front()) {

@@ -41,7 +41,7 @@ class ReplicaPipeline {
 
   void start_jobs(Offset release_offset);
   std::vector<FrameWriter::Frame> collect_write_batch(FrameVerifier& verifier);
-  void start_write(Offset release_offset);
+  void start_writes(Offset release_offset);
   void finish_write(FrameVerifier& verifier, size_t batch_size, const FrameWriter::Result& result);
   void handle_commit(const FrameHeader& header);
 
@@ -56,12 +56,13 @@ class ReplicaPipeline {
   std::shared_ptr<FrameWriter> writer_;
   SyncScheduler sync_scheduler_;
 
-  bool has_changed_ = true;     ///< Since the last poll.
-  bool is_content_accessible_;  ///< The sink can read and write content frames.
-  bool is_write_pending_ = false;
+  bool has_changed_ = true;        ///< Since the last poll.
+  bool is_content_accessible_;     ///< The sink can read and write content frames.
   bool is_write_refused_ = false;  ///< The spool was full; writing resumes at write_retry_time_.
   bool is_damage_marked_ = false;
   bool should_evict_ = false;
+  size_t write_job_count_ = 0;
+  Offset submitted_end_ = 0;    ///< The end of the latest write job's frames.
   uint64_t content_size_ = 0;   ///< See FrameSink::get_content_size().
   uint64_t deferred_size_ = 0;  ///< The bytes received since the last start_jobs().
   TimePoint deferral_deadline_ = kInfiniteFuture;

@@ -132,6 +132,23 @@ TEST_F(ReplicaRecoveryTest, IoErrorAtEveryStepEndsInADurableCopy) {
   }
 }
 
+TEST_F(ReplicaRecoveryTest, WritesNoQueuedBatchAfterAFailedOne) {
+  const Transfer transfer(Dataset().add_file("large", generate_bytes(16 * kMiB, 1)), 1, "v1", 64 * kKiB);
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    MemoryFileSystem disk;
+    size_t write_count = 0;
+    disk.set_fault_injector([&](FileOperation operation, const Path& path) {
+      return operation == FileOperation::kWrite && path.filename() == "large" && ++write_count == 1;
+    });
+    Process process(disk, seed);
+    process.open_transfer(transfer);
+    process.deliver(transfer.get_range());
+    process.run_until_idle();
+    EXPECT_TRUE(process.get_status().failure) << seed;
+    EXPECT_EQ(write_count, 1) << seed;
+  }
+}
+
 TEST_F(ReplicaRecoveryTest, ReopensWhileJobsOfTheEarlierReplicaArePending) {
   for (uint64_t step_count = 0; step_count < 40; ++step_count) {
     MemoryFileSystem disk;
