@@ -1,1 +1,2 @@
 treecast_add_module(net treecast_base)
+target_link_libraries(treecast_net PUBLIC uring)
