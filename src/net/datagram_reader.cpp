@@ -5,11 +5,20 @@
 #include <cstring>
 #include <utility>
 
-#include "net/receive_ring.h"
 #include "net/socket_address.h"
 
 namespace treecast {
 namespace {
+
+constexpr int kBufferCount = 16;
+constexpr size_t kBufferSize = 64 * kKiB;
+
+/// What a msghdr points to: the source, the buffer, and the GRO segment size and overflow count.
+struct MessageStorage {
+  SocketAddress source;
+  iovec buffer;
+  alignas(cmsghdr) std::array<uint8_t, 2 * CMSG_SPACE(sizeof(uint32_t))> control;
+};
 
 std::optional<uint32_t> find_control_value(msghdr& message, int level, int type) {
   for (cmsghdr* header = CMSG_FIRSTHDR(&message); header; header = CMSG_NXTHDR(&message, header)) {
@@ -23,29 +32,45 @@ std::optional<uint32_t> find_control_value(msghdr& message, int level, int type)
 
 }  // namespace
 
+DatagramReader::DatagramReader() : buffers_(std::make_unique_for_overwrite<uint8_t[]>(kBufferCount * kBufferSize)) {}
+
 void DatagramReader::read_datagrams(UdpSocket& socket, const DatagramHandler& handler, int max_count) {
-  constexpr int kMultishotRetryCount = 32;  // The kernel yields after this many messages.
-  if (!socket.ring_) socket.ring_ = std::make_shared<ReceiveRing>(socket.get_descriptor());
-  for (int count = 0; count < max_count;) {
-    const int message_count = socket.ring_->read_batch(
-        [&](msghdr& message, MutableByteView batch) { handle_message(socket, message, batch, handler); });
-    if (message_count < kMultishotRetryCount) return;
-    count += message_count;
+  for (int count = 0; count < max_count; count += kBufferCount) {
+    if (!read_batch(socket, handler)) return;
   }
   has_unread_datagrams_ = true;
 }
 
-void DatagramReader::handle_message(UdpSocket& socket, msghdr& message, MutableByteView batch,
-                                    const DatagramHandler& handler) {
-  if (const auto overflow_count = find_control_value(message, SOL_SOCKET, SO_RXQ_OVFL)) {
-    socket.counters_.kernel_drops += *overflow_count - std::exchange(socket.last_overflow_count_, *overflow_count);
+bool DatagramReader::read_batch(UdpSocket& socket, const DatagramHandler& handler) {
+  std::array<MessageStorage, kBufferCount> storage;
+  std::array<mmsghdr, kBufferCount> messages;
+  for (int index = 0; index < kBufferCount; ++index) {
+    MessageStorage& entry = storage[index];
+    entry.buffer = {&buffers_[index * kBufferSize], kBufferSize};
+    messages[index].msg_hdr = {.msg_name = &entry.source,
+                               .msg_namelen = sizeof entry.source,
+                               .msg_iov = &entry.buffer,
+                               .msg_iovlen = 1,
+                               .msg_control = entry.control.data(),
+                               .msg_controllen = entry.control.size()};
   }
-  if (message.msg_flags & (MSG_TRUNC | MSG_CTRUNC)) {
-    ++socket.counters_.truncated_datagrams;
-    return;
+
+  // A failure is EAGAIN or a pending network error, which this call clears. epoll reports unread datagrams again.
+  const int message_count = recvmmsg(socket.get_descriptor(), messages.data(), kBufferCount, 0, nullptr);
+  for (int index = 0; index < message_count; ++index) {
+    msghdr& message = messages[index].msg_hdr;
+    if (const auto overflow_count = find_control_value(message, SOL_SOCKET, SO_RXQ_OVFL)) {
+      socket.counters_.kernel_drops += *overflow_count - std::exchange(socket.last_overflow_count_, *overflow_count);
+    }
+    if (message.msg_flags & (MSG_TRUNC | MSG_CTRUNC)) {
+      ++socket.counters_.truncated_datagrams;
+      continue;
+    }
+    const MutableByteView batch(&buffers_[index * kBufferSize], messages[index].msg_len);
+    const uint32_t segment_size = find_control_value(message, IPPROTO_UDP, UDP_GRO).value_or(kBufferSize);
+    dispatch_segments(storage[index].source.to_address(), batch, segment_size, handler);
   }
-  const uint32_t segment_size = find_control_value(message, IPPROTO_UDP, UDP_GRO).value_or(batch.size());
-  dispatch_segments(static_cast<const SocketAddress*>(message.msg_name)->to_address(), batch, segment_size, handler);
+  return message_count == kBufferCount;
 }
 
 void dispatch_segments(const Address& source, MutableByteView batch, size_t segment_size,

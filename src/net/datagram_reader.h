@@ -1,7 +1,5 @@
 #pragma once
 
-#include <sys/socket.h>
-
 #include <functional>
 #include <memory>
 #include <utility>
@@ -17,16 +15,21 @@ using DatagramHandler = std::function<void(const Address& source, MutableByteVie
 void dispatch_segments(const Address& source, MutableByteView batch, size_t segment_size,
                        const DatagramHandler& handler);
 
-/// Reads each socket through its ReceiveRing.
+/// Receive buffers for recvmmsg, which all sockets of a thread can share. Pages become resident only when a datagram
+/// is written to them.
 class DatagramReader {
  public:
+  DatagramReader();
+
   /// Reads up to `max_count` datagrams or GRO batches without blocking, and calls `handler` for each datagram.
   void read_datagrams(UdpSocket& socket, const DatagramHandler& handler, int max_count = 64);
   /// True if a read since the last call ended at its `max_count`.
   bool take_unread_flag() { return std::exchange(has_unread_datagrams_, false); }
 
  private:
-  static void handle_message(UdpSocket& socket, msghdr& message, MutableByteView batch, const DatagramHandler& handler);
+  /// Makes one system call. Returns true if the socket may hold more.
+  bool read_batch(UdpSocket& socket, const DatagramHandler& handler);
+  std::unique_ptr<uint8_t[]> buffers_;
   bool has_unread_datagrams_ = false;
 };
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <sys/uio.h>
-#include <memory>
 
 #include <atomic>
 #include <span>
@@ -54,8 +53,6 @@ struct SocketOptions {
   uint32_t interface_index = 0;  ///< The scope of a link-local IPv6 address.
 };
 
-class ReceiveRing;
-
 /// A bound, non-blocking UDP socket with GRO enabled. DatagramReader reads from it.
 class UdpSocket {
  public:
@@ -91,7 +88,6 @@ class UdpSocket {
   Address local_address_;
   SocketCounters& counters_;
   uint32_t last_overflow_count_ = 0;
-  std::shared_ptr<ReceiveRing> ring_;
 };
 
 }  // namespace treecast
