@@ -38,7 +38,7 @@ and 3.5 T1 for the healthy members. A receiver's own link delays all of its pare
 path's; telling these apart gave 9 changes and 1.47 T1.
 
 The rest is imbalance: an adopter can take three orphans, 11 children in place of 8. Chains of orphans in place of binary
-trees gave 1.56 T1 against 1.63 at that commit, at twice the depth, and were dropped. Adoption by measured load was not tried.
+trees gave 1.56 T1 against 1.63 at that commit, at twice the depth, and were dropped. parent-load.md continues this.
 
 On a saturated machine (load average 115), 93 relaying receivers still made 3,064 moves away from parents that only noise had
 made slow. The rate fell to 1.2 Mbit/s, at which one frame takes 7 s, and a survivor stalled for 10.3 s. A moderate deficit

@@ -52,8 +52,7 @@ there, so its rate is inversely proportional to treecast's queue. TCP's share of
 | Yield three times, on the group path only | 24%, 12%, 26%, 28% | 1.12, relay unchanged |
 | Measure the missing capacity over 800 ms of busy time (chosen) | 25%, 26%, 27% | 1.11 |
 
-Fairness thus costs multicast 1 to 2%. Relay does not yield, because its goodput varies too much to show another flow's
-share; TCP got 15% there.
+Fairness thus costs multicast 1 to 2%.
 
 **Stale feedback.** With a slow root in stripe 0, the sender kept its last probing rate, three times the link's, for
 seconds: members left the group 57 times, and the healthy ones took 1.18 T1. The roots now put their own estimates in their
@@ -65,10 +64,36 @@ swung between 610 and 950 Mbit/s. Averaging it took 30 GB to 40 receivers from 1
 **Yielding during a recovery.** After a halved link recovered, one run in three stayed at 65% of it and needed 6.4 s to reach 90%.
 Yielding now needs two consecutive congestion episodes above 65%; two runs then took 1.3 and 2.2 s, and TCP got 23% and 31%.
 
+**TCP starved by relay.** TCP got 12%, 12% and 13% of the sender's link. A head's goodput per child cannot show other traffic,
+because it changes with each adoption. The sender's can, while it sends one copy. Roots that yield to a queue on that path gave
+TCP 20%, 22% and 25%; a 4 ms allowance on it, in place of 12 ms, gave 21%, 27%, 27% and 30%. Simulated times did not change.
+
+## Recovery after a disturbance
+
+At 10 Gbit/s, start-up overshot to 28 Gbit/s and lost 56 MB in 60 ms. That filled the receive window, the sender stopped, and the
+controller took the resulting goodput for the capacity. It then grew by 3% per second. Stalls of the receivers' processes had the
+same effect at 1 Gbit/s. Simulated time / T1, one seed; each row adds to the one before. "Stalls" freezes every receiver for 15 to 70 ms
+at a time, during 0.7 s of a 4 GB push and during 1.6 s of a 1.25 GB push.
+
+| Change | 10 Gbit/s, multicast | 10 Gbit/s, relay | Stalls, 10 Gbit/s, multicast | Stalls, 10 Gbit/s, relay | Stalls, 1 Gbit/s, multicast |
+| --- | --- | --- | --- | --- | --- |
+| None | 1.92 | 1.90 | 2.25 | 2.46 | 1.20 |
+| Without a queue, the capacity falls by no more than the lost rate | 2.05 | 1.71 | | | |
+| At most 3 Gbit/s above the goodput; short averages during start-up; recovery to the start-up goodput | 1.48 | 1.44 | | | |
+| Remember the higher goodput for 1.5 s of congestion; lift a backlog's limit at once unless it lasted | 1.44 | 1.42 | 2.09 | 1.75 | 1.22 |
+| Recover faster the further the rate is below that goodput | 1.44 | 1.41 | 1.93 | 1.74 | 1.21 |
+| Remember it for 3 s, and recover to 97% | 1.43 | 1.41 | 1.82 | 1.70 | 1.22 |
+| Report a rate that leaves room for repairs; yield only to a queue | 1.38 | 1.41 | 1.79 | 1.70 | 1.16 |
+
+The short averages alone are worth 0.19 and 0.26 T1 in the first two columns. Differences under 0.08 at 10 Gbit/s are noise: the
+final code, which differs only in constants, took 1.46 and 1.35. The last row came from a trace in which 18 MB of gaps were
+repaired at 7% of the rate for 0.8 s, until the window was full, and in which the controller yielded a third of the link to a stall.
+
 ## Still open
 
 A stream tolerates 60 ms of queueing so that a push yields to it. When the receivers' CPUs cannot carry the stream at all,
 that makes it back off late and oscillate (fleet-runs.md).
 
-TCP got 12% in one of ten later runs, on a busy machine. The guess was that the link's capacity had not been measured before
-the flow began. Starting TCP at 0.2% of the push gave it 35% to 38% in four runs, so the cause is still unknown.
+TCP got 12% in one of 19 multicast runs, on a busy machine. The first guess was that the link's capacity had not been measured before
+the flow began, but starting TCP at 0.2% of the push gave it 35% to 38% in four runs. The controller does not yield under jitter above
+8 ms, and TCP gets about 12% when it does not yield; that run's jitter was not recorded.

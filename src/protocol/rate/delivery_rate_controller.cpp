@@ -124,9 +124,10 @@ class DeliveryRateController final : public RateController {
                                    cause == RateLimitCause::kLoss ? kMaxLossGain : kMaxQueueingGain);
     estimate_ = {capacity_ * gain, cause};
 
-    // Relayed goodput varies with the parents' supply, and busy hosts' with their load, so neither shows other traffic.
-    const bool can_yield =
-        sample.is_from_group && sample.signals.has_queue() && detector_.get_jitter() < kMaxYieldJitter;
+    // A head's goodput per child varies with its children, and a busy host's with its load; neither shows other
+    // traffic.
+    const bool can_yield = (sample.is_from_group || sample.signals.is_queue_at_sender) && sample.signals.has_queue() &&
+                           detector_.get_jitter() < kMaxYieldJitter;
     const std::optional<Rate> yielding_rate =
         can_yield ? cross_traffic_.compute_yielding_rate(capacity_, previous_capacity_) : std::nullopt;
     is_yielding_ = yielding_rate.has_value();

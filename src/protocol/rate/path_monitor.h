@@ -12,6 +12,8 @@ struct PathSignals {
   double loss = 0;               ///< The measured loss fraction less three standard deviations.
   uint64_t sent_byte_count = 0;  ///< Summed over the paths, as is lost_byte_count.
   uint64_t lost_byte_count = 0;
+  /// The parent with the longest queue is the sender, and it sends no more than one copy.
+  bool is_queue_at_sender = false;
 
   bool has_queue() const { return queueing_delay > 1ms; }
 };

@@ -5,6 +5,8 @@ namespace {
 
 /// Batches from several parents queue behind each other even below a link's capacity; a group source's do not.
 constexpr Duration kRelayDelayAllowance = 12ms;
+/// The sender sends each run once, where a head sends it to all its children.
+constexpr Duration kSenderDelayAllowance = 4ms;
 constexpr Duration kParentTrialTime = 2s;
 /// Equal to 2 ms of queueing delay.
 constexpr double kMinCongestionLevel = 0.002;
@@ -100,12 +102,7 @@ void Fetcher::poll(bool is_background, bool is_dormant, PollTimer& timer) {
   group_.set_joined(is_fetching && context_.is_active() && !flow_.is_lagging(), timer.now);
   group_.poll(timer.now);
   if (is_fetching && flow_.is_sample_due(timer)) {
-    PathSignals signals;
-    const uint32_t packet_size = get_packet_size();
-    for (Uplink& uplink : uplinks_) uplink.get_binding().get_monitor().take_signals(signals, packet_size, timer.now);
-    signals.queueing_delay -= std::min(signals.queueing_delay * 7 / 8, kRelayDelayAllowance);
-    group_.take_signals(signals, packet_size, timer.now);
-    flow_.take_sample(signals, is_background, timer.now);
+    flow_.take_sample(take_signals(timer.now), is_background, timer.now);
     locate_bottleneck(timer.now);
   }
 
@@ -179,6 +176,23 @@ void Fetcher::remove_uplinks(size_t kept_count) {
     uplinks_.back().get_binding().unbind();
     uplinks_.pop_back();
   }
+}
+
+PathSignals Fetcher::take_signals(TimePoint now) {
+  PathSignals signals;
+  const uint32_t packet_size = get_packet_size();
+  for (Uplink& uplink : uplinks_) {
+    ParentBinding& binding = uplink.get_binding();
+    const Duration longest_delay = signals.queueing_delay;
+    binding.get_monitor().take_signals(signals, packet_size, now);
+    if (signals.queueing_delay == longest_delay) continue;
+    signals.is_queue_at_sender = binding.get_parent() == kSenderIndex &&
+                                 binding.get_head_state().relay_count <= context_.layout.get_stripe_count();
+  }
+  const Duration allowance = signals.is_queue_at_sender ? kSenderDelayAllowance : kRelayDelayAllowance;
+  signals.queueing_delay -= std::min(signals.queueing_delay * 7 / 8, allowance);
+  group_.take_signals(signals, packet_size, now);
+  return signals;
 }
 
 void Fetcher::locate_bottleneck(TimePoint now) {

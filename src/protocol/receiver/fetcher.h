@@ -53,6 +53,7 @@ class Fetcher {
  private:
   void remove_uplinks(size_t kept_count);
   void detect_discards();
+  PathSignals take_signals(TimePoint now);
   void locate_bottleneck(TimePoint now);
 
   const TransferContext& context_;

@@ -17,6 +17,8 @@ constexpr Duration kHolderSearchTimeout = 10s;
 constexpr Duration kBlockingSilence = 4s;
 /// Longer, because replacing a parent that answers but delivers nothing takes 3 s, and may be needed twice.
 constexpr Duration kBlockingLag = 7s;
+/// The part of that time that the member's reports must cover. Behind a saturated link they pause for seconds.
+constexpr Duration kMinReportedLag = 4s;
 constexpr double kNearlyFullUsage = 0.9;
 /// A member lags if it is behind the majority by more than this share of the buffer.
 constexpr double kMaxLagShare = 0.5;
@@ -124,7 +126,7 @@ void EjectionPolicy::evaluate_stream_buffer(const SourceStatus& source, Offset m
     if (timers.silence >= kBlockingSilence) {
       decisions.ejections.push_back(describe_absence(member));
     } else if (policy_.ejects_lagging_members && timers.lag >= kBlockingLag &&
-               timers.silence < 5 * kHeartbeatInterval) {
+               timers.lag - timers.silence >= kMinReportedLag) {
       decisions.ejections.push_back(
           {member, EjectionReason::kBelowRateFloor, "fell a whole --buffer behind the other members"});
     }

@@ -59,6 +59,18 @@ TEST(Scenario, StreamEjectsOnlyTheKilledHead) {
   EXPECT_LE(result["longest_survivor_stall"]["duration_s"], 10.0) << result;
 }
 
+TEST(Scenario, OrphansOfARelayingRootSpreadOverDifferentParents) {
+  Scenario scenario = create_scenario(DataPath::kRelay);
+  scenario.transfer.cluster.site_count = 1;
+  scenario.transfer.cluster.mean_rack_size = 100;
+  scenario.transfer.content_size = 50'000'000;
+  scenario.faults = {"1s:kill:root-head"};
+  const Json result = run_scenario(scenario);
+  EXPECT_EQ(result["is_delivered"], true) << result;
+  // With headers and loss, 9 children in 8 stripes cost 1.22 copies, and 10 cost 1.36.
+  EXPECT_LT(result["busiest_head"]["wire_bytes_sent_over_size"], 1.3) << result;
+}
+
 TEST(Scenario, RejectsInvalidFaults) {
   for (const char* fault : {"", "1s:kill", "1s:unknown:all", "1s:kill:node=24", "1s:link-rate:all:0", "x:kill:all"}) {
     Scenario scenario = create_scenario();

@@ -1,0 +1,43 @@
+# Choosing parents by load
+
+All figures are simulated, one seed each.
+
+## Problem
+
+In a push of 40 GB to 5,000 receivers, a whole site ended up in catch-up at about 120 Mbit/s and never recovered. The first guess, a
+restarted rack, was wrong: five such runs with 400 receivers all caught up at 540 to 700 Mbit/s. The members that limited the sender
+were spread over one site, and the trouble began before any fault.
+
+1. A host with 3% loss cannot fit its repairs beside a group that fills its link, so it leaves the group. It did not count as slow,
+   its children waited for its repairs, and they left too. With 150 receivers and 5 such hosts, members left the group 103 times.
+2. A relay tree at full rate congests every link. Children took that for a bad parent and moved to the first candidate in plan order,
+   whatever its load, and each move quadrupled the wait before a return. A restarted site of 300 made 830 such moves in 20 s.
+   Runs of 1 MB, used to speed up the simulator, provoke this; with 256 kB it made none.
+
+Small relay runs showed the same cause: their time was always the busiest head's bytes plus about 0.05 T1.
+
+## Options
+
+| Change | Result |
+| --- | --- |
+| Heartbeats carry the count of relayed bindings. An adopted child of an overloaded parent moves to a less loaded one | 32 receivers by relay: 1.46 to 1.27 T1 with the root killed, and 1.64 to 1.35 with a slow root. Kept |
+| A move away from a slow or congested parent needs a candidate with room | With the row above: 830 to 372 such moves, and 484 to 504 Mbit/s. Kept |
+| A child leaves a parent that is half a window behind the group | 103 to 17 departures, but 4,894 parent changes: the candidates were blocked a few bytes later. Dropped |
+| A head says that it lags, and children that follow the group leave it | 103 to 50 departures. Kept |
+| The same as soon as its stripe is half a window behind | No fewer departures, and 469 needless moves among 300 healthy receivers. Dropped |
+| A head gives half of its repair rate to the stripe of its subtree | 50 to 16 departures, but 0.005 T1 more in every multicast case, as eight roots overloaded the sender at start-up. Dropped |
+| The same in proportion to the head's random loss | 14 departures, and no cost. Kept |
+
+Moves that only even out two loads can stop at 10 children, where 9 is the optimum: the 7 orphans of a root must form a chain, since
+each may only bind to an earlier one. So a child also moves when that merely swaps two loads, if the new parent is later in the order.
+
+## What remains
+
+At 1 Gbit/s the receive window holds 1.2 s, so children that miss the same packet as a lossy head can still leave the group with it.
+With 5 of 40 hosts at 5% loss, members left it 10 times, and before these changes never.
+
+One adoption makes a head relay 9 stripes in place of 8, so a failure slows a saturated relay push by an eighth. The failed head's
+parents have a free slot each, but they are its descendants in its own stripe.
+
+A sender's site that feeds two others sends one copy more than it has links. With 4 hosts there, that is 10 stripes each and 1.36 T1;
+the push takes 1.39 to 1.43. `--chain-sites` removes it.
