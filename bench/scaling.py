@@ -4,7 +4,6 @@ import argparse
 import json
 import math
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -13,10 +12,10 @@ from matplotlib import rc_context  # type: ignore[import]
 from matplotlib.figure import Figure  # type: ignore[import]
 from tabulate import tabulate
 
-# T1 is 2 s. --eject-after exceeds the start-up of 50,000 receivers, and determines the time of the verdict.
+# T1 is 2 s. --eject-after exceeds the start-up of 50,000 receivers. The verdict waits for the ejection.
 SCENARIO_OPTIONS = (
     "--size 100MB --link-rate 400mbit --mtu 9000 --sites 3 --site-rtt 12ms,70ms --loss 0.1% "
-    "--fault 2s:kill:root-head --eject-after 8s --time-limit 15s"
+    "--fault 2s:kill:root-head --eject-after 8s --time-limit 25s"
 )
 RECEIVERS_PER_LOSSY_HOST = 500
 TREE_OPTIONS = {"striped": "--stripes 8", "classic": "--stripes 1 --max-children 32"}
@@ -42,13 +41,13 @@ PANELS = (
 )
 
 
-def run_simulation(simulator: Path, tree: str, receiver_count: int, output_directory: Path) -> Any:
+def run_simulation(simulator: Path, thread_count: int, tree: str, receiver_count: int, output_directory: Path) -> Any:
     """Returns the result that `output_directory` holds for this run, after creating it if it is missing."""
     path = output_directory / f"{tree}-{receiver_count}.json"
     if not path.exists():
         lossy_host_count = max(1, receiver_count // RECEIVERS_PER_LOSSY_HOST)
         options = f"--receivers {receiver_count} --lossy-hosts {lossy_host_count} {TREE_OPTIONS[tree]}"
-        command = [str(simulator), "run", *SCENARIO_OPTIONS.split(), *options.split()]
+        command = [str(simulator), "run", f"--threads={thread_count}", *SCENARIO_OPTIONS.split(), *options.split()]
         process = subprocess.run(command, stdout=subprocess.PIPE, check=False)
         if not process.stdout:  # A push that was not delivered exits with 1, but has a result.
             process.check_returncode()
@@ -118,21 +117,15 @@ def main() -> None:
     parser.add_argument("output_directory", type=Path, help="for each run's JSON; runs found there are not repeated")
     parser.add_argument("--simulator", type=Path, default=Path("build/treecast-sim"))
     parser.add_argument("--receivers", type=int, nargs="+", default=[50, 500, 5000, 50_000])
-    parser.add_argument("--jobs", type=int, default=2, help="concurrent simulations, of one thread each")
+    parser.add_argument("--threads", type=int, default=2, help="threads of each simulation; at most the free CPUs")
     parser.add_argument("--plot", type=Path, help="an .svg or .png file")
     arguments = parser.parse_args()
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
-    with ThreadPoolExecutor(arguments.jobs) as pool:
-        results = {
-            (tree, count): pool.submit(run_simulation, arguments.simulator, tree, count, arguments.output_directory)
-            for count in arguments.receivers
-            for tree in TREE_OPTIONS
-        }
-    rows = [
-        build_row(tree, count, results[tree, count].result())
-        for tree in TREE_OPTIONS
-        for count in sorted(arguments.receivers)
-    ]
+    rows = []
+    for tree in TREE_OPTIONS:
+        for count in sorted(arguments.receivers):
+            result = run_simulation(arguments.simulator, arguments.threads, tree, count, arguments.output_directory)
+            rows.append(build_row(tree, count, result))
     print(tabulate(rows, headers="keys", tablefmt="github"))
     if arguments.plot:
         write_plot(rows, arguments.plot)
