@@ -23,6 +23,7 @@ class VirtualStorage final : public ReplicaStore {
 
   std::vector<StoredTransfer> load_transfers() override;
   std::unique_ptr<Replica> open_replica(const Signed<Announcement>& announcement) override;
+  std::unique_ptr<Replica> open_predecessor(const Signed<Announcement>&) override { return nullptr; }
 
   ReplicaStore& get_store() { return *this; }
   TimePoint poll(TimePoint) { return kInfiniteFuture; }

@@ -23,8 +23,8 @@ int run_verify(const DatasetQuery& query) {
       result.gate_error
           ? "could not be closed: " + *result.gate_error
           : fmt::format(
-                "is closed until the receiver has repaired it. If a later push of this dataset has started, even a "
-                "cancelled one, the repair needs `treecast rollback --dataset {} --version {}` on the sender",
+                "is closed until the receiver has repaired it. If a later push of this dataset is unfinished, "
+                "the repair needs `treecast rollback --dataset {} --version {}` on the sender",
                 query.name, result.version);
   return print_error(title + " is damaged; its job gate " + gate_state, kExitFailure);
 }

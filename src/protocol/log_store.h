@@ -104,6 +104,8 @@ struct ReplicaStatus {
   /// The checksum of the whole log, set once a dataset is durably published or a stream's end is durable.
   /// Cleared if damage is found.
   std::optional<Digest> published_digest;
+  /// Set while the transfer is cancelled and an earlier transfer's version is current: that transfer's announcement.
+  std::shared_ptr<const Signed<Announcement>> predecessor;
   std::optional<ReplicaFailure> failure;  ///< Final for this object; the protocol opens the replica again later.
 };
 
@@ -141,6 +143,9 @@ class ReplicaStore {
   /// Resumes the transfer if it is the current one of its name, and otherwise makes it the current one.
   /// Any earlier Replica of that kind and name has been destroyed.
   virtual std::unique_ptr<Replica> open_replica(const Signed<Announcement>& announcement) = 0;
+  /// Opens a ReplicaStatus::predecessor beside the current transfer, to serve and repair its version. The result is
+  /// destroyed before the current transfer resumes or is replaced.
+  virtual std::unique_ptr<Replica> open_predecessor(const Signed<Announcement>& announcement) = 0;
 };
 
 }  // namespace treecast

@@ -173,6 +173,45 @@ def test_cancelled_push_publishes_nothing(cluster):
     assert cluster.find_wrong_copies(published_source, DATASET) == {}
 
 
+def test_neighbours_repair_the_current_version_after_cancelled_pushes(cluster):
+    receiver, source = cluster.receivers[0], generate_source(cluster)
+    push_dataset(cluster, source, "--version", "v1")
+    for seed in (2, 3):
+        sender, _ = start_slow_push(cluster, 30, "--version", f"v{seed}", seed=seed)
+        run_treecast("cancel", DATASET, "--state-dir", sender.state_directory).check_returncode()
+        sender.wait_for_report(expected_exit_code=1)
+        invert_bytes(list_files_by_size(receiver.get_current_directory(DATASET))[0], 5)
+        wait_for_version(receiver, "v1")
+        assert cluster.find_wrong_copies(source, DATASET) == {}
+
+    for member in cluster.receivers:
+        member.kill()
+    invert_bytes(list_files_by_size(receiver.get_current_directory(DATASET))[0], 5)
+    for frame_file in receiver.data_directory.glob(f"datasets/{DATASET}/logs/*/frames"):
+        frame_file.unlink()
+    cluster.start_receivers()
+    wait_for_version(receiver, "v1")
+    assert cluster.find_wrong_copies(source, DATASET) == {}
+    assert receiver.get_transfer(DATASET, "v3")["detail"] == "the sender cancelled the transfer"
+    push_dataset(cluster, generate_source(cluster, seed=4), "--version", "v4")
+
+
+def test_current_version_stays_usable_after_a_cancelled_push_and_the_retirement_of_its_key(start_cluster):
+    cluster = start_cluster(1)
+    receiver = cluster.receivers[0]
+    push_dataset(cluster, generate_source(cluster), "--version", "v1")
+    receiver.kill()
+    shutil.rmtree(cluster.key_directory)
+    run_treecast("keygen", "--output-dir", cluster.key_directory).check_returncode()
+    cluster.start_receivers()
+    sender, _ = start_slow_push(cluster, 30, "--version", "v2", seed=2)
+    run_treecast("cancel", DATASET, "--state-dir", sender.state_directory).check_returncode()
+    sender.wait_for_report(expected_exit_code=1)
+    wait_until(lambda: receiver.get_transfer(DATASET, "v2").get("state") == "failed", "v2 is cancelled")
+    time.sleep(1)
+    assert probe_gate(receiver, "v1") == 0
+
+
 def test_operator_ejects_a_member(cluster):
     sender, _ = start_slow_push(cluster, 6)
     name = cluster.receivers[0].name

@@ -10,6 +10,8 @@ constexpr Duration kReopenInterval = 30s;
 ReceiverNode::Transfer* ReceiverNode::find_transfer(const auto& predicate) {
   for (Transfer& transfer : transfers_) {
     if (predicate(transfer.get_announcement().value.transfer)) return &transfer;
+    Transfer* predecessor = transfer.predecessor.get();
+    if (predecessor != nullptr && predicate(predecessor->get_announcement().value.transfer)) return predecessor;
   }
   return nullptr;
 }
@@ -42,22 +44,33 @@ void ReceiverNode::handle_data(const DataHeader& header, uint64_t size, ByteView
 TimePoint ReceiverNode::poll(TimePoint now) {
   PollTimer timer(now);
   for (Transfer& transfer : transfers_) {
-    const std::optional<ReplicaFailure>& failure = transfer.replica->get_status().failure;
-    if (failure && transfer.reopen_time == kInfiniteFuture) {
-      transfer.session->get_context().write_log(LogLevel::kWarning, "{}: {}", to_string(failure->reason),
-                                                failure->detail);
-      transfer.reopen_time = now + kReopenInterval;
+    poll_transfer(transfer, timer);
+    const std::shared_ptr<const Signed<Announcement>>& announcement = transfer.replica->get_status().predecessor;
+    if (announcement && !transfer.predecessor) {
+      transfer.predecessor = std::make_unique<Transfer>();
+      transfer.predecessor->is_predecessor = true;
+      start_session(*transfer.predecessor, *announcement, true, now);
     }
-    const bool is_concluded = transfer.get_announcement().value.phase == TransferPhase::kConcluded;
-    const bool needs_reopening =
-        failure ? failure->reason == EjectionReason::kStorageError && timer.is_due(transfer.reopen_time)
-                : is_concluded && transfer.watchdog.poll(*transfer.replica, timer.now);
-    if (needs_reopening) {
-      start_session(transfer, transfer.get_announcement(), true, now);
-    }
-    transfer.session->poll(timer);
+    if (transfer.predecessor) poll_transfer(*transfer.predecessor, timer);
   }
   return timer.get_next_deadline();
+}
+
+void ReceiverNode::poll_transfer(Transfer& transfer, PollTimer& timer) {
+  const std::optional<ReplicaFailure>& failure = transfer.replica->get_status().failure;
+  if (failure && transfer.reopen_time == kInfiniteFuture) {
+    transfer.session->get_context().write_log(LogLevel::kWarning, "{}: {}", to_string(failure->reason),
+                                              failure->detail);
+    transfer.reopen_time = timer.now + kReopenInterval;
+  }
+  const bool is_concluded = transfer.get_announcement().value.phase == TransferPhase::kConcluded;
+  const bool needs_reopening =
+      failure ? failure->reason == EjectionReason::kStorageError && timer.is_due(transfer.reopen_time)
+              : is_concluded && transfer.watchdog.poll(*transfer.replica, timer.now);
+  if (needs_reopening) {
+    start_session(transfer, transfer.get_announcement(), true, timer.now);
+  }
+  transfer.session->poll(timer);
 }
 
 std::vector<TransferSnapshot> ReceiverNode::get_snapshots(TimePoint now) const {
@@ -80,7 +93,9 @@ bool ReceiverNode::accept_offer(const Offer& offer, MemberIndex origin, const Ad
   if (held != nullptr && offered.get_revision() <= held->get_revision()) {
     const bool is_fenced = !is_same_transfer || offered.generation < held->generation;
     if (is_fenced && origin == kSenderIndex) refuse_offer(offer, held->generation, source_address);
-    return !is_fenced;
+    // A predecessor that has lost its roster learns its neighbours from their offers.
+    return !is_fenced || (origin != kSenderIndex && transfer->predecessor &&
+                          transfer->predecessor->get_announcement().value.get_revision() == offered.get_revision());
   }
   if (!offered.is_valid() || !offer.announcement.verify(inputs_.verifier)) {
     ++environment_.counters.invalid_messages;
@@ -133,11 +148,14 @@ bool ReceiverNode::handle_notice(Transfer& transfer, const Signed<Notice>& notic
 // NOLINTNEXTLINE(performance-unnecessary-value-param): the argument may belong to the session that is destroyed here.
 void ReceiverNode::start_session(Transfer& transfer, Signed<Announcement> announcement, bool reopens_replica,
                                  TimePoint now) {
+  if (transfer.predecessor) transfer.predecessor->session->stop(now);
+  transfer.predecessor.reset();
   if (transfer.session) transfer.session->stop(now);
   transfer.session.reset();
   if (reopens_replica) {
     transfer.replica.reset();
-    transfer.replica = inputs_.store.open_replica(announcement);
+    transfer.replica = transfer.is_predecessor ? inputs_.store.open_predecessor(announcement)
+                                               : inputs_.store.open_replica(announcement);
     transfer.reopen_time = kInfiniteFuture;
   }
   transfer.session.emplace(

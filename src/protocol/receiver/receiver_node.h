@@ -32,13 +32,15 @@ class ReceiverNode {
   std::vector<TransferSnapshot> get_snapshots(TimePoint now) const;
 
  private:
-  /// The current transfer of one kind and name.
+  /// The current transfer of one kind and name, or its predecessor.
   struct Transfer {
     std::unique_ptr<Replica> replica;
     std::optional<Notice> notice;
     std::optional<MemberSession> session;
     TimePoint reopen_time = kInfiniteFuture;  ///< When to retry after a storage error.
     CatchUpWatchdog watchdog;
+    bool is_predecessor = false;
+    std::unique_ptr<Transfer> predecessor;  ///< See ReplicaStatus::predecessor.
 
     const Signed<Announcement>& get_announcement() const { return session->get_context().signed_announcement; }
   };
@@ -49,6 +51,8 @@ class ReceiverNode {
   /// Returns true if the notice is valid and concerns another member.
   bool handle_notice(Transfer& transfer, const Signed<Notice>& notice);
   void start_session(Transfer& transfer, Signed<Announcement> announcement, bool reopens_replica, TimePoint now);
+  void poll_transfer(Transfer& transfer, PollTimer& timer);
+  /// Tests a current transfer before its predecessor.
   Transfer* find_transfer(const auto& predicate);
 
   Environment& environment_;

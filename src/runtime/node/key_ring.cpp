@@ -31,9 +31,14 @@ void KeyRing::assign_key(const Signed<Announcement>& announcement) {
   const TransferIdentity& transfer = announcement.value.transfer;
   for (size_t key_index = 0; key_index < public_keys_.size(); ++key_index) {
     if (!announcement.verify(Verifier({public_keys_[key_index]}))) continue;
-    std::erase_if(assignments_, [&](const Assignment& assignment) {
+    std::erase_if(assignments_, [&](const Assignment& assignment) { return assignment.transfer == transfer; });
+    // A name keeps two assignments, for a cancelled transfer and its predecessor.
+    const auto has_same_name = [&](const Assignment& assignment) {
       return assignment.transfer.kind == transfer.kind && assignment.transfer.name == transfer.name;
-    });
+    };
+    if (std::ranges::count_if(assignments_, has_same_name) == 2) {
+      assignments_.erase(std::ranges::find_if(assignments_, has_same_name));
+    }
     assignments_.push_back({transfer, key_index});
     return;
   }

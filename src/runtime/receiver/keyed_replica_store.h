@@ -21,6 +21,11 @@ class KeyedReplicaStore final : public ReplicaStore {
     return store_.open_replica(announcement);
   }
 
+  std::unique_ptr<Replica> open_predecessor(const Signed<Announcement>& announcement) override {
+    key_ring_.assign_key(announcement);
+    return store_.open_predecessor(announcement);
+  }
+
  private:
   ReplicaStore& store_;
   KeyRing& key_ring_;

@@ -13,7 +13,7 @@
 namespace treecast {
 
 DatasetSink::DatasetSink(FileSystem& file_system, const Path& data_directory, const TransferIdentity& transfer,
-                         Verifier verifier, uint32_t kept_version_count)
+                         Verifier verifier, std::optional<uint32_t> kept_version_count)
     : file_system_(file_system),
       data_directory_(data_directory),
       layout_(data_directory, transfer.name),
@@ -39,7 +39,7 @@ StoredLog DatasetSink::open() {
   }
   frame_file_ = file_system_.open_file(frame_file_path_, OpenMode::kWritePrivate);
   load_frame_index();
-  cleaner_.retire_logs(1);
+  if (kept_version_count_) cleaner_.retire_logs(1);
   bases_ = cleaner_.list_bases();
 
   StoredLog log{.has_base = !bases_.empty()};
@@ -277,8 +277,10 @@ void DatasetSink::publish() {
     write_state_.repaired_mark_size = publisher_.get_damage_mark_size();
   }
   publisher_.activate_version(write_state_.record, write_state_.repaired_mark_size);
-  cleaner_.retire_versions(kept_version_count_);
-  cleaner_.retire_logs(0);
+  if (kept_version_count_) {
+    cleaner_.retire_versions(*kept_version_count_);
+    cleaner_.retire_logs(0);
+  }
   const std::lock_guard lock(location_mutex_);
   manifest_.reset();
   write_state_.snapshot.reset();

@@ -14,9 +14,9 @@ namespace treecast {
 /// published; a published tree is repaired in place, with the job gate closed.
 class DatasetSink final : public FrameSink {
  public:
-  /// Does no I/O.
+  /// Does no I/O. Without `kept_version_count`, the sink leaves old versions and logs in place.
   DatasetSink(FileSystem& file_system, const Path& data_directory, const TransferIdentity& transfer, Verifier verifier,
-              uint32_t kept_version_count);
+              std::optional<uint32_t> kept_version_count);
 
   StoredLog open() override;
   WriteResult write(const FrameHeader& header, std::span<const ByteView> pieces, Offset release_offset) override;
@@ -81,7 +81,7 @@ class DatasetSink final : public FrameSink {
   DatasetLayout layout_;
   TransferIdentity transfer_;
   Verifier verifier_;
-  uint32_t kept_version_count_;
+  std::optional<uint32_t> kept_version_count_;
   Path frame_file_path_;
   LabelGuard label_guard_;
   VersionPublisher publisher_;

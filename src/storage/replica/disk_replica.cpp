@@ -42,8 +42,8 @@ ReplicaFailure convert_to_failure(const std::exception_ptr& exception) {
 
 }  // namespace
 
-DiskReplica::DiskReplica(PipelineContext context, const Signed<Announcement>& announcement, TransferRecords records,
-                         TopologyLoader load_topology)
+DiskReplica::DiskReplica(PipelineContext context, const Signed<Announcement>& announcement,
+                         std::optional<TransferRecords> records, TopologyLoader load_topology)
     : context_(std::move(context)),
       records_(std::move(records)),
       load_topology_(std::move(load_topology)),
@@ -134,13 +134,23 @@ void DiskReplica::save_announcement(const Signed<Announcement>& announcement) {
     if (withheld_digest_) start_file_check();
   }
   announcement_ = announcement;
-  const auto save = [records = records_, announcement] { records.save_announcement(announcement); };
-  jobs_.submit(context_.executors.sync, save, [] {});
+  context_.status.predecessor.reset();
+  if (!records_) return;
+  const auto save = [records = *records_, announcement] {
+    records.save_announcement(announcement);
+    return records.load_predecessor(announcement.value.transfer);
+  };
+  jobs_.submit(context_.executors.sync, save, [this, revision = announcement.value.get_revision()](auto predecessor) {
+    // After the retirement of its key, re-verification would mistake its signatures for damage.
+    if (!predecessor || !predecessor->verify(context_.verifier)) return;
+    if (revision == announcement_.value.get_revision()) context_.status.predecessor = std::move(predecessor);
+  });
 }
 
 void DiskReplica::save_notice(const Signed<Notice>& notice) {
+  if (!records_) return;
   const StoredTransfer transfer{announcement_, notice};
-  const auto save = [records = records_, transfer] { records.save_transfer(transfer); };
+  const auto save = [records = *records_, transfer] { records.save_transfer(transfer); };
   jobs_.submit(context_.executors.sync, save, [] {});
 }
 

@@ -12,7 +12,8 @@ namespace treecast {
 ///      ^------------+-------------+  on a damage mark or a changed file, or if verified bytes cannot be read
 class DiskReplica final : public Replica {
  public:
-  DiskReplica(PipelineContext context, const Signed<Announcement>& announcement, TransferRecords records,
+  /// A predecessor has no `records`, because it is not its name's current transfer.
+  DiskReplica(PipelineContext context, const Signed<Announcement>& announcement, std::optional<TransferRecords> records,
               TopologyLoader load_topology);
 
   /// Expires when this object is destroyed.
@@ -52,7 +53,7 @@ class DiskReplica final : public Replica {
 
   PipelineContext context_;
   Signed<Announcement> announcement_;
-  TransferRecords records_;
+  std::optional<TransferRecords> records_;
   TopologyLoader load_topology_;
   ReadCache read_cache_;
   std::unique_ptr<ReplicaPipeline> pipeline_;  ///< Null unless receiving.

@@ -45,9 +45,22 @@ std::vector<StoredTransfer> DiskReplicaStore::load_transfers() {
 }
 
 std::unique_ptr<Replica> DiskReplicaStore::open_replica(const Signed<Announcement>& announcement) {
+  return create_replica(announcement, create_sink(announcement.value.transfer), records_);
+}
+
+std::unique_ptr<Replica> DiskReplicaStore::open_predecessor(const Signed<Announcement>& announcement) {
+  // Its clean-up would delete the log of the cancelled transfer, which is still open.
+  auto sink = std::make_shared<DatasetSink>(file_system_, options_.data_directory, announcement.value.transfer,
+                                            verifier_, std::nullopt);
+  return create_replica(announcement, std::move(sink), std::nullopt);
+}
+
+std::unique_ptr<Replica> DiskReplicaStore::create_replica(const Signed<Announcement>& announcement,
+                                                          std::shared_ptr<FrameSink> sink,
+                                                          const std::optional<TransferRecords>& records) {
   const TransferIdentity& transfer = announcement.value.transfer;
-  PipelineContext context{transfer, verifier_, select_executors(executors_, transfer.kind), create_sink(transfer)};
-  auto replica = std::make_unique<DiskReplica>(std::move(context), announcement, records_, options_.load_topology);
+  PipelineContext context{transfer, verifier_, select_executors(executors_, transfer.kind), std::move(sink)};
+  auto replica = std::make_unique<DiskReplica>(std::move(context), announcement, records, options_.load_topology);
   std::erase_if(replicas_, [](const std::weak_ptr<DiskReplica>& other) { return other.expired(); });
   replicas_.push_back(replica->get_weak_pointer());
   return replica;

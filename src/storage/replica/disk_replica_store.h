@@ -30,6 +30,7 @@ class DiskReplicaStore final : public ReplicaStore {
 
   std::vector<StoredTransfer> load_transfers() override;
   std::unique_ptr<Replica> open_replica(const Signed<Announcement>& announcement) override;
+  std::unique_ptr<Replica> open_predecessor(const Signed<Announcement>& announcement) override;
 
   /// Starts to verify and store the bytes written since the last call, starts the syncs that are due, and frees idle
   /// memory. Call it after every poll of the protocol, and no later than the returned deadline. Cheap, and changes no
@@ -44,6 +45,8 @@ class DiskReplicaStore final : public ReplicaStore {
   void audit_versions() { auditor_.request_pass(VersionAuditor::Scope::kAllVersions); }
 
  private:
+  std::unique_ptr<Replica> create_replica(const Signed<Announcement>& announcement, std::shared_ptr<FrameSink> sink,
+                                          const std::optional<TransferRecords>& records);
   bool has_publishing_replica(const TransferIdentity& transfer) const;
   std::shared_ptr<FrameSink> create_sink(const TransferIdentity& transfer) const;
 

@@ -7,7 +7,9 @@ namespace treecast {
 namespace {
 
 struct TransferRecord : StoredTransfer {
-  void visit_fields(auto& visit) { visit(announcement, notice); }
+  std::optional<Signed<Announcement>> predecessor;
+
+  void visit_fields(auto& visit) { visit(announcement, notice, predecessor); }
 };
 
 /// An unreadable record is treated like a damaged one, so that it cannot keep the receiver from starting.
@@ -22,7 +24,7 @@ std::optional<TransferRecord> load_transfer_record(FileSystem& file_system, cons
 }  // namespace
 
 TransferRecords::TransferRecords(FileSystem& file_system, const Path& data_directory)
-    : file_system_(file_system), directory_(data_directory / "transfers") {
+    : file_system_(file_system), catalog_(file_system, data_directory), directory_(data_directory / "transfers") {
   create_directories(file_system_, directory_);
 }
 
@@ -44,7 +46,33 @@ void TransferRecords::save_announcement(const Signed<Announcement>& announcement
 }
 
 void TransferRecords::save_transfer(const StoredTransfer& transfer) const {
-  save_record(file_system_, get_path(transfer.announcement.value.transfer), TransferRecord{transfer});
+  const TransferIdentity& identity = transfer.announcement.value.transfer;
+  save_record(file_system_, get_path(identity), TransferRecord{transfer, find_predecessor(identity)});
+}
+
+std::shared_ptr<const Signed<Announcement>> TransferRecords::load_predecessor(const TransferIdentity& transfer) const {
+  const std::optional<TransferRecord> record = load_transfer_record(file_system_, get_path(transfer));
+  if (!record || !record->predecessor || record->announcement.value.phase != TransferPhase::kCancelled) return nullptr;
+  return std::make_shared<Signed<Announcement>>(*record->predecessor);
+}
+
+std::optional<Signed<Announcement>> TransferRecords::find_predecessor(const TransferIdentity& transfer) const {
+  if (transfer.kind != TransferKind::kDataset) return std::nullopt;
+  const std::optional<TransferRecord> record = load_transfer_record(file_system_, get_path(transfer));
+  if (!record) return std::nullopt;
+  std::optional<PublishedVersion> current;
+  try {
+    current = catalog_.find_version(transfer.name, std::nullopt);
+  } catch (const Error&) {
+    // An unreadable old version must not fail the transfer that replaces it.
+  }
+  // The predecessor's publication would reopen a gate that a conflict has closed, or is about to close.
+  if (!current || current->has_conflict || current->record.transfer.version == transfer.version) return std::nullopt;
+  for (const auto& candidate : {std::optional(record->announcement), record->predecessor}) {
+    if (!candidate || candidate->value.phase == TransferPhase::kCancelled) continue;
+    if (candidate->value.transfer == current->record.transfer) return candidate;
+  }
+  return std::nullopt;
 }
 
 Path TransferRecords::get_path(const TransferIdentity& transfer) const {

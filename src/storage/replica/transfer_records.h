@@ -1,7 +1,7 @@
 #pragma once
 
 #include "protocol/log_store.h"
-#include "storage/fs/file_system.h"
+#include "storage/dataset/catalog.h"
 
 namespace treecast {
 
@@ -16,11 +16,16 @@ class TransferRecords {
   /// Makes the announcement's transfer the current one of its name. Keeps the notice of the same transfer.
   void save_announcement(const Signed<Announcement>& announcement) const;
   void save_transfer(const StoredTransfer& transfer) const;
+  /// See ReplicaStatus::predecessor. Null if the record of `transfer` is not cancelled or has no predecessor.
+  std::shared_ptr<const Signed<Announcement>> load_predecessor(const TransferIdentity& transfer) const;
 
  private:
+  /// Looks for the announcement of the current version in the record that `transfer` replaces.
+  std::optional<Signed<Announcement>> find_predecessor(const TransferIdentity& transfer) const;
   Path get_path(const TransferIdentity& transfer) const;
 
   FileSystem& file_system_;
+  Catalog catalog_;
   Path directory_;
 };
 
