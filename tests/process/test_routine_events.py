@@ -89,6 +89,25 @@ def test_label_conflict_after_the_loss_of_the_senders_state_cancels_the_push(clu
     wait_until(lambda: new_receiver.get_transfer(DATASET, "v1").get("state") == "failed", "v1 is cancelled")
 
 
+def test_label_conflict_at_an_ejected_member_cancels_the_push(start_cluster):
+    cluster = start_cluster(2)
+    holder, other_receiver = cluster.receivers
+    sender = cluster.start_send(generate_source(cluster), DATASET, "--version", "v1")
+    sender.wait_for_report()
+    for receiver in cluster.receivers:
+        receiver.kill()
+    for directory in (sender.state_directory, other_receiver.data_directory):
+        shutil.rmtree(directory)
+    cluster.start_receivers([other_receiver])
+    sender, _ = start_slow_push(cluster, 20, "--version", "v1", seed=2)
+    run_treecast("eject", DATASET, holder.name, "--state-dir", sender.state_directory).check_returncode()
+
+    cluster.start_receivers([holder])
+
+    assert "version_conflict" in sender.wait_for_report(1, timeout_s=60)["error"]
+    assert probe_gate(other_receiver, "v1") == 1
+
+
 def test_label_conflict_closes_the_gate_until_the_original_contents_return(cluster):
     holder, *other_receivers = cluster.receivers
     original_source = generate_source(cluster)

@@ -249,8 +249,9 @@ Summary MemberSession::build_own_summary(TimePoint now) const {
                                     .relay_bytes_sent = counters.relay_bytes_sent}};
   // Until the signed roster confirms the index that an offer gave, the receiver claims nothing under it.
   if (context_.topology) claimant_.add_to_summary(summary);
-  if (std::optional<Fault> fault = find_fault(now); fault && (!is_ejected() || context_.is_stream())) {
-    // An ejected stream member repeats its fault to prevent its readmission.
+  // An ejected stream member repeats its fault to prevent its readmission. A conflict concerns the whole push.
+  if (std::optional<Fault> fault = find_fault(now);
+      fault && (!is_ejected() || context_.is_stream() || fault->reason == EjectionReason::kVersionConflict)) {
     fault->detail.resize(std::min(fault->detail.size(), kMaxDetailSize));
     summary.faults.push_back(std::move(*fault));
   }

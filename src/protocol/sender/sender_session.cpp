@@ -131,6 +131,7 @@ void SenderSession::handle_report(const Report& report, TimePoint now) {
   if (verdict_ || !parent_role_.collector.handle_report(report, now)) return;
   for (const Claim& claim : report.summary.claims) check_held_end(claim.durable_end, now);
   check_fork(report.summary, now);
+  check_label_conflict(report.summary, now);
   if (verdict_) return;
   const size_t first_event_index = events_.size();
   Summary summary = report.summary;
@@ -181,6 +182,17 @@ void SenderSession::check_fork(const Summary& summary, TimePoint now) {
   if (is_forked) fail_on_stale_state("a receiver holds other stream contents than --state-dir", now);
 }
 
+// Ejecting the holder would let the other members publish different contents under its label.
+void SenderSession::check_label_conflict(const Summary& summary, TimePoint now) {
+  const auto conflict = std::ranges::find(summary.faults, EjectionReason::kVersionConflict, &Fault::reason);
+  const bool is_push = !context_.is_stream() && source_.get_status().release_offset == 0;
+  if (verdict_ || !is_push || conflict == summary.faults.end() || conflict->member >= members_.size()) return;
+  fail(fmt::format("{}: {}: {}; send with a new --version", context_.get_name(conflict->member),
+                   to_string(conflict->reason), conflict->detail),
+       now);
+  announce_phase(TransferPhase::kCancelled);
+}
+
 void SenderSession::fail_on_stale_state(std::string_view cause, TimePoint now) {
   fail(
       fmt::format("{}, as after a restore from a backup. The stream cannot be resumed from this state; start a new one",
@@ -222,15 +234,6 @@ void SenderSession::apply_policy(TimePoint now) {
   source_status.release_offset = confirmed_end_;  // A pending trim cannot be revoked for a readmitted member.
   const EjectionPolicy::Decisions decisions = ejection_policy_.evaluate(source_status, now);
   for (const MemberIndex member : decisions.readmissions) membership_.readmit(member);
-  // Ejecting the holder would let the other members publish different contents under its label.
-  const auto conflict = std::ranges::find(decisions.ejections, EjectionReason::kVersionConflict, &Fault::reason);
-  const bool is_push = !context_.is_stream() && source_.get_status().release_offset == 0;
-  if (is_push && conflict != decisions.ejections.end()) {
-    fail(fmt::format("{}: {}: {}; send with a new --version", context_.get_name(conflict->member),
-                     to_string(conflict->reason), conflict->detail),
-         now);
-    return announce_phase(TransferPhase::kCancelled);
-  }
   // A push that cannot eject them all ejects none, so that it can be resumed for the whole roster. A stream waits.
   if (!context_.is_stream() && !membership_.can_eject(decisions.ejections)) {
     const Fault& fault = decisions.ejections.front();

@@ -56,6 +56,8 @@ class SenderSession {
   /// Fails a stream if a member holds bytes up to `held_end` that neither this run nor its stored state accounts for.
   void check_held_end(Offset held_end, TimePoint now);
   void check_fork(const Summary& summary, TimePoint now);
+  /// Cancels a push if any member, even an ejected one, holds other contents under its label.
+  void check_label_conflict(const Summary& summary, TimePoint now);
   void fail_on_stale_state(std::string_view cause, TimePoint now);
   RateGovernor::Decision find_rate_limit() const;
   void process_reports(TimePoint now);
