@@ -89,6 +89,12 @@ The short averages alone are worth 0.19 and 0.26 T1 in the first two columns. Di
 final code, which differs only in constants, took 1.46 and 1.35. The last row came from a trace in which 18 MB of gaps were
 repaired at 7% of the rate for 0.8 s, until the window was full, and in which the controller yielded a third of the link to a stall.
 
+## The wait before the first byte
+
+Requests are spaced by the data rate, which is 58 ms at the initial rate. Storage opens just after a binding's second request, so each
+level of the tree waited that long for the roster. Exempting that request took a simulated 1 kB push to 300 receivers from 0.35 to
+0.16 s, and saved 0.003 to 0.006 T1 in the multicast cases without heavy loss.
+
 ## Still open
 
 A stream tolerates 60 ms of queueing so that a push yields to it. When the receivers' CPUs cannot carry the stream at all,

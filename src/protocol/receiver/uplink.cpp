@@ -164,8 +164,12 @@ void Uplink::rebind(MemberIndex parent, const Address& address) {
 
 void Uplink::schedule_request(const StripeDemand& demand, PollTimer& timer) {
   const TimePoint periodic_time = request_time_ + get_renewal_interval(demand, timer.now);
-  const TimePoint earliest_time = std::min(earliest_request_time_, request_time_ + kMaxRenewalInterval);
-  const bool is_needed = is_request_needed_ || has_changed(demand);
+  // Storage opens just after the first requests. Spacing this one too would delay the start at every level of the tree.
+  const bool has_window_opened = binding_.get_state() == ParentBinding::State::kBound &&
+                                 requested_demand_.window_end == 0 && demand.window_end > 0;
+  const TimePoint earliest_time =
+      has_window_opened ? timer.now : std::min(earliest_request_time_, request_time_ + kMaxRenewalInterval);
+  const bool is_needed = is_request_needed_ || has_window_opened || has_changed(demand);
   if (!timer.is_due(is_needed ? earliest_time : std::max(earliest_time, periodic_time))) return;
 
   const Offset expected_end = loss_detector_.get_expected_end();
@@ -193,8 +197,7 @@ bool Uplink::has_changed(const StripeDemand& demand) const {
       binding_.get_parent() == kSenderIndex &&
       (demand.path_limit < requested.path_limit * 0.98 || demand.path_limit > requested.path_limit * 1.01);
   return binding_.get_state() == ParentBinding::State::kBound &&
-         (has_new_limit || demand.is_relay != requested.is_relay ||
-          (requested.window_end == 0 && demand.window_end > 0) || demand.reception != requested.reception ||
+         (has_new_limit || demand.is_relay != requested.is_relay || demand.reception != requested.reception ||
           demand.window_end > requested.window_end + demand.window_size / 6 ||
           (demand.is_relay && demand.rate.bits_per_second > requested.rate.bits_per_second * 2));
 }
