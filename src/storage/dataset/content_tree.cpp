@@ -18,6 +18,10 @@ FileType get_file_type(EntryType type) {
 
 }  // namespace
 
+uint32_t get_published_mode(const ManifestEntry& entry) {
+  return (entry.mode & kPublishedModeMask) | (entry.type == EntryType::kDirectory ? 0500 : 0400);
+}
+
 void set_directory_permissions(FileSystem& file_system, const Path& path, uint32_t permissions) {
   const std::optional<FileStatus> status = file_system.get_status(path);
   if (!status) throw_io_error("set the mode of", path, ENOENT);
@@ -156,7 +160,7 @@ std::unique_ptr<File> ContentTree::open_for_writing(size_t entry_index) const {
 }
 
 void ContentTree::apply_attributes(const ManifestEntry& entry, const Path& path, const FileStatus& status) const {
-  const uint32_t mode = (entry.mode & kPublishedModeMask) | (entry.type == EntryType::kDirectory ? 0500 : 0400);
+  const uint32_t mode = get_published_mode(entry);
   if (entry.type != EntryType::kSymlink && status.mode != mode) file_system_->set_mode(path, mode);
   if (status.modification_time_ns != entry.modification_time_ns) {
     file_system_->set_modification_time(path, entry.modification_time_ns);

@@ -26,6 +26,9 @@ struct FileExtent {
   Range content_range;
 };
 
+/// The owner always keeps read access, to verify and serve the entry. No other user gets write access.
+uint32_t get_published_mode(const ManifestEntry& entry);
+
 /// Sets the permission bits of a directory. Keeps its set-group-ID bit, through which new entries inherit the group.
 void set_directory_permissions(FileSystem& file_system, const Path& path, uint32_t permissions);
 
@@ -64,9 +67,7 @@ class ContentTree {
   void create_entries() const;
   /// Creates the file if it is missing, and makes it writable if it is not.
   std::unique_ptr<File> open_for_writing(size_t entry_index) const;
-  /// Sets the entry's mode and modification time. The owner always keeps read access, to verify and serve the entry.
-  /// No other user gets write access.
-  /// `path` and `status` are the entry's.
+  /// Sets the entry's mode and modification time. `path` and `status` are the entry's.
   void apply_attributes(const ManifestEntry& entry, const Path& path, const FileStatus& status) const;
   /// Sets the root's mode likewise. The owner also keeps write access, which renaming a directory requires.
   void apply_root_mode() const;

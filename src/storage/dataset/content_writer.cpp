@@ -41,19 +41,23 @@ void ContentWriter::write_file_range(uint64_t file_offset, const Pieces& pieces)
   const ContentTree& tree = snapshot_.get_tree();
   const uint64_t file_size = tree.get_manifest().entries[entry_index_].size;
   const Path path = tree.get_path(entry_index_);
-  FileStatus status;
   const auto write_pieces = [&] {
     snapshot_.require_unchanged_entry(entry_index_);
     if (!file_) file_ = tree.open_for_writing(entry_index_);
     sync_group_.track_write(path, [&] { file_->write_uncached(file_offset, pieces, aligned_buffer_.get_bytes()); });
-    status = file_->get_status();
   };
-  // The change time does not show a change during the write itself, which takes long for a large file.
   if (file_size < kMinAllocatedFileSize) {
     write_pieces();
-  } else if (tree.get_file_system().detect_other_writer(path, write_pieces) || status.size != file_size) {
-    throw StoredDataChangedError(path);
+    if (count_bytes(pieces) == file_size) return snapshot_.finish_open_file(entry_index_, *file_);
+    return snapshot_.record_entry(entry_index_, file_->get_status());
   }
+  // The change time does not show a change during the write itself, which takes long for a large file.
+  FileStatus status;
+  const bool has_other_writer = tree.get_file_system().detect_other_writer(path, [&] {
+    write_pieces();
+    status = file_->get_status();
+  });
+  if (has_other_writer || status.size != file_size) throw StoredDataChangedError(path);
   snapshot_.record_entry(entry_index_, status);
 }
 

@@ -37,10 +37,13 @@ std::optional<SnapshotRecord> load_readable_record(FileSystem& file_system, cons
 }  // namespace
 
 TreeSnapshot::TreeSnapshot(ContentTree tree)
-    : tree_(std::move(tree)), change_times_ns_(tree_.get_manifest().entries.size()) {}
+    : tree_(std::move(tree)),
+      change_times_ns_(tree_.get_manifest().entries.size()),
+      is_finished_(change_times_ns_.size()) {}
 
 void TreeSnapshot::record_entry(size_t entry_index, const FileStatus& status) {
   change_times_ns_[entry_index] = status.change_time_ns;
+  is_finished_[entry_index] = false;
 }
 
 void TreeSnapshot::record_all_entries() {
@@ -56,6 +59,7 @@ void TreeSnapshot::require_unchanged_entry(size_t entry_index) const {
 }
 
 void TreeSnapshot::finish_entry(size_t entry_index) {
+  if (is_finished_[entry_index]) return;
   const Path path = tree_.get_path(entry_index);
   std::optional<FileStatus> status = tree_.get_file_system().get_status(path);
   if (!status || (change_times_ns_[entry_index] != 0 && !has_recorded_time(entry_index, status))) {
@@ -64,6 +68,14 @@ void TreeSnapshot::finish_entry(size_t entry_index) {
   tree_.apply_attributes(tree_.get_manifest().entries[entry_index], path, *status);
   status = tree_.get_file_system().get_status(path);
   if (status && status->type == FileType::kRegular) record_entry(entry_index, *status);
+}
+
+void TreeSnapshot::finish_open_file(size_t entry_index, File& file) {
+  const ManifestEntry& entry = tree_.get_manifest().entries[entry_index];
+  if (const uint32_t mode = get_published_mode(entry); file.get_status().mode != mode) file.set_mode(mode);
+  file.set_modification_time(entry.modification_time_ns);
+  record_entry(entry_index, file.get_status());
+  is_finished_[entry_index] = true;
 }
 
 void TreeSnapshot::require_unchanged_tree() const {

@@ -20,6 +20,8 @@ class TreeSnapshot {
   void require_unchanged_entry(size_t entry_index) const;
   /// Applies the attributes of a complete entry, and records it. Throws like require_unchanged_entry().
   void finish_entry(size_t entry_index);
+  /// The same without path look-ups, for a `file` that was just written whole. finish_entry() then skips the entry.
+  void finish_open_file(size_t entry_index, File& file);
   /// Throws StoredDataChangedError if an entry changed, is missing or is extra.
   void require_unchanged_tree() const;
   /// Durably stores the snapshot and the manifest at `path`, unless it already holds them. A class of users that
@@ -40,6 +42,7 @@ class TreeSnapshot {
 
   ContentTree tree_;
   std::vector<uint64_t> change_times_ns_;  ///< One per manifest entry; zero if none is recorded.
+  std::vector<bool> is_finished_;          ///< One per manifest entry; true if finish_open_file() recorded it last.
 };
 
 }  // namespace treecast

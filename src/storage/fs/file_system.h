@@ -52,6 +52,8 @@ class File {
   /// Allocates disk space for the first `size` bytes, extending a shorter file with zeros.
   virtual void allocate(uint64_t size) = 0;
   virtual void resize(uint64_t size) = 0;
+  virtual void set_mode(uint32_t mode) = 0;
+  virtual void set_modification_time(int64_t time_ns) = 0;
   /// Makes contents and size durable, but not the directory entry. After a failure, unsynced contents are undefined.
   virtual void sync() = 0;
   /// Advises the kernel to drop the synced pages among the first `size` bytes from the page cache. `size` is not 0.

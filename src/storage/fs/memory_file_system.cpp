@@ -7,6 +7,13 @@
 namespace treecast {
 namespace {
 
+MemoryInode::Version& change_attributes(MemoryDisk& disk, InodeNumber number, const Path& path) {
+  disk.inject_fault(FileOperation::kWrite, path);
+  MemoryInode& inode = disk.inodes.at(number);
+  inode.change_time_ns = ++disk.clock_ns;
+  return inode.visible;
+}
+
 class MemoryFile final : public File {
  public:
   MemoryFile(std::shared_ptr<MemoryDisk> disk, InodeNumber number, Path path, OpenMode mode)
@@ -42,6 +49,10 @@ class MemoryFile final : public File {
   }
 
   void resize(uint64_t size) override { apply_write({size, {}}); }
+  void set_mode(uint32_t mode) override { change_attributes(*disk_, number_, path_).mode = mode; }
+  void set_modification_time(int64_t time_ns) override {
+    change_attributes(*disk_, number_, path_).modification_time_ns = time_ns;
+  }
   void sync() override { disk_->sync_contents(number_, path_); }
 
   bool try_lock(LockMode mode) override {
@@ -106,13 +117,6 @@ bool create_entry(MemoryDisk& disk, const Path& path, FileType type, ByteView co
 void require_no_entries(const MemoryDisk& disk, const Path& path) {
   const InodeNumber number = disk.resolve_path(path, false);
   if (number != kNoInode && !disk.inodes.at(number).visible.entries.empty()) throw_io_error("remove", path, ENOTEMPTY);
-}
-
-MemoryInode::Version& change_attributes(MemoryDisk& disk, const Path& path) {
-  disk.inject_fault(FileOperation::kWrite, path);
-  MemoryInode& inode = disk.inodes.at(find_inode(disk, path, false));
-  inode.change_time_ns = ++disk.clock_ns;
-  return inode.visible;
 }
 
 std::shared_ptr<MemoryDisk> copy_disk(const MemoryDisk& disk, MemoryFileSystem::FaultInjector fault_injector) {
@@ -222,10 +226,12 @@ void MemoryFileSystem::remove(const Path& path) {
   if (get_status(path)) disk_->apply_operation({make_change(*disk_, path, kNoInode)});
 }
 
-void MemoryFileSystem::set_mode(const Path& path, uint32_t mode) { change_attributes(*disk_, path).mode = mode; }
+void MemoryFileSystem::set_mode(const Path& path, uint32_t mode) {
+  change_attributes(*disk_, find_inode(*disk_, path, false), path).mode = mode;
+}
 
 void MemoryFileSystem::set_modification_time(const Path& path, int64_t time_ns) {
-  change_attributes(*disk_, path).modification_time_ns = time_ns;
+  change_attributes(*disk_, find_inode(*disk_, path, false), path).modification_time_ns = time_ns;
 }
 
 void MemoryFileSystem::sync_directory(const Path& path) { sync_paths({&path, 1}); }

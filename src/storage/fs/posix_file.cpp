@@ -6,6 +6,8 @@
 #include <sys/vfs.h>
 #include <unistd.h>
 
+#include <chrono>
+
 #include "storage/fs/io_error.h"
 #include "storage/fs/pieces.h"
 
@@ -41,6 +43,12 @@ FileStatus convert_status(const struct stat& status) {
           .modification_time_ns = convert_to_nanoseconds(status.st_mtim),
           .change_time_ns = convert_to_nanoseconds(status.st_ctim),
           .inode = status.st_ino};
+}
+
+std::array<timespec, 2> build_file_times(int64_t modification_time_ns) {
+  const std::chrono::nanoseconds time(modification_time_ns);
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
+  return {{{0, UTIME_OMIT}, {seconds.count(), (time - seconds).count()}}};
 }
 
 PosixFile::PosixFile(Path path, int flags, mode_t creation_mode)
@@ -113,6 +121,12 @@ void PosixFile::allocate(uint64_t size) {
 
 void PosixFile::resize(uint64_t size) {
   check_io_result(TEMP_FAILURE_RETRY(ftruncate(descriptor_, size)), "resize", path_);
+}
+
+void PosixFile::set_mode(uint32_t mode) { check_io_result(fchmod(descriptor_, mode), "set the mode of", path_); }
+
+void PosixFile::set_modification_time(int64_t time_ns) {
+  check_io_result(futimens(descriptor_, build_file_times(time_ns).data()), "set the time of", path_);
 }
 
 void PosixFile::sync() { check_io_result(fdatasync(descriptor_), "sync", path_); }

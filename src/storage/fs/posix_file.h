@@ -9,6 +9,8 @@
 namespace treecast {
 
 FileStatus convert_status(const struct stat& status);
+/// The argument of utimensat() that sets only the modification time.
+std::array<timespec, 2> build_file_times(int64_t modification_time_ns);
 
 /// Owns a file descriptor.
 class PosixFile final : public File {
@@ -28,6 +30,8 @@ class PosixFile final : public File {
   void write_uncached(uint64_t offset, std::span<const ByteView> pieces, MutableByteView aligned_buffer) override;
   void allocate(uint64_t size) override;
   void resize(uint64_t size) override;
+  void set_mode(uint32_t mode) override;
+  void set_modification_time(int64_t time_ns) override;
   void sync() override;
   void evict_cache(uint64_t size) override;
   bool try_lock(LockMode mode) override;

@@ -6,7 +6,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <chrono>
 #include <climits>
 
 #include "storage/fs/io_error.h"
@@ -120,10 +119,8 @@ class PosixFileSystem final : public FileSystem {
   }
 
   void set_modification_time(const Path& path, int64_t time_ns) override {
-    const std::chrono::nanoseconds time(time_ns);
-    const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
-    const timespec times[] = {{0, UTIME_OMIT}, {seconds.count(), (time - seconds).count()}};
-    check_io_result(utimensat(AT_FDCWD, path.c_str(), times, AT_SYMLINK_NOFOLLOW), "set the time of", path);
+    check_io_result(utimensat(AT_FDCWD, path.c_str(), build_file_times(time_ns).data(), AT_SYMLINK_NOFOLLOW),
+                    "set the time of", path);
   }
 
   void sync_directory(const Path& path) override {
