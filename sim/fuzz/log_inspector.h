@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "storage/replica/frame_sink.h"
+#include "storage/common/frame_sink.h"
 
 namespace treecast::sim {
 

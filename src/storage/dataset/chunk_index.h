@@ -1,7 +1,7 @@
 #pragma once
 
+#include "storage/common/frame_sink.h"
 #include "storage/dataset/content_tree.h"
-#include "storage/replica/frame_sink.h"
 
 namespace treecast {
 

@@ -1,9 +1,9 @@
 #include "storage/dataset/label_guard.h"
 
+#include "storage/common/frame_sink.h"
 #include "storage/dataset/frame_file.h"
 #include "storage/fs/file_operations.h"
 #include "storage/log/trailer.h"
-#include "storage/replica/frame_sink.h"
 
 namespace treecast {
 

@@ -1,9 +1,9 @@
 #include "storage/dataset/tree_snapshot.h"
 
+#include "storage/common/frame_sink.h"
 #include "storage/dataset/dataset_layout.h"
 #include "storage/dataset/entry_access.h"
 #include "storage/fs/file_operations.h"
-#include "storage/replica/frame_sink.h"
 
 namespace treecast {
 namespace {

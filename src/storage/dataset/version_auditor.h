@@ -1,7 +1,7 @@
 #pragma once
 
+#include "storage/common/job_scope.h"
 #include "storage/dataset/catalog.h"
-#include "storage/replica/job_scope.h"
 
 namespace treecast {
 

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "storage/replica/read_cache.h"
+#include "storage/common/read_cache.h"
+#include "storage/records/transfer_records.h"
 #include "storage/replica/replica_pipeline.h"
-#include "storage/replica/transfer_records.h"
 
 namespace treecast {
 

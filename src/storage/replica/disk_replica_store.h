@@ -5,8 +5,8 @@
 #include "protocol/log_store.h"
 #include "storage/dataset/version_auditor.h"
 #include "storage/fs/file_system.h"
+#include "storage/records/transfer_records.h"
 #include "storage/replica/frame_writer.h"
-#include "storage/replica/transfer_records.h"
 
 namespace treecast {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "protocol/log_store.h"
-#include "storage/replica/job_scope.h"
+#include "storage/common/job_scope.h"
 #include "storage/replica/log_window.h"
 
 namespace treecast {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "protocol/log_store.h"
-#include "storage/replica/job_scope.h"
+#include "storage/common/job_scope.h"
 #include "storage/source/sender_state.h"
 
 namespace treecast {

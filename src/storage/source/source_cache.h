@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "storage/replica/read_cache.h"
+#include "storage/common/read_cache.h"
 
 namespace treecast {
 

@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "storage/common/frame_sink.h"
 #include "storage/log/trailer.h"
-#include "storage/replica/frame_sink.h"
 
 namespace treecast {
 

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "storage/log/trailer.h"
-#include "storage/replica/transfer_records.h"
+#include "storage/records/transfer_records.h"
 #include "treecast/error.h"
 
 namespace treecast {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "storage/replica/job_scope.h"
+#include "storage/common/job_scope.h"
 #include "storage/source/source_cache.h"
 #include "storage/stream/spool.h"
 #include "storage/stream/stream_transfer.h"

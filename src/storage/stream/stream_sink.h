@@ -1,6 +1,6 @@
 #pragma once
 
-#include "storage/replica/frame_sink.h"
+#include "storage/common/frame_sink.h"
 #include "storage/stream/chain_verifier.h"
 #include "storage/stream/replaced_spools.h"
 #include "storage/stream/spool.h"

@@ -1,4 +1,4 @@
-#include "storage/replica/job_scope.h"
+#include "storage/common/job_scope.h"
 
 #include <atomic>
 #include <mutex>

@@ -1,4 +1,4 @@
-#include "storage/replica/read_cache.h"
+#include "storage/common/read_cache.h"
 
 #include "base/check.h"
 

@@ -1,4 +1,4 @@
-#include "storage/replica/transfer_records.h"
+#include "storage/records/transfer_records.h"
 
 #include "storage/fs/file_operations.h"
 #include "treecast/error.h"
