@@ -186,7 +186,7 @@ void DatasetSink::commit_manifest(ByteView section) {
 
 void DatasetSink::require_free_space(uint64_t byte_count) {
   const auto is_short = [&] { return file_system_.get_free_space(layout_.get_root()) < byte_count; };
-  if (is_short()) cleaner_.retire_logs(0);
+  if (kept_version_count_ && is_short()) cleaner_.retire_logs(0);
   for (bool has_trash = true; is_short(); has_trash = cleaner_.empty_trash()) {
     if (!has_trash) throw_io_error(fmt::format("reserve {} bytes in", byte_count), layout_.get_root(), ENOSPC);
   }

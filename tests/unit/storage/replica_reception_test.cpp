@@ -164,5 +164,27 @@ TEST_F(ReplicaReceptionTest, DeletesAnAbandonedTransferToMakeRoom) {
   expect_published(file_system_, next);
 }
 
+TEST_F(ReplicaReceptionTest, PredecessorOnAFullDiskKeepsTheLogOfTheCancelledTransfer) {
+  Process process(file_system_);
+  process.receive(transfer_);
+  const Transfer next(build_sample_dataset(2), 2, "v2");
+  process.open_transfer(next);
+  process.deliver({0, next.log.size() - 1});
+  process.get_replica().save_announcement(next.sign_announcement(TransferPhase::kCancelled));
+  process.run_until_idle();
+
+  for (const Path& path : file_system_.list_files_recursively(kVersionDirectory)) file_system_.remove(path);
+  file_system_.set_capacity(22'000);
+  ASSERT_TRUE(process.get_status().predecessor);
+  std::unique_ptr<Replica> predecessor = process.get_store().open_predecessor(*process.get_status().predecessor);
+  process.run_until_idle();
+  predecessor.reset();
+
+  file_system_.set_capacity(kMiB);
+  process.get_replica().save_announcement(next.sign_announcement());
+  EXPECT_EQ(process.fetch_missing(), 1);
+  expect_published(file_system_, next);
+}
+
 }  // namespace
 }  // namespace treecast::replica_test
