@@ -45,7 +45,7 @@ class SharedNetworkCluster(Cluster):
 
 
 class TreecastDriver(Driver):
-    """Settings: `binary`; `kill-head-at`, a fraction of T1; any other becomes an option of `treecast send`."""
+    """Settings: `binary`; `kill-head-at`, a fraction of T1; any other becomes --NAME=VALUE of `treecast send`."""
 
     has_verdict = True
 
@@ -64,7 +64,7 @@ class TreecastDriver(Driver):
             loss=self.case.loss,
             link_rate=self.case.rate,
             site_round_trip_s=self.case.site_round_trip_seconds,
-            sender_options=tuple(word for name, value in options.items() for word in (f"--{name}", value)),
+            sender_options=tuple(f"--{name}={value}" for name, value in options.items()),
         )
         cluster = SharedNetworkCluster(spec, trial.network, trial.directory, trial.log_directory)
         self._cluster = trial.resources.enter_context(cluster)
