@@ -33,3 +33,6 @@ second fault: after a restart, such bytes passed re-verification.
 the errors, the writing thread syncs the kept files whenever there are more than 32.
 
 Before it re-verifies an unfinished copy, a restarted receiver syncs the files and evicts them from the page cache.
+
+Stream spools at first only wrote such frames again. That was a wrong guess: on ext4 the second sync succeeded, and the range
+still read as zeros after a remount. Their recovery now evicts the unsynced segments too.

@@ -113,8 +113,8 @@ class FileSystem {
   virtual void sync_paths(std::span<const Path> paths) = 0;
   /// For the file system that holds the existing `directory`. This object outlives the result.
   virtual std::unique_ptr<SyncGroup> create_sync_group(const Path& directory) = 0;
-  /// Syncs the files below `directory` and evicts them from the page cache, so that reads show what the disk holds.
-  virtual void evict_cached_files(const Path& /*directory*/) {}
+  /// Syncs the files at or below `path` and evicts them from the page cache, so that reads show what the disk holds.
+  virtual void evict_cached_files(const Path& /*path*/) {}
 };
 
 }  // namespace treecast

@@ -137,10 +137,10 @@ class PosixFileSystem final : public FileSystem {
     return std::make_unique<PosixSyncGroup>(directory);
   }
 
-  void evict_cached_files(const Path& directory) override {
+  void evict_cached_files(const Path& root) override {
     std::vector<Path> paths;
-    append_readable_files(directory, paths);
-    PosixSyncGroup(directory).sync(paths);
+    append_readable_files(root, paths);
+    PosixSyncGroup(root).sync(paths);
     for (const Path& path : paths) {
       const int error_number = posix_fadvise(PosixFile(path, O_RDONLY).get_descriptor(), 0, 0, POSIX_FADV_DONTNEED);
       if (error_number != 0) throw_io_error("evict the cached pages of", path, error_number);

@@ -46,12 +46,22 @@ void Spool::recover() {
     segments_ = std::move(segments);
   }
   open_file_.reset();
-  // After a failed sync, the page cache may hold frames that no later sync writes, so they are written again.
+  evict_unsynced_segments();
+  // Eviction is only advice, so the frames that remain are also written again.
   const LogPosition end = verify_frames(checkpoint.synced_end, [this](const FrameHeader& header, ByteView frame) {
     write_pieces(header.log_offset, {&frame, 1});
   });
   truncate(end.log_offset);
   sync(end);
+}
+
+// After a failed write-back, the page cache holds frames that the disk lacks. On ext4, writing and syncing those pages
+// again succeeds without making them durable.
+void Spool::evict_unsynced_segments() const {
+  const LogPosition first_segment = find_segment(get_checkpoint().synced_end.log_offset).first;
+  for (const LogPosition segment : files_.list_segments()) {
+    if (segment >= first_segment) file_system_.evict_cached_files(files_.get_segment_path(segment));
+  }
 }
 
 LogPosition Spool::verify_frames(LogPosition position, const FrameVisitor& visit, Offset end) const {

@@ -55,6 +55,7 @@ class Spool {
   const std::deque<LogPosition>& get_segments() const { return segments_; }
 
  private:
+  void evict_unsynced_segments() const;
   /// The first position of the segment for `offset`, and the offset at which the next one starts.
   std::pair<LogPosition, Offset> find_segment(Offset offset) const;
   void write_pieces(Offset offset, std::span<const ByteView> pieces);

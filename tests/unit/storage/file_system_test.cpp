@@ -13,6 +13,7 @@
 #include "storage/fs/mapped_memory.h"
 #include "storage/fs/posix_file.h"
 #include "storage/fs/posix_file_system.h"
+#include "storage/stream/spool.h"
 
 namespace treecast::replica_test {
 namespace {
@@ -136,6 +137,26 @@ bool is_first_page_cached(const PosixFile& file) {
   return (residency & 1) != 0;
 }
 
+bool can_evict_pages(const Path& directory) {
+  PosixFile file(directory / "probe", O_RDWR | O_CREAT);
+  file.write(0, Bytes(100));
+  file.sync();
+  posix_fadvise(file.get_descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+  return !is_first_page_cached(file);
+}
+
+TEST_P(PosixFileTest, SpoolIsRecoveredFromTheDiskRatherThanThePageCache) {
+  if (!can_evict_pages(root_)) GTEST_SKIP() << "the file system cannot evict pages";
+  constexpr Offset kRosterEnd = 100;
+  const SpoolFiles files(file_system_, root_, 1);
+  PosixFile segment(files.get_segment_path({kRosterEnd, 0}), O_RDWR | O_CREAT);
+  segment.write(0, Bytes(8 * kMiB));
+  files.save_checkpoint({.synced_end = {kRosterEnd + 8 * kMiB, 1}});
+  Spool(files, kRosterEnd, Verifier(std::vector<PublicKey>{}), kMiB).recover();
+  EXPECT_EQ(segment.get_status().size, 8 * kMiB);
+  EXPECT_FALSE(is_first_page_cached(segment));
+}
+
 TEST_P(PosixFileTest, ResumedTransferIsVerifiedFromTheDiskRatherThanThePageCache) {
   const Transfer transfer(build_sample_dataset());
   const TransferIdentity identity = transfer.sign_announcement().value.transfer;
@@ -144,10 +165,7 @@ TEST_P(PosixFileTest, ResumedTransferIsVerifiedFromTheDiskRatherThanThePageCache
   };
   open_sink();
   PosixFile file(VersionPublisher(file_system_, root_, identity).get_staging_directory() / "file", O_RDWR | O_CREAT);
-  file.write(0, Bytes(100));
-  file.sync();
-  posix_fadvise(file.get_descriptor(), 0, 0, POSIX_FADV_DONTNEED);
-  if (is_first_page_cached(file)) GTEST_SKIP() << "the file system cannot evict pages";
+  if (!can_evict_pages(root_)) GTEST_SKIP() << "the file system cannot evict pages";
   file.write(0, Bytes(100));
   open_sink();
   EXPECT_FALSE(is_first_page_cached(file));
