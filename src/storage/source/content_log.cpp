@@ -15,7 +15,10 @@ ContentLog::ContentLog(FileSystem& file_system, const SourceTree& tree, const Pa
       header_path_(header_path),
       header_file_(file_system.open_file(header_path, OpenMode::kWrite)),
       reader_(file_system, tree),
-      boundaries_{{begin, 0}} {}
+      boundaries_{{begin, 0}} {
+  // Headers whose write-back failed stay in the page cache, where append_header() would take them for stored.
+  if (header_file_->get_status().size > 0) file_system.evict_cached_files(header_path);
+}
 
 Bytes ContentLog::append_header(const FrameHeader& header) {
   Bytes bytes = sign_frame_header(header, builder_.transfer_id, builder_.signer);
