@@ -37,6 +37,12 @@ std::string describe_conflict(const TransferIdentity& transfer) {
       transfer.name, transfer.version);
 }
 
+/// True if `query` selects a kept version, whose repair does not depend on `transfer`.
+bool selects_other_version(const Catalog& catalog, const DatasetQuery& query, const TransferStatus& transfer) {
+  const std::optional<PublishedVersion> version = find_queried_version(catalog, query);
+  return version && version->record.transfer.version != transfer.version;
+}
+
 /// Returns kTimedOut if the version may still arrive.
 WaitResult check_dataset(const Catalog& catalog, const DatasetQuery& query) {
   const std::optional<Digest> checksum = parse_checksum(query);
@@ -70,7 +76,9 @@ WaitResult check_dataset(const Catalog& catalog, const DatasetQuery& query) {
   }
   if (is_queried_transfer) {
     if (transfer->state == "ejected") result.outcome = WaitOutcome::kEjected;
-    if (transfer->state == "failed") result.outcome = WaitOutcome::kFailed;
+    if (transfer->state == "failed" && !selects_other_version(catalog, query, *transfer)) {
+      result.outcome = WaitOutcome::kFailed;
+    }
   }
   return result;
 }

@@ -7,7 +7,6 @@
 #include "runtime/control/control_client.h"
 #include "runtime/naming.h"
 #include "runtime/receiver/status_file.h"
-#include "storage/dataset/catalog.h"
 #include "storage/fs/posix_file_system.h"
 
 namespace treecast {
@@ -62,6 +61,17 @@ std::optional<Digest> parse_checksum(const DatasetQuery& query) {
   }
   boost::algorithm::unhex(text, checksum.begin());
   return checksum;
+}
+
+std::optional<PublishedVersion> find_queried_version(const Catalog& catalog, const DatasetQuery& query) {
+  const std::optional<Digest> checksum = parse_checksum(query);
+  const auto is_selected = [&](const PublishedVersion& version) {
+    if (checksum && version.record.checksum != *checksum) return false;
+    return query.version ? version.record.transfer.version == *query.version : checksum || version.is_current;
+  };
+  const std::vector<PublishedVersion> versions = catalog.list_versions(query.name);
+  const auto newest = std::find_if(versions.rbegin(), versions.rend(), is_selected);
+  return newest != versions.rend() ? std::optional(*newest) : std::nullopt;
 }
 
 std::string describe_query(const DatasetQuery& query) {

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "storage/dataset/catalog.h"
 #include "treecast/data_directory.h"
 #include "wire/announcement.h"
 
@@ -13,6 +14,8 @@ std::optional<TransferStatus> find_transfer_status(const std::filesystem::path& 
 
 /// Throws UsageError unless `query.checksum` is unset or has 64 hexadecimal digits.
 std::optional<Digest> parse_checksum(const DatasetQuery& query);
+/// The newest version that `query` selects, usable or not.
+std::optional<PublishedVersion> find_queried_version(const Catalog& catalog, const DatasetQuery& query);
 /// For example "dataset grch38 version v1".
 std::string describe_query(const DatasetQuery& query);
 

@@ -37,14 +37,7 @@ std::set<Damage> find_damage(const VersionChecker& checker) {
 }
 
 PublishedVersion find_version(const Catalog& catalog, const DatasetQuery& query) {
-  const std::optional<Digest> checksum = parse_checksum(query);
-  const auto is_selected = [&](const PublishedVersion& version) {
-    if (checksum && version.record.checksum != *checksum) return false;
-    return query.version ? version.record.transfer.version == *query.version : checksum || version.is_current;
-  };
-  const std::vector<PublishedVersion> versions = catalog.list_versions(query.name);
-  const auto newest = std::find_if(versions.rbegin(), versions.rend(), is_selected);
-  if (newest != versions.rend()) return *newest;
+  if (const std::optional<PublishedVersion> version = find_queried_version(catalog, query)) return *version;
   throw Error(fmt::format("{} is not published in {}", describe_query(query), query.data_directory.string()));
 }
 
