@@ -80,5 +80,7 @@ The warnings and caveats of the manual and of `--help` were reread for defaults 
 
 ## Left
 
+- Neighbours do not repair a version that was published before its own push was cancelled, or the current version during an
+  unfinished push. Its gate stays closed.
 - Inside `src/storage`, the directories `replica`, `source` and `stream` include each other's headers.
 - `Endpoint` serves every data path but lives in `src/fanout`, because it depends on the fan-out client.

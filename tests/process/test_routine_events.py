@@ -192,13 +192,20 @@ def test_cancelled_push_publishes_nothing(cluster):
     assert cluster.find_wrong_copies(published_source, DATASET) == {}
 
 
+def cancel_push(cluster, version_number):
+    version = f"v{version_number}"
+    sender, _ = start_slow_push(cluster, 30, "--version", version, seed=version_number)
+    run_treecast("cancel", DATASET, "--state-dir", sender.state_directory).check_returncode()
+    sender.wait_for_report(expected_exit_code=1)
+    for receiver in cluster.receivers:
+        wait_until(lambda: receiver.get_transfer(DATASET, version).get("state") == "failed", "the push is cancelled")
+
+
 def test_neighbours_repair_the_current_version_after_cancelled_pushes(cluster):
     receiver, source = cluster.receivers[0], generate_source(cluster)
     push_dataset(cluster, source, "--version", "v1")
     for seed in (2, 3):
-        sender, _ = start_slow_push(cluster, 30, "--version", f"v{seed}", seed=seed)
-        run_treecast("cancel", DATASET, "--state-dir", sender.state_directory).check_returncode()
-        sender.wait_for_report(expected_exit_code=1)
+        cancel_push(cluster, seed)
         invert_bytes(list_files_by_size(receiver.get_current_directory(DATASET))[0], 5)
         wait_for_version(receiver, "v1")
         assert cluster.find_wrong_copies(source, DATASET) == {}
@@ -215,6 +222,32 @@ def test_neighbours_repair_the_current_version_after_cancelled_pushes(cluster):
     push_dataset(cluster, generate_source(cluster, seed=4), "--version", "v4")
 
 
+@pytest.mark.parametrize("lost_directory", ["labels/v1", "versions/v1"])
+def test_current_version_that_is_lost_after_a_cancelled_push_is_restored(cluster, lost_directory):
+    receiver, source = cluster.receivers[0], generate_source(cluster)
+    push_dataset(cluster, source, "--version", "v1")
+    cancel_push(cluster, 2)
+    receiver.kill()
+    shutil.rmtree(receiver.data_directory / "datasets" / DATASET / lost_directory)
+    cluster.start_receivers([receiver])
+    wait_for_version(receiver, "v1")
+    assert cluster.find_wrong_copies(source, DATASET) == {}
+
+
+def test_gate_without_a_label_waits_for_a_repair_despite_a_cancelled_push(cluster):
+    receiver = cluster.receivers[0]
+    checksum = push_dataset(cluster, generate_source(cluster), "--version", "v1")["checksum"]
+    cancel_push(cluster, 2)
+    cluster.fabric.set_inbound_loss(receiver.name, 1.0)
+    invert_bytes(list_files_by_size(receiver.get_current_directory(DATASET))[0], 5)
+    assert receiver.run_command("verify", DATASET).returncode == 1
+    command = [get_binary_path(), "wait", DATASET, "--data-dir", receiver.data_directory]
+    gates = [cluster.start_process("wait", [*command, word]) for word in (f"--checksum={checksum}", "--any-version")]
+    time.sleep(3)
+    cluster.fabric.set_inbound_loss(receiver.name, 0.0)
+    assert [gate.wait_for_exit() for gate in gates] == [0, 0]
+
+
 def test_current_version_stays_usable_after_a_cancelled_push_and_the_retirement_of_its_key(start_cluster):
     cluster = start_cluster(1)
     receiver = cluster.receivers[0]
@@ -223,10 +256,7 @@ def test_current_version_stays_usable_after_a_cancelled_push_and_the_retirement_
     shutil.rmtree(cluster.key_directory)
     run_treecast("keygen", "--output-dir", cluster.key_directory).check_returncode()
     cluster.start_receivers()
-    sender, _ = start_slow_push(cluster, 30, "--version", "v2", seed=2)
-    run_treecast("cancel", DATASET, "--state-dir", sender.state_directory).check_returncode()
-    sender.wait_for_report(expected_exit_code=1)
-    wait_until(lambda: receiver.get_transfer(DATASET, "v2").get("state") == "failed", "v2 is cancelled")
+    cancel_push(cluster, 2)
     time.sleep(1)
     assert probe_gate(receiver, "v1") == 0
 

@@ -57,6 +57,12 @@ std::optional<PublishedVersion> Catalog::find_version(const std::string& name,
       .is_hook_pending = file_system_.get_status(layout.get_hook_mark_path(selected_label)).has_value()};
 }
 
+bool Catalog::is_current_without_conflict(const std::string& name, const std::string& label) const {
+  const DatasetLayout layout(data_directory_, name);
+  return read_current_label(file_system_, layout) == label &&
+         !file_system_.get_status(layout.get_conflict_mark_path(label));
+}
+
 std::optional<PublishedVersion> Catalog::find_usable_version(const std::string& name,
                                                              const std::optional<std::string>& label,
                                                              const std::optional<Digest>& checksum) const {

@@ -49,6 +49,8 @@ class Catalog {
   std::vector<PublishedVersion> list_versions(const std::string& name) const;
   /// Returns a published version, damaged or not. Without a label, the current version.
   std::optional<PublishedVersion> find_version(const std::string& name, const std::optional<std::string>& label) const;
+  /// True if `current` names `label` and it has no conflict, even if its record or directory is lost.
+  bool is_current_without_conflict(const std::string& name, const std::string& label) const;
   /// The job gate: returns the version if it is published, not damaged, and has `checksum` or else no conflict.
   /// With only a checksum, the newest such version. With neither argument, the current version.
   std::optional<PublishedVersion> find_usable_version(const std::string& name, const std::optional<std::string>& label,

@@ -60,17 +60,20 @@ std::optional<Signed<Announcement>> TransferRecords::find_predecessor(const Tran
   if (transfer.kind != TransferKind::kDataset) return std::nullopt;
   const std::optional<TransferRecord> record = load_transfer_record(file_system_, get_path(transfer));
   if (!record) return std::nullopt;
-  std::optional<PublishedVersion> current;
+  const auto is_eligible = [&](const Announcement& candidate) {
+    const std::string& label = candidate.transfer.version;
+    // The predecessor's publication would reopen a gate that a conflict has closed, or is about to close.
+    return candidate.phase != TransferPhase::kCancelled && label != transfer.version &&
+           catalog_.is_current_without_conflict(transfer.name, label);
+  };
   try {
-    current = catalog_.find_version(transfer.name, std::nullopt);
+    const std::optional<PublishedVersion> current = catalog_.find_version(transfer.name, std::nullopt);
+    const bool is_recorded_transfer_current =
+        current && current->record.transfer == record->announcement.value.transfer;
+    auto candidate = is_recorded_transfer_current ? record->announcement : record->predecessor;
+    if (candidate && is_eligible(candidate->value)) return candidate;
   } catch (const Error&) {
     // An unreadable old version must not fail the transfer that replaces it.
-  }
-  // The predecessor's publication would reopen a gate that a conflict has closed, or is about to close.
-  if (!current || current->has_conflict || current->record.transfer.version == transfer.version) return std::nullopt;
-  for (const auto& candidate : {std::optional(record->announcement), record->predecessor}) {
-    if (!candidate || candidate->value.phase == TransferPhase::kCancelled) continue;
-    if (candidate->value.transfer == current->record.transfer) return candidate;
   }
   return std::nullopt;
 }
