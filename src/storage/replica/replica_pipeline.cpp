@@ -12,6 +12,8 @@ constexpr Duration kWriteRetryDelay = 100ms;
 /// A dataset's received bytes accumulate up to either limit before they wake the workers (journal/storage-cpu.md).
 constexpr uint64_t kMaxDeferredSize = 4 * kMiB;
 constexpr Duration kMaxDeferral = 60ms;
+/// While the rate first rises, the receive window is so small that deferred bytes would count as a storage backlog.
+constexpr Offset kMinDeferredOffset = 32 * kMiB;
 
 }  // namespace
 
@@ -41,7 +43,8 @@ uint64_t ReplicaPipeline::write(Range range, ByteView payload) {
   const RangeSet& unresolved = context_.window.get_unresolved();
   deferred_size_ += new_byte_count;
   // A log is longer than its content, so the bytes that complete it are never deferred.
-  const bool may_defer = context_.window.get_received().get_upper_bound() < content_size_ && unresolved.empty();
+  const Range deferrable{kMinDeferredOffset, content_size_};
+  const bool may_defer = deferrable.contains(context_.window.get_received().get_upper_bound()) && unresolved.empty();
   if (!may_defer || deferred_size_ >= kMaxDeferredSize) has_changed_ = true;
   // The new bytes may reveal that the rest of their header was skipped.
   if (!unresolved.empty() && !unresolved.find_first_overlap(main_verifier_->get_next_header_range()).empty()) {
