@@ -1,6 +1,20 @@
 #include "base/range_set.h"
 
 namespace treecast {
+namespace {
+
+/// Returns the number of ranges whose end is at most `value`. The search has no data-dependent branch, because the
+/// packets of interleaved stripes make such branches unpredictable.
+size_t count_ranges_below(const std::vector<Range>& ranges, uint64_t value) {
+  if (ranges.empty()) return 0;
+  size_t index = 0;
+  for (size_t size = ranges.size(); size > 1; size -= size / 2) {
+    index += ranges[index + size / 2].end <= value ? size / 2 : 0;
+  }
+  return index + (ranges[index].end <= value ? 1 : 0);
+}
+
+}  // namespace
 
 RangeSet::RangeSet(std::initializer_list<Range> ranges) {
   for (const Range range : ranges) insert(range);
@@ -8,8 +22,11 @@ RangeSet::RangeSet(std::initializer_list<Range> ranges) {
 
 uint64_t RangeSet::insert(Range range) {
   if (range.empty()) return 0;
-  const auto first =
-      std::partition_point(ranges_.begin(), ranges_.end(), [&](Range stored) { return stored.end < range.begin; });
+  if (!empty() && ranges_.back().end == range.begin) {
+    ranges_.back().end = range.end;
+    return range.size();
+  }
+  const auto first = ranges_.begin() + (range.begin == 0 ? 0 : count_ranges_below(ranges_, range.begin - 1));
   auto last = first;
   uint64_t added_count = range.size();
   for (; last != ranges_.end() && last->begin <= range.end; ++last) added_count -= last->intersect(range).size();
@@ -69,7 +86,7 @@ Range RangeSet::find_first_gap(Range bounds) const {
 }
 
 std::vector<Range>::const_iterator RangeSet::find_range_after(uint64_t value) const {
-  return std::partition_point(ranges_.begin(), ranges_.end(), [&](Range stored) { return stored.end <= value; });
+  return ranges_.begin() + count_ranges_below(ranges_, value);
 }
 
 }  // namespace treecast

@@ -107,6 +107,9 @@ class DatagramOpener::SessionCache {
   SessionCache(size_t key_count, size_t capacity) : capacity_(capacity), positions_by_key_(key_count) {}
 
   AesGcm* find_cipher(size_t key_index, const SessionId& session_id) {
+    if (!entries_.empty() && entries_.front().session_id == session_id && entries_.front().key_index == key_index) {
+      return &entries_.front().cipher;
+    }
     const auto& positions = positions_by_key_[key_index];
     const auto position = positions.find(session_id);
     if (position == positions.end()) return nullptr;

@@ -85,9 +85,11 @@ std::optional<std::string> NodeRuntime::get_socket_buffer_warning() const {
 }
 
 void NodeRuntime::handle_datagram(const Address& source_address, MutableByteView datagram) {
-  const TimePoint now = TimePoint::clock::now();
-  turn_start_time_ = std::min(turn_start_time_, now);
-  dispatcher_.dispatch_datagram(source_address, datagram, now);
+  // The datagrams of a GRO batch are adjacent in memory. They arrived together, so they share one clock reading.
+  if (datagram.data() != datagram_end_) arrival_time_ = TimePoint::clock::now();
+  datagram_end_ = datagram.data() + datagram.size();
+  turn_start_time_ = std::min(turn_start_time_, arrival_time_);
+  dispatcher_.dispatch_datagram(source_address, datagram, arrival_time_);
 }
 
 // After a pause, the heartbeats and reports that prove the peers alive wait in the socket, behind data. They must be
