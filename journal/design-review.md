@@ -78,9 +78,22 @@ The warnings and caveats of the manual and of `--help` were reread for defaults 
 | It labels by date only with state from an earlier day | Chosen |
 | Gate on the checksum | Chosen, as `wait --checksum`; only this is free of the exception |
 
+## Second review
+
+Another model that wrote none of the code read the changes to `src/` and `include/` after 9519c1d. The design criteria
+still hold, and the directories of `src/storage` now depend on each other one way.
+
+| Checked | Result |
+| --- | --- |
+| Repair of the current version after a cancelled push | **Fixed.** On a full disk it deleted the cancelled transfer's open log, whose bytes a resumed push then counted as durable |
+| Files that are reopened after a failed sync | **Fixed.** A resumed push compared its stored headers with the page cache. Reading missed the same fault in the stream spool, where a rewrite looked sufficient; an injected ext4 error showed it |
+| `spooled_offset` after a kill | The manual called it exact. It is a lower bound: recovery raised it after 5 of 80 kills under load. The resume scenario assumed the same, and failed 6 of 40 runs |
+| Two write jobs in flight | No fault. Small datasets never fill a batch, so the limit was lowered to 2 chunks for the storage tests and 1,000 simulator seeds. ThreadSanitizer reported nothing for pushes of 150 MB and of 8,000 files |
+| syncfs(2), posix_fadvise(2), `u8_casefold` of an empty name | No mismatch |
+| IPsec-MB's SHA-NI lanes, which tests skip on a CPU with AVX-512 | Forced on, they agreed with OpenSSL on 20,000 inputs |
+
 ## Left
 
 - Neighbours do not repair a version that was published before its own push was cancelled, or the current version during an
   unfinished push. Its gate stays closed.
-- Inside `src/storage`, the directories `replica`, `source` and `stream` include each other's headers.
 - `Endpoint` serves every data path but lives in `src/fanout`, because it depends on the fan-out client.
