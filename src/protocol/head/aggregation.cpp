@@ -52,6 +52,15 @@ void compact_claims(std::vector<Claim>& claims, uint64_t offset_tolerance) {
       });
 }
 
+/// Replaces the excess registrations with a claim of no bytes, which tells the sender that their members are alive.
+void defer_registrations(Summary& summary) {
+  Claim claim;
+  for (; summary.registrations.size() > kMaxRegistrationCount; summary.registrations.pop_back()) {
+    claim.members.insert_value(summary.registrations.back().member);
+  }
+  if (!claim.members.empty()) summary.claims.push_back(std::move(claim));
+}
+
 /// Sorts a histogram by `get_value`, and merges the buckets whose members' values are lowered the least by that.
 template <typename Bucket>
 void compact_histogram(std::vector<Bucket>& buckets, auto get_value) {
@@ -139,9 +148,9 @@ void merge_summary(Summary& summary, const Summary& other) {
 }
 
 void compact_summary(Summary& summary, uint64_t offset_tolerance) {
+  defer_registrations(summary);
   compact_claims(summary.claims, offset_tolerance);
   if (summary.statistics) compact_statistics(*summary.statistics);
-  summary.registrations.resize(std::min(summary.registrations.size(), kMaxRegistrationCount));
   summary.faults.resize(std::min(summary.faults.size(), kMaxFaultCount));
 }
 

@@ -31,7 +31,7 @@ void ReceiverNode::handle_message(const Message& message, const Address& source_
   Transfer* transfer = find_transfer([&](const TransferIdentity& held) { return held.id == message.transfer_id; });
   if (transfer == nullptr) return;
   const auto* notice = std::get_if<Signed<Notice>>(&message.body);
-  if (notice != nullptr && !handle_notice(*transfer, *notice)) return;
+  if (notice != nullptr && !handle_notice(*transfer, *notice, message.origin)) return;
   transfer->session->handle_message(message, source_address, now);
 }
 
@@ -124,14 +124,15 @@ void ReceiverNode::refuse_offer(const Offer& offer, uint64_t held_generation, co
       {Refusal{offered.generation, held_generation, inputs_.name}, offered.transfer.id, offer.recipient});
 }
 
-bool ReceiverNode::handle_notice(Transfer& transfer, const Signed<Notice>& notice) {
+bool ReceiverNode::handle_notice(Transfer& transfer, const Signed<Notice>& notice, MemberIndex origin) {
   const TransferContext& context = transfer.session->get_context();
   if (notice.value.transfer_id != context.get_announcement().transfer.id || !notice.verify(inputs_.verifier)) {
     ++environment_.counters.invalid_messages;
     return false;
   }
   if (notice.value.member != context.self) return true;
-  if (!transfer.notice || notice.value.sequence_number > transfer.notice->sequence_number) {
+  const bool is_new = !transfer.notice || notice.value.sequence_number > transfer.notice->sequence_number;
+  if (is_new) {
     transfer.notice = notice.value;
     transfer.replica->save_notice(notice);
     if (notice.value.reason) {
@@ -141,7 +142,9 @@ bool ReceiverNode::handle_notice(Transfer& transfer, const Signed<Notice>& notic
       context.write_log(LogLevel::kInfo, "readmitted by the sender");
     }
   }
-  context.send(kSenderIndex, NoticeAcknowledgment{transfer.notice->sequence_number});
+  // Parents repeat a notice every second. Answering those copies would flood the sender after a mass ejection.
+  if (is_new || origin == kSenderIndex)
+    context.send(kSenderIndex, NoticeAcknowledgment{transfer.notice->sequence_number});
   return false;
 }
 

@@ -11,14 +11,18 @@ void ClaimLedger::apply_summary(const Summary& summary, const std::optional<Dige
   }
 }
 
+void ClaimLedger::record_contact(MemberRecord& record, TimePoint now) {
+  if (!record.last_seen_time) ++joined_count_;
+  record.last_seen_time = now;
+}
+
 void ClaimLedger::apply_registration(const Registration& registration, TimePoint now) {
   MemberRecord& record = members_[registration.member];
   std::optional<Incarnation>& incarnation = incarnations_[registration.member];
-  record.last_seen_time = now;
+  record_contact(record, now);
   if (!incarnation) {
     // Members claim only after an admission in this generation, so no earlier claim can exist.
     incarnation = Incarnation{registration.incarnation, 0};
-    ++joined_count_;
     events_.push_back({MemberEvent::Kind::kJoined, registration.member});
   } else if (incarnation->identifier != registration.incarnation) {
     incarnation = Incarnation{registration.incarnation, ++epoch_};
@@ -32,7 +36,7 @@ void ClaimLedger::apply_claim(const Claim& claim, bool is_publication, TimePoint
   for (const Range range : claim.members.get_ranges()) {
     for (uint64_t member = range.begin; member < std::min<uint64_t>(range.end, members_.size()); ++member) {
       MemberRecord& record = members_[member];
-      record.last_seen_time = now;
+      record_contact(record, now);
       if (!incarnations_[member] || claim.epoch < incarnations_[member]->first_epoch) continue;
       record.confirmed_end = std::max(record.confirmed_end, claim.durable_end);
       if (is_publication && !record.published_time) {

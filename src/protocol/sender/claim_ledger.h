@@ -16,6 +16,7 @@ class ClaimLedger {
   void apply_summary(const Summary& summary, const std::optional<Digest>& final_digest, TimePoint now);
 
   uint64_t get_epoch() const { return epoch_; }
+  /// The members that any registration or claim has named.
   uint32_t get_joined_count() const { return joined_count_; }
 
  private:
@@ -24,6 +25,7 @@ class ClaimLedger {
     uint64_t first_epoch = 0;
   };
 
+  void record_contact(MemberRecord& record, TimePoint now);
   void apply_registration(const Registration& registration, TimePoint now);
   void apply_claim(const Claim& claim, bool is_publication, TimePoint now);
 

@@ -139,12 +139,13 @@ void SenderSession::handle_report(const Report& report, TimePoint now) {
     // Such a claim shows that its members are alive, but confirms no bytes.
     if (source_.match_branch(claim.durable_end, claim.run_id) == BranchMatch::kUnknown) claim.durable_end = 0;
   }
+  const size_t joined_count = ledger_.get_joined_count();
   ledger_.apply_summary(summary, source_.get_status().final_digest, now);
+  if (ledger_.get_joined_count() > joined_count) join_time_ = now;
   ejection_policy_.record_feedback();
   context_.sender.epoch = ledger_.get_epoch();
   parent_role_.collector.forward_admissions(report.summary.registrations);
   for (const MemberEvent& event : std::span(events_).subspan(first_event_index)) {
-    if (event.kind == MemberEvent::Kind::kJoined) join_time_ = now;
     // A restarted member may have lost the notice that it acknowledged.
     if (event.kind != MemberEvent::Kind::kPublished && members_[event.member].notice)
       notice_sender_.enqueue(event.member);

@@ -37,6 +37,16 @@ RC_GTEST_PROP(AggregationTest, CompactionAndSplittingNameEachMemberOnceAndOverst
   RC_ASSERT(named_members.count_values() == originals.size());
 }
 
+TEST(AggregationTest, MembersWithDeferredRegistrationsClaimNoBytes) {
+  Summary summary;
+  for (MemberIndex member = 0; member < 5000; ++member) summary.registrations.push_back({member, 1});
+  compact_summary(summary, 0);
+  ASSERT_EQ(summary.claims.size(), 1u);
+  EXPECT_EQ(summary.claims[0].members, (RangeSet{{summary.registrations.size(), 5000}}));
+  EXPECT_EQ(summary.claims[0].durable_end, 0u);
+  EXPECT_FALSE(summary.claims[0].published_digest);
+}
+
 TEST(AggregationTest, MergesOnlyClaimsOfEqualRunId) {
   Summary summary;
   for (uint64_t member = 0; member < 40; ++member) {

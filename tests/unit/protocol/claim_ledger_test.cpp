@@ -27,7 +27,7 @@ TEST_F(ClaimLedgerTest, ClaimCountsOnlyForRegisteredMembersThatItNames) {
   EXPECT_EQ(members[0].confirmed_end, 0U);
   EXPECT_EQ(members[1].confirmed_end, 500U);
   EXPECT_EQ(members[2].confirmed_end, 0U);
-  EXPECT_EQ(ledger.get_joined_count(), 2U);
+  EXPECT_EQ(ledger.get_joined_count(), 3U);
 }
 
 TEST_F(ClaimLedgerTest, PublicationNeedsTheFinalDigestAndEndsWithTheIncarnation) {
