@@ -49,6 +49,11 @@ def restart_receiver_after_ejection(trial: Trial, is_data_retained: bool) -> Non
     stream.check_reader_stalls(cluster.receivers[:-1])
 
 
+def check_gap_is_refused(trial: Trial, stream: Stream, input_offset: int) -> None:
+    stream.resume_sender(input_offset)
+    trial.check_condition(stream.sender.wait_for_exit(30) in (1, 2), "P1: a gap in the input was accepted")
+
+
 def resume_sender(trial: Trial) -> None:
     """The sender is killed twice. It resumes at the spooled offset, then with an overlap; a gap is refused."""
     cluster = trial.start_cluster(ClusterSpec(trial.select_size(16, 4), loss=0.01))
@@ -59,8 +64,9 @@ def resume_sender(trial: Trial) -> None:
         spooled_offset = stream.read_spooled_offset()
         read_offset = max(reader.get_offset() for reader in stream.readers.values())
         trial.check_condition(read_offset <= spooled_offset, f"P1: {read_offset} bytes read, {spooled_offset} spooled")
-        stream.resume_sender(spooled_offset + 1)
-        trial.check_condition(stream.sender.wait_for_exit(30) in (1, 2), "P1: a gap in the input was accepted")
+        # Recovery keeps frames whose sync the kill interrupted, so the first refusal can raise the spooled offset.
+        check_gap_is_refused(trial, stream, stream.total_bytes + 1)
+        check_gap_is_refused(trial, stream, stream.read_spooled_offset() + 1)
         stream.resume_sender(spooled_offset - overlap_bytes)
     stream.check_delivery()
 
