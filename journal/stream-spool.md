@@ -79,3 +79,41 @@ call a segment unread when it was also unreleased; it no longer does. One receiv
 the stream advanced 166 MB while it was blocked, so its oldest segment was released. All four were blocked for 10 to 13 s
 near offset 1.8 GB, which fits a reader that is a whole spool behind: below 54 Mbit/s, reading one segment takes longer
 than the default `--rate-window`. The readers' offsets were not recorded.
+
+## CPU at receivers
+
+One-core virtual machines with five receivers and five readers each carried 69 of 200 Mbit/s. `perf` on such machines
+led to four changes:
+
+| Finding | Change |
+| --- | --- |
+| 16% to 26% of the core went to clearing new page-cache pages, which is slow on memory that a virtual machine has never touched | A receiver evicts all but the newest 32 MiB of synced data |
+| At 80 Mbit/s, 12% of the core went to OpenSSL in the threads that check 100 signatures a second each | A commit waits up to 40 ms for 1/32 of the unconfirmed bytes |
+| A frame had one chunk, so receiver and `tail` hashed it serially | Frames of 32 KiB or more have 16 or 32 equal chunks |
+| `tail` loaded the transfer's records after every frame, and wrote through a stdio buffer | It loads them every 200 ms, and writes unbuffered |
+
+Each change was then removed alone: two receivers at 200 Mbit/s for 15 s, all processes on two cores of a busy machine,
+three alternating rounds. The figures are CPU seconds per GB, as median (range).
+
+| Without | Sender | Receiver | `tail` |
+| --- | --- | --- | --- |
+| Nothing | 6.9 (6.6-7.9) | 4.0 (4.0-4.5) | 1.36 (1.29-1.46) |
+| Eviction | 7.2 (7.2-8.7) | 4.1 (3.8-5.0) | 1.45 (1.24-1.56) |
+| Longer commits | 7.1 (6.9-8.1) | 4.3 (4.3-4.8) | 1.42 (1.38-1.51) |
+| Equal chunks | 7.6 (7.3-9.5) | 4.9 (4.5-5.9) | 1.87 (1.74-2.05) |
+| The changes to `tail` | 7.1 (7.0-7.7) | 4.3 (4.2-4.6) | 1.91 (1.89-1.93) |
+
+Eviction and longer commits are within the noise there, where memory has been touched and confirmations are quick. The
+p50 latency was 10 to 14 ms in all 15 runs. On the one-core machines, longer commits lowered OpenSSL's share from 12% to
+7%. With eviction, clearing pages fell from 26% to about 1% on a machine that kept up, and from 16% to 8% on one that
+lagged; these are single profiles. With all four changes the machines carried 130 Mbit/s, and the slowest had no reserve.
+The equal chunks were measured with AVX-512 only.
+
+| Option | Outcome |
+| --- | --- |
+| Evict at the sender too | Reverted. A sender with a backlog reads its spool again, and that thread took 8% of its core |
+| A fixed commit interval of 25 ms | Not built. It would add latency where confirmations are quick. The chosen rule adds up to 30 ms while a dead member holds the release point |
+| Evict only released data | Not built. A dead member would make every receiver allocate a whole buffer of pages, just during a failover |
+
+Eviction has a cost: a reader or child that is over 32 MiB behind reads from disk, and those pages stay cached. In a run
+on 1,000 machines, `tail` took 1.2 s/GB at the median and up to 3.7 s/GB.
