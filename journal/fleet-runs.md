@@ -27,7 +27,7 @@ These were missed on smaller fleets:
 | At most 500 packets/s at the sender | Faults, 260 | Peak 556; p99 326 |
 
 Triples below are p50 / p99 / maximum. CPU is in seconds per GB of content. Site ingress is group plus net unicast bytes
-per content byte, for the remote site with more. It is a lower bound, because bytes that leave a site are subtracted.
+per content byte, for the remote site with more. It is a lower bound, because bytes that leave a site or are lost in it are subtracted.
 The sections are in the order of the runs.
 
 ## 31 machines, 31 receivers
@@ -210,8 +210,9 @@ sender's machine and one other ran one receiver, eight ran six, and the rest fiv
 | Receiver peak memory (MB) | 59 / 131 / 179 | 38 / 127 / 184 | 83 / 124 / 150 | 40 / 63 / 75 | 50 / 144 / 184 |
 | CPU use of the median and the busiest receiver machine | 59%, 100% | 40%, 100% | 60%, 99% | | 50%, 83% |
 
-"Group only" means that both remote sites sent more unicast data than they received. In the stream to 5,000 they sent a
-net 1.6 copies, which can only have gone to the sender's site.
+"Group only" means that both remote sites sent more unicast data than they received. Lost packets can explain that: in
+the stream to 5,000, receivers sent 345.8 GB by unicast and received 339.1 GB. The difference of 4.5 copies makes that
+run's unicast ingress unknown. In the relay run, it was 0.2 copies.
 
 ### The stream to 5,000 failed on ten machines
 
