@@ -2,87 +2,127 @@
 
 ## Problem
 
-Without a rate limit, 4 receivers got 5.1 Gbit/s by multicast and 3.4 by relay, against a goal of 10. A leaf cost 2.8 CPU
-seconds per GB and a head 3.8, against 0.8 and 1.2. Relaying at 1 Gbit/s with 1% loss took 1.29 T1, against 1.17.
+Without a rate limit, 4 receivers got 5.2 Gbit/s by multicast and 4.1 by relay, against a goal of 10. A leaf cost 2.65 CPU
+seconds per GB and a head 3.23, against 0.8 and 1.2. Multicast to 8 receivers at 1 Gbit/s took 1.13 to 1.24 T1.
 
-The last figure was the benchmark's CPU allotment. The others remain, and this analysis changed no product code.
+The last figure was partly the testbed's (testbed-capacity.md). The other goals are still missed.
+
+Figures are from `bench.compare unshaped` (2 GB) on 12 vCPUs of a shared AMD Zen 5 virtual machine, or, where marked, on 16
+of an otherwise idle Zen 3. Versions ran alternately. Memory was filled before each run, which alone took the old binary
+from those figures to 5.2-6.6 Gbit/s, 1.9-2.1 s/GB for a leaf and 2.5-2.6 for a head. The host supplies untouched memory
+at about 100 MB/s, so a growing window stalls the event loop, and the rate controller reads that as queueing.
 
 ## Profile
 
-`perf record -F 999 -g` around `bench.compare unshaped --size 1GB`, and for the last column `8x1gbit-loss1 --size 500MB`.
-One run each on a 32-vCPU AMD EPYC virtual machine at a load average of about 110. Cells are CPU seconds per GB: the
-median receiver, and for the fan-out daemon per GB delivered.
+`perf record -F 1999 -g`, one run each, in CPU seconds per GB. The first three columns are from commit ed31472, with other
+load on the CPUs. The last is `8x1gbit-loss1` by relay, before the shorter per-packet path.
 
-| Cost | Sender | Leaf | Head | Fan-out layer | Head, 1% loss, no GRO |
-| --- | --- | --- | --- | --- | --- |
-| AES-GCM | 0.14 | 0.15 | 0.23 | | 0.35 |
-| Multi-buffer SHA-256 of chunks | 0.39 | 0.42 | 0.41 | | 0.43 |
-| OpenSSL on the hash thread (signatures, serial SHA-256) | 0.09 | 0.16 | 0.15 | | 0.14 |
-| SHA-256 of whole files | 0.73 | | | | |
-| Chunk boundaries | 0.24 | | | | |
-| `pread` or `pwrite` on tmpfs | 0.34 | 0.76 | 1.43 | | 0.77 |
-| `recvmmsg` | | 0.13 | 0.12 | 0.03 | 0.97 |
-| `sendmmsg` | 0.34 | 0.02 | 0.12 | 0.20 | 0.41 |
-| Packet handling and its copies, in user space | 0.22 | 0.26 | 0.41 | 0.07 | 1.11 |
-| Software interrupts (the virtual network) | 0.28 | 0.26 | 0.33 | 0.05 | 2.04 |
-| Page faults | 0.11 | 0.86 | 1.35 | 0.02 | 0.03 |
-| `epoll_wait`, and entry and exit of all system calls | 0.08 | 0.02 | 0.04 | 0.03 | 0.12 |
-| Total, with smaller items | 3.15 | 3.20 | 4.81 | 0.55 | 6.73 |
-| Busiest thread: the event loop | 0.99 | 1.64 | 2.55 | | 4.87 |
+| Cost | Sender | Leaf | Head | Head, 1% loss, no GRO |
+| --- | --- | --- | --- | --- |
+| AES-GCM | 0.16 | 0.16 | 0.30 | 0.34 |
+| Multi-buffer SHA-256 of chunks | 0.47 | 0.45 | 0.46 | 0.45 |
+| OpenSSL on the hash thread (signatures, serial SHA-256) | 0.09 | 0.16 | 0.16 | 0.16 |
+| SHA-256 of whole files | 0.73 | | | |
+| Chunk boundaries | 0.28 | | | |
+| `pread` or `pwrite` on tmpfs | 0.37 | 0.77 | 0.81 | 0.79 |
+| `recvmmsg` | | 0.17 | 0.19 | 1.20 |
+| `sendmmsg` | 0.20 | | 0.15 | 0.74 |
+| Software interrupts (the virtual network) | 0.27 | 0.09 | 0.32 | 2.97 |
+| The rest: packet handling, copies in user space, page faults, wake-ups | 0.37 | 0.34 | 0.63 | 1.28 |
+| Total | 2.94 | 2.14 | 3.02 | 7.93 |
+| Of that, the event loop | 0.69 | 0.59 | 1.35 | 5.83 |
+| The busiest worker thread | 0.80 | 0.86 | 0.95 | 1.19 |
 
-- The receivers' page faults are nearly all `clear_page_erms`, as the window grows. They and the head's `pwrite` are
-  probably inflated here, because this machine returns free pages to its host.
-- In the fan-out layer, `futex` takes another 0.15.
-- With loss, `RangeSet::find_range_after` is the top function of our own, at 2%.
+The fan-out layer was profiled earlier, at 0.55 s per GB delivered: 0.20 in `sendmmsg` and 0.15 in `futex`.
 
 ## Per byte and per packet
 
-Cycles are CPU time at the nominal 2.6 GHz; the machine has no cycle counter. The measured times are from the idle
-machine of docs/benchmarks.md, except the fan-out layer's. The floor adds up the profile's cryptography, chunking and
-kernel copy routines; the layer's is a bare send (fanout-layer.md). Calls and wake-ups are counts of the
-`raw_syscalls:sys_enter` and `sched:sched_switch` tracepoints over all threads, at 700,000 packets per GB.
+Cycles are CPU time at the nominal 2.6 GHz; the machine has no cycle counter. The floor adds up the cryptography, chunking
+and kernel copy routines; the layer's is a bare send (fanout-layer.md). Calls and wake-ups are counts of the
+`raw_syscalls:sys_enter` and `sched:sched_switch` tracepoints over all threads, at 700,000 packets per GB. Floors and counts
+predate the changes below.
 
-| Role | Copies per byte | Floor: s/GB, cycles/byte | Measured | System calls per packet | Wake-ups per packet |
+| Role | Copies per byte | Floor: s/GB, cycles/byte | Profile | System calls per packet | Wake-ups per packet |
 | --- | --- | --- | --- | --- | --- |
-| Sender | 3: file to frame, to batch, to socket | 1.8, 4.8 | 3.77, 9.8 | 0.043 | 0.007 |
-| Leaf | 3: socket to buffer, to window, to file | 0.8, 2.1 | 2.65, 6.9 | 0.021 | 0.003 |
-| Head | 3, and 2 for each relayed byte | 1.1, 2.9 | 3.23, 8.4 | 0.037 | 0.004 |
+| Sender | 3: file to frame, to batch, to socket | 1.8, 4.8 | 2.94, 7.6 | 0.043 | 0.007 |
+| Leaf | 3: socket to buffer, to window, to file | 0.8, 2.1 | 2.14, 5.6 | 0.021 | 0.003 |
+| Head | 3, and 2 for each relayed byte | 1.1, 2.9 | 3.02, 7.9 | 0.037 | 0.004 |
 | Fan-out layer | 2 on input, and 1 for each receiver | 0.12, 0.3 | 0.55, 1.4 | 0.029 | 0.008 |
+
+## Kept
+
+Each row compares one change with the version before it: median and range of three runs, unless stated.
+
+| Change | Measure | Before | After |
+| --- | --- | --- | --- |
+| Prefetch the next packet's bytes when sending (separate series) | Sender's event loop, s/GB | 0.91 (0.87-0.96) | 0.81 (0.80-0.92) |
+| A second write job waits behind the first | Multicast, s, five runs | 3.04 (2.58-3.51) | 2.49 (2.27-2.93) |
+| | The same on Zen 3, three runs | 3.22 (3.08-3.88) | 3.34 (3.29-3.80) |
+| No deferred verification in the first 32 MiB | 200 MB by multicast, s, 15 runs | 0.62 (0.51-0.98) | 0.53 (0.52-0.74) |
+| Shorter per-packet path: clock, session cache, `RangeSet` | Head's event loop on Zen 3, s/GB | 1.88 (1.78-1.95) | 1.67 (1.48-1.98) |
+| | A leaf's | 0.93 (0.89-1.13) | 1.02 (0.90-1.17) |
+| SHA instructions instead of AVX2 lanes | Leaf's hash thread on Zen 3, s/GB | 1.09 (1.08-1.20) | 0.62 (0.61-0.64) |
+| | The whole leaf | 2.73 (2.56-2.90) | 2.18 (2.15-2.23) |
+| Set a small file's attributes through its descriptor | `small-files`, s | 7.02 (6.89-7.34) | 5.84 (5.60-6.42) |
+
+- The write thread idled while its completion passed through the event loop. On Zen 3 the sender is the limit instead.
+- During start-up, 4 MiB of deferred bytes exceeded the receiver's lag allowance, so it reported a storage rate of zero.
+  Seven of the 15 runs took 0.88 s or more before, and none after.
+- The per-packet path's gain is within the noise. Only the clock's 0.025 s/GB certainly left the profile.
+- Without AVX-512, IPsec-MB selects its AVX2 SHA-256. On Zen 3 that takes 0.66 s/GB, OpenSSL 0.69, and the library's SSE
+  functions, which use the SHA instructions, 0.35. Only a second processor revealed this. On Zen 5 the three take 0.53,
+  0.78 and 0.60, and AVX-512 0.32. Intel processors were not measured.
+
+## Not kept
+
+| Attempt | Result |
+| --- | --- |
+| Huge tmpfs pages through `MADV_COLLAPSE` | A lone writer fell from 0.77 to 0.45 s/GB, but the push took 3.58 instead of 2.73 s. Each call waits for work on other CPUs under a global mutex. With 32 MiB per call it took 3.52 instead of 2.49 s. |
+| A tmpfs mounted with `huge=always` (an earlier commit) | 0.4 s/GB less, and no time. |
+| Our own 16-lane AVX-512 SHA-256, with prefetching | 0.33 s/GB by GCC and 0.30 by clang, against IPsec-MB's 0.32. The guess that the lanes idle or wait for memory was wrong. |
+| libsodium for Ed25519 | 74 instead of 125 us per frame: 0.05 s/GB, for another dependency. |
+| `readdir` instead of `directory_iterator` | 0.1 s less CPU for 100,000 files, and no measurable time. |
+| A sender's cache of 192 instead of 96 MiB, or a read-ahead of 24 instead of 64 MiB | With either, the sender stopped reading its source twice for lagging receivers (two of three runs before). Multicast on Zen 3 took 3.05 (2.93-3.60) and 3.37 (3.30-3.37) instead of 3.46 s (3.21-3.82), within the noise. |
+
+Decrypting into the window and sealing from the frame were not built: with prefetching, those copies cost 0.03 to 0.08 s/GB.
+
+`imb_aes_gmac_update_256_avx_gen4` in the hash thread's profile once looked like AES without VAES. The library is stripped,
+and that is the nearest exported symbol before its AVX-512 SHA-256.
+
+## epoll or io_uring
+
+Commit df63506 receives with multishot `recvmsg`, 64 provided buffers and deferred task work; the next commit reverts it.
+It still waits in `epoll_wait`, which is 1% of the event loop's time, and sends with `sendmmsg`.
+
+| A receiver's event loop, s/GB | `recvmmsg` | io_uring |
+| --- | --- | --- |
+| `unshaped`, with GRO | 0.56 (0.55-0.58) | 0.63 (0.59-0.65) |
+| 800 Mbit/s to 4 receivers, 1% loss, no GRO | 2.63 (2.50-2.73) | 2.69 (2.45-3.09) |
+
+The work is inside the socket layer, which both share. The unshaped push took 2.62-2.67 s with `recvmmsg` and 2.35-2.55 s
+with io_uring, but the former ran first in each round, and took 2.27-2.93 s in another series. `recvmmsg` stays: it costs no
+more CPU, needs 1 MiB of buffers instead of 4 MiB per socket, and runs before Linux 6.1.
+
+direct-io.md and crypto-libraries.md have the other two comparisons.
 
 ## The remaining distance
 
-- **CPU.** The goals of 0.8 and 1.2 s/GB equal the floor. Only 0.15 of a leaf's 0.76 in `pwrite` is the copy; the rest
-  allocates and accounts 4 KiB pages. Page faults and the virtual network follow.
-- **The ceiling.** The sender's event loop allows 8 Gbit/s, and its reading and whole-file hash threads (0.8 s/GB each)
-  10. A leaf's write thread (0.9) allows 9. So 10 Gbit/s needs four stages to improve, not one.
-- **Below the ceiling.** A push takes 1.5 s/GB on the idle machine, so no sender thread is saturated on average. The
-  simulator, where CPU is free, takes 4.9 s by multicast and 4.0 s by relay for 2 GB to 4 receivers on 10 Gbit/s links
-  (T1 = 1.6 s, queues of 1 MiB). Start-up overshoots, loss cuts the rate to 1.1 or 2.4 Gbit/s, and recovery takes over
-  2 s. The rate controller is therefore the first thing to change. The real rate was not traced.
+- **CPU.** The goals of 0.8 and 1.2 s/GB equal the floor. A leaf's cryptography alone takes 0.77. Only 0.17 of its 0.77 in
+  `pwrite` is the copy; the rest allocates and accounts 4 KiB pages. With direct writes to ext4, that thread takes 0.3.
+- **Multicast.** Undisturbed pushes take 2.3 to 2.8 s (5.7 to 7.0 Gbit/s). Their traces show 0.35 s of start-up, about 8.3 Gbit/s,
+  and 0.1 s until the verdict. The limit is the receivers' write thread. The sender's serial SHA-256 and its reading thread,
+  at 0.8 s/GB each, would be next, at 10 Gbit/s. On Zen 3, the sender's event loop (1.2 to 1.35 s/GB) holds the push to 5.2 Gbit/s.
+- **Relay.** A head opens, seals and sends on one thread. Its 1.15 to 1.35 s/GB allow 6 to 7 Gbit/s; an undisturbed push took 2.97 s.
+- **Without GRO.** The kernel takes 1.7 us to hand over each packet, and the virtual network another 4 us.
+- **100,000 small files.** The link needs 3.4 s. About 0.7 s pass before data flows, mostly in the sender's scan, and each
+  receiver's sync thread needs 0.8 s, mostly to check every file before it publishes.
+- **The whole gain was not isolated.** Five alternating runs of commits 9519c1d and ed31472 met other load on their CPUs, and
+  took 2.3 to 7.9 s. Their median s/GB were 3.11 and 2.93 for the sender, 2.18 and 2.08 for a leaf, and 2.91 and 2.81 for a head.
 
-## Tried
+## CPUs for the benchmarks
 
-An idle machine, three alternating runs each. With 32 CPUs the relay ran first, and with 12 multicast did.
-
-| `unshaped` | Multicast, Gbit/s | Relay, Gbit/s | Leaf, s/GB | Head, s/GB |
-| --- | --- | --- | --- | --- |
-| 12 CPUs | 4.62 (4.57-4.77) | 3.58 (3.26-3.66) | 2.93 | 3.65 |
-| 32 CPUs | 5.21 (3.86-5.31) | 3.94 (3.71-4.09) | 2.60 | 3.36 |
-| 32 CPUs, tmpfs with `huge=always` | 4.87 (4.55-5.47) | 3.99 (3.98-4.14) | 2.21 | 2.99 |
-
-- **More CPUs, kept.** 1 GB by relay in `8x1gbit-loss1` took 1.37 T1 (1.33-1.68) on 7 CPUs and 1.16 (1.14-1.17) on 12,
-  with 8.9 busy. The 1 Gbit/s cases now have 10 CPUs, the 100 Mbit/s cases 8, and `unshaped` 16.
-- **Huge tmpfs pages, not kept.** They save 0.4 s/GB and no time, so the write thread is not the limit.
-- **The order of tools.** With the memory filled once beforehand, multicast led by about 30% in either position.
-- **A wrong guess.** `imb_aes_gmac_update_256_avx_gen4` in the hash thread's profile looked like AES without VAES.
-  treecast never calls GMAC. The library is stripped, and that is the nearest exported symbol, 21 kB earlier. The
-  sampled instructions are `vprord` and `vpternlogd` on `zmm` registers: the AVX-512 SHA-256.
-
-## io_uring
-
-It was not built. It could remove `epoll_wait` and the system calls' entry and exit, but not the work inside the socket
-calls. That bounds its gain at 2.6% of the sender's CPU time, 0.7% of a leaf's, 0.8% of a head's (1.8% with loss and no
-GRO), and 6% of the fan-out layer's.
+1 GB by relay in `8x1gbit-loss1` took 1.37 T1 (1.33-1.68) on 7 CPUs and 1.16 (1.14-1.17) on 12, with 8.9 busy. The 1 Gbit/s
+cases therefore have 10 CPUs, the 100 Mbit/s cases 8, and `unshaped` 16.
 
 ## Stripe count (simulated)
 

@@ -35,6 +35,18 @@ So the network itself does not cap UFTP, udpcast or NORM at that rate. The tools
 relay keeps 8.5 busy, so those cases have 10 (roofline.md). Per-packet all-to-all traffic among 32 hosts was not
 measured on an idle machine.
 
+## Splitting batches on the flooding CPU
+
+treecast's multicast to 8 receivers settled at about 875 Mbit/s while its rate controller allowed 1,500. The flooding CPU split
+every batch for all eight ports, the scheduler also ran the sender there, and it was 96% busy. A second veth pair now carries
+whole batches to each receiver's CPU, for all tools. The flooding CPU's software interrupts fell from 82% to 36%, and the rate
+rose to 935 Mbit/s: 2 GB took 17.7 and 17.9 s, against 18.4, 18.5 and 20.9 s. Only the later runs had their memory filled first,
+which probably accounts for the outlier.
+
+On an idle Zen 3 machine the change made no difference. 1 GB with 1% loss took 8.96-8.99 s before and 8.94-9.07 s after by
+multicast, and 9.05-9.97 and 9.26-9.72 s by relay (three runs each). libtorrent took 16.1 s before and 17.1 s after on the shared
+machine (one run each).
+
 ## Delay
 
 The kernel has no `netem`. Two 10 ms links in series, offered 1 Gbit/s, carried 443 Mbit/s through `vde_switch` and
