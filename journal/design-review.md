@@ -97,5 +97,3 @@ still hold, and the directories of `src/storage` now depend on each other one wa
 - Neighbours do not repair a version that was published before its own push was cancelled, or the current version during an
   unfinished push. Its gate stays closed.
 - `Endpoint` serves every data path but lives in `src/fanout`, because it depends on the fan-out client.
-- A fan-out batch reuses the previous arrival time if it follows a stray datagram that is exactly as long as its envelope
-  (found by reading `NodeRuntime::handle_datagram`).

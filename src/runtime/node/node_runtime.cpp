@@ -53,6 +53,7 @@ void NodeRuntime::run_until(const StopEvent& stop_event,
     const Duration turn_duration = turn_end_time - std::min(now, turn_start_time_);
     counters_.longest_loop_turn_us = std::max<uint64_t>(counters_.longest_loop_turn_us, turn_duration / 1us);
     turn_start_time_ = kInfiniteFuture;
+    datagram_end_ = nullptr;
 
     const TimePoint deadline = std::min(*poll_deadline, flush_deadline);
     std::this_thread::sleep_until(std::min(
