@@ -225,8 +225,10 @@ readers' outputs were right, including those of the four that were still ejected
   ejected as `below_rate_floor`, the first before the head failed. Four more were ejected as `spool_full`, because their
   readers were a whole spool behind. That is the documented policy, but no fault was injected there, so the test fails.
 - Ten receivers on two other machines stalled for 10.0 to 17.7 s. One machine had no idle time during the stream. On the
-  other, steal time rose from about 7% to over 30% at around 100 s, and turns of the event loop took up to 5.4 s. The
-  logs do not show whether lack of CPU explains the whole stall.
+  other, steal time rose from about 7% to over 30% at around 100 s, and turns of the event loop took up to 5.4 s. All
+  ten first fell behind between 98.2 and 99.3 s, 44 s after the head failed, although the machines are in different sites. From
+  100 to 116 s, those two had the highest steal time of 997 machines, 33% and 35% against a median of 1%, and took in 15% and 22%
+  of the median's datagrams. So the stalls probably came from a busy physical host. Their start times were not recorded.
 
 The run was not repeated, and nothing was changed in response to it. The overloaded runs on 30 machines show the same
 ejections, and none with `--min-rate 0`.

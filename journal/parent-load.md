@@ -36,6 +36,9 @@ each may only bind to an earlier one. So a child also moves when that merely swa
 At 1 Gbit/s the receive window holds 1.2 s, so children that miss the same packet as a lossy head can still leave the group with it.
 With 5 of 40 hosts at 5% loss, members left it 10 times, and before these changes never.
 
+Moves away from slow parents and moves that balance the load can still feed each other. In one of two 40 GB runs, a restarted rack of 44
+made about 1,200 moves in 30 s and finished 42 s later than in the other. It recovered by itself.
+
 One adoption makes a head relay 9 stripes in place of 8, so a failure slows a saturated relay push by an eighth. The failed head's
 parents have a free slot each, but they are its descendants in its own stripe.
 
