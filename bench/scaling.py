@@ -37,7 +37,7 @@ PANELS = (
     Panel("Bytes entering each remote site", "wire bytes / size", {"Site 1": "12 ms away", "Site 2": "70 ms away"}),
     Panel("Busiest head: bytes sent", "wire bytes / size", {"Head sent": "repairs and control"}),
     Panel("Busiest head: messages received", "messages/s", {"Head messages": "mean"}),
-    Panel("Repairs that the sender sends", "% of all repair bytes", {"Sender repairs (%)": "sender's share"}, True),
+    Panel("Repairs that the sender sends", "% of all repair bytes", {"Sender repairs (%)": "sender's share"}),
 )
 
 
