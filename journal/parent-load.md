@@ -44,3 +44,11 @@ parents have a free slot each, but they are its descendants in its own stripe.
 
 A sender's site that feeds two others sends one copy more than it has links. With 4 hosts there, that is 10 stripes each and 1.36 T1;
 the push takes 1.39 to 1.43. `--chain-sites` removes it.
+
+## Two faults that the changed schedules exposed
+
+Seed 38485: the only root of a stream was ejected because its data had expired, and its receive window stopped the sender for good.
+Ejected roots no longer limit the sender.
+
+Seed 12672: a cut-off member returned to a parent that worked intermittently, and was ejected as unreachable. Preferring the sender
+did not help, because that had already adopted two members. It now reserves two more adoptions for members whose reports have stopped.

@@ -11,6 +11,7 @@ constexpr uint32_t kMaxBatchesPerPoll = 128;
 /// Bindings beyond the plan that a node accepts in one stripe.
 constexpr size_t kMaxSenderAdoptionCount = 2;
 constexpr size_t kMaxHeadAdoptionCount = 8;
+constexpr size_t kReservedAdoptionCount = 2;
 
 }  // namespace
 
@@ -144,7 +145,9 @@ bool RepairHead::can_adopt(StripeIndex stripe, MemberIndex member, TimePoint now
            (is_live(binding, now) || binding.get_age(now) < 2 * kHeartbeatInterval) &&
            plan.get_parent(stripe, binding.get_member()) != context_.self;
   });
-  return adoption_count < (context_.self == kSenderIndex ? kMaxSenderAdoptionCount : kMaxHeadAdoptionCount);
+  const size_t max_count = context_.self == kSenderIndex ? kMaxSenderAdoptionCount : kMaxHeadAdoptionCount;
+  const bool has_reservation = stripe == 0 && has_reservation_ && has_reservation_(member, now);
+  return adoption_count < max_count + (has_reservation ? kReservedAdoptionCount : 0);
 }
 
 void RepairHead::send_state(const Probe& probe, MemberIndex member, const std::optional<HeadState>& state,

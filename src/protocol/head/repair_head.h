@@ -12,6 +12,8 @@ class RepairHead {
   /// Returns nullopt if the node cannot serve children.
   using StateProvider = std::function<std::optional<HeadState>(StripeIndex stripe, TimePoint now)>;
 
+  using MemberPredicate = std::function<bool(MemberIndex member, TimePoint now)>;
+
   RepairHead(const TransferContext& context, StateProvider get_state)
       : context_(context), get_state_(std::move(get_state)) {}
 
@@ -19,6 +21,8 @@ class RepairHead {
   void handle_probe(const Probe& probe, MemberIndex origin, TimePoint now) const;
   void handle_request(const Request& request, MemberIndex origin, const Address& source_address, TimePoint now);
   void handle_unbind(const Unbind& unbind);
+  /// Members for which `predicate` holds may exceed the adoption limit in the stripe that carries reports.
+  void reserve_adoptions_for(MemberPredicate predicate) { has_reservation_ = std::move(predicate); }
   /// Call when this node receives bytes, so that it forwards those that children are waiting for.
   void handle_arrival(Range offsets);
   void poll(const ServedLog& log, PollTimer& timer);
@@ -47,6 +51,7 @@ class RepairHead {
 
   const TransferContext& context_;
   StateProvider get_state_;
+  MemberPredicate has_reservation_;
   std::vector<ChildBinding> bindings_;
   std::vector<Token> foreign_bindings_;  ///< Parent tokens of the bindings requested from another address.
   Pacer pacer_;

@@ -123,6 +123,11 @@ void ParentSelector::send_probes(const SearchInputs& inputs) {
 }
 
 std::optional<MemberIndex> ParentSelector::select_replacement(const SearchInputs& inputs) const {
+  // A member whose reports the sender lacks has no time to try a parent that works only now and then.
+  if (problem_ == kDetached && monitor_.is_unreported(inputs.now) && inputs.binding.get_parent() != kSenderIndex &&
+      is_solution(*std::ranges::find(candidates_, kSenderIndex, &ParentCandidate::node), inputs.requirement)) {
+    return kSenderIndex;
+  }
   const std::vector<Member>& members = context_.topology->roster.members;
   const MemberIndex parent = inputs.binding.get_parent();
   Distance max_distance = get_max_distance(inputs);

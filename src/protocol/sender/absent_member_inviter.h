@@ -14,13 +14,16 @@ class AbsentMemberInviter {
   AbsentMemberInviter(const TransferContext& context, const std::vector<MemberRecord>& members, TimePoint now)
       : context_(context), members_(members), offer_time_(now + kMinSilence) {}
 
+  bool is_unreported(MemberIndex member, TimePoint now) const {
+    return members_[member].last_seen_time <= now - kMinSilence;
+  }
+
   /// Sends at most one offer, so the caller's interval bounds the rate of replies.
   void offer_to_next_member(TimePoint now) {
     if (now < offer_time_) return;
     while (next_member_ < members_.size()) {
       const MemberIndex member = next_member_++;
-      const MemberRecord& record = members_[member];
-      if (record.is_ejected() || record.last_seen_time > now - kMinSilence) continue;
+      if (members_[member].is_ejected() || !is_unreported(member, now)) continue;
       context_.send_offer(member, /*is_unreported=*/true);
       offer_time_ = now + compute_roster_transmission_time(context_.get_announcement());
       return;

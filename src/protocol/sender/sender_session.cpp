@@ -38,11 +38,14 @@ SenderSession::SenderSession(Environment& environment, const Inputs& inputs, Tim
       notice_sender_(context_, signer_, members_),
       inviter_(context_, members_, now),
       governor_(context_, parent_role_.head),
-      transmitter_(context_, parent_role_.head, source_),
+      transmitter_(context_, parent_role_.head, members_, source_),
       confirmed_end_(source_.get_status().release_offset),
       initial_produced_end_(source_.get_status().produced_end),
       start_time_(now),
       tick_time_(now) {
+  parent_role_.head.reserve_adoptions_for([this](MemberIndex member, TimePoint time) {
+    return members_[member].last_seen_time && inviter_.is_unreported(member, time);
+  });
   context_.sender.tick = 1;
   context_.sender.release_offset = confirmed_end_;
   governor_.update(statistics_, 0s, now);

@@ -11,9 +11,11 @@ constexpr uint32_t kMaxBatchesPerPoll = 32;
 
 }  // namespace
 
-Transmitter::Transmitter(const TransferContext& context, const RepairHead& head, LogSource& source)
+Transmitter::Transmitter(const TransferContext& context, const RepairHead& head,
+                         const std::vector<MemberRecord>& members, LogSource& source)
     : context_(context),
       head_(head),
+      members_(members),
       source_(source),
       group_(context, head, kSenderPathTag,
              context.get_announcement().group.kind == GroupKind::kNone ? 0 : context.layout.get_stripe_mask()),
@@ -91,7 +93,9 @@ void Transmitter::update_flow_limit(TimePoint now) {
   std::vector<Offset> limits;
   for (const ChildBinding& binding : head_.get_bindings()) {
     const Offset limit = binding.get_request().flow_limit;
-    if (RepairHead::is_live(binding, now)) limits.push_back(limit == 0 ? kMaxOffset : limit);
+    // An ejected root still serves its subtree, and its own window may never advance.
+    const bool is_limiting = limit > 0 && !members_[binding.get_member()].is_ejected();
+    if (RepairHead::is_live(binding, now)) limits.push_back(is_limiting ? limit : kMaxOffset);
   }
   if (limits.empty()) return;
   std::sort(limits.begin(), limits.end());

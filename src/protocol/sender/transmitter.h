@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/head/group_source.h"
+#include "protocol/sender/sender_status.h"
 
 namespace treecast {
 
@@ -8,7 +9,8 @@ namespace treecast {
 /// advancing the sent offset, and replaces reusable ranges with Skip messages.
 class Transmitter {
  public:
-  Transmitter(const TransferContext& context, const RepairHead& head, LogSource& source);
+  Transmitter(const TransferContext& context, const RepairHead& head, const std::vector<MemberRecord>& members,
+              LogSource& source);
 
   /// Until this call only the roster, or a log of a few runs, is released. Continues from what the children hold.
   void start(bool uses_skips);
@@ -33,6 +35,7 @@ class Transmitter {
 
   const TransferContext& context_;
   const RepairHead& head_;
+  const std::vector<MemberRecord>& members_;
   LogSource& source_;
   GroupSource group_;
   Pacer pacer_;
