@@ -50,7 +50,7 @@ so the last three cases have fewer runs.
 - The single-site relay cases kept 90 to 96% of their CPUs busy, and multicast at 1 Gbit/s 89%. These times are
   therefore upper bounds for hosts with their own CPUs. The final figures below have more CPUs.
 - `three-sites` by relay is not limited by CPU, and sends no extra bytes (the sender 1.05 x the data, 12 receivers
-  10.9 x). The cause of its extra 0.35 T1 is not yet known.
+  10.9 x). parent-load.md explains most of its extra 0.35 T1.
 - The baseline's worst `unshaped` runs, and its worst multicast runs at 1% loss, were the first in the new virtual
   machine. The probable cause is the host's page faults on memory that the guest had never touched.
 - The testbed carries 8 x 1 Gbit/s on 7 CPUs of this machine (`bench.capacity`, one run). With 1 / 40 packets per send,
@@ -59,22 +59,26 @@ so the last three cases have fewer runs.
 
 ## The final figures
 
-Commit `7c1d85d` on the same kind of machine; docs/benchmarks.md has every case and the peers. It did not alternate with
-the baseline, and the first four cases and `head-kill` had more CPUs (8, 10 or 16 instead of 5, 7 or 12). That alone
-explains the relay's gain at 1 Gbit/s (roofline.md).
+Commit `4843c4a` and the baseline ran alternately on one network, three times each, on 32 vCPUs of an AMD EPYC (Zen 3) whose
+memory was filled once. docs/benchmarks.md has every case and the peers.
 
-| Case | Unit | Multicast, `50b63c8` | `7c1d85d` | Relay, `50b63c8` | `7c1d85d` |
+    python3 -m bench.compare CASE --tools treecast-{multicast,relay}{,:binary=BASELINE}
+
+| Case | Unit | Multicast, `50b63c8` | `4843c4a` | Relay, `50b63c8` | `4843c4a` |
 | --- | --- | --- | --- | --- | --- |
-| `32x100mbit-loss1` | T1 | 1.10 | 1.12 (1.11-1.16) | 1.21 | 1.17 (1.15-1.29) |
-| `32x100mbit-loss5` | T1 | 1.16 | 1.16 (1.16-1.19) | 1.35 | 1.20 (1.20-1.33) |
-| `8x1gbit-loss1` | T1 | 1.16 | 1.13 (1.12-1.42) | 1.42 | 1.11 (1.10-1.23) |
-| `unshaped` | Gbit/s | 4.75 | 5.23 (4.33-5.39) | 3.15 | 4.09 (3.55-4.19) |
-| | A receiver's s/GB | 3.08 | 2.65 (2.59-2.98) | 4.24 | 3.23 (3.19-3.35) |
-| `three-sites` | T1 | 1.11 | 1.12 (1.11-1.12) | 1.47 | 1.54 (1.51-2.36) |
-| `disk-4gb` | T1 | 1.08 | 1.09 (1.08-1.10) | | |
-| `1kb-to-300` | s | 0.44 | 0.45 (0.39-0.62) | 0.35 | 0.36 (0.35-0.39) |
-| `head-kill` | s | 21.84 | 22.13 (22.07-22.63) | 25.39 | 26.01 (25.52-26.14) |
-| `change-2-percent` | s | 6.72 | 6.74 (6.04-7.71) | | |
-| `small-files` | s | 4.95 | 7.08 (7.03-7.38) | | |
+| `32x100mbit-loss1` | s | 21.78 (21.76-21.92) | 22.01 (21.96-22.21) | 22.61 (22.44-22.75) | 22.43 (22.25-22.50) |
+| `8x1gbit-loss1` | s | 22.35 (21.75-22.55) | 21.94 (21.85-22.24) | 22.53 (22.39-22.65) | 22.16 (22.01-22.18) |
+| | A receiver's s/GB | 6.44 (6.36-7.08) | 4.72 (4.60-5.12) | 9.32 (8.88-9.60) | 7.12 (6.36-7.60) |
+| `unshaped` | Gbit/s | 5.21 (4.72-5.41) | 5.60 (5.22-5.98) | 3.20 (3.03-3.32) | 4.36 (3.69-4.75) |
+| | A receiver's s/GB | 3.04 (2.88-3.23) | 2.19 (1.99-2.50) | 3.90 (3.44-4.00) | 2.81 (2.57-3.06) |
+| | The sender's s/GB | 4.00 (3.90-4.75) | 3.24 (2.94-3.79) | 5.20 (4.20-5.50) | 3.02 (2.83-3.04) |
+| `head-kill` | s | 22.03 (21.81-22.20) | 22.19 (22.18-22.23) | 24.18 (24.14-24.38) | 23.36 (23.26-23.52) |
+| `1kb-to-300` | s | 0.38 (0.37-0.40) | 0.44 (0.36-0.45) | 0.30 (0.30-0.31) | 0.33 (0.32-0.33) |
+| `small-files` | s | 5.10 (4.99-6.21) | 5.59 (5.31-6.00) | | |
 
-`small-files` is 2 s slower than at either earlier commit. The cause was not found.
+- Receivers use 24 to 28% less CPU time. The relay is 36% faster without a rate limit, and takes 0.8 s less with a killed head.
+- Two results are worse beyond their ranges: multicast at 100 Mbit/s by 1%, which matches the simulated cost of fairness to TCP
+  (rate-control.md), and the 1 kB relay push by 0.03 s, which was not profiled.
+- The baseline's own relay times fell from 1.21 and 1.42 T1 in the first table to 1.13. These runs had more CPUs (8, 10 or 16 instead
+  of 5, 7 or 12), filled memory and a changed testbed (testbed-capacity.md), so that gain is not the product's.
+- The vCPUs waited for the shared host for 0.6% of their busy time, mostly in the third round.
