@@ -97,9 +97,16 @@ level of the tree waited that long for the roster. Exempting that request took a
 
 ## Still open
 
+The faster recovery may have hurt `shared-congestion`. The bytes offered to the link rose from 1.11 to 1.13-1.16 x the data, the
+fan-out daemon overflowed its socket in five of six runs, and four took over 5 s to recover. The hypothesis is that at 20 Mbit/s the
+bursty samples make the recovery target too high, and that each overshoot makes 300 receivers request repairs. Against it, one run at
+722f069 passed, and the simulator, which has no packet rate limit, shows no difference. Dropping the target after a failed recovery
+changed nothing there and was not run on real processes. Two pairs of concurrent runs at a load average of 150 failed worse, with
+healthy members ejected below `--min-rate`; they say nothing about the controller.
+
 A stream tolerates 60 ms of queueing so that a push yields to it. When the receivers' CPUs cannot carry the stream at all,
 that makes it back off late and oscillate (fleet-runs.md).
 
-TCP got 12% in one of 19 multicast runs, on a busy machine. The first guess was that the link's capacity had not been measured before
+TCP got 12% in one of 20 multicast runs, on a busy machine. The first guess was that the link's capacity had not been measured before
 the flow began, but starting TCP at 0.2% of the push gave it 35% to 38% in four runs. The controller does not yield under jitter above
 8 ms, and TCP gets about 12% when it does not yield; that run's jitter was not recorded.
