@@ -1,6 +1,6 @@
 # Choosing parents by load
 
-All figures are simulated, one seed each.
+Unless stated, figures are simulated, one seed each.
 
 ## Problem
 
@@ -52,3 +52,16 @@ Ejected roots no longer limit the sender.
 
 Seed 12672: a cut-off member returned to a parent that worked intermittently, and was ejected as unreachable. Preferring the sender
 did not help, because that had already adopted two members. It now reserves two more adoptions for members whose reports have stopped.
+
+## A slow head by relay, on real processes
+
+`three-sites` by relay usually takes 28 to 29 s, but three of six runs on a busy machine took over 33 s. The logs of one show two causes.
+Neither is fixed, and 24 simulated seeds show no such outlier.
+
+- The slow head fell behind after 3 s, but its children saw it as slow only after 15 s. Until then they fell behind with it, because a
+  relaying child tolerates a lagging parent. `Fetcher::locate_bottleneck` decides that; why it took so long is not known.
+- Two stripes of one child had drawn the same departure slot, and moved back and forth between two parents every 240 ms.
+
+Drawing a new slot after each move, and leaving a lagging parent whose stripe is half a window behind the others, gave 27.9 to 28.8 s
+in ten of ten runs. The two together also took a simulated site behind a halved link from 1.29 to 1.47 T1 or more in four of four seeds,
+and from 1.37 to 1.58 copies into the site. So they were dropped. They were not measured separately.

@@ -176,7 +176,7 @@ bool ParentSelector::has_capacity(const ParentCandidate& candidate, const Search
 }
 
 // A move either evens out two loads, or swaps them in favour of an earlier head, which more orphans may use.
-// Neither can be undone by another such move, so the moves end.
+// Neither can be undone by another such move, so the moves end unless two children make theirs at the same time.
 std::optional<MemberIndex> ParentSelector::select_less_loaded(const SearchInputs& inputs) const {
   const auto parent = std::ranges::find(candidates_, inputs.binding.get_parent(), &ParentCandidate::node);
   if (parent == candidates_.end() || !has_replied(*parent) || !inputs.requirement.is_overloaded(parent->state)) {
