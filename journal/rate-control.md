@@ -102,7 +102,9 @@ fan-out daemon overflowed its socket in five of six runs, and four took over 5 s
 bursty samples make the recovery target too high, and that each overshoot makes 300 receivers request repairs. Against it, one run at
 722f069 passed, and the simulator, which has no packet rate limit, shows no difference. Dropping the target after a failed recovery
 changed nothing there and was not run on real processes. Two pairs of concurrent runs at a load average of 150 failed worse, with
-healthy members ejected below `--min-rate`; they say nothing about the controller.
+healthy members ejected below `--min-rate`; they say nothing about the controller. On an idle machine, alternating, the new
+code recovered in 1.0, 1.5 and 1.7 s and 9519c1d in 1.6, 1.5 and 1.3 s, and only the old code's runs overflowed the socket. The two
+have not been compared under the same controlled load.
 
 A stream tolerates 60 ms of queueing so that a push yields to it. When the receivers' CPUs cannot carry the stream at all,
 that makes it back off late and oscillate (fleet-runs.md).
