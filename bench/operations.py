@@ -22,7 +22,7 @@ from tools.testbed.spec import ClusterSpec, DataPath
 from tools.testbed.tmpfs import mount_tmpfs
 
 ROSTER_ROW_COUNT = 50_000
-EJECT_AFTER = "20s"  # With nearly all parents absent, the first running member reaches the sender after about 8 s.
+EJECT_AFTER = "5s"
 TIMEOUT_SECONDS = 600
 
 
