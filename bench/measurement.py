@@ -1,5 +1,6 @@
 """Times one run of one tool, and checks its copies."""
 
+import contextlib
 import operator
 import os
 import statistics
@@ -9,6 +10,7 @@ from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
+from bench.breakdown import ShaperSampler, compute_breakdown
 from bench.drivers.base import Driver
 from bench.results import RunResult
 from bench.usage import ProcessUsage, count_busy_cpus
@@ -24,7 +26,7 @@ HEAD_SENT_FRACTION = 0.25  # A receiver that sends more than this fraction of th
 def _read_host_totals(host: Host) -> Counter[str]:
     link = host.read_counters()
     return Counter(
-        sent_bytes=link.sent_bytes,
+        sent_bytes=link.shaped_sent_bytes or link.sent_bytes,
         queue_drops=link.inbound_queue_drops + link.outbound_queue_drops,
         injected_drops=host.read_drop_count() if host.spec.loss else 0,
     )
@@ -58,11 +60,13 @@ class Measurement:
 
     def measure_transfer(self, timeout_seconds: float) -> None:
         initial_totals = _read_totals(self._hosts)
-        count_busy_cpus()
-        self._start_time = time.monotonic()
-        self._sender = self._driver.start_sender()
-        self._sender_usage = ProcessUsage(self._sender.pid)
-        self._result.seconds = self._wait_for_completion(timeout_seconds)
+        with contextlib.ExitStack() as resources:
+            samplers = self._start_samplers(resources)
+            count_busy_cpus()
+            self._start_time = time.monotonic()
+            self._sender = self._driver.start_sender()
+            self._sender_usage = ProcessUsage(self._sender.pid)
+            self._result.seconds = self._wait_for_completion(timeout_seconds)
         self._result.busy_cpu_count = count_busy_cpus()
         self._result.ejection_count = self._driver.count_ejections()
         traffic = _read_traffic_since(self._hosts, initial_totals)
@@ -72,7 +76,27 @@ class Measurement:
             return
         if self._driver.has_verdict:
             self._record_usage(traffic[1:])
+        self._record_breakdowns(samplers, self._result.seconds)
         self._verify_copies()
+
+    def _start_samplers(self, resources: contextlib.ExitStack) -> dict[str, ShaperSampler]:
+        """Samples only where treecast sends the whole dataset over shaped links."""
+        samplers = {}
+        is_complete_push = self._driver.has_verdict and not self._case.changed_fraction
+        if is_complete_push and self._driver.uses_network and self._case.rate:
+            sender, receiver = self._hosts[0], self._hosts[self._case.healthy_receiver_count]
+            shapers = {"sender": (sender, sender.interface), "receiver": receiver.get_inbound_shaper()}
+            for link, shaper in shapers.items():
+                samplers[link] = ShaperSampler(*shaper)
+                resources.callback(samplers[link].stop)
+        return samplers
+
+    def _record_breakdowns(self, samplers: dict[str, ShaperSampler], total_seconds: float) -> None:
+        for link, sampler in samplers.items():
+            assert self._case.rate
+            samples = sampler.get_samples(self._start_time, total_seconds)
+            loss = self._case.loss if link == "receiver" else 0
+            self._result.breakdowns[link] = compute_breakdown(samples, self._case.rate, self._case.size_bytes, loss)
 
     def _wait_for_completion(self, timeout_seconds: float) -> float | None:
         """Returns the elapsed time, or None after `timeout_seconds`."""

@@ -30,6 +30,7 @@ class RunResult:
     cpu_seconds: dict[str, float] = field(default_factory=dict)  # Median of each role's processes.
     peak_memory_bytes: dict[str, int] = field(default_factory=dict)  # Maximum of each role's processes.
     busy_cpu_count: float | None = None  # Mean load of the benchmark's CPUs, the network and other programs included.
+    breakdowns: dict[str, dict[str, float]] = field(default_factory=dict)  # For each link, the parts of `seconds`.
 
 
 Runs = Generator[RunResult, None, None]

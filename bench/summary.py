@@ -5,6 +5,7 @@ import shlex
 from pathlib import Path
 from typing import get_args
 
+from bench.breakdown import PARTS
 from bench.compare import ALL_CASES, create_result
 from bench.results import CaseResult, RunResult, Status, read_result
 
@@ -12,6 +13,7 @@ MIB = 1 << 20
 MAX_DETAIL_LENGTH = 60
 ROLE_TAGS = {"sender": "S", "head": "H", "leaf": "L", "receiver": "R"}
 ROLES_BY_TAG = {tag: role for role, tag in ROLE_TAGS.items()}
+LINK_TAGS = {"sender": "O", "receiver": "I"}
 STATUSES: dict[str, Status] = {status: status for status in get_args(Status)}
 
 
@@ -28,6 +30,8 @@ def format_run(run: RunResult, size_bytes: int) -> str:
     words += [f"{tag}{value:.3g}" for tag, value in values.items() if value]
     for role, cpu_seconds in run.cpu_seconds.items():
         words.append(f"{ROLE_TAGS[role]}{cpu_seconds:.3g}/{run.peak_memory_bytes[role] / MIB:.0f}")
+    for link, parts in run.breakdowns.items():
+        words.append(LINK_TAGS[link] + "/".join(str(round(parts[part] * 1000)) for part in PARTS))
     if run.status == "failed":
         words.append("d" + " ".join(run.detail.split())[:MAX_DETAIL_LENGTH])
     return shlex.join(words)
@@ -51,6 +55,10 @@ def parse_run(line: str, size_bytes: int) -> RunResult:
         cpu_seconds, memory_mib = fields[tag].split("/")
         run.cpu_seconds[ROLES_BY_TAG[tag]] = float(cpu_seconds)
         run.peak_memory_bytes[ROLES_BY_TAG[tag]] = int(memory_mib) * MIB
+    for link, tag in LINK_TAGS.items():
+        if tag in fields:
+            part_seconds = (int(milliseconds) / 1000 for milliseconds in fields[tag].split("/"))
+            run.breakdowns[link] = dict(zip(PARTS, part_seconds, strict=True))
     return run
 
 

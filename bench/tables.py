@@ -6,6 +6,7 @@ from collections.abc import Iterable
 
 from tabulate import tabulate
 
+from bench.breakdown import PARTS
 from bench.results import CaseResult, RunResult
 
 MIN_BULK_BYTES = 10**6  # Below this size, figures per byte say nothing.
@@ -76,6 +77,14 @@ def _make_usage_rows(result: CaseResult, tool: str, all_runs: list[RunResult]) -
         }
 
 
+def _make_breakdown_rows(tool: str, all_runs: list[RunResult]) -> Iterable[dict[str, str]]:
+    """Shows the run with the median time, because the medians of the parts would not add up."""
+    runs = sorted(select_successful(all_runs), key=lambda run: run.seconds or 0)
+    for link, parts in runs[len(runs) // 2].breakdowns.items() if runs else ():
+        cells = {part.capitalize(): f"{parts[part]:.3f}" for part in PARTS}
+        yield {"Tool": tool, "Link": link, **cells, "Total (s)": f"{sum(parts.values()):.3f}"}
+
+
 def format_case(result: CaseResult) -> str:
     """Cells hold the median and range of the successful runs. Every other run is listed below the table."""
     groups = result.group_runs_by_tool().items()
@@ -86,6 +95,7 @@ def format_case(result: CaseResult) -> str:
         f"    {result.command}",
         _format_table([_make_time_row(result, tool, runs) for tool, runs in groups]),
         "\n".join(failure.splitlines()[0] for failure in failures),
+        _format_table([row for tool, runs in groups for row in _make_breakdown_rows(tool, runs)]),
         _format_table([row for tool, runs in groups for row in _make_usage_rows(result, tool, runs)]),
     ]
     return "\n\n".join(filter(None, sections)) + "\n"

@@ -64,6 +64,7 @@ class LinkCounters:
     received_packets: int
     outbound_queue_drops: int
     inbound_queue_drops: int
+    shaped_sent_bytes: int  # Includes the headers of every packet of a batch. Zero without a rate limit.
 
 
 def get_unavailable_reason() -> str | None:
@@ -141,18 +142,20 @@ class Namespace:
         """Runs shell `lines` here and returns their output. Raises RuntimeError at the first that fails."""
         return _run_command(self.wrap_command(["sh", "-e"]), "\n".join(lines) + "\n")
 
-    def _read_queue_drops(self, device: str) -> int:
-        return int(json.loads(self.run_script(f"tc -json -stats qdisc show dev {device} root"))[0]["drops"])
+    def _read_queue_totals(self, device: str) -> dict[str, int]:
+        return dict(json.loads(self.run_script(f"tc -json -stats qdisc show dev {device} root"))[0])
 
     def _read_link_counters(self, device: str, peer: "Namespace", peer_device: str) -> LinkCounters:
         totals = json.loads(self.run_script(f"ip -json -stats link show dev {device}"))[0]["stats64"]
+        queue_totals = self._read_queue_totals(device)
         return LinkCounters(
             sent_bytes=totals["tx"]["bytes"],
             sent_packets=totals["tx"]["packets"],
             received_bytes=totals["rx"]["bytes"],
             received_packets=totals["rx"]["packets"],
-            outbound_queue_drops=self._read_queue_drops(device),
-            inbound_queue_drops=peer._read_queue_drops(peer_device),
+            outbound_queue_drops=queue_totals["drops"],
+            inbound_queue_drops=peer._read_queue_totals(peer_device)["drops"],
+            shaped_sent_bytes=queue_totals["bytes"],
         )
 
 
@@ -216,6 +219,10 @@ class Host(Namespace):
     def read_counters(self) -> LinkCounters:
         """Returns the totals of eth0. Received totals include the packets that loss and blocks then drop."""
         return self._read_link_counters(self.interface, self._switch, self.bridge_port)
+
+    def get_inbound_shaper(self) -> tuple[Namespace, str]:
+        """Returns the namespace and the device whose root qdisc limits the traffic to this host."""
+        return self._switch, self.bridge_port
 
     def _update_filter(self, *commands: str) -> None:
         hook = f"type filter hook ingress device {self.interface}"
