@@ -16,7 +16,7 @@ SAMPLE_SECONDS = 0.01
 WINDOW_SAMPLE_COUNT = 10
 START_BYTES = 100_000  # More than the roster, the admission and the MTU probes of a benchmark.
 STEADY_FRACTION = 0.9
-HEADER_FRACTION = 1514 / 1420 - 1  # Of a full data packet (docs/wire-format.md).
+HEADER_FRACTION = 1514 / 1430 - 1  # Of a full data packet (docs/wire-format.md).
 
 
 class Sample(NamedTuple):

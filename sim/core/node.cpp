@@ -170,7 +170,7 @@ bool Node::send_data(const Destination& destination, const DataHeader& header, u
     encode_data_header(header, std::span(plaintext).first<kDataHeaderSize>());
     run.header = decode_data_header(plaintext).value();
   }
-  constexpr uint32_t kPacketOverhead = kWireOverhead + kDataHeaderSize;
+  constexpr uint32_t kPacketOverhead = kEthernetHeaderSize + kIpAndUdpHeaderSize + kDataPacketOverhead;
   const auto packet_count = static_cast<uint32_t>((size - 1) / payload_size + 1);
   const auto last_payload_size = static_cast<uint32_t>((size - 1) % payload_size + 1);
   transmission->wire_sizes = {packet_count, payload_size + kPacketOverhead, last_payload_size + kPacketOverhead};

@@ -21,14 +21,15 @@ constexpr size_t kSessionIdOffset = 3;
 constexpr size_t kCounterOffset = 15;
 
 using SessionId = std::array<uint8_t, kCounterOffset - kSessionIdOffset>;
+using ShortId = uint32_t;
+using Nonce = std::array<uint8_t, kGcmNonceSize>;
 
-/// The cache holds only authenticated ids, whose bytes are random.
-struct SessionIdHash {
-  size_t operator()(const SessionId& id) const { return load_little_endian<uint64_t>(id.data()); }
-};
+constexpr uint8_t kShortHeaderFlag = 0x80;
+constexpr size_t kShortIdOffset = 1;                                   ///< In a short header.
+constexpr size_t kShortIdIndex = sizeof(SessionId) - sizeof(ShortId);  ///< In a session id.
 
 static_assert(kCounterOffset + sizeof(uint32_t) == kDatagramHeaderSize && kGcmTagSize == kDatagramTagSize);
-static_assert(kMaxSessionByteCount / kDatagramOverhead < std::numeric_limits<uint32_t>::max(),
+static_assert(kMaxSessionByteCount / kShortDatagramOverhead < std::numeric_limits<uint32_t>::max(),
               "the byte limit must end a session before a counter value repeats");
 
 /// HKDF-SHA-256 without a salt. The arguments are copies because OSSL_PARAM takes mutable pointers.
@@ -55,19 +56,51 @@ AesKey derive_session_key(const ClusterKey& key, const SessionId& session_id) {
   return derive_key(key, std::move(info));
 }
 
-GcmMessage split_datagram(MutableByteView datagram) {
-  return {.nonce = datagram.subspan<kDatagramHeaderSize - kGcmNonceSize, kGcmNonceSize>(),
-          .associated_data = datagram.first(kDatagramHeaderSize),
-          .payload = datagram.subspan(kDatagramHeaderSize, datagram.size() - kDatagramOverhead),
+ShortId get_short_id(const SessionId& session_id) { return load_little_endian<ShortId>(&session_id[kShortIdIndex]); }
+
+SessionId compute_next_session_id(SessionId session_id) {
+  store_little_endian(get_short_id(session_id) + 1, &session_id[kShortIdIndex]);
+  return session_id;
+}
+
+/// Both forms of the header end with the short id and the counter.
+Nonce build_nonce(const SessionId& session_id, ByteView header) {
+  constexpr size_t kExplicitSize = sizeof(ShortId) + sizeof(uint32_t);
+  constexpr size_t kImplicitSize = kGcmNonceSize - kExplicitSize;
+  Nonce nonce;
+  std::copy_n(&session_id[kShortIdIndex - kImplicitSize], kImplicitSize, nonce.begin());
+  std::copy_n(header.last<kExplicitSize>().begin(), kExplicitSize, &nonce[kImplicitSize]);
+  return nonce;
+}
+
+MutableByteView get_payload(MutableByteView datagram, HeaderForm form) {
+  return datagram.first(datagram.size() - kGcmTagSize).subspan(get_header_size(form));
+}
+
+GcmMessage split_datagram(MutableByteView datagram, HeaderForm form, const Nonce& nonce) {
+  return {.nonce = nonce,
+          .associated_data = datagram.first(get_header_size(form)),
+          .payload = get_payload(datagram, form),
           .tag = datagram.last<kGcmTagSize>()};
+}
+
+bool decrypt_datagram(AesGcm& cipher, const SessionId& session_id, MutableByteView datagram, HeaderForm form) {
+  const Nonce nonce = build_nonce(session_id, datagram.first(get_header_size(form)));
+  const GcmMessage message = split_datagram(datagram, form, nonce);
+  if (cipher.decrypt(message)) return true;
+  // Another key may have the same key id, or another session the same short id. Encrypting restores the ciphertext.
+  std::array<uint8_t, kGcmTagSize> unused_tag{};
+  cipher.encrypt({message.nonce, message.associated_data, message.payload, unused_tag});
+  return false;
 }
 
 }  // namespace
 
 struct DatagramSealer::Session {
-  explicit Session(const ClusterKey& key) : key_id(derive_key_id(key)), cipher(derive_session_key(key, id)) {}
+  Session(const ClusterKey& key, const SessionId& session_id)
+      : id(session_id), key_id(derive_key_id(key)), cipher(derive_session_key(key, id)) {}
 
-  SessionId id = generate_random<SessionId>();
+  SessionId id;
   uint64_t byte_count = 0;
   /// A random start, with wrap-around, makes nonce reuse unlikely even if two session ids collide.
   uint32_t counter = generate_random<uint32_t>();
@@ -76,7 +109,9 @@ struct DatagramSealer::Session {
 };
 
 DatagramSealer::DatagramSealer(const ClusterKey& key, uint64_t max_session_byte_count)
-    : key_(key), max_session_byte_count_(max_session_byte_count), session_(std::make_unique<Session>(key)) {
+    : key_(key),
+      max_session_byte_count_(max_session_byte_count),
+      session_(std::make_unique<Session>(key, generate_random<SessionId>())) {
   TREECAST_CHECK(max_session_byte_count <= kMaxSessionByteCount);
 }
 
@@ -84,57 +119,96 @@ DatagramSealer::DatagramSealer(DatagramSealer&&) noexcept = default;
 DatagramSealer& DatagramSealer::operator=(DatagramSealer&&) noexcept = default;
 DatagramSealer::~DatagramSealer() = default;
 
-void DatagramSealer::seal(MutableByteView datagram) {
-  TREECAST_CHECK(datagram.size() >= kDatagramOverhead);
-  if (session_->byte_count + datagram.size() > max_session_byte_count_) session_ = std::make_unique<Session>(key_);
+void DatagramSealer::seal(MutableByteView datagram, HeaderForm form) {
+  const size_t header_size = get_header_size(form);
+  TREECAST_CHECK(datagram.size() >= header_size + kDatagramTagSize);
+  if (session_->byte_count + datagram.size() > max_session_byte_count_) {
+    session_ = std::make_unique<Session>(key_, compute_next_session_id(session_->id));
+  }
   session_->byte_count += datagram.size();
-  datagram[0] = kVersion;
-  store_little_endian(session_->key_id, &datagram[kKeyIdOffset]);
-  std::copy(session_->id.begin(), session_->id.end(), &datagram[kSessionIdOffset]);
-  store_little_endian(session_->counter++, &datagram[kCounterOffset]);
-  session_->cipher.encrypt(split_datagram(datagram));
+  if (form == HeaderForm::kLong) {
+    datagram[0] = kVersion;
+    store_little_endian(session_->key_id, &datagram[kKeyIdOffset]);
+    std::copy(session_->id.begin(), session_->id.end(), &datagram[kSessionIdOffset]);
+  } else {
+    datagram[0] = kVersion | kShortHeaderFlag;
+    store_little_endian(get_short_id(session_->id), &datagram[kShortIdOffset]);
+  }
+  store_little_endian(session_->counter++, &datagram[header_size - sizeof(uint32_t)]);
+  const Nonce nonce = build_nonce(session_->id, datagram.first(header_size));
+  session_->cipher.encrypt(split_datagram(datagram, form, nonce));
 }
 
 /// Evicts the least recently used session.
 class DatagramOpener::SessionCache {
  public:
-  struct Entry {
-    AesGcm cipher;
-    SessionId session_id;
+  struct Session {
+    SessionId id;
     size_t key_index;
+
+    bool operator==(const Session&) const = default;
   };
 
-  SessionCache(size_t key_count, size_t capacity) : capacity_(capacity), positions_by_key_(key_count) {}
+  explicit SessionCache(size_t capacity) : capacity_(capacity) {}
 
-  AesGcm* find_cipher(size_t key_index, const SessionId& session_id) {
-    if (!entries_.empty() && entries_.front().session_id == session_id && entries_.front().key_index == key_index) {
-      return &entries_.front().cipher;
+  /// Makes `session` the most recently used if `datagram` is authentic under it.
+  bool decrypt(const ClusterKey& key, const Session& session, MutableByteView datagram, HeaderForm form) {
+    if (const auto position = find_entry(session); position != entries_.end()) {
+      if (!decrypt_datagram(position->cipher, session.id, datagram, form)) return false;
+      entries_.splice(entries_.begin(), entries_, position);
+      return true;
     }
-    const auto& positions = positions_by_key_[key_index];
-    const auto position = positions.find(session_id);
-    if (position == positions.end()) return nullptr;
-    entries_.splice(entries_.begin(), entries_, position->second);
-    return &entries_.front().cipher;
+    AesGcm cipher(derive_session_key(key, session.id));
+    if (!decrypt_datagram(cipher, session.id, datagram, form)) return false;
+    entries_.push_front({std::move(cipher), session});
+    positions_.emplace(get_short_id(session.id), entries_.begin());
+    if (entries_.size() > capacity_) evict_last_entry();
+    return true;
   }
 
-  void insert(Entry entry) {
-    const Entry& newest = entries_.emplace_front(std::move(entry));
-    positions_by_key_[newest.key_index].emplace(newest.session_id, entries_.begin());
-    if (entries_.size() <= capacity_) return;
-    positions_by_key_[entries_.back().key_index].erase(entries_.back().session_id);
-    entries_.pop_back();
+  /// Returns the first session with `short_id` that satisfies `predicate`, which may change the cache only if it holds.
+  std::optional<Session> find_session(ShortId short_id, const auto& predicate) {
+    for (auto [candidate, end] = positions_.equal_range(short_id); candidate != end; ++candidate) {
+      if (const Session session = candidate->second->session; predicate(session)) return session;
+    }
+    return std::nullopt;
   }
 
+  bool contains(ShortId short_id) const { return positions_.contains(short_id); }
   size_t size() const { return entries_.size(); }
 
  private:
+  struct Entry {
+    AesGcm cipher;
+    Session session;
+  };
+  using PositionMap = std::unordered_multimap<ShortId, std::list<Entry>::iterator>;
+
+  PositionMap::iterator find_position(const Session& session) {
+    for (auto [candidate, end] = positions_.equal_range(get_short_id(session.id)); candidate != end; ++candidate) {
+      if (candidate->second->session == session) return candidate;
+    }
+    return positions_.end();
+  }
+
+  std::list<Entry>::iterator find_entry(const Session& session) {
+    if (entries_.empty() || entries_.front().session == session) return entries_.begin();
+    const auto position = find_position(session);
+    return position == positions_.end() ? entries_.end() : position->second;
+  }
+
+  void evict_last_entry() {
+    positions_.erase(find_position(entries_.back().session));
+    entries_.pop_back();
+  }
+
   size_t capacity_;
   std::list<Entry> entries_;
-  std::vector<std::unordered_map<SessionId, std::list<Entry>::iterator, SessionIdHash>> positions_by_key_;
+  PositionMap positions_;
 };
 
 DatagramOpener::DatagramOpener(const std::vector<ClusterKey>& keys, size_t cache_capacity)
-    : keys_(keys), cache_(std::make_unique<SessionCache>(keys.size(), cache_capacity)) {
+    : keys_(keys), cache_(std::make_unique<SessionCache>(cache_capacity)) {
   for (const ClusterKey& key : keys) key_ids_.push_back(derive_key_id(key));
 }
 
@@ -143,29 +217,40 @@ DatagramOpener& DatagramOpener::operator=(DatagramOpener&&) noexcept = default;
 DatagramOpener::~DatagramOpener() = default;
 
 OpenResult DatagramOpener::open(MutableByteView datagram) {
-  if (datagram.size() < kDatagramOverhead) return {OpenStatus::kTruncated};
-  if (datagram[0] != kVersion) return {OpenStatus::kUnknownVersion};
+  const bool is_short = !datagram.empty() && datagram[0] == (kVersion | kShortHeaderFlag);
+  if (datagram.size() < (is_short ? kShortDatagramOverhead : kDatagramOverhead)) return {OpenStatus::kTruncated};
+  if (is_short) return open_short(datagram);
+  return datagram[0] == kVersion ? open_long(datagram) : OpenResult{OpenStatus::kUnknownVersion};
+}
+
+OpenResult DatagramOpener::open_long(MutableByteView datagram) {
   const auto key_id = load_little_endian<uint16_t>(&datagram[kKeyIdOffset]);
   SessionId session_id;
   std::copy_n(&datagram[kSessionIdOffset], session_id.size(), session_id.begin());
-  const GcmMessage message = split_datagram(datagram);
 
   OpenStatus failure = OpenStatus::kUnknownKey;
   for (size_t key_index = 0; key_index < keys_.size(); ++key_index) {
     if (key_ids_[key_index] != key_id) continue;
-    std::optional<AesGcm> new_cipher;
-    AesGcm* cipher = cache_->find_cipher(key_index, session_id);
-    if (cipher == nullptr) cipher = &new_cipher.emplace(derive_session_key(keys_[key_index], session_id));
-    if (cipher->decrypt(message)) {
-      if (new_cipher) cache_->insert({std::move(*new_cipher), session_id, key_index});
-      return {OpenStatus::kOk, key_index, message.payload};
+    if (cache_->decrypt(keys_[key_index], {session_id, key_index}, datagram, HeaderForm::kLong)) {
+      return {OpenStatus::kOk, key_index, get_payload(datagram, HeaderForm::kLong)};
     }
-    // Another key of the ring may have the same 16-bit id. Encrypting again restores the ciphertext for it.
-    std::array<uint8_t, kGcmTagSize> unused_tag{};
-    cipher->encrypt({message.nonce, message.associated_data, message.payload, unused_tag});
     failure = OpenStatus::kAuthenticationFailed;
   }
   return {failure};
+}
+
+OpenResult DatagramOpener::open_short(MutableByteView datagram) {
+  const auto decrypt_in_session = [&](const SessionCache::Session& session) {
+    return cache_->decrypt(keys_[session.key_index], session, datagram, HeaderForm::kShort);
+  };
+  const auto decrypt_in_next_session = [&](const SessionCache::Session& session) {
+    return decrypt_in_session({compute_next_session_id(session.id), session.key_index});
+  };
+  const auto short_id = load_little_endian<ShortId>(&datagram[kShortIdOffset]);
+  std::optional<SessionCache::Session> session = cache_->find_session(short_id, decrypt_in_session);
+  if (!session) session = cache_->find_session(short_id - 1, decrypt_in_next_session);
+  if (!session) return {cache_->contains(short_id) ? OpenStatus::kAuthenticationFailed : OpenStatus::kUnknownSession};
+  return {OpenStatus::kOk, session->key_index, get_payload(datagram, HeaderForm::kShort)};
 }
 
 size_t DatagramOpener::get_cached_session_count() const { return cache_->size(); }

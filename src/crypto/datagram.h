@@ -4,9 +4,13 @@
 //
 //   version (1) | key id (2) | session id (12) | counter (4) | ciphertext | tag (16)
 //
-// The 19 header bytes are authenticated, and the last 12 are the nonce. The session id is random, and the session key
-// is HKDF-SHA-256 of the cluster key and the session id. Replays are not detected at this layer.
-// journal/design-review.md derives the size of the session id.
+// The header is authenticated, and its last 12 bytes are the nonce. The session key is HKDF-SHA-256 of the cluster key
+// and the session id. A sealer's first session id is random, and each later session increments the id's last 4 bytes,
+// the short id. journal/design-review.md derives the size of the session id. Replays are not detected at this layer.
+//
+// A short header omits what the recipient knows from an earlier datagram of the same or the previous session:
+//
+//   version + 128 (1) | short id (4) | counter (4) | ciphertext | tag (16)
 
 #include <memory>
 
@@ -18,6 +22,14 @@ namespace treecast {
 constexpr size_t kDatagramHeaderSize = 19;
 constexpr size_t kDatagramTagSize = 16;
 constexpr uint32_t kDatagramOverhead = kDatagramHeaderSize + kDatagramTagSize;
+constexpr size_t kShortDatagramHeaderSize = 9;
+constexpr uint32_t kShortDatagramOverhead = kShortDatagramHeaderSize + kDatagramTagSize;
+
+enum class HeaderForm : uint8_t { kLong, kShort };
+
+constexpr size_t get_header_size(HeaderForm form) {
+  return form == HeaderForm::kLong ? kDatagramHeaderSize : kShortDatagramHeaderSize;
+}
 
 /// 2^32 AES blocks per key keep the distinguishing advantage below 2^-60.
 constexpr uint64_t kMaxSessionByteCount = uint64_t{1} << 36;
@@ -33,9 +45,9 @@ class DatagramSealer {
   DatagramSealer& operator=(DatagramSealer&&) noexcept;
   ~DatagramSealer();
 
-  /// `datagram` is kDatagramHeaderSize free bytes, the plaintext, and kDatagramTagSize free bytes.
+  /// `datagram` is get_header_size(`form`) free bytes, the plaintext, and kDatagramTagSize free bytes.
   /// Seals it in place. Allocates only when a session starts.
-  void seal(MutableByteView datagram);
+  void seal(MutableByteView datagram, HeaderForm form = HeaderForm::kLong);
 
  private:
   struct Session;
@@ -45,7 +57,14 @@ class DatagramSealer {
   std::unique_ptr<Session> session_;
 };
 
-enum class OpenStatus : uint8_t { kOk, kTruncated, kUnknownVersion, kUnknownKey, kAuthenticationFailed };
+enum class OpenStatus : uint8_t {
+  kOk,
+  kTruncated,
+  kUnknownVersion,
+  kUnknownKey,
+  kUnknownSession,
+  kAuthenticationFailed
+};
 
 struct OpenResult {
   OpenStatus status = OpenStatus::kOk;
@@ -69,6 +88,9 @@ class DatagramOpener {
 
  private:
   class SessionCache;
+
+  OpenResult open_long(MutableByteView datagram);
+  OpenResult open_short(MutableByteView datagram);
 
   std::vector<ClusterKey> keys_;
   std::vector<uint16_t> key_ids_;

@@ -13,6 +13,8 @@ namespace treecast {
 using Timestamp = uint32_t;
 
 constexpr uint32_t kDataHeaderSize = 17;
+/// Data packets have a short header: a heartbeat or beacon has made their session known.
+constexpr uint32_t kDataPacketOverhead = kShortDatagramOverhead + kDataHeaderSize;
 constexpr uint8_t kPathTagCount = 64;
 
 /// Precedes the log bytes in the plaintext of a data packet.
@@ -30,7 +32,7 @@ void encode_data_header(const DataHeader& header, std::span<uint8_t, kDataHeader
 
 /// Log bytes in an IP packet of `packet_size` bytes, of which the IP and UDP headers take `ip_header_size`.
 constexpr uint32_t compute_payload_size(uint32_t packet_size, uint32_t ip_header_size) {
-  return packet_size - ip_header_size - kDatagramOverhead - kDataHeaderSize;
+  return packet_size - ip_header_size - kDataPacketOverhead;
 }
 
 /// Log bytes in the largest GSO batch of full packets: at most 64 segments and 65,000 bytes.

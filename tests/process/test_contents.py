@@ -12,7 +12,7 @@ from tools.testbed.seeded_bytes import SeededBytes
 from tools.testbed.spec import DataPath
 from tools.testbed.streams import StreamProducer, StreamReader, StreamSpec
 
-PACKET_PAYLOAD_BYTES = 1420  # With --mtu 1500 and IPv4.
+PACKET_PAYLOAD_BYTES = 1430  # With --mtu 1500 and IPv4.
 BOUNDARY_SIZES = [size + step for size in (1, PACKET_PAYLOAD_BYTES, 4096, 2**20) for step in (-1, 0, 1)]
 
 

@@ -18,6 +18,8 @@ GroupSource::GroupSource(const TransferContext& context, const RepairHead& head,
               .active_stripes = path_tag == kSenderPathTag ? offered_stripes : 0} {}
 
 bool GroupSource::send_data(LogReader& reader, Range offsets, uint32_t payload_size, TimePoint now) {
+  // A member that has just joined cannot open data packets before a beacon has named their session.
+  if (beacon_.sent_byte_count == 0) send_beacon(now);
   const DataHeader header{.is_from_group = true,
                           .path_tag = beacon_.path_tag,
                           .transfer_tag = static_cast<uint32_t>(context_.get_announcement().transfer.id),
@@ -40,8 +42,7 @@ void GroupSource::poll(bool is_idle, PollTimer& timer) {
   if (beacon_.sent_end != announced_end_) repeat_count_ = 0;
   if (!timer.is_due(beacon_time_ + get_interval())) return;
   update_active_stripes(timer.now);
-  beacon_.timestamp = timestamps_.allocate(timer.now);
-  context_.send_to_group(beacon_);
+  send_beacon(timer.now);
   announced_end_ = beacon_.sent_end;
   ++repeat_count_;
   beacon_time_ = timer.now;
@@ -52,6 +53,11 @@ uint32_t GroupSource::get_payload_size(uint32_t min_packet_size) const {
   const Announcement& announcement = context_.get_announcement();
   return compute_payload_size(compute_group_packet_size(announcement, min_packet_size),
                               announcement.sender_address.get_header_size());
+}
+
+void GroupSource::send_beacon(TimePoint now) {
+  beacon_.timestamp = timestamps_.allocate(now);
+  context_.send_to_group(beacon_);
 }
 
 void GroupSource::update_active_stripes(TimePoint now) {

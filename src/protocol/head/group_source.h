@@ -27,6 +27,7 @@ class GroupSource {
   uint32_t get_payload_size(uint32_t min_packet_size) const;
 
  private:
+  void send_beacon(TimePoint now);
   void update_active_stripes(TimePoint now);
 
   const TransferContext& context_;

@@ -13,6 +13,7 @@ namespace treecast {
   COUNTER(packets_sent, "Datagrams sent") \
   COUNTER(packets_received, "Datagrams received, invalid ones included") \
   COUNTER(wrong_key_packets, "Datagrams sealed with a cluster key that this process lacks") \
+  COUNTER(unknown_session_packets, "Data packets dropped because no heartbeat or beacon had named their session") \
   COUNTER(authentication_failures, "Datagrams that were truncated, corrupted, forged or of another protocol version") \
   COUNTER(malformed_packets, "Authenticated datagrams that could not be decoded") \
   COUNTER(longest_loop_turn_us, "The longest turn of the network thread, in microseconds")

@@ -8,14 +8,16 @@ namespace treecast {
 
 void DatagramDispatcher::dispatch_datagram(const Address& source_address, MutableByteView datagram, TimePoint now) {
   ++counters_.packets_received;
-  const OpenedDatagram opened = key_ring_.open_datagram(datagram);
-  if (opened.has_unknown_key) {
+  const OpenResult opened = key_ring_.open_datagram(datagram);
+  if (opened.status == OpenStatus::kUnknownKey) {
     record_wrong_key(source_address, now);
-  } else if (!opened.plaintext) {
+  } else if (opened.status == OpenStatus::kUnknownSession) {
+    ++counters_.unknown_session_packets;
+  } else if (opened.status != OpenStatus::kOk) {
     ++counters_.authentication_failures;
-  } else if (const std::optional<DataHeader> header = decode_data_header(*opened.plaintext)) {
-    sink_.handle_data(*header, opened.plaintext->subspan(kDataHeaderSize), now);
-  } else if (const std::optional<Message> message = decode<Message>(*opened.plaintext)) {
+  } else if (const std::optional<DataHeader> header = decode_data_header(opened.plaintext)) {
+    sink_.handle_data(*header, opened.plaintext.subspan(kDataHeaderSize), now);
+  } else if (const std::optional<Message> message = decode<Message>(opened.plaintext)) {
     sink_.handle_message(*message, source_address, now);
   } else {
     ++counters_.malformed_packets;

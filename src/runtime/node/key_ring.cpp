@@ -20,11 +20,10 @@ KeyRing::KeyRing(const std::vector<ReceiverKey>& keys)
   for (const ReceiverKey& key : keys) sealers_.emplace_back(key.cluster_key);
 }
 
-OpenedDatagram KeyRing::open_datagram(MutableByteView datagram) {
+OpenResult KeyRing::open_datagram(MutableByteView datagram) {
   const OpenResult result = opener_.open(datagram);
-  if (result.status != OpenStatus::kOk) return {.has_unknown_key = result.status == OpenStatus::kUnknownKey};
-  latest_key_index_ = result.key_index;
-  return {.plaintext = result.plaintext};
+  if (result.status == OpenStatus::kOk) latest_key_index_ = result.key_index;
+  return result;
 }
 
 void KeyRing::assign_key(const Signed<Announcement>& announcement) {
@@ -44,10 +43,10 @@ void KeyRing::assign_key(const Signed<Announcement>& announcement) {
   }
 }
 
-void KeyRing::seal_datagram(TransferId transfer_id, MutableByteView datagram) {
+void KeyRing::seal_datagram(TransferId transfer_id, MutableByteView datagram, HeaderForm form) {
   const auto assignment =
       std::ranges::find(assignments_, transfer_id, [](const Assignment& entry) { return entry.transfer.id; });
-  sealers_[assignment == assignments_.end() ? latest_key_index_ : assignment->key_index].seal(datagram);
+  sealers_[assignment == assignments_.end() ? latest_key_index_ : assignment->key_index].seal(datagram, form);
 }
 
 }  // namespace treecast

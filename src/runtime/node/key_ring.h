@@ -6,11 +6,6 @@
 
 namespace treecast {
 
-struct OpenedDatagram {
-  std::optional<ByteView> plaintext;  ///< A view into the datagram, if it is authentic.
-  bool has_unknown_key = false;
-};
-
 /// Opens datagrams under any of a node's keys, and seals each transfer's datagrams under that transfer's key.
 class KeyRing {
  public:
@@ -18,10 +13,10 @@ class KeyRing {
   explicit KeyRing(const std::vector<ReceiverKey>& keys);
 
   /// Decrypts in place.
-  [[nodiscard]] OpenedDatagram open_datagram(MutableByteView datagram);
+  [[nodiscard]] OpenResult open_datagram(MutableByteView datagram);
   /// Encrypts in place. A transfer without an assigned key uses that of the latest opened datagram, so that a refusal
   /// reaches its peer.
-  void seal_datagram(TransferId transfer_id, MutableByteView datagram);
+  void seal_datagram(TransferId transfer_id, MutableByteView datagram, HeaderForm form);
   /// From now on, the transfer uses the key whose sender signed `announcement`.
   void assign_key(const Signed<Announcement>& announcement);
   /// Accepts the sender of each key.

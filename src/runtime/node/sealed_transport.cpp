@@ -9,17 +9,12 @@
 #include "treecast/error.h"
 
 namespace treecast {
-namespace {
-
-constexpr uint32_t kDataPacketOverhead = kDatagramOverhead + kDataHeaderSize;
-
-}  // namespace
 
 void SealedTransport::send_message(const Destination& destination, const Message& message) {
   datagram_.resize(kDatagramHeaderSize);
   Encoder{datagram_}(message);
   datagram_.resize(datagram_.size() - kDatagramHeaderSize + kDatagramOverhead);
-  key_ring_.seal_datagram(message.transfer_id, datagram_);
+  key_ring_.seal_datagram(message.transfer_id, datagram_, HeaderForm::kLong);
   endpoint_.send_message(destination, datagram_);
   ++counters_.packets_sent;
 }
@@ -58,10 +53,11 @@ bool SealedTransport::send_data(const Destination& destination, const DataHeader
 
 void SealedTransport::write_data_packet(TransferId transfer_id, DataHeader& header, LogReader& log,
                                         MutableByteView datagram) {
-  const MutableByteView plaintext = datagram.subspan(kDatagramHeaderSize, datagram.size() - kDatagramOverhead);
+  const MutableByteView plaintext =
+      datagram.subspan(kShortDatagramHeaderSize, datagram.size() - kShortDatagramOverhead);
   encode_data_header(header, plaintext.first<kDataHeaderSize>());
   log.read(header.offset, plaintext.subspan(kDataHeaderSize));
-  key_ring_.seal_datagram(transfer_id, datagram);
+  key_ring_.seal_datagram(transfer_id, datagram, HeaderForm::kShort);
   header.offset += plaintext.size() - kDataHeaderSize;
   ++header.timestamp;
 }

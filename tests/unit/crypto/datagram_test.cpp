@@ -13,10 +13,10 @@ namespace {
 constexpr ClusterKey kKey{1};
 constexpr ClusterKey kOtherKey{2};
 
-Bytes seal_text(DatagramSealer& sealer, std::string_view text) {
-  Bytes datagram(text.size() + kDatagramOverhead);
-  std::copy(text.begin(), text.end(), datagram.begin() + kDatagramHeaderSize);
-  sealer.seal(datagram);
+Bytes seal_text(DatagramSealer& sealer, std::string_view text, HeaderForm form = HeaderForm::kLong) {
+  Bytes datagram(get_header_size(form) + text.size() + kDatagramTagSize);
+  std::copy(text.begin(), text.end(), &datagram[get_header_size(form)]);
+  sealer.seal(datagram, form);
   return datagram;
 }
 
@@ -61,7 +61,8 @@ TEST(Datagram, RejectsEveryBitFlipWithoutCachingTheSession) {
     for (size_t bit = 0; bit < original.size() * 8; ++bit) {
       Bytes datagram = original;
       datagram[bit / 8] ^= 1 << (bit % 8);
-      const OpenStatus header_failure = bit < 8 ? OpenStatus::kUnknownVersion : OpenStatus::kUnknownKey;
+      const OpenStatus version_failure = bit == 7 ? OpenStatus::kUnknownSession : OpenStatus::kUnknownVersion;
+      const OpenStatus header_failure = bit < 8 ? version_failure : OpenStatus::kUnknownKey;
       EXPECT_EQ(open_copy(opener, datagram), bit < 24 ? header_failure : OpenStatus::kAuthenticationFailed) << bit;
     }
     EXPECT_EQ(opener.get_cached_session_count(), cached_count);
@@ -115,6 +116,55 @@ TEST(Datagram, OpensASessionThatWasEvictedFromTheBoundedCache) {
   for (int count = 0; count < 10; ++count) EXPECT_EQ(open_copy(opener, seal_in_new_session(kKey)), OpenStatus::kOk);
   EXPECT_EQ(open_copy(opener, first), OpenStatus::kOk);
   EXPECT_EQ(opener.get_cached_session_count(), 4U);
+}
+
+TEST(ShortDatagram, OpensOnlyAfterALongHeaderOfItsSession) {
+  DatagramSealer sealer(kKey);
+  DatagramOpener opener({kOtherKey, kKey});
+  Bytes datagram = seal_text(sealer, "plaintext", HeaderForm::kShort);
+  EXPECT_EQ(as_text(datagram).find("plaintext"), std::string_view::npos);
+  EXPECT_EQ(opener.open(datagram).status, OpenStatus::kUnknownSession);
+  ASSERT_EQ(open_copy(opener, seal_text(sealer, "")), OpenStatus::kOk);
+  const OpenResult result = opener.open(datagram);
+  EXPECT_EQ(as_text(result.plaintext), "plaintext");
+  EXPECT_EQ(result.key_index, 1U);
+}
+
+TEST(ShortDatagram, RejectsEveryBitFlipAndTruncation) {
+  DatagramSealer sealer(kKey);
+  DatagramOpener opener({kKey});
+  ASSERT_EQ(open_copy(opener, seal_text(sealer, "")), OpenStatus::kOk);
+  const Bytes original = seal_text(sealer, "a longer plaintext", HeaderForm::kShort);
+  for (size_t bit = 0; bit < original.size() * 8; ++bit) {
+    Bytes datagram = original;
+    datagram[bit / 8] ^= 1 << (bit % 8);
+    EXPECT_NE(open_copy(opener, datagram), OpenStatus::kOk) << bit;
+    datagram.resize(bit / 8);
+    EXPECT_EQ(open_copy(opener, datagram),
+              datagram.size() < kShortDatagramOverhead ? OpenStatus::kTruncated : OpenStatus::kAuthenticationFailed);
+  }
+  EXPECT_EQ(opener.get_cached_session_count(), 1U);
+  EXPECT_EQ(open_copy(opener, original), OpenStatus::kOk);
+}
+
+TEST(ShortDatagram, OpensAcrossSessionChangesAndNeverRepeatsAKeyStream) {
+  const std::string text(32, 'x');
+  DatagramSealer sealer(kKey, 3 * (kDatagramOverhead + text.size()));
+  DatagramOpener opener({kKey}, 1);
+  ASSERT_EQ(open_copy(opener, seal_text(sealer, text)), OpenStatus::kOk);
+  std::set<Bytes> ciphertexts;
+  std::set<uint32_t> short_ids;
+  for (int count = 0; count < 30; ++count) {
+    const Bytes short_datagram = seal_text(sealer, text, HeaderForm::kShort);
+    EXPECT_EQ(open_copy(opener, short_datagram), OpenStatus::kOk);
+    short_ids.insert(load_little_endian<uint32_t>(&short_datagram[1]));
+    for (const Bytes& datagram : {short_datagram, seal_text(sealer, text)}) {
+      const ByteView ciphertext = ByteView(datagram).last(text.size() + kDatagramTagSize).first(text.size());
+      ciphertexts.emplace(ciphertext.begin(), ciphertext.end());
+    }
+  }
+  EXPECT_EQ(ciphertexts.size(), 60U);
+  EXPECT_EQ(short_ids.size(), 20U);
 }
 
 }  // namespace

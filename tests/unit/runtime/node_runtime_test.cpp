@@ -2,8 +2,14 @@
 
 #include <gmock/gmock.h>
 
+#include <ctime>
+#include <thread>
+
 namespace treecast {
 namespace {
+
+/// More datagrams than two loop turns read, and few enough for the default receive buffer.
+constexpr size_t kBacklogSize = 200;
 
 /// A log whose bytes are a function of their offset.
 class PatternLog final : public LogReader {
@@ -25,7 +31,10 @@ struct RecordingNode final : PacketSink {
   explicit RecordingNode(const std::vector<ReceiverKey>& keys)
       : runtime({Address::from_ipv4(0x7f000001, 0)}, keys, *this) {}
 
-  void handle_message(const Message&, const Address&, TimePoint) override { ++message_count; }
+  void handle_message(const Message&, const Address&, TimePoint) override {
+    ++message_count;
+    on_message();
+  }
   void handle_data(const DataHeader& header, ByteView payload, TimePoint) override {
     headers.push_back(header);
     bytes.insert(bytes.end(), payload.begin(), payload.end());
@@ -47,6 +56,7 @@ struct RecordingNode final : PacketSink {
   }
 
   NodeRuntime runtime;
+  std::function<void()> on_message = [] {};
   size_t message_count = 0;
   std::vector<DataHeader> headers;
   Bytes bytes;
@@ -65,18 +75,43 @@ TEST(NodeRuntime, SplitsRunOfSmallPacketsIntoSeveralBatches) {
   Bytes expected((kPacketCount - 1) * kPayloadSize + 1);
   log.read(1000, expected);
 
+  sender.send_message(receiver, announcement.transfer.id);  // Makes the session known.
   ASSERT_TRUE(sender.runtime.get_environment().transport.send_data(
       {.address = receiver.runtime.get_local_address(), .announcement = &announcement},
       {.timestamp = 7, .offset = 1000}, expected.size(), kPayloadSize, log));
   sender.receive_packets(0);
-  receiver.receive_packets(kPacketCount);
+  receiver.receive_packets(1 + kPacketCount);
 
   EXPECT_EQ(receiver.bytes, expected);
   ASSERT_EQ(receiver.headers.size(), kPacketCount);
   EXPECT_EQ(receiver.headers.back().timestamp, 7 + kPacketCount - 1);
   EXPECT_EQ(receiver.headers.back().offset, 1000 + expected.size() - 1);
-  EXPECT_EQ(sender.runtime.get_counters().at("packets_sent"), kPacketCount);
+  EXPECT_EQ(sender.runtime.get_counters().at("packets_sent"), 1 + kPacketCount);
 }
+
+/// Returns how many of kBacklogSize waiting messages, each costing `cpu_time`, are handled between a pause and a poll.
+size_t count_drained_messages(std::chrono::microseconds cpu_time) {
+  const ReceiverKey key = generate_receiver_key();
+  RecordingNode sender({key});
+  RecordingNode receiver({key});
+  receiver.on_message = [&] {
+    for (const std::clock_t end = std::clock() + cpu_time.count() * CLOCKS_PER_SEC / 1'000'000; std::clock() < end;) {
+    }
+  };
+  for (size_t count = 0; count < kBacklogSize; ++count) sender.send_message(receiver, 1);
+  bool has_paused = false;
+  receiver.runtime.run_until(StopEvent(), [&](TimePoint now) -> std::optional<TimePoint> {
+    if (has_paused) return std::nullopt;
+    has_paused = true;
+    std::this_thread::sleep_for(150ms);
+    return now;
+  });
+  return receiver.message_count;
+}
+
+TEST(NodeRuntime, DrainsTheSocketAfterAPause) { EXPECT_EQ(count_drained_messages(0us), kBacklogSize); }
+
+TEST(NodeRuntime, StopsDrainingAtTheCpuTimeLimit) { EXPECT_LT(count_drained_messages(2ms), kBacklogSize); }
 
 TEST(NodeRuntime, WarnsAboutWrongKeyForTenMinutes) {
   RecordingNode sender({ReceiverKey{{1}, generate_receiver_key().public_key}});
