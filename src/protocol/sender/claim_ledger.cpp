@@ -2,12 +2,14 @@
 
 namespace treecast {
 
-void ClaimLedger::apply_summary(const Summary& summary, const std::optional<Digest>& final_digest, TimePoint now) {
+void ClaimLedger::apply_summary(const Summary& summary, std::span<const BranchMatch> branches,
+                                const std::optional<Digest>& final_digest, TimePoint now) {
   for (const Registration& registration : summary.registrations) {
     if (registration.member < members_.size()) apply_registration(registration, now);
   }
-  for (const Claim& claim : summary.claims) {
-    apply_claim(claim, final_digest && claim.published_digest == final_digest, now);
+  for (size_t index = 0; index < summary.claims.size(); ++index) {
+    const Claim& claim = summary.claims[index];
+    apply_claim(claim, branches[index], final_digest && claim.published_digest == final_digest, now);
   }
 }
 
@@ -32,13 +34,13 @@ void ClaimLedger::apply_registration(const Registration& registration, TimePoint
   }
 }
 
-void ClaimLedger::apply_claim(const Claim& claim, bool is_publication, TimePoint now) {
+void ClaimLedger::apply_claim(const Claim& claim, BranchMatch branch, bool is_publication, TimePoint now) {
   for (const Range range : claim.members.get_ranges()) {
     for (uint64_t member = range.begin; member < std::min<uint64_t>(range.end, members_.size()); ++member) {
       MemberRecord& record = members_[member];
       record_contact(record, now);
       if (!incarnations_[member] || claim.epoch < incarnations_[member]->first_epoch) continue;
-      record.confirmed_end = std::max(record.confirmed_end, claim.durable_end);
+      if (branch == BranchMatch::kSame) record.confirmed_end = std::max(record.confirmed_end, claim.durable_end);
       if (is_publication && !record.published_time) {
         record.published_time = now;
         events_.push_back({MemberEvent::Kind::kPublished, static_cast<MemberIndex>(member)});

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/log_store.h"
 #include "protocol/sender/sender_status.h"
 
 namespace treecast {
@@ -12,8 +13,10 @@ class ClaimLedger {
   ClaimLedger(std::vector<MemberRecord>& members, std::vector<MemberEvent>& events)
       : members_(members), events_(events), incarnations_(members.size()) {}
 
-  /// A claim of publication counts only with `final_digest`.
-  void apply_summary(const Summary& summary, const std::optional<Digest>& final_digest, TimePoint now);
+  /// `branches` has an element for each claim. Without kSame, a claim shows that its members are alive, but confirms no
+  /// bytes. A claim of publication counts only with `final_digest`.
+  void apply_summary(const Summary& summary, std::span<const BranchMatch> branches,
+                     const std::optional<Digest>& final_digest, TimePoint now);
 
   uint64_t get_epoch() const { return epoch_; }
   /// The members that any registration or claim has named.
@@ -27,7 +30,7 @@ class ClaimLedger {
 
   void record_contact(MemberRecord& record, TimePoint now);
   void apply_registration(const Registration& registration, TimePoint now);
-  void apply_claim(const Claim& claim, bool is_publication, TimePoint now);
+  void apply_claim(const Claim& claim, BranchMatch branch, bool is_publication, TimePoint now);
 
   std::vector<MemberRecord>& members_;
   std::vector<MemberEvent>& events_;

@@ -17,6 +17,13 @@ constexpr Duration kMaxVerdictOfferTime = 200ms;
 /// Up to this fraction of the members may have a smaller spool window than the sender uses.
 constexpr double kSpoolWindowQuantile = 0.25;
 
+std::vector<BranchMatch> match_branches(const LogSource& source, const std::vector<Claim>& claims) {
+  std::vector<BranchMatch> branches;
+  branches.reserve(claims.size());
+  for (const Claim& claim : claims) branches.push_back(source.match_branch(claim.durable_end, claim.run_id));
+  return branches;
+}
+
 }  // namespace
 
 SenderSession::SenderSession(Environment& environment, const Inputs& inputs, TimePoint now)
@@ -133,17 +140,13 @@ std::vector<MemberEvent> SenderSession::take_events() { return std::exchange(eve
 void SenderSession::handle_report(const Report& report, TimePoint now) {
   if (verdict_ || !parent_role_.collector.handle_report(report, now)) return;
   for (const Claim& claim : report.summary.claims) check_held_end(claim.durable_end, now);
-  check_fork(report.summary, now);
+  const std::vector<BranchMatch> branches = match_branches(source_, report.summary.claims);
+  check_fork(report.summary, branches, now);
   check_label_conflict(report.summary, now);
   if (verdict_) return;
   const size_t first_event_index = events_.size();
-  Summary summary = report.summary;
-  for (Claim& claim : summary.claims) {
-    // Such a claim shows that its members are alive, but confirms no bytes.
-    if (source_.match_branch(claim.durable_end, claim.run_id) == BranchMatch::kUnknown) claim.durable_end = 0;
-  }
   const size_t joined_count = ledger_.get_joined_count();
-  ledger_.apply_summary(summary, source_.get_status().final_digest, now);
+  ledger_.apply_summary(report.summary, branches, source_.get_status().final_digest, now);
   if (ledger_.get_joined_count() > joined_count) join_time_ = now;
   ejection_policy_.record_feedback();
   context_.sender.epoch = ledger_.get_epoch();
@@ -174,14 +177,13 @@ void SenderSession::check_held_end(Offset held_end, TimePoint now) {
       now);
 }
 
-void SenderSession::check_fork(const Summary& summary, TimePoint now) {
+void SenderSession::check_fork(const Summary& summary, std::span<const BranchMatch> branches, TimePoint now) {
   if (verdict_ || !context_.is_stream()) return;
   const std::optional<Digest>& final_digest = source_.get_status().final_digest;
-  bool is_forked = false;
+  bool is_forked = std::ranges::count(branches, BranchMatch::kForked) > 0;
   for (const Fault& fault : summary.faults) is_forked |= fault.reason == EjectionReason::kVersionConflict;
   for (const Claim& claim : summary.claims) {
     is_forked |= final_digest && claim.published_digest && claim.published_digest != final_digest;
-    is_forked |= source_.match_branch(claim.durable_end, claim.run_id) == BranchMatch::kForked;
   }
   if (is_forked) fail_on_stale_state("a receiver holds other stream contents than --state-dir", now);
 }

@@ -55,7 +55,7 @@ class SenderSession {
   void handle_refusal(const Refusal& refusal, MemberIndex origin, TimePoint now);
   /// Fails a stream if a member holds bytes up to `held_end` that neither this run nor its stored state accounts for.
   void check_held_end(Offset held_end, TimePoint now);
-  void check_fork(const Summary& summary, TimePoint now);
+  void check_fork(const Summary& summary, std::span<const BranchMatch> branches, TimePoint now);
   /// Cancels a push if any member, even an ejected one, holds other contents under its label.
   void check_label_conflict(const Summary& summary, TimePoint now);
   void fail_on_stale_state(std::string_view cause, TimePoint now);

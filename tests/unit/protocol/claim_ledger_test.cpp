@@ -11,9 +11,11 @@ struct ClaimLedgerTest : testing::Test {
   static constexpr Digest kDigest{1};
 
   void apply_registration(Registration registration) {
-    ledger.apply_summary({.registrations = {registration}}, kDigest, {});
+    ledger.apply_summary({.registrations = {registration}}, {}, kDigest, {});
   }
-  void apply_claim(const Claim& claim) { ledger.apply_summary({.claims = {claim}}, kDigest, {}); }
+  void apply_claim(const Claim& claim, BranchMatch branch = BranchMatch::kSame) {
+    ledger.apply_summary({.claims = {claim}}, {&branch, 1}, kDigest, {});
+  }
 
   std::vector<MemberRecord> members{3};
   std::vector<MemberEvent> events;
@@ -30,9 +32,17 @@ TEST_F(ClaimLedgerTest, ClaimCountsOnlyForRegisteredMembersThatItNames) {
   EXPECT_EQ(ledger.get_joined_count(), 3U);
 }
 
+TEST_F(ClaimLedgerTest, ClaimOfAnUnknownBranchShowsContactButConfirmsNothing) {
+  apply_registration({0, 7});
+  members[0].last_seen_time.reset();
+  apply_claim({{{0, 1}}, 500}, BranchMatch::kUnknown);
+  EXPECT_TRUE(members[0].last_seen_time);
+  EXPECT_EQ(members[0].confirmed_end, 0U);
+}
+
 TEST_F(ClaimLedgerTest, PublicationNeedsTheFinalDigestAndEndsWithTheIncarnation) {
   apply_registration({0, 7});
-  ledger.apply_summary({.claims = {{{{0, 1}}, 500}}}, std::nullopt, {});
+  ledger.apply_summary({.claims = {{{{0, 1}}, 500}}}, std::array{BranchMatch::kSame}, std::nullopt, {});
   apply_claim({{{0, 1}}, 500, 0, Digest{2}});
   EXPECT_FALSE(members[0].published_time);
   apply_claim({{{0, 1}}, 500, 0, kDigest});
