@@ -37,10 +37,11 @@ std::string describe_conflict(const TransferIdentity& transfer) {
       transfer.name, transfer.version);
 }
 
-/// True if `query` selects a kept version, whose repair does not depend on `transfer`.
-bool selects_other_version(const Catalog& catalog, const DatasetQuery& query, const TransferStatus& transfer) {
+/// True if `query` is known to depend on `transfer`. A receiver learns a transfer's checksum only at its publication.
+bool selects_transfer(const Catalog& catalog, const DatasetQuery& query, const TransferStatus& transfer) {
+  if (query.version) return transfer.version == *query.version;
   const std::optional<PublishedVersion> version = find_queried_version(catalog, query);
-  return version && version->record.transfer.version != transfer.version;
+  return version ? version->record.transfer.version == transfer.version : !query.checksum;
 }
 
 /// Returns kTimedOut if the version may still arrive.
@@ -62,7 +63,7 @@ WaitResult check_dataset(const Catalog& catalog, const DatasetQuery& query) {
   }
   const auto transfer = find_transfer_status(query.data_directory, TransferKind::kDataset, query.name);
   WaitResult result{.message = describe_transfer(query, transfer)};
-  const bool is_queried_transfer = transfer && (!query.version || transfer->version == *query.version);
+  const bool is_queried_transfer = transfer && selects_transfer(catalog, query, *transfer);
   const std::optional<PublishedVersion> version = catalog.find_version(query.name, query.version);
   if (version && query.version && checksum && version->record.checksum != *checksum) {
     return {.outcome = WaitOutcome::kFailed,
@@ -76,9 +77,7 @@ WaitResult check_dataset(const Catalog& catalog, const DatasetQuery& query) {
   }
   if (is_queried_transfer) {
     if (transfer->state == "ejected") result.outcome = WaitOutcome::kEjected;
-    if (transfer->state == "failed" && !selects_other_version(catalog, query, *transfer)) {
-      result.outcome = WaitOutcome::kFailed;
-    }
+    if (transfer->state == "failed") result.outcome = WaitOutcome::kFailed;
   }
   return result;
 }

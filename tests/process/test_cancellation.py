@@ -1,0 +1,129 @@
+"""Cancelled pushes, and the repair of the current version after them."""
+
+import shutil
+import time
+
+import pytest
+
+from support import DATASET, generate_source, probe_gate, push_dataset, start_slow_push, wait_for_version
+from tools.testbed.datasets import invert_bytes, list_files_by_size
+from tools.testbed.nodes import run_treecast
+from tools.testbed.polling import wait_until
+from tools.testbed.processes import get_binary_path
+
+
+def test_label_conflict_after_the_loss_of_the_senders_state_cancels_the_push(cluster):
+    new_receiver = cluster.receivers[0]
+    sender = cluster.start_send(generate_source(cluster), DATASET, "--version", "v1")
+    sender.wait_for_report()
+    new_receiver.kill()
+    for directory in (sender.state_directory, new_receiver.data_directory):
+        shutil.rmtree(directory)
+    cluster.start_receivers([new_receiver])
+
+    sender = cluster.start_send(
+        generate_source(cluster, 20_000_000, 2), DATASET, "--version", "v1", "--max-rate", "8mbit", "--max-ejected", "2"
+    )
+
+    assert "version_conflict" in sender.wait_for_report(1)["error"]
+    wait_until(lambda: new_receiver.get_transfer(DATASET, "v1").get("state") == "failed", "v1 is cancelled")
+
+
+def test_label_conflict_at_an_ejected_member_cancels_the_push(start_cluster):
+    cluster = start_cluster(2)
+    holder, other_receiver = cluster.receivers
+    sender = cluster.start_send(generate_source(cluster), DATASET, "--version", "v1")
+    sender.wait_for_report()
+    for receiver in cluster.receivers:
+        receiver.kill()
+    for directory in (sender.state_directory, other_receiver.data_directory):
+        shutil.rmtree(directory)
+    cluster.start_receivers([other_receiver])
+    sender, _ = start_slow_push(cluster, 20, "--version", "v1", seed=2)
+    run_treecast("eject", DATASET, holder.name, "--state-dir", sender.state_directory).check_returncode()
+
+    cluster.start_receivers([holder])
+
+    assert "version_conflict" in sender.wait_for_report(1, timeout_s=60)["error"]
+    assert probe_gate(other_receiver, "v1") == 1
+
+
+def test_cancelled_push_publishes_nothing(cluster):
+    published_source = generate_source(cluster)
+    push_dataset(cluster, published_source, "--version", "v1")
+    sender, _ = start_slow_push(cluster, 30, "--version", "v2", seed=2)
+    assert run_treecast("cancel", DATASET, "--state-dir", sender.state_directory).returncode == 0
+    assert sender.wait_for_report(expected_exit_code=1)["delivered"] == []
+    for receiver in cluster.receivers:
+        wait_until(lambda: receiver.get_transfer(DATASET, "v2").get("state") == "failed", "v2 is cancelled")
+        assert probe_gate(receiver, "v2") == 1
+    assert cluster.find_wrong_copies(published_source, DATASET) == {}
+
+
+def cancel_push(cluster, version_number):
+    version = f"v{version_number}"
+    sender, _ = start_slow_push(cluster, 30, "--version", version, seed=version_number)
+    run_treecast("cancel", DATASET, "--state-dir", sender.state_directory).check_returncode()
+    sender.wait_for_report(expected_exit_code=1)
+    for receiver in cluster.receivers:
+        wait_until(lambda: receiver.get_transfer(DATASET, version).get("state") == "failed", "the push is cancelled")
+
+
+def test_neighbours_repair_the_current_version_after_cancelled_pushes(cluster):
+    receiver, source = cluster.receivers[0], generate_source(cluster)
+    push_dataset(cluster, source, "--version", "v1")
+    for seed in (2, 3):
+        cancel_push(cluster, seed)
+        invert_bytes(list_files_by_size(receiver.get_current_directory(DATASET))[0], 5)
+        wait_for_version(receiver, "v1")
+        assert cluster.find_wrong_copies(source, DATASET) == {}
+
+    for member in cluster.receivers:
+        member.kill()
+    invert_bytes(list_files_by_size(receiver.get_current_directory(DATASET))[0], 5)
+    for frame_file in receiver.data_directory.glob(f"datasets/{DATASET}/logs/*/frames"):
+        frame_file.unlink()
+    cluster.start_receivers()
+    wait_for_version(receiver, "v1")
+    assert cluster.find_wrong_copies(source, DATASET) == {}
+    assert receiver.get_transfer(DATASET, "v3")["detail"] == "the sender cancelled the transfer"
+    push_dataset(cluster, generate_source(cluster, seed=4), "--version", "v4")
+
+
+@pytest.mark.parametrize("lost_directory", ["labels/v1", "versions/v1"])
+def test_current_version_that_is_lost_after_a_cancelled_push_is_restored(cluster, lost_directory):
+    receiver, source = cluster.receivers[0], generate_source(cluster)
+    push_dataset(cluster, source, "--version", "v1")
+    cancel_push(cluster, 2)
+    receiver.kill()
+    shutil.rmtree(receiver.data_directory / "datasets" / DATASET / lost_directory)
+    cluster.start_receivers([receiver])
+    wait_for_version(receiver, "v1")
+    assert cluster.find_wrong_copies(source, DATASET) == {}
+
+
+def test_gate_without_a_label_waits_for_a_repair_despite_a_cancelled_push(cluster):
+    receiver = cluster.receivers[0]
+    checksum = push_dataset(cluster, generate_source(cluster), "--version", "v1")["checksum"]
+    cancel_push(cluster, 2)
+    cluster.fabric.set_inbound_loss(receiver.name, 1.0)
+    invert_bytes(list_files_by_size(receiver.get_current_directory(DATASET))[0], 5)
+    assert receiver.run_command("verify", DATASET).returncode == 1
+    command = [get_binary_path(), "wait", DATASET, "--data-dir", receiver.data_directory]
+    gates = [cluster.start_process("wait", [*command, word]) for word in (f"--checksum={checksum}", "--any-version")]
+    time.sleep(3)
+    cluster.fabric.set_inbound_loss(receiver.name, 0.0)
+    assert [gate.wait_for_exit() for gate in gates] == [0, 0]
+
+
+def test_current_version_stays_usable_after_a_cancelled_push_and_the_retirement_of_its_key(start_cluster):
+    cluster = start_cluster(1)
+    receiver = cluster.receivers[0]
+    push_dataset(cluster, generate_source(cluster), "--version", "v1")
+    receiver.kill()
+    shutil.rmtree(cluster.key_directory)
+    run_treecast("keygen", "--output-dir", cluster.key_directory).check_returncode()
+    cluster.start_receivers()
+    cancel_push(cluster, 2)
+    time.sleep(1)
+    assert probe_gate(receiver, "v1") == 0

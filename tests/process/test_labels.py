@@ -1,0 +1,103 @@
+"""Version labels that are reused after a loss of state, and gates on a checksum."""
+
+import shutil
+
+import pytest
+
+from support import DATASET, MB, generate_source, probe_gate, push_dataset, start_slow_push
+from tools.testbed.datasets import invert_bytes, list_files_by_size
+from tools.testbed.nodes import run_treecast
+from tools.testbed.polling import wait_until
+from tools.testbed.processes import get_binary_path
+
+
+def test_label_conflict_closes_the_gate_until_the_original_contents_return(cluster):
+    holder, *other_receivers = cluster.receivers
+    original_source = generate_source(cluster)
+    sender = cluster.start_send(original_source, DATASET, "--version", "v1")
+    sender.wait_for_report()
+    shutil.rmtree(sender.state_directory)
+    holder.kill()
+    for receiver in other_receivers:
+        receiver.kill()
+        shutil.rmtree(receiver.data_directory)
+    cluster.start_receivers(other_receivers)
+    options = ("--version", "v1", "--eject-after", "3s", "--max-ejected", len(other_receivers))
+    cluster.start_send(generate_source(cluster, MB, 2), DATASET, *options).wait_for_report(3)
+
+    cluster.start_receivers([holder])
+    wait_until(lambda: probe_gate(holder, "v1") != 0, "the holder's gate is closed")
+    for receiver in cluster.receivers:
+        receiver.kill()
+    result = holder.run_command("wait", DATASET, "--version", "v1")
+    assert result.returncode != 0 and "version_conflict" in result.stderr and "To reopen it" in result.stderr
+
+    shutil.rmtree(sender.state_directory)
+    cluster.start_receivers([holder])
+    cluster.start_send(original_source, DATASET, *options).wait_for_report(3)
+    assert probe_gate(holder, "v1") == 0
+
+
+def run_gate(receiver, *options):
+    return receiver.run_command("wait", DATASET, "--timeout", "0s", *options)
+
+
+def test_checksum_selects_any_kept_version(cluster):
+    receiver = cluster.receivers[0]
+    sender = cluster.start_send(generate_source(cluster), DATASET, "--version", "v1")
+    checksum = sender.wait_for_report()["checksum"]
+    assert sender.read_output().split()[-2:] == ["checksum", checksum]
+    push_dataset(cluster, generate_source(cluster, seed=2), "--version", "v2")
+
+    assert run_gate(receiver, "--checksum", checksum.upper()).stdout.endswith("/versions/v1\n")
+    assert run_gate(receiver, "--checksum", "0" * 64).returncode == 1
+    for malformed_checksum in ("", checksum[:-2], checksum + "00", "g" * 64):
+        assert run_gate(receiver, "--version", "v1", "--checksum", malformed_checksum).returncode == 2
+    assert run_gate(receiver, "--checksum", checksum, "--any-version").returncode == 2
+
+    receiver.kill()
+    invert_bytes(list_files_by_size(receiver.data_directory / "datasets" / DATASET / "versions/v1")[0], 5)
+    assert run_gate(receiver, "--checksum", checksum).returncode == 1
+
+
+def test_checksum_tells_two_contents_of_one_label_apart_before_the_holder_hears_of_the_conflict(start_cluster):
+    cluster = start_cluster(2)
+    holder, other_receiver = cluster.receivers
+    sender = cluster.start_send(generate_source(cluster), DATASET, "--version", "v1")
+    old_checksum = sender.wait_for_report()["checksum"]
+    for receiver in cluster.receivers:
+        receiver.kill()
+    for directory in (sender.state_directory, other_receiver.data_directory):
+        shutil.rmtree(directory)
+    cluster.start_receivers([other_receiver])
+    sender = cluster.start_send(generate_source(cluster, seed=2), DATASET, "--version", "v1", "--eject-after", "5s")
+    new_checksum = sender.wait_for_report(3)["checksum"]
+
+    for options in (["--checksum", new_checksum], ["--checksum", new_checksum, "--version", "v1"]):
+        assert [run_gate(receiver, *options).returncode for receiver in (holder, other_receiver)] == [1, 0]
+    result = holder.run_command("wait", DATASET, "--version", "v1", "--checksum", new_checksum)
+    assert result.returncode == 1 and old_checksum in result.stderr
+
+    cluster.start_receivers([holder])
+    wait_until(lambda: probe_gate(holder, "v1") != 0, "the label's gate is closed")
+    assert run_gate(holder, "--checksum", old_checksum).returncode == 0
+
+
+@pytest.mark.parametrize("state", ["failed", "ejected"])
+def test_checksum_alone_waits_despite_the_failure_of_another_version(cluster, state):
+    receiver, source = cluster.receivers[0], generate_source(cluster)
+    checksum = cluster.start_send(source, "other-dataset").wait_for_report()["checksum"]
+    sender, _ = start_slow_push(cluster, 30, "--version", "v1", seed=2)
+    if state == "ejected":
+        run_treecast("eject", DATASET, receiver.name, "--state-dir", sender.state_directory).check_returncode()
+    else:
+        run_treecast("cancel", DATASET, "--state-dir", sender.state_directory).check_returncode()
+    wait_until(lambda: receiver.get_transfer(DATASET, "v1")["state"] == state, f"v1 is in state {state}")
+    sender.kill()
+
+    command = [get_binary_path(), "wait", DATASET, "--data-dir", receiver.data_directory, "--checksum", checksum]
+    gate = cluster.start_process("wait", command)
+    result = receiver.run_command("wait", DATASET, "--checksum", checksum, "--timeout", "3s")
+    assert result.returncode == 1 and f"version v1 is in state {state}" in result.stderr
+    push_dataset(cluster, source, "--version", "v2")
+    assert gate.wait_for_exit() == 0 and gate.read_output().endswith("/versions/v2\n")
