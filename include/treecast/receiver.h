@@ -25,6 +25,9 @@ struct ReceiverOptions {
   std::string completion_command;
   uint32_t kept_version_count = 2;
   uint64_t stream_spool_size = 16'000'000'000;
+  /// Lets every local user read the streams, not only this process's user and group. Off because a reader can also have
+  /// unread data deleted; turn it on if the host's users are trusted (journal/design-review.md).
+  bool has_public_streams = false;
   /// Replaces the delivery-rate controller. Off because it treats random loss as congestion; turn it on only to compare
   /// the controllers (journal/rate-control.md).
   bool uses_loss_driven_rate_control = false;

@@ -39,6 +39,7 @@ std::vector<StoredStream> list_stored_streams(const std::filesystem::path& data_
 
 /// Reads a stream from a receiver's data directory, in any process. The receiver keeps a reader's unread bytes
 /// while it calls read() at least every 4 s. After a longer pause, it may trim those that another reader has read.
+/// Any call throws UsageError if this user may not read the stream; see ReceiverOptions::has_public_streams.
 class StreamReader {
  public:
   /// Throws UsageError if `name` is invalid or options.transfer_id is not stored.

@@ -49,6 +49,8 @@ void add_receive_command(CLI::App& application) {
   command.add_option("--keep-versions", options->kept_version_count, "Versions kept per dataset (default: 2)")
       ->type_name("N");
   add_size_option(command, "--stream-spool", options->stream_spool_size, "Disk space per stream (default: 16GB)");
+  command.add_flag("--public-streams", options->has_public_streams,
+                   "Let all local users read streams, not only the receiver's group");
   const auto select_controller = [options](const std::string& name) {
     options->uses_loss_driven_rate_control = name == "loss-driven";
   };

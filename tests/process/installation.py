@@ -17,12 +17,13 @@ def run_command(*command, timeout_s=300, **options):
     return result.stdout
 
 
-def build_user_wrapper(home_directory, user_id=SERVICE_USER_ID):
+def build_user_wrapper(home_directory, user_id=SERVICE_USER_ID, group_id=None):
     """Returns a command prefix that selects a clean environment and, if the tests run as root, the user `user_id`."""
     wrapper = ["env", "--ignore-environment", "--chdir", home_directory, f"HOME={home_directory}", "PATH=/usr/bin"]
     if os.geteuid() != 0:
         return wrapper
-    return ["setpriv", "--reuid", user_id, "--regid", user_id, "--clear-groups", "--pdeathsig", "keep", *wrapper]
+    group_id = user_id if group_id is None else group_id
+    return ["setpriv", "--reuid", user_id, "--regid", group_id, "--clear-groups", "--pdeathsig", "keep", *wrapper]
 
 
 def transfer_ownership(directory):

@@ -43,7 +43,7 @@ def test_non_root_user_sends_and_another_user_reads(create_cluster, tmp_path, pa
     binary, config_path = unpack_package(package_format, tmp_path, directory / "install root")
     config = config_path.read_text().replace("/etc/treecast/roster.csv", str(cluster.roster_path))
     config = config.replace("/etc/treecast", str(cluster.key_directory)).replace("/var/lib", str(directory))
-    config_path.write_text(config)
+    config_path.write_text(config.replace("# public-streams", "public-streams"))
     source = generate_source(cluster)
     transfer_ownership(directory)
 

@@ -1,6 +1,7 @@
 #include "treecast/stream_reader.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <utility>
 
@@ -28,7 +29,16 @@ constexpr size_t kMaxReadSize = 64 * kKiB;
 
 std::string format_transfer_id(const SpoolFiles& files) { return fmt::format("{:016x}", files.get_transfer_id()); }
 
+void require_spool_access(const Path& data_directory, const std::string& name) {
+  const Path directory = get_spool_directory(data_directory, name);
+  if (euidaccess(directory.c_str(), R_OK | X_OK) == 0 || errno != EACCES) return;
+  throw UsageError(fmt::format(
+      "this user may not read {:?}; add the user to that directory's group, or run the receiver with --public-streams",
+      directory.string()));
+}
+
 TransferId find_stored_transfer(const Path& data_directory, const std::string& name, const std::string& transfer_id) {
+  require_spool_access(data_directory, name);
   for (const SpoolFiles& files : list_spools(get_posix_file_system(), get_spool_directory(data_directory, name))) {
     if (format_transfer_id(files) == transfer_id) return files.get_transfer_id();
   }
@@ -61,6 +71,7 @@ class StreamReader::Implementation {
     }
     next_state_load_time_ = TimePoint::clock::now() + kStateLoadInterval;
     while (true) {
+      require_spool_access(data_directory_, name_);
       const SpoolReadResult result = spool_.read();
       if (!result.data.empty() || result.state == SpoolReadState::kEnded) return result.data;
       if (result.state == SpoolReadState::kTrimmed) throw Error(describe_failure("the spool no longer holds the data"));
@@ -120,6 +131,7 @@ class StreamReader::Implementation {
 
 std::vector<StoredStream> list_stored_streams(const std::filesystem::path& data_directory, const std::string& name) {
   check_label("stream name", name);
+  require_spool_access(data_directory, name);
   FileSystem& file_system = get_posix_file_system();
   const auto current = SpoolReader(file_system, data_directory, name, {}).load_current_transfer();
   std::vector<StoredStream> streams;

@@ -4,7 +4,7 @@
 #include <unordered_set>
 
 #include "storage/fs/file_operations.h"
-#include "storage/fs/io_error.h"
+#include "treecast/error.h"
 
 namespace treecast {
 namespace {
@@ -20,12 +20,6 @@ FileType get_file_type(EntryType type) {
 
 uint32_t get_published_mode(const ManifestEntry& entry) {
   return (entry.mode & kPublishedModeMask) | (entry.type == EntryType::kDirectory ? 0500 : 0400);
-}
-
-void set_directory_permissions(FileSystem& file_system, const Path& path, uint32_t permissions) {
-  const std::optional<FileStatus> status = file_system.get_status(path);
-  if (!status) throw_io_error("set the mode of", path, ENOENT);
-  if ((status->mode & 0777) != permissions) file_system.set_mode(path, (status->mode & ~0777U) | permissions);
 }
 
 ContentTree::ContentTree(FileSystem& file_system, Path root, std::shared_ptr<const Manifest> manifest)

@@ -29,9 +29,6 @@ struct FileExtent {
 /// The owner always keeps read access, to verify and serve the entry. No other user gets write access.
 uint32_t get_published_mode(const ManifestEntry& entry);
 
-/// Sets the permission bits of a directory. Keeps its set-group-ID bit, through which new entries inherit the group.
-void set_directory_permissions(FileSystem& file_system, const Path& path, uint32_t permissions);
-
 /// The directory tree that holds a manifest's entries. Cheap to copy, and thread-safe. Throws Error on I/O failures.
 class ContentTree {
  public:

@@ -6,6 +6,7 @@
 
 #include "storage/dataset/entry_access.h"
 #include "storage/dataset/version_checker.h"
+#include "storage/fs/file_operations.h"
 #include "storage/fs/io_error.h"
 #include "storage/fs/pieces.h"
 #include "storage/log/trailer.h"

@@ -2,6 +2,8 @@
 
 #include <boost/crc.hpp>
 
+#include "storage/fs/io_error.h"
+
 namespace treecast {
 namespace {
 
@@ -28,6 +30,12 @@ void create_directories(FileSystem& file_system, const Path& path) {
     file_system.create_directory(path);
   }
   file_system.sync_directory(parent);
+}
+
+void set_directory_permissions(FileSystem& file_system, const Path& path, uint32_t permissions) {
+  const std::optional<FileStatus> status = file_system.get_status(path);
+  if (!status) throw_io_error("set the mode of", path, ENOENT);
+  if ((status->mode & 0777) != permissions) file_system.set_mode(path, (status->mode & ~0777U) | permissions);
 }
 
 void remove_recursively(FileSystem& file_system, const Path& path) {

@@ -9,6 +9,8 @@ namespace treecast {
 
 /// Creates `path` and its missing ancestors, and makes their entries durable, also after an interrupted call.
 void create_directories(FileSystem& file_system, const Path& path);
+/// Sets the permission bits of a directory. Keeps its set-group-ID bit, through which new entries inherit the group.
+void set_directory_permissions(FileSystem& file_system, const Path& path, uint32_t permissions);
 /// Removes `path` and everything below it, read-only directories included. Never follows a symbolic link.
 void remove_recursively(FileSystem& file_system, const Path& path);
 /// Locks an existing file or directory until the result is destroyed. Returns nullptr if another lock conflicts.

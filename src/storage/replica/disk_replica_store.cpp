@@ -98,7 +98,7 @@ std::shared_ptr<FrameSink> DiskReplicaStore::create_sink(const TransferIdentity&
   TREECAST_CHECK(is_valid_label(transfer.name));
   if (transfer.kind == TransferKind::kStream) {
     return std::make_shared<StreamSink>(file_system_, options_.data_directory, transfer, verifier_,
-                                        options_.stream_spool_size);
+                                        options_.stream_spool_size, options_.has_public_streams);
   }
   return std::make_shared<DatasetSink>(file_system_, options_.data_directory, transfer, verifier_,
                                        options_.kept_version_count);

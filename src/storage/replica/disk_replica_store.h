@@ -19,6 +19,7 @@ struct ReplicaStoreOptions {
   /// Runs on an executor. Empty selects decode_roster() and build_topology(); the simulator supplies one topology
   /// for all its nodes.
   TopologyLoader load_topology;
+  bool has_public_streams = false;  ///< See ReceiverOptions.
 };
 
 /// A receiver's data directory. Used on the event loop only. The caller ensures that one process uses the directory.

@@ -37,7 +37,7 @@ class SpoolFiles {
   /// Raises the checkpoint's synced_end without a sync, so a power loss may lower it again.
   void save_synced_end(LogPosition synced_end) const;
 
-  // Marks are files through which readers, of any user, inform the receiver.
+  // Marks are files through which readers, which may be other users, inform the receiver.
   void create_mark_directory() const;
   /// Exists once a reader has read the segment that ends at `segment_end`.
   Path get_read_mark_path(Offset segment_end) const;

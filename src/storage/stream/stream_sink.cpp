@@ -1,5 +1,6 @@
 #include "storage/stream/stream_sink.h"
 
+#include "storage/fs/file_operations.h"
 #include "storage/stream/reader_lease.h"
 
 namespace treecast {
@@ -12,14 +13,17 @@ constexpr ptrdiff_t kReverifiedSegmentCount = 8;
 }  // namespace
 
 StreamSink::StreamSink(FileSystem& file_system, const Path& data_directory, const TransferIdentity& transfer,
-                       const Verifier& verifier, uint64_t capacity)
+                       const Verifier& verifier, uint64_t capacity, bool is_public)
     : file_system_(file_system),
       roster_end_(transfer.roster_end),
       capacity_(capacity),
+      is_public_(is_public),
       spool_({file_system, get_spool_directory(data_directory, transfer.name), transfer.id}, roster_end_, verifier,
              capacity) {}
 
 StoredLog StreamSink::open() {
+  create_directories(file_system_, spool_.get_files().get_directory());
+  set_directory_permissions(file_system_, spool_.get_files().get_directory(), is_public_ ? 0755 : 0750);
   spool_.get_files().create_mark_directory();
   spool_.recover();
   write_chain_ = commit_chain_ = {};

@@ -10,8 +10,9 @@ namespace treecast {
 /// A receiver's spool. A segment is trimmed only to make room, and only once it is released, read and not leased.
 class StreamSink final : public FrameSink {
  public:
+  /// Unless `is_public`, users outside the group of the spool directory can neither read the stream nor create marks.
   StreamSink(FileSystem& file_system, const Path& data_directory, const TransferIdentity& transfer,
-             const Verifier& verifier, uint64_t capacity);
+             const Verifier& verifier, uint64_t capacity, bool is_public = false);
 
   StoredLog open() override;
   WriteResult write(const FrameHeader& header, std::span<const ByteView> pieces, Offset release_offset) override;
@@ -31,13 +32,14 @@ class StreamSink final : public FrameSink {
   FileSystem& file_system_;
   const Offset roster_end_;
   const uint64_t capacity_;
+  const bool is_public_;
   Spool spool_;
   ChainVerifier write_chain_;   ///< Readers see a frame as soon as it is written, before its commit.
   ChainVerifier commit_chain_;  ///< Also covers the stored frames that follow a repaired one.
   std::mutex verification_mutex_;
   RangeSet unverified_;  ///< Retained bytes that the pipeline does not re-verify, and that read() has not verified yet.
   std::optional<ReplacedSpools> replaced_spools_;
-  uint64_t unread_replaced_size_ = 0;  ///< What make_room() last failed to trim from replaced_spools_.
+  uint64_t unread_replaced_size_ = 0;  ///< What trim_to_capacity() last failed to trim from replaced_spools_.
 };
 
 }  // namespace treecast
