@@ -24,8 +24,7 @@ int run_verify(const DatasetQuery& query) {
           ? "could not be closed: " + *result.gate_error
           : fmt::format(
                 "is closed until the receiver has repaired it. If a later push of this dataset is unfinished, "
-                "the repair needs `treecast rollback --dataset {} --version {}` on the sender. If this version's own "
-                "push was cancelled, it needs that `send` again",
+                "the repair needs `treecast rollback --dataset {} --version {}` on the sender",
                 query.name, result.version);
   return print_error(title + " is damaged; its job gate " + gate_state, kExitFailure);
 }

@@ -104,9 +104,15 @@ struct ReplicaStatus {
   /// The checksum of the whole log, set once a dataset is durably published or a stream's end is durable.
   /// Cleared if damage is found.
   std::optional<Digest> published_digest;
+  bool was_current = false;  ///< This transfer's version was the current one when its re-verification began.
   /// Set while the transfer is cancelled and an earlier transfer's version is current: that transfer's announcement.
   std::shared_ptr<const Signed<Announcement>> predecessor;
   std::optional<ReplicaFailure> failure;  ///< Final for this object; the protocol opens the replica again later.
+
+  /// True if a cancellation came before the publication. The replica then neither fetches, serves nor publishes.
+  bool is_aborted(TransferPhase phase) const {
+    return phase == TransferPhase::kCancelled && !published_digest && !was_current;
+  }
 };
 
 /// A receiver's copy of a log. Bytes arrive in any order, and are verified and stored in log order.
@@ -122,7 +128,7 @@ class Replica : public LogReader {
   virtual uint64_t write(Range range, ByteView payload) = 0;
   /// Marks the missing bytes of `range` as received, to be filled from local chunks that have the signed digest.
   virtual void skip(Range range) = 0;
-  /// Stores a later announcement of the same transfer. While the phase is kCancelled, the replica does not publish.
+  /// Stores a later announcement of the same transfer. See ReplicaStatus::is_aborted().
   virtual void save_announcement(const Signed<Announcement>& announcement) = 0;
   /// Stores this receiver's latest notice.
   virtual void save_notice(const Signed<Notice>& notice) = 0;

@@ -116,6 +116,36 @@ def test_gate_without_a_label_waits_for_a_repair_despite_a_cancelled_push(cluste
     assert [gate.wait_for_exit() for gate in gates] == [0, 0]
 
 
+def test_neighbours_repair_a_version_that_was_published_before_its_push_was_cancelled(start_cluster):
+    cluster = start_cluster(4)
+    late_receiver, *holders = cluster.receivers
+    receiver, source = holders[0], generate_source(cluster)
+    late_receiver.kill()
+    sender = cluster.start_send(source, DATASET, "--version", "v1")
+    for holder in holders:
+        wait_for_version(holder, "v1")
+    run_treecast("cancel", DATASET, "--state-dir", sender.state_directory).check_returncode()
+    sender.wait_for_report(expected_exit_code=1)
+    cluster.start_receivers([late_receiver])
+    wait_until(lambda: late_receiver.get_transfer(DATASET, "v1").get("state") == "failed", "v1 is cancelled")
+
+    def check_repair():
+        invert_bytes(list_files_by_size(receiver.get_current_directory(DATASET))[0], 5)
+        wait_for_version(receiver, "v1")
+        assert cluster.find_wrong_copies(source, DATASET, holders) == {}
+        assert probe_gate(late_receiver, "v1") == 1
+
+    check_repair()
+    for holder in holders:
+        holder.kill()
+    shutil.rmtree(receiver.get_current_directory(DATASET).resolve())
+    cluster.start_receivers(holders)
+    wait_for_version(receiver, "v1")
+    check_repair()
+    cancel_push(cluster, 2)
+    check_repair()
+
+
 def test_current_version_stays_usable_after_a_cancelled_push_and_the_retirement_of_its_key(start_cluster):
     cluster = start_cluster(1)
     receiver = cluster.receivers[0]

@@ -140,7 +140,7 @@ void Fetcher::stop(TimePoint now) {
 
 bool Fetcher::needs_data() const {
   const ReplicaStatus& status = replica_.get_status();
-  return !status.published_digest && !status.failure && context_.get_announcement().phase != TransferPhase::kCancelled;
+  return !status.published_digest && !status.failure && !status.is_aborted(context_.get_announcement().phase);
 }
 
 uint32_t Fetcher::get_packet_size() const {

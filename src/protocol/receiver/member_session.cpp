@@ -125,7 +125,7 @@ TransferSnapshot MemberSession::get_snapshot(TimePoint now) const {
     set_state(TransferState::kEjected, notice_->detail);
   } else if (snapshot.replica.failure) {
     set_state(TransferState::kFailed, snapshot.replica.failure->detail);
-  } else if (snapshot.announcement.phase == TransferPhase::kCancelled) {
+  } else if (snapshot.replica.is_aborted(snapshot.announcement.phase)) {
     set_state(TransferState::kFailed, "the sender cancelled the transfer");
   } else if (is_foreign_) {
     set_state(TransferState::kFailed, "the transfer's roster does not list this receiver's name");
@@ -276,7 +276,7 @@ Summary MemberSession::build_own_summary(TimePoint now) const {
 
 std::optional<HeadState> MemberSession::get_head_state(StripeIndex stripe, TimePoint now) const {
   const ReplicaStatus& status = replica_.get_status();
-  if (status.failure || context_.get_announcement().phase == TransferPhase::kCancelled) return std::nullopt;
+  if (status.failure || status.is_aborted(context_.get_announcement().phase)) return std::nullopt;
   const RangeSet& available = replica_.get_available();
   const Offset begin = find_served_begin(replica_);
   const Offset available_end = std::min(context_.layout.find_first_missing(stripe, available, begin),

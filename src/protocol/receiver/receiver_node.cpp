@@ -63,10 +63,11 @@ void ReceiverNode::poll_transfer(Transfer& transfer, PollTimer& timer) {
                                               failure->detail);
     transfer.reopen_time = timer.now + kReopenInterval;
   }
-  const bool is_concluded = transfer.get_announcement().value.phase == TransferPhase::kConcluded;
+  const TransferPhase phase = transfer.get_announcement().value.phase;
+  const bool may_catch_up = phase != TransferPhase::kActive && !transfer.replica->get_status().is_aborted(phase);
   const bool needs_reopening =
       failure ? failure->reason == EjectionReason::kStorageError && timer.is_due(transfer.reopen_time)
-              : is_concluded && transfer.watchdog.poll(*transfer.replica, timer.now);
+              : may_catch_up && transfer.watchdog.poll(*transfer.replica, timer.now);
   if (needs_reopening) {
     start_session(transfer, transfer.get_announcement(), true, timer.now);
   }

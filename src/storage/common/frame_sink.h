@@ -16,6 +16,7 @@ struct StoredLog {
   Range verified_on_read;
   uint64_t trimmed_content_size = 0;  ///< The content bytes below trimmed.end.
   bool has_base = false;              ///< load_base() would find chunks.
+  bool is_current = false;            ///< The log is that of the dataset's current version.
 };
 
 /// The chunks that a receiver holds in other versions of a dataset. Immutable and thread-safe.

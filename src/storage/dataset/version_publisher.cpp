@@ -20,6 +20,12 @@ bool VersionPublisher::is_installed() const {
          !file_system_.get_status(get_staging_directory());
 }
 
+bool VersionPublisher::is_current() const {
+  if (!catalog_.is_current_without_conflict(transfer_.name, transfer_.version)) return false;
+  const std::optional<VersionRecord> record = load_version_record();
+  return record ? record->transfer.id == transfer_.id : is_installed();
+}
+
 uint64_t VersionPublisher::mark_damaged() const {
   if (const std::optional<uint64_t> size = get_damage_mark_size()) return *size;
   catalog_.mark_damaged(transfer_.name, transfer_.version);

@@ -16,6 +16,8 @@ class VersionPublisher {
   Path get_staging_directory() const { return DatasetLayout::get_staging_directory(log_directory_); }
   /// True if the version directory, rather than the staging directory, holds this transfer's content.
   bool is_installed() const;
+  /// True if `current` names this transfer's version, even a damaged one, and the label has no conflict.
+  bool is_current() const;
   /// The label's record, which may be another transfer's.
   std::optional<VersionRecord> load_version_record() const;
 

@@ -63,8 +63,7 @@ std::optional<Signed<Announcement>> TransferRecords::find_predecessor(const Tran
   const auto is_eligible = [&](const Announcement& candidate) {
     const std::string& label = candidate.transfer.version;
     // The predecessor's publication would reopen a gate that a conflict has closed, or is about to close.
-    return candidate.phase != TransferPhase::kCancelled && label != transfer.version &&
-           catalog_.is_current_without_conflict(transfer.name, label);
+    return label != transfer.version && catalog_.is_current_without_conflict(transfer.name, label);
   };
   try {
     const std::optional<PublishedVersion> current = catalog_.find_version(transfer.name, std::nullopt);

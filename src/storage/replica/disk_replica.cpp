@@ -68,7 +68,7 @@ TimePoint DiskReplica::poll(TimePoint now) {
   }
   if (now >= memory_check_time_) free_idle_memory(now);
   may_hold_memory_ = may_hold_memory_ || pipeline_ || is_read_cache_used_;
-  const bool may_publish = announcement_.value.phase != TransferPhase::kCancelled;
+  const bool may_publish = !context_.status.is_aborted(announcement_.value.phase);
   return std::min({pipeline_ ? pipeline_->poll(now, release_offset_, may_publish) : kInfiniteFuture,
                    may_hold_memory_ ? memory_check_time_ : kInfiniteFuture, read_retry_time_});
 }
@@ -87,7 +87,7 @@ void DiskReplica::check_files() {
 }
 
 bool DiskReplica::is_publishing(const TransferIdentity& transfer) const {
-  return transfer == context_.transfer && announcement_.value.phase != TransferPhase::kCancelled;
+  return transfer == context_.transfer && !context_.status.is_aborted(announcement_.value.phase);
 }
 
 void DiskReplica::start_file_check() {
@@ -170,6 +170,7 @@ void DiskReplica::start_pipeline(const StoredLog& log) {
   pipeline_ = std::make_unique<ReplicaPipeline>(context_, log, load_topology_,
                                                 [this](const std::exception_ptr& error) { handle_job_error(error); });
   context_.status.has_base = log.has_base;
+  context_.status.was_current = log.is_current;
   context_.status.is_open = true;
   collect_garbage();
 }
