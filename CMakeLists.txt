@@ -30,21 +30,31 @@ if(TREECAST_BUILD_TESTS)
 endif()
 
 # Builds the current directory as the library treecast_NAME, linked to the remaining arguments,
-# and tests/unit/NAME as the test program NAME_test.
+# and tests/unit/NAME as the test program NAME_test. With TEST_SHARDS N, ctest divides its tests among N processes.
 function(treecast_add_module name)
+  cmake_parse_arguments(PARSE_ARGV 1 module "" TEST_SHARDS "")
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
   add_library(treecast_${name} STATIC ${sources})
   target_include_directories(treecast_${name} PUBLIC
     "$<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src;${PROJECT_SOURCE_DIR}/include>")
-  target_link_libraries(treecast_${name} PUBLIC ${ARGN})
+  target_link_libraries(treecast_${name} PUBLIC ${module_UNPARSED_ARGUMENTS})
   set_property(GLOBAL APPEND PROPERTY TREECAST_MODULES treecast_${name})
 
   file(GLOB test_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/unit/${name}/*.cpp)
   if(TREECAST_BUILD_TESTS AND test_sources)
     add_executable(${name}_test ${test_sources})
     target_link_libraries(${name}_test PRIVATE treecast_${name} GTest::gmock GTest::gtest_main rapidcheck)
-    add_test(NAME ${name} COMMAND ${name}_test)
+    if(module_TEST_SHARDS)
+      math(EXPR last_index "${module_TEST_SHARDS} - 1")
+      foreach(index RANGE ${last_index})
+        add_test(NAME ${name}_${index} COMMAND ${name}_test)
+        set_property(TEST ${name}_${index} PROPERTY
+          ENVIRONMENT GTEST_TOTAL_SHARDS=${module_TEST_SHARDS} GTEST_SHARD_INDEX=${index})
+      endforeach()
+    else()
+      add_test(NAME ${name} COMMAND ${name}_test)
+    endif()
   endif()
 endfunction()
 

@@ -1,7 +1,7 @@
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 
-treecast_add_module(sim treecast_protocol treecast_storage treecast_fanout nlohmann_json::nlohmann_json)
+treecast_add_module(sim treecast_protocol treecast_storage treecast_fanout nlohmann_json::nlohmann_json TEST_SHARDS 4)
 target_include_directories(treecast_sim PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_options(treecast_sim PUBLIC LINKER:--wrap=EVP_DigestVerify,--undefined=__wrap_EVP_DigestVerify)
 
@@ -9,7 +9,8 @@ add_executable(treecast-sim main.cpp)
 target_link_libraries(treecast-sim PRIVATE treecast_sim CLI11::CLI11)
 set_target_properties(treecast-sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
-add_test(NAME sim_fuzz COMMAND treecast-sim fuzz --seeds 1..500 --jobs 2)
+add_test(NAME sim_fuzz COMMAND treecast-sim fuzz --seeds 1..500 --jobs 8)
+set_tests_properties(sim_fuzz PROPERTIES PROCESSORS 8)
 # The only holder of a stream's released data has read errors while an emptied member requests it.
 add_test(NAME sim_fuzz_transient_read_error COMMAND treecast-sim fuzz --seed 3593)
 add_test(NAME sim_fuzz_intermittent_parent COMMAND treecast-sim fuzz --seed 12672)

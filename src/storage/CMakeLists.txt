@@ -1,1 +1,1 @@
-treecast_add_module(storage treecast_base treecast_crypto treecast_topology treecast_wire)
+treecast_add_module(storage treecast_base treecast_crypto treecast_topology treecast_wire TEST_SHARDS 4)

@@ -149,34 +149,35 @@ TEST_F(StreamSourceTest, LostCheckpointDoesNotRestartTheLogUnderTheSameTransfer)
   EXPECT_THAT([&] { restart_sender().open_stream(0); }, ThrowsMessage<Error>(HasSubstr("damaged")));
 }
 
-TEST_F(StreamSourceTest, CrashesAndIoErrorsNeverChangeProducedBytes) {
-  for (uint64_t seed = 0; seed < 60; ++seed) {
-    std::mt19937_64 random(seed);
-    sender_.reset();
-    file_system_ = MemoryFileSystem();
-    Bytes sent;
-    uint64_t spooled_offset = 0;
-    for (bool has_ended = false; !has_ended;) {
-      size_t offset = random() % (spooled_offset + 1);
-      StreamSource& source = restart_sender(random()).open_stream(offset, 50'000);
-      ASSERT_GE(source.get_status().produced_end, sent.size()) << seed;
-      ASSERT_EQ(sender_->read({0, sent.size()}), sent) << seed;
-      file_system_.set_fault_injector([&](FileOperation, const Path&) { return random() % 30 == 0; });
-      for (uint64_t step_count = random() % 100; step_count > 0; --step_count) {
-        offset += source.append(input_.subspan(offset, std::min<size_t>(random() % 1000, input_.size() - offset)));
-        if (offset == input_.size()) source.finish();
-        sender_->run_step();
-      }
-      file_system_.set_fault_injector({});
-      const Bytes produced = sender_->read({sent.size(), source.get_status().produced_end});
-      sent.insert(sent.end(), produced.begin(), produced.end());
-      spooled_offset = source.get_spooled_offset();
-      has_ended = source.get_status().final_digest.has_value();
-      if (random() % 2 == 0) file_system_.crash(random());
+class SeededStreamSourceTest : public StreamSourceTest, public testing::WithParamInterface<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(, SeededStreamSourceTest, testing::Range<uint64_t>(0, 60));
+
+TEST_P(SeededStreamSourceTest, CrashesAndIoErrorsNeverChangeProducedBytes) {
+  std::mt19937_64 random(GetParam());
+  sender_.reset();
+  file_system_ = MemoryFileSystem();
+  Bytes sent;
+  uint64_t spooled_offset = 0;
+  for (bool has_ended = false; !has_ended;) {
+    size_t offset = random() % (spooled_offset + 1);
+    StreamSource& source = restart_sender(random()).open_stream(offset, 50'000);
+    ASSERT_GE(source.get_status().produced_end, sent.size());
+    ASSERT_EQ(sender_->read({0, sent.size()}), sent);
+    file_system_.set_fault_injector([&](FileOperation, const Path&) { return random() % 30 == 0; });
+    for (uint64_t step_count = random() % 100; step_count > 0; --step_count) {
+      offset += source.append(input_.subspan(offset, std::min<size_t>(random() % 1000, input_.size() - offset)));
+      if (offset == input_.size()) source.finish();
+      sender_->run_step();
     }
-    ASSERT_EQ(verify_log(sent, sender_->identity.id).back().kind, FrameKind::kTrailer);
-    ASSERT_EQ(extract_section(sent, FrameKind::kContent), content_) << seed;
+    file_system_.set_fault_injector({});
+    const Bytes produced = sender_->read({sent.size(), source.get_status().produced_end});
+    sent.insert(sent.end(), produced.begin(), produced.end());
+    spooled_offset = source.get_spooled_offset();
+    has_ended = source.get_status().final_digest.has_value();
+    if (random() % 2 == 0) file_system_.crash(random());
   }
+  ASSERT_EQ(verify_log(sent, sender_->identity.id).back().kind, FrameKind::kTrailer);
+  ASSERT_EQ(extract_section(sent, FrameKind::kContent), content_);
 }
 
 TEST_F(StreamSourceTest, ChecksumCoversTheContentsAcrossTrimsAndRestarts) {
