@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "base/bytes.h"
+#include "runtime/log.h"
 
 namespace treecast {
 
@@ -19,6 +20,14 @@ std::string read_input_file(const std::filesystem::path& path) {
   }
   if (!file.eof()) throw UsageError(std::strerror(errno));
   return contents;
+}
+
+void warn_if_world_readable(const std::filesystem::path& path) {
+  using std::filesystem::perms;
+  std::error_code error;
+  const std::filesystem::file_status status = std::filesystem::status(path, error);
+  if (!is_regular_file(status) || (status.permissions() & perms::others_read) == perms::none) return;
+  write_log(LogSeverity::kWarning, fmt::format("{} is readable by all users; set its mode to 0600", path.string()));
 }
 
 }  // namespace treecast

@@ -20,4 +20,13 @@ auto parse_input_file(std::string_view description, const std::filesystem::path&
   }
 }
 
+/// Logs a warning if the mode of the regular file `path` lets all users read it.
+void warn_if_world_readable(const std::filesystem::path& path);
+
+auto parse_key_file(const std::filesystem::path& path, const auto& parse) {
+  auto keys = parse_input_file("--key", path, parse);
+  warn_if_world_readable(path);
+  return keys;
+}
+
 }  // namespace treecast

@@ -4,6 +4,8 @@ import stat
 import sys
 from pathlib import Path
 
+import pytest
+
 from support import DATASET, ONE_MB_PER_S, check_delivery, generate_source, get_ejections, push_dataset, start_slow_push
 from tools.testbed.fabrics import MULTICAST_GROUP
 from tools.testbed.nodes import run_treecast
@@ -74,3 +76,15 @@ def test_group_traffic_is_encrypted_and_replayed_or_malformed_datagrams_change_n
     assert start_group_tool("replay").wait_for_exit() == 0
     assert cluster.find_wrong_copies(source, DATASET) == {}
     assert all(receiver.is_running() for receiver in cluster.receivers)
+
+
+@pytest.mark.parametrize("mode, has_warning", [(0o640, False), (0o644, True)])
+def test_world_readable_key_causes_a_warning(create_cluster, mode, has_warning):
+    cluster = create_cluster(1)
+    for path in cluster.key_directory.iterdir():
+        path.chmod(mode)
+    cluster.start_receivers()
+    sender = cluster.start_send(generate_source(cluster), DATASET)
+    sender.wait_for_report()
+    for process in (sender, cluster.receivers[0].process):
+        assert (".key is readable by all users" in process.read_log()) == has_warning

@@ -93,7 +93,7 @@ class Receiver::Implementation final : private PacketSink {
  public:
   explicit Implementation(ReceiverOptions options)
       : options_(normalize_options(std::move(options))),
-        keys_(parse_input_file("--key", options_.key_file, parse_receiver_keys)),
+        keys_(parse_key_file(options_.key_file, parse_receiver_keys)),
         status_file_(get_posix_file_system(), options_.data_directory),
         runtime_(resolve_endpoint_options(options_), keys_, *this),
         executors_(runtime_.get_workers().get_executors()),

@@ -122,7 +122,7 @@ std::filesystem::path resolve_report_file(const std::filesystem::path& report_fi
 
 SendConfiguration resolve_send_configuration(const SenderOptions& options) {
   require_range("--stripes", options.stripe_count, 1, kMaxStripeCount);
-  const SenderKey key = parse_input_file("--key", options.key_file, parse_sender_keys).front();
+  const SenderKey key = parse_key_file(options.key_file, parse_sender_keys).front();
   Roster roster =
       parse_input_file("--roster", options.roster_file, [](std::string_view text) { return parse_roster_csv(text); });
   const Route route = find_roster_route(roster);
