@@ -16,11 +16,10 @@ namespace {
 /// Drops lines, and later reports their number, when the reader of stderr does not keep up. It polls instead of setting
 /// O_NONBLOCK, which would affect every process that shares the pipe, socket or terminal.
 class StderrSink final : public spdlog::sinks::base_sink<std::mutex> {
-  /// The total wait for the reader in each second.
-  static constexpr Duration kWaitBudget = 20ms;
+  static constexpr Duration kMaxWaitPerSecond = 20ms;
 
   void sink_it_(const spdlog::details::log_msg& message) override {
-    if (budget_timer_.restart_if_due(TimePoint::clock::now())) remaining_wait_ = kWaitBudget;
+    if (wait_reset_timer_.restart_if_due(TimePoint::clock::now())) remaining_wait_ = kMaxWaitPerSecond;
     if (dropped_count_ > 0 && write_pending_text()) {
       const std::string text = fmt::format("dropped {} log lines because stderr was blocked", dropped_count_);
       format_pending_text({message.logger_name, spdlog::level::warn, text});
@@ -62,7 +61,7 @@ class StderrSink final : public spdlog::sinks::base_sink<std::mutex> {
 
   std::string pending_text_;  ///< The unwritten end of one line.
   uint64_t dropped_count_ = 0;
-  IntervalTimer budget_timer_{1s};
+  IntervalTimer wait_reset_timer_{1s};
   Duration remaining_wait_{};
 };
 

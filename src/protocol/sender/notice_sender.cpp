@@ -35,7 +35,7 @@ void NoticeSender::poll(PollTimer& timer) {
   }
 }
 
-bool NoticeSender::is_settled(TimePoint now) const {
+bool NoticeSender::are_notices_delivered(TimePoint now) const {
   return std::none_of(deliveries_.begin(), deliveries_.end(), [&](const auto& entry) {
     return entry.second.attempt_count == 0 || is_recently_seen(members_[entry.first], now);
   });

@@ -18,7 +18,7 @@ class NoticeSender {
   void handle_acknowledgment(const NoticeAcknowledgment& acknowledgment, MemberIndex origin);
   void poll(PollTimer& timer);
   /// True if every notice has been sent, and acknowledged by each member that was seen in the last seconds.
-  bool is_settled(TimePoint now) const;
+  bool are_notices_delivered(TimePoint now) const;
 
  private:
   struct Delivery {

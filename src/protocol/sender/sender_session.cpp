@@ -328,8 +328,8 @@ void SenderSession::poll_after_verdict(PollTimer& timer) {
                               request.revision < context_.get_announcement().get_revision();
                      });
   }
-  is_finished_ =
-      (is_phase_known && notice_sender_.is_settled(timer.now)) || timer.is_due(verdict_->time + kMaxLingerTime);
+  is_finished_ = (is_phase_known && notice_sender_.are_notices_delivered(timer.now)) ||
+                 timer.is_due(verdict_->time + kMaxLingerTime);
 }
 
 }  // namespace treecast

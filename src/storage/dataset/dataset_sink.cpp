@@ -249,7 +249,7 @@ void DatasetSink::sync(Offset, uint64_t) {
   try {
     sync_group_->sync(paths);
   } catch (const Error&) {
-    forget_unsynced_frames(dirty.first_written_position);
+    discard_unsynced_frames(dirty.first_written_position);
     throw;
   }
 }
@@ -257,7 +257,7 @@ void DatasetSink::sync(Offset, uint64_t) {
 // After a failed sync, the page cache can hold pages that are marked clean but are not on the disk. They would pass
 // re-verification, so the frames concerned are removed, to be fetched and written again. Frames that an earlier sink
 // left may be unsynced too, but may also have been claimed. The mark has them rewritten in place instead.
-void DatasetSink::forget_unsynced_frames(uint64_t first_position) {
+void DatasetSink::discard_unsynced_frames(uint64_t first_position) {
   const std::lock_guard lock(state_mutex_);
   has_sync_failed_ = true;
   frame_file_->resize(std::min({first_position, dirty_.first_written_position, frame_file_->get_status().size}));

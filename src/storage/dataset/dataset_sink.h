@@ -74,7 +74,7 @@ class DatasetSink final : public FrameSink {
   void mark_directories_dirty();
   Path get_sync_failure_mark_path() const;
   void rewrite_frame(const FrameHeader& header);
-  void forget_unsynced_frames(uint64_t first_position);
+  void discard_unsynced_frames(uint64_t first_position);
 
   FileSystem& file_system_;
   Path data_directory_;
