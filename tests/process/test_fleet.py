@@ -8,10 +8,10 @@ import tomllib
 
 import pytest
 
-from tools.fleet.processes import request_status
 from tools.fleet.progress import ProgressRecorder
 from tools.fleet.settings import load_settings
 from tools.testbed.datasets import invert_bytes, list_files_by_size
+from tools.testbed.nodes import query_status
 from tools.testbed.polling import wait_until
 from tools.testbed.ports import reserve_port
 from tools.testbed.processes import REPOSITORY_ROOT, get_binary_path
@@ -63,7 +63,7 @@ class Fleet:
     def wait_for_data(self, index):
         directory = self.get_data_directory(index)
         wait_until(
-            lambda: any(transfer["durable_offset"] for transfer in request_status(directory).get("transfers", [])),
+            lambda: any(transfer["durable_offset"] for transfer in query_status(directory).get("transfers", [])),
             f"host {index} stores data",
         )
 

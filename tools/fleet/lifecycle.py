@@ -7,9 +7,10 @@ import time
 from collections.abc import Callable
 
 from tools.fleet.links import LINKS_FILE, STATISTICS_FILE, update_link_plan
-from tools.fleet.processes import Daemon, list_daemons, request_status, stop_daemons
+from tools.fleet.processes import Daemon, list_daemons, stop_daemons
 from tools.fleet.settings import FANOUT_PORT_OFFSET, FIRST_RECEIVER_PORT_OFFSET, Settings
 from tools.fleet.values import FleetError
+from tools.testbed.nodes import query_status
 from tools.testbed.polling import wait_until
 from tools.testbed.processes import Argument
 
@@ -49,7 +50,7 @@ def start_host(settings: Settings, arguments: argparse.Namespace) -> None:
         identity = ["--name", directory.name, "--listen", settings.format_local_address(port_offset)]
         Daemon(settings, directory.name).start([*command, *identity, "--data-dir", directory])
     for directory in directories:
-        _wait_until_ready(Daemon(settings, directory.name), functools.partial(request_status, directory), deadline)
+        _wait_until_ready(Daemon(settings, directory.name), functools.partial(query_status, directory), deadline)
 
 
 def stop_host(settings: Settings, arguments: argparse.Namespace) -> None:

@@ -1,11 +1,9 @@
-"""Detached processes, which later subcommands find by name, and the control socket's status request."""
+"""Detached processes, which later subcommands find by name."""
 
 import contextlib
-import json
 import os
 import re
 import signal
-import socket
 import subprocess
 import sys
 from collections.abc import Sequence
@@ -104,17 +102,3 @@ def stop_daemons(daemons: Sequence[Daemon], force: bool) -> None:
 
 def build_module_command(settings: Settings, module_name: str, *arguments: Argument) -> list[Argument]:
     return [sys.executable, "-m", module_name, settings.work_directory, *arguments]
-
-
-def request_status(directory: Path) -> Record:
-    """Returns the status from the control socket in `directory`, or an empty record if there is no reply in 5 s."""
-    with contextlib.suppress(OSError, ValueError), contextlib.ExitStack() as resources:
-        descriptor = os.open(directory, os.O_PATH)
-        resources.callback(os.close, descriptor)
-        connection = resources.enter_context(socket.socket(socket.AF_UNIX))
-        connection.settimeout(5)
-        connection.connect(f"/proc/self/fd/{descriptor}/control.sock")
-        connection.sendall(b'{"command": "status"}\n')
-        status: Record = json.load(resources.enter_context(connection.makefile("rb")))
-        return {} if status.keys() == {"error"} else status
-    return {}

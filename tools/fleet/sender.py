@@ -9,11 +9,12 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from tools.fleet.datasets import SOURCE_DIGESTS_FILE, SOURCE_DIRECTORY, combine_digests
-from tools.fleet.processes import Daemon, request_status
+from tools.fleet.processes import Daemon
 from tools.fleet.progress import ProgressRecorder
 from tools.fleet.settings import FANOUT_PORT_OFFSET, SENDER_PORT_OFFSET, Settings
 from tools.fleet.streams import produce_records
 from tools.fleet.values import FleetError, Record, read_record, write_record
+from tools.testbed.nodes import query_status
 from tools.testbed.processes import Argument
 
 _STATE_DIRECTORY = "sender-state"
@@ -58,7 +59,7 @@ def _monitor_sender(settings: Settings, arguments: argparse.Namespace, process: 
     try:
         while time.monotonic() < deadline and not _wait_for_exit(process, arguments.interval):
             for directory in (settings.run_directory / _STATE_DIRECTORY).glob(f"*/{arguments.run}"):
-                if status := request_status(directory):
+                if status := query_status(directory):
                     recorder.add_sample(status)
     finally:
         process.terminate()

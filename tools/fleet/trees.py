@@ -8,9 +8,10 @@ import sys
 import time
 from pathlib import Path
 
-from tools.fleet.processes import Daemon, build_module_command, request_status
+from tools.fleet.processes import Daemon, build_module_command
 from tools.fleet.settings import Settings, load_settings
 from tools.fleet.values import Record, write_record
+from tools.testbed.nodes import query_status
 
 _POLL_INTERVAL_S = 1
 
@@ -30,7 +31,7 @@ def _record_parents(settings: Settings, run_name: str, timeout_s: float) -> None
     while (pending := settings.local_host.list_receivers() - parents.keys()) and time.monotonic() < deadline:
         time.sleep(_POLL_INTERVAL_S)
         for name in pending:
-            for transfer in request_status(settings.receivers_directory / name).get("transfers", []):
+            for transfer in query_status(settings.receivers_directory / name).get("transfers", []):
                 if transfer["name"] == run_name and transfer["durable_offset"] and transfer["parents"]:
                     parents[name] = transfer["parents"]
                     write_record(get_parents_path(settings, run_name), parents)

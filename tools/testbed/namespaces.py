@@ -290,11 +290,6 @@ class Network:
         """Limits each direction of the link that all hosts of `site` share. None removes the limit."""
         self._switch.run_script(*(_format_shaper(tap, rate, queue_seconds) for tap in self._get_taps(site)))
 
-    def read_site_counters(self, site: str) -> LinkCounters:
-        """Returns the totals of the link between `site` and the other sites."""
-        site_tap, core_tap = self._get_taps(site)
-        return self._switch._read_link_counters(site_tap, self._switch, core_tap)
-
     def close(self) -> None:
         """May be called more than once."""
         atexit.unregister(self.close)

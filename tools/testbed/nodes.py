@@ -23,7 +23,7 @@ def run_treecast(*arguments: Argument, timeout_s: float = 300) -> subprocess.Com
     return subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=timeout_s)
 
 
-def _query_status(directory: Path, timeout_s: float) -> JsonObject:
+def query_status(directory: Path, timeout_s: float = 5) -> JsonObject:
     """Asks the control socket in `directory`. Returns {} if no process answers within `timeout_s`."""
     with contextlib.suppress(OSError, json.JSONDecodeError), contextlib.ExitStack() as resources:
         descriptor = os.open(directory, os.O_PATH)
@@ -78,7 +78,7 @@ class Receiver:
 
     def get_status(self, timeout_s: float = 30) -> JsonObject:
         """Returns the status document of the running daemon, or {} if it does not answer."""
-        return _query_status(self.data_directory, timeout_s)
+        return query_status(self.data_directory, timeout_s)
 
     def read_stored_status(self) -> JsonObject:
         """Runs `treecast status`, which reads the data directory if the daemon is stopped."""
@@ -125,7 +125,7 @@ class Sender(Process):
     def get_status(self, timeout_s: float = 30) -> JsonObject:
         """Returns the status document of the running sender, or {} if it does not answer."""
         directory = next(self.state_directory.glob(f"*/{self.transfer_name}"), None)
-        return _query_status(directory, timeout_s) if directory else {}
+        return query_status(directory, timeout_s) if directory else {}
 
     def read_stored_status(self) -> JsonObject:
         """Runs `treecast status`, which reads the state directory if the sender is stopped."""
