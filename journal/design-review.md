@@ -63,7 +63,7 @@ The warnings and caveats of the manual and of `--help` were reread for defaults 
 | The hook's version directory is immutable | **Fixed.** Clean-up could delete it while the hook ran. Versions with queued hooks are not held, or a hung hook would fill the disk |
 | Site and rack spellings were compared in ASCII only | **Fixed** with libunistring |
 | A label can be reused after a loss of state | Narrowed; see below |
-| Streams are readable by all local users | Kept: they follow the umask, and jobs of any user read them |
+| Streams are readable by all local users | Kept at first; fixed in the third review |
 | A user without write access cannot close the gate with `verify` | Kept: the command says so, and otherwise any user could stop all jobs |
 
 ### Reuse of a label
@@ -92,8 +92,57 @@ still hold, and the directories of `src/storage` now depend on each other one wa
 | syncfs(2), posix_fadvise(2), `u8_casefold` of an empty name | No mismatch |
 | IPsec-MB's SHA-NI lanes, which tests skip on a CPU with AVX-512 | Forced on, they agreed with OpenSSL on 20,000 inputs |
 
+## Third review
+
+A third model that wrote none of the code reproduced four known weaknesses through the binary. Each has a test that failed before its fix.
+
+### Access to streams
+
+Under umask 022, an unrelated user read a receiver's spool. Such a user could also create read marks, which let the receiver
+delete data that its consumer had not read. The sender's spool and state were already private.
+
+| Option | Outcome |
+| --- | --- |
+| Follow the umask | Rejected: one umask also governs the records that every user's `wait` needs |
+| Copy the mode of the sender's stdin, as for datasets | Rejected: a pipe's mode is always 0600 |
+| Only the receiver's user | Rejected: the consumer would need the account that holds the key |
+| The receiver's user and group, or all with `--public-streams` | Chosen. One directory's mode covers data and marks, and a refused reader is told the remedy |
+
+### A version that was published before its push was cancelled
+
+A changed byte was still unrepaired after 60 s, beside two intact copies.
+
+| Option | Outcome |
+| --- | --- |
+| Treat the transfer as concluded wherever its version is kept | Rejected: a cancelled rollback would switch `current` |
+| Only where it is current and its label has no conflict | Chosen. Other members still neither fetch nor publish |
+
+With 2, 3 and 5 holders among 24 members, 9 of 10 damaged copies were repaired within 1.5 s. The tenth member found no
+holder in 60 s, and its gate stayed closed.
+
+### `wait --checksum` alone
+
+It exited with 1 or 3 because of any failed or ejected transfer. An announcement cannot carry the checksum, because the
+sender hashes while it sends. The wait now ends early only if a kept version links the checksum to the transfer's label.
+
+### The nightly unit's first day
+
+Beyond the known delay, the documented remedy did not last: after `send --version DATE`, two more runs of the unit
+published two timestamps, and clean-up deleted the dated version.
+
+| Option | Outcome |
+| --- | --- |
+| Always use the date | Rejected: after a loss of state, an automatic retry could close that day's gate on every host |
+| Push a timestamp, then the date if no member had a base | Rejected: two copies and hooks, and absent members may hold the label |
+| The set-up sends the first date explicitly, and the unit repeats a date that its state records | Chosen. Only the operator knows that a dataset is new |
+
+### Other caveats
+
+A world-readable key file was accepted silently, and now causes a warning. The set-up copied the source without its
+modification times.
+
 ## Left
 
-- Neighbours do not repair a version that was published before its own push was cancelled, or the current version during an
-  unfinished push. Its gate stays closed.
+- Neighbours do not repair the current version during an unfinished push. Its gate stays closed.
+- If only the timer is enabled, without the first push, the first night's label is a timestamp.
 - `Endpoint` serves every data path but lives in `src/fanout`, because it depends on the fan-out client.
