@@ -7,11 +7,18 @@ namespace {
 
 /// Limits each child, the sender's included, to 100 report datagrams per second.
 constexpr Duration kDatagramInterval = 10ms;
+/// The start and the verdict wait for the last member, so one lost report would delay them by a period at each level.
+constexpr uint32_t kRepetitionCount = 2;
 /// Members whose offsets are this close, at the sender's rate, share a claim.
 constexpr Duration kClaimTolerance = 200ms;
 /// A member that can send but not receive must fall silent. Its reports would prevent its ejection, and their stale
 /// epoch would void the claims that they are merged with.
 constexpr Duration kMaxUnansweredReportTime = 1s;
+
+bool has_registration_or_publication(const Summary& summary) {
+  return !summary.registrations.empty() ||
+         std::ranges::any_of(summary.claims, [](const Claim& claim) { return claim.published_digest.has_value(); });
+}
 
 }  // namespace
 
@@ -27,15 +34,20 @@ bool Reporter::is_due(const ParentBinding& binding, bool is_dormant, PollTimer& 
   const bool is_answered =
       binding.get_silence(timer.now) < kMaxUnansweredReportTime + 2 * binding.get_round_trip_time();
   if (binding.get_state() != ParentBinding::State::kBound || !is_answered) return false;
-  if (is_urgent_ || binding.get_parent_token() != parent_token_) return timer.is_due(earliest_time_);
+  if (has_urgent_change(binding) || repetition_count_ > 0) return timer.is_due(earliest_time_);
   return timer.is_due(std::max(earliest_time_, report_time_ + (is_dormant ? kDormantInterval : kHeartbeatInterval)));
 }
 
 void Reporter::send(Summary summary, const ParentBinding& binding, PollTimer& timer) {
+  const bool is_urgent = has_urgent_change(binding) || repetition_count_ > 0;
+  if (has_urgent_change(binding) && has_registration_or_publication(summary)) {
+    repetition_count_ = kRepetitionCount;
+  } else if (repetition_count_ > 0) {
+    --repetition_count_;
+  }
   compact_summary(summary, context_.sender.rate.get_byte_count(kClaimTolerance));
   std::vector<Summary> parts = split_summary(std::move(summary), compute_list_capacity(binding.get_packet_size()));
   const auto part_count = static_cast<uint32_t>(parts.size());
-  const bool is_urgent = is_urgent_ || binding.get_parent_token() != parent_token_;
   parent_token_ = binding.get_parent_token();
   ++sequence_number_;
   for (uint32_t index = 0; index < part_count; ++index) {
@@ -48,7 +60,7 @@ void Reporter::send(Summary summary, const ParentBinding& binding, PollTimer& ti
   report_time_ = timer.now;
   earliest_time_ = timer.now + std::min(std::max(kDatagramInterval, binding.get_round_trip_time() / 4) * part_count,
                                         4 * kHeartbeatInterval);
-  timer.schedule(timer.now + kHeartbeatInterval);
+  timer.schedule(repetition_count_ > 0 ? earliest_time_ : timer.now + kHeartbeatInterval);
 }
 
 }  // namespace treecast

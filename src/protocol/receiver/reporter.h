@@ -16,10 +16,15 @@ class Reporter {
   void send(Summary summary, const ParentBinding& binding, PollTimer& timer);
 
  private:
+  bool has_urgent_change(const ParentBinding& binding) const {
+    return is_urgent_ || binding.get_parent_token() != parent_token_;
+  }
+
   const TransferContext& context_;
   uint64_t sequence_number_ = 0;
   bool is_urgent_ = false;
-  Token parent_token_ = 0;  ///< Of the binding that carried the last report.
+  uint32_t repetition_count_ = 0;  ///< Further urgent reports, in case the last one is lost.
+  Token parent_token_ = 0;         ///< Of the binding that carried the last report.
   Rate rate_;
   Rate reported_rate_;
   TimePoint report_time_ = kInfinitePast;

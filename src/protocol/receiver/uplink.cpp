@@ -4,6 +4,7 @@ namespace treecast {
 namespace {
 
 constexpr Duration kMinRequestInterval = 6ms;
+constexpr Duration kMinJoinRetryInterval = 15ms;
 constexpr Duration kQuietInterval = 3 * kHeartbeatInterval;
 constexpr Duration kMaxRenewalInterval = 4 * kHeartbeatInterval;
 /// The sender's children together send it at most this many requests per second.
@@ -68,7 +69,10 @@ bool Uplink::handle_heartbeat(const Heartbeat& heartbeat, MemberIndex origin, Ti
 }
 
 void Uplink::handle_offer(MemberIndex origin) {
-  is_request_needed_ |= origin == binding_.get_parent() && binding_.get_state() == ParentBinding::State::kRequested;
+  if (origin != binding_.get_parent() || binding_.get_state() != ParentBinding::State::kRequested) return;
+  // The parent dropped the earlier request if it had no roster yet.
+  is_request_needed_ = true;
+  earliest_request_time_ = kInfinitePast;
 }
 
 void Uplink::handle_discard(bool is_corrupt) {
@@ -90,6 +94,7 @@ void Uplink::poll(const StripeDemand& demand, PollTimer& timer) {
                                 ? Duration(1s) * std::max(context_.layout.get_stripe_count(), 2U) / kSenderRequestRate
                                 : kMinRequestInterval;
   request_time_ = timer.now;
+  first_request_time_ = std::min(first_request_time_, timer.now);
   earliest_request_time_ =
       timer.now + std::max({interval, demand.min_request_interval, binding_.get_round_trip_time() / 3,
                             binding_.get_silence(timer.now) / 2}) *
@@ -170,7 +175,8 @@ void Uplink::schedule_request(const StripeDemand& demand, PollTimer& timer) {
   const TimePoint earliest_time =
       has_window_opened ? timer.now : std::min(earliest_request_time_, request_time_ + kMaxRenewalInterval);
   const bool is_needed = is_request_needed_ || has_window_opened || has_changed(demand);
-  if (!timer.is_due(is_needed ? earliest_time : std::max(earliest_time, periodic_time))) return;
+  const TimePoint due_time = is_needed ? earliest_time : std::max(earliest_time, periodic_time);
+  if (!timer.is_due(std::min(due_time, get_join_retry_time(demand)))) return;
 
   const Offset expected_end = loss_detector_.get_expected_end();
   const PathMonitor& monitor = binding_.get_monitor();
@@ -179,6 +185,15 @@ void Uplink::schedule_request(const StripeDemand& demand, PollTimer& timer) {
   scheduled_request_ = ScheduledRequest{timer.now + delay, expected_end, monitor.get_latest_timestamp()};
   is_request_needed_ = false;
   if (has_gap) timer.schedule(scheduled_request_->send_time);
+}
+
+// The sender waits until the last member has joined, so these retries start early and back off exponentially.
+TimePoint Uplink::get_join_retry_time(const StripeDemand& demand) const {
+  const bool is_unbound = binding_.get_state() == ParentBinding::State::kRequested;
+  const bool is_joining = stripe_ == 0 && (is_unbound || (!selector_ && demand.window_end > 0));
+  if (!is_joining || first_request_time_ == kInfiniteFuture) return kInfiniteFuture;
+  return request_time_ +
+         std::max({kMinJoinRetryInterval, 2 * binding_.get_round_trip_time(), request_time_ - first_request_time_});
 }
 
 Duration Uplink::get_renewal_interval(const StripeDemand& demand, TimePoint now) const {

@@ -62,6 +62,7 @@ class Uplink {
   void check_parent(const StripeDemand& demand, TimePoint now);
   void rebind(MemberIndex parent, const Address& address);
   void schedule_request(const StripeDemand& demand, PollTimer& timer);
+  TimePoint get_join_retry_time(const StripeDemand& demand) const;
   Duration get_renewal_interval(const StripeDemand& demand, TimePoint now) const;
   bool has_changed(const StripeDemand& demand) const;
   /// Returns the number of datagrams sent.
@@ -79,6 +80,7 @@ class Uplink {
   bool is_request_needed_ = true;
   std::optional<ScheduledRequest> scheduled_request_;
   StripeDemand requested_demand_;
+  TimePoint first_request_time_ = kInfiniteFuture;
   TimePoint request_time_ = kInfinitePast;
   TimePoint earliest_request_time_ = kInfinitePast;
 
