@@ -10,6 +10,13 @@ constexpr Duration kSenderDelayAllowance = 4ms;
 constexpr Duration kParentTrialTime = 2s;
 /// Equal to 2 ms of queueing delay.
 constexpr double kMinCongestionLevel = 0.002;
+/// Enough to leave a congested parent. A longer deficit makes the receiver slow, whatever its paths show.
+constexpr uint32_t kLastingDeficitPeriodCount = 4;
+
+/// True if `predicate` holds for over two thirds of `uplinks`.
+bool is_true_of_most(const std::vector<Uplink>& uplinks, const auto& predicate) {
+  return std::ranges::count_if(uplinks, predicate) * 3 > std::ssize(uplinks) * 2;
+}
 
 }  // namespace
 
@@ -195,21 +202,26 @@ PathSignals Fetcher::take_signals(TimePoint now) {
   return signals;
 }
 
+bool Fetcher::has_deficit(uint32_t period_count) const {
+  return is_true_of_most(
+      uplinks_, [&](const Uplink& uplink) { return uplink.get_lag().get_deficit_period_count() >= period_count; });
+}
+
 void Fetcher::locate_bottleneck(TimePoint now) {
   congested_stripe_.reset();
-  is_slow_ &= flow_.is_lagging() || flow_.get_overload_time(now) > 0s;
-  if (flow_.get_overload_time(now) < kLaggingDelay || uplinks_.empty()) return;
+  is_slow_ &= flow_.is_lagging() || flow_.get_overload_time(now) > 0s ||
+              is_true_of_most(uplinks_, [](const Uplink& uplink) { return uplink.get_lag().is_behind(); });
+  is_slow_ |= has_deficit(kLastingDeficitPeriodCount);
+  // With a single stripe, a short deficit is usually the parent's.
+  const bool is_overloaded = flow_.get_overload_time(now) >= kLaggingDelay || (uplinks_.size() > 1 && has_deficit(1));
+  if (!is_overloaded || uplinks_.empty()) return;
   // The receiver's own link delays the packets of all parents; a parent's link delays only that parent's.
   const auto get_level = [](const Uplink& uplink) { return uplink.get_binding().get_monitor().get_congestion_level(); };
-  const auto worst = std::max_element(uplinks_.begin(), uplinks_.end(), [&](const Uplink& left, const Uplink& right) {
-    return get_level(left) < get_level(right);
-  });
-  const size_t similar_count = std::count_if(uplinks_.begin(), uplinks_.end(), [&](const Uplink& uplink) {
-    return get_level(uplink) >= get_level(*worst) / 3;
-  });
+  const auto worst = std::ranges::max_element(uplinks_, {}, get_level);
+  const bool is_shared =
+      is_true_of_most(uplinks_, [&](const Uplink& uplink) { return get_level(uplink) >= get_level(*worst) / 3; });
   const bool is_congested = get_level(*worst) > kMinCongestionLevel;
-  if (flow_.get_estimate().cause == RateLimitCause::kStorage ||
-      (is_congested && similar_count * 3 > uplinks_.size() * 2)) {
+  if (flow_.get_estimate().cause == RateLimitCause::kStorage || (is_congested && is_shared)) {
     is_slow_ = true;
   } else if (is_congested && !is_slow_) {
     congested_stripe_ = worst - uplinks_.begin();

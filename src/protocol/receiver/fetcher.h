@@ -44,7 +44,7 @@ class Fetcher {
   bool has_small_path() const;
   /// True if a parent holds well more than the receiver has, so that only the receiver limits its own rate.
   bool is_data_available(TimePoint now) const;
-  /// True if the receiver's own link or storage cannot keep up with the sender, which makes it unfit as a head.
+  /// True if the receiver's own link or storage cannot keep up with the data, which makes it unfit as a head.
   bool is_slow() const { return is_slow_ && needs_data(); }
   bool is_lagging() const { return flow_.is_lagging() && needs_data(); }
   /// Bytes received or skipped in this generation.
@@ -54,6 +54,8 @@ class Fetcher {
   void remove_uplinks(size_t kept_count);
   void detect_discards();
   PathSignals take_signals(TimePoint now);
+  /// True if most stripes have had a deficit for `period_count` periods of their FetchLagDetector.
+  bool has_deficit(uint32_t period_count) const;
   void locate_bottleneck(TimePoint now);
 
   const TransferContext& context_;

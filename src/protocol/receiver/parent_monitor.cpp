@@ -20,6 +20,10 @@ constexpr int kDepartureSlotCount = 12;
 /// Longer than a move within a site takes, so that the next sibling sees the parent's new load.
 constexpr Duration kOverloadSlotDuration = 35ms;
 
+int draw_departure_slot(const TransferContext& context) {
+  return static_cast<int>(context.environment.generate_random() % kDepartureSlotCount);
+}
+
 }  // namespace
 
 std::string_view to_string(ParentProblem problem) {
@@ -31,9 +35,7 @@ std::string_view to_string(ParentProblem problem) {
 }
 
 ParentMonitor::ParentMonitor(const TransferContext& context, StripeIndex stripe)
-    : context_(context),
-      stripe_(stripe),
-      departure_slot_(static_cast<int>(context.environment.generate_random() % kDepartureSlotCount)) {}
+    : context_(context), stripe_(stripe), departure_slot_(draw_departure_slot(context)) {}
 
 ParentProblem ParentMonitor::diagnose_parent(const ParentBinding& binding, const ParentRequirement& requirement,
                                              bool is_out_of_order, TimePoint now) {
@@ -61,6 +63,8 @@ ParentProblem ParentMonitor::diagnose_parent(const ParentBinding& binding, const
 
 void ParentMonitor::record_move(ParentProblem problem) {
   detachment_ = shortage_ = slowness_ = congestion_ = overload_ = {};
+  // Two children with the same slot would move back and forth together.
+  departure_slot_ = draw_departure_slot(context_);
   if (is_load_symptom(problem)) slow_parent_count_ = std::min(slow_parent_count_ + 1, kMaxSlowParentCount);
 }
 

@@ -27,8 +27,11 @@ RequestRates::RequestRates(const StripeLayout& layout, const RangeSet& received,
   const Rate min_repair_rate =
       total_rate * ((inputs.is_repair_urgent ? kUrgentRepairShare : kRepairShare) + kRepairSharePerLoss * loss);
   const double stripe_share = 1.0 / layout.get_stripe_count();
-  // One parent gets at most half of the spare rate, because it has other children.
-  const double backlog_share = std::max(1.0 / std::max(std::popcount(backlogged_stripes_), 2), stripe_share);
+  // One parent gets at most half of the spare rate, because it has other children. Without live data, half would be
+  // too little goodput for the estimate to grow.
+  const int min_parent_count = live_rate.is_zero() && backlogged_stripes_ != 0 ? 1 : 2;
+  const double backlog_share =
+      std::max(1.0 / std::max(std::popcount(backlogged_stripes_), min_parent_count), stripe_share);
   const double retransmission_factor = 1 / (1 - loss);
   relay_rate_ = total_rate * stripe_share * retransmission_factor;
   backlog_rate_ = (live_rate * stripe_share + (total_rate - live_rate) * backlog_share) * retransmission_factor;

@@ -121,10 +121,15 @@ void Uplink::check_parent(const StripeDemand& demand, TimePoint now) {
   const bool is_outstanding = needed_offset < demand.window_end && (needed_offset < sent_end || !context_.is_active());
   const Duration stall_time = stall_.update(is_outstanding && needed_offset == checked_needed_offset_, now);
   checked_needed_offset_ = needed_offset;
-  is_behind_ = stall_time > 0s;
+  is_waiting_ = stall_time > 0s;
   // The parent's progress reveals gaps that a group with beacons but without data does not.
   if (stall_time >= kGroupStallTimeout && has_live_parent(now)) {
     loss_detector_.advance_expected_end(binding_.get_head_state().available.end);
+  }
+
+  if (binding_.get_state() == ParentBinding::State::kBound) {
+    lag_detector_.update({needed_offset, binding_.get_head_state().available.end, demand.window_end, now},
+                         binding_.get_round_trip_time());
   }
 
   const bool is_slowest_stripe = received_.get_upper_bound() > needed_offset + demand.window_size / 2;
@@ -200,7 +205,7 @@ Duration Uplink::get_renewal_interval(const StripeDemand& demand, TimePoint now)
   const Duration silence = binding_.get_silence(now);
   if (demand.is_dormant && (silence == 0s || silence > kDormantInterval)) return kDormantInterval;
   // Stripe 0 carries reports. In another stripe, a parent's failure matters only once that stripe falls behind.
-  const bool is_quiet = stripe_ != 0 && silence == 0s && !is_behind_;
+  const bool is_quiet = stripe_ != 0 && silence == 0s && !is_waiting_;
   // Slowing down with the round trip keeps control traffic from sustaining the congestion that delays it.
   return std::clamp(std::max(binding_.get_round_trip_time(), silence / 4),
                     is_quiet ? kQuietInterval : kHeartbeatInterval, kMaxRenewalInterval);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/receiver/fetch_lag_detector.h"
 #include "protocol/receiver/loss_detector.h"
 #include "protocol/receiver/parent_selector.h"
 
@@ -47,6 +48,7 @@ class Uplink {
   ParentBinding& get_binding() { return binding_; }
   const ParentBinding& get_binding() const { return binding_; }
   bool has_live_parent(TimePoint now) const;
+  const FetchLagDetector& get_lag() const { return lag_detector_; }
   /// True if the chain of parents reaches the sender.
   bool is_attached(TimePoint now) const;
   bool is_data_expired() const { return selector_ && selector_->is_data_expired(); }
@@ -75,6 +77,7 @@ class Uplink {
   ParentBinding binding_;
   Token previous_child_token_ = 0;
   LossDetector loss_detector_;
+  FetchLagDetector lag_detector_;
   std::optional<ParentSelector> selector_;  ///< Absent while fetching the roster.
 
   bool is_request_needed_ = true;
@@ -87,7 +90,7 @@ class Uplink {
   TimePoint check_time_ = kInfinitePast;
   TimePoint offer_time_ = kInfinitePast;
   Offset checked_needed_offset_ = 0;
-  bool is_behind_ = false;
+  bool is_waiting_ = false;
   ConditionTimer stall_;
 };
 

@@ -71,6 +71,18 @@ TEST(Scenario, OrphansOfARelayingRootSpreadOverDifferentParents) {
   EXPECT_LT(result["busiest_head"]["wire_bytes_sent_over_size"], 1.3) << result;
 }
 
+TEST(Scenario, ChildrenLeaveASlowHeadAfterTheSenderHasSentEverything) {
+  for (const DataPath data_path : {DataPath::kMulticast, DataPath::kRelay}) {
+    Scenario scenario = create_scenario(data_path);
+    scenario.transfer.cluster.host_link.rate = Rate::from_mbit(100);
+    scenario.transfer.content_size = 10'000'000;
+    scenario.faults = {"0s:link-rate:busiest-head:4mbit"};
+    const Json result = run_scenario(scenario);
+    EXPECT_EQ(result["ejections"]["count"], 0) << result;
+    EXPECT_LT(result["survivor_completion_s"]["max"], result["completion_s"]["max"].get<double>() / 2) << result;
+  }
+}
+
 TEST(Scenario, RejectsInvalidFaults) {
   for (const char* fault : {"", "1s:kill", "1s:unknown:all", "1s:kill:node=24", "1s:link-rate:all:0", "x:kill:all"}) {
     Scenario scenario = create_scenario();
