@@ -23,6 +23,21 @@ inline IpsecMbManager create_ipsec_mb_manager() {
   return manager;
 }
 
+/// Without AVX-512, IPsec-MB 1.3 selects eight AVX2 lanes, which are slower than the SHA instructions. Only its SSE
+/// functions use those, in two lanes (journal/roofline.md).
+inline IpsecMbManager select_hash_functions(IpsecMbManager manager) {
+  if (manager->used_arch < IMB_ARCH_AVX512 && (manager->features & IMB_FEATURE_SHANI) != 0) {
+    init_mb_mgr_sse(manager.get());
+  }
+  return manager;
+}
+
+/// Returns the manager that compute_sha256_batch() uses in this thread.
+inline IpsecMbManager& get_hash_manager() {
+  thread_local IpsecMbManager manager = select_hash_functions(create_ipsec_mb_manager());
+  return manager;
+}
+
 }  // namespace treecast
 
 #endif

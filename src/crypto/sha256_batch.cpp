@@ -26,19 +26,8 @@ bool check_returned_job(const IMB_JOB* job) {
   return job != nullptr;
 }
 
-// Without AVX-512, IPsec-MB 1.3 selects eight AVX2 lanes, which are slower than the SHA instructions. Only its SSE
-// functions use those, in two lanes (journal/roofline.md).
-IpsecMbManager create_hash_manager() {
-  IpsecMbManager manager = create_ipsec_mb_manager();
-  if (manager->used_arch < IMB_ARCH_AVX512 && (manager->features & IMB_FEATURE_SHANI) != 0) {
-    init_mb_mgr_sse(manager.get());
-  }
-  return manager;
-}
-
 void run_in_lanes(std::span<const HashJob> jobs) {
-  thread_local const IpsecMbManager owner = create_hash_manager();
-  IMB_MGR* const manager = owner.get();
+  IMB_MGR* const manager = get_hash_manager().get();
   for (const HashJob& job : jobs) {
     IMB_JOB& descriptor = *IMB_GET_NEXT_JOB(manager);
     descriptor = {};

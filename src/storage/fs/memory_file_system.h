@@ -16,7 +16,7 @@ struct MemoryDisk;
 
 /// A file system in RAM that injects faults, for tests and the simulator. Not thread-safe. Relative paths start at
 /// the root. A copy is an independent snapshot, with the same unsynced state and without the fault injector.
-class MemoryFileSystem final : public FileSystem {
+class MemoryFileSystem : public FileSystem {
  public:
   /// Called before each operation; returning true fails it with an I/O error. After a failed File::sync(), the
   /// unsynced writes stay readable but never become durable, as on Linux.

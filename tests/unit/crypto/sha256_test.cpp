@@ -7,6 +7,7 @@
 #include <future>
 #include <numeric>
 
+#include "crypto/ipsec_mb.h"
 #include "crypto/random.h"
 
 namespace treecast {
@@ -63,6 +64,25 @@ TEST(Sha256Batch, HandlesMoreInputsThanTheJobQueueInSeveralThreads) {
   EXPECT_TRUE(does_batch_match_one_shot(sizes));
   EXPECT_TRUE(concurrent_result.get());
 }
+
+#ifdef __x86_64__
+TEST(Sha256Batch, UsesTheShaInstructionsWithoutAvx512) {
+  constexpr uint64_t kRequiredFeatures = IMB_FEATURE_SHANI | IMB_FEATURE_AVX2;
+  IpsecMbManager manager = create_ipsec_mb_manager();
+  if ((manager->features & kRequiredFeatures) != kRequiredFeatures) GTEST_SKIP() << "requires SHA and AVX2";
+  init_mb_mgr_avx2(manager.get());
+  manager = select_hash_functions(std::move(manager));
+  EXPECT_EQ(manager->used_arch, IMB_ARCH_SSE);
+
+  std::swap(manager, get_hash_manager());
+  for (const size_t first_size : {size_t{0}, kMaxMultiBufferInputSize - 150}) {
+    std::vector<size_t> sizes(193);
+    std::iota(sizes.begin(), sizes.end(), first_size);
+    EXPECT_TRUE(does_batch_match_one_shot(sizes)) << first_size;
+  }
+  std::swap(manager, get_hash_manager());
+}
+#endif
 
 }  // namespace
 }  // namespace treecast

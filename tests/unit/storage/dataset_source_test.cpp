@@ -156,6 +156,39 @@ TEST_F(DatasetSourceTest, ResumeAfterAPowerLossReproducesTheLog) {
   }
 }
 
+/// Evicting a file from its page cache drops the writes whose sync has failed.
+class EvictingFileSystem final : public MemoryFileSystem {
+ public:
+  void evict_cached_files(const Path& path) override {
+    sync_paths(std::array{path, path.parent_path()});
+    MemoryFileSystem disk = copy_durable_state();
+    write_file(*this, path, read_file(disk, path).value());
+  }
+};
+
+TEST(DatasetLogTest, ResumeWritesHeadersAgainAfterTheirSyncFailed) {
+  EvictingFileSystem file_system;
+  write_file(file_system, "/source/large", generate_bytes(40'000, 1));
+  const auto produce_log = [&] {
+    SenderProcess sender(file_system, TransferKind::kDataset);
+    sender.open_dataset().set_read_ahead_end(kMaxOffset);
+    sender.run_until_idle();
+    return sender.get_status();
+  };
+  Path header_path;
+  file_system.set_fault_injector([&](FileOperation operation, const Path& path) {
+    if (path.filename() == "headers") header_path = path;
+    return operation == FileOperation::kSync && path == header_path;
+  });
+  ASSERT_TRUE(produce_log().error);
+  const Bytes expected = read_file(file_system, header_path).value();
+
+  file_system.set_fault_injector({});
+  ASSERT_TRUE(produce_log().final_digest);
+  MemoryFileSystem disk = file_system.copy_durable_state();
+  EXPECT_EQ(read_file(disk, header_path), expected);
+}
+
 TEST_F(DatasetSourceTest, ChecksumIsIndependentOfTheTransfer) {
   sender_->open_dataset();
   produce_until(kMaxOffset);
