@@ -96,14 +96,20 @@ bool ParentSelector::start_search(const SearchInputs& inputs) {
   return true;
 }
 
+uint64_t ParentSelector::get_sender_prober_count(const ParentBinding& binding) const {
+  if (problem_ <= kStalled) return kSenderProberCount;
+  // A sender that has admitted nobody needs a first report soon, and few members can have its roster yet.
+  const bool is_first_report_due =
+      stripe_ == 0 && failed_search_count_ > 0 && context_.sender.tick > 0 && context_.sender.epoch == 0;
+  if (binding.get_state() != ParentBinding::State::kRequested || is_first_report_due) return kMaxMemberCount;
+  return kUnansweredProberCount << std::min(failed_search_count_, 16U);
+}
+
 void ParentSelector::send_probes(const SearchInputs& inputs) {
   const MemberIndex parent = inputs.binding.get_parent();
   const bool is_widened =
       is_optimization(problem_) || (inputs.now - *search_start_time_ >= kReplyTimeout && problem_ != kSlow);
-  const bool is_unanswered = inputs.binding.get_state() == ParentBinding::State::kRequested;
-  uint64_t prober_count =
-      is_unanswered ? kUnansweredProberCount << std::min(failed_search_count_, 16U) : kMaxMemberCount;
-  if (problem_ <= kStalled) prober_count = kSenderProberCount;
+  const uint64_t prober_count = get_sender_prober_count(inputs.binding);
   bool is_after_parent = false;
   for (size_t index = 0; index < candidates_.size(); ++index) {
     const ParentCandidate& candidate = candidates_[index];

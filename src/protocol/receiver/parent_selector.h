@@ -36,6 +36,8 @@ class ParentSelector {
   };
 
   bool start_search(const SearchInputs& inputs);
+  /// How many members would probe the sender if all had the present problem.
+  uint64_t get_sender_prober_count(const ParentBinding& binding) const;
   void send_probes(const SearchInputs& inputs);
   std::optional<MemberIndex> select_replacement(const SearchInputs& inputs) const;
   std::optional<MemberIndex> select_less_loaded(const SearchInputs& inputs) const;

@@ -48,6 +48,20 @@ TEST(Scenario, LargeRosterOnSlowLinksDoesNotOverloadTheSender) {
   EXPECT_LT(run_scenario(scenario)["sender"]["packets_received_per_s"]["max_1s"], 200);
 }
 
+TEST(Scenario, FewRunningMembersOfALargeRosterReachTheSender) {
+  Scenario scenario = create_scenario(DataPath::kRelay);
+  scenario.transfer.cluster.receiver_count = 30'000;
+  scenario.transfer.cluster.mean_rack_size = 30;
+  scenario.transfer.cluster.host_link.rate = Rate::from_mbit(1000);
+  scenario.transfer.sender.policy = {.eject_after = 5s, .max_ejected_count = 30'000};
+  scenario.transfer.content_size = 1000;
+  scenario.faults = {"0s:kill:all"};
+  for (int index = 0; index < 8; ++index) scenario.faults.push_back(fmt::format("1ms:start:node={}", index));
+  const Json result = run_scenario(scenario);
+  EXPECT_EQ(result["is_delivered"], true) << result["failure"];
+  EXPECT_EQ(result["ejections"]["count"], 29'992);
+}
+
 TEST(Scenario, StreamEjectsOnlyTheKilledHead) {
   Scenario scenario = create_scenario();
   scenario.transfer.sender.stream_rate = Rate::from_mbit(10);
