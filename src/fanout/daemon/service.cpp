@@ -19,6 +19,13 @@ namespace {
 constexpr Duration kConfigCheckInterval = 50ms;
 constexpr int kNiceValue = -15;
 
+/// A network does not wait for a core behind hundreds of busy receivers. Without CAP_SYS_NICE this has no effect.
+void raise_priority() {
+  setpriority(PRIO_PROCESS, 0, kNiceValue);
+  // With kernel.sched_autogroup_enabled, a thread's nice value counts only within its session; see sched(7).
+  if (getsid(0) == getpid()) std::ofstream("/proc/self/autogroup") << kNiceValue;
+}
+
 /// Inode, size and change time; all 0 if the file does not exist.
 using FileVersion = std::tuple<ino_t, off_t, time_t, long>;
 
@@ -157,8 +164,7 @@ void run_fanout_service(const Roster& roster, const FanoutOptions& daemon_option
   if (exists(status) && !is_regular_file(status)) {
     throw UsageError(fmt::format("statistics file {} is not a regular file", options.statistics_file.string()));
   }
-  // A network does not wait for a core behind hundreds of busy receivers. Without CAP_SYS_NICE this has no effect.
-  setpriority(PRIO_PROCESS, 0, kNiceValue);
+  raise_priority();
   FanoutService(roster, daemon_options, options).run();
 }
 
