@@ -1,6 +1,6 @@
 #include "protocol/sender/rate_governor.h"
 
-#include <map>
+#include "protocol/sender/root_limits.h"
 
 namespace treecast {
 namespace {
@@ -21,18 +21,12 @@ const RateBucket& select_followed_bucket(const std::vector<RateBucket>& rates) {
 // Reports from a deep tree take a second, and longer through a congested root. The roots' own requests reveal a
 // bottleneck that most members share at once.
 void RateGovernor::apply_root_limits(TimePoint now) {
-  std::map<MemberIndex, Rate> limits;
-  for (const ChildBinding& binding : head_.get_bindings()) {
-    const Request& request = binding.get_request();
-    if (RepairHead::is_live(binding, now) && request.flow_limit > 0) limits[binding.get_member()] = request.path_limit;
-  }
-  if (limits.size() < kMinRootCount) return;
-  std::vector<std::pair<Rate, MemberIndex>> roots;
-  roots.reserve(limits.size());
-  for (const auto& [member, limit] : limits) roots.emplace_back(std::max(limit, kLowestRate), member);
-  std::sort(roots.begin(), roots.end());
-  const auto [limit, member] = roots[roots.size() * 2 / 3];
-  if (limit < decision_.rate) decision_ = {limit, RateLimitCause::kQueueing, member};
+  std::vector<RootLimit> roots = list_root_limits(head_.get_bindings(), members_, now);
+  if (roots.size() < kMinRootCount) return;
+  std::ranges::stable_sort(roots, {}, &RootLimit::path_limit);
+  const RootLimit& root = roots[roots.size() * 2 / 3];
+  const Rate limit = std::max(root.path_limit, kLowestRate);
+  if (limit < decision_.rate) decision_ = {limit, RateLimitCause::kQueueing, root.member};
 }
 
 void RateGovernor::update(const SubtreeStatistics& statistics, Duration feedback_silence, TimePoint now) {

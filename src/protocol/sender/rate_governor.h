@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/head/repair_head.h"
+#include "protocol/sender/sender_status.h"
 
 namespace treecast {
 
@@ -17,7 +18,8 @@ class RateGovernor {
     std::optional<MemberIndex> limiting_member;
   };
 
-  RateGovernor(const TransferContext& context, const RepairHead& head) : context_(context), head_(head) {}
+  RateGovernor(const TransferContext& context, const RepairHead& head, const std::vector<MemberRecord>& members)
+      : context_(context), head_(head), members_(members) {}
 
   void update(const SubtreeStatistics& statistics, Duration feedback_silence, TimePoint now);
   const Decision& get_decision() const { return decision_; }
@@ -27,6 +29,7 @@ class RateGovernor {
 
   const TransferContext& context_;
   const RepairHead& head_;
+  const std::vector<MemberRecord>& members_;
   Decision followed_;
   Decision decision_;
   ConditionTimer floor_overload_;

@@ -44,7 +44,7 @@ SenderSession::SenderSession(Environment& environment, const Inputs& inputs, Tim
       ejection_policy_(context_, policy_, members_, now),
       notice_sender_(context_, signer_, members_),
       inviter_(context_, members_, now),
-      governor_(context_, parent_role_.head),
+      governor_(context_, parent_role_.head, members_),
       transmitter_(context_, parent_role_.head, members_, source_),
       confirmed_end_(source_.get_status().release_offset),
       initial_produced_end_(source_.get_status().produced_end),

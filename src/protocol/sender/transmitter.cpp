@@ -1,5 +1,7 @@
 #include "protocol/sender/transmitter.h"
 
+#include "protocol/sender/root_limits.h"
+
 namespace treecast {
 namespace {
 
@@ -89,17 +91,11 @@ Offset Transmitter::get_sendable_end() const {
 }
 
 void Transmitter::update_flow_limit(TimePoint now) {
-  // The roots are a sample of the members whose feedback has no delay. Their median ignores a slow one.
-  std::vector<Offset> limits;
-  for (const ChildBinding& binding : head_.get_bindings()) {
-    const Offset limit = binding.get_request().flow_limit;
-    // An ejected root still serves its subtree, and its own window may never advance.
-    const bool is_limiting = limit > 0 && !members_[binding.get_member()].is_ejected();
-    if (RepairHead::is_live(binding, now)) limits.push_back(is_limiting ? limit : kMaxOffset);
-  }
-  if (limits.empty()) return;
-  std::sort(limits.begin(), limits.end());
-  flow_limit_ = std::min(limits[limits.size() / 2], sent_end_ + kMinReadAheadSize);
+  std::vector<RootLimit> roots = list_root_limits(head_.get_bindings(), members_, now);
+  if (roots.empty()) return;
+  // The median ignores a slow root.
+  std::ranges::sort(roots, {}, &RootLimit::flow_limit);
+  flow_limit_ = std::min(roots[roots.size() / 2].flow_limit, sent_end_ + kMinReadAheadSize);
 }
 
 void Transmitter::advance(Offset end) {

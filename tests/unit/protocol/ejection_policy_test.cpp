@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "null_transport.h"
 #include "protocol/sender/ejection_policy.h"
 #include "protocol/timing.h"
 #include "topology/roster_csv.h"
@@ -11,13 +12,6 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 
 auto match_fault(MemberIndex member, EjectionReason reason) { return testing::FieldsAre(member, reason, testing::_); }
-
-class NullTransport final : public Transport {
-  void send_message(const Destination&, const Message&) override {}
-  bool send_data(const Destination&, const DataHeader&, uint64_t, uint32_t, LogReader&) override { return true; }
-  void join_group(const Announcement&) override {}
-  void leave_group(const Announcement&) override {}
-};
 
 struct EjectionPolicyTest : testing::Test {
   /// Evaluates for `duration`, in which the first `reporting_count` members report, and returns the last decisions.

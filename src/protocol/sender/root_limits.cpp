@@ -1,0 +1,27 @@
+#include "protocol/sender/root_limits.h"
+
+#include <map>
+
+#include "protocol/head/repair_head.h"
+
+namespace treecast {
+
+std::vector<RootLimit> list_root_limits(const std::vector<ChildBinding>& bindings,
+                                        const std::vector<MemberRecord>& members, TimePoint now) {
+  std::map<MemberIndex, const ChildBinding*> limiting_bindings;
+  for (const ChildBinding& binding : bindings) {
+    if (!RepairHead::is_live(binding, now)) continue;
+    const ChildBinding*& latest = limiting_bindings[binding.get_member()];
+    const bool is_limiting = binding.get_request().flow_limit > 0 && !members[binding.get_member()].is_ejected();
+    if (is_limiting && (!latest || binding.get_silence(now) < latest->get_silence(now))) latest = &binding;
+  }
+  std::vector<RootLimit> limits;
+  limits.reserve(limiting_bindings.size());
+  for (const auto& [member, binding] : limiting_bindings) {
+    limits.push_back(binding ? RootLimit{member, binding->get_request().flow_limit, binding->get_request().path_limit}
+                             : RootLimit{member});
+  }
+  return limits;
+}
+
+}  // namespace treecast

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "protocol/head/child_binding.h"
+#include "protocol/sender/sender_status.h"
+
+namespace treecast {
+
+/// What one of the sender's children can receive. These roots are a sample of the members whose feedback has no delay.
+struct RootLimit {
+  MemberIndex member = 0;
+  Offset flow_limit = kMaxOffset;
+  Rate path_limit = kUnlimitedRate;
+};
+
+/// Returns one entry for each member with a live binding, from its latest request for data. A root that needs no data
+/// is unlimited. So is an ejected one, which still serves its subtree although its own window may never advance.
+std::vector<RootLimit> list_root_limits(const std::vector<ChildBinding>& bindings,
+                                        const std::vector<MemberRecord>& members, TimePoint now);
+
+}  // namespace treecast
