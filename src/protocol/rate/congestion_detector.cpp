@@ -25,6 +25,9 @@ constexpr double kMaxFaultyLinkLoss = 0.5;
 
 }  // namespace
 
+CongestionDetector::CongestionDetector(bool is_stream)
+    : is_stream_(is_stream), heavy_loss_(2 * kFaultyLinkTime, /*leak_divisor=*/1) {}
+
 std::optional<RateLimitCause> CongestionDetector::detect_congestion(const RateSample& sample, Duration base_target) {
   measure_jitter(sample);
   measure_random_loss(sample);
@@ -59,15 +62,16 @@ void CongestionDetector::measure_random_loss(const RateSample& sample) {
   const PathSignals& signals = sample.signals;
   if (signals.has_queue() || signals.sent_byte_count == 0) return;
   const double loss = static_cast<double>(signals.lost_byte_count) / static_cast<double>(signals.sent_byte_count);
+  heavy_loss_.update(loss > kRandomLossLimit, sample.interval);
+  // An overflow would stay in the average for as long as the queue stands, and would hide the loss in that queue.
+  if (signals.loss > kRandomLossLimit && heavy_loss_.get_duration() <= kFaultyLinkTime) return;
   random_loss_ = update_average(random_loss_, loss, sample.interval, random_loss_time_);
   random_loss_time_ = std::min(random_loss_time_ + sample.interval, kRandomLossPeriod);
-  heavy_loss_time_ += loss > kRandomLossLimit ? sample.interval : -sample.interval;
-  heavy_loss_time_ = std::clamp<Duration>(heavy_loss_time_, 0s, 2 * kFaultyLinkTime);
 }
 
 double CongestionDetector::get_loss_limit(const PathSignals& signals) const {
   const double limit = signals.has_queue() && !is_stream_ ? random_loss_ + kQueueLossMargin : kRandomLossLimit;
-  if (heavy_loss_time_ <= kFaultyLinkTime) return limit;
+  if (heavy_loss_.get_duration() <= kFaultyLinkTime) return limit;
   return std::max(limit, std::min(random_loss_ + kFaultyLinkLossMargin, kMaxFaultyLinkLoss));
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/rate/leaky_timer.h"
 #include "protocol/rate/rate_controller.h"
 
 namespace treecast {
@@ -9,7 +10,7 @@ constexpr Duration kMaxDelayTarget = 200ms;
 /// Tells congestion from jitter and random loss.
 class CongestionDetector {
  public:
-  explicit CongestionDetector(bool is_stream) : is_stream_(is_stream) {}
+  explicit CongestionDetector(bool is_stream);
 
   /// Returns the cause if `sample` shows congestion. `base_target` is the tolerated queueing delay without jitter.
   std::optional<RateLimitCause> detect_congestion(const RateSample& sample, Duration base_target);
@@ -34,7 +35,7 @@ class CongestionDetector {
   Duration standing_queue_time_{};
   double random_loss_ = 0;
   Duration random_loss_time_{};
-  Duration heavy_loss_time_{};  ///< Time with heavy loss and no queue, less the time without such loss.
+  LeakyTimer heavy_loss_;  ///< Of samples without a queue.
 };
 
 }  // namespace treecast

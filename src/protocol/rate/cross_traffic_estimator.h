@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/rate/leaky_timer.h"
 #include "protocol/rate/rate_controller.h"
 
 namespace treecast {
@@ -7,17 +8,35 @@ namespace treecast {
 /// Finds other traffic on the bottleneck: the share of its capacity that is missing from the goodput while it is busy.
 class CrossTrafficEstimator {
  public:
-  /// Goodput that the link has just carried, busy or not, was not in use by other traffic.
-  void record_goodput(Rate average_goodput);
-  void record_congestion(const RateSample& sample);
-  /// Returns the rate that leaves other traffic room to grow, or nullopt if there is none. The arguments are the
-  /// goodputs of the current congestion episode and the one before it.
-  std::optional<Rate> compute_yielding_rate(Rate goodput, Rate previous_goodput) const;
+  CrossTrafficEstimator();
+
+  /// Call for every sample.
+  void record_goodput(const RateSample& sample, Rate average_goodput);
+  /// Call for every congested sample. An episode is a run of such samples.
+  void record_congestion(const RateSample& sample, bool starts_episode);
+  /// The rate that leaves other traffic room to grow, or nullopt if the latest congested sample showed none.
+  std::optional<Rate> get_yielding_rate() const { return yielding_rate_; }
 
  private:
-  Rate busy_goodput_;
+  /// The mean goodput of recent samples in which the queue never emptied.
+  struct BusyGoodput {
+    Rate mean;
+    Duration duration{};
+
+    void add_sample(const RateSample& sample);
+  };
+
+  Rate previous_goodput_;
+  Rate goodput_change_;  ///< The difference between the last two samples.
+  Rate goodput_noise_;   ///< Its average.
+  Rate sustained_goodput_;
   Rate link_capacity_;
-  Duration busy_time_{};
+  BusyGoodput all_episodes_;
+  BusyGoodput episode_;
+  Rate previous_episode_goodput_ = kUnlimitedRate;
+  double other_share_ = 0;
+  std::optional<Rate> yielding_rate_;
+  LeakyTimer unused_yield_;
 };
 
 }  // namespace treecast

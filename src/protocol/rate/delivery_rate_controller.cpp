@@ -27,7 +27,6 @@ constexpr double kMaxLossGain = 0.95;
 /// Shares of the peak goodput: up to which kProgressRate holds, and below which moderate delay has no effect.
 constexpr double kMaxProgressShare = 0.4;
 constexpr double kMinQueueingShare = 0.125;
-constexpr Duration kMaxYieldJitter = 8ms;
 
 /// The estimate grows to at most these multiples of the goodput, before and after the first congestion episode.
 constexpr double kStartGain = 3;
@@ -64,7 +63,7 @@ class DeliveryRateController final : public RateController {
   RateEstimate update(const RateSample& sample) override {
     average_goodput_ = update_average(average_goodput_, sample.goodput, sample.interval, kAverageGoodputPeriod);
     peak_goodput_ = std::max(peak_goodput_, average_goodput_);
-    cross_traffic_.record_goodput(average_goodput_);
+    cross_traffic_.record_goodput(sample, average_goodput_);
     const std::optional<RateLimitCause> congestion = detector_.detect_congestion(sample, get_base_delay_target());
     congested_sample_count_ = congestion ? congested_sample_count_ + 1 : 0;
     if (!congestion) {
@@ -84,6 +83,7 @@ class DeliveryRateController final : public RateController {
 
  private:
   bool is_starting() const { return capacity_.is_zero(); }
+  bool is_yielding() const { return cross_traffic_.get_yielding_rate().has_value(); }
   Rate get_steady_goodput(const RateSample& sample) const {
     return is_starting() ? sample.goodput : std::min(sample.goodput, recent_goodput_);
   }
@@ -97,10 +97,11 @@ class DeliveryRateController final : public RateController {
     const double shortfall = is_starting() ? 1 : std::clamp(peak_goodput_ / capacity_, 1.0, kMaxShortfall);
     return std::min(from_seconds(to_seconds(base) * std::pow(shortfall, 3)), kMaxDelayTarget);
   }
+  Duration get_drained_delay() const { return detector_.get_delay_target(get_base_delay_target()) / 2; }
 
   void measure_capacity(const RateSample& sample) {
-    if (congested_sample_count_ == kMinCongestedSampleCount) {
-      previous_capacity_ = capacity_;
+    const bool starts_episode = congested_sample_count_ == kMinCongestedSampleCount;
+    if (starts_episode) {
       if (is_starting()) {
         capacity_ = sample.goodput;
       } else if (std::abs(sample.goodput / capacity_ - 1) > kNewCapacityThreshold) {
@@ -113,26 +114,18 @@ class DeliveryRateController final : public RateController {
     capacity_ =
         std::max(update_average(capacity_, sample.goodput, sample.interval, kRecentGoodputPeriod), min_capacity);
     recovery_target_ = update_average(recovery_target_, capacity_, sample.interval, kRecoveryMemory);
-    cross_traffic_.record_congestion(sample);
+    cross_traffic_.record_congestion(sample, starts_episode);
   }
 
   void decrease_rate(const RateSample& sample, RateLimitCause cause) {
     const Duration delay = sample.signals.queueing_delay;
     if (cause == RateLimitCause::kLoss) detector_.record_overflow(delay);
-    const Duration excess_delay = delay - detector_.get_delay_target(get_base_delay_target()) / 2;
+    const Duration excess_delay = delay - get_drained_delay();
     const double gain = std::clamp(1 - to_seconds(excess_delay) / to_seconds(kDrainPeriod), kMinDrainGain,
                                    cause == RateLimitCause::kLoss ? kMaxLossGain : kMaxQueueingGain);
     estimate_ = {capacity_ * gain, cause};
 
-    // A head's goodput per child varies with its children, and a busy host's with its load; neither shows other
-    // traffic.
-    const bool can_yield = (sample.is_from_group || sample.signals.is_queue_at_sender) && sample.signals.has_queue() &&
-                           detector_.get_jitter() < kMaxYieldJitter;
-    const std::optional<Rate> yielding_rate =
-        can_yield ? cross_traffic_.compute_yielding_rate(capacity_, previous_capacity_) : std::nullopt;
-    is_yielding_ = yielding_rate.has_value();
-    estimate_.rate = std::min(estimate_.rate, yielding_rate.value_or(kUnlimitedRate));
-
+    estimate_.rate = std::min(estimate_.rate, cross_traffic_.get_yielding_rate().value_or(kUnlimitedRate));
     estimate_.rate = std::max(estimate_.rate, std::min(kProgressRate, peak_goodput_ * kMaxProgressShare));
     // Moderate delay that persists at a fraction of the peak rate has another cause, which a lower rate cannot remove.
     if (cause == RateLimitCause::kQueueing && delay < 3 * kMaxDelayTarget) {
@@ -147,17 +140,19 @@ class DeliveryRateController final : public RateController {
     const Rate goodput = get_steady_goodput(sample);
     const Rate surplus = goodput - capacity_ * kSurplusThreshold;
     const Rate by_goodput = surplus.is_zero() ? Rate{} : goodput + surplus * (kStartGain - 1);
-    const bool is_drained = !is_yielding_ && sample.signals.queueing_delay < get_base_delay_target() / 2;
-    const Rate increased = std::max({grow_with_time(sample.interval), by_goodput, is_drained ? capacity_ : Rate{}});
+    const bool is_drained = !is_yielding() && sample.signals.queueing_delay < get_base_delay_target() / 2;
+    const Rate increased = std::max({grow_with_time(sample), by_goodput, is_drained ? capacity_ : Rate{}});
     const Rate limit = std::min(goodput * (is_starting() ? kStartGain : kMaxProbeGain), goodput + kMaxProbeExcess);
     estimate_.rate = std::max(estimate_.rate, std::min(increased, limit));
   }
 
-  Rate grow_with_time(Duration interval) const {
+  Rate grow_with_time(const RateSample& sample) const {
     const auto apply_growth = [&](double growth_per_second) {
-      return estimate_.rate * (1 + growth_per_second * to_seconds(interval));
+      return estimate_.rate * (1 + growth_per_second * to_seconds(sample.interval));
     };
-    if (!is_yielding_ && estimate_.rate < recovery_target_ * kRecoveredShare) {
+    // A queue that stands shows that the disturbance has not ended.
+    const bool may_recover = !is_yielding() && sample.signals.queueing_delay < get_drained_delay();
+    if (may_recover && estimate_.rate < recovery_target_ * kRecoveredShare) {
       const double missing_share = 1 - estimate_.rate / recovery_target_;
       return std::min(apply_growth(std::max(kMaxRecoveryGrowth * missing_share, kMinRecoveryGrowth)), recovery_target_);
     }
@@ -171,14 +166,12 @@ class DeliveryRateController final : public RateController {
   CongestionDetector detector_;
   CrossTrafficEstimator cross_traffic_;
   RateEstimate estimate_;
-  Rate capacity_;           ///< The goodput during the latest congestion episode; zero before the first.
-  Rate previous_capacity_;  ///< The same at the end of the episode before it.
-  Rate recovery_target_;    ///< The highest goodput that lasting congestion has not yet refuted.
+  Rate capacity_;         ///< The goodput during the latest congestion episode; zero before the first.
+  Rate recovery_target_;  ///< The highest goodput that lasting congestion has not yet refuted.
   Rate previous_goodput_;
   Rate recent_goodput_;
   Rate average_goodput_;
   Rate peak_goodput_;
-  bool is_yielding_ = false;
   uint32_t congested_sample_count_ = 0;
   Duration uncongested_time_{};
 };

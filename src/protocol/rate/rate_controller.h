@@ -23,6 +23,7 @@ struct RateSample {
   Rate goodput;  ///< Payload that arrived over all paths, less duplicates.
   PathSignals signals;
   bool is_from_group = false;  ///< Most of the goodput came from the group.
+  Rate sender_rate;
 };
 
 struct RateEstimate {

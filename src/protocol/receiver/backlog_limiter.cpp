@@ -23,12 +23,14 @@ Rate compute_drain_rate(uint64_t backlog_size, uint64_t allowance, Rate service_
   return std::max(service_rate * (1 - kMaxDrainShare * std::min(excess, 1.0)), kLowestRate);
 }
 
+BacklogLimiter::BacklogLimiter(bool is_stream)
+    : is_stream_(is_stream), upstream_backlog_(kMaxUpstreamTime, kUpstreamTimeDecayDivisor) {}
+
 Rate BacklogLimiter::update(const Sample& sample, TimePoint now) {
   has_backlog_ = sample.drain_rate != kUnlimitedRate;
-  upstream_time_ += has_backlog_ && sample.is_upstream ? sample.interval : -sample.interval / kUpstreamTimeDecayDivisor;
-  upstream_time_ = std::clamp<Duration>(upstream_time_, 0s, kMaxUpstreamTime);
+  upstream_backlog_.update(has_backlog_ && sample.is_upstream, sample.interval);
   if (has_backlog_) backlog_time_ = now;
-  if (has_backlog_ || upstream_time_ <= kMinBottleneckTime || now - backlog_time_ >= kLiftingTime)
+  if (has_backlog_ || upstream_backlog_.get_duration() <= kMinBottleneckTime || now - backlog_time_ >= kLiftingTime)
     return sample.drain_rate;
   const double seconds = to_seconds(now - backlog_time_);
   const double growth_per_second = is_stream_ ? kStreamGrowthPerSecond : kDatasetLiftingAcceleration * seconds;

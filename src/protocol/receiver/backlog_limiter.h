@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/rate/leaky_timer.h"
 #include "protocol/rate/rate_controller.h"
 
 namespace treecast {
@@ -18,7 +19,7 @@ class BacklogLimiter {
     bool is_upstream = false;  ///< The receiver's own paths and storage have spare capacity.
   };
 
-  explicit BacklogLimiter(bool is_stream) : is_stream_(is_stream) {}
+  explicit BacklogLimiter(bool is_stream);
 
   /// Returns the limit.
   Rate update(const Sample& sample, TimePoint now);
@@ -28,7 +29,7 @@ class BacklogLimiter {
   const bool is_stream_;
   bool has_backlog_ = false;
   TimePoint backlog_time_ = kInfinitePast;
-  Duration upstream_time_{};  ///< Time with an upstream backlog, less a share of the time without.
+  LeakyTimer upstream_backlog_;
 };
 
 }  // namespace treecast

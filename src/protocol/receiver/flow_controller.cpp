@@ -34,7 +34,7 @@ constexpr Duration kRecoveryDelay = 1s;
 
 uint32_t find_head_stripes(const TransferContext& context) {
   uint32_t stripes = 0;
-  for (StripeIndex stripe = 0; context.topology && stripe < context.layout.get_stripe_count(); ++stripe) {
+  for (StripeIndex stripe = 0; stripe < context.layout.get_stripe_count(); ++stripe) {
     if (!context.topology->plan.get_children(stripe, context.self).empty()) stripes |= 1U << stripe;
   }
   return stripes;
@@ -86,7 +86,8 @@ void FlowController::take_sample(const PathSignals& signals, bool is_background,
   sustained_goodput_ = update_average(sustained_goodput_, goodput_, interval,
                                       goodput_ > sustained_goodput_ ? (is_starting_ ? 20ms : 500ms) : 3s);
   is_from_group_ = group_goodput > goodput * 0.5;
-  if (!goodput.is_zero()) network_estimate_ = rate_controller_->update({interval, goodput, signals, is_from_group_});
+  if (!goodput.is_zero())
+    network_estimate_ = rate_controller_->update({interval, goodput, signals, is_from_group_, context_.sender.rate});
 
   update_window();
   const Lag lag = measure_lag();
@@ -221,13 +222,14 @@ void FlowController::update_request_rates(Rate group_goodput, bool is_background
                                is_background ? announcement.catch_up_rate : kUnlimitedRate});
   const uint64_t bytes_per_request = kPacketsPerRequest * kStandardPacketSize * layout.get_stripe_count();
   min_request_interval_ = std::min<Duration>(network_estimate_.rate.get_transmission_time(bytes_per_request), 250ms);
+  if (!head_stripes_ && context_.topology) head_stripes_ = find_head_stripes(context_);
   request_rates_ = RequestRates(layout, replica_.get_received(),
                                 {.total_rate = total,
                                  .live_rate = std::max(context_.sender.rate, group_goodput),
                                  .random_loss = network_estimate_.random_loss,
                                  .is_repair_urgent = backlog_limiter_.has_backlog(),
                                  .requested_end = std::min(get_sent_end(), get_window_end()),
-                                 .head_stripes = find_head_stripes(context_)});
+                                 .head_stripes = head_stripes_.value_or(0)});
 }
 
 }  // namespace treecast

@@ -89,6 +89,7 @@ class FlowController {
   uint64_t window_size_ = 0;
   uint64_t window_span_ = 0;
   RequestRates request_rates_;
+  std::optional<uint32_t> head_stripes_;  ///< The stripes with planned children; unset until the roster has arrived.
   Duration min_request_interval_{};
 
   bool is_in_step_ = false;

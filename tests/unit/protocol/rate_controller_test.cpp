@@ -51,5 +51,11 @@ TEST_F(DeliveryRateControllerTest, LossWithoutAQueueDoesNotCollapseTheRate) {
   }
 }
 
+TEST_F(DeliveryRateControllerTest, AnOverflowDoesNotCountAsRandomLoss) {
+  run_for(2s, 100);
+  const PathSignals overflow{.loss = 0.6, .sent_byte_count = 1'000'000, .lost_byte_count = 650'000};
+  EXPECT_LT(controller->update({40ms, rate, overflow}).random_loss, 0.001);
+}
+
 }  // namespace
 }  // namespace treecast
