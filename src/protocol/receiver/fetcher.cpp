@@ -118,7 +118,7 @@ void Fetcher::poll(bool is_background, bool is_dormant, PollTimer& timer) {
                       .literal_end = status.has_base ? status.literal_end : kMaxOffset,
                       .window_size = flow_.get_window_span(),
                       .path_limit = flow_.get_path_limit(),
-                      .is_slow = is_slow_,
+
                       .is_in_step = flow_.is_in_step(),
                       .is_dormant = is_dormant,
                       .group_reordering_delay = group_.get_reordering_delay(),
@@ -126,6 +126,10 @@ void Fetcher::poll(bool is_background, bool is_dormant, PollTimer& timer) {
   for (StripeIndex stripe = 0; stripe < uplinks_.size(); ++stripe) {
     Uplink& uplink = uplinks_[stripe];
     demand.is_relay = !context_.topology || !group_.is_receiving(stripe);
+    // If one parent supplies most stripes, the slow link may be that parent's.
+    demand.is_slow = is_slow_ && !is_true_of_most(uplinks_, [&](const Uplink& other) {
+                       return other.get_binding().get_parent() == uplink.get_binding().get_parent();
+                     });
     demand.is_path_congested = stripe == congested_stripe_ || timer.now - trial_time_ < kParentTrialTime;
     demand.rate = flow_.get_request_rate(stripe, demand.is_relay);
     demand.reception = group_.get_reception(stripe, uplink.get_binding().get_parent(), timer.now);
