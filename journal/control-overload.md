@@ -43,3 +43,17 @@ trees gave 1.56 T1 against 1.63 at that commit, at twice the depth, and were dro
 On a saturated machine (load average 115), 93 relaying receivers still made 3,064 moves away from parents that only noise had
 made slow. The rate fell to 1.2 Mbit/s, at which one frame takes 7 s, and a survivor stalled for 10.3 s. A moderate deficit
 must now last 1.5 s longer, each move delays the next, and congestion signals stop at 2 Mbit/s on a path that has carried 5.
+
+## The first report in a large roster
+
+Members whose parents do not answer probe the sender with a probability of 128 in the member count, doubled after each failed search.
+With 8 of 50,000 running, the first one therefore bound after about 8 s, and `--eject-after 5s` failed with "no feedback". A member now
+always probes if, as far as it knows, the sender has admitted nobody. The cost shows at the start of a simulated fleet of 30,000
+on 50 Mbit/s links:
+
+| Who always probes | The sender's peak (packets/s) | 8 of 50,000, real processes |
+| --- | --- | --- |
+| Nobody | 88 | Fails |
+| Such a member, in every stripe | 377 | 8.5 s |
+| Only in stripe 0 | 158 to 231 | 8.7 s |
+| Only there, and after one failed search. Kept | 138 to 189 | 9.3 s |

@@ -53,15 +53,52 @@ Ejected roots no longer limit the sender.
 Seed 12672: a cut-off member returned to a parent that worked intermittently, and was ejected as unreachable. Preferring the sender
 did not help, because that had already adopted two members. It now reserves two more adoptions for members whose reports have stopped.
 
-## A slow head by relay, on real processes
+## Recognising a slow head
 
-`three-sites` by relay usually takes 28 to 29 s, but three of six runs on a busy machine took over 33 s. The logs of one show two causes.
-Neither is fixed, and 24 simulated seeds show no such outlier.
+On real processes, `three-sites` by relay usually took 28 to 29 s, but three of six runs took over 33 s. In a stream with a 4 s buffer,
+a healthy child was ejected with its slow head in 7 of 34 runs. In both, the head called itself slow only after 15 s or more.
 
-- The slow head fell behind after 3 s, but its children saw it as slow only after 15 s. Until then they fell behind with it, because a
-  relaying child tolerates a lagging parent. `Fetcher::locate_bottleneck` decides that; why it took so long is not known.
-- Two stripes of one child had drawn the same departure slot, and moved back and forth between two parents every 240 ms.
+The first guess was that base delays had been measured with a full queue. A trace of each node's state every 250 ms showed otherwise.
+A head had to be far below the sender's rate for 600 ms without a break. But its own subtree had pulled that rate down to 30 Mbit/s
+against its 22, or the full buffer had stopped the sender. The same flaw kept a slow head's children with it for good when a
+small dataset had been sent before they noticed. Meanwhile every parent held megabytes more than the head, and healthy nodes were
+within one run of most of their parents. `FetchLagDetector` uses that signal.
 
-Drawing a new slot after each move, and leaving a lagging parent whose stripe is half a window behind the others, gave 27.9 to 28.8 s
-in ten of ten runs. The two together also took a simulated site behind a halved link from 1.29 to 1.47 T1 or more in four of four seeds,
-and from 1.37 to 1.58 copies into the site. So they were dropped. They were not measured separately.
+Simulated, in T1 for the healthy members, with four seeds:
+
+| Rule | 10 MB with a head at 5%: relay, multicast | Slow root, relay | All restarted, relay |
+| --- | --- | --- | --- |
+| The sender's rate only | 22 to 23, 19 to 21 | 1.34 to 1.39 | 1.21 to 1.29 |
+| Slow if 0.8 s behind most parents (one seed) | | 1.44 | 1.44 |
+| The same if the lag also grows | | 1.33 to 1.48 | 1.21 to 1.38 |
+| A growing or long lag starts the comparison of paths, and decides alone after four periods. Kept | 6.5 to 17, 3.5 to 3.8 | 1.34 to 1.39 | 1.21 to 1.29 |
+| Also, one stripe may use the whole rate when the sender is idle. Kept | 4.2 to 5.9, 3.5 to 3.8 | | 1.21 to 1.29 |
+
+The second and third rules also marked the slow head's victims, whose children then moved too. The last row cures a child whose estimate had
+fallen to 2 Mbit/s: it asked its new parent for half of that, and an estimate grows only to 1.6 times the goodput.
+
+With these, ten real `three-sites` runs took 27.8 to 28.5 s, and none of 36 real streams ejected a healthy child.
+
+A single stripe gets only the four-period rule. With 100 receivers, 32 children per head and the root killed, the push took over 3 T1
+in 2 of 18 seeds before, in 5 with both rules, and in none with that one.
+
+Other attempts:
+
+- Leaving a lagging parent whose stripe is half a window behind cured `three-sites` too. But it took a site behind a halved link from
+  1.29 to 1.47 T1, and from 1.37 to 1.58 copies. Dropped.
+- Two stripes of one child had drawn the same departure slot, and swapped parents every 240 ms. The slot is now drawn after each move,
+  which changes the simulated times by less than their spread.
+
+## Healthy stream members beside a slow head
+
+A sweep of 1,000 simulated streams varied the fleet (2 to 30), tree, data path and buffer (2 to 12 s), and slowed one head's link or disk.
+
+| State | Streams that ejected a healthy member |
+| --- | --- |
+| Before the rules above | 18 |
+| With them, and a child no longer tolerates a slow parent that supplies most of its stripes | 5 |
+| A deficit in the one congested stripe suffices to leave its parent; balancing avoids parents that have failed | 4 |
+
+Leaving whenever that stripe is behind gave 3, but doubled the moves behind a shared slow link. Of the remaining cases, three were traced.
+In two, of three receivers each, the healthy member stayed with the slow one, and the sender was its only other candidate. In one, a queue
+of 4 s delayed the head's view of its parents. Four more streams stalled a healthy member for 10 to 13 s (12 before); the three examined had such a queue.

@@ -218,18 +218,16 @@ void Fetcher::locate_bottleneck(TimePoint now) {
   is_slow_ |= has_deficit(kLastingDeficitPeriodCount);
   // With a single stripe, a short deficit is usually the parent's.
   const bool is_overloaded = flow_.get_overload_time(now) >= kLaggingDelay || (uplinks_.size() > 1 && has_deficit(1));
-  if (!is_overloaded || uplinks_.empty()) return;
+  if (uplinks_.empty()) return;
   // The receiver's own link delays the packets of all parents; a parent's link delays only that parent's.
   const auto get_level = [](const Uplink& uplink) { return uplink.get_binding().get_monitor().get_congestion_level(); };
   const auto worst = std::ranges::max_element(uplinks_, {}, get_level);
   const bool is_shared =
       is_true_of_most(uplinks_, [&](const Uplink& uplink) { return get_level(uplink) >= get_level(*worst) / 3; });
   const bool is_congested = get_level(*worst) > kMinCongestionLevel;
-  if (flow_.get_estimate().cause == RateLimitCause::kStorage || (is_congested && is_shared)) {
-    is_slow_ = true;
-  } else if (is_congested && !is_slow_) {
-    congested_stripe_ = worst - uplinks_.begin();
-  }
+  is_slow_ |= is_overloaded && (flow_.get_estimate().cause == RateLimitCause::kStorage || (is_congested && is_shared));
+  const bool is_held_back = is_overloaded || (!is_shared && worst->get_lag().get_deficit_period_count() > 0);
+  if (is_congested && is_held_back && !is_slow_) congested_stripe_ = worst - uplinks_.begin();
 }
 
 void Fetcher::detect_discards() {

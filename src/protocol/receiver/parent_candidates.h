@@ -14,7 +14,7 @@ struct ParentCandidate {
   MemberIndex node = 0;
   Distance distance = Distance::kRemote;
   bool is_out_of_order = false;  ///< It follows the member in the stripe's order, and so may be a descendant.
-  bool was_too_slow = false;     ///< The member has left it because of its speed.
+  bool has_failed = false;       ///< The member has had to leave it.
   bool is_accepting = false;
   HeadState state;
   TimePoint reply_time = kInfinitePast;

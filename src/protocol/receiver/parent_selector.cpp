@@ -73,7 +73,7 @@ std::optional<MemberIndex> ParentSelector::poll(const ParentBinding& binding, co
   monitor_.record_move(problem);
   for (ParentCandidate& candidate : candidates_) {
     candidate.health = {};
-    candidate.was_too_slow |= is_load_symptom(problem) && candidate.node == binding.get_parent();
+    candidate.has_failed |= !is_optimization(problem) && candidate.node == binding.get_parent();
   }
   return selected;
 }
@@ -191,7 +191,7 @@ std::optional<MemberIndex> ParentSelector::select_less_loaded(const SearchInputs
   const ParentCandidate* best = &*parent;
   for (const ParentCandidate& candidate : candidates_) {
     if (candidate.state.relay_count >= best->state.relay_count || candidate.distance > parent->distance ||
-        candidate.node == kSenderIndex || candidate.was_too_slow || !is_solution(candidate, inputs.requirement)) {
+        candidate.node == kSenderIndex || candidate.has_failed || !is_solution(candidate, inputs.requirement)) {
       continue;
     }
     if (candidate.state.relay_count + 1 < parent->state.relay_count || parent->node == kSenderIndex ||

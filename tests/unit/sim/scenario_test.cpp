@@ -97,6 +97,22 @@ TEST(Scenario, ChildrenLeaveASlowHeadAfterTheSenderHasSentEverything) {
   }
 }
 
+TEST(Scenario, StreamKeepsTheChildrenOfASlowHead) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    Scenario scenario = create_scenario(DataPath::kRelay);
+    scenario.transfer.cluster.seed = seed;
+    scenario.transfer.cluster.host_link.rate = Rate::from_mbit(1000);
+    if (seed % 2 == 0) scenario.transfer.sender.announcement.transfer.plan = {.stripe_count = 1, .max_children = 4};
+    scenario.transfer.sender.stream_rate = Rate::from_mbit(8);
+    scenario.transfer.sender.stream_buffer_size = 2'000'000;
+    scenario.transfer.content_size = 20'000'000;
+    scenario.faults = {"2s:link-rate:busiest-head:2mbit"};
+    const Json result = run_scenario(scenario);
+    EXPECT_EQ(result["is_delivered"], true) << result;
+    EXPECT_EQ(result["ejections"]["survivor_count"], 0) << result;
+  }
+}
+
 TEST(Scenario, RejectsInvalidFaults) {
   for (const char* fault : {"", "1s:kill", "1s:unknown:all", "1s:kill:node=24", "1s:link-rate:all:0", "x:kill:all"}) {
     Scenario scenario = create_scenario();
