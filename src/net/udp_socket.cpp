@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <netinet/udp.h>
 
+#include <algorithm>
 #include <cstring>
 
 #include "net/route.h"
@@ -12,6 +13,8 @@ namespace treecast {
 namespace {
 
 constexpr size_t kMaxMessagesPerCall = 64;
+/// Exceeds a batch's transmission time. A queue that rejects batches for longer must not block control messages.
+constexpr Duration kMaxQueueRejectionTime = 50ms;
 
 void set_option(int descriptor, int level, int name, const auto& value, std::string_view description) {
   check_system_call(setsockopt(descriptor, level, name, &value, sizeof value), description);
@@ -85,6 +88,23 @@ int send_messages(int descriptor, std::span<const OutgoingBatch> batches) {
   return sendmmsg(descriptor, messages.data(), count, 0);
 }
 
+bool is_for_group(const OutgoingBatch& batch) { return is_multicast_address(batch.options.destination); }
+
+/// As send_messages(), but a batch that the interface's queue rejects fails with ENOBUFS. Without IP_RECVERR, the
+/// kernel reports success. The option is not left on, because any peer's ICMP error would then fail an unrelated call.
+int send_reporting_queue_drops(int descriptor, std::span<const OutgoingBatch> batches) {
+  const bool is_ipv4 = batches.front().options.destination.is_ipv4();
+  const int level = is_ipv4 ? IPPROTO_IP : IPPROTO_IPV6;
+  const int name = is_ipv4 ? IP_RECVERR : IPV6_RECVERR;
+  set_option(descriptor, level, name, 1, "IP_RECVERR");
+  const int sent_count = send_messages(descriptor, batches);
+  const int error = errno;
+  set_option(descriptor, level, name, 0, "IP_RECVERR");  // Also empties the error queue.
+  get_socket_option(descriptor, SOL_SOCKET, SO_ERROR);   // Clears a pending ICMP error.
+  errno = error;
+  return sent_count;
+}
+
 }  // namespace
 
 bool OutgoingBatch::is_segmented() const {
@@ -108,15 +128,31 @@ size_t UdpSocket::send_batches(std::span<const OutgoingBatch> batches) {
   size_t consumed_count = 0;
   while (consumed_count < batches.size()) {
     // After a partial success, sendmmsg loses the error. The next call starts with the message that failed.
-    const int sent_count = send_messages(get_descriptor(), batches.subspan(consumed_count));
+    const int sent_count = send_leading_batches(batches.subspan(consumed_count));
     if (sent_count < 0 && !handle_send_error(batches[consumed_count], errno)) break;
     consumed_count += sent_count < 0 ? 1 : sent_count;
   }
   return consumed_count;
 }
 
+// Every member would need a repair of a group's batch that is dropped here.
+int UdpSocket::send_leading_batches(std::span<const OutgoingBatch> batches) {
+  const auto end = std::ranges::find(batches, !is_for_group(batches.front()), is_for_group);
+  if (!is_for_group(batches.front())) return send_messages(get_descriptor(), {batches.begin(), end});
+  const int sent_count = send_reporting_queue_drops(get_descriptor(), {batches.begin(), end});
+  if (sent_count > 0) rejection_deadline_ = kInfiniteFuture;
+  return sent_count;
+}
+
+bool UdpSocket::should_retry_rejected(const OutgoingBatch& batch) {
+  if (!is_for_group(batch)) return true;
+  const TimePoint now = TimePoint::clock::now();
+  rejection_deadline_ = std::min(rejection_deadline_, now + kMaxQueueRejectionTime);
+  return now < rejection_deadline_;
+}
+
 bool UdpSocket::handle_send_error(const OutgoingBatch& batch, int error) {
-  if (error == EAGAIN || error == ENOBUFS || error == ENOMEM || error == EINTR) {
+  if (error == EAGAIN || (error == ENOBUFS && should_retry_rejected(batch)) || error == ENOMEM || error == EINTR) {
     ++counters_.blocked_sends;
     return false;
   }

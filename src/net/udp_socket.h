@@ -7,6 +7,7 @@
 
 #include "base/address.h"
 #include "base/bytes.h"
+#include "base/time.h"
 #include "net/descriptor.h"
 
 namespace treecast {
@@ -60,7 +61,8 @@ class UdpSocket {
   UdpSocket(const SocketOptions& options, SocketCounters& counters);
 
   /// Sends with sendmmsg and GSO, and returns the number of leading batches consumed. The others met a full socket
-  /// buffer. A batch that fails for another reason is counted and consumed. Thread-safe.
+  /// buffer or, if they are for a group, a full queue at the interface. A batch that fails for another reason is
+  /// counted and consumed. Thread-safe for unicast destinations.
   [[nodiscard]] size_t send_batches(std::span<const OutgoingBatch> batches);
 
   /// Joins the group that the socket is bound to, until it closes. `source` selects source-specific multicast.
@@ -80,6 +82,9 @@ class UdpSocket {
  private:
   friend class DatagramReader;
 
+  /// Makes one sendmmsg call, with either group or unicast batches, and returns its result.
+  int send_leading_batches(std::span<const OutgoingBatch> batches);
+  bool should_retry_rejected(const OutgoingBatch& batch);
   /// Each returns false if the batch was not consumed.
   bool handle_send_error(const OutgoingBatch& batch, int error);
   bool send_without_gso(const OutgoingBatch& batch);
@@ -87,6 +92,7 @@ class UdpSocket {
   Descriptor descriptor_;
   Address local_address_;
   SocketCounters& counters_;
+  TimePoint rejection_deadline_ = kInfiniteFuture;  ///< From then on, group batches that meet ENOBUFS are dropped.
   uint32_t last_overflow_count_ = 0;
 };
 

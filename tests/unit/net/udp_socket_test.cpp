@@ -6,6 +6,7 @@
 #include <poll.h>
 
 #include <numeric>
+#include <thread>
 
 #include "net/datagram_reader.h"
 #include "net/route.h"
@@ -200,6 +201,32 @@ TEST_F(NetworkNamespaceTest, FullSocketBufferRefusesDataButKeepsControlMessages)
   run_command("tc qdisc del dev test0 root");
   EXPECT_TRUE(sender.queue.flush());
   EXPECT_THAT(receiver.receive_datagrams(1), ElementsAre(Bytes{42}));
+}
+
+TEST_F(NetworkNamespaceTest, FullInterfaceQueueBlocksGroupDataUntilATimeout) {
+  run_command("tc qdisc add dev test0 root tbf rate 8bit burst 2000 limit 3000");
+  for (const auto& [ip, group] : {std::pair("10.201.0.1", "239.1.2.3"), std::pair("fd77::1", "ff15::1")}) {
+    TestSocket sender(ip);
+    sender.socket.set_multicast_interface(get_interface_index("test0"));
+    for (int count = 0; count < 8; ++count) ASSERT_TRUE(sender.queue_data({make_address(group, 7400)}, 1000, 1000));
+    EXPECT_FALSE(sender.queue.flush()) << group;
+    EXPECT_EQ(sender.counters.send_errors, 0);
+
+    std::this_thread::sleep_for(60ms);
+    EXPECT_TRUE(sender.queue.flush()) << group;
+    EXPECT_GT(sender.counters.send_errors, 0);
+  }
+}
+
+TEST_F(NetworkNamespaceTest, ClosedPortFailsNoSendAfterGroupData) {
+  TestSocket sender("10.201.0.1");
+  TestSocket receiver("10.201.0.1");
+  sender.socket.set_multicast_interface(get_interface_index("test0"));
+  for (const Address& address : {make_address("239.1.2.3", 7400), make_address("10.201.0.1", 7400), receiver.address}) {
+    sender.send_data({address}, 1, 1);
+  }
+  EXPECT_THAT(receiver.receive_datagrams(1), SizeIs(1));
+  EXPECT_EQ(sender.counters.send_errors, 0);
 }
 
 }  // namespace
