@@ -51,9 +51,14 @@ def test_rack_without_multicast_is_relayed_and_shown_and_rejoins(start_cluster, 
     def count_relayed_stripes():
         return sum(receiver.get_transfer(DATASET)["relayed_stripes"] for receiver in rack_receivers)
 
+    def is_rack_shown_in_relay():
+        status = sender.get_status()
+        names = {member["name"] for member in status.get("members", []) if "no_group_data" in member["conditions"]}
+        return status.get("racks_in_relay") == [rack] and names == {receiver.name for receiver in rack_receivers}
+
     sender, source = start_slow_push(cluster, 16)
     set_group_forwarding(False)
-    wait_until(lambda: sender.get_status().get("racks_in_relay") == [rack], "the sender shows the rack in relay", 20)
+    wait_until(is_rack_shown_in_relay, "the sender shows the rack in relay", 20)
     assert count_relayed_stripes() > 0
     set_group_forwarding(True)
     wait_until(lambda: count_relayed_stripes() == 0, "the rack uses the group again")

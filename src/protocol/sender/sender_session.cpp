@@ -215,6 +215,7 @@ void SenderSession::process_reports(TimePoint now) {
   ejection_policy_.record_faults(summary.faults, now);
   statistics_ = std::move(*summary.statistics);
   conditions_ = std::move(summary.conditions);
+  for (const ConditionSet& set : conditions_) condition_history_[set.condition].insert_all(set.members);
   ejection_policy_.record_conditions(conditions_);
   if (!statistics_.spool_windows.empty()) {
     const uint64_t spool_window = find_quantile(statistics_.spool_windows, kSpoolWindowQuantile).size;

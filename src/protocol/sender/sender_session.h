@@ -45,6 +45,7 @@ class SenderSession {
   /// sender's state. A new session with a higher generation succeeds.
   std::optional<uint64_t> get_blocking_generation() const { return blocking_generation_; }
   SessionProgress get_progress() const;
+  const ConditionHistory& get_condition_history() const { return condition_history_; }
   /// Indexed by MemberIndex.
   const std::vector<MemberRecord>& get_members() const { return members_; }
   /// Returns the events since the last call.
@@ -89,6 +90,7 @@ class SenderSession {
 
   SubtreeStatistics statistics_;
   std::vector<ConditionSet> conditions_;
+  ConditionHistory condition_history_;
   Offset confirmed_end_;                       ///< See SessionProgress.
   Offset initial_produced_end_;                ///< Bounds what earlier runs of a stream have sent.
   std::optional<MemberIndex> slowest_member_;  ///< The remaining member with the lowest confirmed offset.

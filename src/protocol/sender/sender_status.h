@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "wire/summary.h"
 
 namespace treecast {
@@ -41,5 +43,8 @@ struct SessionProgress {
   SubtreeStatistics statistics;  ///< Of the whole tree.
   std::vector<ConditionSet> conditions;
 };
+
+/// The members that were ever in each condition.
+using ConditionHistory = std::map<Condition, RangeSet>;
 
 }  // namespace treecast

@@ -52,12 +52,11 @@ SendReport SendRun::run(const StopEvent& stop_event) {
   Verdict verdict = run_sessions(stop_event);
   if (!verdict.is_delivered) verdict.failure = input_->describe_failure(verdict.failure);
   runtime_.get_workers().stop();
-  record_conditions();
 
   SendSnapshot snapshot = take_snapshot();
   snapshot.verdict = verdict;
   observer_.report_progress(snapshot);
-  SendReport report = build_send_report(snapshot, condition_history_);
+  SendReport report = build_send_report(snapshot, session_->get_condition_history());
   report.files = input_->list_files();
   const std::string report_text = format_json(report) + "\n";
   archive_.end_run(report.result, is_cancelled_ || verdict.is_state_stale, report_text, build_send_status(snapshot));
@@ -102,7 +101,6 @@ std::optional<TimePoint> SendRun::poll(TimePoint now) {
   const TimePoint deadline = std::min({session_->poll(now), input_->poll(now), control_server_.poll(now)});
   if (progress_timer_.restart_if_due(now)) {
     if (!session_->get_verdict()) input_->check_progress(session_->get_members(), now);
-    record_conditions();
     if (observer_.is_ready_for_progress()) observer_.report_progress(take_snapshot());
   }
   report_events(now);
@@ -123,11 +121,6 @@ void SendRun::report_events(TimePoint now) {
                             .reason = has_reason ? get_reason_name(notice->reason) : std::nullopt,
                             .elapsed_s = to_seconds(now - start_time_)});
   }
-}
-
-void SendRun::record_conditions() {
-  const SessionProgress progress = session_->get_progress();
-  for (const ConditionSet& set : progress.conditions) condition_history_[set.condition].insert_all(set.members);
 }
 
 SendSnapshot SendRun::take_snapshot() const {

@@ -30,7 +30,6 @@ class SendRun final : private PacketSink {
   Verdict run_sessions(const StopEvent& stop_event);
   std::optional<TimePoint> poll(TimePoint now);
   void report_events(TimePoint now);
-  void record_conditions();
   SendSnapshot take_snapshot() const;
 
   void handle_status_request(const ControlRequest& request, const ControlResponder& respond);
@@ -50,7 +49,6 @@ class SendRun final : private PacketSink {
   SendObserver observer_;
   Announcement announcement_;
   std::optional<SenderSession> session_;
-  ConditionHistory condition_history_;
   IntervalTimer progress_timer_{200ms};
   bool is_cancelled_ = false;
 };

@@ -28,9 +28,6 @@ struct SendSnapshot {
   SendResult get_result() const;
 };
 
-/// The members that were ever in each condition.
-using ConditionHistory = std::map<Condition, RangeSet>;
-
 /// Returns the status without SendStatus::members.
 SendStatus summarize_send(const SendSnapshot& snapshot);
 SendStatus build_send_status(const SendSnapshot& snapshot);
