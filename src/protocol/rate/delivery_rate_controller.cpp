@@ -150,9 +150,9 @@ class DeliveryRateController final : public RateController {
     const auto apply_growth = [&](double growth_per_second) {
       return estimate_.rate * (1 + growth_per_second * to_seconds(sample.interval));
     };
-    // A queue that stands shows that the disturbance has not ended.
-    const bool may_recover = !is_yielding() && sample.signals.queueing_delay < get_drained_delay();
-    if (may_recover && estimate_.rate < recovery_target_ * kRecoveredShare) {
+    // A standing queue shows that the disturbance goes on. Group data that overflowed it would be lost to every member.
+    const bool has_group_queue = sample.is_from_group && sample.signals.queueing_delay >= get_drained_delay();
+    if (!is_yielding() && !has_group_queue && estimate_.rate < recovery_target_ * kRecoveredShare) {
       const double missing_share = 1 - estimate_.rate / recovery_target_;
       return std::min(apply_growth(std::max(kMaxRecoveryGrowth * missing_share, kMinRecoveryGrowth)), recovery_target_);
     }
