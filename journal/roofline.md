@@ -119,6 +119,54 @@ direct-io.md and crypto-libraries.md have the other two comparisons.
 - **The whole gain was not isolated.** Five alternating runs of commits 9519c1d and ed31472 met other load on their CPUs, and
   took 2.3 to 7.9 s. Their median s/GB were 3.11 and 2.93 for the sender, 2.18 and 2.08 for a leaf, and 2.91 and 2.81 for a head.
 
+## The distance from T1 on shaped links
+
+Multicast missed 1.08, 1.10 and 1.15 T1 by up to 0.3 s. The guess was that rate control took most of it. Sampling the shapers'
+counters (docs/benchmarking.md) showed otherwise. These are milliseconds beyond T1 = 20 s on a receiver's link, from one run
+each of commit d4bef44, on 10 vCPUs of a shared virtual machine.
+
+| Case | Start | Ramp | Headers | Lost | Other | Idle | Tail |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `32x100mbit-loss0` | 131 | 64 | 1,324 | 0 | 77 | 69 | 43 |
+| `32x100mbit-loss5` | 318 | 55 | 1,324 | 1,129 | 129 | 112 | 273 |
+| `8x1gbit-loss0` | 56 | 115 | 1,324 | 0 | 60 | 1,751 | 42 |
+
+The device's own counter had shown 1.04 x the data, because it counts an offload batch's headers once. The shaper's shows 1.07.
+
+### Changes
+
+Simulated figures are the median and range of 20 seeds, for 100 MB to 32 receivers. The others are from three alternating runs.
+
+| Change | Measure | Before | After |
+| --- | --- | --- | --- |
+| A 9-byte instead of a 19-byte sealed header on data packets (149 ms, computed) | `32x100mbit-loss5`, s | 23.35 (23.24-23.39) | 23.21 (23.14-23.31) |
+| Repeat a report with a registration or publication twice | Simulated start at 5% loss, ms | 258 (92-361) | 147 (89-694) |
+| | The tail | 230 (105-355) | 181 (109-431) |
+| Answer the parent's offer at once, not after the request spacing of 61 ms | Simulated start without loss, ms | 82 (82-87) | 29 (29-39) |
+| Repeat a joining request after 15 instead of 100 ms | Simulated start at 5% loss, ms | 116 (89-252) | 59 (49-181) |
+| The last three together | `32x100mbit-loss5`, s | 23.21 (23.14-23.31) | 22.85 (22.82-23.08) |
+| Wait for the interface's queue (a prototype with `IP_RECVERR` always on) | 60 MB to 32 at 100 Mbit/s, s | 5.40 (5.39-5.67) | 5.30 (5.29-5.30) |
+| | 600 MB to 8 at 1 Gbit/s, s | 5.95 (5.87-6.02) | 5.33 (5.32-5.33) |
+
+- The short header only omits bytes that the recipient already has. A process's session ids became consecutive, so that a
+  session change loses no packet. That leaves the expected number of repeated nonces unchanged (design-review.md).
+- With 20,000 simulated receivers, the repetitions raise the sender's peak from 165 to 194 packets per second, and 1 kB takes
+  4.1 instead of 4.5 s. With 5,000 it takes 2.1 instead of 1.9 s.
+- The rate overshoots at the start, and the sender's own queue dropped the excess while `sendmmsg` reported success. At 1 Gbit/s
+  every receiver then lacked 20 MB for 1.5 s, so its window grew to 120 MB, and its queueing delay reached 120 ms. This host supplies
+  untouched memory slowly, so the gain will be smaller elsewhere. A bottleneck further along the path still drops the overshoot.
+- Beside a TCP flow, three of six runs before that change left TCP 2.4% of the link. Eight runs after it left 19% to 27%.
+
+### Attempts
+
+| Attempt | Result |
+| --- | --- |
+| Reset the repair back-off when the oldest gap closes | The simulated tail at 5% loss fell from 149 to 143 ms (100 seeds), and the total did not. |
+| That, and a back-off factor of 1.25 instead of 2 | 123 ms, but 30% more requests on a congested link, and a scenario test's busiest head exceeded its limit. |
+| No huge pages in the receive window | The 600 MB took 5.41 s (5.39-5.57). It confirmed the page faults, but left their cause. |
+
+A shorter tag or transfer tag was not built, because each weakens a check.
+
 ## CPUs for the benchmarks
 
 1 GB by relay in `8x1gbit-loss1` took 1.37 T1 (1.33-1.68) on 7 CPUs and 1.16 (1.14-1.17) on 12, with 8.9 busy. The 1 Gbit/s
