@@ -57,6 +57,9 @@ bool DatagramReader::read_batch(UdpSocket& socket, const DatagramHandler& handle
 
   // A failure is EAGAIN or a pending network error, which this call clears. epoll reports unread datagrams again.
   const int message_count = recvmmsg(socket.get_descriptor(), messages.data(), kBufferCount, 0, nullptr);
+  // An ICMP error can enter the error queue just after UdpSocket has turned IP_RECVERR off. epoll reports it until
+  // read.
+  if (message_count < 0) recv(socket.get_descriptor(), nullptr, 0, MSG_ERRQUEUE);
   for (int index = 0; index < message_count; ++index) {
     msghdr& message = messages[index].msg_hdr;
     if (const auto overflow_count = find_control_value(message, SOL_SOCKET, SO_RXQ_OVFL)) {

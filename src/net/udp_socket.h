@@ -62,7 +62,7 @@ class UdpSocket {
 
   /// Sends with sendmmsg and GSO, and returns the number of leading batches consumed. The others met a full socket
   /// buffer or, if they are for a group, a full queue at the interface. A batch that fails for another reason is
-  /// counted and consumed. Thread-safe for unicast destinations.
+  /// counted and consumed. Thread-safe unless the socket sends to groups.
   [[nodiscard]] size_t send_batches(std::span<const OutgoingBatch> batches);
 
   /// Joins the group that the socket is bound to, until it closes. `source` selects source-specific multicast.
@@ -84,6 +84,7 @@ class UdpSocket {
 
   /// Makes one sendmmsg call, with either group or unicast batches, and returns its result.
   int send_leading_batches(std::span<const OutgoingBatch> batches);
+  bool detects_queue_drops(const OutgoingBatch& batch) const;
   bool should_retry_rejected(const OutgoingBatch& batch);
   /// Each returns false if the batch was not consumed.
   bool handle_send_error(const OutgoingBatch& batch, int error);
@@ -92,7 +93,8 @@ class UdpSocket {
   Descriptor descriptor_;
   Address local_address_;
   SocketCounters& counters_;
-  TimePoint rejection_deadline_ = kInfiniteFuture;  ///< From then on, group batches that meet ENOBUFS are dropped.
+  TimePoint rejection_deadline_ = kInfiniteFuture;  ///< From then on, batches that meet ENOBUFS are dropped.
+  TimePoint unicast_retry_end_time_ = kInfinitePast;
   uint32_t last_overflow_count_ = 0;
 };
 

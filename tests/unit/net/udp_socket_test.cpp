@@ -214,8 +214,21 @@ TEST_F(NetworkNamespaceTest, FullInterfaceQueueBlocksGroupDataUntilATimeout) {
 
     std::this_thread::sleep_for(60ms);
     EXPECT_TRUE(sender.queue.flush()) << group;
-    EXPECT_GT(sender.counters.send_errors, 0);
+    EXPECT_GT(sender.counters.send_errors.exchange(0), 0);
+    if (!sender.address.is_ipv4()) continue;
+    sender.send_data({make_address("10.201.0.2", 7400)}, 1000, 1000);
+    EXPECT_EQ(sender.counters.send_errors, 1) << "a unicast drop after a group drop must be detected";
   }
+}
+
+TEST_F(NetworkNamespaceTest, ReadingEmptiesTheErrorQueue) {
+  TestSocket sender("127.0.0.1");
+  sender.enable_option(IPPROTO_IP, IP_RECVERR);
+  sender.send_data({make_address("127.0.0.1", 7400)}, 1, 1);
+  ASSERT_TRUE(sender.wait_until_readable());
+  sender.reader.read_datagrams(sender.socket, [](const Address&, ByteView) { ADD_FAILURE(); });
+  pollfd request{.fd = sender.socket.get_descriptor()};
+  EXPECT_EQ(poll(&request, 1, 0), 0);
 }
 
 TEST_F(NetworkNamespaceTest, ClosedPortFailsNoSendAfterGroupData) {
