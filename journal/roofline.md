@@ -156,6 +156,8 @@ Simulated figures are the median and range of 20 seeds, for 100 MB to 32 receive
   every receiver then lacked 20 MB for 1.5 s, so its window grew to 120 MB, and its queueing delay reached 120 ms. This host supplies
   untouched memory slowly, so the gain will be smaller elsewhere. A bottleneck further along the path still drops the overshoot.
 - Beside a TCP flow, three of six runs before that change left TCP 2.4% of the link. Eight runs after it left 19% to 27%.
+- In a queue of three packets, the retries took every slot, and heartbeats were lost: 6 receivers changed parents 116 times instead of
+  never. Retrying unicast batches too left 23 changes, which are unexplained. The push takes 22 instead of 27 s.
 
 ### Attempts
 
@@ -166,6 +168,22 @@ Simulated figures are the median and range of 20 seeds, for 100 MB to 32 receive
 | No huge pages in the receive window | The 600 MB took 5.41 s (5.39-5.57). It confirmed the page faults, but left their cause. |
 
 A shorter tag or transfer tag was not built, because each weakens a check.
+
+### Result
+
+Commit 36d52c3, which also has a new cross-traffic estimator. Three runs each; the parts are the median run's.
+
+| Case | T1 | Start | Ramp | Headers | Lost | Other | Idle | Tail |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `32x100mbit-loss0` | 1.077 (1.076-1.078) | 95 | 50 | 1,175 | 0 | 73 | 72 | 71 |
+| `32x100mbit-loss1` | 1.088 (1.087-1.090) | 114 | 43 | 1,175 | 215 | 91 | 52 | 67 |
+| `32x100mbit-loss5` | 1.139 (1.139-1.146) | 150 | 46 | 1,175 | 1,121 | 132 | 48 | 117 |
+| `8x1gbit-loss0` | 1.073 (1.073-1.075) | 75 | 110 | 1,175 | 0 | 52 | 14 | 44 |
+| `8x1gbit-loss1` | 1.107 (1.094-1.594) | 75 | 114 | 1,175 | 215 | 61 | 417 | 88 |
+| `8x1gbit-loss5` | 1.147 (1.140-1.167) | 65 | 128 | 1,175 | 1,118 | 62 | 201 | 188 |
+
+`8x1gbit-loss1` kept 8 of the 10 CPUs busy. Its slowest run had a tail of 9.4 s, and a run of `8x1gbit-loss5` at d4bef44 had one of
+13 s. Both sampled links were idle meanwhile, so another receiver was probably catching up slowly. The cause was not found.
 
 ## CPUs for the benchmarks
 
