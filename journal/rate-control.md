@@ -95,20 +95,70 @@ Requests are spaced by the data rate, which is 58 ms at the initial rate. Storag
 level of the tree waited that long for the roster. Exempting that request took a simulated 1 kB push to 300 receivers from 0.35 to
 0.16 s, and saved 0.003 to 0.006 T1 in the multicast cases without heavy loss.
 
+## A shared link on a busy machine
+
+`shared-congestion` needed over 5 s to recover in four of nine runs, all on a busy machine. The first guess was the faster recovery above.
+
+**The fan-out daemon had no priority.** With `kernel.sched_autogroup_enabled`, its nice -15 counted only within its own session, so its
+threads shared the weight of one receiver. It now raises its autogroup too. The table has every run; the link alone needs about 42 s.
+"Loaded" is 12 CPUs shared with 12 busy loops, each in its own session. Other work ran on the machine's remaining CPUs.
+
+| Version | CPUs | Push (s) | Recovery (s) | Longest delay in the daemon (s) |
+| --- | --- | --- | --- | --- |
+| 9519c1d, without the faster recovery | Loaded | Collapsed at 8% | | 17.6 |
+| Before | Loaded | Collapsed at 8% and 7% | | 15.3, 12.5 |
+| | 4 | Collapsed at about 8% | | 3.6 |
+| | 10 | 60.6 | 1.4 | At least 0.68 |
+| Priority alone | 10 | 45.8, 45.7 | 1.3, 1.1 | 0.08 in the first |
+| | Loaded | 44.4 | Not recorded | 0.09 |
+| With a draft of the controller changes below | 10 | 44.6 | 1.5 | |
+| With those changes | Loaded | 44.5 | Not recorded | 0.21 |
+| 57ba64d, ten to twenty minutes later | Loaded | 49.4, 48.2, 47.4 | **8.9**, 1.5, 2.7 | 0.50 to 0.75 |
+| | Loaded | 49.8, 50.4 | Not recorded; the second's progress log suggests over 5 | |
+
+A time limit around the runner ended the "not recorded" runs after their verdict, before the copies were all compared.
+
+**False yielding.** On busy hosts a sample's goodput varies by 30%, and the estimator took a deficit of 1.5% for other traffic, so the rate
+hovered at 13 to 15 of 18.7 Mbit/s. `treecast-sim run --coalesce 12ms` reproduces this. A tolerance that follows the noise took that
+simulation from 46.3 to 42.3 s, the same as never yielding, and replaced the rule against yielding under jitter. The real runs above are too
+few to show this gain.
+
+| Also tried, simulated | Result |
+| --- | --- |
+| No fast recovery into a standing queue | Repairs fall from 5.7% to 3.1% of the data; real offered bytes from 1.13 to 1.11 x. A relay push lost 1.7 s after a restart of all receivers, so it applies to the group path only |
+| A recovery target from the 500 ms average | No gain |
+| Keep yielding through samples without a queue | 0.5 s slower after stalls |
+
+## Finding a TCP flow that has 2% of the link
+
+Once treecast yields, TCP gets about 30%. The low shares that were traced came from a late start of the yield, so the delay allowance
+on the sender's path was not changed. Up to six runs at a time, on two or three CPUs each; each row adds to the one before.
+
+| Version | TCP, multicast | TCP, relay |
+| --- | --- | --- |
+| Before | **2%**, 25% to 27% in three | 22% to 30% in five |
+| A tolerance of half the noise | Under 20% in six of 12 | Under 20% in three of 12 |
+| The capacity from all samples, not 800 ms of congested ones; yield six times the share, up to 40%, with a 5 s timeout | 21% to 30% in six | 23% to 32% in six |
+| The noise from all samples | 29% to 33% in six | **16%**, 23% to 30% in five |
+| The noise divided by the episode's length; a floor of 1% | | **12%**, 23% to 36% in 11 |
+| The episode's own mean; three times its error | 29%, 30% | 23% to 30% in ten |
+| An overflow does not count as random loss | 28%, 30% | 25% to 31% in ten |
+| 57ba64d | 23% to 29% in four | 22% to 29% in eight |
+
+The episode's own mean removed a sawtooth: after a stall, the long average stayed low, and the rate fell to 60% every 2 s
+(13.0 against 11.6 s, simulated). Tolerances of one and two times the error still yielded to noise: 42.9 and 42.1 s on average and 45.6 and
+43.3 s at worst, against 42.7 s. The start-up overflow had left a "random loss" of up to 23%, which hid real loss while the queue stood.
+Excluding it costs a simulated relay push with 20% loss at two hosts 0.4 s of 28.5.
+
 ## Still open
 
-The faster recovery may have hurt `shared-congestion`. The bytes offered to the link rose from 1.11 to 1.13-1.16 x the data, the
-fan-out daemon overflowed its socket in five of six runs, and four took over 5 s to recover. The hypothesis is that at 20 Mbit/s the
-bursty samples make the recovery target too high, and that each overshoot makes 300 receivers request repairs. Against it, one run at
-722f069 passed, and the simulator, which has no packet rate limit, shows no difference. Dropping the target after a failed recovery
-changed nothing there and was not run on real processes. Two pairs of concurrent runs at a load average of 150 failed worse, with
-healthy members ejected below `--min-rate`; they say nothing about the controller. On an idle machine, alternating, the new
-code recovered in 1.0, 1.5 and 1.7 s and 9519c1d in 1.6, 1.5 and 1.3 s, and only the old code's runs overflowed the socket. The two
-have not been compared under the same controlled load.
+`shared-congestion` can still miss its 5 s on saturated CPUs. In the 8.9 s run, the first probe after the recovery reached 26 Mbit/s on the
+20 Mbit/s link, delays of up to 150 ms followed the loss, and the rate fell to 6 Mbit/s. That run had 1,352 parent changes.
+
+A network that delays all packets by seconds, for lack of packet rate, can collapse a push: with four CPUs, the members left the group and changed
+parents 100,000 times in three minutes without progress.
+
+A lasting loss of 15% to 40% of the capacity looks like other traffic, so the rate keeps yielding to it.
 
 A stream tolerates 60 ms of queueing so that a push yields to it. When the receivers' CPUs cannot carry the stream at all,
 that makes it back off late and oscillate (fleet-runs.md).
-
-TCP got 12% in one of 20 multicast runs, on a busy machine. The first guess was that the link's capacity had not been measured before
-the flow began, but starting TCP at 0.2% of the push gave it 35% to 38% in four runs. The controller does not yield under jitter above
-8 ms, and TCP gets about 12% when it does not yield; that run's jitter was not recorded.
