@@ -113,7 +113,7 @@ threads shared the weight of one receiver. It now raises its autogroup too. The 
 | | Loaded | 44.4 | Not recorded | 0.09 |
 | With a draft of the controller changes below | 10 | 44.6 | 1.5 | |
 | With those changes | Loaded | 44.5 | Not recorded | 0.21 |
-| 57ba64d, ten to twenty minutes later | Loaded | 49.4, 48.2, 47.4 | **8.9**, 1.5, 2.7 | 0.50 to 0.75 |
+| f71cc49, ten to twenty minutes later | Loaded | 49.4, 48.2, 47.4 | **8.9**, 1.5, 2.7 | 0.50 to 0.75 |
 | | Loaded | 49.8, 50.4 | Not recorded; the second's progress log suggests over 5 | |
 
 A time limit around the runner ended the "not recorded" runs after their verdict, before the copies were all compared.
@@ -143,7 +143,7 @@ on the sender's path was not changed. Up to six runs at a time, on two or three 
 | The noise divided by the episode's length; a floor of 1% | | **12%**, 23% to 36% in 11 |
 | The episode's own mean; three times its error | 29%, 30% | 23% to 30% in ten |
 | An overflow does not count as random loss | 28%, 30% | 25% to 31% in ten |
-| 57ba64d | 23% to 29% in four | 22% to 29% in eight |
+| f71cc49 | 23% to 29% in four | 22% to 29% in eight |
 
 The episode's own mean removed a sawtooth: after a stall, the long average stayed low, and the rate fell to 60% every 2 s
 (13.0 against 11.6 s, simulated). Tolerances of one and two times the error still yielded to noise: 42.9 and 42.1 s on average and 45.6 and

@@ -13,10 +13,6 @@ namespace treecast {
 namespace {
 
 constexpr size_t kMaxMessagesPerCall = 64;
-/// Exceeds a batch's transmission time. A queue that rejects batches for longer must not block control messages.
-constexpr Duration kMaxQueueRejectionTime = 50ms;
-/// A retried group batch takes each free slot of the queue, so for this long unicast batches are retried too.
-constexpr Duration kUnicastRetryPeriod = 1s;
 
 void set_option(int descriptor, int level, int name, const auto& value, std::string_view description) {
   check_system_call(setsockopt(descriptor, level, name, &value, sizeof value), description);
@@ -137,29 +133,21 @@ size_t UdpSocket::send_batches(std::span<const OutgoingBatch> batches) {
   return consumed_count;
 }
 
-// Every member would need a repair of a group's batch that is dropped here.
 int UdpSocket::send_leading_batches(std::span<const OutgoingBatch> batches) {
-  const auto end = std::ranges::find(batches, !is_for_group(batches.front()), is_for_group);
-  if (!detects_queue_drops(batches.front())) return send_messages(get_descriptor(), {batches.begin(), end});
-  const int sent_count = send_reporting_queue_drops(get_descriptor(), {batches.begin(), end});
-  if (sent_count > 0) rejection_deadline_ = kInfiniteFuture;
+  const bool has_group_batches = is_for_group(batches.front());
+  batches = {batches.begin(), std::ranges::find(batches, !has_group_batches, is_for_group)};
+  if (!retry_policy_.should_detect_rejection(has_group_batches, TimePoint::clock::now())) {
+    return send_messages(get_descriptor(), batches);
+  }
+  const int sent_count = send_reporting_queue_drops(get_descriptor(), batches);
+  if (sent_count > 0) retry_policy_.handle_success(has_group_batches);
   return sent_count;
 }
 
-bool UdpSocket::detects_queue_drops(const OutgoingBatch& batch) const {
-  return is_for_group(batch) || TimePoint::clock::now() < unicast_retry_end_time_;
-}
-
-bool UdpSocket::should_retry_rejected(const OutgoingBatch& batch) {
-  if (!detects_queue_drops(batch)) return true;
-  const TimePoint now = TimePoint::clock::now();
-  if (is_for_group(batch)) unicast_retry_end_time_ = now + kUnicastRetryPeriod;
-  rejection_deadline_ = std::min(rejection_deadline_, now + kMaxQueueRejectionTime);
-  return now < rejection_deadline_;
-}
-
 bool UdpSocket::handle_send_error(const OutgoingBatch& batch, int error) {
-  if (error == EAGAIN || (error == ENOBUFS && should_retry_rejected(batch)) || error == ENOMEM || error == EINTR) {
+  const bool awaits_queue =
+      error == ENOBUFS && retry_policy_.handle_rejection(is_for_group(batch), TimePoint::clock::now());
+  if (error == EAGAIN || awaits_queue || error == ENOMEM || error == EINTR) {
     ++counters_.blocked_sends;
     return false;
   }

@@ -7,8 +7,8 @@
 
 #include "base/address.h"
 #include "base/bytes.h"
-#include "base/time.h"
 #include "net/descriptor.h"
+#include "net/queue_retry_policy.h"
 
 namespace treecast {
 
@@ -61,7 +61,7 @@ class UdpSocket {
   UdpSocket(const SocketOptions& options, SocketCounters& counters);
 
   /// Sends with sendmmsg and GSO, and returns the number of leading batches consumed. The others met a full socket
-  /// buffer or, if they are for a group, a full queue at the interface. A batch that fails for another reason is
+  /// buffer, or wait for the interface under QueueRetryPolicy. A batch that fails for another reason is
   /// counted and consumed. Thread-safe unless the socket sends to groups.
   [[nodiscard]] size_t send_batches(std::span<const OutgoingBatch> batches);
 
@@ -84,8 +84,6 @@ class UdpSocket {
 
   /// Makes one sendmmsg call, with either group or unicast batches, and returns its result.
   int send_leading_batches(std::span<const OutgoingBatch> batches);
-  bool detects_queue_drops(const OutgoingBatch& batch) const;
-  bool should_retry_rejected(const OutgoingBatch& batch);
   /// Each returns false if the batch was not consumed.
   bool handle_send_error(const OutgoingBatch& batch, int error);
   bool send_without_gso(const OutgoingBatch& batch);
@@ -93,8 +91,7 @@ class UdpSocket {
   Descriptor descriptor_;
   Address local_address_;
   SocketCounters& counters_;
-  TimePoint rejection_deadline_ = kInfiniteFuture;  ///< From then on, batches that meet ENOBUFS are dropped.
-  TimePoint unicast_retry_end_time_ = kInfinitePast;
+  QueueRetryPolicy retry_policy_;
   uint32_t last_overflow_count_ = 0;
 };
 

@@ -55,7 +55,7 @@ struct Group {
 enum class TransferPhase : uint8_t {
   kActive,
   kConcluded,  ///< The verdict: members that lack data catch up from their neighbours.
-  kCancelled,  ///< Members stop, and do not publish.
+  kCancelled,  ///< Members that have not published stop.
   kMaxValue = kCancelled
 };
 

@@ -94,7 +94,7 @@ struct HeadState {
   Range available;           ///< The node can serve all of the stripe in this log range.
   Offset window_end = 0;     ///< The node is not yet fetching bytes above this offset.
   bool is_attached = false;  ///< The node has a working path to the sender.
-  bool is_slow = false;      ///< The node's own link or storage is slower than the sender.
+  bool is_slow = false;      ///< The node's own link or storage cannot keep up with the data.
   bool is_lagging = false;   ///< The node has fallen behind the sender, for whatever reason.
   uint32_t relay_count = 0;  ///< Its bindings, over all stripes, on which it sends the whole stripe.
 

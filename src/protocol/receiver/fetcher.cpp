@@ -8,15 +8,6 @@ constexpr Duration kRelayDelayAllowance = 12ms;
 /// The sender sends each run once, where a head sends it to all its children.
 constexpr Duration kSenderDelayAllowance = 4ms;
 constexpr Duration kParentTrialTime = 2s;
-/// Equal to 2 ms of queueing delay.
-constexpr double kMinCongestionLevel = 0.002;
-/// Enough to leave a congested parent. A longer deficit makes the receiver slow, whatever its paths show.
-constexpr uint32_t kLastingDeficitPeriodCount = 4;
-
-/// True if `predicate` holds for over two thirds of `uplinks`.
-bool is_true_of_most(const std::vector<Uplink>& uplinks, const auto& predicate) {
-  return std::ranges::count_if(uplinks, predicate) * 3 > std::ssize(uplinks) * 2;
-}
 
 }  // namespace
 
@@ -110,7 +101,7 @@ void Fetcher::poll(bool is_background, bool is_dormant, PollTimer& timer) {
   group_.poll(timer.now);
   if (is_fetching && flow_.is_sample_due(timer)) {
     flow_.take_sample(take_signals(timer.now), is_background, timer.now);
-    locate_bottleneck(timer.now);
+    bottleneck_.update(timer.now);
   }
 
   const Offset needed_end = context_.topology ? kMaxOffset : context_.get_announcement().transfer.roster_end;
@@ -118,7 +109,6 @@ void Fetcher::poll(bool is_background, bool is_dormant, PollTimer& timer) {
                       .literal_end = status.has_base ? status.literal_end : kMaxOffset,
                       .window_size = flow_.get_window_span(),
                       .path_limit = flow_.get_path_limit(),
-
                       .is_in_step = flow_.is_in_step(),
                       .is_dormant = is_dormant,
                       .group_reordering_delay = group_.get_reordering_delay(),
@@ -126,11 +116,9 @@ void Fetcher::poll(bool is_background, bool is_dormant, PollTimer& timer) {
   for (StripeIndex stripe = 0; stripe < uplinks_.size(); ++stripe) {
     Uplink& uplink = uplinks_[stripe];
     demand.is_relay = !context_.topology || !group_.is_receiving(stripe);
-    // If one parent supplies most stripes, the slow link may be that parent's.
-    demand.is_slow = is_slow_ && !is_true_of_most(uplinks_, [&](const Uplink& other) {
-                       return other.get_binding().get_parent() == uplink.get_binding().get_parent();
-                     });
-    demand.is_path_congested = stripe == congested_stripe_ || timer.now - trial_time_ < kParentTrialTime;
+    demand.is_slow = bottleneck_.is_slow_with_any_parent(stripe);
+    demand.is_path_congested =
+        stripe == bottleneck_.get_congested_stripe() || timer.now - trial_time_ < kParentTrialTime;
     demand.rate = flow_.get_request_rate(stripe, demand.is_relay);
     demand.reception = group_.get_reception(stripe, uplink.get_binding().get_parent(), timer.now);
     uplink.poll(demand, timer);
@@ -175,7 +163,8 @@ bool Fetcher::is_data_available(TimePoint now) const {
   if (now - trial_time_ < kParentTrialTime) return false;
   const Offset needed_offset = replica_.get_received().get_contiguous_end(0);
   const StripeIndex stripe = context_.layout.get_stripe(needed_offset);
-  if (!needs_data() || congested_stripe_ || stripe >= uplinks_.size() || !uplinks_[stripe].has_live_parent(now))
+  if (!needs_data() || bottleneck_.get_congested_stripe() || stripe >= uplinks_.size() ||
+      !uplinks_[stripe].has_live_parent(now))
     return false;
   const Range available = uplinks_[stripe].get_binding().get_head_state().available;
   const uint64_t cycle_size = context_.layout.get_run_size() * context_.layout.get_stripe_count();
@@ -204,30 +193,6 @@ PathSignals Fetcher::take_signals(TimePoint now) {
   signals.queueing_delay -= std::min(signals.queueing_delay * 7 / 8, allowance);
   group_.take_signals(signals, packet_size, now);
   return signals;
-}
-
-bool Fetcher::has_deficit(uint32_t period_count) const {
-  return is_true_of_most(
-      uplinks_, [&](const Uplink& uplink) { return uplink.get_lag().get_deficit_period_count() >= period_count; });
-}
-
-void Fetcher::locate_bottleneck(TimePoint now) {
-  congested_stripe_.reset();
-  is_slow_ &= flow_.is_lagging() || flow_.get_overload_time(now) > 0s ||
-              is_true_of_most(uplinks_, [](const Uplink& uplink) { return uplink.get_lag().is_behind(); });
-  is_slow_ |= has_deficit(kLastingDeficitPeriodCount);
-  // With a single stripe, a short deficit is usually the parent's.
-  const bool is_overloaded = flow_.get_overload_time(now) >= kLaggingDelay || (uplinks_.size() > 1 && has_deficit(1));
-  if (uplinks_.empty()) return;
-  // The receiver's own link delays the packets of all parents; a parent's link delays only that parent's.
-  const auto get_level = [](const Uplink& uplink) { return uplink.get_binding().get_monitor().get_congestion_level(); };
-  const auto worst = std::ranges::max_element(uplinks_, {}, get_level);
-  const bool is_shared =
-      is_true_of_most(uplinks_, [&](const Uplink& uplink) { return get_level(uplink) >= get_level(*worst) / 3; });
-  const bool is_congested = get_level(*worst) > kMinCongestionLevel;
-  is_slow_ |= is_overloaded && (flow_.get_estimate().cause == RateLimitCause::kStorage || (is_congested && is_shared));
-  const bool is_held_back = is_overloaded || (!is_shared && worst->get_lag().get_deficit_period_count() > 0);
-  if (is_congested && is_held_back && !is_slow_) congested_stripe_ = worst - uplinks_.begin();
 }
 
 void Fetcher::detect_discards() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/receiver/bottleneck_locator.h"
 #include "protocol/receiver/flow_controller.h"
 #include "protocol/receiver/group_listener.h"
 #include "protocol/receiver/uplink.h"
@@ -44,8 +45,8 @@ class Fetcher {
   bool has_small_path() const;
   /// True if a parent holds well more than the receiver has, so that only the receiver limits its own rate.
   bool is_data_available(TimePoint now) const;
-  /// True if the receiver's own link or storage cannot keep up with the data, which makes it unfit as a head.
-  bool is_slow() const { return is_slow_ && needs_data(); }
+  /// A slow receiver is unfit as a head.
+  bool is_slow() const { return bottleneck_.is_slow() && needs_data(); }
   bool is_lagging() const { return flow_.is_lagging() && needs_data(); }
   /// Bytes received or skipped in this generation.
   uint64_t get_fetched_byte_count() const { return fetched_byte_count_; }
@@ -54,18 +55,14 @@ class Fetcher {
   void remove_uplinks(size_t kept_count);
   void detect_discards();
   PathSignals take_signals(TimePoint now);
-  /// True if most stripes have had a deficit for `period_count` periods of their FetchLagDetector.
-  bool has_deficit(uint32_t period_count) const;
-  void locate_bottleneck(TimePoint now);
 
   const TransferContext& context_;
   Replica& replica_;
   GroupListener group_;
   FlowController flow_;
   std::vector<Uplink> uplinks_;
-  bool is_slow_ = false;
+  BottleneckLocator bottleneck_{flow_, uplinks_};
   TimePoint trial_time_ = kInfinitePast;
-  std::optional<StripeIndex> congested_stripe_;  ///< Set if only the path from this stripe's parent is too slow.
   uint64_t fetched_byte_count_ = 0;
   uint64_t corrupt_frame_count_;
   Offset literal_end_ = 0;

@@ -6,9 +6,6 @@
 
 namespace treecast {
 
-/// Overload must outlast the sender's reaction to congestion that many receivers share.
-constexpr Duration kLaggingDelay = 600ms;
-
 /// How much and how fast one receiver can receive: its window, the rate that it reports to the sender, the rates that
 /// it asks of its parents, and whether it has fallen behind the others.
 class FlowController {

@@ -14,10 +14,10 @@ struct ParentCandidate {
   MemberIndex node = 0;
   Distance distance = Distance::kRemote;
   bool is_out_of_order = false;  ///< It follows the member in the stripe's order, and so may be a descendant.
-  bool has_failed = false;       ///< The member has had to leave it.
   bool is_accepting = false;
   HeadState state;
   TimePoint reply_time = kInfinitePast;
+  TimePoint failure_time = kInfinitePast;  ///< When the member last had to leave it.
   ConditionTimer health;
 
   /// True if, by its latest answer, binding to it would end `problem`.
