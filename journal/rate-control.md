@@ -158,7 +158,8 @@ Excluding it costs a simulated relay push with 20% loss at two hosts 0.4 s of 28
 A network that delays all packets by seconds, for lack of packet rate, can collapse a push: with four CPUs, the members left the group and changed
 parents 100,000 times in three minutes without progress.
 
-A lasting loss of 15% to 40% of the capacity looks like other traffic, so the rate keeps yielding to it.
+A lasting loss of 15% to 40% of the capacity looks like other traffic, so the rate keeps yielding to it. So, probably, does the sender's own
+unicast to a root that catches up: in a simulation it took an eighth of the link, and the group fell by a third.
 
 A stream tolerates 60 ms of queueing so that a push yields to it. When the receivers' CPUs cannot carry the stream at all,
 that makes it back off late and oscillate (fleet-runs.md).

@@ -183,7 +183,9 @@ Commit 36d52c3, which also has a new cross-traffic estimator. Three runs each; t
 | `8x1gbit-loss5` | 1.147 (1.140-1.167) | 65 | 128 | 1,175 | 1,118 | 62 | 201 | 188 |
 
 `8x1gbit-loss1` kept 8 of the 10 CPUs busy. Its slowest run had a tail of 9.4 s, and a run of `8x1gbit-loss5` at d4bef44 had one of
-13 s. Both sampled links were idle meanwhile, so another receiver was probably catching up slowly. The cause was not found.
+13 s. Pausing one receiver for 1.6 s reproduces that. It falls out of its window and leaves the group, but the testbed's bridge has no
+IGMP snooping and keeps filling its link, so it catches up at 60 to 90 Mbit/s until the sender has finished. In one run with snooping and a
+querier, it reached 930 Mbit/s after the bridge's leave latency. Storing data beyond the window would remove the dependence, and was not built.
 
 ## CPUs for the benchmarks
 
