@@ -9,7 +9,12 @@ from tools.faults.transfer import MAX_STALL_S
 from tools.faults.trial import FANOUT_LAYER_PATHS, MB, Scenario, Trial
 from tools.testbed.nodes import Receiver
 from tools.testbed.polling import wait_until
+from tools.testbed.processes import kill_processes
 from tools.testbed.spec import ClusterSpec
+
+
+def crash_receivers(push: Push, receivers: Sequence[Receiver]) -> None:
+    kill_processes([receiver.process for receiver in receivers])
 
 
 def pause_receivers(push: Push, receivers: Sequence[Receiver]) -> None:
@@ -63,12 +68,14 @@ def fail_heads(inject_fault: Callable[[Push, Sequence[Receiver]], None], trial: 
     rack = next(entry.placement.rack for entry in survivors if entry.placement.rack != head.placement.rack)
     fail_receivers([receiver for receiver in survivors if receiver.placement.rack == rack])
 
+    # Reading a disk can take seconds, which between the faults would delay the last one beyond the push.
+    push.record_disks([entry for entry in cluster.receivers if not entry.process.is_running()])
     push.check_delivery({entry.name: "unreachable" for entry in cluster.receivers if entry not in survivors})
     push.check_stalls(survivors)
 
 
 SCENARIOS = {
-    "head-crash": Scenario(partial(fail_heads, Push.kill_receivers)),
+    "head-crash": Scenario(partial(fail_heads, crash_receivers)),
     "head-pause": Scenario(partial(fail_heads, pause_receivers)),
     "head-inbound-partition": Scenario(partial(fail_heads, block_inbound_traffic)),
     "head-outbound-partition": Scenario(partial(fail_heads, block_outbound_traffic), FANOUT_LAYER_PATHS),
