@@ -150,6 +150,10 @@ The episode's own mean removed a sawtooth: after a stall, the long average staye
 43.3 s at worst, against 42.7 s. The start-up overflow had left a "random loss" of up to 23%, which hid real loss while the queue stood.
 Excluding it costs a simulated relay push with 20% loss at two hosts 0.4 s of 28.5.
 
+A later run gave TCP **18%**, and 16 more gave 20% to 29%. In the traced one, the 5 s timeout had expired although TCP used the room: its share
+was measured only during congestion, when treecast had pushed it back to 13%. A queue at the yielded rate now counts as use. TCP then got
+24% to 30% in 12 multicast runs and 23% to 29% in 8 by relay, all 20 at once on 32 CPUs.
+
 ## Still open
 
 `shared-congestion` can still miss its 5 s on saturated CPUs. In the 8.9 s run, the first probe after the recovery reached 26 Mbit/s on the

@@ -37,7 +37,10 @@ void CrossTrafficEstimator::record_goodput(const RateSample& sample, Rate averag
 
   // In an average of the average, a stall and the burst after it cancel.
   sustained_goodput_ = update_average(sustained_goodput_, average_goodput, sample.interval, kSustainedGoodputPeriod);
-  unused_yield_.update(yielding_rate_ && other_share_ < kMinElasticShare, sample.interval);
+  // other_share_ is measured after this transfer has displaced other traffic, which may grow between the episodes.
+  const bool has_other_traffic_grown =
+      sample.signals.has_queue() && sample.goodput < link_capacity_ * (1 - kMinElasticShare);
+  unused_yield_.update(yielding_rate_ && other_share_ < kMinElasticShare && !has_other_traffic_grown, sample.interval);
   if (unused_yield_.get_duration() >= kYieldTimeout) link_capacity_ = {};
   link_capacity_ = std::max(link_capacity_, std::min(sustained_goodput_, sample.sender_rate * kMaxSenderRateRatio));
   // Goodput that the link has just carried, busy or not, was not in use by other traffic.

@@ -42,6 +42,20 @@ TEST_F(CrossTrafficEstimatorTest, KeepsYieldingOnlyToTrafficThatGrows) {
   EXPECT_LT(run_for(20s, 97, /*is_congested=*/true), 6s);
 }
 
+TEST_F(CrossTrafficEstimatorTest, KeepsYieldingToTrafficThatGrowsBetweenEpisodes) {
+  const Rate goodput = Rate::from_mbit(60);
+  for (int episode = 0; episode < 10; ++episode) {
+    run_for(200ms, 88, /*is_congested=*/true);
+    const RateSample sample{.interval = kInterval,
+                            .goodput = goodput,
+                            .signals = {.queueing_delay = 4ms},
+                            .is_from_group = true,
+                            .sender_rate = goodput};
+    for (int index = 0; index < 50; ++index) estimator.record_goodput(sample, goodput);
+  }
+  EXPECT_GT(run_for(1s, 88, /*is_congested=*/true), 0s);
+}
+
 TEST_F(CrossTrafficEstimatorTest, OneEpisodeAtTheCapacityEndsTheYield) {
   ASSERT_GT(run_for(1s, 70, /*is_congested=*/true), 0s);
   EXPECT_EQ(run_for(120ms, 100, /*is_congested=*/true), 0s);
