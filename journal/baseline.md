@@ -48,7 +48,7 @@ so the last three cases have fewer runs.
 ## Reading the figures
 
 - The single-site relay cases kept 90 to 96% of their CPUs busy, and multicast at 1 Gbit/s 89%. These times are
-  therefore upper bounds for hosts with their own CPUs. The final figures below have more CPUs.
+  therefore upper bounds for hosts with their own CPUs. The later comparisons have more CPUs.
 - `three-sites` by relay is not limited by CPU, and sends no extra bytes (the sender 1.05 x the data, 12 receivers
   10.9 x). parent-load.md explains most of its extra 0.35 T1.
 - The baseline's worst `unshaped` runs, and its worst multicast runs at 1% loss, were the first in the new virtual
@@ -57,10 +57,10 @@ so the last three cases have fewer runs.
   the slowest receiver got 993 / 1,000 Mbit/s by multicast with 2.2 / 1.7 CPUs busy, and 1,000 / 1,000 all-to-all with
   6.5 / 2.8 busy.
 
-## The final figures
+## Commit 4843c4a
 
 Commit `4843c4a` and the baseline ran alternately on one network, three times each, on 32 vCPUs of an AMD EPYC (Zen 3) whose
-memory was filled once. docs/benchmarks.md has every case and the peers.
+memory was filled once.
 
     python3 -m bench.compare CASE --tools treecast-{multicast,relay}{,:binary=BASELINE}
 
@@ -82,3 +82,32 @@ memory was filled once. docs/benchmarks.md has every case and the peers.
 - The baseline's own relay times fell from 1.21 and 1.42 T1 in the first table to 1.13. These runs had more CPUs (8, 10 or 16 instead
   of 5, 7 or 12), filled memory and a changed testbed (testbed-capacity.md), so that gain is not the product's.
 - The vCPUs waited for the shared host for 0.6% of their busy time, mostly in the third round.
+
+## Commit 9ffc5de
+
+The same command, on the same kind of machine. docs/benchmarks.md has every case and the peers. Cells list the three rounds in order.
+The vCPUs waited for the shared host for 0.1%, 9% and 1% of their busy time in them.
+
+| Case | Unit | Multicast, `50b63c8` | `9ffc5de` | Relay, `50b63c8` | `9ffc5de` |
+| --- | --- | --- | --- | --- | --- |
+| `32x100mbit-loss1` | s | 21.79, 22.04, 22.12 | 21.70, 21.76, 21.81 | 22.93, 22.60, 22.34 | 22.44, 22.47, 22.44 |
+| `8x1gbit-loss1` | s | 21.90, 22.16, 21.81 | 21.70, 22.31, 21.69 | 22.73, 24.74, 25.00 | 22.28, 23.42, 22.58 |
+| | A receiver's s/GB | 6.36, 6.84, 6.96 | 5.00, 5.40, 5.52 | 9.52, 10.24, 10.48 | 7.68, 8.48, 8.56 |
+| | A receiver's peak MiB | 142, 114, 138 | 47, 67, 47 | 93, 101, 88 | 105, 95, 138 |
+| | The sender's peak MiB | 178, 179, 190 | 98, 106, 102 | 100, 89, 92 | 129, 104, 165 |
+| `unshaped` | Gbit/s | 4.83, 5.44, 2.81 | 5.65, 5.52, 5.68 | 3.64, 3.09, 4.38 | 4.19, 3.54, 4.07 |
+| | A receiver's s/GB | 3.19, 3.11, 3.22 | 2.07, 2.06, 2.05 | 3.74, 4.11, 3.19 | 2.87, 3.08, 2.92 |
+| | The sender's s/GB | 4.32, 3.84, 5.95 | 3.16, 3.35, 3.19 | 4.08, 4.81, 3.44 | 3.09, 3.02, 2.94 |
+| `head-kill` | s | 21.81, 21.94, 21.79 | 22.14, 22.04, 21.94 | 25.17, 24.05, 24.58 | 22.93, 23.19, 23.55 |
+| `1kb-to-300` | s | 0.35, 0.50, 0.42 | 0.36, 0.55, 0.44 | 0.32, 0.44, 0.35 | 0.31, 0.46, 0.38 |
+| `small-files` | s | 4.72, 6.35, 5.37 | 5.30, 8.29, 5.36 | | |
+
+- Receivers use 17 to 35% less CPU time, and a multicast receiver at 1 Gbit/s a third of the memory. The relay takes 1.4 s less with a killed head.
+- Three results are worse in every round: multicast with a killed head by 0.1 to 0.3 s, 1 kB by multicast by 0.01 to 0.05 s, and the
+  relay sender's memory at 1 Gbit/s. `small-files` is worse in two.
+- `8x1gbit-loss5` by relay took 23.47, 25.78 and 25.65 s, against 25.00, 23.97 and 23.95 at 4843c4a. The case keeps nearly 9 of its 10 CPUs
+  busy, and the baseline's relay at 1% loss also lost 2 s in the last two rounds. The host is thus the likely cause, but a regression is not excluded.
+- The second 8 GB `unshaped` multicast push sent 1.53 x the data and reached 3.96 Gbit/s. It was not traced.
+- The series was stopped after 43 minutes, before libtorrent's third `unshaped` run had finished and before the third 8 GB pushes.
+- The sender's 1.04, 1.05 and 1.10 x the data at 4843c4a were too low: the device counter includes an offload batch's headers only once.
+  The shaper counts 1.06, 1.07 and 1.12 x at 1 Gbit/s, although the header has since become shorter.
