@@ -26,7 +26,7 @@ HEAD_SENT_FRACTION = 0.25  # A receiver that sends more than this fraction of th
 def _read_host_totals(host: Host) -> Counter[str]:
     link = host.read_counters()
     return Counter(
-        sent_bytes=link.shaped_sent_bytes or link.sent_bytes,
+        sent_bytes=link.shaped_sent_bytes if host.spec.rate else link.sent_bytes,
         queue_drops=link.inbound_queue_drops + link.outbound_queue_drops,
         injected_drops=host.read_drop_count() if host.spec.loss else 0,
     )

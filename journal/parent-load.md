@@ -97,8 +97,13 @@ A sweep of 1,000 simulated streams varied the fleet (2 to 30), tree, data path a
 | --- | --- |
 | Before the rules above | 18 |
 | With them, and a child no longer tolerates a slow parent that supplies most of its stripes | 5 |
-| A deficit in the one congested stripe suffices to leave its parent; balancing avoids parents that have failed | 4 |
+| A deficit in the one congested stripe suffices to leave its parent; balancing avoids parents that have timed out | 4 |
+| The same without that avoidance. Kept | 7 |
 
-Leaving whenever that stripe is behind gave 3, but doubled the moves behind a shared slow link. Of the remaining cases, three were traced.
+The avoidance kept orphans on the sender for 7 s after a false timeout, which 5% loss causes at start-up. With one of 8 relaying receivers
+paused for 1 s, the simulated sender sent 1.19 to 1.26 x the data in place of 1.14. Without it, that is 1.13 to 1.14 for five choices of the
+receiver. For the other three it is 1.26, because the paused head now counts as slow while it catches up.
+
+Leaving whenever that stripe is behind gave 3, but doubled the moves behind a shared slow link. Three of the ejections were traced.
 In two, of three receivers each, the healthy member stayed with the slow one, and the sender was its only other candidate. In one, a queue
-of 4 s delayed the head's view of its parents. Four more streams stalled a healthy member for 10 to 13 s (12 before); the three examined had such a queue.
+of 4 s delayed the head's view of its parents. Three or four more streams stall a healthy member for 10 to 13 s (12 before); the three examined had such a queue.

@@ -178,8 +178,9 @@ class Host(Namespace):
 
     def set_rate(self, rate: int | None, queue_seconds: float = DEFAULT_QUEUE_SECONDS) -> None:
         """Limits each direction to `rate`, behind a drop-tail queue of `queue_seconds`. None removes the limit."""
-        self.run_script(_format_shaper(self.interface, rate, queue_seconds))
-        self._switch.run_script(_format_shaper(self.bridge_port, rate, queue_seconds))
+        # The old shaper is removed first, because a queued batch above the new burst size would block it for good.
+        self.run_script(*(_format_shaper(self.interface, value, queue_seconds) for value in (None, rate)))
+        self._switch.run_script(*(_format_shaper(self.bridge_port, value, queue_seconds) for value in (None, rate)))
 
     def set_loss(self, probability: float) -> None:
         """Drops each inbound UDP or TCP packet independently with `probability`. Address resolution is exempt."""

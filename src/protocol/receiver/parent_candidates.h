@@ -17,7 +17,7 @@ struct ParentCandidate {
   bool is_accepting = false;
   HeadState state;
   TimePoint reply_time = kInfinitePast;
-  TimePoint failure_time = kInfinitePast;  ///< When the member last had to leave it.
+  TimePoint slowness_time = kInfinitePast;  ///< When the member last left it because of its speed.
   ConditionTimer health;
 
   /// True if, by its latest answer, binding to it would end `problem`.

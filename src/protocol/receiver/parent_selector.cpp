@@ -12,8 +12,8 @@ constexpr Duration kProbeInterval = 70ms;
 constexpr Duration kReplyTimeout = 200ms;
 constexpr Duration kSearchDuration = 600ms;
 constexpr Duration kImprovementInterval = 2300ms;
-/// How long load balancing avoids a parent that the member had to leave.
-constexpr Duration kFailureMemory = 10min;
+/// How long load balancing avoids a parent that was too slow.
+constexpr Duration kSlownessMemory = 10min;
 constexpr size_t kFirstProbedCount = 5;
 constexpr uint32_t kSiteSearchCount = 3;
 constexpr uint32_t kExpirySearchCount = 4;
@@ -75,7 +75,7 @@ std::optional<MemberIndex> ParentSelector::poll(const ParentBinding& binding, co
   monitor_.record_move(problem);
   for (ParentCandidate& candidate : candidates_) {
     candidate.health = {};
-    if (!is_optimization(problem) && candidate.node == binding.get_parent()) candidate.failure_time = now;
+    if (is_load_symptom(problem) && candidate.node == binding.get_parent()) candidate.slowness_time = now;
   }
   return selected;
 }
@@ -193,7 +193,7 @@ std::optional<MemberIndex> ParentSelector::select_less_loaded(const SearchInputs
   const ParentCandidate* best = &*parent;
   for (const ParentCandidate& candidate : candidates_) {
     if (candidate.state.relay_count >= best->state.relay_count || candidate.distance > parent->distance ||
-        candidate.node == kSenderIndex || inputs.now - candidate.failure_time < kFailureMemory ||
+        candidate.node == kSenderIndex || inputs.now - candidate.slowness_time < kSlownessMemory ||
         !is_solution(candidate, inputs.requirement)) {
       continue;
     }
