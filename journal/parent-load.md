@@ -103,6 +103,7 @@ A sweep of 1,000 simulated streams varied the fleet (2 to 30), tree, data path a
 The avoidance kept orphans on the sender for 7 s after a false timeout, which 5% loss causes at start-up. With one of 8 relaying receivers
 paused for 1 s, the simulated sender sent 1.19 to 1.26 x the data in place of 1.14. Without it, that is 1.13 to 1.14 for five choices of the
 receiver. For the other three it is 1.26, because the paused head now counts as slow while it catches up.
+Real `8x1gbit-loss5` relay runs show no gain: with and without the avoidance, one of five still put an extra stripe on the sender.
 
 Leaving whenever that stripe is behind gave 3, but doubled the moves behind a shared slow link. Three of the ejections were traced.
 In two, of three receivers each, the healthy member stayed with the slow one, and the sender was its only other candidate. In one, a queue
