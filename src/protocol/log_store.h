@@ -41,6 +41,8 @@ struct SourceStatus {
   double buffer_usage = 0;             ///< A stream's unreleased bytes as a fraction of its buffer; 1 if it is full.
   uint64_t max_frame_size = 0;         ///< Of a stream.
   std::optional<std::string> error;    ///< Fails the send, for example because the source changed.
+  /// The checksum to which a dataset's label is bound. Set with final_digest, or earlier if an earlier run bound it.
+  std::optional<Digest> label_checksum;
 };
 
 /// Whether a replica holds a prefix of the sender's log. A stream forks if the sender's state is restored from a
@@ -104,6 +106,7 @@ struct ReplicaStatus {
   /// The checksum of the whole log, set once a dataset is durably published or a stream's end is durable.
   /// Cleared if damage is found.
   std::optional<Digest> published_digest;
+  std::optional<Digest> label_checksum;  ///< What this receiver has published under the label from another transfer.
   bool was_current = false;  ///< This transfer's version was the current one when its re-verification began.
   /// Set while the transfer is cancelled and an earlier transfer's version is current: that transfer's announcement.
   std::shared_ptr<const Signed<Announcement>> predecessor;

@@ -76,6 +76,8 @@ struct Announcement {
   Rate catch_up_rate = kUnlimitedRate;  ///< Cap for each receiver after the verdict.
   Rate min_rate;                        ///< The rate floor; zero for none.
   uint32_t rate_window_ms = 10'000;
+  /// After a verdict or cancellation, the checksum that any member may have published under the dataset's label.
+  std::optional<Digest> label_checksum;
 
   /// True if every field is in its valid range.
   bool is_valid() const;
@@ -85,7 +87,7 @@ struct Announcement {
 
   void visit_fields(auto& visit) {
     visit(transfer, generation, phase, sender_address, group, dscp, max_packet_size, run_size, max_rate, max_site_rate,
-          catch_up_rate, min_rate, rate_window_ms);
+          catch_up_rate, min_rate, rate_window_ms, label_checksum);
   }
 };
 

@@ -122,14 +122,24 @@ struct ConditionSet {
   void visit_fields(auto& visit) { visit(members, condition); }
 };
 
+/// A member that has published the transfer's label from another transfer.
+struct LabelHolder {
+  MemberIndex member = 0;
+  Digest checksum{};
+
+  void visit_fields(auto& visit) { visit(member, checksum); }
+};
+
 struct Summary {
   std::optional<SubtreeStatistics> statistics;  ///< Present in the first datagram of a summary.
   std::vector<Claim> claims;
   std::vector<Registration> registrations;
   std::vector<Fault> faults;
   std::vector<ConditionSet> conditions;
+  /// Any one of the subtree. Present in every datagram, so that the sender cannot count a holder as joined without it.
+  std::optional<LabelHolder> label_holder;
 
-  void visit_fields(auto& visit) { visit(statistics, claims, registrations, faults, conditions); }
+  void visit_fields(auto& visit) { visit(statistics, claims, registrations, faults, conditions, label_holder); }
 };
 
 }  // namespace treecast

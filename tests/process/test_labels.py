@@ -1,5 +1,6 @@
 """Version labels that are reused after a loss of state, and gates on a checksum."""
 
+import os
 import shutil
 
 import pytest
@@ -36,6 +37,48 @@ def test_label_conflict_closes_the_gate_until_the_original_contents_return(clust
     cluster.start_receivers([holder])
     cluster.start_send(original_source, DATASET, *options).wait_for_report(3)
     assert probe_gate(holder, "v1") == 0
+
+
+def lose_state_except_at_last_receiver(cluster, source):
+    """Pushes `source` as v1, leaves every receiver stopped, and changes the source's last byte but no metadata."""
+    sender = cluster.start_send(source, DATASET, "--version", "v1")
+    sender.wait_for_report()
+    shutil.rmtree(sender.state_directory)
+    for receiver in cluster.receivers:
+        receiver.kill()
+    for receiver in cluster.receivers[:-1]:
+        shutil.rmtree(receiver.data_directory)
+    invert_bytes(source, source.stat().st_size - 1)
+
+
+@pytest.mark.parametrize("size", [1000, 5 * MB])
+def test_nobody_publishes_other_contents_while_a_holder_of_the_label_is_running(start_cluster, size):
+    cluster = start_cluster(8)
+    source = cluster.directory / "source.bin"
+    source.write_bytes(os.urandom(size))
+    lose_state_except_at_last_receiver(cluster, source)
+    cluster.start_receivers()
+
+    for _ in range(2):
+        report = cluster.start_send(source, DATASET, "--version", "v1").wait_for_report(1)
+        assert f"{cluster.receivers[-1].name}: version_conflict" in report["error"]
+        assert all(probe_gate(receiver, "v1") == 1 for receiver in cluster.receivers[:-1])
+
+
+def test_returning_holder_closes_its_gate_after_a_partly_published_push_was_cancelled(cluster):
+    *other_receivers, holder = cluster.receivers
+    source = cluster.directory / "source.bin"
+    source.write_bytes(os.urandom(5 * MB))
+    lose_state_except_at_last_receiver(cluster, source)
+    cluster.start_receivers(other_receivers)
+    sender = cluster.start_send(source, DATASET, "--version", "v1")
+    wait_until(lambda: probe_gate(other_receivers[0], "v1") == 0, "the other contents are published")
+    run_treecast("cancel", DATASET, "--state-dir", sender.state_directory).check_returncode()
+    sender.wait_for_report(1)
+
+    cluster.start_receivers([holder])
+
+    wait_until(lambda: "version_conflict" in run_gate(holder, "--version", "v1").stderr, "the holder's gate is closed")
 
 
 def run_gate(receiver, *options):

@@ -128,6 +128,7 @@ void merge_summary(Summary& summary, const Summary& other) {
   append_all(summary.claims, other.claims);
   append_all(summary.registrations, other.registrations);
   append_all(summary.faults, other.faults);
+  if (!summary.label_holder) summary.label_holder = other.label_holder;
   for (const ConditionSet& added : other.conditions) {
     const auto existing = std::find_if(summary.conditions.begin(), summary.conditions.end(),
                                        [&](const ConditionSet& set) { return set.condition == added.condition; });
@@ -155,7 +156,7 @@ void compact_summary(Summary& summary, uint64_t offset_tolerance) {
 }
 
 std::vector<Summary> split_summary(Summary summary, size_t capacity) {
-  SummarySplitter splitter(std::move(summary.statistics), capacity);
+  SummarySplitter splitter(std::move(summary.statistics), capacity - encode(summary.label_holder).size());
   const auto add_list = [&](auto list) {
     for (auto& element : summary.*list) splitter.add_element(list, std::move(element));
   };
@@ -163,7 +164,9 @@ std::vector<Summary> split_summary(Summary summary, size_t capacity) {
   add_list(&Summary::claims);
   add_list(&Summary::faults);
   add_list(&Summary::conditions);
-  return splitter.take_parts();
+  std::vector<Summary> parts = splitter.take_parts();
+  for (Summary& part : parts) part.label_holder = summary.label_holder;
+  return parts;
 }
 
 }  // namespace treecast

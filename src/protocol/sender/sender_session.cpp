@@ -75,6 +75,7 @@ void SenderSession::handle_message(const Message& message, const Address& source
 
 TimePoint SenderSession::poll(TimePoint now) {
   PollTimer timer(now);
+  check_label_conflict(now);
   if (!verdict_) {
     const std::vector<MemberIndex> changed_members = membership_.apply_durable_notices();
     for (const MemberIndex member : changed_members) notice_sender_.enqueue(member);
@@ -142,7 +143,8 @@ void SenderSession::handle_report(const Report& report, TimePoint now) {
   for (const Claim& claim : report.summary.claims) check_held_end(claim.durable_end, now);
   const std::vector<BranchMatch> branches = match_branches(source_, report.summary.claims);
   check_fork(report.summary, branches, now);
-  check_label_conflict(report.summary, now);
+  label_conflict_detector_.record_summary(report.summary, members_.size());
+  check_label_conflict(now);
   if (verdict_) return;
   const size_t first_event_index = events_.size();
   const size_t joined_count = ledger_.get_joined_count();
@@ -189,12 +191,14 @@ void SenderSession::check_fork(const Summary& summary, std::span<const BranchMat
 }
 
 // Ejecting the holder would let the other members publish different contents under its label.
-void SenderSession::check_label_conflict(const Summary& summary, TimePoint now) {
-  const auto conflict = std::ranges::find(summary.faults, EjectionReason::kVersionConflict, &Fault::reason);
+void SenderSession::check_label_conflict(TimePoint now) {
+  const std::optional<MemberIndex> member = label_conflict_detector_.find_conflicting_member(source_.get_status());
   const bool is_push = !context_.is_stream() && source_.get_status().release_offset == 0;
-  if (verdict_ || !is_push || conflict == summary.faults.end() || conflict->member >= members_.size()) return;
-  fail(fmt::format("{}: {}: {}; send with a new --version", context_.get_name(conflict->member),
-                   to_string(conflict->reason), conflict->detail),
+  if (verdict_ || !is_push || !member) return;
+  const TransferIdentity& transfer = context_.get_announcement().transfer;
+  fail(fmt::format("{}: version_conflict: version {} of dataset {} was already published with different contents; send "
+                   "with a new --version",
+                   context_.get_name(*member), transfer.version, transfer.name),
        now);
   announce_phase(TransferPhase::kCancelled);
 }
@@ -311,6 +315,7 @@ void SenderSession::fail(std::string failure, TimePoint now) {
 void SenderSession::announce_phase(TransferPhase phase) {
   Announcement announcement = context_.get_announcement();
   announcement.phase = phase;
+  announcement.label_checksum = source_.get_status().label_checksum;
   context_.signed_announcement = Signed<Announcement>::create(std::move(announcement), signer_);
   context_.sender.rate = {};
   parent_role_.announcer.restart();

@@ -37,7 +37,8 @@ void Transmitter::poll(Rate rate, uint32_t min_packet_size, PollTimer& timer) {
   sent_end_ = std::max({sent_end_, std::min(resume_offset_, status.produced_end), status.release_offset});
   const Offset small_log_end =
       context_.get_announcement().transfer.roster_end + kSmallLogRunCount * context_.layout.get_run_size();
-  if (!is_started_ && status.final_digest && status.produced_end <= small_log_end) advance(status.produced_end);
+  // Without the last byte nobody publishes before the members have joined, and reported any conflict of the label.
+  if (status.final_digest && status.produced_end <= small_log_end) advance(status.produced_end - (is_started_ ? 0 : 1));
 
   uint32_t batch_count = 0;
   while (is_started_ && send_next(rate, min_packet_size, timer)) {

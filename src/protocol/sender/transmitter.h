@@ -12,7 +12,8 @@ class Transmitter {
   Transmitter(const TransferContext& context, const RepairHead& head, const std::vector<MemberRecord>& members,
               LogSource& source);
 
-  /// Until this call only the roster, or a log of a few runs, is released. Continues from what the children hold.
+  /// Until this call only the roster, or all but the last byte of a log of a few runs, is released. Continues from what
+  /// the children hold.
   void start(bool uses_skips);
   void poll(Rate rate, uint32_t min_packet_size, PollTimer& timer);
   /// Limits a stream to `size` bytes above its release point, or to one frame if that is more.

@@ -43,7 +43,9 @@ StoredLog DatasetSink::open() {
   if (kept_version_count_) cleaner_.retire_logs(1);
   bases_ = cleaner_.list_bases();
 
-  StoredLog log{.has_base = !bases_.empty(), .is_current = publisher_.is_current()};
+  StoredLog log{.has_base = !bases_.empty(),
+                .is_current = publisher_.is_current(),
+                .label_checksum = label_guard_.find_earlier_checksum()};
   for (const FrameLocation& frame : frame_index_.find_frames()) log.stored.insert(frame.log_range);
   if (file_system_.get_status(get_sync_failure_mark_path())) write_state_.possibly_unsynced = log.stored;
   const std::optional<VersionRecord> record = publisher_.load_version_record();
@@ -270,7 +272,7 @@ void DatasetSink::publish() {
   file_system_.set_mode(frame_file_path_, compute_metadata_mode(*manifest_, MetadataScope::kNamesAndDigests));
   file_system_.remove(get_sync_failure_mark_path());
   if (!is_installed_) {
-    label_guard_.check_whole_log(write_state_.record);
+    label_guard_.check_checksum(write_state_.record.checksum);
     publisher_.prepare_installation(write_state_.record);
     const std::lock_guard lock(location_mutex_);
     publisher_.install_directory();

@@ -27,9 +27,14 @@ void LabelGuard::check_content_frame(const VersionRecord& record) {
   if (content_checksums_[content_frame_index_++] != record.checksum) report_conflict();
 }
 
-void LabelGuard::check_whole_log(const VersionRecord& record) const {
+void LabelGuard::check_checksum(const Digest& checksum) const {
   const std::optional<VersionRecord> published = load_published_record();
-  if (published && published->checksum != record.checksum) report_conflict();
+  if (published && published->checksum != checksum) report_conflict();
+}
+
+std::optional<Digest> LabelGuard::find_earlier_checksum() const {
+  const std::optional<VersionRecord> published = load_published_record();
+  return published && published->transfer.id != transfer_.id ? std::optional(published->checksum) : std::nullopt;
 }
 
 std::optional<VersionRecord> LabelGuard::load_published_record() const {

@@ -16,8 +16,10 @@ class LabelGuard {
   void check_manifest(const VersionRecord& record);
   /// Call after each content frame. Finds a difference only while the published version's frame file is kept.
   void check_content_frame(const VersionRecord& record);
-  /// Call at the end of the log.
-  void check_whole_log(const VersionRecord& record) const;
+  /// Call with the checksum of the whole log. Thread-safe.
+  void check_checksum(const Digest& checksum) const;
+  /// The checksum that another transfer has published under the label.
+  std::optional<Digest> find_earlier_checksum() const;
 
  private:
   std::optional<VersionRecord> load_published_record() const;

@@ -136,6 +136,10 @@ void DiskReplica::save_announcement(const Signed<Announcement>& announcement) {
   announcement_ = announcement;
   context_.status.predecessor.reset();
   if (!records_) return;
+  if (const std::optional<Digest>& checksum = announcement.value.label_checksum) {
+    const auto check = [sink = context_.sink, digest = *checksum] { sink->check_label_checksum(digest); };
+    jobs_.submit(context_.executors.sync, check, [] {});
+  }
   const auto save = [records = *records_, announcement] {
     records.save_announcement(announcement);
     return records.load_predecessor(announcement.value.transfer);
@@ -171,6 +175,7 @@ void DiskReplica::start_pipeline(const StoredLog& log) {
                                                 [this](const std::exception_ptr& error) { handle_job_error(error); });
   context_.status.has_base = log.has_base;
   context_.status.was_current = log.is_current;
+  context_.status.label_checksum = log.label_checksum;
   context_.status.is_open = true;
   collect_garbage();
 }

@@ -1,5 +1,7 @@
 #include "storage/source/dataset_pipeline.h"
 
+#include "storage/source/source_history.h"
+
 namespace treecast {
 namespace {
 
@@ -20,6 +22,10 @@ DatasetPipeline::DatasetPipeline(const SenderStore& state, const TransferRequest
           [this](Range, const std::string& message) { status_.error = message; }),
       is_content_read_(log_->get_manifest().get_content_size() == 0) {
   status_.produced_end = log_->get_content_begin();
+  const std::string& label = state.get_transfer()->identity.version;
+  if (const auto binding = load_label_binding(state.get_file_system(), state.get_directory(), label)) {
+    status_.label_checksum = binding->checksum;
+  }
   cache_.get_available().insert({0, status_.produced_end});
   if (is_content_read_) start_final_check(0);
 }
@@ -81,7 +87,7 @@ void DatasetPipeline::start_final_check(size_t entry_index) {
 void DatasetPipeline::publish_trailer() {
   if (status_.error) return;
   publish_bytes(log_->get_trailer_frames());
-  status_.final_digest = log_->get_trailer().checksum;
+  status_.final_digest = status_.label_checksum = log_->get_trailer().checksum;
 }
 
 void DatasetPipeline::publish_bytes(Bytes bytes) {

@@ -7,6 +7,14 @@
 namespace treecast {
 namespace {
 
+TEST(AggregationTest, EveryPartNamesTheLabelHolder) {
+  Summary summary{.label_holder = LabelHolder{7, Digest{1}}};
+  merge_summary(summary, {.registrations = std::vector<Registration>(100)});
+  const std::vector<Summary> parts = split_summary(summary, 200);
+  ASSERT_GT(parts.size(), 1);
+  for (const Summary& part : parts) EXPECT_EQ(part.label_holder.value().member, 7);
+}
+
 RC_GTEST_PROP(AggregationTest, CompactionAndSplittingNameEachMemberOnceAndOverstateNothing, ()) {
   std::vector<Claim> originals(generate_integer(1, 600));
   Summary summary;

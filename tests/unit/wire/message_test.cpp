@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
+#include "crypto/datagram.h"
 #include "wire/message.h"
 
 namespace treecast {
@@ -39,6 +40,23 @@ RC_GTEST_PROP(DataHeaderTest, RoundTripsEveryValidOffset,
     return std::tuple(value.is_from_group, value.path_tag, value.transfer_tag, value.timestamp, value.offset);
   };
   if (decoded) RC_ASSERT(to_tuple(*decoded) == to_tuple(header));
+}
+
+TEST(MessageTest, LargestOfferFitsTheSmallestPacket) {
+  constexpr uint32_t kIpv6AndUdpHeaderSize = 48;
+  const std::string label(kMaxLabelSize, 'a');
+  const Address address = Address::parse_ip("::1", 65535).value();
+  const Announcement announcement{.transfer = {.name = label, .version = label, .roster_end = 1U << 30U},
+                                  .generation = uint64_t{1} << 62U,
+                                  .sender_address = address,
+                                  .group = {.address = address, .ttl = 255},
+                                  .max_packet_size = kMaxPacketSize,
+                                  .run_size = kMaxPacketSize,
+                                  .min_rate = kUnlimitedRate,
+                                  .rate_window_ms = 1U << 31U,
+                                  .label_checksum = Digest{}};
+  const Offer offer{{announcement}, 1'000'000, std::string(kMaxMemberNameSize, 'a')};
+  EXPECT_LE(encode(Message{offer, 0, kSenderIndex}).size() + kDatagramOverhead + kIpv6AndUdpHeaderSize, kMinPacketSize);
 }
 
 TEST(AnnouncementTest, LabelsAreSafeFileNames) {

@@ -1,0 +1,30 @@
+# One label, two contents
+
+The sender's state binds each label to a checksum. If that state is lost and an operator reuses a label for other contents, only
+receivers know. The [promise check](promise-check.md) found three ways in which `wait --version` then accepted both contents.
+
+| Case | Cause | Now |
+| --- | --- | --- |
+| A holder runs, but others publish first | It found a difference only in bytes that it had received | It reports its checksum, and the sender compares before the last byte |
+| The holder returns after a cancellation | It fetched nothing, so it found no difference | The cancellation carries the signed checksum |
+| Every holder is stopped | Nobody who knows can be asked | Remains |
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| Withhold the trailer until a holder has confirmed all content | Everybody waits for a slow holder, and for ever for one with a full disk |
+| Let a holder fetch a cancelled push to compare it | A cancellation would no longer stop the traffic |
+| Neighbours put their checksum in offers | Unsigned, so the cluster key would suffice to close gates |
+| Reserve each label at a majority before anyone publishes | The checksum is known only at the end, so every publication waits a round trip of the tree, and a site that is a minority cannot publish. It also fails once the majority is wiped, as in the check |
+| Let fresh state eject nobody | A first push with one dead server would never finish |
+| Close the gate of a receiver that is stopped or cut off | Every outage would stop jobs whose data is right |
+
+The chosen design adds one byte to an ordinary report. Its cost is that a small push, which used to be sent before anyone had
+joined, now waits for the joins with its last byte.
+
+## The remaining case
+
+Take one history in which the holder has published A under the label and is then alone, and another in which a first push of B finds
+that member dead. The gate must open for A in the first, and for B in the second. In the combined history, no node sees anything
+that it does not see in one of those two, so both gates open. Only a name that depends on the contents avoids this, which is `wait --checksum`.
