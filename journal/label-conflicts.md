@@ -23,6 +23,18 @@ receivers know. The [promise check](promise-check.md) found three ways in which 
 The chosen design adds one byte to an ordinary report. Its cost is that a small push, which used to be sent before anyone had
 joined, now waits for the joins with its last byte.
 
+## Faults of the first version
+
+An independent review reproduced each with the real binary.
+
+| Fault | Fix |
+| --- | --- |
+| A crash, or a full disk, between closing the gate and saving the announcement reopened the gate at the restart | Save first; remove the old record if that fails |
+| The sender compared with its stored binding, so after a refused push, sending the right contents closed every gate | Compare with the contents being sent |
+| A holder with the same checksum hid one with another | Reports keep two distinct checksums |
+| A holder with a full disk reported nothing | Its checksum is read before any write |
+| At a round trip of 150 ms, or with syncs of 300 ms, a healthy holder missed the 400 ms join timeout | The last byte waits 2 s for absent members |
+
 ## The remaining case
 
 Take one history in which the holder has published A under the label and is then alone, and another in which a first push of B finds

@@ -136,10 +136,11 @@ struct Summary {
   std::vector<Registration> registrations;
   std::vector<Fault> faults;
   std::vector<ConditionSet> conditions;
-  /// Any one of the subtree. Present in every datagram, so that the sender cannot count a holder as joined without it.
-  std::optional<LabelHolder> label_holder;
+  /// At most two, with distinct checksums, so that one differs from the sender's if any in the subtree does. Present in
+  /// every datagram, so that the sender cannot count a holder as joined without them.
+  std::vector<LabelHolder> label_holders;
 
-  void visit_fields(auto& visit) { visit(statistics, claims, registrations, faults, conditions, label_holder); }
+  void visit_fields(auto& visit) { visit(statistics, claims, registrations, faults, conditions, label_holders); }
 };
 
 }  // namespace treecast

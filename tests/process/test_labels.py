@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import subprocess
 
 import pytest
 
@@ -31,7 +32,7 @@ def test_label_conflict_closes_the_gate_until_the_original_contents_return(clust
     for receiver in cluster.receivers:
         receiver.kill()
     result = holder.run_command("wait", DATASET, "--version", "v1")
-    assert result.returncode != 0 and "version_conflict" in result.stderr and "To reopen it" in result.stderr
+    assert result.returncode != 0 and "version_conflict" in result.stderr and "reopens the gate" in result.stderr
 
     shutil.rmtree(sender.state_directory)
     cluster.start_receivers([holder])
@@ -39,8 +40,10 @@ def test_label_conflict_closes_the_gate_until_the_original_contents_return(clust
     assert probe_gate(holder, "v1") == 0
 
 
-def lose_state_except_at_last_receiver(cluster, source):
-    """Pushes `source` as v1, leaves every receiver stopped, and changes the source's last byte but no metadata."""
+def prepare_label_reuse(cluster, size):
+    """Pushes v1, stops the receivers, and erases all state but the last one's. Returns a source with one other byte."""
+    source = cluster.directory / "source.bin"
+    source.write_bytes(os.urandom(size))
     sender = cluster.start_send(source, DATASET, "--version", "v1")
     sender.wait_for_report()
     shutil.rmtree(sender.state_directory)
@@ -49,14 +52,13 @@ def lose_state_except_at_last_receiver(cluster, source):
     for receiver in cluster.receivers[:-1]:
         shutil.rmtree(receiver.data_directory)
     invert_bytes(source, source.stat().st_size - 1)
+    return source
 
 
 @pytest.mark.parametrize("size", [1000, 5 * MB])
 def test_nobody_publishes_other_contents_while_a_holder_of_the_label_is_running(start_cluster, size):
     cluster = start_cluster(8)
-    source = cluster.directory / "source.bin"
-    source.write_bytes(os.urandom(size))
-    lose_state_except_at_last_receiver(cluster, source)
+    source = prepare_label_reuse(cluster, size)
     cluster.start_receivers()
 
     for _ in range(2):
@@ -67,9 +69,7 @@ def test_nobody_publishes_other_contents_while_a_holder_of_the_label_is_running(
 
 def test_returning_holder_closes_its_gate_after_a_partly_published_push_was_cancelled(cluster):
     *other_receivers, holder = cluster.receivers
-    source = cluster.directory / "source.bin"
-    source.write_bytes(os.urandom(5 * MB))
-    lose_state_except_at_last_receiver(cluster, source)
+    source = prepare_label_reuse(cluster, 5 * MB)
     cluster.start_receivers(other_receivers)
     sender = cluster.start_send(source, DATASET, "--version", "v1")
     wait_until(lambda: probe_gate(other_receivers[0], "v1") == 0, "the other contents are published")
@@ -79,6 +79,37 @@ def test_returning_holder_closes_its_gate_after_a_partly_published_push_was_canc
     cluster.start_receivers([holder])
 
     wait_until(lambda: "version_conflict" in run_gate(holder, "--version", "v1").stderr, "the holder's gate is closed")
+
+
+def test_holder_with_a_full_disk_prevents_publication_and_its_gate_stays_closed(create_cluster):
+    if subprocess.run(["unshare", "--mount", "true"], capture_output=True).returncode != 0:
+        pytest.skip("mounting a tmpfs requires root")
+    cluster = create_cluster()
+    *other_receivers, holder = cluster.receivers
+    cluster.resources.enter_context(mount_tmpfs(holder.data_directory, 8 * MB))
+    cluster.start_receivers()
+    source = prepare_label_reuse(cluster, MB)
+    with pytest.raises(OSError, match="No space"):
+        (holder.data_directory / "filler").write_bytes(bytes(9 * MB))
+    cluster.start_receivers()
+
+    assert "version_conflict" in cluster.start_send(source, DATASET, "--version", "v1").wait_for_report(1)["error"]
+    assert all(probe_gate(receiver, "v1") == 1 for receiver in other_receivers)
+    wait_until(lambda: probe_gate(holder, "v1") == 1, "the holder's gate is closed")
+    for receiver in cluster.receivers:
+        receiver.kill()
+    (holder.data_directory / "filler").unlink()
+    cluster.start_receivers([holder])
+    assert "version_conflict" in holder.run_command("wait", DATASET, "--version", "v1").stderr
+
+
+def test_refused_push_does_not_make_the_original_contents_conflict(cluster):
+    source = prepare_label_reuse(cluster, 1000)
+    cluster.start_receivers()
+    cluster.start_send(source, DATASET, "--version", "v1").wait_for_report(1)
+    invert_bytes(source, 999)
+
+    assert "changed" in cluster.start_send(source, DATASET, "--version", "v1").wait_for_report(1)["error"]
 
 
 def run_gate(receiver, *options):

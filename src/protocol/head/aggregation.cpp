@@ -11,6 +11,7 @@ constexpr size_t kMaxBucketCount = 10;
 /// The others are reported once these are acknowledged.
 constexpr size_t kMaxRegistrationCount = 800;
 constexpr size_t kMaxFaultCount = 24;
+constexpr size_t kMaxLabelHolderCount = 2;
 
 /// Merges adjacent elements, the cheapest pair first, until at most `max_count` remain and no pair costs zero.
 template <typename T>
@@ -124,11 +125,18 @@ class SummarySplitter {
 
 }  // namespace
 
+void merge_label_holders(std::vector<LabelHolder>& holders, std::span<const LabelHolder> other_holders) {
+  for (const LabelHolder& holder : other_holders) {
+    const bool is_distinct = std::ranges::count(holders, holder.checksum, &LabelHolder::checksum) == 0;
+    if (is_distinct && holders.size() < kMaxLabelHolderCount) holders.push_back(holder);
+  }
+}
+
 void merge_summary(Summary& summary, const Summary& other) {
   append_all(summary.claims, other.claims);
   append_all(summary.registrations, other.registrations);
   append_all(summary.faults, other.faults);
-  if (!summary.label_holder) summary.label_holder = other.label_holder;
+  merge_label_holders(summary.label_holders, other.label_holders);
   for (const ConditionSet& added : other.conditions) {
     const auto existing = std::find_if(summary.conditions.begin(), summary.conditions.end(),
                                        [&](const ConditionSet& set) { return set.condition == added.condition; });
@@ -156,7 +164,7 @@ void compact_summary(Summary& summary, uint64_t offset_tolerance) {
 }
 
 std::vector<Summary> split_summary(Summary summary, size_t capacity) {
-  SummarySplitter splitter(std::move(summary.statistics), capacity - encode(summary.label_holder).size());
+  SummarySplitter splitter(std::move(summary.statistics), capacity - encode(summary.label_holders).size());
   const auto add_list = [&](auto list) {
     for (auto& element : summary.*list) splitter.add_element(list, std::move(element));
   };
@@ -165,7 +173,7 @@ std::vector<Summary> split_summary(Summary summary, size_t capacity) {
   add_list(&Summary::faults);
   add_list(&Summary::conditions);
   std::vector<Summary> parts = splitter.take_parts();
-  for (Summary& part : parts) part.label_holder = summary.label_holder;
+  for (Summary& part : parts) part.label_holders = summary.label_holders;
   return parts;
 }
 

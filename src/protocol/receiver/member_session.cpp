@@ -248,10 +248,8 @@ Summary MemberSession::build_own_summary(TimePoint now) const {
                                     .repair_bytes_sent = counters.repair_bytes_sent,
                                     .relay_bytes_sent = counters.relay_bytes_sent}};
   // Until the signed roster confirms the index that an offer gave, the receiver claims nothing under it.
-  if (context_.topology) {
-    claimant_.add_to_summary(summary);
-    if (const auto& checksum = replica_.get_status().label_checksum) summary.label_holder = {context_.self, *checksum};
-  }
+  if (context_.topology) claimant_.add_to_summary(summary);
+  if (const auto& checksum = replica_.get_status().label_checksum) summary.label_holders = {{context_.self, *checksum}};
   // An ejected stream member repeats its fault to prevent its readmission. A conflict concerns the whole push.
   if (std::optional<Fault> fault = find_fault(now);
       fault && (!is_ejected() || context_.is_stream() || fault->reason == EjectionReason::kVersionConflict)) {

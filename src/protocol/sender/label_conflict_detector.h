@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/head/aggregation.h"
 #include "protocol/log_store.h"
-#include "wire/summary.h"
 
 namespace treecast {
 
@@ -11,7 +11,9 @@ namespace treecast {
 class LabelConflictDetector {
  public:
   void record_summary(const Summary& summary, size_t member_count) {
-    if (summary.label_holder && summary.label_holder->member < member_count) holder_ = summary.label_holder;
+    for (const LabelHolder& holder : summary.label_holders) {
+      if (holder.member < member_count) merge_label_holders(holders_, std::array{holder});
+    }
     const auto fault = std::ranges::find(summary.faults, EjectionReason::kVersionConflict, &Fault::reason);
     if (fault != summary.faults.end() && fault->member < member_count) conflicting_member_ = fault->member;
   }
@@ -19,12 +21,14 @@ class LabelConflictDetector {
   /// A member finds a difference only in bytes that it has received. The checksums show one before the end of the log
   /// is sent, however slow that member is.
   std::optional<MemberIndex> find_conflicting_member(const SourceStatus& source) const {
-    if (holder_ && source.label_checksum && holder_->checksum != *source.label_checksum) return holder_->member;
+    for (const LabelHolder& holder : holders_) {
+      if (source.final_digest && holder.checksum != *source.final_digest) return holder.member;
+    }
     return conflicting_member_;
   }
 
  private:
-  std::optional<LabelHolder> holder_;
+  std::vector<LabelHolder> holders_;
   std::optional<MemberIndex> conflicting_member_;
 };
 

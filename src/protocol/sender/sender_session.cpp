@@ -11,6 +11,8 @@ namespace {
 /// kJoinRosterCount transmissions of the roster, which a head sends to all its children at once.
 constexpr Duration kJoinTimeout = 400ms;
 constexpr int kJoinRosterCount = 4;
+/// Publication waits this much longer for absent members, one of which may hold other contents under the label.
+constexpr Duration kLabelHolderTimeout = 1600ms;
 constexpr Duration kTickInterval = 50ms;
 constexpr Duration kMaxLingerTime = 1s;
 constexpr Duration kMaxVerdictOfferTime = 200ms;
@@ -258,10 +260,11 @@ void SenderSession::apply_policy(TimePoint now) {
 }
 
 void SenderSession::start_when_joined(PollTimer& timer) {
-  if (transmitter_.is_started()) return;
   const Duration timeout =
       kJoinTimeout + kJoinRosterCount * compute_roster_transmission_time(context_.get_announcement());
-  if (ledger_.get_joined_count() == members_.size() || timer.is_due(join_time_ + timeout)) {
+  const bool have_all_joined = ledger_.get_joined_count() == members_.size();
+  if (have_all_joined || timer.is_due(join_time_ + timeout + kLabelHolderTimeout)) transmitter_.allow_completion();
+  if (!transmitter_.is_started() && (have_all_joined || timer.is_due(join_time_ + timeout))) {
     transmitter_.start(statistics_.base_holder_count * 2 > ledger_.get_joined_count());
   }
 }

@@ -37,8 +37,7 @@ void Transmitter::poll(Rate rate, uint32_t min_packet_size, PollTimer& timer) {
   sent_end_ = std::max({sent_end_, std::min(resume_offset_, status.produced_end), status.release_offset});
   const Offset small_log_end =
       context_.get_announcement().transfer.roster_end + kSmallLogRunCount * context_.layout.get_run_size();
-  // Without the last byte nobody publishes before the members have joined, and reported any conflict of the label.
-  if (status.final_digest && status.produced_end <= small_log_end) advance(status.produced_end - (is_started_ ? 0 : 1));
+  if (status.final_digest && status.produced_end <= small_log_end) advance(get_releasable_end());
 
   uint32_t batch_count = 0;
   while (is_started_ && send_next(rate, min_packet_size, timer)) {
@@ -85,10 +84,15 @@ bool Transmitter::send_next(Rate rate, uint32_t min_packet_size, PollTimer& time
   return true;
 }
 
+Offset Transmitter::get_releasable_end() const {
+  const SourceStatus& status = source_.get_status();
+  return status.produced_end - (status.final_digest && !may_complete_ && !context_.is_stream() ? 1 : 0);
+}
+
 Offset Transmitter::get_sendable_end() const {
   const SourceStatus& status = source_.get_status();
   const Offset window_begin = std::max(status.release_offset, context_.get_announcement().transfer.roster_end);
-  return std::min(status.produced_end, window_begin + std::max(spool_window_, status.max_frame_size));
+  return std::min(get_releasable_end(), window_begin + std::max(spool_window_, status.max_frame_size));
 }
 
 void Transmitter::update_flow_limit(TimePoint now) {

@@ -12,9 +12,10 @@ class Transmitter {
   Transmitter(const TransferContext& context, const RepairHead& head, const std::vector<MemberRecord>& members,
               LogSource& source);
 
-  /// Until this call only the roster, or all but the last byte of a log of a few runs, is released. Continues from what
-  /// the children hold.
+  /// Until this call only the roster, or a log of a few runs, is released. Continues from what the children hold.
   void start(bool uses_skips);
+  /// Until this call a dataset's last byte is withheld, so that no member can publish.
+  void allow_completion() { may_complete_ = true; }
   void poll(Rate rate, uint32_t min_packet_size, PollTimer& timer);
   /// Limits a stream to `size` bytes above its release point, or to one frame if that is more.
   void set_spool_window(uint64_t size) { spool_window_ = std::min(size, kMaxOffset); }
@@ -22,7 +23,7 @@ class Transmitter {
   bool is_started() const { return is_started_; }
   /// True if the source or the spool window, and not the rate, held back the last poll.
   bool is_idle() const { return is_idle_; }
-  bool is_spool_window_full() const { return get_sendable_end() < source_.get_status().produced_end; }
+  bool is_spool_window_full() const { return get_sendable_end() < get_releasable_end(); }
   ServedLog get_served_log() const { return {source_, sent_end_, uses_skips_}; }
   /// Log bytes transmitted, not counting skipped ones.
   uint64_t get_sent_byte_count() const { return sent_byte_count_; }
@@ -30,6 +31,7 @@ class Transmitter {
  private:
   /// Returns false if nothing more can be sent in this poll.
   bool send_next(Rate rate, uint32_t min_packet_size, PollTimer& timer);
+  Offset get_releasable_end() const;
   Offset get_sendable_end() const;
   void update_flow_limit(TimePoint now);
   void advance(Offset end);
@@ -41,6 +43,7 @@ class Transmitter {
   GroupSource group_;
   Pacer pacer_;
   bool is_started_ = false;
+  bool may_complete_ = false;
   bool is_idle_ = false;
   bool uses_skips_ = false;
   Offset resume_offset_;  ///< Bytes below it are served on request only.

@@ -31,9 +31,10 @@ std::string describe_transfer(const DatasetQuery& query, const std::optional<Tra
 std::string describe_conflict(const TransferIdentity& transfer) {
   return fmt::format(
       "the job gate of dataset {0} version {1} is closed (version_conflict): different contents were sent under this "
-      "label, and other members may hold them. To reopen it, send the original contents again with --version {1} and "
-      "an empty --state-dir, or run `treecast rollback --dataset {0} --version {1}` with the original --state-dir. "
-      "Send the new contents with a new --version",
+      "label, and other members may hold them. Send the intended contents with a new --version, or wait with "
+      "--checksum. If no member has published the other contents, either of these reopens the gate: `treecast send` of "
+      "the original contents with --version {1} and an empty --state-dir, or `treecast rollback --dataset {0} "
+      "--version {1}` with the original --state-dir",
       transfer.name, transfer.version);
 }
 

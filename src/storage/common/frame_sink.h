@@ -14,10 +14,9 @@ struct StoredLog {
   Range trimmed;
   /// The end of `trimmed` that is still on disk. read() verifies it, so it is served without delaying claims.
   Range verified_on_read;
-  uint64_t trimmed_content_size = 0;     ///< The content bytes below trimmed.end.
-  bool has_base = false;                 ///< load_base() would find chunks.
-  bool is_current = false;               ///< The log is that of the dataset's current version.
-  std::optional<Digest> label_checksum;  ///< See ReplicaStatus.
+  uint64_t trimmed_content_size = 0;  ///< The content bytes below trimmed.end.
+  bool has_base = false;              ///< load_base() would find chunks.
+  bool is_current = false;            ///< The log is that of the dataset's current version.
 };
 
 /// The chunks that a receiver holds in other versions of a dataset. Immutable and thread-safe.
@@ -91,6 +90,8 @@ class FrameSink {
   /// Copies stored log bytes, headers included. Returns the ranges that could not be read; throwing Error means that
   /// none could, and does not fail the replica.
   virtual RangeSet read(Offset offset, MutableByteView output) = 0;
+  /// See ReplicaStatus::label_checksum. Needs no open() and writes nothing.
+  virtual std::optional<Digest> find_label_checksum() { return std::nullopt; }
   /// Closes the label's job gate and throws VersionConflictError if the label names other contents than `checksum`.
   virtual void check_label_checksum(const Digest& /*checksum*/) {}
   /// Returns true if another process has found damage in the published copy.

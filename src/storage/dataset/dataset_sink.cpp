@@ -43,9 +43,7 @@ StoredLog DatasetSink::open() {
   if (kept_version_count_) cleaner_.retire_logs(1);
   bases_ = cleaner_.list_bases();
 
-  StoredLog log{.has_base = !bases_.empty(),
-                .is_current = publisher_.is_current(),
-                .label_checksum = label_guard_.find_earlier_checksum()};
+  StoredLog log{.has_base = !bases_.empty(), .is_current = publisher_.is_current()};
   for (const FrameLocation& frame : frame_index_.find_frames()) log.stored.insert(frame.log_range);
   if (file_system_.get_status(get_sync_failure_mark_path())) write_state_.possibly_unsynced = log.stored;
   const std::optional<VersionRecord> record = publisher_.load_version_record();

@@ -29,6 +29,7 @@ class DatasetSink final : public FrameSink {
   RangeSet read(Offset offset, MutableByteView output) override;
   bool has_damage_mark() override { return publisher_.get_damage_mark_size().has_value(); }
   bool has_changed_files() override;
+  std::optional<Digest> find_label_checksum() override { return label_guard_.find_earlier_checksum(); }
   void check_label_checksum(const Digest& checksum) override { label_guard_.check_checksum(checksum); }
   std::shared_ptr<const ChunkBase> load_base() override;
   void release_memory() override;

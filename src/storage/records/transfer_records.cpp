@@ -50,6 +50,13 @@ void TransferRecords::save_transfer(const StoredTransfer& transfer) const {
   save_record(file_system_, get_path(identity), TransferRecord{transfer, find_predecessor(identity)});
 }
 
+void TransferRecords::remove_superseded_record(const TransferIdentity& transfer) const {
+  const std::optional<TransferRecord> record = load_transfer_record(file_system_, get_path(transfer));
+  if (!record || record->announcement.value.transfer == transfer) return;
+  file_system_.remove(get_path(transfer));
+  file_system_.sync_directory(directory_);
+}
+
 std::shared_ptr<const Signed<Announcement>> TransferRecords::load_predecessor(const TransferIdentity& transfer) const {
   const std::optional<TransferRecord> record = load_transfer_record(file_system_, get_path(transfer));
   if (!record || !record->predecessor || record->announcement.value.phase != TransferPhase::kCancelled) return nullptr;

@@ -51,6 +51,9 @@ DiskReplica::DiskReplica(PipelineContext context, const Signed<Announcement>& an
                   [this](Range range, const std::string&) { handle_read_error(range); }),
       jobs_([this](const std::exception_ptr& error) { handle_job_error(error); }),
       self_(this, [](DiskReplica*) {}) {
+  jobs_.submit(
+      context_.executors.sync, [sink = context_.sink] { return sink->find_label_checksum(); },
+      [this](const std::optional<Digest>& checksum) { context_.status.label_checksum = checksum; });
   save_announcement(announcement);
   open_sink();
 }
@@ -136,10 +139,6 @@ void DiskReplica::save_announcement(const Signed<Announcement>& announcement) {
   announcement_ = announcement;
   context_.status.predecessor.reset();
   if (!records_) return;
-  if (const std::optional<Digest>& checksum = announcement.value.label_checksum) {
-    const auto check = [sink = context_.sink, digest = *checksum] { sink->check_label_checksum(digest); };
-    jobs_.submit(context_.executors.sync, check, [] {});
-  }
   const auto save = [records = *records_, announcement] {
     records.save_announcement(announcement);
     return records.load_predecessor(announcement.value.transfer);
@@ -149,6 +148,21 @@ void DiskReplica::save_announcement(const Signed<Announcement>& announcement) {
     if (!predecessor || !predecessor->verify(context_.verifier)) return;
     if (revision == announcement_.value.get_revision()) context_.status.predecessor = std::move(predecessor);
   });
+  if (announcement.value.label_checksum) check_label_checksum(*announcement.value.label_checksum);
+}
+
+// A restart with the earlier transfer's record would publish that transfer again, and so reopen the job gate. The check
+// therefore follows the save, and removes the record if the save has failed.
+void DiskReplica::check_label_checksum(const Digest& checksum) {
+  const auto check = [sink = context_.sink, records = *records_, transfer = context_.transfer, checksum] {
+    try {
+      sink->check_label_checksum(checksum);
+    } catch (const VersionConflictError&) {
+      records.remove_superseded_record(transfer);
+      throw;
+    }
+  };
+  jobs_.submit(context_.executors.sync, check, [] {});
 }
 
 void DiskReplica::save_notice(const Signed<Notice>& notice) {
@@ -175,7 +189,6 @@ void DiskReplica::start_pipeline(const StoredLog& log) {
                                                 [this](const std::exception_ptr& error) { handle_job_error(error); });
   context_.status.has_base = log.has_base;
   context_.status.was_current = log.is_current;
-  context_.status.label_checksum = log.label_checksum;
   context_.status.is_open = true;
   collect_garbage();
 }

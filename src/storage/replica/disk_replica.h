@@ -40,6 +40,7 @@ class DiskReplica final : public Replica {
   void save_notice(const Signed<Notice>& notice) override;
 
  private:
+  void check_label_checksum(const Digest& checksum);
   void open_sink();
   void start_pipeline(const StoredLog& log);
   /// True if no pipeline is going to read stored bytes, and so find reported damage by itself.

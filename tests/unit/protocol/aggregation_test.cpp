@@ -7,12 +7,15 @@
 namespace treecast {
 namespace {
 
-TEST(AggregationTest, EveryPartNamesTheLabelHolder) {
-  Summary summary{.label_holder = LabelHolder{7, Digest{1}}};
-  merge_summary(summary, {.registrations = std::vector<Registration>(100)});
+TEST(AggregationTest, EveryPartNamesTwoLabelHoldersWithDistinctChecksums) {
+  Summary summary{.registrations = std::vector<Registration>(100)};
+  merge_summary(summary, {.label_holders = {{1, Digest{1}}, {2, Digest{1}}, {3, Digest{2}}, {4, Digest{3}}}});
   const std::vector<Summary> parts = split_summary(summary, 200);
   ASSERT_GT(parts.size(), 1);
-  for (const Summary& part : parts) EXPECT_EQ(part.label_holder.value().member, 7);
+  for (const Summary& part : parts) {
+    ASSERT_EQ(part.label_holders.size(), 2);
+    EXPECT_NE(part.label_holders[0].checksum, part.label_holders[1].checksum);
+  }
 }
 
 RC_GTEST_PROP(AggregationTest, CompactionAndSplittingNameEachMemberOnceAndOverstateNothing, ()) {
