@@ -11,9 +11,10 @@ namespace treecast {
 /// Thread-safe, because a worker thread may drop the last reference to a block.
 class BlockBuffer::Pool : public std::enable_shared_from_this<Pool> {
  public:
-  std::shared_ptr<MappedMemory> acquire_block(bool prefers_huge_pages) {
+  std::shared_ptr<MappedMemory> acquire_block() {
     const std::lock_guard lock(mutex_);
-    if (free_blocks_.empty()) free_blocks_.push_back(std::make_unique<MappedMemory>(kBlockSize, prefers_huge_pages));
+    // No huge pages: the event loop takes the page faults, and in a virtual machine a huge one can take 15 ms.
+    if (free_blocks_.empty()) free_blocks_.push_back(std::make_unique<MappedMemory>(kBlockSize));
     MappedMemory* const block = free_blocks_.back().release();
     free_blocks_.pop_back();
     unused_count_ = std::min(unused_count_, free_blocks_.size());
@@ -99,8 +100,7 @@ uint64_t BlockBuffer::get_allocated_size() const { return (blocks_.size() + pool
 
 void BlockBuffer::make_dense(Block& block) {
   if (block.memory && block.sparse_ranges.empty()) return;
-  // A small or slow transfer touches only parts of its few blocks.
-  const auto sparse_memory = std::exchange(block.memory, pool_->acquire_block(blocks_.size() > 2));
+  const auto sparse_memory = std::exchange(block.memory, pool_->acquire_block());
   for (const Range range : block.sparse_ranges.get_ranges()) {
     const size_t position = range.begin % kBlockSize;
     std::memcpy(&block.memory->get_bytes()[position], &sparse_memory->get_bytes()[position], range.size());

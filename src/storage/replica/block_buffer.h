@@ -22,7 +22,7 @@ struct PinnedRange {
 /// It does not record which bytes are valid.
 class BlockBuffer {
  public:
-  static constexpr uint64_t kBlockSize = kHugePageSize;
+  static constexpr uint64_t kBlockSize = 2 * kMiB;
 
   BlockBuffer();
 
