@@ -10,13 +10,15 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 from tools.testbed.namespaces import Namespace
+from tools.testbed.spec import PACKET_PAYLOAD_BYTES
 
 PARTS = ("start", "ramp", "data", "headers", "lost", "other", "idle", "tail")
 SAMPLE_SECONDS = 0.01
 WINDOW_SAMPLE_COUNT = 10
 START_BYTES = 100_000  # More than the roster, the admission and the MTU probes of a benchmark.
 STEADY_FRACTION = 0.9
-HEADER_FRACTION = 1514 / 1430 - 1  # Of a full data packet (docs/wire-format.md).
+ETHERNET_FRAME_BYTES = 1514
+HEADER_FRACTION = ETHERNET_FRAME_BYTES / PACKET_PAYLOAD_BYTES - 1
 
 
 class Sample(NamedTuple):

@@ -9,10 +9,9 @@ import pytest
 from support import DATASET, check_delivery, generate_source, probe_gate, push_dataset, start_slow_push
 from tools.testbed.datasets import generate_dataset, write_seeded_file
 from tools.testbed.seeded_bytes import SeededBytes
-from tools.testbed.spec import DataPath
+from tools.testbed.spec import PACKET_PAYLOAD_BYTES, DataPath
 from tools.testbed.streams import StreamProducer, StreamReader, StreamSpec
 
-PACKET_PAYLOAD_BYTES = 1430  # With --mtu 1500 and IPv4.
 BOUNDARY_SIZES = [size + step for size in (1, PACKET_PAYLOAD_BYTES, 4096, 2**20) for step in (-1, 0, 1)]
 
 

@@ -3,6 +3,8 @@
 import enum
 from dataclasses import dataclass
 
+PACKET_PAYLOAD_BYTES = 1430  # The log bytes in a full data packet, with --mtu 1500 and IPv4 (docs/wire-format.md).
+
 
 class DataPath(enum.StrEnum):
     FANOUT = "fanout"  # Group data through the fan-out layer, which also carries unicast.

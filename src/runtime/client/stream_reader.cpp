@@ -53,7 +53,12 @@ class StreamReader::Implementation {
       : data_directory_(data_directory), name_(name), spool_(get_posix_file_system(), data_directory, name, options) {}
 
   ByteView read() {
-    if (pending_bytes_.empty()) pending_bytes_ = read_frame();
+    try {
+      if (pending_bytes_.empty()) pending_bytes_ = read_frame();
+    } catch (const Error&) {
+      require_spool_access(data_directory_, name_);
+      throw;
+    }
     spool_.renew_lease(lease_, TimePoint::clock::now());
     const ByteView bytes = pending_bytes_.first(std::min(pending_bytes_.size(), kMaxReadSize));
     pending_bytes_ = pending_bytes_.subspan(bytes.size());
@@ -71,7 +76,6 @@ class StreamReader::Implementation {
     }
     next_state_load_time_ = TimePoint::clock::now() + kStateLoadInterval;
     while (true) {
-      require_spool_access(data_directory_, name_);
       const SpoolReadResult result = spool_.read();
       if (!result.data.empty() || result.state == SpoolReadState::kEnded) return result.data;
       if (result.state == SpoolReadState::kTrimmed) throw Error(describe_failure("the spool no longer holds the data"));
@@ -89,8 +93,8 @@ class StreamReader::Implementation {
     return fmt::format("cannot read stream {} at offset {}: {}", name_, get_offset(), cause);
   }
 
-  /// The receiver's periodic check for damage marks may come after kRepairTimeout. The request is repeated, because a
-  /// receiver ignores it during re-verification.
+  /// The receiver's periodic check for damage marks may come after kRepairTimeout. The request is repeated, because it
+  /// is lost if the receiver does not answer.
   void request_repair() {
     const TimePoint now = TimePoint::clock::now();
     if (now < next_repair_request_time_) return;

@@ -28,6 +28,11 @@ RC_GTEST_PROP(MessageTest, OnlyTheWholeEncodingDecodes,
   RC_ASSERT(!decode<Message>(bytes));
 }
 
+// Equals PACKET_PAYLOAD_BYTES in tools/testbed/spec.py, from which the benchmarks compute the cost of headers.
+TEST(DataHeaderTest, StandardIpv4PacketHasTheDocumentedPayloadSize) {
+  EXPECT_EQ(compute_payload_size(1500, 28), 1430U);
+}
+
 RC_GTEST_PROP(DataHeaderTest, RoundTripsEveryValidOffset,
               (bool is_from_group, uint8_t tag, Timestamp timestamp, Offset offset)) {
   const DataHeader header{is_from_group, static_cast<uint8_t>(tag % kPathTagCount), ~timestamp, timestamp, offset};
