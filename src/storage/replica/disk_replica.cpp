@@ -64,6 +64,7 @@ TimePoint DiskReplica::poll(TimePoint now) {
     change_restart_count_ = 0;
     collect_garbage();
   }
+  if (is_damage_check_deferred_) check_damage_mark();
   if (std::exchange(has_new_read_error_, false)) read_retry_time_ = now + kReadRetryInterval;
   if (now >= read_retry_time_) {
     context_.window.restore_unreadable();
@@ -77,11 +78,15 @@ TimePoint DiskReplica::poll(TimePoint now) {
 }
 
 void DiskReplica::check_damage_mark() {
-  if (!is_verification_finished()) return;
+  // A running verification may have passed the damage already, so it leaves a later mark in place.
+  is_damage_check_deferred_ = !is_verification_finished();
+  if (is_damage_check_deferred_) return;
   jobs_.submit(
       context_.executors.background, [sink = context_.sink] { return sink->has_damage_mark(); },
       [this](bool has_damage_mark) {
-        if (has_damage_mark && is_verification_finished()) restart_verification();
+        if (!has_damage_mark) return;
+        is_damage_check_deferred_ = !is_verification_finished();
+        if (!is_damage_check_deferred_) restart_verification();
       });
 }
 

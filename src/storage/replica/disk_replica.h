@@ -62,6 +62,7 @@ class DiskReplica final : public Replica {
   size_t pending_file_check_count_ = 0;
   size_t change_restart_count_ = 0;  ///< Restarts for StoredDataChangedError since the last publication.
   Offset release_offset_ = 0;
+  bool is_damage_check_deferred_ = false;
   bool is_read_cache_used_ = false;  ///< Since the last free_idle_memory().
   bool may_hold_memory_ = false;
   TimePoint memory_check_time_ = kInfinitePast;

@@ -282,6 +282,22 @@ TEST_F(ReplicaRecoveryTest, DamageReportedDuringARepairKeepsTheGateClosed) {
   expect_published(file_system_, transfer_);
 }
 
+TEST_F(ReplicaRecoveryTest, DamageReportedAtAnyStepOfReverificationIsRepairedWithoutASecondRequest) {
+  Process(file_system_).receive(transfer_);
+  for (int step_count = 0;; ++step_count) {
+    Process process(file_system_, step_count);
+    process.open_transfer(transfer_);
+    for (int step = 0; step < step_count; ++step) process.run_step();
+    if (process.get_status().published_digest) break;
+    file_system_.corrupt_byte(kVersionDirectory / "genome.fa", 0);
+    catalog_.mark_damaged("genome", "v1");
+    process.get_store().check_damage_marks();
+    process.fetch_missing();
+    ASSERT_TRUE(is_gate_open()) << step_count;
+    expect_published(file_system_, transfer_);
+  }
+}
+
 TEST_F(ReplicaRecoveryTest, FailedReadForAChildWithdrawsTheClaimAndRepairs) {
   Process process(file_system_);
   process.receive(transfer_);
