@@ -16,6 +16,7 @@ table names causes and not seeds.
 | Healthy member ejected | One late reply raised the failover timeout to 4.7 s, above a stream's 4 s | Bound the round trip's share of it in stripe 0 |
 | Healthy member ejected | A parent behind a full queue answered some requests but lost every report | The direct offer says so, and the parent then counts as detached |
 | No catch-up | The last intact copy discarded a range after a transient read error | After the verdict, a replica that stalls for 60 s is re-verified, with exponential backoff |
+| No verdict | A stream member reopened its spool during read errors and discarded released bytes, and `--max-ejected` was 0 | The same rule applies before the verdict to a member that lacks released bytes |
 | Healthy member below the floor | A 3 s window ended just before a stalled path was replaced | A window with a stall lasts at least 7 s |
 
 The missing verdict needed a new kind of fault. While every fault ended within 15 s, a member that was never ejected

@@ -1,6 +1,7 @@
 """Steps that many tests share."""
 
 import os
+import subprocess
 
 import pytest
 
@@ -16,6 +17,11 @@ ONE_MB_PER_S = ("--max-rate", "8mbit")
 def skip_if_unavailable(data_path):
     if data_path.uses_namespaces() and (reason := get_unavailable_reason()):
         pytest.skip(reason)
+
+
+def skip_unless_mounting_is_allowed():
+    if subprocess.run(["unshare", "--mount", "true"], capture_output=True).returncode != 0:
+        pytest.skip("mounting a file system requires root")
 
 
 def generate_source(cluster, total_bytes=MB, seed=1):

@@ -4,6 +4,7 @@
 //   FAULT_SYNC_DELAY_MS        delays fsync and fdatasync.
 //   FAULT_WRITE_BACK_FILE      fails the write-back of files with this name. As on Linux after another process has seen
 //                              the error, only the descriptors that were open during the write report it.
+//   FAULT_PENDING_ERRORS       names a directory. Each of its entries fails one sync of a file with the same name.
 //   FAULT_OVERLAY              makes every file system an overlayfs, whose syncfs reports no write-back error.
 
 #include <dlfcn.h>
@@ -47,10 +48,16 @@ int fail_with(int error_number) {
   return -1;
 }
 
+std::filesystem::path get_file_name(int descriptor) {
+  return std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor)).filename();
+}
+
 int run_sync_call(long call_number, int descriptor) {
   if (const char* delay_ms = std::getenv("FAULT_SYNC_DELAY_MS")) usleep(std::atoi(delay_ms) * 1000);
   const char* trigger_path = std::getenv("FAULT_SYNC_TRIGGER_FILE");
   if (trigger_path != nullptr && access(trigger_path, F_OK) == 0) return fail_with(EIO);
+  const char* directory = std::getenv("FAULT_PENDING_ERRORS");
+  if (directory != nullptr && std::filesystem::remove(directory / get_file_name(descriptor))) return fail_with(EIO);
   if (take_error(has_file_error, descriptor)) return fail_with(EIO);
   return static_cast<int>(syscall(call_number, descriptor));
 }
@@ -68,10 +75,7 @@ extern "C" int syncfs(int descriptor) noexcept {
 
 extern "C" ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t offset) {
   const char* name = std::getenv("FAULT_WRITE_BACK_FILE");
-  if (name != nullptr &&
-      std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor)).filename() == name) {
-    record_write_back_error(descriptor);
-  }
+  if (name != nullptr && get_file_name(descriptor) == name) record_write_back_error(descriptor);
   return syscall(SYS_pwrite64, descriptor, bytes, size, offset);
 }
 

@@ -20,6 +20,7 @@ from support import (
     get_ejections,
     probe_gate,
     push_dataset,
+    skip_unless_mounting_is_allowed,
     start_slow_push,
     wait_for_version,
 )
@@ -135,8 +136,7 @@ def check_storage_ejection(cluster, sender, published_source):
 
 
 def test_full_disk_is_ejected_and_keeps_the_published_version(create_cluster):
-    if subprocess.run(["unshare", "--mount", "true"], capture_output=True).returncode != 0:
-        pytest.skip("mounting a tmpfs requires root")
+    skip_unless_mounting_is_allowed()
     cluster = create_cluster()
     cluster.resources.enter_context(mount_tmpfs(cluster.receivers[0].data_directory, 8 * MB))
     cluster.start_receivers()

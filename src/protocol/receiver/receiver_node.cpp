@@ -1,11 +1,6 @@
 #include "protocol/receiver/receiver_node.h"
 
 namespace treecast {
-namespace {
-
-constexpr Duration kReopenInterval = 30s;
-
-}  // namespace
 
 ReceiverNode::Transfer* ReceiverNode::find_transfer(const auto& predicate) {
   for (Transfer& transfer : transfers_) {
@@ -57,14 +52,18 @@ TimePoint ReceiverNode::poll(TimePoint now) {
 }
 
 void ReceiverNode::poll_transfer(Transfer& transfer, PollTimer& timer) {
-  const std::optional<ReplicaFailure>& failure = transfer.replica->get_status().failure;
+  const ReplicaStatus& status = transfer.replica->get_status();
+  transfer.recovery.update(status);
+  const std::optional<ReplicaFailure>& failure = status.failure;
   if (failure && transfer.reopen_time == kInfiniteFuture) {
     transfer.session->get_context().write_log(LogLevel::kWarning, "{}: {}", to_string(failure->reason),
                                               failure->detail);
-    transfer.reopen_time = timer.now + kReopenInterval;
+    transfer.reopen_time = timer.now + transfer.recovery.record_failure(status);
   }
   const TransferPhase phase = transfer.get_announcement().value.phase;
-  const bool may_catch_up = phase != TransferPhase::kActive && !transfer.replica->get_status().is_aborted(phase);
+  const bool lacks_released_bytes =
+      transfer.replica->get_received().get_contiguous_end(0) < transfer.session->get_context().sender.release_offset;
+  const bool may_catch_up = (phase != TransferPhase::kActive || lacks_released_bytes) && !status.is_aborted(phase);
   const bool needs_reopening =
       failure ? failure->reason == EjectionReason::kStorageError && timer.is_due(transfer.reopen_time)
               : may_catch_up && transfer.watchdog.poll(*transfer.replica, timer.now);
@@ -76,7 +75,10 @@ void ReceiverNode::poll_transfer(Transfer& transfer, PollTimer& timer) {
 
 std::vector<TransferSnapshot> ReceiverNode::get_snapshots(TimePoint now) const {
   std::vector<TransferSnapshot> snapshots;
-  for (const Transfer& transfer : transfers_) snapshots.push_back(transfer.session->get_snapshot(now));
+  for (const Transfer& transfer : transfers_) {
+    ReplicaStatus& status = snapshots.emplace_back(transfer.session->get_snapshot(now)).replica;
+    status.durable_content_size = transfer.recovery.get_durable_content_size(status);
+  }
   return snapshots;
 }
 
@@ -154,7 +156,11 @@ void ReceiverNode::start_session(Transfer& transfer, Signed<Announcement> announ
                                  TimePoint now) {
   if (transfer.predecessor) transfer.predecessor->session->stop(now);
   transfer.predecessor.reset();
-  if (transfer.session) transfer.session->stop(now);
+  if (transfer.session) {
+    transfer.session->stop(now);
+    if (reopens_replica) transfer.recovery.record_reopening(transfer.replica->get_status());
+    if (transfer.get_announcement().value.transfer != announcement.value.transfer) transfer.recovery = {};
+  }
   transfer.session.reset();
   if (reopens_replica) {
     transfer.replica.reset();

@@ -4,6 +4,7 @@
 
 #include "protocol/receiver/catch_up_watchdog.h"
 #include "protocol/receiver/member_session.h"
+#include "protocol/receiver/replica_recovery.h"
 
 namespace treecast {
 
@@ -38,6 +39,7 @@ class ReceiverNode {
     std::optional<Notice> notice;
     std::optional<MemberSession> session;
     TimePoint reopen_time = kInfiniteFuture;  ///< When to retry after a storage error.
+    ReplicaRecovery recovery;
     CatchUpWatchdog watchdog;
     bool is_predecessor = false;
     std::unique_ptr<Transfer> predecessor;  ///< See ReplicaStatus::predecessor.

@@ -84,9 +84,19 @@ void PosixSyncGroup::add_file(FilesByInode& files, std::unique_ptr<PosixFile> fi
 }
 
 void PosixSyncGroup::sync_files(const FilesByInode& files) {
+  std::exception_ptr first_error;
   // Writing all data out first lets one journal commit cover every file.
-  for (const auto& entry : files) apply_sync(*entry.second, start_write_back);
-  for (const auto& entry : files) apply_sync(*entry.second, fsync);
+  for (const auto sync_descriptor : {start_write_back, fsync}) {
+    for (const auto& entry : files) {
+      try {
+        apply_sync(*entry.second, sync_descriptor);
+      } catch (const Error&) {
+        // A file keeps its write-back error until a sync reports it, so each skipped file could fail another retry.
+        if (!first_error) first_error = std::current_exception();
+      }
+    }
+  }
+  if (first_error) std::rethrow_exception(first_error);
 }
 
 }  // namespace treecast

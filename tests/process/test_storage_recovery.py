@@ -1,0 +1,91 @@
+"""Receivers whose disk fails and later works again."""
+
+import contextlib
+import random
+
+import pytest
+
+from support import (
+    DATASET,
+    MB,
+    ONE_MB_PER_S,
+    build_preload_wrapper,
+    get_ejections,
+    skip_unless_mounting_is_allowed,
+    start_slow_push,
+    wait_for_version,
+)
+from tools.testbed.polling import wait_until
+from tools.testbed.spec import DataPath
+from tools.testbed.tmpfs import mount_tmpfs
+
+
+def fill_file_system(directory):
+    """Returns the path of a new file that takes all free space."""
+    path = directory / "filler"
+    with contextlib.suppress(OSError), path.open("wb", buffering=0) as file:
+        while True:
+            file.write(bytes(MB))
+    return path
+
+
+def count_storage_errors(receiver):
+    return receiver.process.read_log().count(f"{DATASET}: storage_error")
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_full_disk_keeps_the_durable_offset_and_resumes_from_it(create_cluster, restarts):
+    skip_unless_mounting_is_allowed()
+    cluster = create_cluster(data_path=DataPath.LOOPBACK)
+    receiver = cluster.receivers[0]
+    cluster.resources.enter_context(mount_tmpfs(receiver.data_directory, 16 * MB))
+    cluster.start_receivers()
+    sender, source = start_slow_push(cluster, 8, "--version", "v1")
+    offsets = []
+
+    def sample_offset():
+        offsets.append(receiver.get_transfer(DATASET)["durable_offset"])
+        return offsets[-1]
+
+    wait_until(lambda: sample_offset() > 3 * MB, "3 MB are durable")
+    filler_path = fill_file_system(receiver.data_directory)
+    wait_until(lambda: count_storage_errors(receiver) >= 2, "a retry has failed")
+    assert get_ejections(sender.wait_for_report(expected_exit_code=3)) == {receiver.name: "storage_error"}
+    durable_offset = sample_offset()
+    received_bytes = receiver.get_status()["counters"]["payload_bytes_received"]
+    if restarts:
+        receiver.kill()
+        assert receiver.read_stored_status()["transfers"][0]["durable_offset"] == max(offsets)
+        filler_path.unlink()
+        receiver.start()
+        received_bytes = 0
+    else:
+        filler_path.unlink()
+        wait_until(lambda: sample_offset() == 8 * MB, "everything is durable")
+
+    wait_for_version(receiver, "v1")
+    assert cluster.find_wrong_copies(source, DATASET) == {}
+    fetched_bytes = receiver.get_status()["counters"]["payload_bytes_received"] - received_bytes
+    assert fetched_bytes < 1.1 * (8 * MB - durable_offset)
+    assert offsets == sorted(offsets)
+
+
+def test_pending_write_back_errors_of_many_files_cost_one_retry(start_cluster, system_call_faults):
+    cluster = start_cluster(data_path=DataPath.LOOPBACK)
+    receiver, source = cluster.receivers[0], cluster.directory / "parts"
+    error_directory = cluster.directory / "pending-errors"
+    source.mkdir()
+    error_directory.mkdir()
+    for index in range(20):
+        (source / f"part{index:02}").write_bytes(random.Random(index).randbytes(200_000))
+    sender = cluster.start_send(source, DATASET, "--version", "v1", *ONE_MB_PER_S)
+    wait_until(lambda: receiver.get_transfer(DATASET).get("durable_offset", 0) > MB, "five files are durable")
+    receiver.kill()
+    for index in range(5):
+        (error_directory / f"part{index:02}").touch()
+    receiver.start(wrapper=build_preload_wrapper(system_call_faults, FAULT_PENDING_ERRORS=error_directory))
+    wait_for_version(receiver, "v1")
+    sender.wait_for_exit(60)
+    assert count_storage_errors(receiver) == 1
+    assert list(error_directory.iterdir()) == []
+    assert cluster.find_wrong_copies(source, DATASET) == {}
