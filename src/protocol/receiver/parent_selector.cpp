@@ -98,20 +98,25 @@ bool ParentSelector::start_search(const SearchInputs& inputs) {
   return true;
 }
 
-uint64_t ParentSelector::get_sender_prober_count(const ParentBinding& binding) const {
-  if (problem_ <= kStalled) return kSenderProberCount;
+ParentSelector::SenderAccess ParentSelector::get_sender_access(const SearchInputs& inputs) const {
+  if (problem_ <= kStalled) {
+    // A member whose reports the sender lacks has no time to try a parent that works only now and then.
+    return {.prober_count = kSenderProberCount,
+            .is_preferred = problem_ == kDetached && monitor_.is_unreported(inputs.now) &&
+                            inputs.binding.get_parent() != kSenderIndex};
+  }
   // A sender that has admitted nobody needs a first report soon, and few members can have its roster yet.
   const bool is_first_report_due =
       stripe_ == 0 && failed_search_count_ > 0 && context_.sender.tick > 0 && context_.sender.epoch == 0;
-  if (binding.get_state() != ParentBinding::State::kRequested || is_first_report_due) return kMaxMemberCount;
-  return kUnansweredProberCount << std::min(failed_search_count_, 16U);
+  if (inputs.binding.get_state() != ParentBinding::State::kRequested || is_first_report_due) return {};
+  return {.prober_count = kUnansweredProberCount << std::min(failed_search_count_, 16U)};
 }
 
 void ParentSelector::send_probes(const SearchInputs& inputs) {
   const MemberIndex parent = inputs.binding.get_parent();
   const bool is_widened =
       is_optimization(problem_) || (inputs.now - *search_start_time_ >= kReplyTimeout && problem_ != kSlow);
-  const uint64_t prober_count = get_sender_prober_count(inputs.binding);
+  const uint64_t prober_count = get_sender_access(inputs).prober_count;
   bool is_after_parent = false;
   for (size_t index = 0; index < candidates_.size(); ++index) {
     const ParentCandidate& candidate = candidates_[index];
@@ -131,8 +136,7 @@ void ParentSelector::send_probes(const SearchInputs& inputs) {
 }
 
 std::optional<MemberIndex> ParentSelector::select_replacement(const SearchInputs& inputs) const {
-  // A member whose reports the sender lacks has no time to try a parent that works only now and then.
-  if (problem_ == kDetached && monitor_.is_unreported(inputs.now) && inputs.binding.get_parent() != kSenderIndex &&
+  if (get_sender_access(inputs).is_preferred &&
       is_solution(*std::ranges::find(candidates_, kSenderIndex, &ParentCandidate::node), inputs.requirement)) {
     return kSenderIndex;
   }

@@ -35,9 +35,14 @@ class ParentSelector {
     TimePoint now;
   };
 
+  /// How a search may use the sender, which a whole fleet with one problem would overload.
+  struct SenderAccess {
+    uint64_t prober_count = kMaxMemberCount;  ///< How many members would probe it if all had this problem.
+    bool is_preferred = false;                ///< Its reply takes precedence over those of all other candidates.
+  };
+
   bool start_search(const SearchInputs& inputs);
-  /// How many members would probe the sender if all had the present problem.
-  uint64_t get_sender_prober_count(const ParentBinding& binding) const;
+  SenderAccess get_sender_access(const SearchInputs& inputs) const;
   void send_probes(const SearchInputs& inputs);
   std::optional<MemberIndex> select_replacement(const SearchInputs& inputs) const;
   std::optional<MemberIndex> select_less_loaded(const SearchInputs& inputs) const;

@@ -4,7 +4,7 @@ namespace treecast {
 namespace {
 
 constexpr Duration kMinRequestInterval = 6ms;
-constexpr Duration kMinJoinRetryInterval = 15ms;
+constexpr Duration kMinJoinInterval = 15ms;
 constexpr Duration kQuietInterval = 3 * kHeartbeatInterval;
 constexpr Duration kMaxRenewalInterval = 4 * kHeartbeatInterval;
 /// The sender's children together send it at most this many requests per second.
@@ -61,8 +61,8 @@ bool Uplink::handle_heartbeat(const Heartbeat& heartbeat, MemberIndex origin, Ti
   if (binding_.get_state() == ParentBinding::State::kForgotten) {
     rebind(binding_.get_parent(), binding_.get_address());
   } else if (binding_.get_state() != previous_state) {
-    is_request_needed_ = true;
-    earliest_request_time_ = check_time_ = kInfinitePast;
+    expedite_request();
+    check_time_ = kInfinitePast;
     scheduled_request_.reset();
   }
   return true;
@@ -71,8 +71,7 @@ bool Uplink::handle_heartbeat(const Heartbeat& heartbeat, MemberIndex origin, Ti
 void Uplink::handle_offer(MemberIndex origin) {
   if (origin != binding_.get_parent() || binding_.get_state() != ParentBinding::State::kRequested) return;
   // The parent dropped the earlier request if it had no roster yet.
-  is_request_needed_ = true;
-  earliest_request_time_ = kInfinitePast;
+  expedite_request();
 }
 
 void Uplink::handle_discard(bool is_corrupt) {
@@ -95,10 +94,9 @@ void Uplink::poll(const StripeDemand& demand, PollTimer& timer) {
                                 : kMinRequestInterval;
   request_time_ = timer.now;
   first_request_time_ = std::min(first_request_time_, timer.now);
-  earliest_request_time_ =
-      timer.now + std::max({interval, demand.min_request_interval, binding_.get_round_trip_time() / 3,
-                            binding_.get_silence(timer.now) / 2}) *
-                      datagram_count;
+  const Duration datagram_spacing = std::max(
+      {interval, demand.min_request_interval, binding_.get_round_trip_time() / 3, binding_.get_silence(timer.now) / 2});
+  request_spacing_ = std::min(datagram_spacing * datagram_count, kMaxRenewalInterval);
   requested_demand_ = demand;
   scheduled_request_.reset();
   schedule_request(demand, timer);
@@ -166,22 +164,23 @@ void Uplink::rebind(MemberIndex parent, const Address& address) {
   const Duration round_trip_time = binding_.get_round_trip_time();
   binding_ = ParentBinding(context_, parent, address, token);
   binding_.assume_round_trip_time(round_trip_time);
-  is_request_needed_ = true;
-  earliest_request_time_ = kInfinitePast;
+  expedite_request();
   scheduled_request_.reset();
   stall_ = {};
 }
 
+void Uplink::expedite_request() {
+  is_request_needed_ = true;
+  request_spacing_ = 0s;
+}
+
 void Uplink::schedule_request(const StripeDemand& demand, PollTimer& timer) {
-  const TimePoint periodic_time = request_time_ + get_renewal_interval(demand, timer.now);
   // Storage opens just after the first requests. Spacing this one too would delay the start at every level of the tree.
-  const bool has_window_opened = binding_.get_state() == ParentBinding::State::kBound &&
-                                 requested_demand_.window_end == 0 && demand.window_end > 0;
-  const TimePoint earliest_time =
-      has_window_opened ? timer.now : std::min(earliest_request_time_, request_time_ + kMaxRenewalInterval);
-  const bool is_needed = is_request_needed_ || has_window_opened || has_changed(demand);
-  const TimePoint due_time = is_needed ? earliest_time : std::max(earliest_time, periodic_time);
-  if (!timer.is_due(std::min(due_time, get_join_retry_time(demand)))) return;
+  const bool has_window_opened = requested_demand_.window_end == 0 && demand.window_end > 0;
+  if (has_window_opened && binding_.get_state() == ParentBinding::State::kBound) expedite_request();
+  Duration interval = get_renewal_interval(demand, timer.now);
+  if (is_request_needed_ || has_changed(demand)) interval = std::min(interval, request_spacing_);
+  if (!timer.is_due(request_time_ + interval)) return;
 
   const Offset expected_end = loss_detector_.get_expected_end();
   const PathMonitor& monitor = binding_.get_monitor();
@@ -192,23 +191,21 @@ void Uplink::schedule_request(const StripeDemand& demand, PollTimer& timer) {
   if (has_gap) timer.schedule(scheduled_request_->send_time);
 }
 
-// The sender waits until the last member has joined, so these retries start early and back off exponentially.
-TimePoint Uplink::get_join_retry_time(const StripeDemand& demand) const {
-  const bool is_unbound = binding_.get_state() == ParentBinding::State::kRequested;
-  const bool is_joining = stripe_ == 0 && (is_unbound || (!selector_ && demand.window_end > 0));
-  if (!is_joining || first_request_time_ == kInfiniteFuture) return kInfiniteFuture;
-  return request_time_ +
-         std::max({kMinJoinRetryInterval, 2 * binding_.get_round_trip_time(), request_time_ - first_request_time_});
-}
-
 Duration Uplink::get_renewal_interval(const StripeDemand& demand, TimePoint now) const {
   const Duration silence = binding_.get_silence(now);
-  if (demand.is_dormant && (silence == 0s || silence > kDormantInterval)) return kDormantInterval;
+  const Duration round_trip_time = binding_.get_round_trip_time();
   // Stripe 0 carries reports. In another stripe, a parent's failure matters only once that stripe falls behind.
   const bool is_quiet = stripe_ != 0 && silence == 0s && !is_waiting_;
   // Slowing down with the round trip keeps control traffic from sustaining the congestion that delays it.
-  return std::clamp(std::max(binding_.get_round_trip_time(), silence / 4),
-                    is_quiet ? kQuietInterval : kHeartbeatInterval, kMaxRenewalInterval);
+  Duration interval = std::clamp(std::max({round_trip_time, silence / 4, request_spacing_}),
+                                 is_quiet ? kQuietInterval : kHeartbeatInterval, kMaxRenewalInterval);
+  if (demand.is_dormant && (silence == 0s || silence > kDormantInterval)) interval = kDormantInterval;
+
+  const bool is_unbound = binding_.get_state() == ParentBinding::State::kRequested;
+  const bool is_joining = stripe_ == 0 && (is_unbound || (!selector_ && demand.window_end > 0));
+  if (!is_joining) return interval;
+  // The sender waits until the last member has joined, so the interval starts short and doubles.
+  return std::min(interval, std::max({kMinJoinInterval, 2 * round_trip_time, request_time_ - first_request_time_}));
 }
 
 bool Uplink::has_changed(const StripeDemand& demand) const {

@@ -63,8 +63,10 @@ class Uplink {
 
   void check_parent(const StripeDemand& demand, TimePoint now);
   void rebind(MemberIndex parent, const Address& address);
+  /// Makes the next request due at once.
+  void expedite_request();
   void schedule_request(const StripeDemand& demand, PollTimer& timer);
-  TimePoint get_join_retry_time(const StripeDemand& demand) const;
+  /// The time from one request to the next if nothing changes.
   Duration get_renewal_interval(const StripeDemand& demand, TimePoint now) const;
   bool has_changed(const StripeDemand& demand) const;
   /// Returns the number of datagrams sent.
@@ -85,7 +87,7 @@ class Uplink {
   StripeDemand requested_demand_;
   TimePoint first_request_time_ = kInfiniteFuture;
   TimePoint request_time_ = kInfinitePast;
-  TimePoint earliest_request_time_ = kInfinitePast;
+  Duration request_spacing_{};  ///< From request_time_ to the next request, if a change calls for one.
 
   TimePoint check_time_ = kInfinitePast;
   TimePoint offer_time_ = kInfinitePast;
