@@ -1,5 +1,7 @@
 #include "protocol/receiver/parent_monitor.h"
 
+#include <utility>
+
 namespace treecast {
 namespace {
 
@@ -65,6 +67,9 @@ void ParentMonitor::record_move(ParentProblem problem) {
   detachment_ = shortage_ = slowness_ = congestion_ = overload_ = {};
   // Two children with the same slot would move back and forth together.
   departure_slot_ = draw_departure_slot(context_);
+  // A first slow period may be transient, and the parent itself reports its end, so it causes no back-off.
+  // In a stream, an early return gains no speed and risks the child's ejection.
+  if (problem == ParentProblem::kSlow && !context_.is_stream() && !std::exchange(has_left_slow_parent_, true)) return;
   if (is_load_symptom(problem)) slow_parent_count_ = std::min(slow_parent_count_ + 1, kMaxSlowParentCount);
 }
 

@@ -48,6 +48,8 @@ class ParentMonitor {
 
   /// True if the sender recently lacked this member's reports.
   bool is_unreported(TimePoint now) const;
+  /// True if earlier moves away from slow parents or congested paths delay further moves.
+  bool is_backing_off() const { return slow_parent_count_ > 0; }
   /// What timeouts add for the path's delay.
   Duration get_delay_allowance(const ParentBinding& binding) const;
   /// How long a more preferred parent must be healthy before the child returns to it.
@@ -65,6 +67,7 @@ class ParentMonitor {
   ConditionTimer slowness_;
   ConditionTimer congestion_;
   ConditionTimer overload_;
+  bool has_left_slow_parent_ = false;
   int slow_parent_count_ = 0;  ///< Moves away from slow parents. Each delays the next move or return.
 };
 

@@ -73,9 +73,10 @@ std::optional<MemberIndex> ParentSelector::poll(const ParentBinding& binding, co
   context_.write_log(LogLevel::kInfo, "stripe {}: binding to {} because {} {}", stripe_, context_.get_name(*selected),
                      context_.get_name(binding.get_parent()), to_string(problem));
   monitor_.record_move(problem);
+  const bool avoids_parent = is_load_symptom(problem) && monitor_.is_backing_off();
   for (ParentCandidate& candidate : candidates_) {
     candidate.health = {};
-    if (is_load_symptom(problem) && candidate.node == binding.get_parent()) candidate.slowness_time = now;
+    if (avoids_parent && candidate.node == binding.get_parent()) candidate.slowness_time = now;
   }
   return selected;
 }

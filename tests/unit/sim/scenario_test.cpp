@@ -97,6 +97,21 @@ TEST(Scenario, ChildrenLeaveASlowHeadAfterTheSenderHasSentEverything) {
   }
 }
 
+TEST(Scenario, ChildLeavesTheSenderOnceASlowRootHasRecovered) {
+  Scenario scenario = create_scenario(DataPath::kRelay);
+  scenario.transfer.cluster.receiver_count = 8;
+  scenario.transfer.cluster.site_count = 1;
+  scenario.transfer.cluster.mean_rack_size = 100;
+  scenario.transfer.cluster.host_link.rate = Rate::from_mbit(100);
+  scenario.transfer.content_size = 250'000'000;
+  scenario.faults = {"1s:link-rate:node=2:25mbit", "3s:link-rate:node=2:200mbit"};
+  const Json result = run_scenario(scenario);
+  EXPECT_EQ(result["is_delivered"], true) << result;
+  EXPECT_GT(result["counters"]["parent_changes"], 0) << result;
+  // With headers and loss, 8 stripes cost 1.08 copies, and 9 cost 1.22.
+  EXPECT_LT(result["sender"]["wire_bytes_sent_over_size"], 1.17) << result;
+}
+
 TEST(Scenario, StreamKeepsTheChildrenOfASlowHead) {
   for (uint64_t seed = 1; seed <= 8; ++seed) {
     Scenario scenario = create_scenario(DataPath::kRelay);
