@@ -2,15 +2,23 @@
 
 import os
 import shutil
-import subprocess
 
 import pytest
 
-from support import DATASET, MB, generate_source, probe_gate, push_dataset, start_slow_push
+from support import (
+    DATASET,
+    MB,
+    generate_source,
+    probe_gate,
+    push_dataset,
+    skip_unless_mounting_is_allowed,
+    start_slow_push,
+)
 from tools.testbed.datasets import invert_bytes, list_files_by_size
 from tools.testbed.nodes import run_treecast
 from tools.testbed.polling import wait_until
 from tools.testbed.processes import get_binary_path
+from tools.testbed.tmpfs import mount_tmpfs
 
 
 def test_label_conflict_closes_the_gate_until_the_original_contents_return(cluster):
@@ -82,8 +90,7 @@ def test_returning_holder_closes_its_gate_after_a_partly_published_push_was_canc
 
 
 def test_holder_with_a_full_disk_prevents_publication_and_its_gate_stays_closed(create_cluster):
-    if subprocess.run(["unshare", "--mount", "true"], capture_output=True).returncode != 0:
-        pytest.skip("mounting a tmpfs requires root")
+    skip_unless_mounting_is_allowed()
     cluster = create_cluster()
     *other_receivers, holder = cluster.receivers
     cluster.resources.enter_context(mount_tmpfs(holder.data_directory, 8 * MB))
