@@ -108,3 +108,41 @@ Real `8x1gbit-loss5` relay runs show no gain: with and without the avoidance, on
 Leaving whenever that stripe is behind gave 3, but doubled the moves behind a shared slow link. Three of the ejections were traced.
 In two, of three receivers each, the healthy member stayed with the slow one, and the sender was its only other candidate. In one, a queue
 of 4 s delayed the head's view of its parents. Three or four more streams stall a healthy member for 10 to 13 s (12 before); the three examined had such a queue.
+
+## A head that is slow for a moment
+
+The extra stripe was traced in a real `8x1gbit-loss5` relay run. One head was short of CPU, received about 500 Mbit/s against the sender's 900 for
+a second, and rightly called itself slow. The second member of its stripe has no other predecessor, so it moved to the sender.
+Three seconds later the head had caught up. But the move had raised the wait before a return to 20 s, and had barred load balancing from that head.
+
+In a push, the first move away from a slow parent now has neither effect, since the parent itself reports when it has caught up.
+A move away from a congested path has no such evidence, and still backs off. The detection of slow heads is unchanged.
+
+The simulator reproduces the fault if receivers pause repeatedly, for up to 2 s in total: 30 of 60 such schedules moved a child to the sender.
+Twelve of those, with 2.5 GB:
+
+| First move away from a slow parent | Mean T1 | Sender's bytes over the data | Of 1,000 streams, ejected a healthy member |
+| --- | --- | --- | --- |
+| Backs off | 1.36 | 1.25 to 1.35 | 5 |
+| Does not | 1.25 | 1.13 to 1.18; one unchanged at 1.26 | 6 |
+| Does not in a push. Kept | As the second row | As the second row | As the first row |
+
+In 31 other simulated cases with slow, lossy or restarted hosts, the healthy members' time never rose by over 0.001 T1. A restart of all 32 receivers made 138 moves in place of 69.
+
+## A rack that fails host by host
+
+The one-way partition scenarios stall for 2.6 to 3.8 s, and the crash scenario for 1.3 to 1.5 s. The direction is not the cause. The runner
+kills a rack at once, but partitions its 31 hosts one after another, which takes about 4 s. Each orphan binds to an earlier member of its rack,
+which is about to fail too. A survivor below that chain has a parent that answers throughout, so it waits for the 2.5 s timeout for a
+parent that is cut off or delivers nothing.
+
+Simulated stalls, over both trees and both data paths:
+
+| The rack's hosts fail | Crash (s) | Inbound partition (s) | Outbound partition (s) |
+| --- | --- | --- | --- |
+| At once | 1.0 to 1.3 | 1.0 to 1.1 | 1.0 to 1.4 |
+| 100 ms apart | 2.9 to 3.1 | 2.9 to 3.2 | 2.9 to 3.2 |
+| The same, leaving a cut-off parent after 1 s | 2.9 to 3.1 | 2.9 to 3.2 | 2.9 to 3.2 |
+| The same, after 0.5 s | 1.5 to 3.0 | 1.5 to 3.1 | 1.7 to 2.8 |
+
+The timeout stays. Even 0.5 s misses the goal of 2 s in half of the cases, and leaves a direct orphan almost no time to move before its subtree does.

@@ -5,6 +5,7 @@
 #include <cstring>
 #include <utility>
 
+#include "base/time.h"
 #include "net/socket_address.h"
 
 namespace treecast {
@@ -12,6 +13,8 @@ namespace {
 
 constexpr int kBufferCount = 16;
 constexpr size_t kBufferSize = 64 * kKiB;
+/// The caller answers no peer while it reads.
+constexpr Duration kMaxReadTime = 20ms;
 
 /// What a msghdr points to: the source, the buffer, and the GRO segment size and overflow count.
 struct MessageStorage {
@@ -35,8 +38,10 @@ std::optional<uint32_t> find_control_value(msghdr& message, int level, int type)
 DatagramReader::DatagramReader() : buffers_(std::make_unique_for_overwrite<uint8_t[]>(kBufferCount * kBufferSize)) {}
 
 void DatagramReader::read_datagrams(UdpSocket& socket, const DatagramHandler& handler, int max_count) {
+  const TimePoint end_time = TimePoint::clock::now() + kMaxReadTime;
   for (int count = 0; count < max_count; count += kBufferCount) {
     if (!read_batch(socket, handler)) return;
+    if (TimePoint::clock::now() > end_time) break;
   }
   has_unread_datagrams_ = true;
 }

@@ -22,8 +22,9 @@ class DatagramReader {
   DatagramReader();
 
   /// Reads up to `max_count` datagrams or GRO batches without blocking, and calls `handler` for each datagram.
+  /// Makes no further system call after 20 ms.
   void read_datagrams(UdpSocket& socket, const DatagramHandler& handler, int max_count = 64);
-  /// True if a read since the last call ended at its `max_count`.
+  /// True if a read since the last call ended at its `max_count` or its time limit.
   bool take_unread_flag() { return std::exchange(has_unread_datagrams_, false); }
 
  private:

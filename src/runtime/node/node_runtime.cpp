@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <ctime>
 #include <thread>
 
 #include "base/units.h"
@@ -14,14 +13,9 @@ namespace {
 
 /// A wake-up this late means that the process was stopped or starved.
 constexpr Duration kPauseThreshold = 100ms;
-/// Enough to empty the largest receive buffer. CPU time, because the process may be descheduled again meanwhile.
-constexpr Duration kMaxDrainCpuTime = 100ms;
-
-Duration get_thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return time.tv_sec * 1s + time.tv_nsec * 1ns;
-}
+/// Enough to empty the largest receive buffer. Elapsed time, because a starved process needs seconds for as much CPU
+/// time, and its peers would time out meanwhile.
+constexpr Duration kMaxDrainTime = 100ms;
 
 void write_protocol_log(LogLevel level, const std::string& text) {
   constexpr std::array kSeverities{LogSeverity::kDebug, LogSeverity::kInfo, LogSeverity::kWarning};
@@ -97,7 +91,7 @@ void NodeRuntime::handle_datagram(const Address& source_address, MutableByteView
 // handled before any timeout is evaluated. Nothing is stored or reported meanwhile, so this must end even if packets
 // arrive faster than they are handled.
 void NodeRuntime::drain_sockets() {
-  for (const Duration end_time = get_thread_cpu_time() + kMaxDrainCpuTime; get_thread_cpu_time() < end_time;) {
+  for (const TimePoint end_time = TimePoint::clock::now() + kMaxDrainTime; TimePoint::clock::now() < end_time;) {
     loop_.run_once(kInfinitePast);
     if (!endpoint_.take_unread_flag()) return;
   }

@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include <ctime>
 #include <thread>
 
 namespace treecast {
@@ -89,15 +88,12 @@ TEST(NodeRuntime, SplitsRunOfSmallPacketsIntoSeveralBatches) {
   EXPECT_EQ(sender.runtime.get_counters().at("packets_sent"), 1 + kPacketCount);
 }
 
-/// Returns how many of kBacklogSize waiting messages, each costing `cpu_time`, are handled between a pause and a poll.
-size_t count_drained_messages(std::chrono::microseconds cpu_time) {
+/// Returns how many of kBacklogSize waiting messages, each taking `delay`, are handled between a pause and a poll.
+size_t count_drained_messages(Duration delay) {
   const ReceiverKey key = generate_receiver_key();
   RecordingNode sender({key});
   RecordingNode receiver({key});
-  receiver.on_message = [&] {
-    for (const std::clock_t end = std::clock() + cpu_time.count() * CLOCKS_PER_SEC / 1'000'000; std::clock() < end;) {
-    }
-  };
+  receiver.on_message = [&] { std::this_thread::sleep_for(delay); };
   for (size_t count = 0; count < kBacklogSize; ++count) sender.send_message(receiver, 1);
   bool has_paused = false;
   receiver.runtime.run_until(StopEvent(), [&](TimePoint now) -> std::optional<TimePoint> {
@@ -111,7 +107,7 @@ size_t count_drained_messages(std::chrono::microseconds cpu_time) {
 
 TEST(NodeRuntime, DrainsTheSocketAfterAPause) { EXPECT_EQ(count_drained_messages(0us), kBacklogSize); }
 
-TEST(NodeRuntime, StopsDrainingAtTheCpuTimeLimit) { EXPECT_LT(count_drained_messages(2ms), kBacklogSize); }
+TEST(NodeRuntime, StarvedProcessPollsAfterTwoReadsOf16Datagrams) { EXPECT_LE(count_drained_messages(10ms), 32); }
 
 TEST(NodeRuntime, WarnsAboutWrongKeyForTenMinutes) {
   RecordingNode sender({ReceiverKey{{1}, generate_receiver_key().public_key}});
