@@ -154,7 +154,56 @@ A later run gave TCP **18%**, and 16 more gave 20% to 29%. In the traced one, th
 was measured only during congestion, when treecast had pushed it back to 13%. A queue at the yielded rate now counts as use. TCP then got
 24% to 30% in 12 multicast runs and 23% to 29% in 8 by relay, all 20 at once on 32 CPUs.
 
+## A healthy member left the group during start-up
+
+With four receivers at 40 Mbit/s and 2% loss, a member sometimes left the group after 3 s. The start-up overshoot had left each member
+0.5 to 1.1 MB of gaps, unevenly over the stripes. A member reports a rate that leaves room for its repairs, but the sender follows the
+lower quartile. Once the others had recovered, the last member's repairs fell to the floor of 7%, or 0.3 Mbit/s per stripe, until its
+oldest gap was a whole window old. A gap older than the lag allowance now raises that floor to 25%.
+
+The table has the largest distance between a member's first unstored byte and the sender; a member leaves at about 12.5 MB.
+Each row is 80 real runs, 16 at a time on 10 CPUs.
+
+| Version | Median (MB) | 90th percentile | Maximum | Runs with a departure |
+| --- | --- | --- | --- | --- |
+| Before | 6.8 | 8.8 | 14.8 | 1 |
+| Urgent repair of old gaps (chosen) | 4.3 | 5.1 | 6.7 | 0 |
+| That, and retransmissions in batches of 2 ms | 4.0 | 5.0 | 6.1 | 0 |
+
+The smaller batches were the first guess, because one trace showed 85% loss on a repair path. Alone, they changed the median from 6.8 and
+7.1 to 6.6 MB. With 24 runs at a time, processes froze for seconds, and members left with or without the change.
+
+The rule applies under 235 Mbit/s only. Without that bound, `8x1gbit-loss1` took 1.085 to 1.088 T1 in four runs, and 1.14, 1.16 and 1.19 in three;
+seven interleaved runs of the earlier version took 1.085 to 1.088. The slow runs were not traced, so the rule may not be their cause.
+Its simulated gain in that case was only 0.002 T1.
+
+## A rate limit on multicast alone
+
+The controller followed a limit of 1 Mbit/s on multicast, although unicast had 40. No signal proves such a limit, because a shared link with a
+shallow queue also drops the group's packets and not the repairs from within the rack. So the signals only start a trial of relay.
+Six real receivers, 50 MB, 1% loss:
+
+| Limit | Before | With the trial |
+| --- | --- | --- |
+| An nftables policer of 1 Mbit/s at each receiver | 11 MB after 30 s | Complete after 15 to 17 s; three runs |
+| The same at 5 Mbit/s | 47 MB after 30 s | 14 to 15 s; three runs |
+| An `htb` class of 1 Mbit/s at the sender, with a head's crash and a 2 s outage | Unfinished after 180 s; stalls of 9 s and more | 19 to 32 s, with stalls of up to 6.5 s; 11 runs |
+
+At first, any socket that blocked at half the pacing rate started a trial. That happened once on an ordinary 100 Mbit/s link with overloaded
+CPUs, and a member lagged for the rest of the push. A blocked socket now counts only under 12.5 Mbit/s. No trial started in 144 further
+starts at 10 and 40 Mbit/s, nor in 52 simulated cases without a limit.
+
 ## Still open
+
+A limit on multicast that queues packets in a switch, or at the sender above 12.5 Mbit/s, starts no trial.
+
+Where a switch floods multicast, leaving the group frees nothing. A member that has fallen behind on a link as fast as the others' then gets
+only what the group leaves, 3 of 40 Mbit/s, until the sender has finished. Halving four members' links one by one, 0.4 s apart, causes this.
+
+TCP's share of 20% needs idle CPUs. With 14 runs at a time on 10 CPUs it was 9% to 19% before the two changes above, and 6% to 24% after them.
+With six at a time it was 14% to 30% and 11% to 30%, and with four, 27% to 29% for both.
+
+An interface queue that is smaller than a batch still slows a push: at 100 Mbit/s, `bfifo limit 15000` let 6 MB through in 30 s.
 
 `shared-congestion` can still miss its 5 s on saturated CPUs. In the 8.9 s run, the first probe after the recovery reached 26 Mbit/s on the
 20 Mbit/s link, delays of up to 150 ms followed the loss, and the rate fell to 6 Mbit/s. That run had 1,352 parent changes.

@@ -160,6 +160,10 @@ bool Node::send_data(const Destination& destination, const DataHeader& header, u
     }
     return false;
   }
+  if (header.is_from_group && options_.group_rate_limit) {
+    size = police_group_data(size, payload_size, *options_.group_rate_limit);
+    if (size == 0) return true;
+  }
 
   auto transmission = std::make_shared<Transmission>();
   DataRun& run = transmission->content.emplace<DataRun>(DataRun{header, size, payload_size});
@@ -176,6 +180,15 @@ bool Node::send_data(const Destination& destination, const DataHeader& header, u
   transmission->wire_sizes = {packet_count, payload_size + kPacketOverhead, last_payload_size + kPacketOverhead};
   send_transmission(destination, std::move(transmission));
   return true;
+}
+
+uint64_t Node::police_group_data(uint64_t size, uint32_t payload_size, Rate limit) {
+  constexpr Duration kBurstTime = 100ms;
+  uint64_t passed_size = 0;
+  for (; passed_size < size && group_policer_.get_ready_time() <= get_virtual_time(); passed_size += payload_size) {
+    group_policer_.record_transmission(payload_size, limit, kBurstTime, get_virtual_time());
+  }
+  return std::min(passed_size, size);
 }
 
 void Node::send_transmission(const Destination& destination, std::shared_ptr<Transmission> transmission) {

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "protocol/environment.h"
+#include "protocol/rate/pacer.h"
 #include "sim/core/network.h"
 
 namespace treecast::sim {
@@ -28,6 +29,7 @@ struct NodeOptions {
   /// Adds to wakeup_latency, except for timers, so that one poll handles several datagrams. 2 ms halves the time to
   /// simulate thousands of nodes at 1 Gbit/s, but delays replies by as much. See journal/scaling.md.
   Duration coalescing_interval{};
+  std::optional<Rate> group_rate_limit;  ///< A policer drops the group data that a node sends above this rate.
   double max_clock_drift = 50e-6;
   std::optional<LogLevel> log_level;  ///< Lines at or above this level go to stderr.
   std::set<NodeIndex> traced_nodes;   ///< The packets that these nodes send and receive go to stderr.
@@ -101,6 +103,8 @@ class Node final : private Transport {
   void join_group(const Announcement& announcement) override;
   void leave_group(const Announcement& announcement) override;
 
+  /// Returns how many leading bytes of a batch for the group pass the policer.
+  uint64_t police_group_data(uint64_t size, uint32_t payload_size, Rate limit);
   void send_transmission(const Destination& destination, std::shared_ptr<Transmission> transmission);
   void dispatch_batch(const PacketBatch& batch, TimePoint local_time);
   void trace_batch(std::string_view direction, const PacketBatch& batch) const;
@@ -128,6 +132,7 @@ class Node final : private Transport {
   std::vector<TimePoint> timer_times_;    ///< Of the pending timer events, descending.
   std::vector<ReceivedBatch> received_batches_;
   std::set<TransferId> groups_;
+  Pacer group_policer_;
   bool is_paused_ = false;
   bool is_send_blocked_ = false;
   std::vector<Callback> deferred_callbacks_;

@@ -47,6 +47,8 @@ void add_link_options(CLI::App& command, ClusterOptions& options) {
   add_parsed(command, "--link-rate", link.rate, parse_positive_rate, "Rate of each host's link (1gbit)");
   add_parsed(command, "--sender-rate", options.sender_rate, parse_positive_rate, "Rate of the sender's link");
   add_parsed(command, "--rack-rate", options.rack_rate, parse_positive_rate, "Rate of each rack's link (unlimited)");
+  add_parsed(command, "--multicast-rate", options.node.group_rate_limit, parse_positive_rate,
+             "Rate above which each source's multicast is dropped (unlimited)");
   add_parsed(command, "--site-rate", options.site_rate, parse_positive_rate, "Rate of remote sites' links (unlimited)");
   add_parsed(command, "--queue", link.queue_size, parse_size, "Queue of each link (1MiB)");
   add_parsed(command, "--loss", link.loss, parse_percentage, "Loss at each host's input");

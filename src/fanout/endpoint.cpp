@@ -13,10 +13,6 @@ namespace {
 constexpr Duration kBlockedRetryInterval = 250us;
 constexpr size_t kMaxDeferredMessageCount = 256;
 
-bool is_ip_multicast(const Group& group) {
-  return group.kind == GroupKind::kMulticast || group.kind == GroupKind::kSourceSpecificMulticast;
-}
-
 }  // namespace
 
 Endpoint::Endpoint(EventLoop& loop, const EndpointOptions& options, DatagramHandler handler)
@@ -78,7 +74,7 @@ TimePoint Endpoint::flush(TimePoint now) {
 void Endpoint::join_group(const Announcement& announcement) {
   const Group& group = announcement.group;
   if (group.kind == GroupKind::kFanout && fanout_) fanout_->join_group(announcement.transfer.id);
-  if (!is_ip_multicast(group)) return;
+  if (!group.is_ip_multicast()) return;
 
   const Address& local_address = socket_.get_local_address();
   if (is_wildcard_address(local_address) && local_address.port == group.address.port) socket_.share_port_with_groups();
@@ -95,7 +91,7 @@ void Endpoint::leave_group(const Announcement& announcement) {
 Endpoint::Path Endpoint::select_path(const Destination& destination) const {
   if (destination.scope != Destination::Scope::kUnicast) {
     const Group& group = destination.announcement->group;
-    if (is_ip_multicast(group)) return Path::kDirect;
+    if (group.is_ip_multicast()) return Path::kDirect;
     return group.kind == GroupKind::kFanout && fanout_ ? Path::kFanout : Path::kUnavailable;
   }
   const std::optional<bool> uses_daemon = fanout_ ? fanout_->carries_unicast() : false;

@@ -48,6 +48,7 @@ struct Group {
   Address address;  ///< Unused for kFanout, where the TransferId names the group.
   uint8_t ttl = 1;
 
+  bool is_ip_multicast() const { return kind == GroupKind::kMulticast || kind == GroupKind::kSourceSpecificMulticast; }
   bool operator==(const Group&) const = default;
   void visit_fields(auto& visit) { visit(kind, address, ttl); }
 };

@@ -67,13 +67,14 @@ struct Request {
   bool is_relay = false;      ///< The child expects nothing of this stripe from the group.
   bool is_bootstrap = false;  ///< The child only fetches the roster.
   GroupReception reception = GroupReception::kUnknown;
+  bool is_group_policed = false;  ///< See PolicerDetector.
   Range scope;
   RangeSet missing;
 
   void visit_fields(auto& visit) {
     visit(stripe, Fixed{child_token}, Fixed{parent_token}, revision, Fixed{timestamp}, Fixed{echoed_timestamp}, rate,
           path_limit, packet_size, needed_offset, flow_limit, received_end, literal_end, is_relay, is_bootstrap,
-          reception, scope, missing);
+          reception, is_group_policed, scope, missing);
   }
 };
 
@@ -85,8 +86,9 @@ struct SenderState {
   Offset sent_end = 0;
   Offset release_offset = 0;
   Rate rate;
+  bool is_group_suspended = false;  ///< Members leave the group and receive by relay.
 
-  void visit_fields(auto& visit) { visit(generation, tick, epoch, sent_end, release_offset, rate); }
+  void visit_fields(auto& visit) { visit(generation, tick, epoch, sent_end, release_offset, rate, is_group_suspended); }
 };
 
 /// What a node can do for a child, in one stripe.

@@ -69,6 +69,7 @@ void GroupSource::update_active_stripes(TimePoint now) {
   const auto [unknown, silent, from_parent, from_other] = masks;
   // A stripe on which no child has an opinion keeps its state.
   beacon_.active_stripes = ((beacon_.active_stripes & ~silent) | from_parent) & ~from_other & beacon_.offered_stripes;
+  if (context_.sender.is_group_suspended) beacon_.active_stripes = 0;
 }
 
 }  // namespace treecast

@@ -97,7 +97,8 @@ void Fetcher::poll(bool is_background, bool is_dormant, PollTimer& timer) {
   }
   detect_discards();
 
-  group_.set_joined(is_fetching && context_.is_active() && !flow_.is_lagging(), timer.now);
+  group_.set_joined(is_fetching && context_.is_active() && !flow_.is_lagging() && !context_.sender.is_group_suspended,
+                    timer.now);
   group_.poll(timer.now);
   if (is_fetching && flow_.is_sample_due(timer)) {
     flow_.take_sample(take_signals(timer.now), is_background, timer.now);
@@ -113,6 +114,7 @@ void Fetcher::poll(bool is_background, bool is_dormant, PollTimer& timer) {
                       .is_dormant = is_dormant,
                       .group_reordering_delay = group_.get_reordering_delay(),
                       .min_request_interval = flow_.get_min_request_interval()};
+  demand.is_group_policed = group_.is_policed();
   for (StripeIndex stripe = 0; stripe < uplinks_.size(); ++stripe) {
     Uplink& uplink = uplinks_[stripe];
     demand.is_relay = !context_.topology || !group_.is_receiving(stripe);

@@ -52,7 +52,7 @@ FlowController::FlowController(const TransferContext& context, const Replica& re
       backlog_limiter_(context.is_stream()),
       sample_time_(now) {
   update_window();
-  update_request_rates({}, !context.is_active());
+  update_request_rates({}, {}, !context.is_active());
 }
 
 void FlowController::record_arrival(uint64_t byte_count, Offset end, bool is_from_group) {
@@ -95,7 +95,7 @@ void FlowController::take_sample(const PathSignals& signals, bool is_background,
   update_lagging(lag, now);
   update_estimate(lag, interval, now);
   is_starting_ &= estimate_.cause == RateLimitCause::kProbing;
-  update_request_rates(group_goodput, is_background);
+  update_request_rates(lag, group_goodput, is_background);
   if (goodput.is_zero() || now - log_time_ < 250ms) return;
   log_time_ = now;
   context_.write_log(LogLevel::kDebug,
@@ -155,7 +155,7 @@ void FlowController::update_storage_rate(const Lag& lag, Duration interval) {
 }
 
 Rate FlowController::compute_missing_drain_rate(const Lag& lag) const {
-  const uint64_t unordered_size = lag.distance - std::min(lag.distance, lag.unstored_size);
+  const uint64_t unordered_size = lag.get_unordered_size();
   const uint64_t window_pressure = unordered_size - std::min(unordered_size, window_size_ / 2);
   // Relayed stripes arrive out of step by whole runs, whereas every gap in the group's data is a loss.
   const uint64_t loss_allowance = std::max(goodput_.get_byte_count(kLagAllowance), 2 * context_.layout.get_run_size());
@@ -213,7 +213,7 @@ void FlowController::update_lagging(const Lag& lag, TimePoint now) {
   }
 }
 
-void FlowController::update_request_rates(Rate group_goodput, bool is_background) {
+void FlowController::update_request_rates(const Lag& lag, Rate group_goodput, bool is_background) {
   // A receiver may exceed the sender's cap by this factor; otherwise it could never catch up.
   constexpr double kCatchUpHeadroom = 1.25;
   const StripeLayout& layout = context_.layout;
@@ -223,11 +223,15 @@ void FlowController::update_request_rates(Rate group_goodput, bool is_background
   const uint64_t bytes_per_request = kPacketsPerRequest * kStandardPacketSize * layout.get_stripe_count();
   min_request_interval_ = std::min<Duration>(network_estimate_.rate.get_transmission_time(bytes_per_request), 250ms);
   if (!head_stripes_ && context_.topology) head_stripes_ = find_head_stripes(context_);
+  // A few missing bytes fill the window as fast as many do, if they stay missing. On fast links, which have
+  // large windows, urgent repairs showed no gain; see journal/rate-control.md.
+  const bool has_old_gap =
+      is_from_group_ && window_size_ < kMaxWindowSize / 2 && lag.get_unordered_size() > get_lag_allowance();
   request_rates_ = RequestRates(layout, replica_.get_received(),
                                 {.total_rate = total,
                                  .live_rate = std::max(context_.sender.rate, group_goodput),
                                  .random_loss = network_estimate_.random_loss,
-                                 .is_repair_urgent = backlog_limiter_.has_backlog(),
+                                 .is_repair_urgent = backlog_limiter_.has_backlog() || has_old_gap,
                                  .requested_end = std::min(get_sent_end(), get_window_end()),
                                  .head_stripes = head_stripes_.value_or(0)});
 }

@@ -46,6 +46,9 @@ class FlowController {
     uint64_t missing_size = 0;
     uint64_t unstored_size = 0;  ///< Received in order.
     uint64_t distance = 0;       ///< From the first unstored byte to the last sent one.
+
+    /// From the first missing byte to the last sent one.
+    uint64_t get_unordered_size() const { return distance - std::min(distance, unstored_size); }
   };
 
   Offset get_sent_end() const { return std::max(arrived_end_, context_.sender.sent_end); }
@@ -58,7 +61,7 @@ class FlowController {
   Rate compute_missing_drain_rate(const Lag& lag) const;
   void update_estimate(const Lag& lag, Duration interval, TimePoint now);
   void update_lagging(const Lag& lag, TimePoint now);
-  void update_request_rates(Rate group_goodput, bool is_background);
+  void update_request_rates(const Lag& lag, Rate group_goodput, bool is_background);
 
   const TransferContext& context_;
   const Replica& replica_;

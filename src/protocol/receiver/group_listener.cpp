@@ -84,7 +84,13 @@ void GroupListener::poll(TimePoint now) {
 }
 
 void GroupListener::take_signals(PathSignals& signals, uint32_t packet_size, TimePoint now) {
-  for (auto& [path_tag, source] : sources_) source.monitor.take_signals(signals, packet_size, now);
+  PathSignals group;
+  for (auto& [path_tag, source] : sources_) source.monitor.take_signals(group, packet_size, now);
+  policer_detector_.update(group, signals, now);
+  signals.queueing_delay = std::max(signals.queueing_delay, group.queueing_delay);
+  signals.loss = std::max(signals.loss, group.loss);
+  signals.sent_byte_count += group.sent_byte_count;
+  signals.lost_byte_count += group.lost_byte_count;
 }
 
 GroupReception GroupListener::get_reception(StripeIndex stripe, MemberIndex parent, TimePoint now) const {
@@ -97,7 +103,7 @@ GroupReception GroupListener::get_reception(StripeIndex stripe, MemberIndex pare
 }
 
 bool GroupListener::is_silent(size_t gateway_count, TimePoint now) const {
-  if (now - silence_time_ < kSilenceMemory) return true;
+  if (context_.sender.is_group_suspended || now - silence_time_ < kSilenceMemory) return true;
   return has_listened(now) && std::popcount(offered_stripes_) + gateway_count < context_.layout.get_stripe_count();
 }
 

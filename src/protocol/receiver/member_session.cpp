@@ -172,6 +172,7 @@ void MemberSession::handle_heartbeat(const Heartbeat& heartbeat, MemberIndex ori
     sender.tick = heartbeat.sender.tick;
     sender.rate = context_.is_active() ? std::min(heartbeat.sender.rate, kUnlimitedRate) : Rate{};
     sender.release_offset = heartbeat.sender.release_offset;
+    sender.is_group_suspended = heartbeat.sender.is_group_suspended;
   }
   sender.epoch = std::max(sender.epoch, heartbeat.sender.epoch);
   sender.sent_end = std::clamp(heartbeat.sender.sent_end, sender.sent_end, kMaxOffset);

@@ -12,7 +12,7 @@ class RequestRates {
     Rate total_rate;
     Rate live_rate;  ///< The rate at which new data is being sent.
     double random_loss = 0;
-    bool is_repair_urgent = false;  ///< The receiver has asked the sender to slow down for its backlog.
+    bool is_repair_urgent = false;  ///< Many bytes are missing, or a gap is old.
     Offset requested_end = 0;
     uint32_t head_stripes = 0;  ///< A mask of the stripes in which the receiver has planned children.
   };

@@ -231,7 +231,8 @@ uint32_t Uplink::send_request(const StripeDemand& demand, const ScheduledRequest
                   .literal_end = demand.literal_end,
                   .is_relay = demand.is_relay,
                   .is_bootstrap = !selector_,
-                  .reception = demand.reception};
+                  .reception = demand.reception,
+                  .is_group_policed = demand.is_group_policed};
   if (selector_ && context_.get_site(binding_.get_parent()) != context_.get_site(context_.self)) {
     request.rate =
         std::min(request.rate, context_.get_announcement().max_site_rate * (1.0 / layout.get_stripe_count()));

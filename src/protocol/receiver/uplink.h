@@ -19,6 +19,7 @@ struct StripeDemand {
   bool is_path_congested = false;
   bool is_dormant = false;
   GroupReception reception = GroupReception::kUnknown;
+  bool is_group_policed = false;
   Duration group_reordering_delay{};
   Duration min_request_interval{};
 };

@@ -24,4 +24,12 @@ std::vector<RootLimit> list_root_limits(const std::vector<ChildBinding>& binding
   return limits;
 }
 
+bool is_group_policed(const std::vector<ChildBinding>& bindings, TimePoint now) {
+  int vote_margin = 0;
+  for (const ChildBinding& binding : bindings) {
+    if (RepairHead::is_live(binding, now)) vote_margin += binding.get_request().is_group_policed ? 1 : -1;
+  }
+  return vote_margin > 0;
+}
+
 }  // namespace treecast

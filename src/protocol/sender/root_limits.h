@@ -17,4 +17,7 @@ struct RootLimit {
 std::vector<RootLimit> list_root_limits(const std::vector<ChildBinding>& bindings,
                                         const std::vector<MemberRecord>& members, TimePoint now);
 
+/// True if most live bindings report a policer on the group.
+bool is_group_policed(const std::vector<ChildBinding>& bindings, TimePoint now);
+
 }  // namespace treecast

@@ -239,6 +239,8 @@ void SenderSession::advance_tick(TimePoint now) {
   // The pacing rate is exact where the measured one is rounded to whole batches.
   const Rate pacing_rate = governor_.get_decision().rate;
   context_.sender.rate = !transmitter_.is_idle() && transmitter_.is_started() ? pacing_rate : measured_rate;
+  transmitter_.update_fallback(governor_.get_decision(), measured_rate, interval, now);
+  context_.sender.is_group_suspended = transmitter_.is_group_suspended();
   ++context_.sender.tick;
 }
 

@@ -1,5 +1,7 @@
 #include "protocol/sender/transmitter.h"
 
+#include <utility>
+
 #include "protocol/sender/root_limits.h"
 
 namespace treecast {
@@ -21,6 +23,7 @@ Transmitter::Transmitter(const TransferContext& context, const RepairHead& head,
       source_(source),
       group_(context, head, kSenderPathTag,
              context.get_announcement().group.kind == GroupKind::kNone ? 0 : context.layout.get_stripe_mask()),
+      fallback_(context),
       resume_offset_(std::max(context.get_announcement().transfer.roster_end, source.get_status().release_offset)) {}
 
 void Transmitter::start(bool uses_skips) {
@@ -55,6 +58,18 @@ void Transmitter::poll(Rate rate, uint32_t min_packet_size, PollTimer& timer) {
   source_.set_read_ahead_end(read_ahead_end_);
 }
 
+void Transmitter::update_fallback(const RateGovernor::Decision& decision, Rate sent_rate, Duration interval,
+                                  TimePoint now) {
+  if (!context_.get_announcement().group.is_ip_multicast()) return;
+  fallback_.update({.interval = interval,
+                    .sent_rate = sent_rate,
+                    .pacing_rate = decision.rate,
+                    .is_send_blocked = std::exchange(is_send_blocked_, false),
+                    .is_group_policed = is_group_policed(head_.get_bindings(), now),
+                    .is_demand_met = is_idle_ || decision.cause == RateLimitCause::kMaxRate},
+                   now);
+}
+
 bool Transmitter::send_next(Rate rate, uint32_t min_packet_size, PollTimer& timer) {
   const Range unsent{sent_end_, get_sendable_end()};
   if (!unsent.empty() && sent_end_ >= flow_limit_) update_flow_limit(timer.now);
@@ -75,6 +90,7 @@ bool Transmitter::send_next(Rate rate, uint32_t min_packet_size, PollTimer& time
   if (group_.is_active(context_.layout.get_stripe(batch.begin))) {
     if (!source_.prefetch(batch)) return false;
     if (!group_.send_data(source_, batch, payload_size, timer.now)) {
+      is_send_blocked_ = true;
       pacer_.back_off(timer.now);
       return true;
     }

@@ -1,7 +1,8 @@
 #pragma once
 
 #include "protocol/head/group_source.h"
-#include "protocol/sender/sender_status.h"
+#include "protocol/sender/rate_governor.h"
+#include "protocol/sender/relay_fallback.h"
 
 namespace treecast {
 
@@ -17,10 +18,13 @@ class Transmitter {
   /// Until this call a dataset's last byte is withheld, so that no member can publish.
   void allow_completion() { may_complete_ = true; }
   void poll(Rate rate, uint32_t min_packet_size, PollTimer& timer);
+  /// Call periodically, with the rate at which the log was sent during `interval`.
+  void update_fallback(const RateGovernor::Decision& decision, Rate sent_rate, Duration interval, TimePoint now);
   /// Limits a stream to `size` bytes above its release point, or to one frame if that is more.
   void set_spool_window(uint64_t size) { spool_window_ = std::min(size, kMaxOffset); }
 
   bool is_started() const { return is_started_; }
+  bool is_group_suspended() const { return fallback_.is_group_suspended(); }
   /// True if the source or the spool window, and not the rate, held back the last poll.
   bool is_idle() const { return is_idle_; }
   bool is_spool_window_full() const { return get_sendable_end() < get_releasable_end(); }
@@ -41,7 +45,9 @@ class Transmitter {
   const std::vector<MemberRecord>& members_;
   LogSource& source_;
   GroupSource group_;
+  RelayFallback fallback_;
   Pacer pacer_;
+  bool is_send_blocked_ = false;  ///< Since the last update_fallback().
   bool is_started_ = false;
   bool may_complete_ = false;
   bool is_idle_ = false;

@@ -20,5 +20,37 @@ TEST(RateControl, BusyHostsFillASharedLinkAfterItRecovers) {
   EXPECT_EQ(result["is_delivered"], true) << result;
 }
 
+Scenario create_slow_link_scenario(uint64_t content_size) {
+  Scenario scenario{.time_limit = 30s};
+  scenario.transfer.content_size = content_size;
+  ClusterOptions& cluster = scenario.transfer.cluster;
+  cluster.receiver_count = 4;
+  cluster.host_link.rate = Rate::from_mbit(40);
+  cluster.host_link.loss = 0.02;
+  cluster.host_link.queue_size = 128'000;
+  return scenario;
+}
+
+TEST(RateControl, GapsFromTheStartUpOvershootAreRepairedWithinASecond) {
+  constexpr int kSeedCount = 10;
+  Scenario scenario = create_slow_link_scenario(20'000'000);
+  scenario.transfer.cluster.node.coalescing_interval = 10ms;
+  double total_stall_seconds = 0;
+  for (int seed = 1; seed <= kSeedCount; ++seed) {
+    scenario.transfer.cluster.seed = seed;
+    total_stall_seconds += run_scenario(scenario)["longest_survivor_stall"]["duration_s"].get<double>();
+  }
+  EXPECT_LT(total_stall_seconds / kSeedCount, 1.0);
+}
+
+TEST(RateControl, PushMovesToRelayUnderStormControl) {
+  Scenario scenario = create_slow_link_scenario(50'000'000);
+  scenario.transfer.cluster.node.group_rate_limit = Rate::from_mbit(1);
+  const Json result = run_scenario(scenario);
+  EXPECT_EQ(result["is_delivered"], true) << result;
+  // The link needs 11 s, and the group 400 s.
+  EXPECT_LT(result["completion_s"]["max"], 20) << result;
+}
+
 }  // namespace
 }  // namespace treecast::sim

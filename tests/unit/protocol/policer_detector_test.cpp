@@ -1,0 +1,27 @@
+#include "protocol/rate/policer_detector.h"
+
+#include <gtest/gtest.h>
+
+namespace treecast {
+namespace {
+
+constexpr PathSignals kLossless{.sent_byte_count = 100'000};
+constexpr PathSignals kLossy{.sent_byte_count = 100'000, .lost_byte_count = 10'000};
+constexpr PathSignals kCongested{.queueing_delay = 10ms, .sent_byte_count = 100'000, .lost_byte_count = 10'000};
+
+TEST(PolicerDetector, DetectsOnlyGroupLossWithoutAQueue) {
+  PolicerDetector detector;
+  TimePoint now;
+  const auto detect_policer = [&](const PathSignals& group, const PathSignals& unicast) {
+    for (int index = 0; index < 100; ++index) detector.update(group, unicast, now += 100ms);
+    return detector.is_group_policed();
+  };
+  EXPECT_FALSE(detect_policer(kLossy, {}));
+  EXPECT_FALSE(detect_policer(kLossy, kLossy));
+  EXPECT_FALSE(detect_policer(kCongested, kLossless));
+  EXPECT_TRUE(detect_policer(kLossy, kLossless));
+  EXPECT_FALSE(detect_policer(kLossless, kLossless));
+}
+
+}  // namespace
+}  // namespace treecast
