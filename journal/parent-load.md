@@ -129,6 +129,9 @@ Twelve of those, with 2.5 GB:
 
 In 31 other simulated cases with slow, lossy or restarted hosts, the healthy members' time never rose by over 0.001 T1. A restart of all 32 receivers made 138 moves in place of 69.
 
+Eight real runs afterwards took 1.22 T1 (1.19-1.30) with 9.2 of 10 CPUs busy. No member changed its parent, so they do not exercise the new rule,
+and their spread has another cause, probably the CPUs. They also had [cheaper page faults](window-page-faults.md).
+
 ## A rack that fails host by host
 
 The one-way partition scenarios stall for 2.6 to 3.8 s, and the crash scenario for 1.3 to 1.5 s. The direction is not the cause. The runner

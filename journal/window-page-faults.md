@@ -47,3 +47,9 @@ With huge pages and the CPU time limit, one run beside 24 busy loops stalled for
 
 The new limits are no cure for a lack of CPU. With 15 ms of computation added to each new block and a simulator running on the same CPUs,
 two runs stalled for 10.6 and 11.0 s without them, and 12.5 and 12.6 s with them, although silences above 0.8 s fell from about 500 to 16 and 82.
+
+## What remains
+
+With both changes, one run alone on 12 CPUs stalled for 1.0 s. But three runs on 6 CPUs, each beside a second run with its own 16 GB of spools on a tmpfs,
+stalled for 2.5, 4.4 and 4.9 s, and reached 83% to 90% of the producer's rate. In the two that were examined, the longest stall came 30 s after the crash, in both at once,
+while receivers named storage as their limit. Small pages are probably slow too once the machine has no backed memory left; that was not verified.
