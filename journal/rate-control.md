@@ -174,8 +174,9 @@ The smaller batches were the first guess, because one trace showed 85% loss on a
 7.1 to 6.6 MB. With 24 runs at a time, processes froze for seconds, and members left with or without the change.
 
 The rule applies under 235 Mbit/s only. Without that bound, `8x1gbit-loss1` took 1.085 to 1.088 T1 in four runs, and 1.14, 1.16 and 1.19 in three;
-seven interleaved runs of the earlier version took 1.085 to 1.088. The slow runs were not traced, so the rule may not be their cause.
-Its simulated gain in that case was only 0.002 T1.
+seven interleaved runs of the earlier version took 1.085 to 1.088. The rule's simulated gain in that case was only 0.002 T1.
+The bound did not remove the slow runs: two of the next four took 1.29 and 1.42 T1, with an idle link, and two of the earlier version were normal.
+Other work shared the machine then. Five more runs on an idle machine took 1.084 to 1.089 T1. No slow run was traced, so their cause is unknown.
 
 ## A rate limit on multicast alone
 
