@@ -51,6 +51,10 @@ class Stream(RecordedTransfer):
     def record_rate_and_latency(self, receivers: Sequence[Receiver]) -> None:
         """Records how well the readers of `receivers` kept up with the producer. Call it after check_delivery."""
         readers = [self.readers[receiver] for receiver in receivers]
+        if any(max((sample.offset for sample in reader.read_timeline()), default=0) < self.total_bytes
+               for reader in readers):
+            self.trial.check_condition(False, "a survivor's reader did not reach the end of the stream")
+            return
         end_time = max(reader.read_timeline()[-1].time for reader in readers)
         rate = self.total_bytes * 8 / (end_time - self.producer.read_timeline()[0].time)
         self.trial.record_figure("stream_rate_ratio", rate / self.spec.bits_per_s, minimum=0.98)
