@@ -25,7 +25,7 @@ joined, now waits for the joins with its last byte.
 
 ## Faults of the first version
 
-An independent review reproduced each with the real binary.
+Independent reviews reproduced each.
 
 | Fault | Fix |
 | --- | --- |
@@ -34,6 +34,7 @@ An independent review reproduced each with the real binary.
 | A holder with the same checksum hid one with another | Reports keep two distinct checksums |
 | A holder with a full disk reported nothing | Its checksum is read before any write |
 | At a round trip of 150 ms, or with syncs of 300 ms, a healthy holder missed the 400 ms join timeout | The last byte waits 2 s for absent members |
+| Each join restarted that wait, so 25 members that booted 1.5 s apart delayed the others by 25 s (simulated) | The wait runs once, from the start of sending |
 
 ## The remaining case
 

@@ -87,8 +87,10 @@ struct ReplicaStatus {
   /// False until stored state is loaded and the announcement is durable. The protocol writes nothing before that.
   bool is_open = false;
   std::shared_ptr<const Topology> topology;  ///< Set once the roster is verified.
-  Offset retained_begin = 0;                 ///< A stream's trim point.
-  Offset consumed_end = 0;  ///< Bytes below this are written and need no RAM. The receive window starts here.
+  /// The end of the unverified frames that opening found, even after a failure; 0 if it could not look.
+  std::optional<Offset> stored_end;
+  Offset retained_begin = 0;  ///< A stream's trim point.
+  Offset consumed_end = 0;    ///< Bytes below this are written and need no RAM. The receive window starts here.
   /// Bytes below this were verified by this process, or trimmed, and would survive a power loss. A frame boundary.
   /// Decreases if damage is found.
   Offset durable_end = 0;

@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import shutil
 
 import pytest
 
@@ -21,9 +22,9 @@ from tools.testbed.tmpfs import mount_tmpfs
 
 
 def fill_file_system(directory):
-    """Returns the path of a new file that takes all free space."""
+    """Extends a file over all free space, and returns its path."""
     path = directory / "filler"
-    with contextlib.suppress(OSError), path.open("wb", buffering=0) as file:
+    with contextlib.suppress(OSError), path.open("ab", buffering=0) as file:
         while True:
             file.write(bytes(MB))
     return path
@@ -31,6 +32,29 @@ def fill_file_system(directory):
 
 def count_storage_errors(receiver):
     return receiver.process.read_log().count(f"{DATASET}: storage_error")
+
+
+def test_durable_offset_falls_if_the_log_is_deleted_from_a_disk_that_stays_full(create_cluster):
+    skip_unless_mounting_is_allowed()
+    cluster = create_cluster(data_path=DataPath.LOOPBACK)
+    receiver = cluster.receivers[0]
+    cluster.resources.enter_context(mount_tmpfs(receiver.data_directory, 16 * MB))
+    cluster.start_receivers()
+    start_slow_push(cluster, 8)
+    wait_until(lambda: receiver.get_transfer(DATASET)["durable_offset"] > MB, "1 MB is durable")
+    fill_file_system(receiver.data_directory)
+    wait_until(lambda: count_storage_errors(receiver), "a write has failed")
+
+    receiver.process.pause()
+    shutil.rmtree(receiver.data_directory / "datasets" / DATASET / "logs")
+    fill_file_system(receiver.data_directory)
+    receiver.process.resume()
+
+    def refill_and_get_offset():
+        fill_file_system(receiver.data_directory)
+        return receiver.get_transfer(DATASET)["durable_offset"]
+
+    wait_until(lambda: refill_and_get_offset() == 0, "the durable offset is 0")
 
 
 @pytest.mark.parametrize("restarts", [False, True])

@@ -6,6 +6,8 @@ namespace treecast {
 namespace {
 
 constexpr Duration kDecayPeriod = 2s;
+/// The counts alone would remember one burst, as after a pause, for seconds.
+constexpr Duration kMaxLossAge = 500ms;
 constexpr double kMinGroupLoss = 0.03;
 constexpr double kMaxUnicastLossRatio = 0.5;
 
@@ -18,12 +20,14 @@ void PolicerDetector::update(const PathSignals& group, const PathSignals& unicas
     counts = {counts.sent * decay + static_cast<double>(sent_count),
               counts.lost * decay + static_cast<double>(lost_count)};
   };
-  add_counts(group_, group.sent_byte_count, group.has_queue() ? 0 : group.lost_byte_count);
+  const uint64_t lost_count = group.has_queue() ? 0 : group.lost_byte_count;
+  if (static_cast<double>(lost_count) > static_cast<double>(group.sent_byte_count) * kMinGroupLoss) loss_time_ = now;
+  add_counts(group_, group.sent_byte_count, lost_count);
   add_counts(unicast_, unicast.sent_byte_count, unicast.lost_byte_count);
 }
 
 bool PolicerDetector::is_group_policed() const {
-  return group_.lost > group_.sent * kMinGroupLoss &&
+  return update_time_ < loss_time_ + kMaxLossAge && group_.lost > group_.sent * kMinGroupLoss &&
          unicast_.lost < unicast_.sent * kMaxUnicastLossRatio * (group_.lost / group_.sent);
 }
 

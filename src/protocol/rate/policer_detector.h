@@ -21,6 +21,7 @@ class PolicerDetector {
   LossCounts group_;
   LossCounts unicast_;
   std::optional<TimePoint> update_time_;
+  TimePoint loss_time_ = kInfinitePast;  ///< Of the latest sample with significant group loss.
 };
 
 }  // namespace treecast

@@ -39,7 +39,7 @@ class ReplicaRecovery {
 
   /// True until re-verification passes previous_end_, finds damage below it, or fails and so may have missed damage.
   bool is_previous_size_valid(const ReplicaStatus& status) const {
-    return status.durable_end < previous_end_ &&
+    return status.durable_end < previous_end_ && status.stored_end.value_or(kMaxOffset) >= previous_end_ &&
            (!status.is_open || (!status.failure && status.consumed_end >= previous_end_));
   }
 

@@ -11,6 +11,7 @@ constexpr Duration kAveragePeriod = 500ms;
 constexpr double kMaxBlockedShare = 0.5;
 constexpr Duration kMinLimitTime = 2s;
 constexpr Duration kTrialTime = 5s;
+constexpr Duration kDemandPeriod = 1s;
 constexpr double kMinRelayGain = 2;
 constexpr Duration kRelayTime = 5min;
 constexpr Duration kMinRetryInterval = 10s;
@@ -20,7 +21,10 @@ constexpr int kRetryBackoffFactor = 4;
 }  // namespace
 
 RelayFallback::RelayFallback(const TransferContext& context)
-    : context_(context), retry_interval_(kMinRetryInterval), group_limit_(kMinLimitTime, /*leak_divisor=*/2) {}
+    : context_(context),
+      retry_interval_(kMinRetryInterval),
+      group_limit_(kMinLimitTime, /*leak_divisor=*/2),
+      met_demand_(kDemandPeriod, /*leak_divisor=*/2) {}
 
 void RelayFallback::update(const Sample& sample, TimePoint now) {
   average_rate_ = update_average(average_rate_, sample.sent_rate, sample.interval, kAveragePeriod);
@@ -28,10 +32,11 @@ void RelayFallback::update(const Sample& sample, TimePoint now) {
   const bool is_limited = (sample.is_group_policed && !sample.is_demand_met) ||
                           (sample.is_send_blocked && average_rate_ < max_blocked_rate);
   group_limit_.update(state_ == State::kGroup && is_limited, sample.interval);
+  met_demand_.update(sample.is_demand_met, sample.interval);
   if (now < state_end_time_) return;
 
   if (state_ == State::kTrial) {
-    end_trial(sample.is_demand_met, now);
+    end_trial(met_demand_.get_duration() >= kDemandPeriod / 2, now);
   } else if (state_ == State::kRelay) {
     state_ = State::kGroup;
     context_.write_log(LogLevel::kInfo, "trying multicast again");

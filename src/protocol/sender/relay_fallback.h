@@ -33,6 +33,7 @@ class RelayFallback {
   TimePoint state_end_time_ = kInfinitePast;  ///< For kGroup, the earliest start of a trial.
   Duration retry_interval_;
   LeakyTimer group_limit_;
+  LeakyTimer met_demand_;
   Rate average_rate_;
   Rate group_rate_;  ///< average_rate_ at the start of the latest trial.
 };

@@ -265,8 +265,9 @@ void SenderSession::start_when_joined(PollTimer& timer) {
   const Duration timeout =
       kJoinTimeout + kJoinRosterCount * compute_roster_transmission_time(context_.get_announcement());
   const bool have_all_joined = ledger_.get_joined_count() == members_.size();
-  if (have_all_joined || timer.is_due(join_time_ + timeout + kLabelHolderTimeout)) transmitter_.allow_completion();
+  if (have_all_joined || timer.is_due(completion_time_)) transmitter_.allow_completion();
   if (!transmitter_.is_started() && (have_all_joined || timer.is_due(join_time_ + timeout))) {
+    completion_time_ = timer.now + kLabelHolderTimeout;
     transmitter_.start(statistics_.base_holder_count * 2 > ledger_.get_joined_count());
   }
 }

@@ -99,7 +99,8 @@ class SenderSession {
   bool has_new_report_ = false;
   bool is_rate_stale_ = false;
   TimePoint start_time_;
-  TimePoint join_time_ = kInfiniteFuture;  ///< When the latest member joined.
+  TimePoint join_time_ = kInfiniteFuture;        ///< When the latest member joined.
+  TimePoint completion_time_ = kInfiniteFuture;  ///< When the last byte stops waiting for absent members.
   TimePoint tick_time_;
   uint64_t tick_byte_count_ = 0;
   std::optional<Verdict> verdict_;

@@ -60,7 +60,9 @@ void Transmitter::poll(Rate rate, uint32_t min_packet_size, PollTimer& timer) {
 
 void Transmitter::update_fallback(const RateGovernor::Decision& decision, Rate sent_rate, Duration interval,
                                   TimePoint now) {
-  if (!context_.get_announcement().group.is_ip_multicast()) return;
+  // Without data to send, rates show nothing about either path.
+  const bool is_finished = source_.get_status().final_digest && sent_end_ >= get_releasable_end();
+  if (!context_.get_announcement().group.is_ip_multicast() || is_finished) return;
   fallback_.update({.interval = interval,
                     .sent_rate = sent_rate,
                     .pacing_rate = decision.rate,

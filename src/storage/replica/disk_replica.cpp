@@ -179,16 +179,19 @@ void DiskReplica::save_notice(const Signed<Notice>& notice) {
 
 // Passing through the write and sync executors in turn waits for all jobs of earlier pipelines that change the disk.
 void DiskReplica::open_sink() {
-  const auto submit_open = [this] {
+  const auto do_nothing = [] {};
+  const auto submit_open = [this, do_nothing] {
     jobs_.submit(
         context_.executors.sync, [sink = context_.sink] { return sink->open(); },
         [this](const StoredLog& log) { start_pipeline(log); });
+    jobs_.submit(context_.executors.sync, do_nothing,
+                 [this] { context_.status.stored_end = context_.status.stored_end.value_or(0); });
   };
-  const auto do_nothing = [] {};
   jobs_.submit(context_.executors.write, do_nothing, submit_open);
 }
 
 void DiskReplica::start_pipeline(const StoredLog& log) {
+  context_.status.stored_end = std::max(log.stored.get_upper_bound(), log.trimmed.end);
   if (context_.status.failure) return;
   pipeline_ = std::make_unique<ReplicaPipeline>(context_, log, load_topology_,
                                                 [this](const std::exception_ptr& error) { handle_job_error(error); });

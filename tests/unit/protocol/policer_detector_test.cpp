@@ -23,5 +23,13 @@ TEST(PolicerDetector, DetectsOnlyGroupLossWithoutAQueue) {
   EXPECT_FALSE(detect_policer(kLossless, kLossless));
 }
 
+TEST(PolicerDetector, ForgetsOneBurstWithinASecond) {
+  PolicerDetector detector;
+  TimePoint now;
+  detector.update({.sent_byte_count = 1'000'000, .lost_byte_count = 1'000'000}, kLossless, now);
+  for (int index = 0; index < 10; ++index) detector.update(kLossless, kLossless, now += 100ms);
+  EXPECT_FALSE(detector.is_group_policed());
+}
+
 }  // namespace
 }  // namespace treecast

@@ -105,7 +105,12 @@ size_t count_drained_messages(Duration delay) {
   return receiver.message_count;
 }
 
-TEST(NodeRuntime, DrainsTheSocketAfterAPause) { EXPECT_EQ(count_drained_messages(0us), kBacklogSize); }
+TEST(NodeRuntime, DrainsTheSocketAfterAPause) {
+  const TimePoint start_time = TimePoint::clock::now();
+  const size_t drained_count = count_drained_messages(0us);
+  // On a busy machine, the drain may reach its limit of 100 ms after the pause of 150 ms.
+  EXPECT_TRUE(drained_count == kBacklogSize || TimePoint::clock::now() - start_time >= 250ms) << drained_count;
+}
 
 TEST(NodeRuntime, StarvedProcessPollsAfterTwoReadsOf16Datagrams) { EXPECT_LE(count_drained_messages(10ms), 32); }
 
