@@ -35,9 +35,17 @@ Independent reviews reproduced each.
 | A holder with a full disk reported nothing | Its checksum is read before any write |
 | At a round trip of 150 ms, or with syncs of 300 ms, a healthy holder missed the 400 ms join timeout | The last byte waits 2 s for absent members |
 | Each join restarted that wait, so 25 members that booted 1.5 s apart delayed the others by 25 s (simulated) | The wait runs once, from the start of sending |
+| The sender forgot a holder, so repeating a refused send published once that holder had stopped | It stores the reported checksum |
+| Without a verdict, a holder with a full disk never learned the checksum | Complete members put it in offers after all. That can close only a label that the sender is sending again |
+| Without a free inode, the conflict could not be recorded | The version's snapshot is renamed to the mark |
 
 ## The remaining case
 
 Take one history in which the holder has published A under the label and is then alone, and another in which a first push of B finds
-that member dead. The gate must open for A in the first, and for B in the second. In the combined history, no node sees anything
-that it does not see in one of those two, so both gates open. Only a name that depends on the contents avoids this, which is `wait --checksum`.
+that member dead. If the gate opens for A in the first and for B in the second, both open in the combined history, because no node
+can tell it from one of those two.
+
+This was first presented as a proof that no design can do better. That was wrong: an independent check pointed out that the first gate need
+not open. A `wait` that requires a running receiver passes the check's case. A holder that runs but is cut off would need a lease from a majority,
+and pushes to disjoint rosters defeat that too. Neither was built, because both stop jobs in ordinary outages to guard against a
+reused label, which no default produces and which `wait --checksum` detects. The case thus remains a violation of P7.

@@ -176,7 +176,9 @@ The smaller batches were the first guess, because one trace showed 85% loss on a
 The rule applies under 235 Mbit/s only. Without that bound, `8x1gbit-loss1` took 1.085 to 1.088 T1 in four runs, and 1.14, 1.16 and 1.19 in three;
 seven interleaved runs of the earlier version took 1.085 to 1.088. The rule's simulated gain in that case was only 0.002 T1.
 The bound did not remove the slow runs: two of the next four took 1.29 and 1.42 T1, with an idle link, and two of the earlier version were normal.
-Other work shared the machine then. Five more runs on an idle machine took 1.084 to 1.089 T1. No slow run was traced, so their cause is unknown.
+Other work shared the machine then. Five more runs on an idle machine took 1.084 to 1.089 T1. No slow run was traced.
+The cause was the order of the tools. With the new version first in each round, it was slower in 10 of 12 pairs. With the old version first, and six receivers, the old one
+took 21.7 to 40.4 s and the new one 21.70 to 21.76, in five pairs. The first tool probably gets memory that the hypervisor reclaimed while the data was generated.
 
 ## A rate limit on multicast alone
 
@@ -194,7 +196,12 @@ At first, any socket that blocked at half the pacing rate started a trial. That 
 CPUs, and a member lagged for the rest of the push. A blocked socket now counts only under 12.5 Mbit/s. No trial started in 144 further
 starts at 10 and 40 Mbit/s, nor in 52 simulated cases without a limit.
 
+A review then started trials in the simulator with one pause of 300 ms, whose burst of loss stayed in the decaying counts for 2 s. The detector now also needs
+loss within the last 500 ms. One idle tick used to decide whether relay met the demand; the last second does now.
+
 ## Still open
+
+A trial can return to multicast wrongly, in 2 of 16 real runs with faults: the multicast rate at start-up is too high a baseline, and a pause of the sender counts against relay.
 
 A limit on multicast that queues packets in a switch, or at the sender above 12.5 Mbit/s, starts no trial.
 

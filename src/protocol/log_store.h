@@ -33,6 +33,14 @@ class LogReader {
   virtual void release(Offset offset) = 0;
 };
 
+/// A member's report that it has published a push's label from another transfer.
+struct ReportedLabel {
+  std::string member_name;
+  Digest checksum{};
+
+  void visit_fields(auto& visit) { visit(member_name, checksum); }
+};
+
 struct SourceStatus {
   Offset produced_end = 0;  ///< The log is framed and signed, and for a stream durable, below this offset.
   /// A stream's release point, which survives a restart. Zero for a dataset, and the log's size for a rollback.
@@ -43,6 +51,8 @@ struct SourceStatus {
   std::optional<std::string> error;    ///< Fails the send, for example because the source changed.
   /// The checksum to which a dataset's label is bound. Set with final_digest, or earlier if an earlier run bound it.
   std::optional<Digest> label_checksum;
+  std::vector<ReportedLabel> reported_labels;  ///< From this run and earlier ones. See Summary::label_holders.
+  size_t unsaved_label_count = 0;              ///< Entries of reported_labels that are not yet durable.
 };
 
 /// Whether a replica holds a prefix of the sender's log. A stream forks if the sender's state is restored from a
@@ -59,6 +69,8 @@ class LogSource : public LogReader {
   virtual const SourceStatus& get_status() const = 0;
   /// A dataset source produces frames until produced_end reaches `offset`. Never decreases.
   virtual void set_read_ahead_end(Offset offset) = 0;
+  /// A push adds a new checksum to reported_labels, and saves it.
+  virtual void record_reported_label(const ReportedLabel& /*label*/) {}
   /// Compares a replica's durable_end and durable_run_id with a stream's unreleased frames.
   virtual BranchMatch match_branch(Offset /*offset*/, uint64_t /*run_id*/) const { return BranchMatch::kSame; }
 };
@@ -135,6 +147,8 @@ class Replica : public LogReader {
   virtual void skip(Range range) = 0;
   /// Stores a later announcement of the same transfer. See ReplicaStatus::is_aborted().
   virtual void save_announcement(const Signed<Announcement>& announcement) = 0;
+  /// Closes the label's job gate and fails if this receiver has published another checksum under the label.
+  virtual void check_label_checksum(const Digest& /*checksum*/) {}
   /// Stores this receiver's latest notice.
   virtual void save_notice(const Signed<Notice>& notice) = 0;
 };

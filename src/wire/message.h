@@ -23,8 +23,10 @@ struct Offer {
   MemberIndex recipient = 0;
   std::string recipient_name;
   bool is_unreported = false;  ///< Set by the sender if no recent report has named the recipient.
+  /// The dataset checksum that the origin has published, unless the announcement has a label_checksum.
+  std::optional<Digest> published_checksum;
 
-  void visit_fields(auto& visit) { visit(announcement, recipient, recipient_name, is_unreported); }
+  void visit_fields(auto& visit) { visit(announcement, recipient, recipient_name, is_unreported, published_checksum); }
 };
 
 /// Answers an offer for another name, or one that a later generation has fenced.

@@ -130,6 +130,14 @@ struct LabelHolder {
   void visit_fields(auto& visit) { visit(member, checksum); }
 };
 
+/// Appends `holder` and returns true if its checksum is new and `holders` has fewer than two.
+template <typename Holder>
+bool add_label_holder(std::vector<Holder>& holders, const Holder& holder) {
+  if (holders.size() >= 2 || (!holders.empty() && holders[0].checksum == holder.checksum)) return false;
+  holders.push_back(holder);
+  return true;
+}
+
 struct Summary {
   std::optional<SubtreeStatistics> statistics;  ///< Present in the first datagram of a summary.
   std::vector<Claim> claims;

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import subprocess
 
 import pytest
 
@@ -108,6 +109,44 @@ def test_holder_with_a_full_disk_prevents_publication_and_its_gate_stays_closed(
     (holder.data_directory / "filler").unlink()
     cluster.start_receivers([holder])
     assert "version_conflict" in holder.run_command("wait", DATASET, "--version", "v1").stderr
+
+
+def test_sender_remembers_a_holder_that_has_stopped(cluster):
+    *other_receivers, holder = cluster.receivers
+    source = prepare_label_reuse(cluster, 1000)
+    cluster.start_receivers()
+    cluster.start_send(source, DATASET, "--version", "v1").wait_for_report(1)
+    holder.kill()
+
+    report = cluster.start_send(source, DATASET, "--version", "v1", "--eject-after", "3s").wait_for_report(1)
+
+    assert f"{holder.name}: version_conflict" in report["error"]
+    assert all(probe_gate(receiver, "v1") == 1 for receiver in other_receivers)
+
+
+def test_holder_without_a_free_inode_closes_its_gate_after_the_sender_was_killed(create_cluster):
+    skip_unless_mounting_is_allowed()
+    cluster = create_cluster(2)
+    other_receiver, holder = cluster.receivers
+    cluster.resources.enter_context(mount_tmpfs(holder.data_directory, 8 * MB))
+    cluster.start_receivers()
+    source = prepare_label_reuse(cluster, MB)
+    cluster.start_receivers([other_receiver])
+    sender = cluster.start_send(source, DATASET, "--version", "v1")
+    wait_until(lambda: probe_gate(other_receiver, "v1") == 0, "the other contents are published")
+    sender.kill()
+    other_receiver.kill()
+    cluster.start_receivers([holder])
+    wait_until(lambda: holder.get_transfer(DATASET)["state"] == "complete", "the holder has re-verified v1")
+    holder.process.pause()
+    usage = os.statvfs(holder.data_directory)
+    options = f"remount,nr_inodes={usage.f_files - usage.f_ffree}"
+    subprocess.run(["mount", "-o", options, holder.data_directory], check=True)
+    holder.process.resume()
+
+    cluster.start_receivers([other_receiver])
+
+    wait_until(lambda: "version_conflict" in run_gate(holder, "--version", "v1").stderr, "the holder's gate is closed")
 
 
 def test_refused_push_does_not_make_the_original_contents_conflict(cluster):

@@ -11,7 +11,6 @@ constexpr size_t kMaxBucketCount = 10;
 /// The others are reported once these are acknowledged.
 constexpr size_t kMaxRegistrationCount = 800;
 constexpr size_t kMaxFaultCount = 24;
-constexpr size_t kMaxLabelHolderCount = 2;
 
 /// Merges adjacent elements, the cheapest pair first, until at most `max_count` remain and no pair costs zero.
 template <typename T>
@@ -125,18 +124,11 @@ class SummarySplitter {
 
 }  // namespace
 
-void merge_label_holders(std::vector<LabelHolder>& holders, std::span<const LabelHolder> other_holders) {
-  for (const LabelHolder& holder : other_holders) {
-    const bool is_distinct = std::ranges::count(holders, holder.checksum, &LabelHolder::checksum) == 0;
-    if (is_distinct && holders.size() < kMaxLabelHolderCount) holders.push_back(holder);
-  }
-}
-
 void merge_summary(Summary& summary, const Summary& other) {
   append_all(summary.claims, other.claims);
   append_all(summary.registrations, other.registrations);
   append_all(summary.faults, other.faults);
-  merge_label_holders(summary.label_holders, other.label_holders);
+  for (const LabelHolder& holder : other.label_holders) add_label_holder(summary.label_holders, holder);
   for (const ConditionSet& added : other.conditions) {
     const auto existing = std::find_if(summary.conditions.begin(), summary.conditions.end(),
                                        [&](const ConditionSet& set) { return set.condition == added.condition; });

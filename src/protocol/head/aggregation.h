@@ -7,9 +7,6 @@
 
 namespace treecast {
 
-/// See Summary::label_holders.
-void merge_label_holders(std::vector<LabelHolder>& holders, std::span<const LabelHolder> other_holders);
-
 /// Appends the contents of `other` to `summary`.
 void merge_summary(Summary& summary, const Summary& other);
 

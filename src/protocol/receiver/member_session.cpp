@@ -71,6 +71,10 @@ void MemberSession::handle_message(const Message& message, const Address& source
     if (!context_.topology) context_.self = offer->recipient;
     fetcher_.handle_offer(origin, source_address, now);
     if (offer->is_unreported) fetcher_.handle_report_loss(now);
+    const std::optional<Digest>& checksum = offer->published_checksum;
+    if (checksum && replica_.get_status().label_checksum.value_or(*checksum) != checksum) {
+      replica_.check_label_checksum(*checksum);
+    }
   } else if (!parent_role_) {
     return;
   } else if (const auto* report = std::get_if<Report>(&message.body)) {
@@ -93,6 +97,7 @@ void MemberSession::handle_data(const DataHeader& header, uint64_t size, ByteVie
 void MemberSession::poll(PollTimer& timer) {
   adopt_topology(timer.now);
   if (is_foreign_) return;
+  if (!context_.is_stream()) context_.published_checksum = replica_.get_status().published_digest;
   // After the verdict no sender advances the release point for a member that catches up.
   const bool is_concluded = context_.get_announcement().phase == TransferPhase::kConcluded;
   if (replica_.get_status().is_open && (is_concluded || context_.sender.tick > 0)) {

@@ -77,7 +77,7 @@ void SenderSession::handle_message(const Message& message, const Address& source
 
 TimePoint SenderSession::poll(TimePoint now) {
   PollTimer timer(now);
-  check_label_conflict(now);
+  check_reported_labels(now);
   if (!verdict_) {
     const std::vector<MemberIndex> changed_members = membership_.apply_durable_notices();
     for (const MemberIndex member : changed_members) notice_sender_.enqueue(member);
@@ -145,8 +145,7 @@ void SenderSession::handle_report(const Report& report, TimePoint now) {
   for (const Claim& claim : report.summary.claims) check_held_end(claim.durable_end, now);
   const std::vector<BranchMatch> branches = match_branches(source_, report.summary.claims);
   check_fork(report.summary, branches, now);
-  label_conflict_detector_.record_summary(report.summary, members_.size());
-  check_label_conflict(now);
+  check_label_conflict(report.summary, now);
   if (verdict_) return;
   const size_t first_event_index = events_.size();
   const size_t joined_count = ledger_.get_joined_count();
@@ -192,15 +191,33 @@ void SenderSession::check_fork(const Summary& summary, std::span<const BranchMat
   if (is_forked) fail_on_stale_state("a receiver holds other stream contents than --state-dir", now);
 }
 
-// Ejecting the holder would let the other members publish different contents under its label.
-void SenderSession::check_label_conflict(TimePoint now) {
-  const std::optional<MemberIndex> member = label_conflict_detector_.find_conflicting_member(source_.get_status());
+void SenderSession::check_label_conflict(const Summary& summary, TimePoint now) {
+  for (const LabelHolder& holder : summary.label_holders) {
+    if (holder.member >= members_.size()) continue;
+    source_.record_reported_label({std::string(context_.get_name(holder.member)), holder.checksum});
+  }
+  const auto conflict = std::ranges::find(summary.faults, EjectionReason::kVersionConflict, &Fault::reason);
   const bool is_push = !context_.is_stream() && source_.get_status().release_offset == 0;
-  if (verdict_ || !is_push || !member) return;
+  if (is_push && conflict != summary.faults.end() && conflict->member < members_.size()) {
+    fail_on_label_conflict(context_.get_name(conflict->member), now);
+  }
+}
+
+// A member finds a difference only in bytes that it has received. The checksums show one before the last byte is sent.
+void SenderSession::check_reported_labels(TimePoint now) {
+  const SourceStatus& status = source_.get_status();
+  for (const ReportedLabel& label : status.reported_labels) {
+    if (status.final_digest && label.checksum != *status.final_digest) fail_on_label_conflict(label.member_name, now);
+  }
+}
+
+// Ejecting the holder would let the other members publish different contents under its label.
+void SenderSession::fail_on_label_conflict(std::string_view member_name, TimePoint now) {
+  if (verdict_) return;
   const TransferIdentity& transfer = context_.get_announcement().transfer;
   fail(fmt::format("{}: version_conflict: version {} of dataset {} was already published with different contents; send "
                    "with a new --version",
-                   context_.get_name(*member), transfer.version, transfer.name),
+                   member_name, transfer.version, transfer.name),
        now);
   announce_phase(TransferPhase::kCancelled);
 }
@@ -340,7 +357,8 @@ void SenderSession::poll_after_verdict(PollTimer& timer) {
                               request.revision < context_.get_announcement().get_revision();
                      });
   }
-  is_finished_ = (is_phase_known && notice_sender_.are_notices_delivered(timer.now)) ||
+  is_finished_ = (is_phase_known && source_.get_status().unsaved_label_count == 0 &&
+                  notice_sender_.are_notices_delivered(timer.now)) ||
                  timer.is_due(verdict_->time + kMaxLingerTime);
 }
 

@@ -4,7 +4,6 @@
 #include "protocol/sender/absent_member_inviter.h"
 #include "protocol/sender/claim_ledger.h"
 #include "protocol/sender/ejection_policy.h"
-#include "protocol/sender/label_conflict_detector.h"
 #include "protocol/sender/membership.h"
 #include "protocol/sender/notice_sender.h"
 #include "protocol/sender/rate_governor.h"
@@ -58,8 +57,10 @@ class SenderSession {
   /// Fails a stream if a member holds bytes up to `held_end` that neither this run nor its stored state accounts for.
   void check_held_end(Offset held_end, TimePoint now);
   void check_fork(const Summary& summary, std::span<const BranchMatch> branches, TimePoint now);
-  /// Cancels a push if any member, even an ejected one, holds other contents under its label.
-  void check_label_conflict(TimePoint now);
+  /// Cancel a push if any member, even an ejected one, holds other contents under its label.
+  void check_label_conflict(const Summary& summary, TimePoint now);
+  void check_reported_labels(TimePoint now);
+  void fail_on_label_conflict(std::string_view member_name, TimePoint now);
   void fail_on_stale_state(std::string_view cause, TimePoint now);
   RateGovernor::Decision find_rate_limit() const;
   void process_reports(TimePoint now);
@@ -82,7 +83,6 @@ class SenderSession {
 
   ParentRole parent_role_;
   ClaimLedger ledger_;
-  LabelConflictDetector label_conflict_detector_;
   Membership membership_;
   EjectionPolicy ejection_policy_;
   NoticeSender notice_sender_;

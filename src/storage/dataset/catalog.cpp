@@ -2,6 +2,7 @@
 
 #include "storage/dataset/dataset_layout.h"
 #include "storage/fs/file_operations.h"
+#include "treecast/error.h"
 
 namespace treecast {
 namespace {
@@ -102,8 +103,16 @@ void Catalog::mark_damaged(const std::string& name, const std::string& label) co
 }
 
 void Catalog::mark_conflict(const std::string& name, const std::string& label) const {
-  const Path path = DatasetLayout(data_directory_, name).get_conflict_mark_path(label);
-  file_system_.open_file(path, OpenMode::kWrite);
+  const DatasetLayout layout(data_directory_, name);
+  const Path path = layout.get_conflict_mark_path(label);
+  try {
+    file_system_.open_file(path, OpenMode::kWrite);
+  } catch (const Error&) {
+    // A rename needs no free inode. The publication that reopens the gate writes a new snapshot.
+    const std::optional<PublishedVersion> version = find_version(name, label);
+    if (!version) throw;
+    file_system_.rename(layout.get_snapshot_path(version->record.transfer.id), path);
+  }
   file_system_.sync_paths(std::array{path, path.parent_path()});
 }
 

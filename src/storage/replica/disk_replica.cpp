@@ -159,6 +159,7 @@ void DiskReplica::save_announcement(const Signed<Announcement>& announcement) {
 // A restart with the earlier transfer's record would publish that transfer again, and so reopen the job gate. The check
 // therefore follows the save, and removes the record if the save has failed.
 void DiskReplica::check_label_checksum(const Digest& checksum) {
+  if (!records_) return;
   const auto check = [sink = context_.sink, records = *records_, transfer = context_.transfer, checksum] {
     try {
       sink->check_label_checksum(checksum);

@@ -1,6 +1,7 @@
 #include "storage/source/dataset_pipeline.h"
 
 #include "storage/source/source_history.h"
+#include "wire/summary.h"
 
 namespace treecast {
 namespace {
@@ -13,7 +14,10 @@ constexpr size_t kEntriesPerCheck = 2048;
 }  // namespace
 
 DatasetPipeline::DatasetPipeline(const SenderStore& state, const TransferRequest& request, SourceTree tree)
-    : executors_(request.executors),
+    : file_system_(state.get_file_system()),
+      state_directory_(state.get_directory()),
+      label_(state.get_transfer()->identity.version),
+      executors_(request.executors),
       max_payload_size_(request.frame_parameters.max_payload_size),
       log_(std::make_shared<DatasetLog>(state, request, std::move(tree))),
       cache_(
@@ -22,8 +26,8 @@ DatasetPipeline::DatasetPipeline(const SenderStore& state, const TransferRequest
           [this](Range, const std::string& message) { status_.error = message; }),
       is_content_read_(log_->get_manifest().get_content_size() == 0) {
   status_.produced_end = log_->get_content_begin();
-  const std::string& label = state.get_transfer()->identity.version;
-  if (const auto binding = load_label_binding(state.get_file_system(), state.get_directory(), label)) {
+  status_.reported_labels = load_reported_labels(file_system_, state_directory_, label_);
+  if (const auto binding = load_label_binding(file_system_, state_directory_, label_)) {
     status_.label_checksum = binding->checksum;
   }
   cache_.get_available().insert({0, status_.produced_end});
@@ -33,6 +37,17 @@ DatasetPipeline::DatasetPipeline(const SenderStore& state, const TransferRequest
 void DatasetPipeline::set_read_ahead_end(Offset offset) {
   read_ahead_end_ = offset;
   start_reads();
+}
+
+void DatasetPipeline::record_reported_label(const ReportedLabel& label) {
+  if (!add_label_holder(status_.reported_labels, label)) return;
+  ++status_.unsaved_label_count;
+  jobs_.submit(
+      executors_.sync,
+      [this, reports = status_.reported_labels] {
+        save_reported_labels(file_system_, state_directory_, label_, reports);
+      },
+      [this] { --status_.unsaved_label_count; });
 }
 
 const std::vector<Digest>& DatasetPipeline::get_file_digests() const {

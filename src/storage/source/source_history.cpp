@@ -7,6 +7,8 @@ namespace {
 
 Path get_binding_path(const Path& directory, const std::string& label) { return directory / "labels" / label; }
 
+Path get_reports_path(const Path& directory, const std::string& label) { return directory / "reported-labels" / label; }
+
 Path get_mark_path(const Path& directory, TransferId transfer_id) {
   return get_transfer_directory(directory, transfer_id) / "source-changed";
 }
@@ -28,6 +30,19 @@ bool bind_label(FileSystem& file_system, const Path& directory, const std::strin
   create_directories(file_system, path.parent_path());
   save_record(file_system, path, binding);
   return true;
+}
+
+std::vector<ReportedLabel> load_reported_labels(FileSystem& file_system, const Path& directory,
+                                                const std::string& label) {
+  return load_record<std::vector<ReportedLabel>>(file_system, get_reports_path(directory, label))
+      .value_or(std::vector<ReportedLabel>{});
+}
+
+void save_reported_labels(FileSystem& file_system, const Path& directory, const std::string& label,
+                          const std::vector<ReportedLabel>& reports) {
+  const Path path = get_reports_path(directory, label);
+  create_directories(file_system, path.parent_path());
+  save_record(file_system, path, reports);
 }
 
 void save_log_summary(FileSystem& file_system, const Path& directory, const LogSummary& summary) {

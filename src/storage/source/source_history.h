@@ -2,6 +2,7 @@
 
 // What the sender remembers about a dataset's sources. `directory` is SenderStore::get_directory().
 
+#include "protocol/log_store.h"
 #include "storage/log/frame_builder.h"
 #include "storage/log/trailer.h"
 #include "storage/source/sender_state.h"
@@ -22,6 +23,11 @@ std::optional<LabelBinding> load_label_binding(FileSystem& file_system, const Pa
 /// Returns false if `label` is bound to other contents.
 [[nodiscard]] bool bind_label(FileSystem& file_system, const Path& directory, const std::string& label,
                               const LabelBinding& binding);
+
+std::vector<ReportedLabel> load_reported_labels(FileSystem& file_system, const Path& directory,
+                                                const std::string& label);
+void save_reported_labels(FileSystem& file_system, const Path& directory, const std::string& label,
+                          const std::vector<ReportedLabel>& reports);
 
 /// What a rollback needs of a complete log. Durable before the trailer is sent.
 struct LogSummary {
