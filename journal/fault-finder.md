@@ -17,6 +17,7 @@ table names causes and not seeds.
 | Healthy member ejected | A parent behind a full queue answered some requests but lost every report | The direct offer says so, and the parent then counts as detached |
 | No catch-up | The last intact copy discarded a range after a transient read error | After the verdict, a replica that stalls for 60 s is re-verified, with exponential backoff |
 | No verdict | A stream member reopened its spool during read errors and discarded released bytes, and `--max-ejected` was 0 | The same rule applies before the verdict to a member that lacks released bytes |
+| No verdict | A reader waited at the end of a segment that recovery deleted and fetched again. It never marked the new file as read, so the spool filled | The mark depends on the segment's name, not its inode |
 | Healthy member below the floor | A 3 s window ended just before a stalled path was replaced | A window with a stall lasts at least 7 s |
 
 The missing verdict needed a new kind of fault. While every fault ended within 15 s, a member that was never ejected

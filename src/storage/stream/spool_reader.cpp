@@ -153,7 +153,9 @@ SpoolReadResult SpoolReader::get_end_result() const {
 void SpoolReader::mark_segment_read() const {
   const LogPosition end = cursor_->get_position();
   const bool was_skipped = end.content_offset < offset_ && !marks_skipped_as_read_;
-  if (!was_skipped && !cursor_->is_unlinked(*files_)) create_mark(files_->get_read_mark_path(end.log_offset));
+  // A segment that was fetched again after damage is another file, but has been read.
+  const bool is_retained = file_system_.get_status(files_->get_segment_path(cursor_->get_begin())).has_value();
+  if (!was_skipped && is_retained) create_mark(files_->get_read_mark_path(end.log_offset));
 }
 
 void SpoolReader::create_mark(const Path& path) const {
