@@ -117,3 +117,42 @@ of an unsynced control file. `sha256sum` then checked the copies with the receiv
 At 210 receiver restarts, no sampled `durable_offset` exceeded the disk. After 3 of 5 cuts of a stream's sender, the stored
 `spooled_offset` was up to 3.8 MB below the last live one. That looked like data loss, but `status` reads an unsynced lower
 bound. The second stream resumed at the higher offsets, and lost nothing.
+
+## Passes at cabfaa4, 9c25d43 and bff83a7
+
+Each pass ran 161 cases once, with its own seed. 10, 11 and 8 failed. **bff83a7 violates P6 and P7.**
+
+| Failed cases | cabfaa4 | 9c25d43 | bff83a7 | Judgement |
+| --- | --- | --- | --- | --- |
+| A restarted sender forgets a label's holder | 2 | 2 | 0 | P7; fixed by ea2829d |
+| A holder with a full disk keeps its gate open | 2 | 2 | 0 | P7; fixed by ea2829d |
+| A stopped holder's gate accepts a reused label | 1 | 1 | 1 | P7; see [label-conflicts.md](label-conflicts.md) |
+| Multicast queued at 1 Mbit/s, a killed head, then a 2 s outage of the sender's link | 0 | 0 | 2 | P6: stalls of 11.1 and 10.1 s |
+| After damage on a full disk, `durable_offset` exceeds the intact bytes | 2 | 2 | 2 | `status` is stale while the disk is full. The final copy is correct |
+| After a restart on a full disk, `durable_offset` is 0 | 2 | 2 | 2 | P4 holds: the receiver fetches at most 1.01 times the missing bytes |
+| Relay recovers to 31.8 Mbit/s, with a lower bound of 32 | 0 | 1 | 0 | Cause unknown |
+| Second reader | 1 | 1 | 1 | Wrong oracle, as above |
+
+The P6 failures are a regression. In ten further runs of each commit, side by side, the first relay trial began after
+4.2 to 8.3 s at cabfaa4, and after 6.2 to 29.8 s at bff83a7. The longest stalls were 7.3 and 12.0 s; one exceeded 10 s.
+The suspected cause, not isolated, is the policer detector's new requirement of loss within the last 500 ms.
+
+A new case found that a holder without a free inode rejects `wait --checksum` for intact contents after a conflict,
+because its snapshot became the conflict mark. With free inodes and after a restart, it accepts them again.
+
+At bff83a7, 60 receivers also ran on 30 single-core virtual machines, each with a competing CPU-bound job. The first three
+transfers had power cuts, partitions, pauses and clock steps of one hour, and were verified after a power cut of every machine.
+
+| Transfer | Result |
+| --- | --- |
+| 328 MB, fan-out | 60 delivered and correct |
+| 418 MB with reuse, relay | The same. Resumed after a power cut of every machine, it reused nothing and sent the remaining 227 MB |
+| 150 MB stream, beside that push | 60 delivered; 60 resumed readers and 60 new reads are correct |
+| 200 MB, with 3 machines partitioned for 30 s | 6 ejected with notices, and all 60 correct afterwards. The others stalled for at most 1.6 s |
+
+In 376 comparisons after power cuts, no sampled `durable_offset` exceeded the disk.
+
+| Test change | Judgement, by reading |
+| --- | --- |
+| `DrainsTheSocketAfterAPause` | Weaker. Its 250 ms include set-up and teardown, so on a slow machine it accepts 0 drained messages |
+| A blocked reader gets a prefix and an error, in place of the second reader | Right, but alone it would miss finding 6. It is as strict together with the two slow consumers above |
