@@ -199,6 +199,9 @@ starts at 10 and 40 Mbit/s, nor in 52 simulated cases without a limit.
 A review then started trials in the simulator with one pause of 300 ms, whose burst of loss stayed in the decaying counts for 2 s. The detector now also needs
 loss within the last 500 ms. One idle tick used to decide whether relay met the demand; the last second does now.
 
+That rule broke the queueing limit at the sender, which had been detected only through the lingering counts: the first trial came after 6 to 30 s
+instead of 4 to 8, and stalls reached 12 s. Loss now also counts behind a queue of over 50 ms that is four times as long as the parents'.
+
 ## Still open
 
 A trial can return to multicast wrongly, in 2 of 16 real runs with faults: the multicast rate at start-up is too high a baseline, and a pause of the sender counts against relay.

@@ -4,8 +4,8 @@
 
 namespace treecast {
 
-/// Detects a rate limit on multicast alone, such as storm control: the group loses packets without a queue, and the
-/// parents' repairs do not. Random loss affects both, and congestion builds a queue.
+/// Detects a rate limit on multicast alone, such as storm control: the group loses packets without a queue, or in one
+/// of its own, and the parents' repairs do not. Random loss affects both, and congestion builds a shared queue.
 class PolicerDetector {
  public:
   void update(const PathSignals& group, const PathSignals& unicast, TimePoint now);
@@ -21,7 +21,7 @@ class PolicerDetector {
   LossCounts group_;
   LossCounts unicast_;
   std::optional<TimePoint> update_time_;
-  TimePoint loss_time_ = kInfinitePast;  ///< Of the latest sample with significant group loss.
+  TimePoint symptom_time_ = kInfinitePast;  ///< Of the latest sample in which the group had loss or its own queue.
 };
 
 }  // namespace treecast

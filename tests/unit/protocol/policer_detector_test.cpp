@@ -8,8 +8,9 @@ namespace {
 constexpr PathSignals kLossless{.sent_byte_count = 100'000};
 constexpr PathSignals kLossy{.sent_byte_count = 100'000, .lost_byte_count = 10'000};
 constexpr PathSignals kCongested{.queueing_delay = 10ms, .sent_byte_count = 100'000, .lost_byte_count = 10'000};
+constexpr PathSignals kLongQueue{.queueing_delay = 200ms, .sent_byte_count = 100'000, .lost_byte_count = 10'000};
 
-TEST(PolicerDetector, DetectsOnlyGroupLossWithoutAQueue) {
+TEST(PolicerDetector, DetectsOnlyGroupLossWithoutASharedQueue) {
   PolicerDetector detector;
   TimePoint now;
   const auto detect_policer = [&](const PathSignals& group, const PathSignals& unicast) {
@@ -21,6 +22,8 @@ TEST(PolicerDetector, DetectsOnlyGroupLossWithoutAQueue) {
   EXPECT_FALSE(detect_policer(kCongested, kLossless));
   EXPECT_TRUE(detect_policer(kLossy, kLossless));
   EXPECT_FALSE(detect_policer(kLossless, kLossless));
+  EXPECT_FALSE(detect_policer(kLongQueue, {.queueing_delay = 100ms, .sent_byte_count = 100'000}));
+  EXPECT_TRUE(detect_policer(kLongQueue, kLossless));
 }
 
 TEST(PolicerDetector, ForgetsOneBurstWithinASecond) {

@@ -88,31 +88,34 @@ TEST(NodeRuntime, SplitsRunOfSmallPacketsIntoSeveralBatches) {
   EXPECT_EQ(sender.runtime.get_counters().at("packets_sent"), 1 + kPacketCount);
 }
 
+struct DrainResult {
+  size_t message_count = 0;
+  Duration duration{};
+};
+
 /// Returns how many of kBacklogSize waiting messages, each taking `delay`, are handled between a pause and a poll.
-size_t count_drained_messages(Duration delay) {
+DrainResult drain_messages(Duration delay) {
   const ReceiverKey key = generate_receiver_key();
   RecordingNode sender({key});
   RecordingNode receiver({key});
   receiver.on_message = [&] { std::this_thread::sleep_for(delay); };
   for (size_t count = 0; count < kBacklogSize; ++count) sender.send_message(receiver, 1);
-  bool has_paused = false;
+  std::optional<TimePoint> pause_end_time;
   receiver.runtime.run_until(StopEvent(), [&](TimePoint now) -> std::optional<TimePoint> {
-    if (has_paused) return std::nullopt;
-    has_paused = true;
+    if (pause_end_time) return std::nullopt;
     std::this_thread::sleep_for(150ms);
+    pause_end_time = TimePoint::clock::now();
     return now;
   });
-  return receiver.message_count;
+  return {receiver.message_count, TimePoint::clock::now() - pause_end_time.value()};
 }
 
-TEST(NodeRuntime, DrainsTheSocketAfterAPause) {
-  const TimePoint start_time = TimePoint::clock::now();
-  const size_t drained_count = count_drained_messages(0us);
-  // On a busy machine, the drain may reach its limit of 100 ms after the pause of 150 ms.
-  EXPECT_TRUE(drained_count == kBacklogSize || TimePoint::clock::now() - start_time >= 250ms) << drained_count;
+TEST(NodeRuntime, DrainsTheSocketAfterAPauseForUpTo100Ms) {
+  const DrainResult result = drain_messages(0us);
+  EXPECT_GE(result.message_count, result.duration < 100ms ? kBacklogSize : 16);
 }
 
-TEST(NodeRuntime, StarvedProcessPollsAfterTwoReadsOf16Datagrams) { EXPECT_LE(count_drained_messages(10ms), 32); }
+TEST(NodeRuntime, StarvedProcessPollsAfterTwoReadsOf16Datagrams) { EXPECT_LE(drain_messages(10ms).message_count, 32); }
 
 TEST(NodeRuntime, WarnsAboutWrongKeyForTenMinutes) {
   RecordingNode sender({ReceiverKey{{1}, generate_receiver_key().public_key}});
