@@ -85,7 +85,7 @@ memory was filled once.
 
 ## Commit 9ffc5de
 
-The same command, on the same kind of machine. docs/benchmarks.md has every case and the peers. Cells list the three rounds in order.
+The same command, on the same kind of machine. Cells list the three rounds in order.
 The vCPUs waited for the shared host for 0.1%, 9% and 1% of their busy time in them.
 
 | Case | Unit | Multicast, `50b63c8` | `9ffc5de` | Relay, `50b63c8` | `9ffc5de` |
@@ -107,7 +107,37 @@ The vCPUs waited for the shared host for 0.1%, 9% and 1% of their busy time in t
   relay sender's memory at 1 Gbit/s. `small-files` is worse in two.
 - `8x1gbit-loss5` by relay took 23.47, 25.78 and 25.65 s, against 25.00, 23.97 and 23.95 at 4843c4a. The case keeps nearly 9 of its 10 CPUs
   busy, and the baseline's relay at 1% loss also lost 2 s in the last two rounds. The host is thus the likely cause, but a regression is not excluded.
+  In the third run, the sender sent 1.25 instead of 1.12 x the data, which equals one more stripe. Five more runs gave 1.19 (1.16-1.26) T1,
+  and five of 12c26be, alternating with them, 1.19 (1.16-1.35). In each set, only the slowest had the extra sender load.
 - The second 8 GB `unshaped` multicast push sent 1.53 x the data and reached 3.96 Gbit/s. It was not traced.
 - The series was stopped after 43 minutes, before libtorrent's third `unshaped` run had finished and before the third 8 GB pushes.
 - The sender's 1.04, 1.05 and 1.10 x the data at 4843c4a were too low: the device counter includes an offload batch's headers only once.
   The shaper counts 1.06, 1.07 and 1.12 x at 1 Gbit/s, although the header has since become shorter.
+
+## Commit ea2829d
+
+The same command, on the same kind of machine. The first tool of a round may run on memory that the host has reclaimed, so the tool order
+was rotated between rounds. Both binaries were built without `-g`. Cells list the three rounds in order.
+
+| Case | Unit | Multicast, `50b63c8` | `ea2829d` | Relay, `50b63c8` | `ea2829d` |
+| --- | --- | --- | --- | --- | --- |
+| `32x100mbit-loss1` | s | 22.25, 22.13, 21.82 | 21.74, 21.69, 21.97 | 22.96, 22.42, 22.49 | 22.19, 22.17, 22.26 |
+| `8x1gbit-loss1` | s | 22.36, 22.08, 22.30 | 21.72, 21.69, 21.67 | 22.64, 22.45, 22.52 | 22.04, 21.99, 21.87 |
+| | A receiver's s/GB | 6.56, 6.76, 6.28 | 4.68, 4.64, 4.04 | 9.36, 9.04, 9.28 | 6.96, 7.64, 7.68 |
+| | A receiver's peak MiB | 141, 141, 140 | 42, 42, 46 | 80, 67, 72 | 77, 72, 74 |
+| | The sender's peak MiB | 186, 156, 184 | 95, 96, 96 | 98, 100, 91 | 117, 129, 107 |
+| `unshaped` | Gbit/s | 5.26, 4.24, 5.70 | 4.27, 4.81, 5.34 | 3.24, 3.27, 3.50 | 3.50, 4.04, 3.86 |
+| | A receiver's s/GB | 3.06, 3.25, 2.90 | 2.51, 2.25, 2.22 | 3.98, 4.10, 3.58 | 3.20, 2.98, 2.81 |
+| | The sender's s/GB | 3.77, 4.85, 3.49 | 4.22, 3.19, 3.09 | 3.89, 5.00, 4.93 | 3.30, 2.88, 3.45 |
+| | The sender's bytes, x data | 1.04, 1.24, 1.11 | 1.32, 1.03, 1.15 | 1.04, 1.04, 1.04 | 1.03, 1.03, 1.03 |
+| `1kb-to-300` | s | 0.430, 0.450, 0.410 | 0.503, 0.498, 0.490 | 0.337, 0.340, 0.364 | 0.407, 0.381, 0.354 |
+
+- Two results are worse than the baseline in every round: 1 kB by multicast by 0.05 to 0.08 s, and the relay sender's memory at 1 Gbit/s.
+  The 1 kB difference was 0.01 to 0.05 s at 9ffc5de; the checksum comparison before publication (label-conflicts.md) is the likely cause of the increase.
+- `unshaped` multicast is behind the baseline in two rounds, and its whole range is below that of 9ffc5de. Each binary's slowest run was the first
+  of its round and had the most retransmissions. The case ran beside `8x1gbit-loss1`, which it did not at 9ffc5de. The two later commits
+  never ran alternately, so a regression is neither shown nor excluded.
+- The same holds for two relay results: `three-sites` took 28.54 to 28.76 s against 27.88 to 28.18 at 9ffc5de, and `head-kill` 23.34 to 24.04 s
+  against 22.93 to 23.55.
+- `8x1gbit-loss5` by relay took 23.16, 23.66 and 23.35 s, and the sender sent 1.12 x the data each time.
+- `32x100mbit-loss5` did not fit into the first round's time limit. The cases without loss were not run.
