@@ -156,3 +156,6 @@ In 376 comparisons after power cuts, no sampled `durable_offset` exceeded the di
 | --- | --- |
 | `DrainsTheSocketAfterAPause` | Weaker. Its 250 ms include set-up and teardown, so on a slow machine it accepts 0 drained messages |
 | A blocked reader gets a prefix and an error, in place of the second reader | Right, but alone it would miss finding 6. It is as strict together with the two slow consumers above |
+
+The authors then ran the same 161 cases on 3eb46de, with a new seed. The two stalls under a multicast limit were gone, and 12 more runs of the dataset case
+stalled for at most 4.6 s. The other six failures remained. The drain test now times only from the end of the pause, and requires one read.

@@ -114,3 +114,8 @@ differed by up to 25%. Each pair ran back to back, once unless two figures are g
 A wrong guess: that TLB misses dominate. Huge pages changed neither the simulator's time nor that of a random read from 8 MB.
 
 The whole push has 5.1 billion events. It took 20 and 22 minutes with `--coalesce 2ms`, jemalloc and a profile-guided build.
+
+## The 40 GB verdict by commit
+
+With one seed each, the verdict came after 376.5 s at c57a715 plus 07fe39e, 418.2 s at 4843c4a, and 407.3 s at 3eb46de. The untargeted receivers took
+352 to 355 s in all three. The restarted rack returns 2.8 GB behind; at 4843c4a its members then changed parents about 1,200 times, and it fell 7.1 GB behind.
