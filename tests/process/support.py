@@ -24,6 +24,15 @@ def skip_unless_mounting_is_allowed():
         pytest.skip("mounting a file system requires root")
 
 
+def fill_file_system(directory):
+    """Extends a file over all free space, and returns its path."""
+    path = directory / "filler"
+    with pytest.raises(OSError, match="No space"), path.open("ab", buffering=0) as file:
+        while True:
+            file.write(bytes(MB))
+    return path
+
+
 def generate_source(cluster, total_bytes=MB, seed=1):
     return generate_dataset(cluster.directory / f"source{seed}", total_bytes, seed, file_count=16)
 

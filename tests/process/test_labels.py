@@ -9,6 +9,7 @@ import pytest
 from support import (
     DATASET,
     MB,
+    fill_file_system,
     generate_source,
     probe_gate,
     push_dataset,
@@ -97,8 +98,7 @@ def test_holder_with_a_full_disk_prevents_publication_and_its_gate_stays_closed(
     cluster.resources.enter_context(mount_tmpfs(holder.data_directory, 8 * MB))
     cluster.start_receivers()
     source = prepare_label_reuse(cluster, MB)
-    with pytest.raises(OSError, match="No space"):
-        (holder.data_directory / "filler").write_bytes(bytes(9 * MB))
+    fill_file_system(holder.data_directory)
     cluster.start_receivers()
 
     assert "version_conflict" in cluster.start_send(source, DATASET, "--version", "v1").wait_for_report(1)["error"]

@@ -1,6 +1,5 @@
 """Receivers whose disk fails and later works again."""
 
-import contextlib
 import random
 import shutil
 
@@ -11,6 +10,7 @@ from support import (
     MB,
     ONE_MB_PER_S,
     build_preload_wrapper,
+    fill_file_system,
     get_ejections,
     skip_unless_mounting_is_allowed,
     start_slow_push,
@@ -19,15 +19,6 @@ from support import (
 from tools.testbed.polling import wait_until
 from tools.testbed.spec import DataPath
 from tools.testbed.tmpfs import mount_tmpfs
-
-
-def fill_file_system(directory):
-    """Extends a file over all free space, and returns its path."""
-    path = directory / "filler"
-    with contextlib.suppress(OSError), path.open("ab", buffering=0) as file:
-        while True:
-            file.write(bytes(MB))
-    return path
 
 
 def count_storage_errors(receiver):

@@ -88,34 +88,26 @@ TEST(NodeRuntime, SplitsRunOfSmallPacketsIntoSeveralBatches) {
   EXPECT_EQ(sender.runtime.get_counters().at("packets_sent"), 1 + kPacketCount);
 }
 
-struct DrainResult {
-  size_t message_count = 0;
-  Duration duration{};
-};
-
 /// Returns how many of kBacklogSize waiting messages, each taking `delay`, are handled between a pause and a poll.
-DrainResult drain_messages(Duration delay) {
+size_t count_drained_messages(Duration delay) {
   const ReceiverKey key = generate_receiver_key();
   RecordingNode sender({key});
   RecordingNode receiver({key});
   receiver.on_message = [&] { std::this_thread::sleep_for(delay); };
   for (size_t count = 0; count < kBacklogSize; ++count) sender.send_message(receiver, 1);
-  std::optional<TimePoint> pause_end_time;
+  bool has_paused = false;
   receiver.runtime.run_until(StopEvent(), [&](TimePoint now) -> std::optional<TimePoint> {
-    if (pause_end_time) return std::nullopt;
+    if (has_paused) return std::nullopt;
+    has_paused = true;
     std::this_thread::sleep_for(150ms);
-    pause_end_time = TimePoint::clock::now();
     return now;
   });
-  return {receiver.message_count, TimePoint::clock::now() - pause_end_time.value()};
+  return receiver.message_count;
 }
 
-TEST(NodeRuntime, DrainsTheSocketAfterAPauseForUpTo100Ms) {
-  const DrainResult result = drain_messages(0us);
-  EXPECT_GE(result.message_count, result.duration < 100ms ? kBacklogSize : 16);
-}
+TEST(NodeRuntime, DrainsTheSocketAfterAPause) { EXPECT_EQ(count_drained_messages(0us), kBacklogSize); }
 
-TEST(NodeRuntime, StarvedProcessPollsAfterTwoReadsOf16Datagrams) { EXPECT_LE(drain_messages(10ms).message_count, 32); }
+TEST(NodeRuntime, StarvedProcessPollsAfterTwoReadsOf16Datagrams) { EXPECT_LE(count_drained_messages(10ms), 32); }
 
 TEST(NodeRuntime, WarnsAboutWrongKeyForTenMinutes) {
   RecordingNode sender({ReceiverKey{{1}, generate_receiver_key().public_key}});
