@@ -57,6 +57,10 @@ struct DatasetInput {
   std::filesystem::path path;  ///< A file or a directory.
   std::string name;
   std::string version;  ///< Default: the label of an unfinished send of the same source, or else a UTC timestamp.
+  std::vector<std::string> exclude_patterns{};  ///< As rsync's --exclude, relative to `path` if that is a directory.
+  bool copies_links = false;                    ///< Sends the file or directory that each symbolic link refers to.
+  /// Accepts a source without files, or under half the size of a previous version of 100 MB or more.
+  bool allows_shrink = false;
 };
 
 struct StreamInput {

@@ -72,6 +72,16 @@ std::string format_argument(const toml::node& value) {
   throw UsageError("the value must be a quoted string, an integer, true or false");
 }
 
+/// Only a repeatable option takes an array.
+std::vector<std::string> format_arguments(const CLI::Option& option, const toml::node& value) {
+  if (!value.is_array() || option.get_multi_option_policy() != CLI::MultiOptionPolicy::TakeAll) {
+    return {format_argument(value)};
+  }
+  std::vector<std::string> arguments;
+  for (const toml::node& element : *value.as_array()) arguments.push_back(format_argument(element));
+  return arguments;
+}
+
 void apply_settings(CLI::App& command, const Settings& settings) {
   const auto is_set = [](const CLI::Option* option) { return !option->empty(); };
   std::vector<std::pair<CLI::Option*, const toml::node*>> assignments;
@@ -83,7 +93,7 @@ void apply_settings(CLI::App& command, const Settings& settings) {
   }
   for (const auto& [option, value] : assignments) {
     try {
-      option->add_result(format_argument(*value))->run_callback();
+      if (!option->add_result(format_arguments(*option, *value))->empty()) option->run_callback();
     } catch (const std::runtime_error& error) {
       throw_config_error(value->source(), error.what());
     }

@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "runtime/log.h"
+#include "storage/fs/io_error.h"
 
 namespace treecast {
 
@@ -18,8 +19,9 @@ std::string read_input_file(const std::filesystem::path& path) {
     contents.append(buffer.data(), static_cast<size_t>(file.gcount()));
     if (contents.size() > kMaxFileSize) throw UsageError(fmt::format("larger than {} MiB", kMaxFileSize / kMiB));
   }
-  if (!file.eof()) throw UsageError(std::strerror(errno));
-  return contents;
+  if (file.eof()) return contents;
+  if (is_path_error(errno)) throw UsageError(std::strerror(errno));
+  throw_io_error("read", path, errno);
 }
 
 void warn_if_world_readable(const std::filesystem::path& path) {

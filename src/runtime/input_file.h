@@ -8,7 +8,7 @@
 
 namespace treecast {
 
-/// Reads a file or a pipe. Throws UsageError if it is unreadable or larger than 64 MiB.
+/// Reads a file or a pipe. Throws UsageError if it is missing, inaccessible or larger than 64 MiB, and else Error.
 std::string read_input_file(const std::filesystem::path& path);
 
 /// Returns parse(contents of `path`). A UsageError is prefixed with `description` and the path.

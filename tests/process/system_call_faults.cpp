@@ -6,8 +6,10 @@
 //                              the error, only the descriptors that were open during the write report it.
 //   FAULT_PENDING_ERRORS       names a directory. Each of its entries fails one sync of a file with the same name.
 //   FAULT_OVERLAY              makes every file system an overlayfs, whose syncfs reports no write-back error.
+//   FAULT_STALE_NAME           fails lstat and fopen of the entries with this name with ESTALE.
 
 #include <dlfcn.h>
+#include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -19,6 +21,7 @@
 #include <algorithm>
 #include <atomic>
 #include <cerrno>
+#include <cstdio>
 #include <cstdlib>
 #include <filesystem>
 
@@ -62,7 +65,22 @@ int run_sync_call(long call_number, int descriptor) {
   return static_cast<int>(syscall(call_number, descriptor));
 }
 
+bool is_stale(const char* path) {
+  const char* name = std::getenv("FAULT_STALE_NAME");
+  return name != nullptr && std::filesystem::path(path).filename() == name;
+}
+
 }  // namespace
+
+extern "C" int lstat(const char* path, struct stat* status) noexcept {
+  return is_stale(path) ? fail_with(ESTALE) : fstatat(AT_FDCWD, path, status, AT_SYMLINK_NOFOLLOW);
+}
+
+extern "C" FILE* fopen64(const char* path, const char* mode) {
+  if (!is_stale(path)) return std::fopen(path, mode);
+  errno = ESTALE;
+  return nullptr;
+}
 
 extern "C" int fsync(int descriptor) { return run_sync_call(SYS_fsync, descriptor); }
 

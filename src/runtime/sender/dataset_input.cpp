@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "runtime/log.h"
 #include "runtime/naming.h"
 #include "runtime/sender/send_input.h"
 #include "storage/source/rollback_transfer.h"
@@ -16,7 +17,12 @@ DatasetRequest create_dataset_request(const DatasetInput& input) {
   // A colon in a directory name would break search paths such as PATH.
   std::string timestamp = format_timestamp(std::chrono::system_clock::now());
   std::erase_if(timestamp, [](char character) { return character == ':' || character == '-'; });
-  return {input.path, input.version.empty() ? std::nullopt : std::optional(input.version), timestamp};
+  return {.source_path = input.path,
+          .version = input.version.empty() ? std::nullopt : std::optional(input.version),
+          .default_version = timestamp,
+          .source_options = {input.exclude_patterns, input.copies_links},
+          .allows_shrink = input.allows_shrink,
+          .log_warning = [](const std::string& message) { write_log(LogSeverity::kWarning, message); }};
 }
 
 class DatasetSendInput : public SendInput {

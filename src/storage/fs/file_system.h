@@ -5,6 +5,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <limits>
 #include <memory>
 #include <optional>
 #include <string>
@@ -17,6 +18,9 @@ namespace treecast {
 using Path = std::filesystem::path;
 
 enum class FileType : uint8_t { kRegular, kDirectory, kSymlink, kOther };
+
+/// The value of a time that 64 bits of nanoseconds cannot hold.
+constexpr int64_t kUnrepresentableTimeNs = std::numeric_limits<int64_t>::max();
 
 struct FileStatus {
   FileType type = FileType::kRegular;
@@ -74,6 +78,16 @@ class SyncGroup {
   virtual void sync(std::span<const Path> paths) = 0;
 };
 
+/// Detects other processes' writes to files, those through shared mappings included. Not thread-safe.
+class WriteTracker {
+ public:
+  virtual ~WriteTracker() = default;
+
+  /// Call before the first read of a regular file and after the last. If both calls return true, any write between
+  /// them makes the status after the second call differ from that after the first.
+  [[nodiscard]] virtual bool expose_writes(const Path& /*path*/) { return true; }
+};
+
 class FileSystem {
  public:
   virtual ~FileSystem() = default;
@@ -91,6 +105,7 @@ class FileSystem {
     action();
     return false;
   }
+  virtual std::unique_ptr<WriteTracker> create_write_tracker() { return std::make_unique<WriteTracker>(); }
 
   /// Returns false if `path` exists. The parent must exist.
   virtual bool create_directory(const Path& path) = 0;

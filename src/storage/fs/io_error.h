@@ -10,9 +10,23 @@
 
 namespace treecast {
 
-/// Throws Error with the message "cannot ACTION PATH: REASON".
+/// A failed system call.
+struct IoError : Error {
+  IoError(const std::string& message, int number) : Error(message), error_number(number) {}
+
+  int error_number;
+};
+
+/// True if the path, its type or its permissions cause the error, so that a retry would fail in the same way.
+constexpr bool is_path_error(int error_number) {
+  return error_number == ENOENT || error_number == ENOTDIR || error_number == EISDIR || error_number == EACCES ||
+         error_number == EPERM || error_number == ELOOP || error_number == ENAMETOOLONG || error_number == ENXIO;
+}
+
+/// Throws IoError with the message "cannot ACTION PATH: REASON".
 [[noreturn]] inline void throw_io_error(std::string_view action, const Path& path, int error_number) {
-  throw Error(fmt::format("cannot {} {}: {}", action, path.string(), std::generic_category().message(error_number)));
+  throw IoError(fmt::format("cannot {} {}: {}", action, path.string(), std::generic_category().message(error_number)),
+                error_number);
 }
 
 /// Returns the result of a system call, or throws for errno if it is negative.

@@ -17,8 +17,12 @@ namespace {
 constexpr uint64_t kDirectAlignment = 4 * kKiB;
 /// A direct write waits for the device, so smaller writes go through the page cache.
 constexpr uint64_t kMinDirectSize = 256 * kKiB;
+constexpr int64_t kMaxTimeSeconds = kUnrepresentableTimeNs / std::nano::den;
 
-int64_t convert_to_nanoseconds(const timespec& time) { return time.tv_sec * 1'000'000'000 + time.tv_nsec; }
+int64_t convert_to_nanoseconds(const timespec& time) {
+  const bool is_representable = time.tv_sec > -kMaxTimeSeconds && time.tv_sec < kMaxTimeSeconds;
+  return is_representable ? time.tv_sec * std::nano::den + time.tv_nsec : kUnrepresentableTimeNs;
+}
 
 /// O_NONBLOCK keeps open() from waiting if a FIFO has replaced the file. It also makes open() fail while the kernel
 /// recalls a lease, such as an NFS server's delegation, so that case is repeated as a blocking call.
@@ -49,6 +53,12 @@ std::array<timespec, 2> build_file_times(int64_t modification_time_ns) {
   const std::chrono::nanoseconds time(modification_time_ns);
   const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
   return {{{0, UTIME_OMIT}, {seconds.count(), (time - seconds).count()}}};
+}
+
+void check_stored_time(const Path& path, const FileStatus& status, int64_t time_ns) {
+  // Some file systems round times to seconds.
+  if (std::abs(status.modification_time_ns / std::nano::den - time_ns / std::nano::den) <= 1) return;
+  throw_io_error(fmt::format("store the modification time {} s of", time_ns / std::nano::den), path, ERANGE);
 }
 
 PosixFile::PosixFile(Path path, int flags, mode_t creation_mode)
@@ -127,6 +137,7 @@ void PosixFile::set_mode(uint32_t mode) { check_io_result(fchmod(descriptor_, mo
 
 void PosixFile::set_modification_time(int64_t time_ns) {
   check_io_result(futimens(descriptor_, build_file_times(time_ns).data()), "set the time of", path_);
+  check_stored_time(path_, get_status(), time_ns);
 }
 
 void PosixFile::sync() { check_io_result(fdatasync(descriptor_), "sync", path_); }

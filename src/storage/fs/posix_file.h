@@ -11,6 +11,8 @@ namespace treecast {
 FileStatus convert_status(const struct stat& status);
 /// The argument of utimensat() that sets only the modification time.
 std::array<timespec, 2> build_file_times(int64_t modification_time_ns);
+/// Throws Error if the file system has clamped `time_ns` to its range, which utimensat() does silently.
+void check_stored_time(const Path& path, const FileStatus& status, int64_t time_ns);
 
 /// Owns a file descriptor.
 class PosixFile final : public File {

@@ -11,6 +11,7 @@
 #include "storage/fs/io_error.h"
 #include "storage/fs/posix_file.h"
 #include "storage/fs/posix_sync_group.h"
+#include "storage/fs/posix_write_tracker.h"
 
 namespace treecast {
 namespace {
@@ -90,6 +91,8 @@ class PosixFileSystem final : public FileSystem {
     return watch.read_close_event();
   }
 
+  std::unique_ptr<WriteTracker> create_write_tracker() override { return std::make_unique<PosixWriteTracker>(); }
+
   bool create_directory(const Path& path) override {
     if (mkdir(path.c_str(), 0755) == 0) return true;
     if (errno != EEXIST) throw_io_error("create the directory", path, errno);
@@ -121,6 +124,7 @@ class PosixFileSystem final : public FileSystem {
   void set_modification_time(const Path& path, int64_t time_ns) override {
     check_io_result(utimensat(AT_FDCWD, path.c_str(), build_file_times(time_ns).data(), AT_SYMLINK_NOFOLLOW),
                     "set the time of", path);
+    if (const std::optional<FileStatus> status = get_status(path)) check_stored_time(path, *status, time_ns);
   }
 
   void sync_directory(const Path& path) override {

@@ -1,6 +1,7 @@
-// Manifest::find_escaping_link: resolves symbolic links inside a manifest as the kernel would after publication.
+// Manifest::list_escaping_links: resolves symbolic links inside a manifest as the kernel would after publication.
 
 #include <unordered_map>
+#include <unordered_set>
 
 #include "storage/log/manifest.h"
 
@@ -14,25 +15,28 @@ class LinkResolver {
  public:
   explicit LinkResolver(const Manifest& manifest) : manifest_(manifest) {}
 
-  /// After a true result, the resolver must not be used again.
   bool is_escaping(const ManifestEntry& link) {
     if (!destinations_.contains(&link)) push_link(link);
     while (!stack_.empty()) {
       Resolution& resolution = stack_.back();
-      if (resolution.link->link_target.starts_with('/')) return true;
+      if (resolution.link->link_target.starts_with('/')) {
+        mark_stack_as_escaping();
+        break;
+      }
       if (resolution.remaining_target.empty()) {
         pop_link();
         continue;
       }
       const std::string_view name = take_component(resolution.remaining_target);
-      if (name == "..") {
-        if (resolution.path.empty()) return true;
+      if (name == ".." && resolution.path.empty()) {
+        mark_stack_as_escaping();
+      } else if (name == "..") {
         resolution.path = get_parent_path(resolution.path);
       } else if (!name.empty() && name != ".") {
         enter_child(name);
       }
     }
-    return false;
+    return escaping_links_.contains(&link);
   }
 
  private:
@@ -65,6 +69,11 @@ class LinkResolver {
     if (!stack_.empty()) stack_.back().path = resolved.path;
   }
 
+  void mark_stack_as_escaping() {
+    for (const Resolution& resolution : stack_) escaping_links_.insert(resolution.link);
+    stack_.clear();
+  }
+
   void enter_child(std::string_view name) {
     std::string& path = stack_.back().path;
     path.append(path.empty() ? "" : "/").append(name);
@@ -80,6 +89,8 @@ class LinkResolver {
     const auto destination = destinations_.find(&link);
     if (destination == destinations_.end()) {
       push_link(link);
+    } else if (escaping_links_.contains(&link)) {
+      mark_stack_as_escaping();
     } else if (destination->second) {
       stack_.back().path = *destination->second;
     } else {
@@ -91,16 +102,18 @@ class LinkResolver {
   std::vector<Resolution> stack_;
   /// nullopt for a link that is being resolved or cannot be resolved.
   std::unordered_map<const ManifestEntry*, std::optional<std::string>> destinations_;
+  std::unordered_set<const ManifestEntry*> escaping_links_;
 };
 
 }  // namespace
 
-const ManifestEntry* Manifest::find_escaping_link() const {
+std::vector<size_t> Manifest::list_escaping_links() const {
   LinkResolver resolver(*this);
-  for (const ManifestEntry& entry : entries) {
-    if (entry.type == EntryType::kSymlink && resolver.is_escaping(entry)) return &entry;
+  std::vector<size_t> indexes;
+  for (size_t index = 0; index < entries.size(); ++index) {
+    if (entries[index].type == EntryType::kSymlink && resolver.is_escaping(entries[index])) indexes.push_back(index);
   }
-  return nullptr;
+  return indexes;
 }
 
 }  // namespace treecast

@@ -138,7 +138,8 @@ std::optional<Manifest> decode_manifest(ByteView bytes) {
     if (text_size > kMaxManifestSize || !is_valid_next_entry(manifest, entry)) return std::nullopt;
     manifest.entries.push_back(std::move(entry));
   }
-  if (!decoder.is_valid() || !decoder.get_remaining().empty() || manifest.find_escaping_link()) return std::nullopt;
+  if (!decoder.is_valid() || !decoder.get_remaining().empty()) return std::nullopt;
+  if (!manifest.list_escaping_links().empty()) return std::nullopt;
   return manifest;
 }
 

@@ -43,8 +43,8 @@ struct Manifest {
   size_t find_entry_index(uint64_t content_offset) const;
   /// Returns the entry with exactly this path, or nullptr.
   const ManifestEntry* find_entry(std::string_view path) const;
-  /// Returns a symbolic link that is absolute or resolves outside the root, also through other links, or nullptr.
-  const ManifestEntry* find_escaping_link() const;
+  /// Returns the indexes of the links that are absolute or resolve outside the root, also through other links.
+  std::vector<size_t> list_escaping_links() const;
 
   bool operator==(const Manifest&) const = default;
 };

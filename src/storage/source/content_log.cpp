@@ -50,6 +50,12 @@ void ContentLog::read(Offset offset, MutableByteView output) {
   }
 }
 
+void ContentLog::check_content(Range content) {
+  const Offset begin = find_log_offset(content.begin);
+  Bytes bytes(find_log_offset(content.end - 1) + 1 - begin);
+  read(begin, bytes);
+}
+
 void ContentLog::read_payload(const FrameHeader& header, Offset offset, MutableByteView output) {
   std::vector<Chunk> expected;
   Range covered{header.get_payload_offset(), header.get_payload_offset()};
@@ -85,6 +91,13 @@ uint64_t ContentLog::get_content_offset(Offset log_offset) const {
   if (log_offset <= begin_) return 0;
   const auto [frame_begin, frame_end] = find_frame(log_offset);
   return interpolate_content_offset(frame_begin, frame_end, log_offset);
+}
+
+Offset ContentLog::find_log_offset(uint64_t content_offset) const {
+  const std::lock_guard lock(boundaries_mutex_);
+  const LogPosition frame_end =
+      *std::ranges::upper_bound(boundaries_, content_offset, {}, &LogPosition::content_offset);
+  return frame_end.log_offset - (frame_end.content_offset - content_offset);
 }
 
 std::pair<LogPosition, LogPosition> ContentLog::find_frame(Offset log_offset) const {

@@ -20,12 +20,16 @@ class ContentLog {
   void sync() { header_file_->sync(); }
   /// Reads log bytes of appended frames. Throws SourceChangedError unless the chunks have their signed digests.
   void read(Offset offset, MutableByteView output);
+  /// Reads appended content again. Throws SourceChangedError unless its chunks have their signed digests.
+  void check_content(Range content);
   /// The number of appended content bytes below `log_offset`. Does not block.
   uint64_t get_content_offset(Offset log_offset) const;
 
  private:
   /// The boundaries around `log_offset`. Beyond the last frame, both are its end.
   std::pair<LogPosition, LogPosition> find_frame(Offset log_offset) const;
+  /// The log offset of an appended content byte.
+  Offset find_log_offset(uint64_t content_offset) const;
   uint64_t get_header_file_offset(LogPosition frame) const { return frame.log_offset - begin_ - frame.content_offset; }
   /// Reads the part of `output` that lies in the frame's payload.
   void read_payload(const FrameHeader& header, Offset offset, MutableByteView output);

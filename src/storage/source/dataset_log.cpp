@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "storage/source/source_cache.h"
 #include "storage/source/source_history.h"
+#include "storage/source/source_scanner.h"
 
 namespace treecast {
 namespace {
@@ -66,20 +67,23 @@ void DatasetLog::read_next_frame(ContentFrame& frame) {
 
 void DatasetLog::sign_frame(ContentFrame& frame) {
   hash_chunks(frame.payload, frame.header.chunks);
-  try {
-    frame.encoded_header = content_.append_header(frame.header);
-  } catch (const SourceChangedError&) {
-    mark_source_changed(file_system_, state_directory_, record_.identity.id);
-    throw;
-  }
+  record_source_change([&] { frame.encoded_header = content_.append_header(frame.header); });
   trailer_.checksum = extend_checksum(trailer_.checksum, frame.header);
   frame.reusable = reuse_index_.find_reusable(frame.header);
 }
 
-void DatasetLog::check_entries(Range entry_indexes) const {
-  for (size_t index = entry_indexes.begin; index < entry_indexes.end; ++index) {
-    if (tree_.manifest.entries[index].type != EntryType::kFile) continue;
-    tree_.check_unchanged(index, file_system_.get_status(tree_.get_path(index)));
+RangeSet DatasetLog::check_entries() const { return rescan_source(file_system_, tree_); }
+
+void DatasetLog::check_content(Range content) {
+  record_source_change([&] { content_.check_content(content); });
+}
+
+void DatasetLog::record_source_change(const std::function<void()>& comparison) const {
+  try {
+    comparison();
+  } catch (const SourceChangedError&) {
+    mark_source_changed(file_system_, state_directory_, record_.identity.id);
+    throw;
   }
 }
 

@@ -30,8 +30,10 @@ class DatasetLog {
   void hash_files(const ContentFrame& frame) { file_hasher_.update(frame.payload); }
   /// Hashes the chunks, and completes and stores the header.
   void sign_frame(ContentFrame& frame);
-  /// Checks that the files among these manifest entries are unchanged since the scan.
-  void check_entries(Range entry_indexes) const;
+  /// Checks that the source is unchanged since the scan. Returns the ranges that also need check_content().
+  RangeSet check_entries() const;
+  /// Checks that produced content is unchanged, by reading it again. Must not overlap with read().
+  void check_content(Range content);
   /// Durably binds the version label to the checksum, and builds the trailer. Call it after the last sign_frame().
   void finish();
 
@@ -47,6 +49,9 @@ class DatasetLog {
   const Bytes& get_trailer_frames() const { return trailer_frames_; }
 
  private:
+  /// Runs `comparison`. If it throws SourceChangedError, keeps later runs from resuming this transfer.
+  void record_source_change(const std::function<void()>& comparison) const;
+
   FileSystem& file_system_;
   const Path state_directory_;
   const TransferRecord record_;

@@ -8,8 +8,8 @@ namespace {
 
 /// Keeps the three stages busy although each hand-over waits for a turn of the event loop.
 constexpr uint64_t kMaxPendingFrameCount = 12;
-/// A few milliseconds of lstat calls.
-constexpr size_t kEntriesPerCheck = 2048;
+/// A few milliseconds of reading and hashing.
+constexpr uint64_t kContentCheckSize = 4 * kMiB;
 
 }  // namespace
 
@@ -31,7 +31,7 @@ DatasetPipeline::DatasetPipeline(const SenderStore& state, const TransferRequest
     status_.label_checksum = binding->checksum;
   }
   cache_.get_available().insert({0, status_.produced_end});
-  if (is_content_read_) start_final_check(0);
+  if (is_content_read_) start_final_check();
 }
 
 void DatasetPipeline::set_read_ahead_end(Offset offset) {
@@ -83,20 +83,27 @@ void DatasetPipeline::publish_frame(ContentFrame& frame) {
   for (const Range range : frame.reusable.get_ranges()) reusable_.insert(range);
   publish_bytes(std::move(frame.encoded_header));
   publish_bytes(std::move(frame.payload));
-  if (frame.header.get_content_end() == get_manifest().get_content_size()) start_final_check(0);
+  if (frame.header.get_content_end() == get_manifest().get_content_size()) start_final_check();
   start_reads();
 }
 
-void DatasetPipeline::start_final_check(size_t entry_index) {
-  const Range batch = Range{entry_index, entry_index + kEntriesPerCheck}.intersect({0, get_manifest().entries.size()});
-  if (batch.empty()) {
-    jobs_.submit(
+void DatasetPipeline::start_final_check() {
+  jobs_.submit(
+      executors_.background, [this] { return log_->check_entries(); },
+      [this](RangeSet content) { start_content_check(std::move(content)); });
+}
+
+void DatasetPipeline::start_content_check(RangeSet content) {
+  if (content.empty()) {
+    return jobs_.submit(
         executors_.sync, [this] { log_->finish(); }, [this] { publish_trailer(); });
-  } else {
-    jobs_.submit(
-        executors_.background, [this, batch] { log_->check_entries(batch); },
-        [this, batch] { start_final_check(batch.end); });
   }
+  Range batch = content.get_ranges().front();
+  batch.end = std::min(batch.end, batch.begin + kContentCheckSize);
+  content.erase(batch);
+  jobs_.submit(
+      executors_.read, [this, batch] { log_->check_content(batch); },
+      [this, rest = std::move(content)]() mutable { start_content_check(std::move(rest)); });
 }
 
 void DatasetPipeline::publish_trailer() {

@@ -36,7 +36,8 @@ class DatasetPipeline final : public DatasetSource {
   void start_reads();
   void start_hashing(const FramePointer& frame);
   void publish_frame(ContentFrame& frame);
-  void start_final_check(size_t entry_index);
+  void start_final_check();
+  void start_content_check(RangeSet content);
   void publish_trailer();
   void publish_bytes(Bytes bytes);
 

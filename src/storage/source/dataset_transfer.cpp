@@ -5,9 +5,13 @@
 #include "storage/source/dataset_pipeline.h"
 #include "storage/source/notice_journal.h"
 #include "storage/source/source_history.h"
+#include "storage/source/source_scanner.h"
 
 namespace treecast {
 namespace {
+
+/// Smaller datasets may shrink freely.
+constexpr uint64_t kMinProtectedSize = 100'000'000;
 
 std::optional<LabelBinding> find_binding(const SenderStore& state, const std::string& label) {
   return load_label_binding(state.get_file_system(), state.get_directory(), label);
@@ -59,12 +63,33 @@ bool is_resumable(const SenderStore& state, const TransferRecord& record) {
   return is_unfinished_source(state, record.source);
 }
 
+/// An unmounted or half-written source would displace the good versions that the receivers keep.
+void check_source_size(const SenderStore& state, const SourceTree& tree) {
+  const auto refuse_source = [&](std::string_view reason) {
+    throw UsageError(
+        fmt::format("source {:?} {}; check that it is mounted and complete, or send it with --allow-shrink",
+                    tree.root.string(), reason));
+  };
+  if (tree.manifest.count_files() == 0) refuse_source("is empty: it has no regular file");
+  const std::optional<TransferRecord>& stored = state.get_transfer();
+  if (!stored || stored->delivered_ids.empty()) return;
+  const auto previous = load_log_summary(state.get_file_system(), state.get_directory(), stored->delivered_ids.front());
+  const uint64_t previous_size = previous ? previous->content_end.content_offset : 0;
+  const uint64_t size = tree.manifest.get_content_size();
+  if (previous_size < kMinProtectedSize || 2 * size >= previous_size) return;
+  refuse_source(fmt::format("has {} bytes, less than half of the {} bytes of version {:?}", size, previous_size,
+                            previous->identity.version));
+}
+
 }  // namespace
 
 SenderTransfer<DatasetSource> open_dataset_transfer(SenderStore& state, const TransferRequest& request,
                                                     const DatasetRequest& dataset) {
   check_label("version", dataset.version.value_or(dataset.default_version));
-  SourceTree tree = scan_source(state.get_file_system(), dataset.source_path);
+  SourceTree tree = scan_source(state.get_file_system(), dataset.source_path, dataset.source_options);
+  for (const Path& path : tree.skipped_directories) {
+    dataset.log_warning(fmt::format("skipping the unreadable directory {:?}", path.string()));
+  }
   TransferRecord record = request.build_record(state);
   record.source = tree.compute_fingerprint();
   record.identity.version = select_label(state, dataset, record.source);
@@ -72,6 +97,7 @@ SenderTransfer<DatasetSource> open_dataset_transfer(SenderStore& state, const Tr
 
   const bool is_resumed = is_resumable(state, record);
   if (!is_resumed) {
+    if (!dataset.allows_shrink) check_source_size(state, tree);
     if (const std::optional<TransferRecord>& previous = state.get_transfer()) {
       record.delivered_ids = previous->delivered_ids;
       if (!previous->was_delivered(previous->identity.id)) record.abandoned_id = previous->identity.id;

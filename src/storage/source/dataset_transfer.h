@@ -1,7 +1,7 @@
 #pragma once
 
-#include "storage/log/manifest.h"
 #include "storage/source/sender_transfer.h"
+#include "storage/source/source_tree.h"
 
 namespace treecast {
 
@@ -18,11 +18,14 @@ struct DatasetRequest {
   Path source_path;                    ///< A file or a directory.
   std::optional<std::string> version;  ///< --version.
   std::string default_version;         ///< Used without `version`, unless an unfinished send has the same source.
+  SourceOptions source_options;
+  bool allows_shrink = false;  ///< --allow-shrink.
+  std::function<void(const std::string&)> log_warning = [](const std::string&) {};
 };
 
 /// Scans the source, and resumes the stored transfer or durably records a new one; docs/state-format.md has the rules.
-/// Blocks; call it on the event loop's thread. Throws UsageError for an invalid source or label, and for a label that
-/// names a different source.
+/// Blocks; call it on the event loop's thread. Throws UsageError for an invalid source or label, for a label that
+/// names a different source, and for a source that is empty or has shrunk.
 SenderTransfer<DatasetSource> open_dataset_transfer(SenderStore& state, const TransferRequest& request,
                                                     const DatasetRequest& dataset);
 

@@ -13,30 +13,37 @@ class SourceChangedError : public Error {
   explicit SourceChangedError(const Path& path);
 };
 
-/// The result of scanning a dataset's source. Immutable.
+/// Selects the entries of a source.
+struct SourceOptions {
+  std::vector<std::string> exclude_patterns;  ///< See ExcludeFilter.
+  bool copies_links = false;                  ///< Replaces each symbolic link with its referent.
+};
+
+/// The result of scanning a dataset's source.
 struct SourceTree {
   /// The attributes that reveal a write which keeps the size and restores the modification time.
   struct ChangeStamp {
     uint64_t inode = 0;
     uint64_t change_time_ns = 0;
 
+    static ChangeStamp from_status(const FileStatus& status);
     bool operator==(const ChangeStamp&) const = default;
     void visit_fields(auto& visit) { visit(inode, change_time_ns); }
   };
 
   Path root;  ///< The scanned file or directory.
+  SourceOptions options;
+  std::shared_ptr<WriteTracker> write_tracker;
   bool is_single_file = false;
   Manifest manifest;
   std::vector<ChangeStamp> change_stamps;  ///< One per manifest entry; zero except for files.
+  RangeSet untracked_content;              ///< The content ranges of the files whose status may not show a write.
+  std::vector<Path> skipped_directories;   ///< Unreadable directories named "lost+found".
 
   Path get_path(size_t entry_index) const;
   SourceFingerprint compute_fingerprint() const;
   /// Throws SourceChangedError unless `status` is that of the file at the time of the scan.
   void check_unchanged(size_t entry_index, const std::optional<FileStatus>& status) const;
 };
-
-/// Follows a symbolic link only at `path` itself. Throws UsageError, naming the entry, for a device, pipe or socket,
-/// a link that leaves the dataset, or an exceeded limit.
-SourceTree scan_source(FileSystem& file_system, const Path& path);
 
 }  // namespace treecast

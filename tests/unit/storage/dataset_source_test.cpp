@@ -5,7 +5,7 @@
 #include "storage/fs/file_operations.h"
 #include "storage/fs/posix_file_system.h"
 #include "storage/log/trailer.h"
-#include "storage/source/source_tree.h"
+#include "storage/source/source_scanner.h"
 
 namespace treecast::sender_test {
 namespace {

@@ -60,7 +60,8 @@ Source& SenderProcess::adopt_transfer(SenderTransfer<Source> transfer) {
 }
 
 DatasetSource& SenderProcess::open_dataset(std::optional<std::string> version, const Path& path) {
-  return adopt_transfer(open_dataset_transfer(store, build_request(), {path, std::move(version), "today"}));
+  return adopt_transfer(
+      open_dataset_transfer(store, build_request(), {path, std::move(version), "today", {}, /*allows_shrink=*/true}));
 }
 
 StreamSource& SenderProcess::open_stream(std::optional<uint64_t> input_offset, uint64_t buffer_size) {

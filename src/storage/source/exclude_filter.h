@@ -1,0 +1,38 @@
+#pragma once
+
+#include <bitset>
+#include <string>
+#include <vector>
+
+namespace treecast {
+
+/// The patterns of --exclude, with the meaning that they have in `rsync -a SOURCE/ DESTINATION`.
+class ExcludeFilter {
+ public:
+  /// Throws UsageError for a malformed or overlong pattern.
+  explicit ExcludeFilter(const std::vector<std::string>& patterns);
+
+  /// `path` is relative to the dataset's root. Does not consider whether an ancestor is excluded.
+  bool is_excluded(std::string_view path, bool is_directory) const;
+
+ private:
+  /// Matches one byte of a set, or any number of them.
+  struct Token {
+    std::bitset<256> bytes;
+    bool is_repeated = false;
+  };
+  struct Rule {
+    std::vector<Token> tokens;  ///< Match the whole path, with a leading slash.
+    bool is_inclusion = false;
+    bool requires_directory = false;
+    bool appends_slash = false;  ///< To a directory's path, so that "name/***" matches the directory itself.
+  };
+
+  static Rule parse_rule(std::string_view pattern);
+  static void append_tokens(std::string_view glob, std::vector<Token>& tokens);
+  static bool match_tokens(const std::vector<Token>& tokens, std::string_view text);
+
+  std::vector<Rule> rules_;
+};
+
+}  // namespace treecast

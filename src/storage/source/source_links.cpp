@@ -1,0 +1,81 @@
+#include "storage/source/source_links.h"
+
+#include <fmt/format.h>
+
+#include <deque>
+
+#include "storage/fs/io_error.h"
+
+namespace treecast {
+namespace {
+
+/// The kernel's limit on the links that it follows for one path.
+constexpr int kMaxLinkDepth = 40;
+
+/// Like `realpath --canonicalize-missing`. Returns nullopt for a cycle or an inaccessible component.
+std::optional<Path> canonicalize_path(FileSystem& file_system, const Path& path) try {
+  const Path absolute_path = std::filesystem::absolute(path);
+  std::deque<Path> components(absolute_path.begin(), absolute_path.end());
+  Path resolved;
+  for (int link_count = 0; !components.empty();) {
+    const Path name = std::move(components.front());
+    components.pop_front();
+    if (name.empty() || name == ".") continue;
+    resolved = name == ".." ? resolved.parent_path() : resolved / name;
+    const std::optional<FileStatus> status = file_system.get_status(resolved);
+    if (!status || status->type != FileType::kSymlink) continue;
+    if (++link_count > kMaxLinkDepth) return std::nullopt;
+    const Path target = file_system.read_symlink(resolved);
+    components.insert(components.begin(), target.begin(), target.end());
+    resolved = resolved.parent_path();
+  }
+  return resolved;
+} catch (const IoError& error) {
+  if (!is_path_error(error.error_number)) throw;
+  return std::nullopt;
+}
+
+void relocate_link(FileSystem& file_system, const Path& canonical_root, ManifestEntry& link) {
+  const Path link_path = canonical_root / link.path;
+  const std::optional<Path> referent = canonicalize_path(file_system, link_path);
+  if (!referent || *referent->lexically_relative(canonical_root).begin() == "..") return;
+  const std::string target = referent->lexically_relative(link_path.parent_path());
+  if (target.size() <= kMaxEntryPathSize) link.link_target = target;
+}
+
+}  // namespace
+
+std::optional<LinkReferent> find_link_referent(FileSystem& file_system, Path path) {
+  for (int depth = 0; depth <= kMaxLinkDepth; ++depth) {
+    const std::optional<FileStatus> status = file_system.get_status(path);
+    if (!status) break;
+    if (status->type != FileType::kSymlink) return LinkReferent{path, *status};
+    path = path.parent_path() / file_system.read_symlink(path);
+  }
+  return std::nullopt;
+}
+
+void relocate_links(FileSystem& file_system, const Path& root, Manifest& manifest) {
+  if (manifest.list_escaping_links().empty()) return;
+  if (const std::optional<Path> canonical_root = canonicalize_path(file_system, root)) {
+    // Absolute links first, so that relative links that lead through them keep their targets.
+    for (ManifestEntry& entry : manifest.entries) {
+      if (entry.link_target.starts_with('/')) relocate_link(file_system, *canonical_root, entry);
+    }
+    for (const size_t index : manifest.list_escaping_links()) {
+      relocate_link(file_system, *canonical_root, manifest.entries[index]);
+    }
+  }
+  std::vector<std::string> descriptions;
+  for (const size_t index : manifest.list_escaping_links()) {
+    const ManifestEntry& link = manifest.entries[index];
+    descriptions.push_back(fmt::format("{:?} -> {:?}", (root / link.path).string(), link.link_target));
+  }
+  if (descriptions.empty()) return;
+  throw UsageError(
+      fmt::format("cannot send a symbolic link that leaves the dataset; use --copy-links to send the files that links "
+                  "refer to, or --exclude. Found {}: {}",
+                  descriptions.size(), fmt::join(descriptions, ", ")));
+}
+
+}  // namespace treecast
