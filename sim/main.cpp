@@ -3,6 +3,7 @@
 
 #include "sim/fuzz/fuzz_command.h"
 #include "sim/scale/run_command.h"
+#include "sim/score/score_command.h"
 
 int main(int argc, char** argv) {
   constexpr int kUsageExitCode = 2;
@@ -10,6 +11,7 @@ int main(int argc, char** argv) {
   application.require_subcommand(1);
   int exit_code = 0;
   treecast::sim::add_run_command(application, exit_code);
+  treecast::sim::add_score_command(application, exit_code);
   treecast::sim::add_fuzz_command(application, exit_code);
   try {
     application.parse(argc, argv);

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <numeric>
+
 #include "treecast/error.h"
 
 namespace treecast::sim {
@@ -11,13 +13,34 @@ constexpr uint32_t kFirstHostIp = 0x0a000000;
 constexpr uint32_t kGroupIp = 0xefff0001;
 constexpr uint16_t kFirstPort = 7400;
 
+uint32_t count_site_receivers(const ClusterOptions& options, uint32_t number) {
+  if (!options.rack_sizes.empty()) {
+    return std::reduce(options.rack_sizes[number].begin(), options.rack_sizes[number].end()) *
+           options.receivers_per_host;
+  }
+  const auto count_from = [&](uint32_t first_number) {
+    return uint64_t{options.receiver_count} * (options.site_count - first_number) / options.site_count;
+  };
+  return count_from(number) - count_from(number + 1);
+}
+
 }  // namespace
+
+void ClusterOptions::apply_rack_sizes() {
+  if (rack_sizes.empty()) return;
+  site_count = rack_sizes.size();
+  receiver_count = 0;
+  for (uint32_t number = 0; number < site_count; ++number) receiver_count += count_site_receivers(*this, number);
+  if (receiver_count > kMaxMemberCount) {
+    throw UsageError(fmt::format("receiver count {} exceeds {}", receiver_count, kMaxMemberCount));
+  }
+}
 
 Cluster::Cluster(ClusterOptions options)
     : options_(std::move(options)),
       random_(options_.seed),
       scheduler_(options_.thread_count, options_.rack_round_trip / 4),
-      network_(scheduler_, options_.rack_round_trip / 4, random_.draw_bits()),
+      network_(scheduler_, options_.rack_round_trip / 4, options_.batch_interval, random_.draw_bits()),
       signer_(SigningSeed{1}),
       verifier_({signer_.get_public_key()}) {
   if (options_.site_count > options_.receiver_count) {
@@ -34,8 +57,10 @@ Cluster::Cluster(ClusterOptions options)
 }
 
 void Cluster::add_site(uint32_t number, std::vector<RosterRow>& rows) {
-  network_.add_domain(Level::kSite, scheduler_.get_shard(0)).update_links([&](LinkParameters& link) {
-    link.queue_size = options_.host_link.queue_size;
+  const uint64_t queue_size = options_.shared_queue_size.value_or(options_.host_link.queue_size);
+  Domain& site = network_.add_domain(Level::kSite, scheduler_.get_shard(0));
+  site.update_links([&](LinkParameters& link) {
+    link.queue_size = queue_size;
     if (number == 0) return;
     link.delay = options_.site_round_trips[(number - 1) % options_.site_round_trips.size()] / 2;
     link.rate = options_.site_rate;
@@ -44,7 +69,7 @@ void Cluster::add_site(uint32_t number, std::vector<RosterRow>& rows) {
   });
 
   const std::string site_name = fmt::format("from{:06}", nodes_.size());
-  const size_t site_end = uint64_t{options_.receiver_count} * (options_.site_count - number) / options_.site_count;
+  const size_t site_end = nodes_.size() + count_site_receivers(options_, number);
   std::vector<size_t> shard_loads(scheduler_.get_shard_count());
   while (nodes_.size() < site_end) {
     const size_t rack_index = network_.get_domains(Level::kRack).size();
@@ -53,25 +78,33 @@ void Cluster::add_site(uint32_t number, std::vector<RosterRow>& rows) {
     Shard& shard = scheduler_.get_shard(lowest_load - shard_loads.begin());
     network_.add_domain(Level::kRack, shard).update_links([&](LinkParameters& link) {
       link.rate = options_.rack_rate;
-      link.queue_size = options_.host_link.queue_size;
+      link.queue_size = queue_size;
     });
     const double size_factor = 1 + options_.rack_size_spread * (2 * random_.draw_fraction() - 1);
-    const size_t host_count = std::max(1L, std::lround(options_.mean_rack_size * size_factor));
+    const size_t host_count = options_.rack_sizes.empty()
+                                  ? std::max(1L, std::lround(options_.mean_rack_size * size_factor))
+                                  : options_.rack_sizes[number][site.children.size() - 1];
     *lowest_load += host_count;
     for (size_t index = 0; index < host_count * options_.receivers_per_host && nodes_.size() < site_end; ++index) {
-      if (index % options_.receivers_per_host == 0) add_host(shard);
+      if (index % options_.receivers_per_host == 0) add_host(shard, options_.processor);
       const Node& node = add_node(fmt::format("n{}", nodes_.size()), shard);
       rows.push_back({node.get_name(), node.get_address(), site_name, fmt::format("r{:06}", rack_index)});
     }
   }
 }
 
-Domain& Cluster::add_host(Shard& shard) {
+Domain& Cluster::add_host(Shard& shard, const ProcessorOptions& processor_options) {
   Domain& host = network_.add_domain(Level::kHost, shard);
   host.update_links([&](LinkParameters& link) {
     link = options_.host_link;
     link.mtu += kEthernetHeaderSize;
+    link.queue_size += options_.shaper_burst_size;
   });
+  Processor& processor = processors_.emplace_back(shard, processor_options, (options_.seed << 32) + processors_.size());
+  for (Link* link : {&host.uplink, &host.downlink}) {
+    link->shaper_burst_size = options_.shaper_burst_size;
+    if (processor.is_modelled()) link->processor = &processor;
+  }
   host.uplink.update_parameters([](LinkParameters& link) { link.loss = link.reorder = link.duplicate = 0; });
   return host;
 }
@@ -79,14 +112,20 @@ Domain& Cluster::add_host(Shard& shard) {
 Node& Cluster::add_node(std::string name, Shard& shard) {
   const std::deque<Domain>& hosts = network_.get_domains(Level::kHost);
   const Address address = Address::from_ipv4(kFirstHostIp + hosts.size(), kFirstPort + hosts.back().nodes.size());
-  return nodes_.emplace_back(network_, network_.add_node(address, shard), std::move(name), address, options_.node,
-                             random_.draw_bits());
+  return nodes_.emplace_back(network_, network_.add_node(address, shard), processors_.back(), std::move(name), address,
+                             options_.node, random_.draw_bits());
 }
 
 void Cluster::add_sender_host() {
   Shard& shard = scheduler_.get_shard(0);
   network_.add_domain(Level::kRack, shard);
-  add_host(shard).update_links([&](LinkParameters& link) { link.rate = options_.sender_rate.value_or(link.rate); });
+  ProcessorOptions processor_options = options_.processor;
+  processor_options.speed = 1;
+  processor_options.pauses = {};
+  processor_options.link_cost = {};
+  add_host(shard, processor_options).update_links([&](LinkParameters& link) {
+    link.rate = options_.sender_rate.value_or(link.rate);
+  });
   for (uint32_t index = 0; index < options_.sender_count; ++index) add_node(fmt::format("sender{}", index), shard);
 }
 

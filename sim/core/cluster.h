@@ -19,26 +19,38 @@ struct ClusterOptions {
   uint32_t site_count = 1;
   uint32_t mean_rack_size = 30;   ///< In hosts.
   double rack_size_spread = 0.6;  ///< Rack sizes are uniform within this fraction of the mean.
+  /// Hosts by site and rack. Replaces the four fields above; call apply_rack_sizes() after setting it.
+  std::vector<std::vector<uint32_t>> rack_sizes;
   uint32_t receivers_per_host = 1;
   uint32_t sender_count = 1;  ///< Nodes on the sender's host, which has its own rack in site 0.
 
   /// Both directions of each host's link, except that loss, reordering and duplication apply to its input only.
   /// Its MTU is an IP packet size.
   LinkParameters host_link{.delay = 25us, .rate = Rate::from_mbit(1000), .mtu = kMaxPacketSize};
+  uint64_t shaper_burst_size = 0;  ///< Of each host's link, in addition to its queue. See Link.
   std::optional<Rate> sender_rate;
   Rate rack_rate = kUnlimitedRate;
   Rate site_rate = kUnlimitedRate;  ///< This and site_loss apply to each site except site 0.
   double site_loss = 0;
+  std::optional<uint64_t> shared_queue_size;  ///< Of the racks' and sites' links. The default is that of host_link.
   uint32_t lossy_host_count = 0;
   double lossy_host_loss = 0.03;
   Duration rack_round_trip = 1ms;                ///< Between two racks of a site.
   std::vector<Duration> site_round_trips{40ms};  ///< From site 0 to site 1, 2 and so on; repeats if too short.
+  /// If nonzero, each link divides a batch into parts that it transmits within this time, and a host receives each part
+  /// with its last packet. Zero needs fewer events, but delivers a whole batch with its first packet: set it to study
+  /// rate control. See journal/simulator-score.md.
+  Duration batch_interval{};
 
   DataPath data_path = DataPath::kMulticast;
   uint32_t unicast_rack_count = 0;  ///< This many racks, the last ones, have no multicast.
   PlanParameters plan;
   RateControllerKind rate_controller = RateControllerKind::kDeliveryRate;
   NodeOptions node;
+  ProcessorOptions processor;  ///< Of each host. The sender's has speed 1, no pauses and no link cost.
+
+  /// Sets site_count and receiver_count from rack_sizes, unless that is empty.
+  void apply_rack_sizes();
 };
 
 /// The simulated machines, their network, the roster and the keys. Nodes start without a process.
@@ -70,7 +82,7 @@ class Cluster {
  private:
   static RangeSet get_complement(Range nodes) { return {{0, nodes.begin}, {nodes.end, kMaxOffset}}; }
   void add_site(uint32_t number, std::vector<RosterRow>& rows);
-  Domain& add_host(Shard& shard);
+  Domain& add_host(Shard& shard, const ProcessorOptions& processor_options);
   Node& add_node(std::string name, Shard& shard);
   void add_sender_host();
   void degrade_links();
@@ -82,6 +94,7 @@ class Cluster {
   Signer signer_;
   Verifier verifier_;
   std::shared_ptr<const Topology> topology_;
+  std::deque<Processor> processors_;  ///< By host.
   std::deque<Node> nodes_;
 };
 

@@ -1,5 +1,7 @@
 #include "sim/core/network.h"
 
+#include "sim/core/processor.h"
+
 namespace treecast::sim {
 namespace {
 
@@ -9,6 +11,11 @@ void change_member_count(Domain& domain, TransferId group, int change) {
   if ((domain.group_member_counts[group] += change) == 0) domain.group_member_counts.erase(group);
 }
 
+/// Packets cross a transparent link without an event, and are not counted.
+bool is_transparent(const Link& link) {
+  return link.has_only_delay && !link.policer && link.from->level != Level::kWan;
+}
+
 }  // namespace
 
 PacketRun PacketBatch::get_wire_sizes() const {
@@ -16,15 +23,12 @@ PacketRun PacketBatch::get_wire_sizes() const {
   return {count, whole.packet_size, first_index + count == whole.count ? whole.last_packet_size : whole.packet_size};
 }
 
-void Link::update_parameters(const std::function<void(LinkParameters&)>& update) {
-  LinkParameters parameters = model.get_parameters();
-  update(parameters);
-  parameters.coalescing_interval = 1h;
-  model.set_parameters(parameters);
-  const bool enters_site = from->level == Level::kWan;
-  is_transparent = !enters_site && parameters == LinkParameters{.delay = parameters.delay,
-                                                                .queue_size = parameters.queue_size,
-                                                                .coalescing_interval = 1h};
+PacketBatch PacketBatch::take_prefix(uint64_t max_count) {
+  PacketBatch prefix = *this;
+  prefix.count = std::min<uint64_t>(count, max_count);
+  first_index += prefix.count;
+  count -= prefix.count;
+  return prefix;
 }
 
 void Domain::update_links(const std::function<void(LinkParameters&)>& update) {
@@ -32,7 +36,8 @@ void Domain::update_links(const std::function<void(LinkParameters&)>& update) {
   downlink.update_parameters(update);
 }
 
-Network::Network(Scheduler& scheduler, Duration rack_delay, uint64_t seed) : rack_delay_(rack_delay), random_(seed) {
+Network::Network(Scheduler& scheduler, Duration rack_delay, Duration batch_interval, uint64_t seed)
+    : rack_delay_(rack_delay), batch_interval_(batch_interval), random_(seed) {
   add_domain(Level::kWan, scheduler.get_shard(0));
 }
 
@@ -133,12 +138,13 @@ void Network::replicate_batch(Shard& shard, const Link& link, const PacketBatch&
 void Network::cross_link(Shard& shard, Link& link, PacketBatch batch, TimePoint time) {
   // The rack delay lies on the site's side of a rack's links, where packets move between shards.
   if (link.from->level == Level::kSite && link.to->level == Level::kRack) time += rack_delay_;
-  if (link.is_transparent) {
+  if (is_transparent(link)) {
     enter_domain(shard, link, std::move(batch), time + link.model.get_parameters().delay + get_exit_delay(link));
   } else if (link.shard == &shard && time == shard.get_time()) {
-    transmit_batch(link, batch);
+    offer_batch(link, std::move(batch));
   } else {
-    shard.schedule_on(*link.shard, time, [this, &link, batch = std::move(batch)] { transmit_batch(link, batch); });
+    shard.schedule_on(*link.shard, time,
+                      [this, &link, batch = std::move(batch)]() mutable { offer_batch(link, std::move(batch)); });
   }
 }
 
@@ -146,22 +152,50 @@ Duration Network::get_exit_delay(const Link& link) const {
   return link.from->level == Level::kRack && link.to->level == Level::kSite ? rack_delay_ : 0ns;
 }
 
-void Network::transmit_batch(Link& link, const PacketBatch& batch) {
-  const TimePoint now = link.shard->get_time();
-  const PacketRun run = batch.get_wire_sizes();
-  const uint64_t previous_overflow_count = link.counters.overflow_packets;
-  std::vector<LinkDelivery> deliveries;
-  link.model.transmit(now, run, deliveries, link.counters);
-  if (deliveries.empty()) return;
+void Network::offer_batch(Link& link, PacketBatch batch) {
+  if (batch_interval_ == 0ns) return transmit_batch(link, batch);
 
-  // The model gives the arrival time of the last packet that the queue accepted; forward at that of the first.
-  const uint32_t accepted_count = run.count - (link.counters.overflow_packets - previous_overflow_count);
-  const Duration tail_duration = link.model.get_parameters().rate.get_transmission_time(
-      run.get_prefix_size(accepted_count) - run.get_prefix_size(1));
+  // A queue or token bucket drains while a batch arrives, so only this share of its size is offered at once.
+  constexpr uint64_t kPartsPerBuffer = 4;
+  const LinkParameters& parameters = link.model.get_parameters();
+  const uint32_t packet_size = batch.transmission->wire_sizes.packet_size;
+  const auto count_packets = [&](uint64_t size) { return std::max<uint64_t>(size / packet_size, 1); };
+  const uint64_t buffer_size = link.policer ? link.policer->burst_size : parameters.queue_size;
+  if (const uint64_t count = count_packets(buffer_size / kPartsPerBuffer);
+      count < batch.count && batch.packet_interval > 0ns) {
+    PacketBatch suffix = std::move(batch);
+    batch = suffix.take_prefix(count);
+    link.shard->schedule(link.shard->get_time() + batch.count * batch.packet_interval,
+                         [this, &link, suffix] { offer_batch(link, suffix); });
+  }
+  const uint64_t max_count = count_packets(parameters.rate.get_byte_count(batch_interval_));
+  while (batch.count > max_count) transmit_batch(link, batch.take_prefix(max_count));
+  transmit_batch(link, batch);
+}
+
+void Network::transmit_batch(Link& link, const PacketBatch& batch) {
+  const PacketRun run = batch.get_wire_sizes();
+  std::vector<LinkDelivery> deliveries;
+  const uint32_t accepted_count = link.transmit(run, deliveries, link.counters);
+  if (deliveries.empty()) return;
+  const uint64_t accepted_size = run.get_prefix_size(accepted_count);
+  if (link.processor) {
+    link.processor->charge(link.processor->get_options().link_cost.compute_duration(accepted_size, accepted_count));
+  }
+
+  // Deliveries have the arrival time of the last accepted packet. With a batch interval, a host receives them then.
+  const bool is_cut_through = link.shaper_burst_size == 0 && (batch_interval_ == 0ns || link.to->level != Level::kHost);
+  const Rate rate = link.model.get_parameters().rate;
+  const Duration tail_duration =
+      is_cut_through ? rate.get_transmission_time(accepted_size - run.get_prefix_size(1)) : 0ns;
+  const Duration packet_interval = is_cut_through && batch_interval_ > 0ns && rate < kUnlimitedRate
+                                       ? rate.get_transmission_time(run.packet_size)
+                                       : 0ns;
   for (const LinkDelivery& delivery : deliveries) {
-    if (delivery.is_corrupted) continue;  // It would fail authentication.
-    enter_domain(*link.shard, link, {batch.transmission, batch.first_index + delivery.first_index, delivery.count},
-                 std::max(now, delivery.arrival_time - tail_duration) + get_exit_delay(link));
+    const TimePoint time = delivery.arrival_time - tail_duration + delivery.first_index * packet_interval;
+    enter_domain(*link.shard, link,
+                 {batch.transmission, batch.first_index + delivery.first_index, delivery.count, packet_interval},
+                 std::max(link.shard->get_time(), time) + get_exit_delay(link));
   }
 }
 

@@ -5,10 +5,9 @@
 #include <unordered_map>
 
 #include "base/address_hash.h"
-#include "fanout/link_model.h"
 #include "protocol/transport.h"
+#include "sim/core/link.h"
 #include "sim/core/random.h"
-#include "sim/core/scheduler.h"
 
 namespace treecast::sim {
 
@@ -19,6 +18,8 @@ constexpr uint32_t kEthernetHeaderSize = 14;
 constexpr uint32_t kIpAndUdpHeaderSize = 28;
 /// The bytes that a link carries for each datagram besides its plaintext.
 constexpr uint32_t kWireOverhead = kEthernetHeaderSize + kIpAndUdpHeaderSize + kDatagramOverhead;
+/// The same for a data packet, besides its log bytes.
+constexpr uint32_t kDataWireOverhead = kEthernetHeaderSize + kIpAndUdpHeaderSize + kDataPacketOverhead;
 
 struct DataRun {
   DataHeader header;
@@ -43,26 +44,14 @@ struct PacketBatch {
   std::shared_ptr<const Transmission> transmission;
   uint32_t first_index = 0;
   uint32_t count = 1;
+  Duration packet_interval{};  ///< On the previous link. Zero without a batch interval.
 
   PacketRun get_wire_sizes() const;
+  /// Removes and returns the first `max_count` packets, or all if there are fewer.
+  PacketBatch take_prefix(uint64_t max_count);
 };
 
 enum class Level : uint8_t { kWan, kSite, kRack, kHost, kNode };
-
-struct Domain;
-
-/// One direction of the connection between a domain and its parent.
-struct Link {
-  LinkModel model;
-  Domain* from = nullptr;
-  Domain* to = nullptr;
-  Shard* shard = nullptr;
-  /// The link only delays, so packets cross it without an event and are not counted.
-  bool is_transparent = true;
-  LinkCounters counters;
-
-  void update_parameters(const std::function<void(LinkParameters&)>& update);
-};
 
 /// A vertex of the network's tree.
 struct Domain {
@@ -80,12 +69,13 @@ struct Domain {
   void update_links(const std::function<void(LinkParameters&)>& update);
 };
 
-/// A tree of sites, racks, hosts and nodes. Forwarding is cut-through: a batch arrives when its first packet does,
-/// and occupies each link for the transmission time of all its packets.
+/// A tree of sites, racks, hosts and nodes. Forwarding is cut-through: a batch reaches the next link when its first
+/// packet does, and occupies each link for the transmission time of all its packets.
 class Network {
  public:
   /// `rack_delay` is the one-way delay between a rack and its site, and at least the scheduler's lookahead.
-  Network(Scheduler& scheduler, Duration rack_delay, uint64_t seed);
+  /// See ClusterOptions for `batch_interval`.
+  Network(Scheduler& scheduler, Duration rack_delay, Duration batch_interval, uint64_t seed);
 
   /// Adds a domain below the latest one of the preceding level.
   Domain& add_domain(Level level, Shard& shard);
@@ -101,19 +91,22 @@ class Network {
   /// Drops all packets from `sources` to `destinations`, until the returned function or remove_partitions() is called.
   Callback add_partition(RangeSet sources, RangeSet destinations);
   void remove_partitions() { partitions_.clear(); }
+  bool is_partitioned(NodeIndex source, NodeIndex destination) const;
 
  private:
   // `shard` is the one that is running, and `time` may be in its future.
   void enter_domain(Shard& shard, const Link& link, PacketBatch batch, TimePoint time);
   void replicate_batch(Shard& shard, const Link& link, const PacketBatch& batch, TimePoint time);
   void cross_link(Shard& shard, Link& link, PacketBatch batch, TimePoint time);
+  /// Divides `batch` as the batch interval and the size of the queue require, and transmits the parts.
+  void offer_batch(Link& link, PacketBatch batch);
   void transmit_batch(Link& link, const PacketBatch& batch);
   Duration get_exit_delay(const Link& link) const;
-  bool is_partitioned(NodeIndex source, NodeIndex destination) const;
 
   static constexpr size_t kLevelCount = static_cast<size_t>(Level::kNode) + 1;
 
   Duration rack_delay_;
+  Duration batch_interval_;
   Random random_;
   std::array<std::deque<Domain>, kLevelCount> domains_;
   std::vector<std::array<Domain*, kLevelCount>> ancestors_;

@@ -10,17 +10,25 @@
 namespace treecast::sim {
 namespace {
 
-Duration scale_duration(Duration duration, double factor) {
-  return Duration(static_cast<int64_t>(static_cast<double>(duration.count()) * factor));
+/// A turn stops reading after this much CPU time, which stands for a scheduler's time slice.
+constexpr Duration kMaxReadCost = 3ms;
+/// As in the runtime, a turn that is this late empties the socket first.
+constexpr Duration kDrainThreshold = 100ms;
+constexpr Duration kGroupPolicerBurstDuration = 100ms;
+
+PacketRun divide_into_packets(uint64_t size, uint32_t payload_size, uint32_t overhead) {
+  return {static_cast<uint32_t>((size - 1) / payload_size + 1), payload_size + overhead,
+          static_cast<uint32_t>((size - 1) % payload_size + 1) + overhead};
 }
 
 }  // namespace
 
-Node::Node(Network& network, Domain& domain, std::string name, const Address& address, const NodeOptions& options,
-           uint64_t seed)
+Node::Node(Network& network, Domain& domain, Processor& processor, std::string name, const Address& address,
+           const NodeOptions& options, uint64_t seed)
     : network_(network),
       domain_(domain),
       shard_(*domain.shard),
+      processor_(processor),
       options_(options),
       name_(std::move(name)),
       address_(address),
@@ -40,13 +48,12 @@ void Node::kill() {
   is_paused_ = is_send_blocked_ = false;
   deferred_callbacks_.clear();
   received_batches_.clear();
-  buffered_byte_count_ = 0;
+  buffered_byte_count_ = overflow_count_ = 0;
 }
 
 void Node::resume() {
   if (!std::exchange(is_paused_, false)) return;
-  buffered_byte_count_ = 0;
-  for (ReceivedBatch& received : received_batches_) received.local_time = get_local_time();
+  local_resume_time_ = get_local_time();
   // A process may be stopped just before it polls, and then sees the new time before the buffered packets.
   if (random_->draw_boolean(0.5)) poll_process();
   for (const Callback& callback : std::exchange(deferred_callbacks_, {})) callback();
@@ -59,6 +66,15 @@ void Node::schedule(TimePoint time, Callback callback) {
     if (is_paused_) return deferred_callbacks_.push_back(std::move(callback));
     callback();
     request_poll();
+  });
+}
+
+void Node::schedule_storage_job(uint64_t size, Duration disk_duration, Callback callback) {
+  processor_.submit_job([this, size, kill_count = kill_count_, disk_end_time = get_virtual_time() + disk_duration,
+                         callback = std::move(callback)]() mutable {
+    if (kill_count != kill_count_) return;
+    const TimePoint end_time = processor_.charge(processor_.get_options().storage_cost.compute_duration(size, 1));
+    schedule(std::max(end_time, disk_end_time), std::move(callback));
   });
 }
 
@@ -81,11 +97,13 @@ void Node::trace_batch(std::string_view direction, const PacketBatch& batch) con
 }
 
 void Node::request_poll() {
-  set_deadline(std::min(deadline_, get_virtual_time() + options_.wakeup_latency + options_.coalescing_interval));
+  if (is_turn_queued_) return;
+  set_deadline(std::min(
+      deadline_, get_virtual_time() + options_.wakeup_latency + options_.coalescing_interval + scheduling_delay_));
 }
 
 void Node::set_deadline(TimePoint deadline) {
-  deadline_ = std::max(deadline, get_virtual_time());
+  deadline_ = std::max({deadline, get_virtual_time(), turn_end_time_});
   if (!timer_times_.empty() && timer_times_.back() <= deadline_) return;
   timer_times_.push_back(deadline_);
   shard_.schedule(deadline_, [this] { handle_timer(); });
@@ -93,32 +111,62 @@ void Node::set_deadline(TimePoint deadline) {
 
 void Node::handle_timer() {
   timer_times_.pop_back();
-  if (!process_ || is_paused_) return;
+  if (!process_ || is_paused_ || is_turn_queued_) return;
   if (deadline_ > get_virtual_time()) return set_deadline(deadline_);
-  for (const ReceivedBatch& received : received_batches_) dispatch_batch(received.batch, received.local_time);
-  received_batches_.clear();
+  is_turn_queued_ = true;
+  processor_.submit_job([this] { run_turn(); });
+}
+
+void Node::run_turn() {
+  is_turn_queued_ = false;
+  if (!process_ || is_paused_) return;
+  const bool is_late = get_virtual_time() - turn_end_time_ > kDrainThreshold;
+  // Without a CPU model, only a pause delays reading.
+  const TimePoint read_time = processor_.is_modelled() ? get_local_time() : local_resume_time_;
+  for (; !received_batches_.empty(); received_batches_.pop_front()) {
+    if (processor_.is_modelled() && !is_late &&
+        turn_cost_ > scale_duration(kMaxReadCost, processor_.get_options().speed))
+      break;
+    const auto& [batch, metadata] = received_batches_.front();
+    const uint64_t wire_size = batch.get_wire_sizes().get_prefix_size(batch.count);
+    buffered_byte_count_ -= wire_size;
+    turn_cost_ += processor_.get_options().receive_cost.compute_duration(wire_size, batch.count);
+    dispatch_batch(batch,
+                   options_.has_kernel_timestamps ? metadata.arrival_time : std::max(metadata.arrival_time, read_time));
+  }
   poll_process();
+  if (!received_batches_.empty()) set_deadline(turn_end_time_);
 }
 
 void Node::poll_process() {
   const TimePoint local_time = get_local_time();
   const Duration timeout = std::min<Duration>(process_->poll(local_time) - local_time, 24h);
+  turn_end_time_ = processor_.charge(std::exchange(turn_cost_, 0ns) + processor_.get_options().wakeup_cost);
+  scheduling_delay_ = processor_.draw_scheduling_delay();
   ++counters_.polls;
   if (timeout <= 0ns) ++counters_.busy_polls;
   // The extra microsecond covers rounding, so that the local clock has passed the deadline at the next poll.
   const Duration virtual_timeout = scale_duration(timeout, 1 / (1 + clock_drift_)) + 1us;
-  set_deadline(get_virtual_time() + std::max(virtual_timeout, options_.wakeup_latency));
+  set_deadline(get_virtual_time() + std::max(virtual_timeout, options_.wakeup_latency) + scheduling_delay_);
 }
 
 void Node::receive_batch(const PacketBatch& batch) {
   if (!process_) return;
-  if (!is_paused_) {
-    request_poll();
-  } else {
-    if (buffered_byte_count_ >= options_.receive_buffer_size) return;
-    buffered_byte_count_ += batch.get_wire_sizes().get_prefix_size(batch.count);
+  if (!is_paused_) request_poll();
+  PacketBatch accepted = batch;
+  if (is_paused_ || processor_.is_modelled()) {
+    // Linux accepts a datagram while the buffer is not full, whatever its size.
+    const uint64_t free_size = Range{buffered_byte_count_, options_.receive_buffer_size}.size();
+    const uint32_t packet_size = batch.transmission->wire_sizes.packet_size;
+    accepted.count = std::min<uint64_t>(batch.count, (free_size + packet_size - 1) / packet_size);
   }
-  received_batches_.push_back({batch, get_local_time()});
+  const uint32_t dropped_count = batch.count - accepted.count;
+  if (accepted.count > 0) {
+    buffered_byte_count_ += accepted.get_wire_sizes().get_prefix_size(accepted.count);
+    received_batches_.push_back({std::move(accepted), {get_local_time(), overflow_count_}});
+  }
+  overflow_count_ += dropped_count;
+  counters_.socket_overflow_packets += dropped_count;
 }
 
 void Node::dispatch_batch(const PacketBatch& batch, TimePoint local_time) {
@@ -161,7 +209,10 @@ bool Node::send_data(const Destination& destination, const DataHeader& header, u
     return false;
   }
   if (header.is_from_group && options_.group_rate_limit) {
-    size = police_group_data(size, payload_size, *options_.group_rate_limit);
+    group_policer_.rate = *options_.group_rate_limit;
+    group_policer_.burst_size = group_policer_.rate.get_byte_count(kGroupPolicerBurstDuration);
+    const PacketRun payloads = divide_into_packets(size, payload_size, 0);
+    size = payloads.get_prefix_size(group_policer_.admit_packets(get_virtual_time(), payloads));
     if (size == 0) return true;
   }
 
@@ -174,21 +225,9 @@ bool Node::send_data(const Destination& destination, const DataHeader& header, u
     encode_data_header(header, std::span(plaintext).first<kDataHeaderSize>());
     run.header = decode_data_header(plaintext).value();
   }
-  constexpr uint32_t kPacketOverhead = kEthernetHeaderSize + kIpAndUdpHeaderSize + kDataPacketOverhead;
-  const auto packet_count = static_cast<uint32_t>((size - 1) / payload_size + 1);
-  const auto last_payload_size = static_cast<uint32_t>((size - 1) % payload_size + 1);
-  transmission->wire_sizes = {packet_count, payload_size + kPacketOverhead, last_payload_size + kPacketOverhead};
+  transmission->wire_sizes = divide_into_packets(size, payload_size, kDataWireOverhead);
   send_transmission(destination, std::move(transmission));
   return true;
-}
-
-uint64_t Node::police_group_data(uint64_t size, uint32_t payload_size, Rate limit) {
-  constexpr Duration kBurstTime = 100ms;
-  uint64_t passed_size = 0;
-  for (; passed_size < size && group_policer_.get_ready_time() <= get_virtual_time(); passed_size += payload_size) {
-    group_policer_.record_transmission(payload_size, limit, kBurstTime, get_virtual_time());
-  }
-  return std::min(passed_size, size);
 }
 
 void Node::send_transmission(const Destination& destination, std::shared_ptr<Transmission> transmission) {
@@ -205,7 +244,9 @@ void Node::send_transmission(const Destination& destination, std::shared_ptr<Tra
     if (!filter(*transmission)) return;
   }
   const PacketRun& wire_sizes = transmission->wire_sizes;
-  counters_.wire_bytes_sent += wire_sizes.get_prefix_size(wire_sizes.count);
+  const uint64_t wire_size = wire_sizes.get_prefix_size(wire_sizes.count);
+  counters_.wire_bytes_sent += wire_size;
+  turn_cost_ += processor_.get_options().send_cost.compute_duration(wire_size, wire_sizes.count);
   if (const auto* message = std::get_if<Message>(&transmission->content))
     ++counters_.messages_sent[message->body.index()];
   trace_batch("send", {transmission, 0, wire_sizes.count});

@@ -3,8 +3,8 @@
 #include <set>
 
 #include "protocol/environment.h"
-#include "protocol/rate/pacer.h"
 #include "sim/core/network.h"
+#include "sim/core/processor.h"
 
 namespace treecast::sim {
 
@@ -23,9 +23,13 @@ class Process {
 struct NodeOptions {
   /// Data packets carry bytes, and messages pass through encode() and decode().
   bool has_real_payloads = false;
-  uint64_t receive_buffer_size = 4 * kMiB;  ///< Holds the packets that arrive during a pause.
-  uint64_t send_buffer_size = 4 * kMiB;     ///< send_data() fails while the host's uplink queues more than this.
-  Duration wakeup_latency = 20us;           ///< From a datagram or a completion to the poll that follows it.
+  /// Processes get each packet with its arrival time, as from SO_TIMESTAMPNS, instead of the time at which they read
+  /// it. Off because the runtime reads the clock itself. See journal/simulator-score.md.
+  bool has_kernel_timestamps = false;
+  /// In wire bytes. On a host without a CPU model, it limits only a paused process.
+  uint64_t receive_buffer_size = 4 * kMiB;
+  uint64_t send_buffer_size = 4 * kMiB;  ///< send_data() fails while the host's uplink queues more than this.
+  Duration wakeup_latency = 20us;        ///< From a datagram or a completion to the poll that follows it.
   /// Adds to wakeup_latency, except for timers, so that one poll handles several datagrams. 2 ms halves the time to
   /// simulate thousands of nodes at 1 Gbit/s, but delays replies by as much. See journal/scaling.md.
   Duration coalescing_interval{};
@@ -41,17 +45,23 @@ struct NodeOptions {
 struct NodeCounters {
   uint64_t packets_received = 0;
   uint64_t messages_received = 0;
+  uint64_t socket_overflow_packets = 0;
   uint64_t wire_bytes_sent = 0;
   uint64_t polls = 0;
   uint64_t busy_polls = 0;  ///< Polls that returned a deadline that had already passed.
   std::array<uint64_t, std::variant_size_v<MessageBody>> messages_sent{};  ///< By index in MessageBody.
 };
 
+struct PacketMetadata {
+  TimePoint arrival_time;       ///< On the node's clock, as from SO_TIMESTAMPNS.
+  uint64_t overflow_count = 0;  ///< Packets that the socket had dropped by then, as from SO_RXQ_OVFL.
+};
+
 /// A socket, a clock and an event loop, for one process at a time.
 class Node final : private Transport {
  public:
-  Node(Network& network, Domain& domain, std::string name, const Address& address, const NodeOptions& options,
-       uint64_t seed);
+  Node(Network& network, Domain& domain, Processor& processor, std::string name, const Address& address,
+       const NodeOptions& options, uint64_t seed);
   Node(const Node&) = delete;
   ~Node() override { kill(); }
 
@@ -77,6 +87,9 @@ class Node final : private Transport {
 
   /// Runs `callback` in the current process at the virtual time `time`, or after a pause, and then polls.
   void schedule(TimePoint time, Callback callback);
+  /// Charges the CPU cost of storing `size` bytes as a worker thread's job. Schedules `callback` for when that has
+  /// ended and `disk_duration` has passed.
+  void schedule_storage_job(uint64_t size, Duration disk_duration, Callback callback);
   /// Queues packets, as the network does. The process handles them just before its next poll.
   void receive_batch(const PacketBatch& batch);
   void write_log(LogLevel level, std::string_view text) const;
@@ -87,6 +100,9 @@ class Node final : private Transport {
   TimePoint get_virtual_time() const { return shard_.get_time(); }
   /// The virtual time with this node's offset and drift.
   TimePoint get_local_time() const;
+  /// What the kernel reports with the packets that the process is handling. Valid during its handle_*() calls.
+  const PacketMetadata& get_packet_metadata() const { return received_batches_.front().metadata; }
+  Processor& get_processor() { return processor_; }
   Environment& get_environment() { return environment_; }
   Random& get_random() { return *random_; }
   const NodeCounters& get_counters() const { return counters_; }
@@ -94,7 +110,7 @@ class Node final : private Transport {
  private:
   struct ReceivedBatch {
     PacketBatch batch;
-    TimePoint local_time;  ///< Of its arrival, or of the end of a pause.
+    PacketMetadata metadata;
   };
 
   void send_message(const Destination& destination, const Message& message) override;
@@ -103,8 +119,6 @@ class Node final : private Transport {
   void join_group(const Announcement& announcement) override;
   void leave_group(const Announcement& announcement) override;
 
-  /// Returns how many leading bytes of a batch for the group pass the policer.
-  uint64_t police_group_data(uint64_t size, uint32_t payload_size, Rate limit);
   void send_transmission(const Destination& destination, std::shared_ptr<Transmission> transmission);
   void dispatch_batch(const PacketBatch& batch, TimePoint local_time);
   void trace_batch(std::string_view direction, const PacketBatch& batch) const;
@@ -112,11 +126,14 @@ class Node final : private Transport {
   void request_poll();
   void set_deadline(TimePoint deadline);
   void handle_timer();
+  /// One turn of the event loop: reads the socket, then polls.
+  void run_turn();
   void poll_process();
 
   Network& network_;
   Domain& domain_;
   Shard& shard_;
+  Processor& processor_;
   const NodeOptions& options_;
   std::string name_;
   Address address_;
@@ -130,9 +147,15 @@ class Node final : private Transport {
   uint64_t kill_count_ = 0;
   TimePoint deadline_ = kInfiniteFuture;  ///< Of the next poll, in virtual time.
   std::vector<TimePoint> timer_times_;    ///< Of the pending timer events, descending.
-  std::vector<ReceivedBatch> received_batches_;
+  bool is_turn_queued_ = false;           ///< The event loop waits for a core.
+  Duration turn_cost_{};                  ///< CPU time that is not yet charged.
+  TimePoint turn_end_time_;
+  Duration scheduling_delay_{};  ///< Of the next wake-up.
+  TimePoint local_resume_time_;  ///< The end of the last pause.
+  std::deque<ReceivedBatch> received_batches_;
+  uint64_t overflow_count_ = 0;  ///< Of the current process's socket.
   std::set<TransferId> groups_;
-  Pacer group_policer_;
+  Policer group_policer_;
   bool is_paused_ = false;
   bool is_send_blocked_ = false;
   std::vector<Callback> deferred_callbacks_;

@@ -23,8 +23,9 @@ class Random {
   double draw_fraction() { return static_cast<double>(engine_() >> 11) * 0x1p-53; }
   bool draw_boolean(double probability) { return draw_fraction() < probability; }
   /// Log-uniform in [min, max). Requires min > 0.
+  double draw_log_uniform(double min, double max) { return min * std::pow(max / min, draw_fraction()); }
   Duration draw_duration(Duration min, Duration max) {
-    return from_seconds(to_seconds(min) * std::pow(to_seconds(max) / to_seconds(min), draw_fraction()));
+    return from_seconds(draw_log_uniform(to_seconds(min), to_seconds(max)));
   }
   Bytes draw_bytes(size_t size) {
     Bytes bytes(size);

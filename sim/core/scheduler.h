@@ -14,6 +14,10 @@ using Callback = std::function<void()>;
 constexpr double to_seconds(TimePoint time) { return treecast::to_seconds(time.time_since_epoch()); }
 using treecast::to_seconds;
 
+constexpr Duration scale_duration(Duration duration, double factor) {
+  return Duration(static_cast<int64_t>(static_cast<double>(duration.count()) * factor));
+}
+
 /// The event queue of one thread. Events with equal times run in the order in which they were scheduled.
 class alignas(64) Shard {
  public:

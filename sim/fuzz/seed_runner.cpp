@@ -5,6 +5,7 @@
 
 #include <cstring>
 
+#include "sim/core/child_processes.h"
 #include "sim/fuzz/fault_injector.h"
 #include "sim/fuzz/random_options.h"
 #include "sim/fuzz/violation.h"
@@ -32,16 +33,15 @@ void check_no_send_failed(World& world) {
   }
 }
 
-[[noreturn]] void run_child(uint64_t seed) {
+int run_child(uint64_t seed) {
   alarm(kSeedTimeoutSeconds);
   try {
     run_seed(seed, {});
   } catch (const std::exception& error) {
     fmt::print("seed {}: {}\n", seed, error.what());
-    std::fflush(stdout);
-    _exit(1);
+    return 1;
   }
-  _exit(0);
+  return 0;
 }
 
 }  // namespace
@@ -71,22 +71,11 @@ void run_seed(uint64_t seed, const SeedOutput& output) {
 }
 
 uint64_t run_seeds(Range seeds, uint32_t job_count) {
-  std::map<pid_t, uint64_t> running_seeds;
   uint64_t failure_count = 0;
-  while (!seeds.empty() || !running_seeds.empty()) {
-    for (; !seeds.empty() && running_seeds.size() < job_count; ++seeds.begin) {
-      std::fflush(stdout);
-      const pid_t child = fork();
-      if (child < 0) throw std::system_error(errno, std::generic_category(), "fork");
-      if (child == 0) run_child(seeds.begin);
-      running_seeds[child] = seeds.begin;
-    }
-    int status = 0;
-    const auto finished = running_seeds.extract(wait(&status));
-    if (!finished) throw std::system_error(errno, std::generic_category(), "wait");
-    if (WIFSIGNALED(status)) fmt::print("seed {}: signal: {}\n", finished.mapped(), strsignal(WTERMSIG(status)));
+  run_in_child_processes(seeds, job_count, run_child, [&](uint64_t seed, int status) {
+    if (WIFSIGNALED(status)) fmt::print("seed {}: signal: {}\n", seed, strsignal(WTERMSIG(status)));
     failure_count += status != 0;
-  }
+  });
   return failure_count;
 }
 

@@ -1,5 +1,8 @@
 #include "sim/scale/metrics.h"
 
+#include <fmt/format.h>
+
+#include "sim/core/cubic_flow.h"
 #include "sim/core/trace.h"
 
 namespace treecast::sim {
@@ -43,6 +46,12 @@ uint64_t count_messages(Cluster& cluster, size_t body_index) {
 }
 
 }  // namespace
+
+std::string format_result(const Json& result) {
+  std::vector<std::string> lines;
+  for (const auto& item : result.items()) lines.push_back(fmt::format("\"{}\": {}", item.key(), item.value().dump()));
+  return fmt::format("{{{}}}\n", fmt::join(lines, ",\n "));
+}
 
 Metrics::Metrics(VirtualTransfer& transfer)
     : transfer_(transfer), cluster_(transfer.cluster), stalls_(transfer.disks.size()) {}
@@ -220,10 +229,17 @@ Json Metrics::describe_links() const {
     for (const Domain& domain : cluster_.get_network().get_domains(level)) {
       input_count += domain.downlink.counters.overflow_packets;
       output_count += domain.uplink.counters.overflow_packets;
+      for (const Link* link : {&domain.uplink, &domain.downlink}) {
+        for (const auto& flow : link->tcp_flows) {
+          links["tcp_over_fair_share"].push_back(divide(flow->get_throughput() / link->get_fair_share(), 1));
+        }
+      }
     }
     links["input_overflow_packets"][name] = input_count;
     links["output_overflow_packets"][name] = output_count;
   }
+  links["input_overflow_packets"]["socket"] =
+      sum_over_nodes(cluster_, [](Node& node) { return node.get_counters().socket_overflow_packets; });
   return links;
 }
 

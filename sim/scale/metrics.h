@@ -9,6 +9,9 @@ namespace treecast::sim {
 
 using Json = nlohmann::ordered_json;
 
+/// One line for each top-level key.
+std::string format_result(const Json& result);
+
 /// Samples a transfer while it runs, and builds the result that docs/simulator.md describes.
 class Metrics {
  public:

@@ -4,8 +4,11 @@
 
 #include <boost/algorithm/string.hpp>
 #include <boost/lexical_cast/try_lexical_convert.hpp>
+#include <numeric>
 
 #include "base/units.h"
+#include "sim/core/cubic_flow.h"
+#include "sim/scale/option_values.h"
 #include "treecast/error.h"
 
 namespace treecast::sim {
@@ -35,7 +38,7 @@ std::optional<Target> parse_target(const std::string& text, Cluster& cluster) {
   if (text == "sender") return select_node(receiver_count);
   if (text == "all") return Target{{0, receiver_count}};
   if (text == "root-head") return parse_target("root-head=0", cluster);
-  if (text == "busiest-head") return select_node(std::max_element(counts.begin(), counts.end()) - counts.begin());
+  if (text == "busiest-head") return parse_target("busiest-head=0", cluster);
   if (text == "leaf") return select_node(std::min_element(counts.begin(), counts.end()) - counts.begin());
 
   uint32_t index = 0;
@@ -44,6 +47,12 @@ std::optional<Target> parse_target(const std::string& text, Cluster& cluster) {
   const Plan& plan = cluster.get_topology()->plan;
   if (text.starts_with("root-head=") && index < plan.get_stripe_count()) {
     return select_node(plan.get_children(index, kSenderIndex).front());
+  }
+  if (text.starts_with("busiest-head=") && index < receiver_count) {
+    std::vector<MemberIndex> members(receiver_count);
+    std::iota(members.begin(), members.end(), 0);
+    std::ranges::stable_sort(members, std::greater(), [&](MemberIndex member) { return counts[member]; });
+    return select_node(members[index]);
   }
   if (text.starts_with("node=") && index < receiver_count) return select_node(index);
   if (text.starts_with("rack=") && index < racks.size() - 1) return Target{racks[index].nodes, Level::kRack};
@@ -54,16 +63,51 @@ std::optional<Target> parse_target(const std::string& text, Cluster& cluster) {
 }
 
 using NodeAction = std::function<void(Node&)>;
+using LinkAction = std::function<void(Link&)>;
+
+/// Returns an empty function for an unknown action.
+LinkAction parse_link_action(std::string_view action, const std::string& value) {
+  const auto set_field = [](auto field, auto field_value) {
+    return [=](Link& link) {
+      link.update_parameters([&](LinkParameters& parameters) { parameters.*field = field_value; });
+    };
+  };
+  if (action == "link-rate") return set_field(&LinkParameters::rate, parse_positive_rate(value));
+  if (action == "loss") return set_field(&LinkParameters::loss, parse_percentage(value));
+  if (action == "mtu")
+    return set_field(&LinkParameters::mtu, std::min<uint64_t>(parse_size(value), kMaxPacketSize) + kEthernetHeaderSize);
+  if (action == "queue") {
+    return [=, size = parse_size(value)](Link& link) {
+      set_field(&LinkParameters::queue_size, size + link.shaper_burst_size)(link);
+    };
+  }
+  if (action == "policer") return [policer = parse_policer(value)](Link& link) { link.policer = policer; };
+  if (action != "tcp") return {};
+  return [round_trip = std::max<Duration>(parse_duration(value), 1us)](Link& link) {
+    if (link.get_capacity() == kUnlimitedRate)
+      throw UsageError("the action tcp requires a link with a rate or a policer");
+    link.tcp_flows.push_back(std::make_shared<CubicFlow>(link, round_trip));
+  };
+}
+
+/// Applies a link action once to each of the target's links, in the direction that the prefix of `action` selects.
+NodeAction parse_directed_action(const std::string& action, const std::string& value, Target target, Network& network) {
+  const bool is_input_only = action.starts_with("input-");
+  const bool is_output_only = action.starts_with("output-");
+  const LinkAction link_action =
+      parse_link_action(is_input_only || is_output_only ? action.substr(action.find('-') + 1) : action, value);
+  if (!link_action) return {};
+  return [=, &network](Node& node) {
+    Domain& domain = network.get_ancestor(node.get_index(), target.link_level);
+    if (node.get_index() != domain.nodes.intersect(target.nodes).begin) return;
+    if (!is_input_only) link_action(domain.uplink);
+    if (!is_output_only) link_action(domain.downlink);
+  };
+}
 
 /// Returns an empty function for an unknown action.
 NodeAction parse_action(const std::string& action, const std::string& value, Target target, VirtualTransfer& transfer) {
   Cluster& cluster = transfer.cluster;
-  const auto set_link_field = [&](auto field, auto field_value) {
-    return [=, &cluster](Node& node) {
-      Domain& domain = cluster.get_network().get_ancestor(node.get_index(), target.link_level);
-      domain.update_links([&](LinkParameters& link) { link.*field = field_value; });
-    };
-  };
   const auto call_once = [&](const Callback& callback) {
     return [=](Node& node) {
       if (node.get_index() == target.nodes.begin) callback();
@@ -77,24 +121,21 @@ NodeAction parse_action(const std::string& action, const std::string& value, Tar
   if (action == "block-input") return call_once([=, &cluster] { cluster.block_input(target.nodes); });
   if (action == "block-output") return call_once([=, &cluster] { cluster.block_output(target.nodes); });
   if (action == "heal") return call_once([&] { cluster.get_network().remove_partitions(); });
-  if (action == "loss") return set_link_field(&LinkParameters::loss, parse_percentage(value));
-  if (action == "link-rate") return set_link_field(&LinkParameters::rate, parse_positive_rate(value));
   if (action == "disk-rate") {
     return
         [&, rate = parse_positive_rate(value)](Node& node) { transfer.disks.at(node.get_index()).write_rate = rate; };
   }
-  return {};
+  if ((action == "cpu-speed" || action == "host-pauses") && cluster.get_options().processor.core_count == 0) {
+    throw UsageError(fmt::format("the action {} requires --cores", action));
+  }
+  if (action == "cpu-speed")
+    return [speed = parse_cpu_speed(value)](Node& node) { node.get_processor().set_speed(speed); };
+  if (action == "host-pauses")
+    return [pauses = parse_host_pauses(value)](Node& node) { node.get_processor().set_pauses(pauses); };
+  return parse_directed_action(action, value, target, cluster.get_network());
 }
 
-}  // namespace
-
-Rate parse_positive_rate(std::string_view text) {
-  const Rate rate = parse_rate(text);
-  if (rate.is_zero()) throw UsageError(fmt::format("rate '{}' must be above zero", text));
-  return rate;
-}
-
-NamedFault parse_fault(const std::string& text, VirtualTransfer& transfer) {
+FaultSchedule::value_type parse_fault(const std::string& text, VirtualTransfer& transfer) {
   std::vector<std::string> fields;
   boost::split(fields, text, boost::is_any_of(":"));
   if (fields.size() == 3) fields.emplace_back();
@@ -102,11 +143,20 @@ NamedFault parse_fault(const std::string& text, VirtualTransfer& transfer) {
   const NodeAction action = target ? parse_action(fields[1], fields[3], *target, transfer) : NodeAction();
   if (!action) throw UsageError(fmt::format("invalid fault '{}'; expected {}", text, kFaultSyntax));
 
-  return {TimePoint(parse_duration(fields[0])), [&transfer, action, text, nodes = target->nodes] {
+  return {TimePoint(parse_duration(fields[0])),
+          [&transfer, action, text, nodes = target->nodes, is_global = fields[2] == "all"] {
             transfer.cluster.get_node(nodes.begin).write_log(LogLevel::kWarning, "FAULT " + text);
-            transfer.faulted_nodes.insert(nodes);
+            if (!is_global) transfer.faulted_nodes.insert(nodes);
             for (NodeIndex index = nodes.begin; index < nodes.end; ++index) action(transfer.cluster.get_node(index));
           }};
+}
+
+}  // namespace
+
+FaultSchedule parse_faults(const std::vector<std::string>& texts, VirtualTransfer& transfer) {
+  FaultSchedule faults;
+  for (const std::string& text : texts) faults.insert(parse_fault(text, transfer));
+  return faults;
 }
 
 }  // namespace treecast::sim

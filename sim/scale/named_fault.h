@@ -5,19 +5,14 @@
 namespace treecast::sim {
 
 constexpr std::string_view kFaultSyntax =
-    "TIME:ACTION:TARGET[:VALUE]. Actions: kill, start, pause, resume, block-input, block-output, heal, link-rate:RATE, "
-    "loss:PERCENTAGE, disk-rate:RATE. Targets: sender, all, root-head[=STRIPE], busiest-head, leaf, node=N, rack=N, "
-    "site=N";
+    "TIME:ACTION:TARGET[:VALUE]. Actions: kill, start, pause, resume, block-input, block-output, heal, disk-rate:RATE, "
+    "cpu-speed:PERCENTAGE, host-pauses:DURATION,INTERVAL, and with an optional prefix input- or output-: "
+    "link-rate:RATE, loss:PERCENTAGE, queue:SIZE, mtu:SIZE, policer:RATE,BURST, tcp:RTT. Targets: sender, all, "
+    "root-head[=STRIPE], busiest-head[=RANK], leaf, node=N, rack=N, site=N";
 
-struct NamedFault {
-  TimePoint time;
-  Callback apply;
-};
-
-/// Like parse_rate(), and also throws UsageError for zero.
-Rate parse_positive_rate(std::string_view text);
+using FaultSchedule = std::multimap<TimePoint, Callback>;
 
 /// Parses kFaultSyntax; docs/simulator.md has the meanings. Throws UsageError.
-NamedFault parse_fault(const std::string& text, VirtualTransfer& transfer);
+FaultSchedule parse_faults(const std::vector<std::string>& texts, VirtualTransfer& transfer);
 
 }  // namespace treecast::sim

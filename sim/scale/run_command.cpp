@@ -1,156 +1,19 @@
 #include "sim/scale/run_command.h"
 
-#include <fmt/format.h>
-
 #include <CLI/CLI.hpp>
+#include <iostream>
 
-#include "base/units.h"
-#include "sim/scale/named_fault.h"
-#include "sim/scale/scenario.h"
+#include "sim/scale/scenario_options.h"
 
 namespace treecast::sim {
-namespace {
-
-/// Adds an option whose text `parse` converts.
-void add_parsed(CLI::App& command, const std::string& name, auto& value, auto parse, const std::string& help) {
-  command.add_option_function<std::string>(
-      name, [&value, parse](const std::string& text) { value = parse(text); }, help);
-}
-
-template <typename Enum>
-void add_choice(CLI::App& command, const std::string& name, auto& value, const std::map<std::string, Enum>& choices,
-                const std::string& help) {
-  add_parsed(
-      command, name, value, [choices](const std::string& text) { return choices.at(text); }, help);
-  command.get_option(name)->check(CLI::IsMember(choices));
-}
-
-void add_count(CLI::App& command, const std::string& name, uint32_t& value, size_t max, const std::string& help) {
-  command.add_option(name, value, help)->check(CLI::Range(size_t{1}, max))->capture_default_str();
-}
-
-void add_layout_options(CLI::App& command, ClusterOptions& options) {
-  add_count(command, "--receivers", options.receiver_count, kMaxMemberCount, "Receiver count");
-  add_count(command, "--sites", options.site_count, kMaxSiteCount, "Site count; the sender is in site 0");
-  add_count(command, "--rack-size", options.mean_rack_size, kMaxMemberCount, "Mean hosts per rack");
-  add_parsed(command, "--rack-spread", options.rack_size_spread, parse_percentage, "Variation of rack sizes (60%)");
-  add_count(command, "--receivers-per-host", options.receivers_per_host, 1000, "Receivers that share a host's link");
-  add_choice<DataPath>(
-      command, "--data-path", options.data_path,
-      {{"multicast", DataPath::kMulticast}, {"islands", DataPath::kIslands}, {"relay", DataPath::kRelay}},
-      "Multicast everywhere (the default), within each site, or nowhere");
-  command.add_option("--unicast-racks", options.unicast_rack_count, "Racks without multicast");
-}
-
-void add_link_options(CLI::App& command, ClusterOptions& options) {
-  LinkParameters& link = options.host_link;
-  add_parsed(command, "--link-rate", link.rate, parse_positive_rate, "Rate of each host's link (1gbit)");
-  add_parsed(command, "--sender-rate", options.sender_rate, parse_positive_rate, "Rate of the sender's link");
-  add_parsed(command, "--rack-rate", options.rack_rate, parse_positive_rate, "Rate of each rack's link (unlimited)");
-  add_parsed(command, "--multicast-rate", options.node.group_rate_limit, parse_positive_rate,
-             "Rate above which each source's multicast is dropped (unlimited)");
-  add_parsed(command, "--site-rate", options.site_rate, parse_positive_rate, "Rate of remote sites' links (unlimited)");
-  add_parsed(command, "--queue", link.queue_size, parse_size, "Queue of each link (1MiB)");
-  add_parsed(command, "--loss", link.loss, parse_percentage, "Loss at each host's input");
-  add_parsed(command, "--site-loss", options.site_loss, parse_percentage, "Loss on remote sites' links, each way");
-  command.add_option("--burst-length", link.burst_length, "Mean packets per loss burst")->check(CLI::Range(1.0, 1e6));
-  command.add_option("--lossy-hosts", options.lossy_host_count, "Hosts that have --lossy-loss instead of --loss");
-  add_parsed(command, "--lossy-loss", options.lossy_host_loss, parse_percentage, "Loss of the lossy hosts (3%)");
-  add_parsed(command, "--jitter", link.jitter, parse_duration, "Largest extra delay on a host's link");
-  add_parsed(command, "--reorder", link.reorder, parse_percentage, "Packets delayed by 1 ms at each host's input");
-  add_parsed(command, "--duplicate", link.duplicate, parse_percentage, "Packets duplicated at each host's input");
-  add_count(command, "--link-mtu", link.mtu, kMaxPacketSize, "Largest IP packet that a host's link carries");
-  add_parsed(
-      command, "--rack-rtt", options.rack_round_trip,
-      [](const std::string& text) { return std::max<Duration>(parse_duration(text), 1us); },
-      "Round trip between racks of a site (1ms)");
-  command
-      .add_option_function<std::vector<std::string>>(
-          "--site-rtt",
-          [&options](const std::vector<std::string>& texts) {
-            options.site_round_trips.clear();
-            for (const std::string& text : texts) options.site_round_trips.push_back(parse_duration(text));
-          },
-          "Round trips from site 0 to the other sites, separated by commas (40ms)")
-      ->delimiter(',');
-}
-
-void add_host_options(CLI::App& command, NodeOptions& node, VirtualDisk& disk) {
-  add_parsed(command, "--disk-rate", disk.write_rate, parse_positive_rate, "Write rate of each disk (5gbit)");
-  add_parsed(command, "--sync-latency", disk.sync_latency, parse_duration, "Duration of a sync (5ms)");
-  add_parsed(command, "--sync-interval", disk.sync_interval, parse_duration, "Interval between syncs (100ms)");
-  add_parsed(command, "--send-buffer", node.send_buffer_size, parse_size, "Socket send buffer (4MiB)");
-  add_parsed(command, "--receive-buffer", node.receive_buffer_size, parse_size, "Socket receive buffer (4MiB)");
-  add_parsed(
-      command, "--wakeup-latency", node.wakeup_latency,
-      [](const std::string& text) { return std::max<Duration>(parse_duration(text), 1us); },
-      "Delay from a packet to the next poll (20us)");
-  add_parsed(command, "--coalesce", node.coalescing_interval, parse_duration,
-             "Time for which a node collects packets before it polls (0s)");
-  add_parsed(command, "--clock-drift", node.max_clock_drift, parse_percentage, "Largest clock drift (0.005%)");
-}
-
-void add_transfer_options(CLI::App& command, VirtualTransferOptions& options) {
-  Announcement& announcement = options.sender.announcement;
-  add_parsed(command, "--size", options.content_size, parse_size, "Size of the dataset or stream (100MB)");
-  add_parsed(command, "--stream-rate", options.sender.stream_rate, parse_positive_rate, "Send a stream at this rate");
-  add_parsed(command, "--buffer", options.sender.stream_buffer_size, parse_size, "The stream's buffer (2GB)");
-  add_count(command, "--stripes", options.cluster.plan.stripe_count, kMaxStripeCount, "Stripe count");
-  command.add_option("--max-children", options.cluster.plan.max_children, "Children per head and stripe");
-  add_count(command, "--mtu", announcement.max_packet_size, kMaxPacketSize, "The transfer's largest IP packet");
-  add_parsed(command, "--run-size", announcement.run_size, parse_size, "Log bytes per run (one GSO batch)");
-  add_parsed(command, "--max-rate", announcement.max_rate, parse_positive_rate, "As for treecast send");
-  add_parsed(command, "--max-site-rate", announcement.max_site_rate, parse_positive_rate, "As for treecast send");
-  add_parsed(command, "--min-rate", announcement.min_rate, parse_rate, "As for treecast send");
-  add_parsed(
-      command, "--rate-window", announcement.rate_window_ms,
-      [](const std::string& text) { return parse_duration(text) / 1ms; }, "As for treecast send (10s)");
-  add_parsed(command, "--eject-after", options.sender.policy.eject_after, parse_duration, "As for treecast send (60s)");
-  add_choice<RateControllerKind>(
-      command, "--rate-controller", options.cluster.rate_controller,
-      {{"delivery-rate", RateControllerKind::kDeliveryRate}, {"loss-driven", RateControllerKind::kLossDriven}},
-      "The receivers' rate controller (delivery-rate)");
-}
-
-void add_execution_options(CLI::App& command, Scenario& scenario) {
-  ClusterOptions& cluster = scenario.transfer.cluster;
-  command.add_option("--fault", scenario.faults, std::string(kFaultSyntax));
-  command.add_option("--seed", cluster.seed, "Random seed")->capture_default_str();
-  add_count(command, "--threads", cluster.thread_count, 256, "Threads; results are reproducible for each count");
-  add_parsed(command, "--time-limit", scenario.time_limit, parse_duration, "Limit on virtual time (1000s)");
-  add_parsed(command, "--catch-up", scenario.catch_up_time, parse_duration, "Continue for this long after the verdict");
-  add_parsed(command, "--series", scenario.series_interval, parse_duration,
-             "Print progress to stderr at this interval");
-  add_choice<LogLevel>(command, "--log", cluster.node.log_level,
-                       {{"debug", LogLevel::kDebug}, {"info", LogLevel::kInfo}, {"warning", LogLevel::kWarning}},
-                       "Print the nodes' logs to stderr");
-  command.add_option("--trace", cluster.node.traced_nodes, "Print these nodes' packets; the sender is the last node")
-      ->delimiter(',');
-}
-
-/// Prints one top-level key per line.
-void print_result(const Json& result) {
-  std::vector<std::string> lines;
-  for (const auto& item : result.items()) lines.push_back(fmt::format("\"{}\": {}", item.key(), item.value().dump()));
-  fmt::print("{{{}}}\n", fmt::join(lines, ",\n "));
-}
-
-}  // namespace
 
 void add_run_command(CLI::App& application, int& exit_code) {
   CLI::App& command = *application.add_subcommand("run", "Simulate one transfer with virtual payloads; print JSON");
   const auto scenario = std::make_shared<Scenario>();
-  VirtualTransferOptions& transfer = scenario->transfer;
-  add_layout_options(command, transfer.cluster);
-  add_link_options(command, transfer.cluster);
-  add_host_options(command, transfer.cluster.node, transfer.disk);
-  add_transfer_options(command, transfer);
-  add_execution_options(command, *scenario);
-  command.callback([&, scenario] {
-    transfer.sender.policy.max_ejected_count = transfer.cluster.receiver_count / 2;
-    transfer.sender.policy.ejects_lagging_members = command.count("--min-rate") == 0;
+  add_scenario_options(command, *scenario);
+  command.callback([&exit_code, scenario] {
     const Json result = run_scenario(*scenario);
-    print_result(result);
+    std::cout << format_result(result);
     exit_code = result["is_delivered"].get<bool>() ? 0 : 1;
   });
 }

@@ -19,12 +19,11 @@ bool is_finished(VirtualTransfer& transfer, Duration catch_up_time) {
 
 Json run_scenario(const Scenario& scenario) {
   VirtualTransfer transfer(scenario.transfer);
-  std::multimap<TimePoint, Callback> faults;
-  for (const std::string& text : scenario.faults) {
-    NamedFault fault = parse_fault(text, transfer);
-    faults.emplace(fault.time, std::move(fault.apply));
-  }
+  return run_scenario(scenario, transfer);
+}
 
+Json run_scenario(const Scenario& scenario, VirtualTransfer& transfer) {
+  FaultSchedule faults = parse_faults(scenario.faults, transfer);
   Metrics metrics(transfer);
   Scheduler& scheduler = transfer.cluster.get_scheduler();
   TimePoint series_time{};

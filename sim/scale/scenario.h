@@ -14,5 +14,7 @@ struct Scenario {
 
 /// Runs one transfer with virtual payloads and returns its metrics. Throws UsageError for an invalid scenario.
 Json run_scenario(const Scenario& scenario);
+/// The same on a new `transfer` with the scenario's options, which the caller can inspect afterwards.
+Json run_scenario(const Scenario& scenario, VirtualTransfer& transfer);
 
 }  // namespace treecast::sim

@@ -32,10 +32,15 @@ class VirtualReplica final : public VirtualLogReader<Replica> {
   void save_notice(const Signed<Notice>& notice) override { disk_.transfer->notice = notice; }
 
  private:
-  void schedule(Duration delay, auto callback) {
-    node_.schedule(node_.get_virtual_time() + delay, [lifetime = std::weak_ptr(lifetime_), callback] {
+  /// Returns a function that calls `callback` unless this object has been destroyed.
+  Callback bind_to_lifetime(auto callback) {
+    return [lifetime = std::weak_ptr(lifetime_), callback] {
       if (!lifetime.expired()) callback();
-    });
+    };
+  }
+
+  void schedule(Duration delay, auto callback) {
+    node_.schedule(node_.get_virtual_time() + delay, bind_to_lifetime(callback));
   }
 
   void start_write() {
@@ -44,7 +49,8 @@ class VirtualReplica final : public VirtualLogReader<Replica> {
     const Offset frame_end = begin == 0 ? log_.roster_end : std::min(begin + log_.frame_size, log_.end);
     if (frame_end == begin || !available_.contains({begin, frame_end})) return;
     is_writing_ = true;
-    schedule(disk_.write_rate.get_transmission_time(frame_end - begin), [this, frame_end] { finish_write(frame_end); });
+    node_.schedule_storage_job(frame_end - begin, disk_.write_rate.get_transmission_time(frame_end - begin),
+                               bind_to_lifetime([this, frame_end] { finish_write(frame_end); }));
   }
 
   void finish_write(Offset end) {
