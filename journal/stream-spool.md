@@ -51,14 +51,16 @@ all three were reported as delivered. A content checksum in the trailer alone wo
 stream may never reach. An implicit chain, signed but not stored, would make each signature check depend on all earlier
 frames, trimmed ones included. Each frame therefore stores the checksum of its predecessors, for 32 bytes.
 
-## Reader leases
+## Several readers
 
 With read marks alone, the fastest reader decided what was trimmed: beside a fast reader, a blocked one got 2.6 of 40 MB
-from a 16 MB spool. A shared `flock` on the segment would protect it, but a stopped process keeps its locks and would
-block every other reader. Keeping deleted segments open would exceed `--stream-spool`. A reader now renews a lease
-whenever its consumer takes bytes. The timeout of 5 s is half of the longest permitted stall. It runs from the reader's
-last progress, so a stopped reader delays the others only if it is a whole spool behind within those 5 s. A consumer
-that takes nothing from the pipe counts as stopped.
+from a 16 MB spool.
+
+| Option | Outcome |
+| --- | --- |
+| Keep deleted segments open | Not built. It exceeds `--stream-spool` |
+| A lease that the reader renews as its consumer takes bytes, with a timeout of 5 s | Released in 0.1.0, so that a stopped process could not block the other readers. That was the wrong priority: a pause of 8 s lost the reader its data, although a host with a single paused reader loses nothing. It also needed a clock file, and reads of at most 64 KiB |
+| A shared `flock` on the reader's segment | Chosen. The kernel releases it when the reader dies, and it works on a read-only mount. A stopped reader now fills the spool, which the sender reports as `spool_full` |
 
 ## Spools smaller than the buffer
 

@@ -68,6 +68,9 @@ struct StreamInput {
   int descriptor = 0;  ///< Read until end of file. The caller keeps ownership.
   uint64_t buffer_size = 2'000'000'000;
   std::optional<uint64_t> input_offset;  ///< The stream offset of the first input byte. Required to resume a stream.
+  /// If not empty, a program and its arguments, whose stdout is read instead of `descriptor`. The stream ends only if
+  /// the program exits with code 0. Otherwise the send fails, and can be resumed.
+  std::vector<std::string> command;
 };
 
 /// Sends datasets and streams to a roster of running receivers, one at a time.

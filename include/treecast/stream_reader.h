@@ -37,8 +37,8 @@ struct StoredStream {
 /// Lists the current and the replaced streams of this name. Throws UsageError if `name` is invalid.
 std::vector<StoredStream> list_stored_streams(const std::filesystem::path& data_directory, const std::string& name);
 
-/// Reads a stream from a receiver's data directory, in any process. The receiver keeps a reader's unread bytes
-/// while it calls read() at least every 4 s. After a longer pause, it may trim those that another reader has read.
+/// Reads a stream from a receiver's data directory, in any process. Once read() has found the stream, the receiver
+/// keeps this reader's unread bytes until it is destroyed, even if they fill the spool.
 /// Any call throws UsageError if this user may not read the stream; see ReceiverOptions::has_public_streams.
 class StreamReader {
  public:

@@ -5,17 +5,20 @@
 namespace treecast {
 
 void add_stream_command(CLI::App& application) {
-  CLI::App& command = *application.add_subcommand("stream", "Stream stdin to every receiver of a roster");
+  CLI::App& command = *application.add_subcommand("stream", "Stream a command's output, or stdin, to a roster");
   command.footer(
       "Exit codes: 0 delivered to the whole roster, 1 failed, 2 usage error, 3 delivered but some were ejected.\n\n"
       "Examples:\n"
-      "  produce-updates | treecast stream updates --roster hosts.csv --key sender.key\n"
+      "  treecast stream updates --roster hosts.csv --key sender.key -- produce-updates\n"
       "  treecast stream updates --input-offset 0 --roster hosts.csv --key sender.key < updates.log   # resumes");
   const auto input = std::make_shared<StreamInput>();
   command.add_option("NAME", input->name, "The stream's name at the receivers")->required()->type_name("");
+  command.add_option("COMMAND", input->command, "After --: the producer. The stream ends only if it exits with 0")
+      ->take_all()
+      ->type_name("");
   add_size_option(command, "--buffer", input->buffer_size, "Unconfirmed data that blocks the producer (default: 2GB)");
   add_size_option(command, "--input-offset", input->input_offset,
-                  "Stream offset of stdin's first byte; required to resume")
+                  "Stream offset of the first input byte; required to resume")
       ->type_name("N");
   add_send_action(command, [input](Sender& sender) { return sender.send_stream(*input); });
 }

@@ -124,7 +124,7 @@ def test_slow_reader_loses_nothing_to_a_faster_one(start_cluster):
     fast_reader = StreamReader(cluster, cluster.receivers[0], stream)
     sender = StreamProducer(cluster, stream, "--buffer", "4MB").sender
     output = b""
-    for _ in range(16):  # Less than one full frame in more than the lease timeout.
+    for _ in range(16):
         output += slow_reader.stdout_pipe.read(50_000)
         time.sleep(0.5)
     output += slow_reader.stdout_pipe.read()
@@ -132,6 +132,51 @@ def test_slow_reader_loses_nothing_to_a_faster_one(start_cluster):
     assert output == SeededBytes(stream.seed).read(stream.total_bytes)
     fast_reader.wait_for_end()
     assert sender.wait_for_report(timeout_s=60)["ejected"] == []
+
+
+def start_paused_reader(start_cluster, *options):
+    cluster = start_cluster(receiver_count=2, receiver_options=("--stream-spool", "16MB"))
+    stream = StreamSpec(STREAM_NAME, seed=1, total_bytes=40 * MB)
+    readers = [StreamReader(cluster, cluster.receivers[index], stream) for index in (0, 0, 1)]
+    sender, sender_input = cluster.start_stream(STREAM_NAME, "--buffer", "40MB", "--min-rate", "0", *options)
+    content = SeededBytes(stream.seed)
+    sender_input.write(content.read(1000))
+    wait_until(readers[0].get_offset, "the reader has output")
+    readers[0].tail.pause()
+    sender_input.write(content.read(stream.total_bytes - 1000))
+    sender_input.close()
+    return sender, readers[0], readers[1]
+
+
+def test_paused_reader_loses_nothing_to_a_running_one(start_cluster):
+    sender, paused_reader, running_reader = start_paused_reader(start_cluster, "--rate-window", "60s")
+    time.sleep(8)
+    paused_reader.tail.resume()
+    paused_reader.wait_for_end()
+    running_reader.wait_for_end()
+    assert sender.wait_for_report(timeout_s=60)["ejected"] == []
+
+
+def test_paused_reader_fills_the_spool_and_has_its_receiver_ejected(start_cluster):
+    sender, paused_reader, _ = start_paused_reader(start_cluster, "--rate-window", "2s")
+    assert get_ejections(sender.wait_for_report(3, timeout_s=120)) == {paused_reader.receiver.name: "spool_full"}
+
+
+@pytest.mark.parametrize("failure, exit_code", [("kill -KILL $$", 137), ("sleep 20 & exit 4", 4)])
+def test_failed_producer_leaves_the_stream_resumable(cluster, failure, exit_code):
+    tail = cluster.start_tail(cluster.receivers[0], STREAM_NAME)
+    sender = cluster.start_sender(STREAM_NAME, ["stream", STREAM_NAME, "--", "sh", "-c", f"printf rec; {failure}"])
+    report = sender.wait_for_report(1, timeout_s=15)
+    assert f"the producer exited with code {exit_code}" in report["error"]
+    arguments = ["stream", STREAM_NAME, "--input-offset", "0", "--", "printf", "%s", "record [a,b]"]
+    assert len(cluster.start_sender(STREAM_NAME, arguments).wait_for_report(timeout_s=60)["delivered"]) == 3
+    assert (tail.stdout_pipe.read(), tail.wait_for_exit(30)) == (b"record [a,b]", 0)
+
+
+def test_missing_producer_is_a_usage_error(cluster):
+    sender = cluster.start_sender(STREAM_NAME, ["stream", STREAM_NAME, "--", cluster.directory / "missing"])
+    assert sender.wait_for_exit(30) == 2
+    assert "cannot start the producer" in sender.read_log()
 
 
 def test_reader_has_a_damaged_frame_repaired(cluster):

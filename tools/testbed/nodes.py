@@ -120,7 +120,9 @@ class Sender(Process):
         self.state_directory = state_directory
         self.report_path = log_path.with_suffix(".json")
         self.start_time = time.monotonic()
-        super().__init__([*command, "--state-dir", state_directory, "--report", self.report_path], log_path, stdin)
+        options_end = command.index("--") if "--" in command else len(command)
+        options: list[Argument] = ["--state-dir", state_directory, "--report", self.report_path]
+        super().__init__([*command[:options_end], *options, *command[options_end:]], log_path, stdin)
 
     def get_status(self, timeout_s: float = 30) -> JsonObject:
         """Returns the status document of the running sender, or {} if it does not answer."""

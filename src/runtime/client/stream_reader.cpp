@@ -5,7 +5,6 @@
 
 #include <utility>
 
-#include "crypto/random.h"
 #include "runtime/client/directory_watcher.h"
 #include "runtime/client/receiver_query.h"
 #include "runtime/control/control_client.h"
@@ -24,8 +23,6 @@ constexpr Duration kStatusInterval = 1s;
 constexpr Duration kRepairTimeout = 20s;
 /// A reader that keeps up runs out of data after every frame. It loads the transfer's state only this often.
 constexpr Duration kStateLoadInterval = 200ms;
-/// Each read() renews the lease, so a slow consumer must not get a whole frame at once.
-constexpr size_t kMaxReadSize = 64 * kKiB;
 
 std::string format_transfer_id(const SpoolFiles& files) { return fmt::format("{:016x}", files.get_transfer_id()); }
 
@@ -54,18 +51,14 @@ class StreamReader::Implementation {
 
   ByteView read() {
     try {
-      if (pending_bytes_.empty()) pending_bytes_ = read_frame();
+      return read_frame();
     } catch (const Error&) {
       require_spool_access(data_directory_, name_);
       throw;
     }
-    spool_.renew_lease(lease_, TimePoint::clock::now());
-    const ByteView bytes = pending_bytes_.first(std::min(pending_bytes_.size(), kMaxReadSize));
-    pending_bytes_ = pending_bytes_.subspan(bytes.size());
-    return bytes;
   }
 
-  uint64_t get_offset() const { return spool_.get_offset() - pending_bytes_.size(); }
+  uint64_t get_offset() const { return spool_.get_offset(); }
 
  private:
   ByteView read_frame() {
@@ -84,7 +77,6 @@ class StreamReader::Implementation {
       }
       if (result.state == SpoolReadState::kDamaged) request_repair();
       check_progress(result);
-      spool_.renew_lease(lease_, TimePoint::clock::now());
       watcher_.wait_for_change(spool_.get_watch_directory(), kStatusInterval);
     }
   }
@@ -124,8 +116,6 @@ class StreamReader::Implementation {
   std::filesystem::path data_directory_;
   std::string name_;
   SpoolReader spool_;
-  ReaderLease lease_{get_posix_file_system(), generate_random<uint64_t>()};
-  ByteView pending_bytes_;  ///< The rest of the last frame.
   DirectoryWatcher watcher_;
   uint64_t receiver_offset_ = 0;
   TimePoint progress_time_;

@@ -1,6 +1,10 @@
+#include <fmt/format.h>
+
 #include <utility>
 
+#include "protocol/timing.h"
 #include "runtime/sender/descriptor_reader.h"
+#include "runtime/sender/producer_process.h"
 #include "runtime/sender/send_input.h"
 #include "storage/stream/stream_transfer.h"
 
@@ -10,31 +14,55 @@ namespace {
 /// SIGINT or SIGTERM for a whole pipeline can end the producer first. Its end of file must not become the stream's
 /// normal end, which cannot be undone, before this process has seen the same signal.
 constexpr Duration kEndOfFileDelay = 20ms;
+constexpr Duration kProducerPollInterval = 50ms;
+/// A failed producer's last output is spooled in this time. Its children may keep the pipe open for ever.
+constexpr Duration kFailedProducerDrainTime = 500ms;
 
 class StreamSendInput final : public SendInput {
  public:
   StreamSendInput(const StreamInput& input, const InputContext& context)
       : source_(adopt_transfer(
             open_stream_transfer(context.store, context.request, {input.buffer_size, input.input_offset}))),
-        reader_(context.loop, input.descriptor) {}
+        producer_(input.command.empty() ? nullptr : std::make_unique<ProducerProcess>(input.command)),
+        reader_(context.loop, producer_ ? producer_->get_output_descriptor() : input.descriptor) {}
 
   TimePoint poll(TimePoint now) override {
+    PollTimer timer(now);
     const ByteView pending_bytes = reader_.get_pending_bytes();
     reader_.consume(pending_bytes.empty() ? 0 : source_.append(pending_bytes));
-    if (reader_.is_finished() && !std::exchange(has_input_ended_, true)) finish_time_ = now + kEndOfFileDelay;
-    if (now >= finish_time_) {
+    const bool may_end = !producer_ || check_producer(timer);
+    if (may_end && reader_.is_finished() && !std::exchange(has_input_ended_, true))
+      finish_time_ = now + kEndOfFileDelay;
+    if (timer.is_due(finish_time_)) {
       source_.finish();
       finish_time_ = kInfiniteFuture;
     }
-    return std::min(source_.poll(now), finish_time_);
+    return std::min(source_.poll(now), timer.get_next_deadline());
   }
 
   uint64_t get_content_size() const override { return source_.get_spooled_offset(); }
   std::vector<ReportedFile> list_files() const override { return {}; }
 
  private:
+  /// Returns true once the producer has exited with code 0. Throws Error if it has failed.
+  bool check_producer(PollTimer& timer) {
+    if (!exit_code_ && timer.renew_if_due(producer_poll_time_, kProducerPollInterval)) {
+      exit_code_ = producer_->poll_exit_code();
+    }
+    if (exit_code_ > 0 && timer.is_due(producer_poll_time_ + kFailedProducerDrainTime)) {
+      throw Error(
+          fmt::format("the producer exited with code {}, so the stream is unfinished; resume it with --input-offset, "
+                      "at most {}",
+                      *exit_code_, source_.get_spooled_offset()));
+    }
+    return exit_code_ == 0;
+  }
+
   StreamSource& source_;
+  std::unique_ptr<ProducerProcess> producer_;  ///< Null if the input is a descriptor.
   DescriptorReader reader_;
+  std::optional<int> exit_code_;
+  TimePoint producer_poll_time_ = kInfinitePast;
   bool has_input_ended_ = false;
   TimePoint finish_time_ = kInfiniteFuture;
 };

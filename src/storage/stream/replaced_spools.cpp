@@ -1,7 +1,5 @@
 #include "storage/stream/replaced_spools.h"
 
-#include "storage/stream/reader_lease.h"
-
 namespace treecast {
 namespace {
 
@@ -36,9 +34,10 @@ bool ReplacedSpools::trim_read_segment() {
     const SpoolFiles& files = spool->files;
     const bool is_last = spool->segments.size() <= 1;
     const LogPosition next = is_last ? LogPosition{spool->end} : *std::next(spool->segments.begin());
-    if (!spool->segments.empty() &&
-        !is_segment_consumed(files, {spool->segments.front().log_offset, next.log_offset})) {
-      continue;
+    std::unique_ptr<File> lock;
+    if (!spool->segments.empty()) {
+      lock = files.lock_consumed_segment(spool->segments.front(), next.log_offset);
+      if (!lock) continue;
     }
     if (is_last) {
       files.remove_all();

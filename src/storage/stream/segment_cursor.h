@@ -18,6 +18,10 @@ class SegmentCursor {
   /// Advances past the frames that begin below `end`, up to an unreadable header. Returns the last one's header.
   std::optional<FrameHeader> advance_to(Offset end);
 
+  /// Keeps the receiver from trimming this segment, and thus all later ones, for the lifetime of this object.
+  /// Has no effect if the segment is being deleted.
+  void lock_segment() const { static_cast<void>(file_->try_lock(LockMode::kShared)); }
+
   LogPosition get_begin() const { return begin_; }
   LogPosition get_position() const { return position_; }
   /// True if the open file was deleted or replaced.

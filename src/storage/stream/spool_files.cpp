@@ -6,6 +6,7 @@
 #include <cstdio>
 
 #include "storage/fs/file_operations.h"
+#include "treecast/error.h"
 
 namespace treecast {
 namespace {
@@ -47,7 +48,7 @@ void SpoolFiles::remove_all() const {
   const std::string prefix = format_file_name("");
   for (const Path& directory : {directory_ / kMarkDirectoryName, directory_}) {
     for (const std::string& name : file_system_.list_directory(directory)) {
-      if (name.starts_with(prefix)) file_system_.remove(directory / name);
+      if (name.starts_with(prefix)) remove_mark(directory / name);
     }
   }
 }
@@ -80,8 +81,23 @@ Path SpoolFiles::get_read_mark_path(Offset segment_end) const {
 
 Path SpoolFiles::get_damage_mark_path() const { return directory_ / kMarkDirectoryName / format_file_name("damaged"); }
 
-Path SpoolFiles::get_lease_prefix(Offset segment_begin) const {
-  return directory_ / kMarkDirectoryName / format_file_name(fmt::format("lease.{:016x}.", segment_begin));
+bool SpoolFiles::has_mark(const Path& path) const {
+  const std::optional<FileStatus> status = file_system_.get_status(path);
+  return status && status->type == FileType::kRegular;
+}
+
+void SpoolFiles::remove_mark(const Path& path) const {
+  try {
+    file_system_.remove(path);
+  } catch (const Error&) {
+    if (has_mark(path)) throw;
+  }
+}
+
+std::unique_ptr<File> SpoolFiles::lock_consumed_segment(LogPosition begin, Offset end) const {
+  if (!has_mark(get_read_mark_path(end))) return nullptr;
+  std::unique_ptr<File> file = file_system_.open_file(get_segment_path(begin), OpenMode::kWrite);
+  return file->try_lock(LockMode::kExclusive) ? std::move(file) : nullptr;
 }
 
 std::string SpoolFiles::format_file_name(std::string_view suffix) const {

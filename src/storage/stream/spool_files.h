@@ -42,10 +42,12 @@ class SpoolFiles {
   /// Exists once a reader has read the segment that ends at `segment_end`.
   Path get_read_mark_path(Offset segment_end) const;
   Path get_damage_mark_path() const;
-  /// The path of a ReaderLease on the segment that starts at `segment_begin`, without the reader's id.
-  Path get_lease_prefix(Offset segment_begin) const;
-  /// The receiver writes this file to get the file system's current time.
-  Path get_clock_path() const { return directory_ / format_file_name("clock"); }
+  /// Only a regular file counts as a mark.
+  bool has_mark(const Path& path) const;
+  /// Leaves a directory that a reader has created at `path` in place, if it cannot be removed.
+  void remove_mark(const Path& path) const;
+  /// Locks a segment for deletion. Returns nullptr if it is unread, or a reader is in it; see SegmentCursor.
+  std::unique_ptr<File> lock_consumed_segment(LogPosition begin, Offset end) const;
 
  private:
   std::string format_file_name(std::string_view suffix) const;

@@ -21,6 +21,12 @@ uint64_t find_content_end(const SpoolFiles& files) {
   return std::max(synced_end, cursor->get_position().content_offset);
 }
 
+std::optional<SegmentCursor> open_segment(const SpoolFiles& files, LogPosition begin) {
+  std::optional<SegmentCursor> cursor = SegmentCursor::open(files, begin, begin);
+  if (cursor) cursor->lock_segment();
+  return cursor;
+}
+
 }  // namespace
 
 SpoolReader::SpoolReader(FileSystem& file_system, const Path& data_directory, const std::string& name,
@@ -45,14 +51,14 @@ SpoolReadResult SpoolReader::read() {
   }
   const LogPosition synced_end = files_->load_checkpoint().synced_end;
   // The state was loaded first, so every frame that was written before it is visible to this attempt.
-  if (cursor_ && cursor_->is_unlinked(*files_)) cursor_.reset();
+  if (cursor_ && cursor_->is_unlinked(*files_)) seek_segment();
   if (const auto result = read_frames()) return *result;
 
   const bool is_frame_missing =
       offset_ < synced_end.content_offset || (cursor_ && cursor_->get_position() < synced_end);
   if (is_frame_missing) {
     // The attempt may have selected a segment that was then trimmed.
-    cursor_.reset();
+    seek_segment();
     if (const auto result = read_frames()) return *result;
     if (offset_ < files_->load_checkpoint().retained_begin.content_offset) return {SpoolReadState::kTrimmed};
     if (std::exchange(reported_damage_offset_, offset_) != offset_) create_mark(files_->get_damage_mark_path());
@@ -72,10 +78,11 @@ void SpoolReader::check_offset_is_unambiguous(TransferId current_id) const {
   }
 }
 
-std::optional<SpoolReadResult> SpoolReader::find_interruption(const StoredTransfer& current) const {
+std::optional<SpoolReadResult> SpoolReader::find_interruption(const StoredTransfer& current) {
   const Announcement& announcement = current.announcement.value;
   if (announcement.transfer.id != files_->get_transfer_id() || announcement.phase == TransferPhase::kCancelled) {
     if (cursor_) mark_segment_read();
+    cursor_.reset();
     return SpoolReadResult{SpoolReadState::kReplaced};
   }
   if (!current.notice || !current.notice->value.reason) return std::nullopt;
@@ -127,14 +134,14 @@ bool SpoolReader::seek_segment() {
       create_mark(files_->get_read_mark_path(segment.log_offset));
     }
   }
-  if (selected) cursor_ = SegmentCursor::open(*files_, *selected, *selected);
+  cursor_ = selected ? open_segment(*files_, *selected) : std::nullopt;
   return cursor_.has_value();
 }
 
 bool SpoolReader::enter_next_segment() {
   const LogPosition position = cursor_->get_position();
   if (position == cursor_->get_begin()) return false;
-  std::optional<SegmentCursor> next = SegmentCursor::open(*files_, position, position);
+  std::optional<SegmentCursor> next = open_segment(*files_, position);
   if (!next) return false;
   mark_segment_read();
   cursor_ = std::move(next);

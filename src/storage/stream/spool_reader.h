@@ -1,7 +1,6 @@
 #pragma once
 
 #include "protocol/log_store.h"
-#include "storage/stream/reader_lease.h"
 #include "storage/stream/segment_cursor.h"
 
 namespace treecast {
@@ -31,7 +30,8 @@ struct SpoolReadOptions {
   bool marks_skipped_as_read = false;  ///< The bytes below `offset` count as read.
 };
 
-/// Reads a stream from a receiver's data directory, in any process. Readers are independent of each other.
+/// Reads a stream from a receiver's data directory, in any process. From the first read() that finds the stream,
+/// the receiver keeps the bytes that this reader has yet to read.
 class SpoolReader {
  public:
   SpoolReader(FileSystem& file_system, const Path& data_directory, const std::string& name,
@@ -42,10 +42,6 @@ class SpoolReader {
   SpoolReadResult read();
   /// Like read(), but returns only kData or kEnded. Otherwise returns nullopt, without loading the transfer's state.
   std::optional<SpoolReadResult> read_appended() { return cursor_ ? read_frames() : std::nullopt; }
-  /// Protects the bytes that this reader has yet to read. Call it after read(), and whenever the consumer progresses.
-  void renew_lease(ReaderLease& lease, TimePoint now) const {
-    if (cursor_ && !has_ended_) lease.renew(*files_, cursor_->get_begin().log_offset, now);
-  }
   /// The content offset of the next byte.
   uint64_t get_offset() const { return offset_; }
   /// New data creates or modifies a file in this directory, which does not exist before the stream begins. An
@@ -61,7 +57,7 @@ class SpoolReader {
   /// Returns kData or kEnded, or nullopt if the next frame is not readable.
   std::optional<SpoolReadResult> read_frames();
   /// Returns kReplaced or kEjected, or nullopt if the transfer continues.
-  std::optional<SpoolReadResult> find_interruption(const StoredTransfer& current) const;
+  std::optional<SpoolReadResult> find_interruption(const StoredTransfer& current);
   /// Reads the frame into frame_. Returns false if it is damaged or does not continue the preceding frame.
   bool load_frame(const FrameHeader& header);
   bool seek_segment();

@@ -1,7 +1,6 @@
 #include "storage/stream/stream_sink.h"
 
 #include "storage/fs/file_operations.h"
-#include "storage/stream/reader_lease.h"
 
 namespace treecast {
 namespace {
@@ -29,7 +28,7 @@ StoredLog StreamSink::open() {
   write_chain_ = commit_chain_ = {};
   replaced_spools_.emplace(spool_.get_files(), capacity_);
   const LogPosition begin = select_verification_begin();
-  file_system_.remove(spool_.get_files().get_damage_mark_path());
+  spool_.get_files().remove_mark(spool_.get_files().get_damage_mark_path());
 
   StoredLog log;
   log.stored.insert({0, spool_.get_end()});
@@ -85,6 +84,7 @@ FrameSink::WriteResult StreamSink::write(const FrameHeader& header, std::span<co
 
 FrameSink::WriteResult StreamSink::trim_to_capacity(Offset end, Offset release_offset) {
   const std::deque<LogPosition>& segments = spool_.get_segments();
+  const SpoolFiles& files = spool_.get_files();
   WriteResult result;
   while (replaced_spools_->get_size() + (end - segments.front().log_offset) > capacity_) {
     unread_replaced_size_ = 0;
@@ -94,12 +94,12 @@ FrameSink::WriteResult StreamSink::trim_to_capacity(Offset end, Offset release_o
     if (segments.size() == 1) break;
     const Offset segment_end = segments[1].log_offset;
     const bool is_released = segment_end <= release_offset;
-    result.is_unread =
-        is_released && !is_segment_consumed(spool_.get_files(), {segments.front().log_offset, segment_end});
-    result.is_written = is_released && !result.is_unread;
+    const auto lock = is_released ? files.lock_consumed_segment(segments.front(), segment_end) : nullptr;
+    result.is_unread = is_released && !lock;
+    result.is_written = lock != nullptr;
     if (!result.is_written) break;
     spool_.trim(segment_end);
-    file_system_.remove(spool_.get_files().get_read_mark_path(segment_end));
+    files.remove_mark(files.get_read_mark_path(segment_end));
     result.trimmed = {roster_end_, segment_end};
   }
   return result;
@@ -111,8 +111,6 @@ std::optional<uint64_t> StreamSink::get_spool_window() const {
   return std::max(Range{unread_replaced_size_ + segment_size, capacity_}.size(), segment_size);
 }
 
-bool StreamSink::has_damage_mark() {
-  return file_system_.get_status(spool_.get_files().get_damage_mark_path()).has_value();
-}
+bool StreamSink::has_damage_mark() { return spool_.get_files().has_mark(spool_.get_files().get_damage_mark_path()); }
 
 }  // namespace treecast

@@ -1,4 +1,5 @@
 #include "sender_fixture.h"
+#include "storage/fs/file_operations.h"
 #include "storage/stream/spool_reader.h"
 #include "storage/stream/stream_sink.h"
 
@@ -119,48 +120,53 @@ TEST_F(StreamSpoolTest, UnreleasedDataIsNotTrimmed) {
   EXPECT_EQ(create_reader().read().state, SpoolReadState::kData);
 }
 
-TEST_F(StreamSpoolTest, StoppedReaderDelaysNobodyAndGetsAnErrorInsteadOfAGap) {
+TEST_F(StreamSpoolTest, ClosedReaderDelaysNobodyAndGetsAnErrorInsteadOfAGap) {
   restart_receiver(kSmallSpoolSize);
   send_content(3000);
   drain_reader(reader_);
   send_content(3000);
-  SpoolReader stopped_reader = create_reader();
-  EXPECT_EQ(stopped_reader.read().state, SpoolReadState::kData);  // Nothing is trimmed while there is room.
+  EXPECT_EQ(create_reader().read().state, SpoolReadState::kData);  // Nothing is trimmed while there is room.
   for (int round = 0; round < 8; ++round) {
     drain_reader(reader_);
     send_content(3000);
     EXPECT_LE(get_files().list_segments().size(), 9u);
   }
-  EXPECT_EQ(drain_reader(stopped_reader), SpoolReadState::kTrimmed);
+  EXPECT_EQ(create_reader(500).read().state, SpoolReadState::kTrimmed);
   file_system_.crash(1);
   restart_receiver(kSmallSpoolSize);
   EXPECT_EQ(get_status().durable_content_size, 30'000u);
   EXPECT_EQ(create_reader().read().state, SpoolReadState::kTrimmed);
 }
 
-TEST_F(StreamSpoolTest, LeaseProtectsASlowReaderUntilItExpires) {
+TEST_F(StreamSpoolTest, SlowReaderKeepsItsDataUntilItIsClosed) {
   restart_receiver(kSmallSpoolSize);
   send_content(30'000);
-  SpoolReader slow_reader = create_reader();
-  ReaderLease lease(file_system_, 1);
+  std::optional<SpoolReader> slow_reader = create_reader();
   const auto run_fast_reader = [&] {
     drain_reader(reader_);
     receiver_->run_until_idle();
   };
-  while (slow_reader.get_offset() < 10'000) {
-    ASSERT_EQ(slow_reader.read().state, SpoolReadState::kData);
-    slow_reader.renew_lease(lease, TimePoint());
+  while (slow_reader->get_offset() < 10'000) {
+    ASSERT_EQ(slow_reader->read().state, SpoolReadState::kData);
     run_fast_reader();
   }
   EXPECT_GT(reader_.get_offset(), 12'000u);
   EXPECT_LT(reader_.get_offset(), 10'000 + kSmallSpoolSize);
 
-  for (const Path& path : file_system_.list_files_recursively(get_files().get_lease_prefix(0).parent_path())) {
-    file_system_.set_modification_time(path, -std::chrono::nanoseconds(kReaderLeaseTimeout).count());
-  }
+  slow_reader.reset();
   for (int round = 0; round < 10; ++round) run_fast_reader();
   EXPECT_EQ(reader_.get_offset(), 30'000u);
-  EXPECT_EQ(drain_reader(slow_reader), SpoolReadState::kTrimmed);
+  EXPECT_EQ(create_reader(10'000).read().state, SpoolReadState::kTrimmed);
+}
+
+TEST_F(StreamSpoolTest, DirectoryAtAMarkPathHasNoEffect) {
+  restart_receiver();
+  send_content(1000);
+  create_directories(file_system_, get_files().get_damage_mark_path() / "entry");
+  restart_receiver();
+  receiver_->store.check_damage_marks();
+  end_stream();
+  EXPECT_EQ(get_status().published_digest, source_->get_status().final_digest);
 }
 
 TEST_F(StreamSpoolTest, EjectionIsReportedAfterTheStoredDataAndEndsWithReadmission) {

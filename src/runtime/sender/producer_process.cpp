@@ -1,0 +1,58 @@
+#include "runtime/sender/producer_process.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <spawn.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+#include <cstring>
+#include <thread>
+
+#include "base/process.h"
+#include "base/time.h"
+#include "treecast/error.h"
+
+namespace treecast {
+namespace {
+
+constexpr Duration kTerminationTimeout = 5s;
+
+}  // namespace
+
+ProducerProcess::ProducerProcess(std::vector<std::string> command) {
+  std::array<int, 2> pipe_ends{};
+  check_system_call(pipe2(pipe_ends.data(), O_CLOEXEC), "pipe2");
+  output_.emplace(pipe_ends[0], "pipe2");
+  const Descriptor write_end(pipe_ends[1], "pipe2");
+
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, write_end.get(), STDOUT_FILENO);
+  const int error = spawn_with_default_signals(process_id_, build_pointer_array(command).data(), environ, actions);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error != 0) throw UsageError(fmt::format("cannot start the producer {:?}: {}", command[0], std::strerror(error)));
+}
+
+ProducerProcess::~ProducerProcess() {
+  const auto is_running = [this] { return waitpid(process_id_, nullptr, WNOHANG) == 0; };
+  if (exit_code_ || !is_running()) return;
+  kill(process_id_, SIGTERM);
+  output_.reset();  // Unblocks a write to the full pipe.
+  const TimePoint deadline = TimePoint::clock::now() + kTerminationTimeout;
+  while (is_running()) {
+    if (TimePoint::clock::now() >= deadline) kill(process_id_, SIGKILL);
+    std::this_thread::sleep_for(5ms);
+  }
+}
+
+std::optional<int> ProducerProcess::poll_exit_code() {
+  int status = 0;
+  if (!exit_code_ && check_system_call(waitpid(process_id_, &status, WNOHANG), "waitpid") != 0) {
+    exit_code_ = get_shell_exit_code(status);
+  }
+  return exit_code_;
+}
+
+}  // namespace treecast
