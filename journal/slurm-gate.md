@@ -17,3 +17,16 @@ A wrong guess: a released job with too few matching nodes would start when more 
 Because a reconfiguration clears the features, the script is a resident process that compares the events with `sinfo`,
 and not a filter on one send's events. Late nodes are found by repeating the send, which keeps all `scontrol` calls and
 Slurm privileges on one host; an `on-complete` hook would need those privileges on every node.
+
+## Adding the feature to a job's constraint
+
+The first version wrote `(C)&F` for the constraint C and the version's feature F. A job with `[rack1|rack2]` then ran across both
+racks, and jobs with `gpu*1` or `(a|b)&c` stayed held. Twenty constraints were tried with `sbatch --test-only` on six nodes:
+
+| Form | Result |
+| --- | --- |
+| `F&C` | Wrong for `a\|b&c`: Slurm evaluates from left to right, so the OR brings back nodes without F |
+| `C&F` | Chosen. Right for AND, OR, one level of parentheses and `[a\|b]`. Commas must become `&` first. `[(a&c)\|(b&c)]&F` spanned both racks |
+| Either, with a count | `--test-only` chose a node without F every time |
+
+`submit_job.sh` therefore accepts the forms that were right, which the tests confirm with real jobs, and refuses all others.

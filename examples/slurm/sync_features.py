@@ -97,7 +97,8 @@ def release_jobs(active_features: set[str], added_features: set[str]) -> None:
     job_ids = []
     for job_id, reason, constraint, comment in read_rows(["squeue", "--states=PENDING"], ["%A", "%r", "%f", "%k"]):
         if reason == "JobHeldUser" and comment in active_features:
-            constraint = f"({constraint})&{comment}" if constraint else comment
+            # Parentheses around `constraint` would change the meaning of its brackets, and Slurm cannot nest them.
+            constraint = f"{constraint.replace(',', '&')}&{comment}" if constraint else comment
             if run_scontrol("update", f"JobId={job_id}", f"Features={constraint}", "Comment="):
                 job_ids.append(job_id)
         elif reason == "BadConstraints" and added_features.intersection(re.split(r"[&|,()]", constraint)):

@@ -1,5 +1,7 @@
 """examples/slurm against a real slurmctld, with one slurmd and one receiver in each host's network namespace."""
 
+import subprocess
+
 import pytest
 from installation import run_command
 from support import DATASET, generate_source, wait_for_version
@@ -38,8 +40,9 @@ exec {binary} "$subcommand" --data-dir "{data_root}/$SLURMD_NODENAME" "$@"
 class Slurm:
     """A Slurm cluster whose controller and sync_features.py run on the sender's host."""
 
-    def __init__(self, cluster):
+    def __init__(self, cluster, node_features=None):
         self.cluster = cluster
+        self.node_features = node_features or ["ssd"] * len(cluster.receivers)
         self.directory = cluster.directory / "slurm"
         self.events_path = self.directory / "events.jsonl"
         self.directory.mkdir()
@@ -56,8 +59,8 @@ class Slurm:
     def _write_files(self):
         get_address = self.cluster.fabric.get_ip_address
         config = SLURM_CONFIG.format(controller_address=get_address(SENDER_NAME), directory=self.directory)
-        for receiver in self.cluster.receivers:
-            config += f"NodeName={receiver.name} NodeAddr={get_address(receiver.name)} Features=ssd\n"
+        for receiver, features in zip(self.cluster.receivers, self.node_features, strict=True):
+            config += f"NodeName={receiver.name} NodeAddr={get_address(receiver.name)} Features={features}\n"
         (self.directory / "slurm.conf").write_text(config)
         # Cgroups are unused, but slurmd's detection of their version fails where /sys/fs/cgroup is not mounted.
         (self.directory / "cgroup.conf").write_text("CgroupPlugin=cgroup/v1\n")
@@ -150,3 +153,40 @@ def test_job_array_is_released_and_other_held_jobs_stay_held(slurm):
     slurm.push_version(source, "v1")
     wait_until(lambda: slurm.get_job_state(array_job).count("COMPLETED") == 4, "all tasks are complete")
     assert slurm.get_job_state(other_job) == "PENDING JobHeldUser"
+
+
+def test_constraints_keep_their_meaning(start_cluster):
+    features = ["rack1,gpu", "rack1,gpu", "rack2", "rack2,gpu", "rack3,gpu", "rack3,gpu"]
+    slurm = Slurm(start_cluster(len(features), data_path=DataPath.MULTICAST), features)
+    receivers = slurm.cluster.receivers
+    source = generate_source(slurm.cluster)
+    expected_indexes = {
+        "[rack1|rack2]": [2, 3],
+        "gpu&[rack1|rack2|rack3]": [4, 5],
+        "[rack1|rack2|rack3]&gpu": [4, 5],
+        "(rack1|rack2)&gpu": [1, 3],
+        "rack1|(rack2&gpu)": [1, 3],
+        "rack1|rack3": [1, 4, 5],
+        "rack2,gpu": [3],
+    }
+    jobs = {
+        constraint: slurm.submit_job(source, "v1", f"--nodes={len(indexes)}", "-C", constraint)
+        for constraint, indexes in expected_indexes.items()
+    }
+    receivers[0].kill()
+    slurm.push_version(source, "v1", expected_exit_code=3)
+    for constraint, indexes in expected_indexes.items():
+        assert slurm.wait_for_job(jobs[constraint]) == [receivers[index].name for index in indexes], constraint
+
+
+@pytest.mark.parametrize(
+    "options",
+    ["-C gpu*1", "-Cgpu*1", "-vC gpu*1", "--constraint=[a*1&b*1]", "--constr [(a&b)|c]", "-C ((a|b)&c)|d", ""]
+    + ["--prefer=gpu", "--hold", "--comment=x", "-N1 : -N2"],
+)
+def test_option_whose_meaning_would_change_is_refused_before_submission(tmp_path, options):
+    (tmp_path / "sbatch").symlink_to("/bin/true")
+    environment = {"PATH": str(tmp_path), "SBATCH_CONSTRAINT": "" if options else "gpu*1"}
+    command = [EXAMPLE_DIRECTORY / "submit_job.sh", DATASET, "v1", *options.split(), "--", "true"]
+    result = subprocess.run(command, env=environment, capture_output=True, text=True)
+    assert result.returncode == 2 and "is not supported" in result.stderr
