@@ -32,12 +32,21 @@ struct TransferStatus {
   bool lagging = false;
 };
 
+/// The latest on-complete hook of a dataset, if it did not succeed.
+struct FailedHook {
+  std::string dataset;
+  std::string version;
+  std::string detail;       ///< Such as "exited with code 1".
+  bool will_rerun = false;  ///< The hook was interrupted, and runs again unless a later publication supersedes it.
+};
+
 struct ReceiverStatus {
   std::string name;
   bool running = false;  ///< False if no daemon answered, and the status was read from the data directory.
   std::vector<TransferStatus> transfers;
   std::vector<std::string> warnings;
   CounterValues counters;
+  std::vector<FailedHook> failed_hooks;
 };
 
 /// The sender's knowledge of one roster member.

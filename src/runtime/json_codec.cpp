@@ -20,11 +20,15 @@ using nlohmann::json;
 NLOHMANN_JSON_SERIALIZE_ENUM(SendResult, {{SendResult::kFailed, "failed"},
                                           {SendResult::kDelivered, "delivered"},
                                           {SendResult::kDeliveredWithEjections, "delivered_with_ejections"}})
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TransferStatus, kind, name, version, state, durable_offset, reused_bytes, parents,
-                                   children, ejection_reason, detail, relayed_stripes, rate_bps, limit_cause, lagging)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReceiverStatus, name, running, transfers, warnings, counters)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberStatus, name, site, rack, state, confirmed_offset, completion_s,
-                                   ejection_reason, conditions)
+// A status that an earlier release stored lacks the later fields, which get their defaults.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TransferStatus, kind, name, version, state, durable_offset,
+                                                reused_bytes, parents, children, ejection_reason, detail,
+                                                relayed_stripes, rate_bps, limit_cause, lagging)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FailedHook, dataset, version, detail, will_rerun)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReceiverStatus, name, running, transfers, warnings, counters,
+                                                failed_hooks)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberStatus, name, site, rack, state, confirmed_offset, completion_s,
+                                                ejection_reason, conditions)
 
 static void to_json(json& document, const SendLimit& limit) {
   document = {{"cause", limit.cause}, {"description", describe_limit_cause(limit.cause)}, {"member", limit.member}};
@@ -34,9 +38,10 @@ static void from_json(const json& document, SendLimit& limit) {
   document.at("member").get_to(limit.member);
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SendStatus, kind, name, version, state, running, elapsed_s, bytes, sent_offset,
-                                   confirmed_offset, spooled_offset, rate_bps, limit, member_count, joined_count,
-                                   complete_count, ejected_count, slowest, racks_in_relay, members, counters)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SendStatus, kind, name, version, state, running, elapsed_s, bytes,
+                                                sent_offset, confirmed_offset, spooled_offset, rate_bps, limit,
+                                                member_count, joined_count, complete_count, ejected_count, slowest,
+                                                racks_in_relay, members, counters)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReportedFile, path, bytes, sha256)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReportedEjection, name, reason, detail, durable_offset, notice_acknowledged)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RepairOrigins, sender_repair_bytes, head_repair_bytes, head_relay_bytes)
@@ -65,11 +70,20 @@ T parse_document(std::string_view text) {
   }
 }
 
+/// Refuses a document of another type, such as an error reply, for which every field would get its default.
+template <typename T>
+T parse_status(std::string_view text) {
+  T status = parse_document<T>(text);
+  if (status.name.empty()) throw Error("expected a status, but got " + std::string(text.substr(0, 200)));
+  return status;
+}
+
 }  // namespace
 
 std::string to_string(SendResult result) { return json(result).get<std::string>(); }
 
 std::string format_json(const ReceiverStatus& status) { return format_document(status); }
+std::string format_json(const FailedHook& hook) { return format_document(hook); }
 std::string format_json(const SendStatus& status) { return format_document(status); }
 std::string format_json(const std::vector<SendStatus>& statuses) { return format_document({{"transfers", statuses}}); }
 std::string format_json(const SendReport& report) { return format_document(report); }
@@ -79,8 +93,9 @@ std::string format_json(const ControlRequest& request) { return format_document(
 std::string format_control_error(const std::string& message) { return format_document({{"error", message}}); }
 
 ControlRequest parse_control_request(std::string_view text) { return parse_document<ControlRequest>(text); }
-ReceiverStatus parse_receiver_status(std::string_view text) { return parse_document<ReceiverStatus>(text); }
-SendStatus parse_send_status(std::string_view text) { return parse_document<SendStatus>(text); }
+ReceiverStatus parse_receiver_status(std::string_view text) { return parse_status<ReceiverStatus>(text); }
+FailedHook parse_failed_hook(std::string_view text) { return parse_document<FailedHook>(text); }
+SendStatus parse_send_status(std::string_view text) { return parse_status<SendStatus>(text); }
 SendReport parse_send_report(std::string_view text) { return parse_document<SendReport>(text); }
 
 void check_control_reply(std::string_view text) {

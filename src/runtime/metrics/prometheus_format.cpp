@@ -70,6 +70,7 @@ std::string format_metrics(const ReceiverStatus& status) {
   const Labels labels{{"receiver", status.name}};
   metrics.add_counters(status.counters, labels);
   metrics.add_gauge("warnings", "Problems that `treecast status` lists", labels, status.warnings.size());
+  metrics.add_gauge("failed_hooks", "Datasets whose latest hook failed", labels, status.failed_hooks.size());
   for (const TransferStatus& transfer : status.transfers) {
     add_transfer_metrics(transfer, {labels.front(), {"kind", transfer.kind}, {"name", transfer.name}}, metrics);
   }

@@ -1,6 +1,5 @@
 #include "runtime/receiver/hook_process.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <spawn.h>
 #include <unistd.h>
@@ -33,14 +32,15 @@ std::vector<std::string> merge_environment(const std::map<std::string, std::stri
 
 }  // namespace
 
-pid_t spawn_shell_command(const std::string& command, const std::map<std::string, std::string>& variables) {
+pid_t spawn_shell_command(const std::string& command, const std::map<std::string, std::string>& variables,
+                          int input_descriptor) {
   std::vector<std::string> entries = merge_environment(variables);
   const std::vector<char*> environment = build_pointer_array(entries);
   const std::array<const char*, 4> arguments{"/bin/sh", "-c", command.c_str(), nullptr};
 
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_adddup2(&actions, input_descriptor, STDIN_FILENO);
   posix_spawn_file_actions_adddup2(&actions, STDERR_FILENO, STDOUT_FILENO);
   posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
   sigset_t all_signals;

@@ -1,18 +1,13 @@
 #pragma once
 
-#include <sys/types.h>
-
 #include <map>
 
 #include "base/executor.h"
-#include "storage/dataset/catalog.h"
-#include "treecast/receiver.h"
+#include "runtime/receiver/hook_queue.h"
 
 namespace treecast {
 
-/// Runs the on-complete hook for every publication that the catalog marks as pending: in order, and one at a time for
-/// each dataset. The mark is cleared when the hook exits, so an interrupted hook runs again after a restart.
-/// Used on the event loop. Must outlive the executor's jobs.
+/// Polls the HookQueue of every dataset on an executor. Used on the event loop. Must outlive the executor's jobs.
 class HookRunner {
  public:
   HookRunner(const ReceiverOptions& options, const Catalog& catalog, Executor& executor)
@@ -22,25 +17,24 @@ class HookRunner {
   void request_scan() { scan_time_ = kInfinitePast; }
   /// Returns the next deadline.
   TimePoint poll(TimePoint now);
+  const std::vector<FailedHook>& get_failed_hooks() const { return failed_hooks_; }
 
  private:
-  struct HookRun {
-    VersionRecord version;
-    std::optional<pid_t> process_id;  ///< Set until the hook ends.
-    std::optional<VersionHold> hold;  ///< Likewise.
+  struct ScanResult {
+    TimePoint next_scan_time = kInfiniteFuture;
+    std::vector<FailedHook> failed_hooks;
   };
 
-  /// Reaps and starts hooks. Returns the time of the next scan. This and the following functions run on the executor.
-  TimePoint scan_datasets();
-  void reap_hook(HookRun& run);
-  void start_next_hook(const std::string& dataset, HookRun& run);
+  /// Runs on the executor.
+  ScanResult scan_datasets();
 
   const ReceiverOptions& options_;
   Catalog catalog_;
   Executor& executor_;
   TimePoint scan_time_ = kInfinitePast;
   bool is_scan_pending_ = false;
-  std::map<std::string, HookRun> latest_runs_;  ///< By dataset. Used on the executor only.
+  std::vector<FailedHook> failed_hooks_;
+  std::map<std::string, HookQueue> queues_;  ///< By dataset. Used on the executor only.
 };
 
 }  // namespace treecast

@@ -158,7 +158,7 @@ class Receiver::Implementation final : private PacketSink {
   }
 
   ReceiverStatus get_transfer_statuses(TimePoint now) const {
-    ReceiverStatus status{.name = options_.name, .running = true};
+    ReceiverStatus status{.name = options_.name, .running = true, .failed_hooks = hook_runner_.get_failed_hooks()};
     for (const TransferSnapshot& snapshot : node_.get_snapshots(now)) {
       status.transfers.push_back(convert_snapshot(snapshot));
     }

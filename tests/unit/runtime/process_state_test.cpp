@@ -14,7 +14,7 @@ namespace {
 
 int run_hook(const std::string& command) {
   int wait_status = 0;
-  EXPECT_GT(waitpid(spawn_shell_command(command, {}), &wait_status, 0), 0);
+  EXPECT_GT(waitpid(spawn_shell_command(command, {}, STDIN_FILENO), &wait_status, 0), 0);
   return get_shell_exit_code(wait_status);
 }
 
