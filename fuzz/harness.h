@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/check.h"
-#include "base/codec.h"
+#include "base/tagged_codec.h"
 #include "treecast/error.h"
 
 namespace treecast::fuzz {
@@ -26,8 +26,8 @@ void ignore_usage_error(const auto& parse) {
 /// Decodes `input`, and checks that the value is unchanged after another encoding and decoding.
 template <typename T>
 std::optional<T> check_round_trip(ByteView input) {
-  std::optional<T> value = decode<T>(input);
-  if (value) TREECAST_CHECK(encode(decode<T>(encode(*value)).value()) == encode(*value));
+  std::optional<T> value = decode_tagged<T>(input);
+  if (value) TREECAST_CHECK(encode_tagged(decode_tagged<T>(encode_tagged(*value)).value()) == encode_tagged(*value));
   return value;
 }
 

@@ -5,6 +5,8 @@ namespace treecast::fuzz {
 
 std::vector<Bytes> generate_seeds() { return {encode(Trailer{.file_digests = std::vector<Digest>(2)})}; }
 
-void check_input(ByteView input) { check_round_trip<Trailer>(input); }
+void check_input(ByteView input) {
+  if (const auto trailer = decode<Trailer>(input)) TREECAST_CHECK(decode<Trailer>(encode(*trailer)) == trailer);
+}
 
 }  // namespace treecast::fuzz

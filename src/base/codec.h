@@ -1,6 +1,7 @@
 #pragma once
 
-// The binary encoding shared by the wire and disk formats. A struct lists its fields once, for both directions:
+// The positional encoding of frames, manifests, rosters and hashed values. It has no tags, so a struct's fields cannot
+// change; see base/tagged_codec.h. A struct lists its fields once, for both directions:
 //
 //   void visit_fields(auto& visit) { visit(offset, name, digest); }
 //

@@ -15,7 +15,6 @@
 namespace treecast {
 namespace {
 
-constexpr uint8_t kVersion = 1;
 constexpr size_t kKeyIdOffset = 1;
 constexpr size_t kSessionIdOffset = 3;
 constexpr size_t kCounterOffset = 15;
@@ -127,11 +126,11 @@ void DatagramSealer::seal(MutableByteView datagram, HeaderForm form) {
   }
   session_->byte_count += datagram.size();
   if (form == HeaderForm::kLong) {
-    datagram[0] = kVersion;
+    datagram[0] = kWireVersion;
     store_little_endian(session_->key_id, &datagram[kKeyIdOffset]);
     std::copy(session_->id.begin(), session_->id.end(), &datagram[kSessionIdOffset]);
   } else {
-    datagram[0] = kVersion | kShortHeaderFlag;
+    datagram[0] = kWireVersion | kShortHeaderFlag;
     store_little_endian(get_short_id(session_->id), &datagram[kShortIdOffset]);
   }
   store_little_endian(session_->counter++, &datagram[header_size - sizeof(uint32_t)]);
@@ -217,10 +216,12 @@ DatagramOpener& DatagramOpener::operator=(DatagramOpener&&) noexcept = default;
 DatagramOpener::~DatagramOpener() = default;
 
 OpenResult DatagramOpener::open(MutableByteView datagram) {
-  const bool is_short = !datagram.empty() && datagram[0] == (kVersion | kShortHeaderFlag);
+  const bool is_short = !datagram.empty() && datagram[0] == (kWireVersion | kShortHeaderFlag);
   if (datagram.size() < (is_short ? kShortDatagramOverhead : kDatagramOverhead)) return {OpenStatus::kTruncated};
   if (is_short) return open_short(datagram);
-  return datagram[0] == kVersion ? open_long(datagram) : OpenResult{OpenStatus::kUnknownVersion};
+  if (datagram[0] == kWireVersion) return open_long(datagram);
+  const bool has_known_key = std::ranges::count(key_ids_, load_little_endian<uint16_t>(&datagram[kKeyIdOffset])) > 0;
+  return {has_known_key ? OpenStatus::kUnknownVersion : OpenStatus::kAuthenticationFailed};
 }
 
 OpenResult DatagramOpener::open_long(MutableByteView datagram) {

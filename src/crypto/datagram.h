@@ -19,6 +19,7 @@
 
 namespace treecast {
 
+constexpr uint8_t kWireVersion = 2;
 constexpr size_t kDatagramHeaderSize = 19;
 constexpr size_t kDatagramTagSize = 16;
 constexpr uint32_t kDatagramOverhead = kDatagramHeaderSize + kDatagramTagSize;
@@ -60,7 +61,7 @@ class DatagramSealer {
 enum class OpenStatus : uint8_t {
   kOk,
   kTruncated,
-  kUnknownVersion,
+  kUnknownVersion,  ///< The first byte is another wire version, and the key id is one of the key ring's.
   kUnknownKey,
   kUnknownSession,
   kAuthenticationFailed

@@ -66,7 +66,7 @@ inline uint32_t compute_group_packet_size(const Announcement& announcement, uint
 /// The bytes left for the lists of a control message on a path that carries IP packets of `packet_size` bytes.
 constexpr size_t compute_list_capacity(uint32_t packet_size) {
   constexpr uint32_t kMaxControlPacketSize = 1280;
-  constexpr uint32_t kMaxFixedSize = 200;  // IPv6 and UDP headers, sealing, and a message's scalar fields.
+  constexpr uint32_t kMaxFixedSize = 240;  // IPv6 and UDP headers, sealing, and a message's scalar fields.
   return std::clamp(packet_size, kMinPacketSize, kMaxControlPacketSize) - kMaxFixedSize;
 }
 

@@ -5,10 +5,9 @@
 #include <string>
 
 #include "base/address.h"
-#include "base/codec.h"
 #include "base/rate.h"
-#include "crypto/signature.h"
 #include "topology/plan.h"
+#include "wire/signed.h"
 
 namespace treecast {
 
@@ -61,7 +60,8 @@ enum class TransferPhase : uint8_t {
 };
 
 struct Announcement {
-  static constexpr std::string_view kSignatureContext = "treecast announcement 1";
+  static constexpr std::string_view kSignatureContext = "treecast announcement 2";
+  static constexpr std::string_view kVersion1SignatureContext = "treecast announcement 1";
 
   TransferIdentity transfer;
   /// Increases with every run of a sender for this name, resumed or new. A higher generation fences lower ones.
@@ -86,6 +86,7 @@ struct Announcement {
   uint64_t get_revision() const { return generation * 2 + (phase == TransferPhase::kActive ? 0 : 1); }
   Duration get_rate_window() const { return std::chrono::milliseconds(rate_window_ms); }
 
+  bool decode_version1(ByteView bytes);
   void visit_fields(auto& visit) {
     visit(transfer, generation, phase, sender_address, group, dscp, max_packet_size, run_size, max_rate, max_site_rate,
           catch_up_rate, min_rate, rate_window_ms, label_checksum);
@@ -102,7 +103,8 @@ enum class EjectionReason : uint8_t {
   kVersionConflict,  ///< The receiver holds different contents under the same version label.
   kWrongName,        ///< The roster address answers with another name.
   kOperator,
-  kMaxValue = kOperator
+  kUnknown,  ///< A reason that only a later release knows.
+  kMaxValue = kUnknown
 };
 
 /// The name used in reports, such as "below_rate_floor".
@@ -110,7 +112,8 @@ std::string_view to_string(EjectionReason reason);
 
 /// A change of membership.
 struct Notice {
-  static constexpr std::string_view kSignatureContext = "treecast notice 1";
+  static constexpr std::string_view kSignatureContext = "treecast notice 2";
+  static constexpr std::string_view kVersion1SignatureContext = "treecast notice 1";
 
   TransferId transfer_id = 0;
   MemberIndex member = 0;
@@ -119,23 +122,8 @@ struct Notice {
   Offset durable_offset = 0;             ///< The member's confirmed log offset at the decision.
   std::string detail;
 
+  bool decode_version1(ByteView bytes);
   void visit_fields(auto& visit) { visit(Fixed{transfer_id}, member, sequence_number, reason, durable_offset, detail); }
-};
-
-template <typename T>
-struct Signed {
-  T value;
-  Signature signature{};
-
-  static Signed create(T record, const Signer& signer) {
-    const Signature record_signature = signer.sign(T::kSignatureContext, encode(record));
-    return {std::move(record), record_signature};
-  }
-  [[nodiscard]] bool verify(const Verifier& verifier) const {
-    return verifier.verify(T::kSignatureContext, encode(value), signature);
-  }
-
-  void visit_fields(auto& visit) { visit(value, signature); }
 };
 
 }  // namespace treecast

@@ -5,7 +5,7 @@
 namespace treecast {
 namespace {
 
-// A control message starts with its type index, which is below kDataFlag.
+// A control message starts with the tag of its first field, which is below kDataFlag.
 constexpr uint8_t kDataFlag = 0x80;
 constexpr uint8_t kGroupFlag = 0x40;
 

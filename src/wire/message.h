@@ -1,6 +1,6 @@
 #pragma once
 
-// Control messages. Each is one datagram: encode(message) and decode<Message>(plaintext) of base/codec.h.
+// Control messages. Each is one datagram, in the encoding of base/tagged_codec.h.
 
 #include <variant>
 
@@ -197,6 +197,7 @@ struct NoticeAcknowledgment {
   void visit_fields(auto& visit) { visit(sequence_number); }
 };
 
+/// An alternative's index is its type on the wire, so append new ones.
 using MessageBody =
     std::variant<Offer, Refusal, Probe, Request, Heartbeat, MtuProbe, Unbind, Report, Admission, Beacon, Skip,
                  Signed<Notice>, NoticeAcknowledgment, Signed<DoctorRequest>, DoctorProbe, DoctorReply>;
@@ -208,5 +209,14 @@ struct Message {
 
   void visit_fields(auto& visit) { visit(body, Fixed{transfer_id}, origin); }
 };
+
+/// Returns `probe` with the padding that makes its message an IP packet of probe.packet_size bytes to `destination`.
+template <typename PaddedProbe>
+PaddedProbe pad_probe(PaddedProbe probe, TransferId transfer_id, MemberIndex origin, const Address& destination) {
+  const size_t message_size = probe.packet_size - destination.get_header_size() - kDatagramOverhead;
+  probe.padding.resize(message_size);
+  probe.padding.resize(2 * message_size - encode_tagged(Message{probe, transfer_id, origin}).size());
+  return probe;
+}
 
 }  // namespace treecast

@@ -53,7 +53,8 @@ enum class RateLimitCause : uint8_t {
   kBufferFull,
   kNoFeedback,
   kSpoolWindow,  ///< Stream spools are full of unreleased data. Also arises at a receiver.
-  kMaxValue = kSpoolWindow
+  kUnknown,      ///< A cause that only a later release knows.
+  kMaxValue = kUnknown
 };
 
 /// The name used in status output, such as "max_rate".
@@ -109,7 +110,8 @@ enum class Condition : uint8_t {
   kSmallPackets,     ///< A path to the member carries less than the transfer's packet size.
   kDuplicateName,    ///< A host at another address also uses the member's name.
   kAwaitingRelease,  ///< The member's stream spool is full of unreleased data.
-  kMaxValue = kAwaitingRelease
+  kUnknown,          ///< A condition that only a later release knows.
+  kMaxValue = kUnknown
 };
 
 /// The name used in status output, such as "no_group_data".

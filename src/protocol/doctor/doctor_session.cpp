@@ -91,12 +91,10 @@ void DoctorSession::send_next_request(TimePoint now) {
 }
 
 void DoctorSession::send_probe(const Destination& destination, uint32_t packet_size, TimePoint now) {
-  const size_t message_size = packet_size - inputs_.run.sender_address.get_header_size() - kDatagramOverhead;
-  Message message{DoctorProbe{destination.scope == Destination::Scope::kGroup, packet_size, Bytes(message_size)},
-                  inputs_.run.id, kSenderIndex};
-  const size_t overhead = encode(message).size() - message_size;
-  std::get<DoctorProbe>(message.body).padding.resize(message_size - overhead);
-  transport_.send_message(destination, message);
+  const DoctorProbe probe{destination.scope == Destination::Scope::kGroup, packet_size};
+  const DoctorRun& run = inputs_.run;
+  transport_.send_message(destination,
+                          {pad_probe(probe, run.id, kSenderIndex, run.sender_address), run.id, kSenderIndex});
   record_transmission(packet_size, now);
 }
 

@@ -90,11 +90,11 @@ void append_all(std::vector<T>& target, const std::vector<T>& source) {
 class SummarySplitter {
  public:
   SummarySplitter(std::optional<SubtreeStatistics> statistics, size_t capacity)
-      : capacity_(capacity), used_size_(encode(statistics).size()), parts_{Summary{std::move(statistics)}} {}
+      : capacity_(capacity), used_size_(compute_field_size(statistics)), parts_{Summary{std::move(statistics)}} {}
 
   template <typename T>
   void add_element(std::vector<T> Summary::*list, T element) {
-    const size_t size = encode(element).size();
+    const size_t size = compute_field_size(element);
     if constexpr (requires { element.members; }) {
       if (const std::vector<Range>& ranges = element.members.get_ranges(); size > capacity_ && ranges.size() > 1) {
         const uint64_t middle = ranges[ranges.size() / 2].begin;
@@ -156,7 +156,7 @@ void compact_summary(Summary& summary, uint64_t offset_tolerance) {
 }
 
 std::vector<Summary> split_summary(Summary summary, size_t capacity) {
-  SummarySplitter splitter(std::move(summary.statistics), capacity - encode(summary.label_holders).size());
+  SummarySplitter splitter(std::move(summary.statistics), capacity - compute_field_size(summary.label_holders));
   const auto add_list = [&](auto list) {
     for (auto& element : summary.*list) splitter.add_element(list, std::move(element));
   };

@@ -162,14 +162,11 @@ void ChildBinding::send_mtu_probes() {
   ++mtu_probe_count_;
   const uint32_t max_packet_size = context_->get_announcement().max_packet_size;
   for (const uint32_t common_size : {1280U, 1400U, kStandardPacketSize, 8900U, kMaxPacketSize}) {
-    MtuProbe probe{request_.stripe, request_.child_token, std::min(common_size, max_packet_size)};
+    const MtuProbe probe{request_.stripe, request_.child_token, std::min(common_size, max_packet_size)};
     const bool is_last = probe.packet_size == max_packet_size;
     if (probe.packet_size > request_.packet_size) {
-      const size_t message_size =
-          probe.packet_size - context_->get_address(member_).get_header_size() - kDatagramOverhead;
-      probe.padding.resize(message_size);
-      probe.padding.resize(2 * message_size - encode(Message{probe, 0, context_->self}).size());
-      context_->send(member_, std::move(probe));
+      context_->send(member_, pad_probe(probe, context_->get_announcement().transfer.id, context_->self,
+                                        context_->get_address(member_)));
     }
     if (is_last) return;
   }

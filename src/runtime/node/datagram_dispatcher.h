@@ -3,8 +3,8 @@
 #include <functional>
 
 #include "runtime/node/counter_table.h"
-#include "runtime/node/interval_timer.h"
 #include "runtime/node/key_ring.h"
+#include "runtime/node/recent_warning.h"
 #include "wire/message.h"
 
 namespace treecast {
@@ -26,18 +26,17 @@ class DatagramDispatcher {
 
   /// Decrypts `datagram` in place.
   void dispatch_datagram(const Address& source_address, MutableByteView datagram, TimePoint now);
-  /// Returns a warning if a datagram under an unknown key arrived in the last ten minutes.
-  std::optional<std::string> get_wrong_key_warning(TimePoint now) const;
+  /// Describes the datagrams of the last ten minutes that had an unknown key or another wire version.
+  std::vector<std::string> get_warnings(TimePoint now) const;
 
  private:
-  void record_wrong_key(const Address& source_address, TimePoint now);
+  void dispatch_message(const Address& source_address, ByteView plaintext, TimePoint now);
 
   KeyRing& key_ring_;
   RuntimeCounters& counters_;
   PacketSink& sink_;
-  Address wrong_key_source_;
-  TimePoint wrong_key_time_ = kInfinitePast;
-  IntervalTimer wrong_key_log_timer_{60s};
+  RecentWarning wrong_key_warning_;
+  RecentWarning wrong_version_warning_;
 };
 
 }  // namespace treecast

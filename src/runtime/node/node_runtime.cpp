@@ -63,10 +63,8 @@ CounterValues NodeRuntime::get_counters() const {
 }
 
 std::vector<std::string> NodeRuntime::get_warnings(TimePoint now) const {
-  std::vector<std::string> warnings;
-  for (const auto& warning : {dispatcher_.get_wrong_key_warning(now), get_socket_buffer_warning()}) {
-    if (warning) warnings.push_back(*warning);
-  }
+  std::vector<std::string> warnings = dispatcher_.get_warnings(now);
+  if (const auto warning = get_socket_buffer_warning()) warnings.push_back(*warning);
   return warnings;
 }
 

@@ -12,7 +12,7 @@ namespace treecast {
 
 void SealedTransport::send_message(const Destination& destination, const Message& message) {
   datagram_.resize(kDatagramHeaderSize);
-  Encoder{datagram_}(message);
+  append_tagged(message, datagram_);
   datagram_.resize(datagram_.size() - kDatagramHeaderSize + kDatagramOverhead);
   key_ring_.seal_datagram(message.transfer_id, datagram_, HeaderForm::kLong);
   endpoint_.send_message(destination, datagram_);

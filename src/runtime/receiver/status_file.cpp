@@ -58,9 +58,9 @@ void StatusFile::write_text(const std::string& text) {
 std::optional<ReceiverStatus> load_stored_status(FileSystem& file_system, const Path& data_directory) {
   const std::optional<Bytes> contents = read_file(file_system, data_directory / kFileName);
   if (!contents) return std::nullopt;
-  const std::optional<ByteView> body = unwrap_record(*contents);
+  const std::optional<RecordBody> body = unwrap_record(*contents, data_directory / kFileName);
   ReceiverStatus status =
-      body ? parse_receiver_status(as_text(*body))
+      body ? parse_receiver_status(as_text(body->bytes))
            : ReceiverStatus{.warnings = {"the stored status is incomplete; start the receiver to rebuild it"}};
   status.counters = collect_counters({}, {}, {});
   return status;

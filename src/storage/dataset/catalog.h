@@ -15,6 +15,7 @@ struct VersionRecord {
   uint64_t content_size = 0;
   uint64_t file_count = 0;
 
+  bool decode_version1(ByteView body);
   void visit_fields(auto& visit) {
     visit(transfer, sequence_number, checksum, manifest_checksum, log_size, content_size, file_count);
   }

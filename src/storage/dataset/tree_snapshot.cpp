@@ -3,17 +3,11 @@
 #include "storage/common/frame_sink.h"
 #include "storage/dataset/dataset_layout.h"
 #include "storage/dataset/entry_access.h"
+#include "storage/dataset/snapshot_record.h"
 #include "storage/fs/file_operations.h"
 
 namespace treecast {
 namespace {
-
-struct SnapshotRecord {
-  Bytes encoded_manifest;
-  std::vector<uint64_t> change_times_ns;
-
-  void visit_fields(auto& visit) { visit(encoded_manifest, change_times_ns); }
-};
 
 Path get_class_path(Path path, UserClass user_class) {
   return path.replace_extension(user_class == UserClass::kGroup ? "group" : "other");
@@ -107,7 +101,7 @@ TreeSnapshot TreeSnapshot::select_entries(const std::vector<size_t>& entry_index
 }
 
 void TreeSnapshot::save_file(FileSystem& file_system, const Path& path, uint32_t mode) const {
-  const Bytes record = wrap_record(encode(SnapshotRecord{encode_manifest(tree_.get_manifest()), change_times_ns_}));
+  const Bytes record = encode_record(SnapshotRecord{encode_manifest(tree_.get_manifest()), change_times_ns_});
   if (read_file(file_system, path) != record) replace_file(file_system, path, record, mode);
 }
 

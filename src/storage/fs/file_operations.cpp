@@ -7,7 +7,8 @@
 namespace treecast {
 namespace {
 
-constexpr uint32_t kRecordMagic = 0x31524354;  // "TCR1": the last character is the disk format version.
+/// The last character is the disk format version.
+constexpr std::array<uint8_t, 4> kRecordMagic{'T', 'C', 'R', '2'};
 constexpr uint32_t kOwnerAccessMode = 0700;
 
 uint32_t compute_crc(ByteView bytes) {
@@ -74,24 +75,35 @@ void replace_file(FileSystem& file_system, const Path& path, ByteView contents, 
   file_system.sync_directory(directory);
 }
 
+UnknownFormatError::UnknownFormatError(const Path& path, std::string_view difference)
+    : Error(fmt::format("cannot read {}: it has {}, so a later release of treecast wrote it; install that release",
+                        path.string(), difference)) {}
+
 Bytes wrap_record(ByteView body) {
-  uint32_t magic = kRecordMagic;
-  uint32_t crc = compute_crc(body);
+  // Inverted, because zeros after the magic would otherwise be an intact record whose fields are all omitted.
+  uint32_t crc = ~compute_crc(body);
   Bytes record;
-  Encoder{record}(Fixed{magic}, Fixed{crc}, body.size());
+  Encoder{record}(kRecordMagic, Fixed{crc}, body.size());
   record.insert(record.end(), body.begin(), body.end());
   return record;
 }
 
-std::optional<ByteView> unwrap_record(ByteView bytes) {
-  uint32_t magic = 0;
+std::optional<RecordBody> unwrap_record(ByteView bytes, const Path& path) {
+  if (bytes.size() < kRecordMagic.size() || !std::equal(kRecordMagic.begin(), kRecordMagic.end() - 1, bytes.begin())) {
+    return std::nullopt;
+  }
+  const uint8_t version = bytes[kRecordMagic.size() - 1];
+  if (version < '1' || version > '9') return std::nullopt;
+  if (version > kRecordMagic.back()) throw UnknownFormatError(path, fmt::format("format version {}", version - '0'));
   uint32_t crc = 0;
   size_t body_size = 0;
-  Decoder decoder(bytes);
-  decoder(Fixed{magic}, Fixed{crc}, body_size);
-  if (!decoder.is_valid() || magic != kRecordMagic || body_size > decoder.get_remaining().size()) return std::nullopt;
+  Decoder decoder(bytes.subspan(kRecordMagic.size()));
+  decoder(Fixed{crc}, body_size);
+  if (!decoder.is_valid() || body_size > decoder.get_remaining().size()) return std::nullopt;
   const ByteView body = decoder.get_remaining().first(body_size);
-  return compute_crc(body) == crc ? std::optional(body) : std::nullopt;
+  const bool is_version1 = version == '1';
+  if (compute_crc(body) != (is_version1 ? crc : ~crc)) return std::nullopt;
+  return RecordBody{body, is_version1};
 }
 
 }  // namespace treecast

@@ -2,8 +2,9 @@
 
 // Operations composed from the FileSystem interface. All throw Error on an I/O failure.
 
-#include "base/codec.h"
+#include "base/tagged_codec.h"
 #include "storage/fs/file_system.h"
+#include "treecast/error.h"
 
 namespace treecast {
 
@@ -22,22 +23,68 @@ std::optional<Bytes> read_file(FileSystem& file_system, const Path& path);
 void replace_file(FileSystem& file_system, const Path& path, ByteView contents,
                   std::optional<uint32_t> mode = std::nullopt);
 
+/// A stored record is in a format that only a later release can read. Never treat it as missing or damaged.
+class UnknownFormatError : public Error {
+ public:
+  UnknownFormatError(const Path& path, std::string_view difference);
+};
+
+struct RecordBody {
+  ByteView bytes;
+  bool is_version1 = false;
+};
+
 /// Prefixes `body` with the disk format version, its size and a checksum.
 Bytes wrap_record(ByteView body);
-/// Returns the body of the record at the start of `bytes`, or nullopt if it is damaged or of another format version.
-[[nodiscard]] std::optional<ByteView> unwrap_record(ByteView bytes);
+/// Returns the body of the record at the start of `bytes`, which were read from `path`, or nullopt if it is damaged.
+/// Throws UnknownFormatError.
+[[nodiscard]] std::optional<RecordBody> unwrap_record(ByteView bytes, const Path& path);
 
-/// Replaces `path` atomically and durably with the checksummed encoding of `value`.
-void save_record(FileSystem& file_system, const Path& path, const auto& value) {
-  replace_file(file_system, path, wrap_record(encode(value)));
+/// Returns the stored form of a struct.
+Bytes encode_record(const auto& value) { return wrap_record(encode_tagged(value)); }
+
+/// Returns nullopt if `body` is malformed. A T that release 0.1.0 stored has decode_version1(), which is defined in
+/// storage/migration. Throws UnknownFormatError.
+template <typename T>
+[[nodiscard]] std::optional<T> decode_record(const RecordBody& body, const Path& path) {
+  T value{};
+  bool is_valid = false;
+  if (!body.is_version1) {
+    const DecodeStatus status = decode_tagged(body.bytes, value);
+    if (status == DecodeStatus::kUnsupported) throw UnknownFormatError(path, "an unknown enumerator");
+    is_valid = status == DecodeStatus::kOk;
+  } else if constexpr (requires { value.decode_version1(body.bytes); }) {
+    is_valid = value.decode_version1(body.bytes);
+  }
+  return is_valid ? std::optional(std::move(value)) : std::nullopt;
 }
 
-/// Reads a file written by save_record(). Returns nullopt if it is missing or damaged.
+/// Replaces `path` atomically and durably with the stored form of `value`.
+void save_record(FileSystem& file_system, const Path& path, const auto& value) {
+  replace_file(file_system, path, encode_record(value));
+}
+
+template <typename T>
+struct LoadedRecord {
+  std::optional<T> value;  ///< nullopt if the record is missing or damaged.
+  bool is_damaged = false;
+};
+
+/// Reads a file written by save_record(). Throws UnknownFormatError.
+template <typename T>
+[[nodiscard]] LoadedRecord<T> read_record(FileSystem& file_system, const Path& path) {
+  const std::optional<Bytes> contents = read_file(file_system, path);
+  if (!contents) return {};
+  const std::optional<RecordBody> body = unwrap_record(*contents, path);
+  LoadedRecord<T> record{body ? decode_record<T>(*body, path) : std::nullopt};
+  record.is_damaged = !record.value;
+  return record;
+}
+
+/// Like read_record(), for a record that is rebuilt whether it is missing or damaged.
 template <typename T>
 [[nodiscard]] std::optional<T> load_record(FileSystem& file_system, const Path& path) {
-  const std::optional<Bytes> contents = read_file(file_system, path);
-  const std::optional<ByteView> body = contents ? unwrap_record(*contents) : std::nullopt;
-  return body ? decode<T>(*body) : std::nullopt;
+  return read_record<T>(file_system, path).value;
 }
 
 }  // namespace treecast

@@ -6,16 +6,12 @@
 namespace treecast {
 namespace {
 
-struct TransferRecord : StoredTransfer {
-  std::optional<Signed<Announcement>> predecessor;
-
-  void visit_fields(auto& visit) { visit(announcement, notice, predecessor); }
-};
-
 /// An unreadable record is treated like a damaged one, so that it cannot keep the receiver from starting.
-std::optional<TransferRecord> load_transfer_record(FileSystem& file_system, const Path& path) {
+std::optional<ReceiverTransferRecord> load_transfer_record(FileSystem& file_system, const Path& path) {
   try {
-    return load_record<TransferRecord>(file_system, path);
+    return load_record<ReceiverTransferRecord>(file_system, path);
+  } catch (const UnknownFormatError&) {
+    throw;
   } catch (const Error&) {
     return std::nullopt;
   }
@@ -32,14 +28,14 @@ std::vector<StoredTransfer> TransferRecords::load_all() const {
   std::vector<StoredTransfer> transfers;
   for (const std::string& file_name : file_system_.list_directory(directory_)) {
     const Path path = directory_ / file_name;
-    const std::optional<TransferRecord> record = load_transfer_record(file_system_, path);
+    const std::optional<ReceiverTransferRecord> record = load_transfer_record(file_system_, path);
     if (record && get_path(record->announcement.value.transfer) == path) transfers.push_back(*record);
   }
   return transfers;
 }
 
 void TransferRecords::save_announcement(const Signed<Announcement>& announcement) const {
-  const std::optional<TransferRecord> previous =
+  const std::optional<ReceiverTransferRecord> previous =
       load_transfer_record(file_system_, get_path(announcement.value.transfer));
   const bool is_resumed = previous && previous->announcement.value.transfer.id == announcement.value.transfer.id;
   save_transfer({announcement, is_resumed ? previous->notice : std::nullopt});
@@ -47,25 +43,25 @@ void TransferRecords::save_announcement(const Signed<Announcement>& announcement
 
 void TransferRecords::save_transfer(const StoredTransfer& transfer) const {
   const TransferIdentity& identity = transfer.announcement.value.transfer;
-  save_record(file_system_, get_path(identity), TransferRecord{transfer, find_predecessor(identity)});
+  save_record(file_system_, get_path(identity), ReceiverTransferRecord{transfer, find_predecessor(identity)});
 }
 
 void TransferRecords::remove_superseded_record(const TransferIdentity& transfer) const {
-  const std::optional<TransferRecord> record = load_transfer_record(file_system_, get_path(transfer));
+  const std::optional<ReceiverTransferRecord> record = load_transfer_record(file_system_, get_path(transfer));
   if (!record || record->announcement.value.transfer == transfer) return;
   file_system_.remove(get_path(transfer));
   file_system_.sync_directory(directory_);
 }
 
 std::shared_ptr<const Signed<Announcement>> TransferRecords::load_predecessor(const TransferIdentity& transfer) const {
-  const std::optional<TransferRecord> record = load_transfer_record(file_system_, get_path(transfer));
+  const std::optional<ReceiverTransferRecord> record = load_transfer_record(file_system_, get_path(transfer));
   if (!record || !record->predecessor || record->announcement.value.phase != TransferPhase::kCancelled) return nullptr;
   return std::make_shared<Signed<Announcement>>(*record->predecessor);
 }
 
 std::optional<Signed<Announcement>> TransferRecords::find_predecessor(const TransferIdentity& transfer) const {
   if (transfer.kind != TransferKind::kDataset) return std::nullopt;
-  const std::optional<TransferRecord> record = load_transfer_record(file_system_, get_path(transfer));
+  const std::optional<ReceiverTransferRecord> record = load_transfer_record(file_system_, get_path(transfer));
   if (!record) return std::nullopt;
   const auto is_eligible = [&](const Announcement& candidate) {
     const std::string& label = candidate.transfer.version;

@@ -5,6 +5,13 @@
 
 namespace treecast {
 
+struct ReceiverTransferRecord : StoredTransfer {
+  std::optional<Signed<Announcement>> predecessor;
+
+  bool decode_version1(ByteView body);
+  void visit_fields(auto& visit) { visit(announcement, notice, predecessor); }
+};
+
 /// The directory of files that name a receiver's current transfers. Functions block and throw Error. Copyable.
 class TransferRecords {
  public:

@@ -7,14 +7,16 @@
 namespace treecast {
 namespace {
 
-/// `bytes` is a sequence of records, each holding the notices of one commit.
-std::vector<Notice> decode_notices(ByteView bytes) {
+/// The file is a sequence of NoticeBatch records.
+std::vector<Notice> load_notices(FileSystem& file_system, const Path& path) {
+  const Bytes contents = read_file(file_system, path).value_or(Bytes());
+  ByteView bytes = contents;
   std::vector<Notice> notices;
-  while (const std::optional<ByteView> body = unwrap_record(bytes)) {
-    const auto batch = decode<std::vector<Notice>>(*body);
+  while (const std::optional<RecordBody> body = unwrap_record(bytes, path)) {
+    const auto batch = decode_record<NoticeBatch>(*body, path);
     if (!batch) break;
-    notices.insert(notices.end(), batch->begin(), batch->end());
-    bytes = bytes.subspan(body->data() + body->size() - bytes.data());
+    notices.insert(notices.end(), batch->notices.begin(), batch->notices.end());
+    bytes = bytes.subspan(body->bytes.data() + body->bytes.size() - bytes.data());
   }
   return notices;
 }
@@ -37,10 +39,10 @@ NoticeJournal::NoticeJournal(const SenderStore& state, Executor& sync_executor) 
   FileSystem& file_system = state.get_file_system();
   const TransferRecord& transfer = state.get_transfer().value();
   const Path path = get_transfer_directory(state.get_directory(), transfer.identity.id) / "notices";
-  durable_notices_ = decode_notices(read_file(file_system, path).value_or(Bytes()));
+  durable_notices_ = load_notices(file_system, path);
   if (transfer.outcome == TransferOutcome::kDelivered) append_readmissions(durable_notices_);
   // Rewriting also makes durable the notices that a killed process wrote without a successful sync.
-  const Bytes contents = wrap_record(encode(durable_notices_));
+  const Bytes contents = encode_record(NoticeBatch{durable_notices_});
   replace_file(file_system, path, contents);
   file_ = file_system.open_file(path, OpenMode::kWrite);
   file_size_ = contents.size();
@@ -57,7 +59,7 @@ void NoticeJournal::start_commit() {
   jobs_.submit(
       sync_executor_,
       [this] {
-        const Bytes record = wrap_record(encode(committing_notices_));
+        const Bytes record = encode_record(NoticeBatch{committing_notices_});
         file_->write(file_size_, record);
         file_->sync();
         file_size_ += record.size();

@@ -6,6 +6,14 @@
 
 namespace treecast {
 
+/// The notices of one commit.
+struct NoticeBatch {
+  std::vector<Notice> notices;
+
+  bool decode_version1(ByteView body);
+  void visit_fields(auto& visit) { visit(notices); }
+};
+
 /// The current transfer's notices in an append-only file. Notices appended during a sync share the next one.
 class NoticeJournal final : public MembershipJournal {
  public:

@@ -31,17 +31,19 @@ SenderStore::SenderStore(FileSystem& file_system, const Path& state_directory, T
   file_system_.set_mode(directory_, 0700);  // A stream's spool holds its content unencrypted.
   // A killed process may have renamed a record without syncing the directory.
   file_system_.sync_directory(directory_);
-  transfer_ = load_record<TransferRecord>(file_system_, directory_ / kTransferFileName);
+  const auto stored = read_record<TransferRecord>(file_system_, directory_ / kTransferFileName);
+  transfer_ = stored.value;
   // A dataset's state can be recomputed, but a stream's spool may hold the only copy of its data.
-  if (!transfer_ && kind == TransferKind::kStream && file_system_.get_status(directory_ / kTransferFileName)) {
+  if (stored.is_damaged && kind == TransferKind::kStream) {
     throw Error(fmt::format("the state in {:?} is damaged; remove it to start a new stream", directory_.string()));
   }
 }
 
 uint64_t SenderStore::advance_generation(uint64_t floor) {
   const Path path = directory_ / "generation";
-  const uint64_t generation = std::max(load_record<uint64_t>(file_system_, path).value_or(0) + 1, floor);
-  save_record(file_system_, path, generation);
+  const auto stored = load_record<GenerationRecord>(file_system_, path).value_or(GenerationRecord{});
+  const uint64_t generation = std::max(stored.generation + 1, floor);
+  save_record(file_system_, path, GenerationRecord{generation});
   return generation;
 }
 

@@ -29,9 +29,17 @@ struct TransferRecord {
   std::optional<TransferId> abandoned_id;  ///< The preceding dataset transfer if it was not delivered.
 
   bool was_delivered(TransferId id) const { return std::ranges::count(delivered_ids, id) > 0; }
+  bool decode_version1(ByteView body);
   void visit_fields(auto& visit) {
     visit(identity, configuration_digest, outcome, source, delivered_ids, abandoned_id);
   }
+};
+
+struct GenerationRecord {
+  uint64_t generation = 0;
+
+  bool decode_version1(ByteView body);
+  void visit_fields(auto& visit) { visit(generation); }
 };
 
 /// The state of one dataset or stream, locked for the lifetime of this object.

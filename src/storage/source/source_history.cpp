@@ -34,15 +34,16 @@ bool bind_label(FileSystem& file_system, const Path& directory, const std::strin
 
 std::vector<ReportedLabel> load_reported_labels(FileSystem& file_system, const Path& directory,
                                                 const std::string& label) {
-  return load_record<std::vector<ReportedLabel>>(file_system, get_reports_path(directory, label))
-      .value_or(std::vector<ReportedLabel>{});
+  return load_record<ReportedLabelsRecord>(file_system, get_reports_path(directory, label))
+      .value_or(ReportedLabelsRecord{})
+      .reports;
 }
 
 void save_reported_labels(FileSystem& file_system, const Path& directory, const std::string& label,
                           const std::vector<ReportedLabel>& reports) {
   const Path path = get_reports_path(directory, label);
   create_directories(file_system, path.parent_path());
-  save_record(file_system, path, reports);
+  save_record(file_system, path, ReportedLabelsRecord{reports});
 }
 
 void save_log_summary(FileSystem& file_system, const Path& directory, const LogSummary& summary) {

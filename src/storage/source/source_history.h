@@ -15,6 +15,7 @@ struct LabelBinding {
   Digest checksum{};
 
   bool operator==(const LabelBinding&) const = default;
+  bool decode_version1(ByteView body);
   void visit_fields(auto& visit) { visit(manifest_digest, checksum); }
 };
 
@@ -23,6 +24,13 @@ std::optional<LabelBinding> load_label_binding(FileSystem& file_system, const Pa
 /// Returns false if `label` is bound to other contents.
 [[nodiscard]] bool bind_label(FileSystem& file_system, const Path& directory, const std::string& label,
                               const LabelBinding& binding);
+
+struct ReportedLabelsRecord {
+  std::vector<ReportedLabel> reports;
+
+  bool decode_version1(ByteView body);
+  void visit_fields(auto& visit) { visit(reports); }
+};
 
 std::vector<ReportedLabel> load_reported_labels(FileSystem& file_system, const Path& directory,
                                                 const std::string& label);
@@ -39,6 +47,7 @@ struct LogSummary {
   LogPosition content_end;
   Offset log_size = 0;
 
+  bool decode_version1(ByteView body);
   void visit_fields(auto& visit) {
     visit(identity, configuration_digest, encoded_manifest, trailer, content_begin, content_end, log_size);
   }

@@ -56,8 +56,8 @@ void SpoolFiles::remove_all() const {
 SpoolCheckpoint SpoolFiles::load_checkpoint() const {
   auto checkpoint = load_record<SpoolCheckpoint>(file_system_, directory_ / format_file_name("checkpoint"))
                         .value_or(SpoolCheckpoint{});
-  const auto synced_end = load_record<LogPosition>(file_system_, directory_ / format_file_name("synced"));
-  if (synced_end) checkpoint.synced_end = std::max(checkpoint.synced_end, *synced_end);
+  const auto synced_end = load_record<SyncedEndRecord>(file_system_, directory_ / format_file_name("synced"));
+  if (synced_end) checkpoint.synced_end = std::max(checkpoint.synced_end, synced_end->position);
   return checkpoint;
 }
 
@@ -67,7 +67,7 @@ void SpoolFiles::save_checkpoint(const SpoolCheckpoint& checkpoint) const {
 
 void SpoolFiles::save_synced_end(LogPosition synced_end) const {
   const auto file = file_system_.open_file(directory_ / format_file_name("synced"), OpenMode::kWrite);
-  file->write(0, wrap_record(encode(synced_end)));
+  file->write(0, encode_record(SyncedEndRecord{synced_end}));
 }
 
 void SpoolFiles::create_mark_directory() const {

@@ -11,7 +11,15 @@ struct SpoolCheckpoint {
   Offset release_offset = 0;
   std::optional<Digest> trimmed_checksum;  ///< Of the frames below retained_begin. Unset if the last was damaged.
 
+  bool decode_version1(ByteView body);
   void visit_fields(auto& visit) { visit(retained_begin, synced_end, release_offset, trimmed_checksum); }
+};
+
+struct SyncedEndRecord {
+  LogPosition position;
+
+  bool decode_version1(ByteView body);
+  void visit_fields(auto& visit) { visit(position); }
 };
 
 /// The files of one transfer's spool, as its writer and the readers in other processes see them.

@@ -29,10 +29,9 @@ RC_GTEST_PROP(AggregationTest, CompactionAndSplittingNameEachMemberOnceAndOverst
     if (member % 50 == 49) compact_summary(summary, generate_integer(0, 5000));
   }
   const size_t capacity = generate_integer(100, 1000);
-  constexpr size_t kListHeaderSize = 8;
   RangeSet named_members;
   for (const Summary& part : split_summary(summary, capacity)) {
-    RC_ASSERT(encode(part).size() <= capacity + kListHeaderSize);
+    RC_ASSERT(encode_tagged(part).size() <= capacity);
     for (const Claim& claim : part.claims) {
       for (const Range range : claim.members.get_ranges()) {
         RC_ASSERT(named_members.insert(range) == range.size());
@@ -86,7 +85,7 @@ RC_GTEST_PROP(AggregationTest, RateBucketsKeepTheMemberCountAndTheLowestRate, ()
   for (const RateBucket& bucket : summary.statistics->rates) total_count += bucket.member_count;
   RC_ASSERT(total_count == member_count);
   RC_ASSERT(summary.statistics->rates.front().rate == lowest_rate);
-  RC_ASSERT(encode(summary).size() < 200U);
+  RC_ASSERT(encode_tagged(summary).size() < 200U);
 }
 
 }  // namespace

@@ -50,7 +50,7 @@ TEST(DoctorSession, Queries5000MembersInSecondsWithoutBursts) {
     for (const auto& [address, message] : messages) {
       const auto* request = std::get_if<Signed<DoctorRequest>>(&message.body);
       if (request == nullptr)
-        probe_sizes[address] = encode(message).size() + kDatagramOverhead + address.get_header_size();
+        probe_sizes[address] = encode_tagged(message).size() + kDatagramOverhead + address.get_header_size();
       if (request == nullptr || is_down(request->value.recipient)) continue;
       ASSERT_LE(++reply_counts[now.time_since_epoch() / 10ms], 135);
       const DoctorReply reply{.sequence_number = request->value.sequence_number,

@@ -7,6 +7,7 @@
 
 #include "net/udp_socket.h"
 #include "runtime/input_file.h"
+#include "storage/source/sender_state.h"
 #include "temporary_directory.h"
 #include "treecast/data_directory.h"
 #include "treecast/keys.h"
@@ -149,7 +150,7 @@ TEST_F(PublicApiTest, OperatorCancelsSend) {
 TEST_F(PublicApiTest, SenderWithoutStateRetriesAboveTheHeldGeneration) {
   const Path transfer_directory = send.state_directory / "datasets" / dataset.name;
   create_directories(transfer_directory);
-  save_record(get_posix_file_system(), transfer_directory / "generation", uint64_t{1} << 55);
+  save_record(get_posix_file_system(), transfer_directory / "generation", GenerationRecord{uint64_t{1} << 55});
   const RunningReceiver receiver(receiver_options);
   ASSERT_EQ(Sender(sender_options).send_dataset(dataset).result, SendResult::kDelivered);
 

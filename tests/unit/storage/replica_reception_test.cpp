@@ -150,7 +150,7 @@ TEST_F(ReplicaReceptionTest, CancelledTransferDoesNotReopenAGateThatAConflictClo
 TEST_F(ReplicaReceptionTest, KeepsTheNoticeUntilTheTransferChanges) {
   Process process(file_system_);
   process.open_transfer(transfer_);
-  process.get_replica().save_notice({{.transfer_id = 1, .sequence_number = 5}});
+  process.get_replica().save_notice(Signed<Notice>::create({.transfer_id = 1, .sequence_number = 5}, Signer({})));
   process.open_transfer(transfer_);
   MemoryFileSystem durable = file_system_.copy_durable_state();
   EXPECT_EQ(Process(durable).get_store().load_transfers().at(0).notice.value().value.sequence_number, 5U);

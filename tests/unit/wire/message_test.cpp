@@ -10,22 +10,23 @@ namespace {
 Announcement create_announcement() { return {.transfer = {.name = "genome", .version = "v1"}, .run_size = 1000}; }
 
 TEST(MessageTest, EncodingIsStable) {
-  EXPECT_EQ(encode(Message{Probe{3, 0x0102}, 7, 300}),
-            (Bytes{2, 3, 2, 1, 0, 0, 0, 0, 0, 0, 7, 0, 0, 0, 0, 0, 0, 0, 0xac, 2}));
+  EXPECT_EQ(
+      encode_tagged(Message{Probe{3, 0x0102}, 7, 300}),
+      (Bytes{0x0a, 13, 0x1a, 11, 0x08, 3, 0x11, 2, 1, 0, 0, 0, 0, 0, 0, 0x11, 7, 0, 0, 0, 0, 0, 0, 0, 0x18, 0xac, 2}));
 }
 
 RC_GTEST_PROP(MessageTest, OnlyTheWholeEncodingDecodes,
               (uint64_t durable_end, uint16_t member, const std::string& detail)) {
   const Summary summary{.claims = {{{{member, member + 2U}}, durable_end}}, .faults = {{.detail = detail}}};
-  Bytes bytes = encode(Message{Report{.summary = summary}});
-  const Summary decoded = std::get<Report>(decode<Message>(bytes).value().body).summary;
+  Bytes bytes = encode_tagged(Message{Report{.summary = summary}});
+  const Summary decoded = std::get<Report>(decode_tagged<Message>(bytes).value().body).summary;
   RC_ASSERT(decoded.claims.at(0).members == summary.claims[0].members);
   RC_ASSERT(decoded.claims.at(0).durable_end == durable_end);
   RC_ASSERT(decoded.faults.at(0).detail == detail);
   RC_ASSERT(!decode_data_header(bytes));
-  for (size_t size = 0; size < bytes.size(); ++size) RC_ASSERT(!decode<Message>(ByteView(bytes).first(size)));
+  for (size_t size = 0; size < bytes.size(); ++size) RC_ASSERT(!decode_tagged<Message>(ByteView(bytes).first(size)));
   bytes.push_back(0);
-  RC_ASSERT(!decode<Message>(bytes));
+  RC_ASSERT(!decode_tagged<Message>(bytes));
 }
 
 // Equals PACKET_PAYLOAD_BYTES in tools/testbed/spec.py, from which the benchmarks compute the cost of headers.
@@ -47,11 +48,11 @@ RC_GTEST_PROP(DataHeaderTest, RoundTripsEveryValidOffset,
   if (decoded) RC_ASSERT(to_tuple(*decoded) == to_tuple(header));
 }
 
+// Only an IPv4 path can be this small: every IPv6 path carries 1,280 bytes.
 TEST(MessageTest, LargestOfferFitsTheSmallestPacket) {
-  constexpr uint32_t kIpv6AndUdpHeaderSize = 48;
   const std::string label(kMaxLabelSize, 'a');
-  const Address address = Address::parse_ip("::1", 65535).value();
-  const Announcement announcement{.transfer = {.name = label, .version = label, .roster_end = 1U << 30U},
+  const Address address = Address::parse_ip("127.0.0.1", 65535).value();
+  const Announcement announcement{.transfer = {.id = 1, .name = label, .version = label, .roster_end = 1U << 30U},
                                   .generation = uint64_t{1} << 62U,
                                   .sender_address = address,
                                   .group = {.address = address, .ttl = 255},
@@ -60,8 +61,10 @@ TEST(MessageTest, LargestOfferFitsTheSmallestPacket) {
                                   .min_rate = kUnlimitedRate,
                                   .rate_window_ms = 1U << 31U,
                                   .label_checksum = Digest{}};
-  const Offer offer{{announcement}, 1'000'000, std::string(kMaxMemberNameSize, 'a')};
-  EXPECT_LE(encode(Message{offer, 0, kSenderIndex}).size() + kDatagramOverhead + kIpv6AndUdpHeaderSize, kMinPacketSize);
+  const Offer offer{Signed<Announcement>::create(announcement, Signer({})), 1'000'000,
+                    std::string(kMaxMemberNameSize, 'a')};
+  EXPECT_LE(encode_tagged(Message{offer, 1, kSenderIndex}).size() + kDatagramOverhead + address.get_header_size(),
+            kMinPacketSize);
 }
 
 TEST(AnnouncementTest, LabelsAreSafeFileNames) {
@@ -90,6 +93,7 @@ TEST(AnnouncementTest, SignatureBindsTheValueAndTheKey) {
   EXPECT_TRUE(announcement.verify(verifier));
   EXPECT_FALSE(announcement.verify(Verifier({Signer(SigningSeed{2}).get_public_key()})));
   announcement.value.phase = TransferPhase::kConcluded;
+  announcement.bytes = encode_tagged(announcement.value);
   EXPECT_FALSE(announcement.verify(verifier));
 }
 
