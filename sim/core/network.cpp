@@ -179,9 +179,8 @@ void Network::transmit_batch(Link& link, const PacketBatch& batch) {
   const uint32_t accepted_count = link.transmit(run, deliveries, link.counters);
   if (deliveries.empty()) return;
   const uint64_t accepted_size = run.get_prefix_size(accepted_count);
-  if (link.processor) {
-    link.processor->charge(link.processor->get_options().link_cost.compute_duration(accepted_size, accepted_count));
-  }
+  const TimePoint ready_time =
+      link.processor ? link.processor->charge_link_traffic(accepted_size, accepted_count) : link.shard->get_time();
 
   // Deliveries have the arrival time of the last accepted packet. With a batch interval, a host receives them then.
   const bool is_cut_through = link.shaper_burst_size == 0 && (batch_interval_ == 0ns || link.to->level != Level::kHost);
@@ -195,7 +194,7 @@ void Network::transmit_batch(Link& link, const PacketBatch& batch) {
     const TimePoint time = delivery.arrival_time - tail_duration + delivery.first_index * packet_interval;
     enter_domain(*link.shard, link,
                  {batch.transmission, batch.first_index + delivery.first_index, delivery.count, packet_interval},
-                 std::max(link.shard->get_time(), time) + get_exit_delay(link));
+                 std::max(ready_time, time) + get_exit_delay(link));
   }
 }
 

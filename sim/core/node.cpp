@@ -10,9 +10,7 @@
 namespace treecast::sim {
 namespace {
 
-/// A turn stops reading after this much CPU time, which stands for a scheduler's time slice.
-constexpr Duration kMaxReadCost = 3ms;
-/// As in the runtime, a turn that is this late empties the socket first.
+/// A turn reads for one time slice. As in the runtime, it empties the socket if it is this late.
 constexpr Duration kDrainThreshold = 100ms;
 constexpr Duration kGroupPolicerBurstDuration = 100ms;
 
@@ -70,11 +68,10 @@ void Node::schedule(TimePoint time, Callback callback) {
 }
 
 void Node::schedule_storage_job(uint64_t size, Duration disk_duration, Callback callback) {
-  processor_.submit_job([this, size, kill_count = kill_count_, disk_end_time = get_virtual_time() + disk_duration,
-                         callback = std::move(callback)]() mutable {
-    if (kill_count != kill_count_) return;
-    const TimePoint end_time = processor_.charge(processor_.get_options().storage_cost.compute_duration(size, 1));
-    schedule(std::max(end_time, disk_end_time), std::move(callback));
+  const Duration cost = processor_.get_options().storage_cost.compute_duration(size, 1);
+  processor_.submit_work(cost, [this, kill_count = kill_count_, disk_end_time = get_virtual_time() + disk_duration,
+                                callback = std::move(callback)](TimePoint end_time) mutable {
+    if (kill_count == kill_count_) schedule(std::max(end_time, disk_end_time), std::move(callback));
   });
 }
 
@@ -120,13 +117,11 @@ void Node::handle_timer() {
 void Node::run_turn() {
   is_turn_queued_ = false;
   if (!process_ || is_paused_) return;
-  const bool is_late = get_virtual_time() - turn_end_time_ > kDrainThreshold;
+  const bool drains_socket = !processor_.is_modelled() || get_virtual_time() - turn_end_time_ > kDrainThreshold;
   // Without a CPU model, only a pause delays reading.
   const TimePoint read_time = processor_.is_modelled() ? get_local_time() : local_resume_time_;
   for (; !received_batches_.empty(); received_batches_.pop_front()) {
-    if (processor_.is_modelled() && !is_late &&
-        turn_cost_ > scale_duration(kMaxReadCost, processor_.get_options().speed))
-      break;
+    if (!drains_socket && turn_cost_ > processor_.get_slice_cost()) break;
     const auto& [batch, metadata] = received_batches_.front();
     const uint64_t wire_size = batch.get_wire_sizes().get_prefix_size(batch.count);
     buffered_byte_count_ -= wire_size;

@@ -34,17 +34,38 @@ TimePoint Processor::charge(Duration cost) {
   return idle_time;
 }
 
+void Processor::submit_work(Duration cost, std::function<void(TimePoint)> handle_end) {
+  submit_job([this, cost, handle_end = std::move(handle_end)]() mutable {
+    if (!is_modelled() || cost <= get_slice_cost()) return handle_end(charge(cost));
+    shard_.schedule(charge(get_slice_cost()),
+                    [this, remaining_cost = cost - get_slice_cost(), handle_end = std::move(handle_end)]() mutable {
+                      submit_work(remaining_cost, std::move(handle_end));
+                    });
+  });
+}
+
+TimePoint Processor::charge_link_traffic(uint64_t byte_count, uint64_t packet_count) {
+  apply_pauses();
+  link_ready_time_ = std::max(link_ready_time_, charge(options_.link_cost.compute_duration(byte_count, packet_count)));
+  return link_ready_time_;
+}
+
 Duration Processor::draw_scheduling_delay() {
   if (!is_modelled()) return 0ns;
   return scale_duration(options_.scheduling_delay, -std::log(1 - random_->draw_fraction()));
 }
 
-TimePoint& Processor::find_first_idle_time() {
+void Processor::apply_pauses() {
   while (next_pause_time_ <= shard_.get_time()) {
     const auto [duration, interval] = options_.pauses;
     for (TimePoint& idle_time : idle_times_) idle_time = std::max(idle_time, next_pause_time_) + duration;
+    link_ready_time_ = std::max(link_ready_time_, next_pause_time_ + duration);
     next_pause_time_ += duration + scale_duration(interval - duration, 2 * random_->draw_fraction());
   }
+}
+
+TimePoint& Processor::find_first_idle_time() {
+  apply_pauses();
   return *std::min_element(idle_times_.begin(), idle_times_.end());
 }
 

@@ -38,9 +38,11 @@ struct ProcessorOptions {
   HostPauses pauses;
 };
 
-/// The cores of a host, which its nodes share. Jobs run in order of submission, without preemption.
+/// The cores of a host, which its nodes share. Jobs run in order of submission, each for about one time slice at most.
 class Processor {
  public:
+  static constexpr Duration kTimeSlice = 3ms;
+
   /// Runs at its start time, and calls charge() once.
   using Job = Callback;
 
@@ -56,10 +58,18 @@ class Processor {
   void submit_job(Job job);
   /// Occupies the core that is idle first for `cost`, and returns the time at which that work ends.
   TimePoint charge(Duration cost);
+  /// Runs `cost` in time slices, and passes the end time to `handle_end` when the last slice starts.
+  void submit_work(Duration cost, std::function<void(TimePoint)> handle_end);
+  /// Charges the link cost, ahead of the queued jobs. Returns the time by which the host has moved the packets, which
+  /// is after any current pause.
+  TimePoint charge_link_traffic(uint64_t byte_count, uint64_t packet_count);
+  /// The cost that fills a time slice.
+  Duration get_slice_cost() const { return scale_duration(kTimeSlice, options_.speed); }
   Duration draw_scheduling_delay();
 
  private:
-  /// Applies the pauses that have begun, and returns the earliest of idle_times_.
+  /// Adds the pauses that have begun to the times below.
+  void apply_pauses();
   TimePoint& find_first_idle_time();
   void run_queued_jobs();
 
@@ -69,6 +79,7 @@ class Processor {
   std::vector<TimePoint> idle_times_;  ///< By core.
   std::deque<Job> jobs_;
   TimePoint next_pause_time_ = kInfiniteFuture;
+  TimePoint link_ready_time_;
 };
 
 }  // namespace treecast::sim

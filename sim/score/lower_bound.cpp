@@ -140,9 +140,11 @@ Capacity FluidModel::compute_capacity(const Stage& stage) const {
   const Domain& domain = *stage.domain;
   const double core_supply = compute_core_supply(get_node(stage).get_processor().get_options());
   if (&stage == stages_.data()) {
-    return std::min<Capacity>({compute_link_capacity(domain.uplink),
-                               {core_supply / costs_.send, "cpu"},
-                               {to_byte_rate(announcement_.max_rate), "max-rate"}});
+    return std::min<Capacity>(
+        {compute_link_capacity(domain.uplink),
+         {core_supply / costs_.send, "cpu"},
+         {to_byte_rate(announcement_.max_rate), "max-rate"},
+         {to_byte_rate(transfer_.options.sender.stream_rate.value_or(kUnlimitedRate)), "stream-rate"}});
   }
   if (domain.level == Level::kNode) {
     // The event loop and the storage worker are one thread each.
@@ -185,11 +187,8 @@ void FluidModel::update_capacities() {
 
 void FluidModel::advance_time(double seconds) {
   elapsed_seconds_ += seconds;
-  const double produced_size =
-      to_byte_rate(transfer_.options.sender.stream_rate.value_or(kUnlimitedRate)) * elapsed_seconds_;
   for (Stage& stage : stages_) {
-    const double available_size =
-        &stage == stages_.data() ? std::min(produced_size, log_size_) : stages_[stage.parent_index].size;
+    const double available_size = &stage == stages_.data() ? log_size_ : stages_[stage.parent_index].size;
     stage.size =
         std::max(stage.size, std::min({stage.size + stage.capacity.rate * seconds, available_size, stage.max_size}));
     if (stage.domain->level == Level::kNode) update_ejectability(stage, seconds);

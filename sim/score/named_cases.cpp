@@ -38,11 +38,11 @@ void add_slow_member_cases(CaseList& list) {
 }
 
 void add_link_cases(CaseList& list) {
-  list.add_both_paths("shallow-queue",
-                      "--racks 4 --size 80MB --fault 0s:input-link-rate:all:100mbit 0s:input-queue:all:38kB");
-  list.add_both_paths("policer", "--racks 4 --size 80MB --fault 0s:input-policer:all:100mbit,30280");
+  const std::string one_switch = "--racks 4 --size 80MB --sender-rate 1gbit --link-rate 100gbit --rack-rtt 50us";
+  list.add_both_paths("shallow-queue", one_switch + " --fault 0s:input-link-rate:all:100mbit 0s:input-queue:all:38kB");
+  list.add_both_paths("policer", one_switch + " --fault 0s:input-policer:all:100mbit,30280");
   list.add_both_paths("mtu-decrease",
-                      "--racks 4/4 --size 125MB --link-rate 100mbit --mtu 9000 --fault 3s:mtu:site=1:1500");
+                      "--racks 4/4 --size 125MB --link-rate 100mbit --mtu 9000 --fault 3s:mtu:all:1500");
   list.add_both_paths("tcp-at-sender",
                       "--racks 8 --size 125MB --link-rate 100mbit --queue 250kB --fault 0s:output-tcp:sender:1ms");
   list.add_both_paths(

@@ -296,6 +296,7 @@ void CaseGenerator::add_tcp_flow() {
   if (random_.draw_boolean(0.3)) return add_fault(seconds, "output-tcp", "sender", round_trip);
   const std::string target = draw_shared_link();
   add_fault(0, "input-link-rate", target, draw_rate(1, 1.6));
+  add_fault(0, "input-loss", target, "0%");  // Random loss would keep TCP below its fair share.
   add_fault(seconds, "input-tcp", target, round_trip);
 }
 

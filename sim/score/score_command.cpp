@@ -28,25 +28,41 @@ struct ScoreOptions {
   double time_limit_factor = 4;
 };
 
-std::vector<ScoreCase> select_cases(const ScoreOptions& options) {
+std::vector<uint64_t> list_seeds(const ScoreOptions& options) {
+  std::vector<uint64_t> seeds = options.seeds;
+  if (!options.seed_range) return seeds;
+  const auto [first, last] = *options.seed_range;
+  if (last < first || last - first >= kMaxSeedCount) {
+    throw UsageError(fmt::format("--seeds {}..{} must hold 1 to {} seeds", first, last, kMaxSeedCount));
+  }
+  for (uint64_t index = 0; index <= last - first; ++index) seeds.push_back(first + index);
+  return seeds;
+}
+
+std::vector<ScoreCase> select_named_cases(const std::vector<std::string>& patterns,
+                                          const std::vector<uint64_t>& seeds) {
   std::vector<ScoreCase> cases;
-  for (const std::string& pattern : options.case_patterns) {
+  for (const std::string& pattern : patterns) {
     const size_t previous_count = cases.size();
-    std::ranges::copy_if(list_named_cases(), std::back_inserter(cases),
-                         [&](const ScoreCase& named) { return fnmatch(pattern.c_str(), named.name.c_str(), 0) == 0; });
+    for (const ScoreCase& named : list_named_cases()) {
+      if (fnmatch(pattern.c_str(), named.name.c_str(), 0) != 0) continue;
+      if (seeds.empty()) cases.push_back(named);
+      for (const uint64_t seed : seeds) {
+        cases.push_back({fmt::format("{}/{}", named.name, seed), fmt::format("{} --seed {}", named.arguments, seed)});
+      }
+    }
     if (cases.size() == previous_count) throw UsageError(fmt::format("--case '{}' matches no case", pattern));
   }
+  return cases;
+}
+
+std::vector<ScoreCase> select_cases(const ScoreOptions& options) {
+  const std::vector<uint64_t> seeds = list_seeds(options);
+  if (!options.case_patterns.empty()) return select_named_cases(options.case_patterns, seeds);
+  if (seeds.empty()) return {{"custom", std::string(kModelArguments)}};
   const SizeClass size_class = options.is_full_range ? SizeClass::kFull : SizeClass::kSmall;
-  for (const uint64_t seed : options.seeds) cases.push_back(draw_random_case(seed, size_class));
-  if (options.seed_range) {
-    const auto [first, last] = *options.seed_range;
-    if (last < first || last - first >= kMaxSeedCount) {
-      throw UsageError(fmt::format("--seeds {}..{} must hold 1 to {} seeds", first, last, kMaxSeedCount));
-    }
-    for (uint64_t index = 0; index <= last - first; ++index)
-      cases.push_back(draw_random_case(first + index, size_class));
-  }
-  if (cases.empty()) cases.push_back({"custom", std::string(kModelArguments)});
+  std::vector<ScoreCase> cases(seeds.size());
+  std::ranges::transform(seeds, cases.begin(), [&](uint64_t seed) { return draw_random_case(seed, size_class); });
   return cases;
 }
 
@@ -97,7 +113,7 @@ void add_score_command(CLI::App& application, int& exit_code) {
   command.add_option("--seed", options->seeds, "Random cases, separated by commas")->delimiter(',');
   command.add_option("--seeds", options->seed_range, "Random cases FIRST..LAST")->delimiter('.');
   command.add_flag("--full", options->is_full_range, "Draw up to 500 members and 10gbit, instead of 48 and 1gbit");
-  command.add_option("--case", options->case_patterns, "Named cases, as shell patterns; '*' selects all")
+  command.add_option("--case", options->case_patterns, "Named cases, as shell patterns; each runs once for each seed")
       ->delimiter(',');
   command.add_option("--jobs", options->job_count, "Parallel processes (one per core)")->check(CLI::Range(1, 1024));
   command.add_option("--limit-factor", options->time_limit_factor, "A run ends at this multiple of its bound (4)")

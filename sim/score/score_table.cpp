@@ -62,9 +62,10 @@ double find_quantile(const std::vector<double>& values, double fraction) {
   return values[static_cast<size_t>(std::max(std::ceil(fraction * static_cast<double>(values.size())), 1.0)) - 1];
 }
 
+/// A ratio below 1 comes from a wrong ejection or from more than a fair share, so its reciprocal counts.
 double compute_geometric_mean(const std::vector<double>& values) {
   double sum = 0;
-  for (const double value : values) sum += std::log(value);
+  for (const double value : values) sum += std::abs(std::log(value));
   return values.empty() ? Score::kAbsent : std::exp(sum / static_cast<double>(values.size()));
 }
 
