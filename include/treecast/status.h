@@ -59,12 +59,20 @@ struct MemberStatus {
   std::optional<double> completion_s;  ///< From the start of this run to the member's claim of publication.
   std::optional<std::string> ejection_reason;
   std::vector<std::string> conditions;
+  std::string address;
+  std::optional<double> silent_s;  ///< The time since the member's last report, with the condition "silent".
 };
 
 /// What limits the sender's rate.
 struct SendLimit {
   std::string cause;
   std::optional<std::string> member;
+};
+
+/// The sender's buffer of a stream's unconfirmed data. Members that keep it full are ejected.
+struct StreamBuffer {
+  uint64_t used_bytes = 0;
+  uint64_t total_bytes = 0;
 };
 
 /// A dataset or a stream at its sender.
@@ -89,6 +97,11 @@ struct SendStatus {
   std::vector<std::string> racks_in_relay;  ///< "SITE/RACK" of each rack with a member that gets no group data.
   std::vector<MemberStatus> members;        ///< Empty in progress callbacks.
   CounterValues counters;
+  uint64_t sent_rate_bps = 0;              ///< Measured over the last seconds. Excludes reused bytes and repairs.
+  std::optional<double> remaining_s;       ///< Datasets: the estimated time until everything is sent.
+  std::optional<StreamBuffer> buffer;      ///< Streams only.
+  std::optional<std::string> finished_at;  ///< The time of the verdict: RFC 3339, UTC.
+  std::optional<std::string> error;        ///< Explains the state "failed".
 };
 
 /// Returns the words that follow "limited by", such as "packet loss" for the cause "loss".

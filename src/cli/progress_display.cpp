@@ -10,7 +10,6 @@
 namespace treecast {
 namespace {
 
-constexpr double kRateWindowSeconds = 3;
 constexpr double kMinLineIntervalSeconds = 2;
 constexpr double kMaxLineIntervalSeconds = 60;
 
@@ -28,7 +27,7 @@ ProgressDisplay::~ProgressDisplay() {
 }
 
 void ProgressDisplay::update(const SendStatus& status) {
-  const std::string line = format_progress(status, measure_rate(status));
+  const std::string line = format_progress(status);
   if (is_terminal_) {
     std::cerr << kEraseLine + (kDisableWrapping + line) + kEnableWrapping;
   } else if (status.elapsed_s >= next_line_time_s_) {
@@ -36,15 +35,6 @@ void ProgressDisplay::update(const SendStatus& status) {
     next_line_time_s_ =
         status.elapsed_s + std::clamp(status.elapsed_s / 10, kMinLineIntervalSeconds, kMaxLineIntervalSeconds);
   }
-}
-
-uint64_t ProgressDisplay::measure_rate(const SendStatus& status) {
-  if (!samples_.empty() && status.sent_offset < samples_.back().sent_offset) samples_.clear();
-  samples_.push_back({status.elapsed_s, status.sent_offset});
-  while (status.elapsed_s - samples_.front().elapsed_s > kRateWindowSeconds) samples_.pop_front();
-  const double interval_s = status.elapsed_s - samples_.front().elapsed_s;
-  const auto byte_count = static_cast<double>(status.sent_offset - samples_.front().sent_offset);
-  return interval_s > 0 ? static_cast<uint64_t>(byte_count * 8 / interval_s) : 0;
 }
 
 }  // namespace treecast

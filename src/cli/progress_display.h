@@ -1,7 +1,5 @@
 #pragma once
 
-#include <deque>
-
 #include "treecast/status.h"
 
 namespace treecast {
@@ -19,16 +17,7 @@ class ProgressDisplay {
   void update(const SendStatus& status);
 
  private:
-  struct Sample {
-    double elapsed_s = 0;
-    uint64_t sent_offset = 0;
-  };
-
-  /// Returns the content rate over the last few seconds, in bits per second.
-  uint64_t measure_rate(const SendStatus& status);
-
   bool is_terminal_;
-  std::deque<Sample> samples_;
   double next_line_time_s_;
 };
 

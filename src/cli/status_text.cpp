@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/units.h"
 #include "treecast/logging.h"
@@ -32,9 +33,9 @@ std::string format_byte_counts(const CounterValues& counters) {
 }
 
 /// Names the slowest member if it is further behind the sender than the delay of a confirmation explains.
-std::optional<std::string> format_lag(const SendStatus& status, uint64_t rate_bps) {
+std::optional<std::string> format_lag(const SendStatus& status) {
   const uint64_t lag_size = status.sent_offset - std::min(status.confirmed_offset, status.sent_offset);
-  if (status.slowest.empty() || lag_size <= Rate{rate_bps}.get_byte_count(5s)) return std::nullopt;
+  if (status.slowest.empty() || lag_size <= Rate{status.sent_rate_bps}.get_byte_count(5s)) return std::nullopt;
   return fmt::format("{} is {} behind", escape_text(status.slowest.front()), format_size(lag_size));
 }
 
@@ -71,7 +72,7 @@ std::string format_names(std::span<const std::string> names) {
   return listed_count == names.size() ? text : fmt::format("{} and {} more", text, names.size() - listed_count);
 }
 
-std::string format_progress(const SendStatus& status, uint64_t rate_bps) {
+std::string format_progress(const SendStatus& status) {
   std::vector<std::string> parts;
   const bool is_stream = status.kind == "stream";
   const uint64_t remaining_bytes = status.bytes - std::min(status.sent_offset, status.bytes);
@@ -82,17 +83,21 @@ std::string format_progress(const SendStatus& status, uint64_t rate_bps) {
     const uint64_t percentage = status.bytes == 0 ? 100 : status.sent_offset * 100 / status.bytes;
     parts.push_back(fmt::format("{}% of {}", percentage, format_size(status.bytes)));
   }
+  if (status.buffer && !status.finished_at) {
+    parts.push_back(fmt::format("buffer {} of {}", format_size(status.buffer->used_bytes),
+                                format_size(status.buffer->total_bytes)));
+  }
   const bool is_transmitting = status.state == "sending" && (is_stream || remaining_bytes > 0);
-  if (is_transmitting) parts.push_back(format_rate({rate_bps}));
-  if (is_transmitting && !is_stream && rate_bps > 0) {
-    const uint64_t seconds = (remaining_bytes * 8 + rate_bps - 1) / rate_bps;
+  if (is_transmitting) parts.push_back(format_rate({status.sent_rate_bps}));
+  if (is_transmitting && status.remaining_s) {
+    const int64_t seconds = std::llround(std::ceil(*status.remaining_s));
     parts.push_back(fmt::format("ETA {}:{:02}", seconds / 60, seconds % 60));
   }
   parts.push_back(format_member_counts(status));
   if (!is_stream) parts.push_back(format_byte_counts(status.counters));
   if (is_transmitting) {
     parts.push_back(describe_limit(status.limit));
-    if (const auto lag = format_lag(status, rate_bps)) parts.push_back(*lag);
+    if (const auto lag = format_lag(status)) parts.push_back(*lag);
   } else if (status.state == "sending" && !status.slowest.empty()) {
     parts.push_back("waiting for " + escape_text(status.slowest.front()));
   }
@@ -101,7 +106,7 @@ std::string format_progress(const SendStatus& status, uint64_t rate_bps) {
 
 std::string format_status_text(const SendStatus& status) {
   std::string text = fmt::format("{}: {}\n", format_title(status.kind, status.name, status.version), status.state);
-  if (status.member_count > 0) text += "  " + format_progress(status, status.rate_bps) + "\n";
+  if (status.member_count > 0) text += "  " + format_progress(status) + "\n";
   if (status.spooled_offset) text += fmt::format("  spooled offset: {}\n", *status.spooled_offset);
   if (!status.slowest.empty()) text += "  slowest: " + format_slowest_members(status) + "\n";
   if (!status.racks_in_relay.empty()) text += "  racks in relay: " + format_names(status.racks_in_relay) + "\n";

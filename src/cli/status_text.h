@@ -11,8 +11,8 @@ namespace treecast {
 /// Lists the first few names, and counts the others.
 std::string format_names(std::span<const std::string> names);
 
-/// Returns one line without a line feed. `rate_bps` is the measured rate of content, from which the ETA follows.
-std::string format_progress(const SendStatus& status, uint64_t rate_bps);
+/// Returns one line without a line feed.
+std::string format_progress(const SendStatus& status);
 
 /// These return whole lines.
 std::string format_status_text(const SendStatus& status);

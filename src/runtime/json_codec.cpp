@@ -28,7 +28,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FailedHook, dataset, version, detail, will_re
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReceiverStatus, name, running, transfers, warnings, counters,
                                                 failed_hooks)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberStatus, name, site, rack, state, confirmed_offset, completion_s,
-                                                ejection_reason, conditions)
+                                                ejection_reason, conditions, address, silent_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StreamBuffer, used_bytes, total_bytes)
 
 static void to_json(json& document, const SendLimit& limit) {
   document = {{"cause", limit.cause}, {"description", describe_limit_cause(limit.cause)}, {"member", limit.member}};
@@ -41,7 +42,8 @@ static void from_json(const json& document, SendLimit& limit) {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SendStatus, kind, name, version, state, running, elapsed_s, bytes,
                                                 sent_offset, confirmed_offset, spooled_offset, rate_bps, limit,
                                                 member_count, joined_count, complete_count, ejected_count, slowest,
-                                                racks_in_relay, members, counters)
+                                                racks_in_relay, members, counters, sent_rate_bps, remaining_s, buffer,
+                                                finished_at, error)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReportedFile, path, bytes, sha256)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReportedEjection, name, reason, detail, durable_offset, notice_acknowledged)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RepairOrigins, sender_repair_bytes, head_repair_bytes, head_relay_bytes)

@@ -9,6 +9,7 @@ from tools.testbed.spec import ClusterSpec
 
 pytest.register_assert_rewrite("support")
 
+from browser_support import open_browser  # noqa: E402
 from support import skip_if_unavailable  # noqa: E402
 
 
@@ -40,6 +41,12 @@ def start_cluster(create_cluster):
 @pytest.fixture
 def cluster(start_cluster):
     return start_cluster()
+
+
+@pytest.fixture
+def browser(tmp_path):
+    with open_browser(tmp_path) as driver:
+        yield driver
 
 
 @pytest.fixture(scope="session")

@@ -135,7 +135,8 @@ SessionProgress SenderSession::get_progress() const {
           decision.cause,
           decision.limiting_member,
           statistics_,
-          conditions_};
+          conditions_,
+          transmitter_.get_served_log().allows_skip};
 }
 
 std::vector<MemberEvent> SenderSession::take_events() { return std::exchange(events_, {}); }

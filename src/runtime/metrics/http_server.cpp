@@ -59,8 +59,8 @@ HttpServer::HttpServer(const Address& address, const std::vector<HttpResource>& 
                                 {"X-Content-Type-Options", "nosniff"},
                                 {"Cache-Control", "no-store"}});
   for (const HttpResource& resource : resources) {
-    server_->Get(resource.path, [resource](const httplib::Request&, httplib::Response& response) {
-      response.set_content(resource.produce_body(), resource.content_type);
+    server_->Get(resource.path, [resource](const httplib::Request& request, httplib::Response& response) {
+      response.set_content(resource.produce_body(request.params), resource.content_type);
     });
   }
   if (!server_->bind_to_port(address.format_ip(), address.port)) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <thread>
 #include <vector>
@@ -13,11 +14,16 @@ class Server;
 
 namespace treecast {
 
+/// The parameters of a request's URL.
+using HttpQuery = std::multimap<std::string, std::string>;
+/// Returns a response's body. Runs on the server's thread. An exception yields status 500.
+using HttpHandler = std::function<std::string(const HttpQuery&)>;
+
 /// A read-only resource.
 struct HttpResource {
   std::string path;
   std::string content_type;
-  std::function<std::string()> produce_body;  ///< Runs on the server's thread. An exception yields status 500.
+  HttpHandler produce_body;
 };
 
 /// Answers GET requests, one at a time, on one thread of its own.

@@ -93,6 +93,11 @@ std::string format_metrics(const SendStatus& status) {
   metrics.add_gauge("send_complete_members", "Members that have published", labels, status.complete_count);
   metrics.add_gauge("send_ejected_members", "Members that are ejected", labels, status.ejected_count);
   metrics.add_gauge("send_racks_in_relay", "Racks without group data", labels, status.racks_in_relay.size());
+  metrics.add_gauge("send_state", "1 for the run's state", append_label(labels, "state", status.state), 1);
+  if (status.buffer) {
+    metrics.add_gauge("send_buffer_used_bytes", "A stream's unconfirmed data", labels, status.buffer->used_bytes);
+    metrics.add_gauge("send_buffer_size_bytes", "A stream's --buffer", labels, status.buffer->total_bytes);
+  }
   return metrics.serialize();
 }
 

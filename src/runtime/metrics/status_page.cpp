@@ -2,11 +2,10 @@
 
 #include <nlohmann/json.hpp>
 
+#include "runtime/metrics/prometheus_format.h"
+
 namespace treecast {
 namespace {
-
-/// With the parameter, the HTTP library does not compress the body, which would occupy its only thread.
-constexpr char kJsonContentType[] = "application/json; charset=utf-8";
 
 struct PageFile {
   std::string_view name;
@@ -21,8 +20,10 @@ HttpResource create_file_resource(const PageFile& file) {
   const std::string extension(file.name.substr(file.name.rfind('.') + 1));
   return {file.name == "index.html" ? "/" : "/" + std::string(file.name),
           "text/" + (extension == "js" ? "javascript" : extension) + "; charset=utf-8",
-          [file] { return std::string(file.contents); }};
+          [file](const HttpQuery&) { return std::string(file.contents); }};
 }
+
+}  // namespace
 
 std::string format_trees(const Topology& topology) {
   nlohmann::json document;
@@ -37,13 +38,11 @@ std::string format_trees(const Topology& topology) {
   return document.dump();
 }
 
-}  // namespace
-
-std::vector<HttpResource> create_page_resources(const std::shared_ptr<const Topology>& topology,
-                                                std::function<std::string()> produce_status) {
-  std::vector<HttpResource> resources{
-      {"/status.json", kJsonContentType, std::move(produce_status)},
-      {"/trees.json", kJsonContentType, [topology] { return format_trees(*topology); }}};
+std::vector<HttpResource> create_page_resources(const PageDocuments& documents) {
+  std::vector<HttpResource> resources{{"/overview.json", kJsonContentType, documents.produce_overview},
+                                      {"/status.json", kJsonContentType, documents.produce_status},
+                                      {"/trees.json", kJsonContentType, documents.produce_trees},
+                                      {"/metrics", kMetricsContentType, documents.produce_metrics}};
   for (const PageFile& file : kPageFiles) resources.push_back(create_file_resource(file));
   return resources;
 }

@@ -5,8 +5,21 @@
 
 namespace treecast {
 
-/// Returns the files of page/ and the two JSON documents that they fetch. `produce_status` returns a SendStatus.
-std::vector<HttpResource> create_page_resources(const std::shared_ptr<const Topology>& topology,
-                                                std::function<std::string()> produce_status);
+/// With the parameter, the HTTP library does not compress the body, which would occupy its only thread.
+constexpr char kJsonContentType[] = "application/json; charset=utf-8";
+
+/// The documents that a sender and a monitor both serve. docs/monitoring.md describes them.
+struct PageDocuments {
+  HttpHandler produce_overview;
+  HttpHandler produce_status;
+  HttpHandler produce_trees;
+  HttpHandler produce_metrics;
+};
+
+/// Returns `documents` and the files of page/.
+std::vector<HttpResource> create_page_resources(const PageDocuments& documents);
+
+/// Returns the contents of /trees.json.
+std::string format_trees(const Topology& topology);
 
 }  // namespace treecast

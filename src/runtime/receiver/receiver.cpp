@@ -208,7 +208,7 @@ class Receiver::Implementation final : private PacketSink {
   std::unique_ptr<HttpServer> start_metrics_server() const {
     const std::optional<Address> address = resolve_address_option("--metrics", options_.metrics_address);
     if (!address) return nullptr;
-    const auto produce_metrics = [directory = options_.data_directory] {
+    const auto produce_metrics = [directory = options_.data_directory](const HttpQuery&) {
       const ReceiverStatus status = get_receiver_status(directory);
       if (!status.running) throw Error("the network thread does not answer");
       return format_metrics(status);

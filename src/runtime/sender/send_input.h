@@ -17,6 +17,7 @@ class SendInput {
   virtual TimePoint poll(TimePoint now) = 0;
   /// A dataset's size, or a stream's spooled offset.
   virtual uint64_t get_content_size() const = 0;
+  virtual std::optional<StreamBuffer> get_buffer() const { return std::nullopt; }
   virtual std::vector<ReportedFile> list_files() const = 0;
   /// Called several times a second. Throws Error if the members cannot complete the transfer from this input.
   virtual void check_progress(std::span<const MemberRecord> /*members*/, TimePoint /*now*/) {}

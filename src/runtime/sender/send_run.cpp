@@ -4,6 +4,7 @@
 
 #include "crypto/random.h"
 #include "runtime/log.h"
+#include "runtime/metrics/status_page.h"
 #include "runtime/naming.h"
 #include "runtime/node/network_options.h"
 #include "storage/fs/file_operations.h"
@@ -22,7 +23,9 @@ SendRun::SendRun(const SenderOptions& options, TransferKind kind, const std::str
       signer_(configuration_.key.signing_seed),
       archive_(configuration_.state_directory, kind, name),
       runtime_(configuration_.endpoint, {derive_receiver_key(configuration_.key)}, *this),
-      http_server_(start_sender_http_server(configuration_, archive_.get_directory())),
+      http_server_(configuration_.metrics_address
+                       ? std::make_unique<SenderHttpServer>(*configuration_.metrics_address, archive_.get_directory())
+                       : nullptr),
       input_(open_input({runtime_.get_loop(),
                          archive_.get_store(),
                          {runtime_.get_workers().get_executors(), configuration_.topology->roster, configuration_.plan,
@@ -30,6 +33,7 @@ SendRun::SendRun(const SenderOptions& options, TransferKind kind, const std::str
                          configuration_.policy.eject_after})),
       control_server_(runtime_.get_loop(), archive_.get_directory(), kControlSocketMode,
                       {{"status", std::bind_front(&SendRun::handle_status_request, this)},
+                       {"trees", std::bind_front(&SendRun::handle_trees_request, this)},
                        {"cancel", std::bind_front(&SendRun::handle_cancel_request, this)},
                        {"eject", std::bind_front(&SendRun::handle_eject_request, this)}}),
       status_worker_(runtime_.get_loop(), "status"),
@@ -56,10 +60,12 @@ SendReport SendRun::run(const StopEvent& stop_event) {
   SendSnapshot snapshot = take_snapshot();
   snapshot.verdict = verdict;
   observer_.report_progress(snapshot);
+  const SendStatus final_status = build_send_status(snapshot);
+  if (http_server_) http_server_->set_final_status(final_status);
   SendReport report = build_send_report(snapshot, session_->get_condition_history());
   report.files = input_->list_files();
   const std::string report_text = format_json(report) + "\n";
-  archive_.end_run(report.result, is_cancelled_ || verdict.is_state_stale, report_text, build_send_status(snapshot));
+  archive_.end_run(report.result, is_cancelled_ || verdict.is_state_stale, report_text, final_status);
   if (!configuration_.report_file.empty()) {
     replace_file(get_posix_file_system(), configuration_.report_file, as_bytes(report_text));
   }
@@ -100,6 +106,8 @@ std::optional<TimePoint> SendRun::poll(TimePoint now) {
   // The input follows the session, whose release of data makes room in a stream's buffer.
   const TimePoint deadline = std::min({session_->poll(now), input_->poll(now), control_server_.poll(now)});
   if (progress_timer_.restart_if_due(now)) {
+    const auto& counters = runtime_.get_environment().counters;
+    progress_meter_.add_sample({now, counters.data_bytes_sent, counters.reused_bytes});
     if (!session_->get_verdict()) input_->check_progress(session_->get_members(), now);
     if (observer_.is_ready_for_progress()) observer_.report_progress(take_snapshot());
   }
@@ -135,15 +143,36 @@ SendSnapshot SendRun::take_snapshot() const {
                         .verdict = session_->get_verdict(),
                         .progress = session_->get_progress(),
                         .members = session_->get_members(),
-                        .counters = runtime_.get_counters()};
+                        .counters = runtime_.get_counters(),
+                        .sent_rate = progress_meter_.get_sent_rate(),
+                        .buffer = input_->get_buffer()};
+  snapshot.remaining_s = estimate_remaining_time(snapshot.progress);
   snapshot.convert_offsets(std::bind_front(&SenderSource::get_content_offset, &source));
   return snapshot;
 }
 
-void SendRun::handle_status_request(const ControlRequest&, const ControlResponder& respond) {
+std::optional<double> SendRun::estimate_remaining_time(const SessionProgress& progress) const {
+  const SenderSource& source = *input_->get_transfer().source;
+  const Range pending{progress.sent_end, source.get_status().produced_end};
+  if (announcement_.transfer.kind == TransferKind::kStream) return std::nullopt;
+  const uint64_t reusable_size = progress.uses_skips ? source.get_reusable().count_values(pending) : 0;
+  const uint64_t unread_size = input_->get_content_size() - source.get_content_offset(pending.end);
+  return progress_meter_.estimate_remaining_time({pending.size() - reusable_size, reusable_size, unread_size},
+                                                 progress.cause == RateLimitCause::kSource ? progress.rate : Rate{});
+}
+
+void SendRun::respond_in_background(std::function<std::string()> format_reply, const ControlResponder& respond) {
   const auto reply = std::make_shared<std::string>();
-  status_worker_.submit([reply, snapshot = take_snapshot()] { *reply = format_json(build_send_status(snapshot)); },
+  status_worker_.submit([reply, format = std::move(format_reply)] { *reply = format(); },
                         [reply, respond] { respond(std::move(*reply)); });
+}
+
+void SendRun::handle_status_request(const ControlRequest&, const ControlResponder& respond) {
+  respond_in_background([snapshot = take_snapshot()] { return format_json(build_send_status(snapshot)); }, respond);
+}
+
+void SendRun::handle_trees_request(const ControlRequest&, const ControlResponder& respond) {
+  respond_in_background([topology = configuration_.topology] { return format_trees(*topology); }, respond);
 }
 
 void SendRun::handle_cancel_request(const ControlRequest&, const ControlResponder& respond) {

@@ -3,7 +3,9 @@
 #include "protocol/sender/sender_session.h"
 #include "runtime/control/control_server.h"
 #include "runtime/node/node_runtime.h"
+#include "runtime/sender/progress_meter.h"
 #include "runtime/sender/send_archive.h"
+#include "runtime/sender/send_configuration.h"
 #include "runtime/sender/send_input.h"
 #include "runtime/sender/send_observer.h"
 #include "runtime/sender/sender_http_server.h"
@@ -31,8 +33,11 @@ class SendRun final : private PacketSink {
   std::optional<TimePoint> poll(TimePoint now);
   void report_events(TimePoint now);
   SendSnapshot take_snapshot() const;
+  std::optional<double> estimate_remaining_time(const SessionProgress& progress) const;
 
+  void respond_in_background(std::function<std::string()> format_reply, const ControlResponder& respond);
   void handle_status_request(const ControlRequest& request, const ControlResponder& respond);
+  void handle_trees_request(const ControlRequest& request, const ControlResponder& respond);
   void handle_cancel_request(const ControlRequest& request, const ControlResponder& respond);
   void handle_eject_request(const ControlRequest& request, const ControlResponder& respond);
 
@@ -42,13 +47,14 @@ class SendRun final : private PacketSink {
   const Signer signer_;
   SendArchive archive_;
   NodeRuntime runtime_;
-  std::unique_ptr<HttpServer> http_server_;
+  std::unique_ptr<SenderHttpServer> http_server_;  ///< Null without --metrics.
   std::unique_ptr<SendInput> input_;
   ControlServer control_server_;
   WorkerThread status_worker_;  ///< Formats status replies, whose size grows with the roster.
   SendObserver observer_;
   Announcement announcement_;
   std::optional<SenderSession> session_;
+  ProgressMeter progress_meter_;
   IntervalTimer progress_timer_{200ms};
   bool is_cancelled_ = false;
 };

@@ -8,6 +8,8 @@ namespace treecast {
 namespace {
 
 constexpr size_t kSlowestMemberCount = 5;
+/// Longer than a failover, during which healthy members are silent too.
+constexpr Duration kSilenceThreshold = 2s;
 
 /// `members` came from the network, so indexes beyond the roster are dropped.
 std::vector<MemberIndex> list_members(const RangeSet& members, const Roster& roster) {
@@ -57,6 +59,16 @@ std::vector<std::string> find_racks_in_relay(const SendSnapshot& snapshot) {
   return names;
 }
 
+/// Returns false if a member that was ejected for `reason` has stopped fetching.
+bool allows_catch_up(EjectionReason reason) {
+  return reason == EjectionReason::kUnreachable || reason == EjectionReason::kNeverSeen ||
+         reason == EjectionReason::kBelowRateFloor;
+}
+
+std::string format_verdict_time(const SendSnapshot& snapshot) {
+  return format_timestamp(snapshot.start_wall_time + (snapshot.verdict->time - snapshot.start_time));
+}
+
 MemberStatus build_member_status(const SendSnapshot& snapshot, MemberIndex index) {
   const Roster& roster = snapshot.topology->roster;
   const Member& member = roster.members[index];
@@ -65,9 +77,18 @@ MemberStatus build_member_status(const SendSnapshot& snapshot, MemberIndex index
                       .site = roster.site_names[member.site],
                       .rack = roster.rack_names[member.rack],
                       .state = get_member_state(record),
-                      .confirmed_offset = record.confirmed_end};
+                      .confirmed_offset = record.confirmed_end,
+                      .address = member.address.to_string()};
   if (record.published_time) status.completion_s = to_seconds(*record.published_time - snapshot.start_time);
   if (record.notice) status.ejection_reason = get_reason_name(record.notice->reason);
+  if (!record.last_seen_time || record.published_time) return status;
+  const Duration silence = (snapshot.verdict ? snapshot.verdict->time : snapshot.time) - *record.last_seen_time;
+  if (silence >= kSilenceThreshold) {
+    status.conditions.emplace_back("silent");
+    status.silent_s = to_seconds(silence);
+  } else if (record.is_ejected() && allows_catch_up(*record.notice->reason)) {
+    status.conditions.emplace_back("catching_up");
+  }
   return status;
 }
 
@@ -103,7 +124,15 @@ SendStatus summarize_send(const SendSnapshot& snapshot) {
                     .member_count = static_cast<uint32_t>(snapshot.members.size()),
                     .slowest = find_slowest_members(snapshot),
                     .racks_in_relay = find_racks_in_relay(snapshot),
-                    .counters = snapshot.counters};
+                    .counters = snapshot.counters,
+                    .buffer = snapshot.buffer};
+  if (snapshot.verdict) {
+    status.finished_at = format_verdict_time(snapshot);
+    if (!snapshot.verdict->is_delivered) status.error = snapshot.verdict->failure;
+  } else {
+    status.sent_rate_bps = snapshot.sent_rate.bits_per_second;
+    status.remaining_s = snapshot.remaining_s;
+  }
   if (snapshot.transfer.kind == TransferKind::kStream) status.spooled_offset = snapshot.content_size;
   if (progress.limiting_member && *progress.limiting_member < snapshot.members.size()) {
     status.limit.member = get_member_name(snapshot.topology->roster, *progress.limiting_member);
@@ -142,7 +171,7 @@ SendReport build_send_report(const SendSnapshot& snapshot, const ConditionHistor
                     .version = snapshot.transfer.version,
                     .bytes = snapshot.content_size,
                     .started_at = format_timestamp(snapshot.start_wall_time),
-                    .finished_at = format_timestamp(snapshot.start_wall_time + duration),
+                    .finished_at = format_verdict_time(snapshot),
                     .duration_s = to_seconds(duration),
                     .repair_origins = {snapshot.counters.at("repair_bytes_sent"), statistics.repair_bytes_sent,
                                        statistics.relay_bytes_sent},

@@ -21,6 +21,9 @@ struct SendSnapshot {
   SessionProgress progress;
   std::vector<MemberRecord> members;
   CounterValues counters;
+  Rate sent_rate;
+  std::optional<double> remaining_s;
+  std::optional<StreamBuffer> buffer;
 
   /// Replaces each log offset with get_content_offset(offset).
   void convert_offsets(const std::function<uint64_t(Offset)>& get_content_offset);

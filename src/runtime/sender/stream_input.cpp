@@ -23,6 +23,7 @@ class StreamSendInput final : public SendInput {
   StreamSendInput(const StreamInput& input, const InputContext& context)
       : source_(adopt_transfer(
             open_stream_transfer(context.store, context.request, {input.buffer_size, input.input_offset}))),
+        buffer_size_(input.buffer_size),
         producer_(input.command.empty() ? nullptr : std::make_unique<ProducerProcess>(input.command)),
         reader_(context.loop, producer_ ? producer_->get_output_descriptor() : input.descriptor) {}
 
@@ -43,6 +44,11 @@ class StreamSendInput final : public SendInput {
   uint64_t get_content_size() const override { return source_.get_spooled_offset(); }
   std::vector<ReportedFile> list_files() const override { return {}; }
 
+  std::optional<StreamBuffer> get_buffer() const override {
+    const double used_size = source_.get_status().buffer_usage * static_cast<double>(buffer_size_);
+    return StreamBuffer{static_cast<uint64_t>(used_size), buffer_size_};
+  }
+
  private:
   /// Returns true once the producer has exited with code 0. Throws Error if it has failed.
   bool check_producer(PollTimer& timer) {
@@ -59,6 +65,7 @@ class StreamSendInput final : public SendInput {
   }
 
   StreamSource& source_;
+  const uint64_t buffer_size_;
   std::unique_ptr<ProducerProcess> producer_;  ///< Null if the input is a descriptor.
   DescriptorReader reader_;
   std::optional<int> exit_code_;

@@ -16,11 +16,13 @@ SendStatus create_send_status() {
           .joined_count = 4,
           .ejected_count = 1,
           .slowest = {"an7"},
-          .counters = {{"data_bytes_sent", 6'000'000'000}, {"reused_bytes", 4'000'000'000}}};
+          .counters = {{"data_bytes_sent", 6'000'000'000}, {"reused_bytes", 4'000'000'000}},
+          .sent_rate_bps = 1'000'000'000,
+          .remaining_s = 239.5};
 }
 
 TEST(StatusText, ProgressNamesRateEtaAndLimit) {
-  EXPECT_EQ(format_progress(create_send_status(), 1'000'000'000),
+  EXPECT_EQ(format_progress(create_send_status()),
             "25% of 40GB, 1gbit, ETA 4:00, 4/5 joined, 1 ejected, 6GB sent, 4GB reused, "
             "limited by disk or hashing at an\\n42");
 }
@@ -28,13 +30,13 @@ TEST(StatusText, ProgressNamesRateEtaAndLimit) {
 TEST(StatusText, ProgressNamesAMemberThatIsFarBehind) {
   SendStatus status = create_send_status();
   status.confirmed_offset = 3'000'000'000;
-  EXPECT_THAT(format_progress(status, 1'000'000'000), testing::EndsWith(", an7 is 7GB behind"));
+  EXPECT_THAT(format_progress(status), testing::EndsWith(", an7 is 7GB behind"));
 }
 
 TEST(StatusText, ProgressOfEmptyDatasetNamesTheAwaitedMember) {
   SendStatus status = create_send_status();
   status.bytes = status.sent_offset = 0;
-  EXPECT_THAT(format_progress(status, 0),
+  EXPECT_THAT(format_progress(status),
               testing::AllOf(testing::StartsWith("100%"), testing::EndsWith("waiting for an7")));
 }
 

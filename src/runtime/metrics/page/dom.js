@@ -6,21 +6,43 @@ export function createElement(tagName, properties, ...children) {
   return element;
 }
 
-/** Keeps the nodes that have not changed, so that a refresh preserves focus, selected text and a click in progress. */
+function updateAttributes(target, source) {
+  for (const name of new Set([...target.getAttributeNames(), ...source.getAttributeNames()])) {
+    const value = source.getAttribute(name);
+    if (value === target.getAttribute(name)) continue;
+    if (value === null) target.removeAttribute(name);
+    else if (name === "style") target.style.cssText = value;  // The content security policy blocks the attribute.
+    else target.setAttribute(name, value);
+  }
+}
+
+/** Updates nodes in place, so that a refresh preserves focus and a click in progress. No link changes its target. */
 function updateChildren(target, source) {
   const children = [...source.childNodes];
-  if (children.length !== target.childNodes.length) {
-    target.replaceChildren(...children);
-    return;
-  }
-  [...target.childNodes].forEach((current, index) => {
-    if (current.cloneNode().isEqualNode(children[index].cloneNode())) updateChildren(current, children[index]);
-    else current.replaceWith(children[index]);
+  const currentChildren = [...target.childNodes];
+  currentChildren.forEach((current, index) => {
+    const child = children[index];
+    if (!child) {
+      current.remove();
+    } else if (current.nodeName !== child.nodeName || current.href !== child.href) {
+      current.replaceWith(child);
+    } else if (current instanceof Element) {
+      updateAttributes(current, child);
+      updateChildren(current, child);
+    } else if (current.data !== child.data) {
+      current.data = child.data;
+    }
   });
+  target.append(...children.slice(currentChildren.length));
 }
 
 export function setContent(elementId, ...children) {
-  updateChildren(document.getElementById(elementId), createElement("div", {}, ...children));
+  const element = document.getElementById(elementId);
+  const focused = document.activeElement;
+  updateChildren(element, createElement("div", {}, ...children));
+  // The focused link may have moved to another row.
+  if (focused.isConnected) return;
+  [...element.querySelectorAll("a")].find(link => link.href === focused.href)?.focus({preventScroll: true});
 }
 
 /** Shows up to `maxRowCount` of `items`. `getCells(item)` returns each cell as a node, a string or an array of them. */

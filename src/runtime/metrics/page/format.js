@@ -22,8 +22,24 @@ export function formatOffset(offset, status) {
   return status.kind === "stream" ? formatSize(offset) : formatPercentage(offset, status);
 }
 
-export function formatMemberState(member, status) {
-  if (member.state === "ejected") return `ejected: ${member.ejection_reason}`;
-  const state = member.state === "receiving" ? formatOffset(member.confirmed_offset, status) : member.state;
-  return [state, ...member.conditions].join(", ");
+/** Returns a state, reason or condition such as "not_seen" as words. */
+export const formatName = name => name.replaceAll("_", " ");
+export const formatTime = timestamp => `${timestamp.slice(0, 10)} ${timestamp.slice(11, 19)} UTC`;
+
+function formatProgress(member, status) {
+  const offset = formatOffset(member.confirmed_offset, status);
+  if (member.state === "receiving") return status.finished_at ? `unconfirmed at ${offset}` : offset;
+  if (member.state !== "ejected") return formatName(member.state);
+  const ejection = `ejected: ${formatName(member.ejection_reason)}`;
+  if (member.completion_s !== null) return `${ejection}, has caught up`;
+  return member.conditions.includes("catching_up") ? `${ejection}, ${offset}` : ejection;
 }
+
+export function formatMemberState(member, status) {
+  const conditions = member.conditions.map(
+    condition => condition === "silent" ? `silent for ${Math.floor(member.silent_s)} s` : formatName(condition));
+  return [formatProgress(member, status), ...conditions].join(", ");
+}
+
+/** `member` is an entry of the inventory. */
+export const formatHolding = member => formatName(member.state) + (member.version ? `: ${member.version}` : "");

@@ -1,48 +1,59 @@
 // The lists of members, and the selected member's position in the trees.
+// An entry is a member of the status or of the inventory, with its state as text in `description`.
 
 import {createLink, createMemberLink, setContent, setRows} from "./dom.js";
-import {formatMemberState, formatRack} from "./format.js";
+import {formatHolding, formatMemberState, formatName, formatRack} from "./format.js";
 
 const MAX_LIST_ROW_COUNT = 12;
 const MAX_SEARCH_ROW_COUNT = 100;
 
-function setMemberRows(elementId, members, maxRowCount, status) {
-  const getCells = member => [createMemberLink(member.name), formatRack(member), formatMemberState(member, status)];
-  setRows(elementId, members, maxRowCount, getCells);
+export const listRunEntries = status =>
+  status.members.map(member => ({...member, description: formatMemberState(member, status)}));
+export const listInventoryEntries = inventory =>
+  inventory.members.map(member => ({...member, description: formatHolding(member)}));
+
+function setMemberRows(elementId, entries, maxRowCount = MAX_LIST_ROW_COUNT) {
+  const getCells = entry => [createMemberLink(entry.name), formatRack(entry), entry.description];
+  setRows(elementId, entries, maxRowCount, getCells);
 }
 
-export function renderLists(status) {
-  const slowest = status.slowest.map(name => status.members.find(member => member.name === name));
-  setMemberRows("slowest", slowest, MAX_LIST_ROW_COUNT, status);
-  setMemberRows("ejections", status.members.filter(member => member.state === "ejected"), MAX_LIST_ROW_COUNT, status);
+export function renderRunLists(status, entries) {
+  setMemberRows("slowest", status.slowest.map(name => entries.find(entry => entry.name === name)));
+  setMemberRows("ejections", entries.filter(entry => entry.state === "ejected"));
   setRows("relay", status.racks_in_relay, MAX_LIST_ROW_COUNT, rack => [createLink({search: rack}, rack)]);
 }
 
-/** `query` is a whole "SITE/RACK", or else a part of a name, site, rack, state, ejection reason or condition. */
-function findMembers(members, query) {
-  const rackMembers = members.filter(member => formatRack(member) === query);
-  if (rackMembers.length > 0) return rackMembers;
-  const pattern = query.trim().toLowerCase();
-  return members.filter(member =>
-    [member.name, formatRack(member), member.state, member.ejection_reason ?? "", ...member.conditions]
-      .some(text => text.toLowerCase().includes(pattern)));
+export function renderOutdatedList(entries) {
+  setMemberRows("outdated", entries.filter(entry => entry.state !== "up_to_date"));
 }
 
-export function renderSearch(status, query) {
-  if (query) setMemberRows("search-results", findMembers(status.members, query), MAX_SEARCH_ROW_COUNT, status);
+/** `query` is a whole "SITE/RACK", or else a part of a name, address, site, rack, state or description. */
+function findEntries(entries, query) {
+  const rackEntries = entries.filter(entry => formatRack(entry) === query);
+  if (rackEntries.length > 0) return rackEntries;
+  const normalizeText = text => formatName(text).trim().toLowerCase();
+  const pattern = normalizeText(query);
+  return entries.filter(entry => [entry.name, entry.address, formatRack(entry), entry.state, entry.description]
+    .some(text => normalizeText(text).includes(pattern)));
+}
+
+export function renderSearch(entries, query) {
+  if (query) setMemberRows("search-results", findEntries(entries, query), MAX_SEARCH_ROW_COUNT);
   else setContent("search-results");
 }
 
-/** `trees.parents[stripe][index]` is an index into `status.members`, or null for the sender. */
-export function renderSelection(status, trees, name) {
-  const index = status.members.findIndex(member => member.name === name);
+/** `trees.parents[stripe][index]` is an index into `entries`, or null for the sender. `trees` may be null. */
+export function renderSelection(entries, trees, name) {
+  const index = entries.findIndex(entry => entry.name === name);
   document.getElementById("selection").hidden = index < 0;
   if (index < 0) return;
-  const member = status.members[index];
+  const entry = entries[index];
   setContent("selection-name", name);
-  const details = [trees.addresses[index], formatRack(member), formatMemberState(member, status)];
-  setContent("selection-detail", details.join(" · "));
-  const createIndexLink = memberIndex => createMemberLink(status.members[memberIndex].name);
+  const software = entry.software_version && `treecast ${entry.software_version}`;
+  const details = [entry.address, formatRack(entry), entry.description, software];
+  setContent("selection-detail", details.filter(Boolean).join(" · "));
+  if (!trees) return;
+  const createIndexLink = memberIndex => createMemberLink(entries[memberIndex].name);
   setRows("trees", [...trees.parents.entries()], Infinity, ([stripe, parents]) => [
     stripe,
     parents[index] === null ? "(sender)" : createIndexLink(parents[index]),

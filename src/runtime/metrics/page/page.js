@@ -1,89 +1,124 @@
-// Polls status.json, and renders the page from the latest reply.
+// Polls overview.json, and renders the page from the latest reply. A sender's reply has only `status`.
 
-import {createMemberLink, setContent} from "./dom.js";
-import {formatCount, formatDuration, formatOffset, formatRate, formatSize} from "./format.js";
-import {renderLists, renderSearch, renderSelection} from "./members.js";
+import {setContent} from "./dom.js";
+import {renderHolders, renderTransfers, renderVerdicts} from "./fleet.js";
+import {formatName} from "./format.js";
+import {
+  listInventoryEntries, listRunEntries, renderOutdatedList, renderRunLists, renderSearch, renderSelection,
+} from "./members.js";
 import {RateChart} from "./rate_chart.js";
-import {renderSites} from "./sites.js";
+import {renderInventoryByRack, renderProgressByRack} from "./sites.js";
+import {createNotice, createRunNotice, renderSummary} from "./summary.js";
 
 const REFRESH_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 15000;
+const STALE_AGE_S = 3;
 
 const searchInput = document.getElementById("search");
-/** The `status`, `trees` and `chart` of the sender's run. */
-let run = null;
-let isConnected = false;
+const chart = new RateChart();
+let overview = {};
+let trees = null;
+let replyTime = Date.now();
 
 const getFragmentParameter = name => new URLSearchParams(location.hash.slice(1)).get(name);
+const getReplyAge = () => Math.floor((Date.now() - replyTime) / 1000);
+/** A sender's verdict stays true after it has exited. */
+const isStale = () => getReplyAge() >= STALE_AGE_S && Boolean(overview.transfers || !overview.status?.finished_at);
 
 async function fetchJson(path) {
-  const response = await fetch(path, {signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS)});
+  const response = await fetch(path + location.search, {signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS)});
   if (!response.ok) throw new Error(`${path} returned HTTP status ${response.status}`);
   return response.json();
 }
 
-function renderLimit(status) {
-  const isSent = status.kind === "dataset" && status.sent_offset >= status.bytes;
-  const member = isSent ? status.slowest[0] : status.limit.member;
-  setContent("limit", isSent ? "pending confirmations" : status.limit.description);
-  setContent("limit-detail", ...(member ? ["at ", createMemberLink(member)] : []));
+function createStaleNotice() {
+  const cause = overview.transfers ? "The monitor is stopped or unreachable."
+                                   : "The sender is paused, killed or unreachable, and its verdict is unknown.";
+  return createNotice("no_reply", `No reply for ${getReplyAge()} s.`, "The figures below are that old. ", cause);
 }
 
-function renderSummary(status, rate) {
-  const isDataset = status.kind === "dataset";
-  document.title = `treecast: ${status.kind} ${status.name}${status.version && `, version ${status.version}`}`;
+function renderHeader() {
+  const {status, selected, errors = []} = overview;
+  const name = status ? `${status.kind} ${status.name}${status.version && `, version ${status.version}`}`
+                      : selected?.replace("/", " ");
+  document.title = name ? `treecast: ${name}` : "treecast";
   setContent("title", document.title);
-  setContent("progress", `${formatOffset(status.sent_offset, status)} sent`);
-  setContent("progress-detail", `of ${formatSize(status.bytes)}${isDataset ? "" : " spooled"}; `,
-             `${formatOffset(status.confirmed_offset, status)} confirmed by all`);
-  const remainingSeconds = isDataset && rate ? (status.bytes - status.sent_offset) * 8 / rate : 0;
-  setContent("rate", rate === null ? "measuring" : formatRate(rate));
-  setContent("rate-detail", `${formatDuration(status.elapsed_s)} elapsed`,
-             remainingSeconds > 0 ? `, ${formatDuration(remainingSeconds)} remaining` : "");
-  setContent("members", `${formatCount(status.joined_count)} of ${formatCount(status.member_count)} joined`);
-  setContent("members-detail",
-             `${formatCount(status.complete_count)} complete, ${formatCount(status.ejected_count)} ejected`);
+  const state = isStale() ? "no_reply" : status?.state ?? "unknown";
+  document.body.classList.toggle("stale", isStale());
+  document.getElementById("state").className = state;
+  setContent("state", state === "unknown" ? "no sender state" : formatName(state));
+  const notice = isStale() ? createStaleNotice() : status && createRunNotice(status);
+  setContent("notices", ...(notice ? [notice] : []), ...errors.map(error => createNotice("failed", error)));
 }
 
 function renderPage() {
-  document.body.classList.toggle("stale", !isConnected);
-  setContent("state", isConnected ? run.status.state : "no reply: the send has ended, or the sender is unreachable");
-  if (!run) return;
-  renderSummary(run.status, run.chart.getRate());
-  renderLimit(run.status);
-  run.chart.renderChart();
-  renderSites(run.status);
-  renderLists(run.status);
-  renderSearch(run.status, searchInput.value);
-  renderSelection(run.status, run.trees, getFragmentParameter("member"));
+  const {status, transfers, inventory, verdicts} = overview;
+  const hasRun = status?.members.length > 0;
+  const isSending = status?.state === "sending";
+  // After a run, the inventory is more recent than the sender's last knowledge.
+  const showsRunMembers = hasRun && (isSending || !inventory);
+  const parts = {
+    monitor: transfers?.length,
+    run: hasRun,
+    racks: showsRunMembers,
+    live: isSending && !isStale(),
+    buffer: isSending && status.buffer,
+    chart: chart.hasPoints(),
+    trees: isSending && trees?.addresses.length === status.members.length,
+    members: hasRun || inventory,
+    inventory,
+    verdicts: verdicts?.length,
+  };
+  for (const element of document.querySelectorAll("[data-part]")) element.hidden = !parts[element.dataset.part];
+  renderHeader();
+
+  const runEntries = hasRun ? listRunEntries(status) : [];
+  const inventoryEntries = inventory ? listInventoryEntries(inventory) : [];
+  if (transfers) renderTransfers(transfers, overview.selected);
+  if (verdicts) renderVerdicts(verdicts);
+  if (parts.chart) chart.renderChart();
+  if (hasRun) {
+    renderSummary(status);
+    renderProgressByRack(status);
+    renderRunLists(status, runEntries);
+  }
+  if (inventory) {
+    renderHolders(inventory);
+    renderInventoryByRack(inventory);
+    renderOutdatedList(inventoryEntries);
+  }
+  const entries = showsRunMembers ? runEntries : inventoryEntries;
+  renderSearch(entries, searchInput.value);
+  renderSelection(entries, parts.trees ? trees : null, getFragmentParameter("member"));
 }
 
-/** Another run, with another roster, may have taken over the address since the previous status. */
-function isSameRun(status) {
-  return isConnected && status.elapsed_s >= run.status.elapsed_s &&
-    ["name", "version", "member_count"].every(field => status[field] === run.status[field]);
-}
-
-async function refreshStatus() {
+async function refreshOverview() {
   try {
-    const status = await fetchJson("status.json");
-    if (!isSameRun(status)) run = {trees: await fetchJson("trees.json"), chart: new RateChart()};
-    run.status = status;
-    run.chart.addStatus(status);
-    isConnected = true;
+    overview = await fetchJson("overview.json");
+    replyTime = Date.now();
+    if (overview.status) chart.addStatus(overview.status);
+    // The roster, and so the trees, can change during a run.
+    if (overview.status?.state === "sending" && getFragmentParameter("member")) trees = await fetchJson("trees.json");
   } catch (error) {
     console.warn(error);
-    isConnected = false;
   }
-  setTimeout(refreshStatus, REFRESH_INTERVAL_MS);
+  setTimeout(refreshOverview, REFRESH_INTERVAL_MS);
   renderPage();
 }
 
-searchInput.value = getFragmentParameter("search") ?? "";
-searchInput.addEventListener("input", () => run && renderSearch(run.status, searchInput.value));
-window.addEventListener("hashchange", () => {
-  searchInput.value = getFragmentParameter("search") ?? "";
+/** Renders what the URL fragment selects, and scrolls it into view. */
+function showFragment() {
+  searchInput.value = getFragmentParameter("search") ?? searchInput.value;
   renderPage();
-  searchInput.scrollIntoView({block: "nearest"});
-});
-refreshStatus();
+  const sectionId = getFragmentParameter("member") ? "selection" : "search-section";
+  document.getElementById(sectionId).scrollIntoView({block: "nearest"});
+}
+
+document.getElementById("status-link").href = `status.json${location.search}`;
+searchInput.value = getFragmentParameter("search") ?? "";
+searchInput.addEventListener("input", renderPage);
+window.addEventListener("hashchange", showFragment);
+// A link to the current fragment causes no hashchange event.
+document.addEventListener("click", event => event.target.closest("a[href^='#']")?.href === location.href && showFragment());
+setInterval(() => isStale() && renderPage(), REFRESH_INTERVAL_MS);
+refreshOverview();

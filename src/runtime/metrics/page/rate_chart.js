@@ -3,29 +3,31 @@ import {formatDuration, formatRate} from "./format.js";
 
 const MAX_POINT_COUNT = 1800;
 
-/** The content rate between successive statuses of one run. */
+/** The sending rate in successive statuses of one run. */
 export class RateChart {
   #points = [];
   #previousStatus = null;
 
+  /** Discards the history if `status` is from another run. */
   addStatus(status) {
     const previous = this.#previousStatus;
+    const isSameTransfer = ["kind", "name", "version"].every(field => status[field] === previous?.[field]);
+    if (!isSameTransfer) this.#points = [];
+    if (status.state !== "sending") return;
+    if (status.elapsed_s < previous?.elapsed_s) this.#points = [];
     this.#previousStatus = status;
-    if (!previous || status.elapsed_s <= previous.elapsed_s) return;
-    const byteCount = Math.max(status.sent_offset - previous.sent_offset, 0);
-    this.#points.push({time: status.elapsed_s, rate: byteCount * 8 / (status.elapsed_s - previous.elapsed_s)});
+    this.#points.push({time: status.elapsed_s, rate: status.sent_rate_bps});
     if (this.#points.length > MAX_POINT_COUNT) this.#points.shift();
   }
 
-  /** Returns the mean of the last three points in bit/s, or null before the first. */
-  getRate() {
-    const points = this.#points.slice(-3);
-    return points.length ? points.reduce((sum, point) => sum + point.rate, 0) / points.length : null;
+  hasPoints() {
+    return this.#points.length > 0;
   }
 
+  /** Requires hasPoints(). */
   renderChart() {
     const points = this.#points;
-    const startTime = points[0]?.time ?? this.#previousStatus.elapsed_s;
+    const startTime = points[0].time;
     const duration = Math.max(this.#previousStatus.elapsed_s - startTime, 1);
     const peakRate = Math.max(1e6, ...points.map(point => point.rate));
     const step = 10 ** Math.floor(Math.log10(peakRate)) / 2;
