@@ -28,6 +28,7 @@ void configure_socket(int descriptor, const SocketOptions& options) {
   request_buffer_size(descriptor, SO_RCVBUFFORCE, SO_RCVBUF, options.receive_buffer_size);
   request_buffer_size(descriptor, SO_SNDBUFFORCE, SO_SNDBUF, options.send_buffer_size);
   set_option(descriptor, SOL_SOCKET, SO_REUSEADDR, int{is_multicast_address(options.address)}, "SO_REUSEADDR");
+  set_option(descriptor, SOL_SOCKET, SO_REUSEPORT, int{is_multicast_address(options.address)}, "SO_REUSEPORT");
   set_option(descriptor, SOL_SOCKET, SO_RXQ_OVFL, 1, "SO_RXQ_OVFL");
   set_option(descriptor, IPPROTO_UDP, UDP_GRO, 1, "UDP_GRO, which needs Linux 5.0");
 
@@ -191,8 +192,9 @@ void UdpSocket::join_group(uint32_t interface_index, const std::optional<Address
   }
 }
 
-// Another unicast socket still cannot bind the port, because it binds without SO_REUSEADDR.
-void UdpSocket::share_port_with_groups() { set_option(get_descriptor(), SOL_SOCKET, SO_REUSEADDR, 1, "SO_REUSEADDR"); }
+// Another unicast socket still cannot bind the port, because it binds without SO_REUSEPORT. SO_REUSEADDR would let
+// any user bind the port and take its traffic.
+void UdpSocket::share_port_with_groups() { set_option(get_descriptor(), SOL_SOCKET, SO_REUSEPORT, 1, "SO_REUSEPORT"); }
 
 void UdpSocket::set_multicast_interface(uint32_t interface_index) {
   const ip_mreqn request{.imr_ifindex = static_cast<int>(interface_index)};

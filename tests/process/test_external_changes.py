@@ -68,12 +68,12 @@ def test_staging_directory_is_private(cluster):
     check_delivery(cluster, sender, source)
 
 
-def test_published_modes_are_the_sources_without_write_access_for_other_users(cluster):
+def test_published_modes_are_the_sources_without_write_access(cluster):
     source = generate_source(cluster)
     source.chmod(0o770)
     list_files_by_size(source)[0].chmod(0o666)
 
     push_dataset(cluster, source, "--version", "v1")
 
-    assert get_mode(cluster.receivers[0].get_current_directory(DATASET)) == 0o750
-    assert get_mode(get_largest_file(cluster.receivers[0], "v1")) == 0o644
+    assert get_mode(cluster.receivers[0].get_current_directory(DATASET)) == 0o550
+    assert get_mode(get_largest_file(cluster.receivers[0], "v1")) == 0o444

@@ -2,34 +2,25 @@
 
 import hashlib
 import os
-import shutil
-import subprocess
 
 import pytest
-from installation import JOB_USER_ID, build_user_wrapper
+from storage_support import copy_binary, requires_root, run_as_user
 from support import DATASET, push_dataset
 
 from tools.testbed.polling import wait_until
-from tools.testbed.processes import get_binary_path
 
-pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="running as another user requires root")
-
-
-def run_as_job_user(cluster, *command, group_id=None):
-    words = [*build_user_wrapper(cluster.directory, JOB_USER_ID, group_id), *command]
-    return subprocess.run(list(map(str, words)), capture_output=True, timeout=60)
+pytestmark = requires_root
 
 
 def read_accessible_files(cluster, *directories):
-    return run_as_job_user(cluster, "find", *directories, "-type", "f", "-exec", "cat", "{}", "+").stdout
+    return run_as_user(cluster, "find", *directories, "-type", "f", "-exec", "cat", "{}", "+").stdout
 
 
 @pytest.mark.parametrize("private_path, mode", [(".", 0o700), ("cohort", 0o750), ("cohort/patient-name", 0o600)])
 def test_metadata_reveals_no_more_than_the_files(start_cluster, private_path, mode):
     cluster = start_cluster(1)
     receiver, source = cluster.receivers[0], cluster.directory / "source"
-    cluster.directory.chmod(0o755)
-    binary = shutil.copy(get_binary_path(), cluster.directory)
+    binary = copy_binary(cluster)
     (source / "cohort").mkdir(parents=True)
     (source / "cohort/patient-name").write_text("secret")
     (source / "index").touch()
@@ -43,35 +34,34 @@ def test_metadata_reveals_no_more_than_the_files(start_cluster, private_path, mo
     assert (b"patient-name" in readable_bytes) == (source / private_path).is_file()
 
     options = [DATASET, "--data-dir", receiver.data_directory, "--version", "v1"]
-    assert b"may not read" in run_as_job_user(cluster, binary, "verify", *options).stderr
+    assert b"may not read" in run_as_user(cluster, binary, "verify", *options).stderr
     if private_path != ".":
-        assert run_as_job_user(cluster, binary, "wait", *options, "--timeout", "0s").returncode == 0
+        assert run_as_user(cluster, binary, "wait", *options, "--timeout", "0s").returncode == 0
         (receiver.get_current_directory(DATASET) / "index").unlink()
-        assert b"was deleted" in run_as_job_user(cluster, binary, "wait", *options, "--timeout", "0s").stderr
+        assert b"was deleted" in run_as_user(cluster, binary, "wait", *options, "--timeout", "0s").stderr
 
 
 def test_only_the_receivers_group_reads_a_stream_unless_streams_are_public(start_cluster):
     cluster = start_cluster(1)
     receiver = cluster.receivers[0]
-    cluster.directory.chmod(0o755)
-    tail = [shutil.copy(get_binary_path(), cluster.directory), "tail", "feed", "--data-dir", receiver.data_directory]
+    tail = [copy_binary(cluster), "tail", "feed", "--data-dir", receiver.data_directory]
     sender, sender_input = cluster.start_stream("feed")
     sender_input.write(b"secret")
     wait_until(lambda: receiver.get_transfer("feed").get("durable_offset"), "the input is stored")
 
     readable_bytes = read_accessible_files(cluster, receiver.data_directory, sender.state_directory)
     assert b"feed" in readable_bytes and b"secret" not in readable_bytes
-    assert run_as_job_user(cluster, "find", receiver.data_directory / "streams", "-writable").stdout == b""
+    assert run_as_user(cluster, "find", receiver.data_directory / "streams", "-writable").stdout == b""
 
     sender_input.close()
     sender.wait_for_report()
-    assert run_as_job_user(cluster, *tail, group_id=os.getegid()).stdout == b"secret"
+    assert run_as_user(cluster, *tail, group_id=os.getegid()).stdout == b"secret"
     for options in ([], ["--list"], ["--transfer", "0"]):
-        result = run_as_job_user(cluster, *tail, *options)
+        result = run_as_user(cluster, *tail, *options)
         assert result.returncode == 2 and b"--public-streams" in result.stderr
 
     for options, expected_output in ((["--public-streams"], b"secret"), ([], b"")):
         receiver.kill()
         receiver.start(*options)
         wait_until(lambda: receiver.get_transfer("feed").get("state") == "complete", "the spool is re-verified")
-        assert run_as_job_user(cluster, *tail).stdout == expected_output
+        assert run_as_user(cluster, *tail).stdout == expected_output

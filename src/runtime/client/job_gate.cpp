@@ -94,7 +94,8 @@ WaitResult wait_for_dataset(const DatasetQuery& query, std::optional<Duration> t
   while (true) {
     const TimePoint now = TimePoint::clock::now();
     WaitResult result = check_dataset(catalog, query);
-    if (result.outcome == WaitOutcome::kPublished || result.outcome == WaitOutcome::kEjected) return result;
+    if (result.outcome == WaitOutcome::kPublished) return result;
+    // An ejected receiver catches up by itself.
     if (result.outcome != WaitOutcome::kFailed) last_healthy_time = now;
     const Duration remaining_time = timeout.value_or(Duration::max()) - (now - start_time);
     if (remaining_time <= 0s || now - last_healthy_time >= kEjectionNoticeTimeout) return result;

@@ -1,5 +1,6 @@
 #include "runtime/receiver/status_file.h"
 
+#include "runtime/control/control_client.h"
 #include "runtime/json_codec.h"
 #include "runtime/log.h"
 #include "runtime/node/counter_table.h"
@@ -12,7 +13,7 @@ namespace {
 constexpr char kFileName[] = "receiver.status";
 
 std::string format_stored_status(const ReceiverStatus& status) {
-  ReceiverStatus stored{.name = status.name};
+  ReceiverStatus stored{.name = status.name, .failed_hooks = status.failed_hooks};
   for (const TransferStatus& transfer : status.transfers) {
     stored.transfers.push_back({.kind = transfer.kind,
                                 .name = transfer.name,
@@ -30,10 +31,12 @@ std::string format_stored_status(const ReceiverStatus& status) {
 
 StatusFile::StatusFile(FileSystem& file_system, const Path& data_directory) {
   create_directories(file_system, data_directory);
-  file_ = file_system.open_file(data_directory / kFileName, OpenMode::kWrite);
-  if (!file_->try_lock(LockMode::kExclusive)) {
+  lock_file_ = file_system.open_file(data_directory / "receiver.lock", OpenMode::kWritePrivate);
+  // A receiver of release 0.1.0 does not take this lock.
+  if (!lock_file_->try_lock(LockMode::kExclusive) || query_control_socket(data_directory, {"status"})) {
     throw UsageError("--data-dir " + data_directory.string() + " is locked by another receiver");
   }
+  file_ = file_system.open_file(data_directory / kFileName, OpenMode::kWrite);
 }
 
 void StatusFile::save_in_background(const ReceiverStatus& status, Executor& executor) {

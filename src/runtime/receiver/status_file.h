@@ -1,6 +1,6 @@
 #pragma once
 
-// DATA_DIR/receiver.status is both the data directory's lock and the receiver's latest status, which `status` and
+// DATA_DIR/receiver.status is the receiver's latest status, which `status` and
 // `wait` read when no receiver runs. It is one checksummed record, overwritten in place and never synced: its loss
 // changes no answer of the job gate.
 
@@ -24,6 +24,7 @@ class StatusFile {
  private:
   void write_text(const std::string& text);
 
+  std::unique_ptr<File> lock_file_;  ///< No other user can open it, and thus none can hold its lock.
   std::unique_ptr<File> file_;
   std::string saved_text_;
   bool is_write_pending_ = false;

@@ -90,6 +90,8 @@ class FrameSink {
   /// Copies stored log bytes, headers included. Returns the ranges that could not be read; throwing Error means that
   /// none could, and does not fail the replica.
   virtual RangeSet read(Offset offset, MutableByteView output) = 0;
+  /// Like read(), but returns what the disk holds, whatever the page cache has.
+  virtual RangeSet read_uncached(Offset offset, MutableByteView output) { return read(offset, output); }
   /// See ReplicaStatus::label_checksum. Needs no open() and writes nothing.
   virtual std::optional<Digest> find_label_checksum() { return std::nullopt; }
   /// Closes the label's job gate and throws VersionConflictError if the label names other contents than `checksum`.

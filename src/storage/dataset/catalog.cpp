@@ -84,13 +84,17 @@ std::optional<VersionHold> Catalog::hold_version(const std::string& name, const 
   std::optional<PublishedVersion> version = find_usable_version(name, label, checksum);
   if (!version) return std::nullopt;
   const std::string selected_label = version->record.transfer.version;
-  const Path label_directory = DatasetLayout(data_directory_, name).get_label_directory(selected_label);
-  std::unique_ptr<File> label_lock = try_lock_path(file_system_, label_directory, LockMode::kShared);
-  // Clean-up may have removed the version before the lock was taken.
+  const DatasetLayout layout(data_directory_, name);
+  const auto lock_shared = [&](const Path& path) {
+    std::unique_ptr<File> file = file_system_.open_file(path, OpenMode::kRead);
+    return file->try_lock_record(LockMode::kShared) ? std::move(file) : nullptr;
+  };
+  std::unique_ptr<File> label_lock = lock_shared(layout.get_label_directory(selected_label));
+  // Clean-up locks the record exclusively, and then tests the label's lock. It may have done so before it was taken.
+  if (!lock_shared(layout.get_record_path(selected_label))) return std::nullopt;
   version = find_usable_version(name, selected_label, checksum);
-  if (!label_lock || !version) return std::nullopt;
-  return VersionHold{*version, std::move(label_lock),
-                     try_lock_path(file_system_, version->directory, LockMode::kShared)};
+  if (!version) return std::nullopt;
+  return VersionHold{*version, std::move(label_lock), lock_shared(version->directory)};
 }
 
 // Each call extends the mark, so that a repair in progress can tell that new damage was reported.

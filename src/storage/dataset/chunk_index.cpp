@@ -59,7 +59,7 @@ std::optional<ChunkBase::Location> ChunkIndex::find_chunk(const Digest& digest) 
 
 void ChunkIndex::read(Location location, MutableByteView output) const {
   const size_t tree_index = location / kMaxContentSize;
-  if (tree_index < trees_.size()) trees_[tree_index].read(location % kMaxContentSize, output);
+  if (tree_index < trees_.size()) trees_[tree_index].read(location % kMaxContentSize, output, OpenMode::kReadUncached);
 }
 
 }  // namespace treecast

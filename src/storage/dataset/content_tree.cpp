@@ -4,12 +4,10 @@
 #include <unordered_set>
 
 #include "storage/fs/file_operations.h"
-#include "treecast/error.h"
+#include "storage/fs/io_error.h"
 
 namespace treecast {
 namespace {
-
-constexpr uint32_t kPublishedModeMask = 0755;
 
 FileType get_file_type(EntryType type) {
   if (type == EntryType::kFile) return FileType::kRegular;
@@ -17,10 +15,6 @@ FileType get_file_type(EntryType type) {
 }
 
 }  // namespace
-
-uint32_t get_published_mode(const ManifestEntry& entry) {
-  return (entry.mode & kPublishedModeMask) | (entry.type == EntryType::kDirectory ? 0500 : 0400);
-}
 
 ContentTree::ContentTree(FileSystem& file_system, Path root, std::shared_ptr<const Manifest> manifest)
     : file_system_(&file_system), root_(std::move(root)), manifest_(std::move(manifest)) {}
@@ -52,12 +46,12 @@ std::vector<Path> ContentTree::list_sync_paths(const RangeSet& entry_indexes) co
   return paths;
 }
 
-RangeSet ContentTree::read(uint64_t content_offset, MutableByteView output) const {
+RangeSet ContentTree::read(uint64_t content_offset, MutableByteView output, OpenMode mode) const {
   RangeSet unreadable{{0, output.size()}};
   for (const FileExtent& extent : find_extents({content_offset, content_offset + output.size()})) {
     const uint64_t begin = extent.content_range.begin - content_offset;
     try {
-      const std::unique_ptr<File> file = file_system_->open_file(get_path(extent.entry_index), OpenMode::kRead);
+      const std::unique_ptr<File> file = file_system_->open_file(get_path(extent.entry_index), mode);
       unreadable.erase(
           {begin, begin + file->read(extent.file_offset, output.subspan(begin, extent.content_range.size()))});
     } catch (const Error&) {
@@ -78,6 +72,12 @@ std::optional<TreeDifference> ContentTree::compare_entry(const ManifestEntry& en
   if (entry.type != EntryType::kFile || status->size == entry.size) return std::nullopt;
   return TreeDifference{status->size < entry.size ? Kind::kTooShort : Kind::kTooLong, entry.path, entry.size,
                         status->size};
+}
+
+bool ContentTree::has_published_access(const ManifestEntry& entry, const FileStatus& status) const {
+  if (entry.type == EntryType::kSymlink) return true;
+  return (status.mode & 0777) == entry.mode &&
+         (entry.group_index == kNoGroup || status.group_id == manifest_->groups[entry.group_index].id);
 }
 
 std::vector<TreeDifference> ContentTree::find_differences() const {
@@ -112,13 +112,28 @@ size_t ContentTree::count_stored_entries() const {
   return entry_count;
 }
 
+void ContentTree::restore_read_access() const {
+  add_permissions(*file_system_, root_, 0500);
+  std::string skipped_prefix = "/";
+  for (const ManifestEntry& entry : manifest_->entries) {
+    if (entry.path.starts_with(skipped_prefix)) continue;
+    const std::optional<FileStatus> status = file_system_->get_status(root_ / entry.path);
+    const uint32_t read_mode = entry.mode & 0500;
+    if (!status || status->type != get_file_type(entry.type)) {
+      skipped_prefix = entry.path + "/";
+    } else if ((status->mode & read_mode) != read_mode) {
+      add_permissions(*file_system_, root_ / entry.path, read_mode);
+    }
+  }
+}
+
 uint64_t ContentTree::remove_differences(const std::vector<TreeDifference>& differences) const {
   using Kind = TreeDifference::Kind;
   for (const TreeDifference& difference : differences) {
     const Path path = root_ / difference.path;
-    add_permissions(path.parent_path(), 0700);
+    add_permissions(*file_system_, path.parent_path(), 0700);
     if (difference.kind == Kind::kTooLong) {
-      add_permissions(path, 0600);
+      add_permissions(*file_system_, path, 0600);
       file_system_->open_file(path, OpenMode::kWrite)->resize(difference.expected_size);
     } else if (difference.kind != Kind::kTooShort) {
       remove_recursively(*file_system_, path);
@@ -148,28 +163,31 @@ std::unique_ptr<File> ContentTree::open_for_writing(size_t entry_index) const {
   try {
     return file_system_->open_file(path, OpenMode::kWrite);
   } catch (const Error&) {
-    if (!add_permissions(path, 0600)) throw;
+    if (!add_permissions(*file_system_, path, 0600)) throw;
     return file_system_->open_file(path, OpenMode::kWrite);
   }
 }
 
 void ContentTree::apply_attributes(const ManifestEntry& entry, const Path& path, const FileStatus& status) const {
-  const uint32_t mode = get_published_mode(entry);
-  if (entry.type != EntryType::kSymlink && status.mode != mode) file_system_->set_mode(path, mode);
+  if (entry.type != EntryType::kSymlink) {
+    apply_group(entry.group_index, path, status);
+    if (status.mode != entry.mode) file_system_->set_mode(path, entry.mode);
+  }
   if (status.modification_time_ns != entry.modification_time_ns) {
     file_system_->set_modification_time(path, entry.modification_time_ns);
   }
 }
 
-void ContentTree::apply_root_mode() const {
-  set_directory_permissions(*file_system_, root_, (manifest_->root_mode & kPublishedModeMask) | 0700);
+void ContentTree::apply_root_access(bool is_movable) const {
+  if (const auto status = file_system_->get_status(root_)) apply_group(manifest_->root_group_index, root_, *status);
+  set_directory_permissions(*file_system_, root_, manifest_->root_mode | (is_movable ? 0200 : 0));
 }
 
-bool ContentTree::add_permissions(const Path& path, uint32_t mode) const {
-  const std::optional<FileStatus> status = file_system_->get_status(path);
-  if (!status || status->type == FileType::kSymlink || (status->mode & mode) == mode) return false;
-  file_system_->set_mode(path, status->mode | mode);
-  return true;
+void ContentTree::apply_group(GroupIndex group_index, const Path& path, const FileStatus& status) const {
+  if (group_index == kNoGroup || status.group_id == manifest_->groups[group_index].id) return;
+  if (!file_system_->try_set_group(path, manifest_->groups[group_index].id)) {
+    throw_io_error("set the group of", path, EPERM);
+  }
 }
 
 }  // namespace treecast

@@ -26,16 +26,15 @@ struct FileExtent {
   Range content_range;
 };
 
-/// The owner always keeps read access, to verify and serve the entry. No other user gets write access.
-uint32_t get_published_mode(const ManifestEntry& entry);
-
 /// The directory tree that holds a manifest's entries. Cheap to copy, and thread-safe. Throws Error on I/O failures.
+/// The functions that apply or compare attributes need a manifest with the published permissions.
 class ContentTree {
  public:
   ContentTree(FileSystem& file_system, Path root, std::shared_ptr<const Manifest> manifest);
 
   FileSystem& get_file_system() const { return *file_system_; }
   const Manifest& get_manifest() const { return *manifest_; }
+  const std::shared_ptr<const Manifest>& share_manifest() const { return manifest_; }
   const Path& get_root() const { return root_; }
   Path get_path(size_t entry_index) const { return root_ / manifest_->entries[entry_index].path; }
   std::optional<FileStatus> get_status(size_t entry_index) const {
@@ -47,15 +46,19 @@ class ContentTree {
   std::vector<Path> list_sync_paths(const RangeSet& entry_indexes) const;
 
   /// Returns the ranges of `output`, counted from its start, that could not be read.
-  RangeSet read(uint64_t content_offset, MutableByteView output) const;
+  RangeSet read(uint64_t content_offset, MutableByteView output, OpenMode mode) const;
   /// Omits the descendants of a directory that is missing or of another type. Does not compare attributes.
   std::vector<TreeDifference> find_differences() const;
   /// `status` is that of the entry's path.
   std::optional<TreeDifference> compare_entry(const ManifestEntry& entry,
                                               const std::optional<FileStatus>& status) const;
+  /// True if `status` has the entry's permission bits and group.
+  bool has_published_access(const ManifestEntry& entry, const FileStatus& status) const;
   /// The number of names in the root and in the manifest's directories.
   size_t count_stored_entries() const;
 
+  /// Gives the owner read access to each entry again, as find_differences() and verification require.
+  void restore_read_access() const;
   /// Removes extra and mismatched entries and the excess of long files, and makes their directories writable.
   /// Returns the number of content bytes for which the tree has no space yet.
   uint64_t remove_differences(const std::vector<TreeDifference>& differences) const;
@@ -64,14 +67,13 @@ class ContentTree {
   void create_entries() const;
   /// Creates the file if it is missing, and makes it writable if it is not.
   std::unique_ptr<File> open_for_writing(size_t entry_index) const;
-  /// Sets the entry's mode and modification time. `path` and `status` are the entry's.
+  /// Sets the entry's group, mode and modification time. `path` and `status` are the entry's.
   void apply_attributes(const ManifestEntry& entry, const Path& path, const FileStatus& status) const;
-  /// Sets the root's mode likewise. The owner also keeps write access, which renaming a directory requires.
-  void apply_root_mode() const;
+  /// Sets the root's group and mode. If `is_movable`, the owner keeps write access, which a rename requires.
+  void apply_root_access(bool is_movable) const;
 
  private:
-  /// Returns true if the mode changed.
-  bool add_permissions(const Path& path, uint32_t mode) const;
+  void apply_group(GroupIndex group_index, const Path& path, const FileStatus& status) const;
 
   FileSystem* file_system_;
   Path root_;

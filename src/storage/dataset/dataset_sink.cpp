@@ -39,6 +39,8 @@ StoredLog DatasetSink::open() {
     sync_group_ = file_system_.create_sync_group(layout_.get_log_directory(transfer_.id));
   }
   frame_file_ = file_system_.open_file(frame_file_path_, OpenMode::kWritePrivate);
+  // Re-verification reads the headers through this descriptor.
+  frame_file_->evict_cache(kMaxOffset);
   load_frame_index();
   if (kept_version_count_) cleaner_.retire_logs(1);
   bases_ = cleaner_.list_bases();
@@ -165,14 +167,16 @@ void DatasetSink::commit_manifest(ByteView section) {
     throw Error(
         fmt::format("the manifest of dataset {} is malformed, or has a path that leaves the dataset", transfer_.name));
   }
+  const ContentTree tree =
+      create_published_tree(file_system_, layout_, transfer_.id, get_content_directory(), std::move(*manifest));
   {
     const std::scoped_lock lock(location_mutex_, state_mutex_);
     encoded_manifest_.assign(section.begin(), section.end());
-    manifest_ = cached_manifest_ = std::make_shared<Manifest>(std::move(*manifest));
+    manifest_ = cached_manifest_ = tree.share_manifest();
   }
-  const ContentTree tree(file_system_, get_content_directory(), manifest_);
   write_state_.snapshot.emplace(tree);
   const bool is_empty = !is_installed_ && file_system_.list_directory(tree.get_root()).empty();
+  if (!is_empty) tree.restore_read_access();
   if (is_empty) {
     require_free_space(manifest_->get_content_size());
   } else if (const std::vector<TreeDifference> differences = tree.find_differences(); !differences.empty()) {
@@ -220,7 +224,7 @@ void DatasetSink::commit_trailer(ByteView section) {
   for (size_t index = 0; index < manifest_->entries.size(); ++index) {
     if (manifest_->entries[index].type == EntryType::kDirectory) get_snapshot().finish_entry(index);
   }
-  tree.apply_root_mode();
+  tree.apply_root_access(/*is_movable=*/!is_installed_);
   mark_directories_dirty();
 }
 
@@ -266,8 +270,9 @@ void DatasetSink::discard_unsynced_frames(uint64_t first_position) {
 
 void DatasetSink::publish() {
   get_snapshot().require_unchanged_tree();
-  get_snapshot().save(file_system_, layout_.get_snapshot_path(transfer_.id));
-  file_system_.set_mode(frame_file_path_, compute_metadata_mode(*manifest_, MetadataScope::kNamesAndDigests));
+  get_snapshot().save(layout_.get_snapshot_path(transfer_.id));
+  set_metadata_readers(file_system_, frame_file_path_, *manifest_,
+                       find_metadata_readers(*manifest_, MetadataScope::kNamesAndDigests));
   file_system_.remove(get_sync_failure_mark_path());
   if (!is_installed_) {
     label_guard_.check_checksum(write_state_.record.checksum);
@@ -275,6 +280,8 @@ void DatasetSink::publish() {
     const std::lock_guard lock(location_mutex_);
     publisher_.install_directory();
     is_installed_ = true;
+    ContentTree(file_system_, get_content_directory(), manifest_).apply_root_access(/*is_movable=*/false);
+    file_system_.sync_paths(std::array{get_content_directory()});
     write_state_.repaired_mark_size = publisher_.get_damage_mark_size();
   }
   publisher_.activate_version(write_state_.record, write_state_.repaired_mark_size);
@@ -303,7 +310,7 @@ void DatasetSink::release_memory() {
   if (is_large) malloc_trim(0);
 }
 
-RangeSet DatasetSink::read(Offset offset, MutableByteView output) {
+RangeSet DatasetSink::read_log(Offset offset, MutableByteView output, OpenMode content_mode) {
   const Range range{offset, offset + output.size()};
   const std::shared_lock location_lock(location_mutex_);
   std::unique_lock state_lock(state_mutex_);
@@ -323,8 +330,9 @@ RangeSet DatasetSink::read(Offset offset, MutableByteView output) {
           {part.begin, part.begin + frame_file_->read(part.begin - frame.content_offset, get_output(part))});
     }
     if (const Range part = range.intersect(frame.get_content_range()); !part.empty() && manifest) {
-      const RangeSet failed = ContentTree(file_system_, get_content_directory(), manifest)
-                                  .read(frame.content_offset + (part.begin - frame.content_begin), get_output(part));
+      const RangeSet failed =
+          ContentTree(file_system_, get_content_directory(), manifest)
+              .read(frame.content_offset + (part.begin - frame.content_begin), get_output(part), content_mode);
       unreadable.erase(part);
       for (const Range gap : failed.get_ranges()) unreadable.insert({part.begin + gap.begin, part.begin + gap.end});
     }

@@ -26,7 +26,10 @@ class DatasetSink final : public FrameSink {
   void mark_damaged() override;
   void sync(Offset end, uint64_t content_size) override;
   void publish() override;
-  RangeSet read(Offset offset, MutableByteView output) override;
+  RangeSet read(Offset offset, MutableByteView output) override { return read_log(offset, output, OpenMode::kRead); }
+  RangeSet read_uncached(Offset offset, MutableByteView output) override {
+    return read_log(offset, output, OpenMode::kReadUncached);
+  }
   bool has_damage_mark() override { return publisher_.get_damage_mark_size().has_value(); }
   bool has_changed_files() override;
   std::optional<Digest> find_label_checksum() override { return label_guard_.find_earlier_checksum(); }
@@ -57,6 +60,7 @@ class DatasetSink final : public FrameSink {
     std::optional<uint64_t> repaired_mark_size;
   };
 
+  RangeSet read_log(Offset offset, MutableByteView output, OpenMode content_mode);
   void create_directories();
   /// True for an installed copy without a damage mark, which has not been written since its last successful sync.
   bool is_known_durable() const { return is_installed_ && !write_state_.repaired_mark_size; }

@@ -1,20 +1,27 @@
 #pragma once
 
-// What users other than the owner may learn about a dataset, so that its metadata reveals no more than its files do.
+// Who may read a published dataset and its metadata. Nobody but the owner gets wider access than at the source, and the
+// metadata reveals no more than the files do.
 
+#include "storage/fs/file_system.h"
 #include "storage/log/manifest.h"
 
 namespace treecast {
 
-/// Each value is the class's read permission bit.
-enum class UserClass : uint8_t { kGroup = 0040, kOther = 0004 };
+/// Replaces the source's permissions with the published ones. Nobody has write access, and the owner has read access.
+/// An entry keeps its group if this process can assign the group of that name to `probe_path`, a private file.
+/// Otherwise its group and other users get only what both have at the source.
+void resolve_published_access(FileSystem& file_system, const Path& probe_path, Manifest& manifest);
 
-/// The indexes of the entries all of whose ancestors `user_class` can read and search.
-std::vector<size_t> list_visible_entries(const Manifest& manifest, UserClass user_class);
+/// The indexes of the entries whose ancestors every member of the group can list. With kNoGroup, every user.
+std::vector<size_t> list_visible_entries(const Manifest& manifest, GroupIndex group_index);
 
 enum class MetadataScope : uint8_t { kNames, kNamesAndDigests };
 
-/// The mode of a file that holds `scope` of all entries.
-uint32_t compute_metadata_mode(const Manifest& manifest, MetadataScope scope);
+/// The group that may read `scope` of all entries: kNoGroup for every user, and nullopt for the owner alone.
+std::optional<GroupIndex> find_metadata_readers(const Manifest& manifest, MetadataScope scope);
+/// Makes the file `path` readable for exactly its owner and `readers`, a result of find_metadata_readers().
+void set_metadata_readers(FileSystem& file_system, const Path& path, const Manifest& manifest,
+                          std::optional<GroupIndex> readers);
 
 }  // namespace treecast

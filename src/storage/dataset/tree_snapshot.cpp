@@ -1,31 +1,21 @@
 #include "storage/dataset/tree_snapshot.h"
 
 #include "storage/common/frame_sink.h"
-#include "storage/dataset/dataset_layout.h"
 #include "storage/dataset/entry_access.h"
-#include "storage/dataset/snapshot_record.h"
-#include "storage/fs/file_operations.h"
+#include "storage/dataset/snapshot_file.h"
+#include "storage/fs/io_error.h"
 
 namespace treecast {
 namespace {
 
-Path get_class_path(Path path, UserClass user_class) {
-  return path.replace_extension(user_class == UserClass::kGroup ? "group" : "other");
-}
-
-/// Loads the fullest snapshot that the calling user can read.
-std::optional<SnapshotRecord> load_readable_record(FileSystem& file_system, const Path& path) {
-  std::exception_ptr error;
-  for (const Path& candidate :
-       {path, get_class_path(path, UserClass::kGroup), get_class_path(path, UserClass::kOther)}) {
-    try {
-      std::optional<SnapshotRecord> record = load_record<SnapshotRecord>(file_system, candidate);
-      if (record || !error) return record;
-    } catch (const Error&) {
-      error = std::current_exception();
-    }
+void copy_access(const Manifest& source, Manifest& target) {
+  target.root_mode = source.root_mode;
+  target.root_group_index = source.root_group_index;
+  target.groups = source.groups;
+  for (size_t index = 0; index < target.entries.size(); ++index) {
+    target.entries[index].mode = source.entries[index].mode;
+    target.entries[index].group_index = source.entries[index].group_index;
   }
-  std::rethrow_exception(error);
 }
 
 }  // namespace
@@ -61,12 +51,13 @@ void TreeSnapshot::finish_entry(size_t entry_index) {
   }
   tree_.apply_attributes(tree_.get_manifest().entries[entry_index], path, *status);
   status = tree_.get_file_system().get_status(path);
-  if (status && status->type == FileType::kRegular) record_entry(entry_index, *status);
+  if (status) record_entry(entry_index, *status);
 }
 
 void TreeSnapshot::finish_open_file(size_t entry_index, File& file) {
   const ManifestEntry& entry = tree_.get_manifest().entries[entry_index];
-  if (const uint32_t mode = get_published_mode(entry); file.get_status().mode != mode) file.set_mode(mode);
+  if (entry.group_index != kNoGroup) return record_entry(entry_index, file.get_status());
+  file.set_mode(entry.mode);
   file.set_modification_time(entry.modification_time_ns);
   record_entry(entry_index, file.get_status());
   is_finished_[entry_index] = true;
@@ -79,48 +70,56 @@ void TreeSnapshot::require_unchanged_tree() const {
   if (tree_.count_stored_entries() != change_times_ns_.size()) throw StoredDataChangedError(tree_.get_root());
 }
 
-void TreeSnapshot::save(FileSystem& file_system, const Path& path) const {
-  const uint32_t mode = compute_metadata_mode(tree_.get_manifest(), MetadataScope::kNames);
-  for (const UserClass user_class : {UserClass::kGroup, UserClass::kOther}) {
-    const auto read_bit = static_cast<uint32_t>(user_class);
-    if ((mode & read_bit) != 0) continue;
-    select_entries(list_visible_entries(tree_.get_manifest(), user_class))
-        .save_file(file_system, get_class_path(path, user_class), 0600 | read_bit);
-  }
-  save_file(file_system, path, mode);
-}
-
-TreeSnapshot TreeSnapshot::select_entries(const std::vector<size_t>& entry_indexes) const {
-  const auto manifest = std::make_shared<Manifest>();
-  TreeSnapshot selection({tree_.get_file_system(), tree_.get_root(), manifest});
-  for (const size_t index : entry_indexes) {
-    manifest->entries.push_back(tree_.get_manifest().entries[index]);
-    selection.change_times_ns_.push_back(change_times_ns_[index]);
-  }
-  return selection;
-}
-
-void TreeSnapshot::save_file(FileSystem& file_system, const Path& path, uint32_t mode) const {
-  const Bytes record = encode_record(SnapshotRecord{encode_manifest(tree_.get_manifest()), change_times_ns_});
-  if (read_file(file_system, path) != record) replace_file(file_system, path, record, mode);
+void TreeSnapshot::save(const Path& path) const {
+  save_snapshot(tree_.get_file_system(), path, tree_.get_manifest(), change_times_ns_);
 }
 
 std::optional<Path> TreeSnapshot::find_changed_path(FileSystem& file_system, const Path& data_directory,
                                                     const PublishedVersion& version) {
   const TransferIdentity& transfer = version.record.transfer;
   const Path path = DatasetLayout(data_directory, transfer.name).get_snapshot_path(transfer.id);
-  std::optional<SnapshotRecord> record = load_readable_record(file_system, path);
-  std::optional<Manifest> manifest = record ? decode_manifest(record->encoded_manifest) : std::nullopt;
-  if (!manifest || manifest->entries.size() != record->change_times_ns.size()) return path;
+  std::vector<StoredSnapshot> stored_snapshots = load_readable_snapshots(file_system, path);
+  if (stored_snapshots.empty()) return path;
+  for (StoredSnapshot& stored : stored_snapshots) {
+    TreeSnapshot snapshot({file_system, version.directory, std::make_shared<Manifest>(std::move(stored.manifest))});
+    snapshot.change_times_ns_ = std::move(stored.change_times_ns);
+    if (auto changed_path = snapshot.find_change(stored.is_partial, stored.has_root_mode)) return changed_path;
+  }
+  return std::nullopt;
+}
 
-  TreeSnapshot snapshot({file_system, version.directory, std::make_shared<Manifest>(std::move(*manifest))});
-  snapshot.change_times_ns_ = std::move(record->change_times_ns);
-  for (size_t index = 0; index < snapshot.change_times_ns_.size(); ++index) {
+std::optional<Path> TreeSnapshot::find_change(bool is_partial, bool has_root_mode) const {
+  const std::vector<ManifestEntry>& entries = tree_.get_manifest().entries;
+  const std::optional<FileStatus> root_status = tree_.get_file_system().get_status(tree_.get_root());
+  if (!root_status ||
+      (has_root_mode && !tree_.has_published_access(tree_.get_manifest().get_root_entry(), *root_status))) {
+    return tree_.get_root();
+  }
+  // Children come first, because a directory also changes with them.
+  for (size_t index = entries.size(); index-- > 0;) {
     try {
-      if (snapshot.is_entry_changed(index)) return snapshot.tree_.get_path(index);
-    } catch (const Error&) {
-      // A job of this user cannot open the entry either.
+      const bool is_changed = is_entry_changed(index);
+      if (entries[index].type == EntryType::kDirectory && (is_changed || change_times_ns_[index] == 0)) {
+        const std::string prefix = entries[index].path + "/";
+        const bool has_children = index + 1 < entries.size() && entries[index + 1].path.starts_with(prefix);
+        if (auto path = has_children || !is_partial ? find_extra_child(prefix) : std::nullopt) return path;
+      }
+      if (is_changed) return tree_.get_path(index);
+    } catch (const IoError& error) {
+      // After EACCES, a job of this user cannot open the entry either, and a changed ancestor is found later.
+      if (error.error_number != EACCES) return tree_.get_path(index);
     }
+  }
+  return !entries.empty() || !is_partial ? find_extra_child("") : std::nullopt;
+}
+
+std::optional<Path> TreeSnapshot::find_extra_child(const std::string& prefix) const {
+  try {
+    for (const std::string& name : tree_.get_file_system().list_directory(tree_.get_root() / prefix)) {
+      if (!tree_.get_manifest().find_entry(prefix + name)) return tree_.get_root() / (prefix + name);
+    }
+  } catch (const IoError& error) {
+    if (error.error_number != EACCES) return tree_.get_root() / prefix;
   }
   return std::nullopt;
 }
@@ -132,8 +131,23 @@ bool TreeSnapshot::has_recorded_time(size_t entry_index, const std::optional<Fil
 bool TreeSnapshot::is_entry_changed(size_t entry_index) const {
   const std::optional<FileStatus> status = tree_.get_status(entry_index);
   const ManifestEntry& entry = tree_.get_manifest().entries[entry_index];
-  return tree_.compare_entry(entry, status) ||
-         (entry.type == EntryType::kFile && !has_recorded_time(entry_index, status));
+  if (tree_.compare_entry(entry, status) || !tree_.has_published_access(entry, *status)) return true;
+  // Release 0.1.0 recorded only files.
+  const bool needs_time = entry.type == EntryType::kFile || change_times_ns_[entry_index] != 0;
+  return needs_time && !has_recorded_time(entry_index, status);
+}
+
+ContentTree create_published_tree(FileSystem& file_system, const DatasetLayout& layout, TransferId transfer_id,
+                                  const Path& root, Manifest manifest) {
+  const Path log_directory = layout.get_log_directory(transfer_id);
+  const bool is_installed = root != DatasetLayout::get_staging_directory(log_directory);
+  const auto stored = is_installed ? load_snapshot(file_system, layout.get_snapshot_path(transfer_id)) : std::nullopt;
+  if (stored && stored->manifest.entries.size() == manifest.entries.size()) {
+    copy_access(stored->manifest, manifest);
+  } else {
+    resolve_published_access(file_system, DatasetLayout::get_frame_file_path(log_directory), manifest);
+  }
+  return {file_system, root, std::make_shared<Manifest>(std::move(manifest))};
 }
 
 }  // namespace treecast

@@ -2,11 +2,12 @@
 
 #include "storage/dataset/catalog.h"
 #include "storage/dataset/content_tree.h"
+#include "storage/dataset/dataset_layout.h"
 
 namespace treecast {
 
-/// The change times (ctime) that a tree's files had when their bytes were last written or read for verification. The
-/// kernel advances a change time with every write, so one stat per file finds the changes of other processes.
+/// The change times (ctime) that a tree's entries had when they were last written or read for verification. The
+/// kernel advances a change time with every change, so one stat per entry finds the changes of other processes.
 /// Not thread-safe. Throws Error on I/O failures.
 class TreeSnapshot {
  public:
@@ -24,17 +25,18 @@ class TreeSnapshot {
   void finish_open_file(size_t entry_index, File& file);
   /// Throws StoredDataChangedError if an entry changed, is missing or is extra.
   void require_unchanged_tree() const;
-  /// Durably stores the snapshot and the manifest at `path`, unless it already holds them. A class of users that
-  /// cannot list every entry gets a file beside it, with the entries that it can.
-  void save(FileSystem& file_system, const Path& path) const;
+  /// Durably stores the snapshot and the manifest at `path`.
+  void save(const Path& path) const;
 
-  /// Compares a version with its saved snapshot. Returns the path of a changed or missing entry, or that of the
-  /// snapshot if it is missing or damaged. Ignores extra entries, and those that the calling user cannot list.
+  /// Compares a version with its saved snapshot. Returns the path of a changed, missing or extra entry, or that of the
+  /// snapshot if it is missing or damaged. Ignores the entries that the calling user cannot list.
   static std::optional<Path> find_changed_path(FileSystem& file_system, const Path& data_directory,
                                                const PublishedVersion& version);
 
  private:
-  TreeSnapshot select_entries(const std::vector<size_t>& entry_indexes) const;
+  /// See StoredSnapshot for the arguments.
+  std::optional<Path> find_change(bool is_partial, bool has_root_mode) const;
+  std::optional<Path> find_extra_child(const std::string& prefix) const;
   void save_file(FileSystem& file_system, const Path& path, uint32_t mode) const;
   bool has_recorded_time(size_t entry_index, const std::optional<FileStatus>& status) const;
   /// Also compares the entry, which is complete, with the manifest.
@@ -44,5 +46,10 @@ class TreeSnapshot {
   std::vector<uint64_t> change_times_ns_;  ///< One per manifest entry; zero if none is recorded.
   std::vector<bool> is_finished_;          ///< One per manifest entry; true if finish_open_file() recorded it last.
 };
+
+/// Returns the tree at `root` for the source's `manifest`, with the permissions that it is published with. An installed
+/// tree keeps those of its snapshot, whatever the group database now says.
+ContentTree create_published_tree(FileSystem& file_system, const DatasetLayout& layout, TransferId transfer_id,
+                                  const Path& root, Manifest manifest);
 
 }  // namespace treecast

@@ -18,44 +18,88 @@ class VersionAuditor::Audit {
         scope_(scope) {}
 
   const TransferIdentity& get_transfer() const { return version_.record.transfer; }
-  bool is_finished() const { return is_finished_; }
+  bool is_finished() const { return step_ == Step::kFinished; }
+  /// True if the next step changes the disk.
+  bool is_writing() const { return step_ == Step::kRestoreTree || step_ == Step::kSaveResult; }
 
   void run_step() {
-    if (checker_) {
-      is_damaged_ = !checker_->check_piece(piece_index_++).empty();
-    } else if (scope_ == Scope::kAllVersions ||
-               TreeSnapshot::find_changed_path(file_system_, data_directory_, version_)) {
-      is_damaged_ = !checker_.emplace(file_system_, data_directory_, version_).check_structure().empty();
-      // Recorded before the files are read, so that a change during the audit closes the gate.
-      if (!is_damaged_) snapshot_.emplace(checker_->get_tree()).record_all_entries();
-    }
-    is_finished_ = !checker_ || is_damaged_ || piece_index_ == checker_->get_piece_count();
-  }
-
-  void save_result() const {
-    const TransferIdentity& transfer = get_transfer();
-    const Catalog catalog(file_system_, data_directory_);
-    // The version may have been cleaned up or replaced during the audit.
-    const std::optional<PublishedVersion> version =
-        catalog.find_usable_version(transfer.name, transfer.version, version_.record.checksum);
-    if (!version || version->record.transfer != transfer) return;
-    if (is_damaged_) {
-      catalog.mark_damaged(transfer.name, transfer.version);
-    } else if (snapshot_) {
-      snapshot_->save(file_system_, DatasetLayout(data_directory_, transfer.name).get_snapshot_path(transfer.id));
+    if (is_writing() && !is_still_published()) step_ = Step::kFinished;
+    switch (step_) {
+      case Step::kLoadMetadata:
+        step_ = load_metadata();
+        break;
+      case Step::kRestoreTree:
+        is_damaged_ = !restore_tree();
+        step_ = Step::kCheckContent;
+        break;
+      case Step::kCheckContent:
+        if (is_damaged_ || piece_index_ == checker_->get_piece_count()) {
+          step_ = Step::kSaveResult;
+        } else {
+          is_damaged_ = !checker_->check_piece(piece_index_++).empty();
+        }
+        break;
+      case Step::kSaveResult:
+        save_result();
+        step_ = Step::kFinished;
+        break;
+      case Step::kFinished:
+        break;
     }
   }
 
  private:
+  enum class Step : uint8_t { kLoadMetadata, kRestoreTree, kCheckContent, kSaveResult, kFinished };
+
+  DatasetLayout get_layout() const { return {data_directory_, get_transfer().name}; }
+
+  /// The version may have been cleaned up or replaced during the audit.
+  bool is_still_published() const {
+    const std::optional<PublishedVersion> version =
+        Catalog(file_system_, data_directory_).find_version(get_transfer().name, get_transfer().version);
+    return version && !version->is_damaged && version->record.transfer == get_transfer();
+  }
+
+  /// Returns the next step.
+  Step load_metadata() {
+    const bool is_changed = TreeSnapshot::find_changed_path(file_system_, data_directory_, version_).has_value();
+    if (!is_changed && scope_ != Scope::kAllVersions) return Step::kFinished;
+    is_damaged_ = !checker_.emplace(file_system_, data_directory_, version_).get_tree();
+    return is_changed && !is_damaged_ ? Step::kRestoreTree : Step::kCheckContent;
+  }
+
+  /// Restores all that the manifest determines. Returns false if content is lost.
+  bool restore_tree() {
+    const ContentTree tree = create_published_tree(file_system_, get_layout(), get_transfer().id, version_.directory,
+                                                   checker_->get_tree()->get_manifest());
+    tree.restore_read_access();
+    if (tree.remove_differences(tree.find_differences()) > 0) return false;
+    tree.create_entries();
+    // Recorded before the files are read, so that a change during the audit closes the gate.
+    snapshot_.emplace(tree);
+    for (size_t index = 0; index < tree.get_manifest().entries.size(); ++index) snapshot_->finish_entry(index);
+    tree.apply_root_access(/*is_movable=*/false);
+    snapshot_->require_unchanged_tree();
+    return true;
+  }
+
+  void save_result() const {
+    if (is_damaged_) {
+      Catalog(file_system_, data_directory_).mark_damaged(get_transfer().name, get_transfer().version);
+    } else if (snapshot_) {
+      snapshot_->save(get_layout().get_snapshot_path(get_transfer().id));
+    }
+  }
+
   FileSystem& file_system_;
   Path data_directory_;
   PublishedVersion version_;
   Scope scope_;
+  Step step_ = Step::kLoadMetadata;
   std::optional<VersionChecker> checker_;
-  std::optional<TreeSnapshot> snapshot_;
+  std::optional<TreeSnapshot> snapshot_;  ///< Set if the tree was restored.
   size_t piece_index_ = 0;
   bool is_damaged_ = false;
-  bool is_finished_ = false;
 };
 
 VersionAuditor::VersionAuditor(FileSystem& file_system, Path data_directory, const Executors& executors,
@@ -81,14 +125,12 @@ void VersionAuditor::start_next_job() {
   is_job_pending_ = true;
   if (audits_.empty()) return start_pass(*std::exchange(requested_scope_, std::nullopt));
   const std::shared_ptr<Audit> audit = audits_.back();
-  if (audit->is_finished()) {
-    // The sync executor orders the result with publication and clean-up.
-    const auto save_result = [audit] { audit->save_result(); };
-    jobs_.submit(executors_.sync, save_result, [this] { audits_.pop_back(); });
-  } else {
-    const auto run_step = [audit] { audit->run_step(); };
-    jobs_.submit(executors_.background, run_step, [] {});
-  }
+  // The sync executor orders changes with publication, clean-up and the opening of a replica.
+  jobs_.submit(
+      audit->is_writing() ? executors_.sync : executors_.background, [audit] { audit->run_step(); },
+      [this, audit] {
+        if (audit->is_finished()) audits_.pop_back();
+      });
 }
 
 void VersionAuditor::start_pass(Scope scope) {

@@ -5,8 +5,9 @@
 
 namespace treecast {
 
-/// Re-hashes, in the background, the published versions that no replica re-verifies. It marks a damaged version, and
-/// renews the TreeSnapshot of an intact one, which reopens its job gate. Used on the event loop only.
+/// Re-hashes, in the background, the published versions that no replica re-verifies. It marks a version whose content
+/// is damaged. Of another, it restores the entries and attributes and renews the TreeSnapshot, which reopens the job
+/// gate. Used on the event loop only.
 class VersionAuditor {
  public:
   enum class Scope : uint8_t { kChangedVersions, kAllVersions };

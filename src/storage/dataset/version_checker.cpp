@@ -27,7 +27,7 @@ std::string describe_difference(const TreeDifference& difference) {
 
 void check_frame(const ContentTree& tree, const FrameHeader& header, Bytes& payload, std::vector<Damage>& damages) {
   payload.resize(header.get_payload_size());
-  const RangeSet unreadable = tree.read(header.content_offset, payload);
+  const RangeSet unreadable = tree.read(header.content_offset, payload, OpenMode::kReadUncached);
   std::vector<Chunk> chunks = header.chunks;
   hash_chunks(payload, chunks);
   Range range;
@@ -50,7 +50,7 @@ VersionChecker::VersionChecker(FileSystem& file_system, const Path& data_directo
   const DatasetLayout layout(data_directory, version.record.transfer.name);
   const Path path = DatasetLayout::get_frame_file_path(layout.get_log_directory(version.record.transfer.id));
   try {
-    frame_file_ = file_system.open_file(path, OpenMode::kRead);
+    frame_file_ = file_system.open_file(path, OpenMode::kReadUncached);
     load_metadata(file_system, version);
   } catch (const Error& error) {
     metadata_error_ = fmt::format("the frame file {} is damaged: {}", path.string(), error.what());

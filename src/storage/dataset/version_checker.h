@@ -14,14 +14,15 @@ struct Damage {
 
 /// Compares a published version with its manifest and chunk digests, which the version's checksum authenticates.
 /// Changes nothing: the caller passes any damage to Catalog::mark_damaged(). Unreadable data counts as damage.
+/// Reads the disk, not the page cache.
 class VersionChecker {
  public:
   VersionChecker(FileSystem& file_system, const Path& data_directory, const PublishedVersion& version);
 
   /// Finds damaged metadata, and entries that are missing, extra, resized or of another type or link target.
   std::vector<Damage> check_structure() const;
-  /// Requires that check_structure() found no damage.
-  const ContentTree& get_tree() const { return tree_.value(); }
+  /// Unset if the metadata is damaged. The manifest has the source's permissions.
+  const std::optional<ContentTree>& get_tree() const { return tree_; }
   /// The content is divided into pieces of a few MiB.
   size_t get_piece_count() const;
   /// Re-hashes one piece. Thread-safe. Several pieces may report the same Damage.
@@ -32,7 +33,7 @@ class VersionChecker {
   void load_metadata(FileSystem& file_system, const PublishedVersion& version);
 
   std::unique_ptr<File> frame_file_;
-  std::optional<ContentTree> tree_;  ///< Unset if the metadata is damaged.
+  std::optional<ContentTree> tree_;
   std::string metadata_error_;
   std::vector<Range> pieces_;  ///< Ranges of the frame file that hold content headers.
 };

@@ -42,10 +42,15 @@ void VersionCleaner::retire_versions(uint32_t kept_count) {
     for (const auto& entry : older_labels) {
       const Path label_directory = layout_.get_label_directory(entry.second);
       if (++version_count <= kept_count || !file_system_.get_status(label_directory)) continue;
-      if (const auto lock = try_lock_path(file_system_, label_directory, LockMode::kExclusive)) {
-        const Path directory = layout_.get_version_directory(entry.second);
-        retire_unless_held(directory, directory);
-      }
+      const Path record_path = layout_.get_record_path(entry.second);
+      const std::unique_ptr<File> record =
+          file_system_.get_status(record_path) ? file_system_.open_file(record_path, OpenMode::kWrite) : nullptr;
+      // See Catalog::hold_version() for the order.
+      if ((record && !record->try_lock_record(LockMode::kExclusive)) ||
+          file_system_.open_file(label_directory, OpenMode::kRead)->has_record_lock())
+        continue;
+      const Path directory = layout_.get_version_directory(entry.second);
+      retire_unless_held(directory, directory);
     }
   });
 }
@@ -101,8 +106,11 @@ std::vector<Path> VersionCleaner::list_abandoned_logs() const {
 void VersionCleaner::retire_unless_held(const Path& path, const Path& lock_path) {
   const std::optional<FileStatus> status = file_system_.get_status(path);
   if (!status) return;
-  if (file_system_.get_status(lock_path) && !try_lock_path(file_system_, lock_path, LockMode::kExclusive)) return;
+  const std::unique_ptr<File> directory =
+      file_system_.get_status(lock_path) ? file_system_.open_file(lock_path, OpenMode::kRead) : nullptr;
+  if (directory && (directory->has_record_lock() || !directory->try_lock(LockMode::kExclusive))) return;
   file_system_.create_directory(layout_.get_trash_directory());
+  add_permissions(file_system_, path, 0200);  // Moving a directory changes its ".." entry.
   file_system_.rename(path, layout_.get_trash_directory() / std::to_string(status->inode));
 }
 

@@ -44,6 +44,7 @@ void VersionPublisher::prepare_installation(const VersionRecord& record) const {
 
 void VersionPublisher::install_directory() const {
   if (file_system_.get_status(get_version_directory())) {
+    add_permissions(file_system_, get_version_directory(), 0200);  // Moving a directory changes its ".." entry.
     file_system_.exchange(get_staging_directory(), get_version_directory());
   } else {
     file_system_.rename(get_staging_directory(), get_version_directory());

@@ -39,6 +39,13 @@ void set_directory_permissions(FileSystem& file_system, const Path& path, uint32
   if ((status->mode & 0777) != permissions) file_system.set_mode(path, (status->mode & ~0777U) | permissions);
 }
 
+bool add_permissions(FileSystem& file_system, const Path& path, uint32_t mode) {
+  const std::optional<FileStatus> status = file_system.get_status(path);
+  if (!status || status->type == FileType::kSymlink || (status->mode & mode) == mode) return false;
+  file_system.set_mode(path, status->mode | mode);
+  return true;
+}
+
 void remove_recursively(FileSystem& file_system, const Path& path) {
   const std::optional<FileStatus> status = file_system.get_status(path);
   if (!status) return;
@@ -47,11 +54,6 @@ void remove_recursively(FileSystem& file_system, const Path& path) {
     for (const std::string& name : file_system.list_directory(path)) remove_recursively(file_system, path / name);
   }
   file_system.remove(path);
-}
-
-std::unique_ptr<File> try_lock_path(FileSystem& file_system, const Path& path, LockMode mode) {
-  std::unique_ptr<File> file = file_system.open_file(path, OpenMode::kRead);
-  return file->try_lock(mode) ? std::move(file) : nullptr;
 }
 
 std::optional<Bytes> read_file(FileSystem& file_system, const Path& path) {

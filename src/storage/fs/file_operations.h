@@ -12,10 +12,11 @@ namespace treecast {
 void create_directories(FileSystem& file_system, const Path& path);
 /// Sets the permission bits of a directory. Keeps its set-group-ID bit, through which new entries inherit the group.
 void set_directory_permissions(FileSystem& file_system, const Path& path, uint32_t permissions);
+/// Adds the bits of `mode` to those of `path`, unless it is missing or a symbolic link. Returns true if that changed
+/// them.
+bool add_permissions(FileSystem& file_system, const Path& path, uint32_t mode);
 /// Removes `path` and everything below it, read-only directories included. Never follows a symbolic link.
 void remove_recursively(FileSystem& file_system, const Path& path);
-/// Locks an existing file or directory until the result is destroyed. Returns nullptr if another lock conflicts.
-std::unique_ptr<File> try_lock_path(FileSystem& file_system, const Path& path, LockMode mode);
 /// Returns nullopt if `path` does not exist.
 std::optional<Bytes> read_file(FileSystem& file_system, const Path& path);
 /// Replaces `path` atomically and durably, through the temporary file ".NAME.tmp" beside it. With `mode`, only

@@ -29,12 +29,14 @@ struct FileStatus {
   int64_t modification_time_ns = 0;  ///< Since the Unix epoch.
   int64_t change_time_ns = 0;        ///< Advances with every write, and cannot be set.
   uint64_t inode = 0;
+  uint32_t group_id = 0;
 
   bool operator==(const FileStatus&) const = default;
 };
 
 enum class OpenMode : uint8_t {
   kRead,          ///< An existing regular file, or a directory to lock. Follows a symbolic link.
+  kReadUncached,  ///< Like kRead for a file, but reads return what the disk holds, and leave the page cache alone.
   kWrite,         ///< Reads and writes. Creates a missing file, never truncates, and refuses a symbolic link.
   kWritePrivate,  ///< Like kWrite, but a new file has the mode 0600.
 };
@@ -62,8 +64,14 @@ class File {
   virtual void sync() = 0;
   /// Advises the kernel to drop the synced pages among the first `size` bytes from the page cache. `size` is not 0.
   virtual void evict_cache([[maybe_unused]] uint64_t size) {}
-  /// Takes an advisory lock, held until this object is destroyed. Returns false if another File's lock conflicts.
+  /// Takes a flock(2) lock, held until this object is destroyed. Returns false if another File's lock conflicts.
+  /// Every user who can open the file can make it fail.
   [[nodiscard]] virtual bool try_lock(LockMode mode) = 0;
+  /// The same with a record lock on the whole file, which is independent of try_lock(). An exclusive one requires a
+  /// file that is open for writing, so a user without write access cannot make a shared one fail.
+  [[nodiscard]] virtual bool try_lock_record(LockMode mode) = 0;
+  /// True if another File holds a record lock.
+  virtual bool has_record_lock() = 0;
 };
 
 /// Syncs the writes to many files of one file system, which need not stay open until then.
@@ -100,6 +108,11 @@ class FileSystem {
   virtual std::string read_symlink(const Path& path) = 0;
   /// The bytes that can still be allocated on the file system that holds `path`.
   virtual uint64_t get_free_space(const Path& path) = 0;
+  /// The permission bits of `path` that admit no further user if a copy lacks its ACL. Follows a symbolic link.
+  virtual uint32_t read_acl_mode_mask(const Path& /*path*/) { return 0777; }
+  /// Queries the host's group database.
+  virtual std::optional<std::string> find_group_name(uint32_t /*group_id*/) { return std::nullopt; }
+  virtual std::optional<uint32_t> find_group_id(const std::string& /*name*/) { return std::nullopt; }
   /// Runs `action`. Returns true if it is known that a writable descriptor of the file was closed meanwhile.
   [[nodiscard]] virtual bool detect_other_writer(const Path&, const std::function<void()>& action) {
     action();
@@ -118,6 +131,8 @@ class FileSystem {
   virtual void remove(const Path& path) = 0;
   /// `path` must not be a symbolic link.
   virtual void set_mode(const Path& path, uint32_t mode) = 0;
+  /// Returns false if this process may not assign the group.
+  [[nodiscard]] virtual bool try_set_group(const Path& path, uint32_t group_id) = 0;
   /// Does not follow a final symbolic link.
   virtual void set_modification_time(const Path& path, int64_t time_ns) = 0;
 

@@ -77,7 +77,8 @@ FileStatus MemoryDisk::get_status(InodeNumber number) const {
           .mode = inode.visible.mode,
           .modification_time_ns = inode.visible.modification_time_ns,
           .change_time_ns = inode.change_time_ns,
-          .inode = number};
+          .inode = number,
+          .group_id = inode.visible.group_id};
 }
 
 uint64_t MemoryDisk::get_free_space() const {
@@ -125,6 +126,7 @@ void MemoryDisk::sync_contents(InodeNumber number, const Path& path) {
 void MemoryDisk::sync_attributes(InodeNumber number) {
   MemoryInode& inode = inodes.at(number);
   inode.durable.mode = inode.visible.mode;
+  inode.durable.group_id = inode.visible.group_id;
   inode.durable.modification_time_ns = inode.visible.modification_time_ns;
 }
 

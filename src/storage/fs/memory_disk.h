@@ -18,6 +18,7 @@ struct MemoryInode {
     Bytes contents;  ///< A file's bytes or a link's target.
     std::map<std::string, InodeNumber> entries;
     uint32_t mode = 0;
+    uint32_t group_id = 0;
     int64_t modification_time_ns = 0;
   };
   /// Writes `bytes` at `offset` or, if `bytes` is empty, sets the size to `offset`.
@@ -44,6 +45,8 @@ struct EntryChange {
 /// Changes that become durable together, such as the two halves of a rename.
 using DirectoryOperation = std::vector<EntryChange>;
 
+using LockTable = std::map<const File*, std::pair<InodeNumber, LockMode>>;
+
 struct MemoryDisk {
   MemoryDisk();
 
@@ -68,7 +71,8 @@ struct MemoryDisk {
   int64_t clock_ns = 0;  ///< Advances with every change.
   std::optional<uint64_t> capacity;
   MemoryFileSystem::FaultInjector fault_injector;
-  std::map<const File*, std::pair<InodeNumber, LockMode>> locks;
+  LockTable locks;
+  LockTable record_locks;
 
  private:
   uint64_t count_used_bytes(InodeNumber number) const;

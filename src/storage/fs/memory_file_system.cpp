@@ -22,7 +22,10 @@ class MemoryFile final : public File {
         inode_(disk_->inodes.at(number)),
         path_(std::move(path)),
         mode_(mode) {}
-  ~MemoryFile() override { disk_->locks.erase(this); }
+  ~MemoryFile() override {
+    disk_->locks.erase(this);
+    disk_->record_locks.erase(this);
+  }
 
   FileStatus get_status() override { return disk_->get_status(number_); }
 
@@ -55,16 +58,25 @@ class MemoryFile final : public File {
   }
   void sync() override { disk_->sync_contents(number_, path_); }
 
-  bool try_lock(LockMode mode) override {
-    for (const auto& [file, lock] : disk_->locks) {
-      const bool is_exclusive = mode == LockMode::kExclusive || lock.second == LockMode::kExclusive;
-      if (file != this && lock.first == number_ && is_exclusive) return false;
-    }
-    disk_->locks[this] = {number_, mode};
+  bool try_lock(LockMode mode) override { return try_add_lock(disk_->locks, mode); }
+  bool try_lock_record(LockMode mode) override { return try_add_lock(disk_->record_locks, mode); }
+  bool has_record_lock() override { return has_conflict(disk_->record_locks, LockMode::kExclusive); }
+
+ private:
+  bool has_conflict(const LockTable& locks, LockMode mode) const {
+    return std::ranges::any_of(locks, [&](const auto& entry) {
+      const auto& [number, other_mode] = entry.second;
+      const bool is_exclusive = mode == LockMode::kExclusive || other_mode == LockMode::kExclusive;
+      return entry.first != this && number == number_ && is_exclusive;
+    });
+  }
+
+  bool try_add_lock(LockTable& locks, LockMode mode) const {
+    if (has_conflict(locks, mode)) return false;
+    locks[this] = {number_, mode};
     return true;
   }
 
- private:
   void apply_write(MemoryInode::Write change) {
     if (mode_ == OpenMode::kRead) throw_io_error("write", path_, EBADF);
     disk_->inject_fault(FileOperation::kWrite, path_);
@@ -122,6 +134,7 @@ void require_no_entries(const MemoryDisk& disk, const Path& path) {
 std::shared_ptr<MemoryDisk> copy_disk(const MemoryDisk& disk, MemoryFileSystem::FaultInjector fault_injector) {
   auto copy = std::make_shared<MemoryDisk>(disk);
   copy->locks.clear();
+  copy->record_locks.clear();
   copy->fault_injector = std::move(fault_injector);
   return copy;
 }
@@ -172,6 +185,7 @@ std::vector<Path> MemoryFileSystem::list_files_recursively(const Path& directory
 }
 
 std::unique_ptr<File> MemoryFileSystem::open_file(const Path& path, OpenMode mode) {
+  if (mode == OpenMode::kReadUncached) mode = OpenMode::kRead;
   if (mode != OpenMode::kRead) create_entry(*disk_, path, FileType::kRegular);
   const InodeNumber number = find_inode(*disk_, path, mode == OpenMode::kRead);
   const FileType type = disk_->inodes.at(number).type;
@@ -228,6 +242,11 @@ void MemoryFileSystem::remove(const Path& path) {
 
 void MemoryFileSystem::set_mode(const Path& path, uint32_t mode) {
   change_attributes(*disk_, find_inode(*disk_, path, false), path).mode = mode;
+}
+
+bool MemoryFileSystem::try_set_group(const Path& path, uint32_t group_id) {
+  change_attributes(*disk_, find_inode(*disk_, path, false), path).group_id = group_id;
+  return true;
 }
 
 void MemoryFileSystem::set_modification_time(const Path& path, int64_t time_ns) {

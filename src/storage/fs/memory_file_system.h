@@ -52,6 +52,7 @@ class MemoryFileSystem : public FileSystem {
   void exchange(const Path& first, const Path& second) override;
   void remove(const Path& path) override;
   void set_mode(const Path& path, uint32_t mode) override;
+  bool try_set_group(const Path& path, uint32_t group_id) override;
   void set_modification_time(const Path& path, int64_t time_ns) override;
   void sync_directory(const Path& path) override;
   void sync_paths(std::span<const Path> paths) override;

@@ -9,12 +9,15 @@
 #include <chrono>
 
 #include "storage/fs/io_error.h"
+#include "storage/fs/mapped_memory.h"
 #include "storage/fs/pieces.h"
 
 namespace treecast {
 namespace {
 
 constexpr uint64_t kDirectAlignment = 4 * kKiB;
+/// Holds the payload of a frame at any alignment.
+constexpr uint64_t kDirectReadSize = kMiB + kDirectAlignment;
 /// A direct write waits for the device, so smaller writes go through the page cache.
 constexpr uint64_t kMinDirectSize = 256 * kKiB;
 constexpr int64_t kMaxTimeSeconds = kUnrepresentableTimeNs / std::nano::den;
@@ -46,7 +49,8 @@ FileStatus convert_status(const struct stat& status) {
           .mode = status.st_mode & ALLPERMS,
           .modification_time_ns = convert_to_nanoseconds(status.st_mtim),
           .change_time_ns = convert_to_nanoseconds(status.st_ctim),
-          .inode = status.st_ino};
+          .inode = status.st_ino,
+          .group_id = status.st_gid};
 }
 
 std::array<timespec, 2> build_file_times(int64_t modification_time_ns) {
@@ -76,7 +80,39 @@ FileStatus PosixFile::get_status() {
   return convert_status(status);
 }
 
+void PosixFile::bypass_cache_for_reads() {
+  if (is_memory_backed()) return;
+  read_method_ = fcntl(descriptor_, F_SETFL, O_DIRECT) == 0 ? ReadMethod::kDirect : ReadMethod::kEvicted;
+}
+
+std::optional<size_t> PosixFile::read_direct(uint64_t offset, MutableByteView output) {
+  thread_local const MappedMemory aligned_buffer(kDirectReadSize);
+  size_t total = 0;
+  while (total < output.size()) {
+    const size_t skipped_size = (offset + total) % kDirectAlignment;
+    const size_t end = std::min<size_t>(skipped_size + output.size() - total, kDirectReadSize);
+    const MutableByteView buffer = aligned_buffer.get_bytes().first(end + -end % kDirectAlignment);
+    const ssize_t count =
+        TEMP_FAILURE_RETRY(pread(descriptor_, buffer.data(), buffer.size(), offset + total - skipped_size));
+    if (count < 0 && errno == EINVAL) return std::nullopt;
+    const Range range{skipped_size, std::min<size_t>(end, check_io_result(count, "read", path_))};
+    std::copy_n(&buffer[range.begin], range.size(), &output[total]);
+    total += range.size();
+    if (range.end < end) break;
+  }
+  return total;
+}
+
 size_t PosixFile::read(uint64_t offset, MutableByteView output) {
+  if (read_method_ == ReadMethod::kDirect) {
+    if (const std::optional<size_t> count = read_direct(offset, output)) return *count;
+    check_io_result(fcntl(descriptor_, F_SETFL, 0), "end direct I/O on", path_);
+    read_method_ = ReadMethod::kEvicted;
+  }
+  // The kernel keeps a folio that lies only partly in the range.
+  if (read_method_ == ReadMethod::kEvicted) {
+    posix_fadvise(descriptor_, offset - offset % kHugePageSize, output.size() + 2 * kHugePageSize, POSIX_FADV_DONTNEED);
+  }
   size_t total = 0;
   while (total < output.size()) {
     const ssize_t count = TEMP_FAILURE_RETRY(pread(descriptor_, &output[total], output.size() - total, offset + total));
@@ -148,6 +184,21 @@ bool PosixFile::try_lock(LockMode mode) {
   if (flock(descriptor_, (mode == LockMode::kShared ? LOCK_SH : LOCK_EX) | LOCK_NB) == 0) return true;
   if (errno != EWOULDBLOCK) throw_io_error("lock", path_, errno);
   return false;
+}
+
+bool PosixFile::try_lock_record(LockMode mode) {
+  const struct flock lock { .l_type = static_cast<int16_t>(mode == LockMode::kShared ? F_RDLCK : F_WRLCK) };
+  if (fcntl(descriptor_, F_OFD_SETLK, &lock) == 0) return true;
+  if (errno != EAGAIN && errno != EACCES) throw_io_error("lock", path_, errno);
+  return false;
+}
+
+bool PosixFile::has_record_lock() {
+  struct flock lock {
+    .l_type = F_WRLCK
+  };
+  check_io_result(fcntl(descriptor_, F_OFD_GETLK, &lock), "test the locks of", path_);
+  return lock.l_type != F_UNLCK;
 }
 
 uint32_t PosixFile::get_file_system_type() const {

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include <atomic>
 #include <mutex>
 
 #include "storage/fs/file_system.h"
@@ -25,6 +26,8 @@ class PosixFile final : public File {
   const Path& get_path() const { return path_; }
   /// The `f_type` of statfs(2).
   uint32_t get_file_system_type() const;
+  /// See OpenMode::kReadUncached. Call it before the first read.
+  void bypass_cache_for_reads();
 
   FileStatus get_status() override;
   size_t read(uint64_t offset, MutableByteView output) override;
@@ -37,9 +40,16 @@ class PosixFile final : public File {
   void sync() override;
   void evict_cache(uint64_t size) override;
   bool try_lock(LockMode mode) override;
+  bool try_lock_record(LockMode mode) override;
+  bool has_record_lock() override;
 
  private:
+  /// kEvicted is for a file system without direct I/O.
+  enum class ReadMethod : uint8_t { kCached, kDirect, kEvicted };
+
   bool is_memory_backed() const;
+  /// Returns nullopt if the device needs a larger alignment.
+  std::optional<size_t> read_direct(uint64_t offset, MutableByteView output);
   /// Opens direct_descriptor_ on the first call. Returns false if the file system has no direct I/O.
   bool prepare_direct_io();
   /// `offset`, and the address and size of `bytes`, are aligned.
@@ -47,6 +57,7 @@ class PosixFile final : public File {
 
   Path path_;
   int descriptor_;
+  std::atomic<ReadMethod> read_method_ = ReadMethod::kCached;
   std::mutex direct_mutex_;               ///< Guards direct_descriptor_.
   std::optional<int> direct_descriptor_;  ///< Negative if direct I/O is unavailable.
 };

@@ -9,6 +9,7 @@
 #include <climits>
 
 #include "storage/fs/io_error.h"
+#include "storage/fs/posix_access.h"
 #include "storage/fs/posix_file.h"
 #include "storage/fs/posix_sync_group.h"
 #include "storage/fs/posix_write_tracker.h"
@@ -50,7 +51,11 @@ class CloseWatch {
 class PosixFileSystem final : public FileSystem {
  public:
   std::unique_ptr<File> open_file(const Path& path, OpenMode mode) override {
-    if (mode == OpenMode::kRead) return std::make_unique<PosixFile>(path, O_RDONLY);
+    if (mode == OpenMode::kRead || mode == OpenMode::kReadUncached) {
+      auto file = std::make_unique<PosixFile>(path, O_RDONLY);
+      if (mode == OpenMode::kReadUncached) file->bypass_cache_for_reads();
+      return file;
+    }
     return std::make_unique<PosixFile>(path, O_RDWR | O_CREAT | O_NOFOLLOW, mode == OpenMode::kWrite ? 0644 : 0600);
   }
 
@@ -84,6 +89,10 @@ class PosixFileSystem final : public FileSystem {
     // A file system without a size limit, such as ramfs, reports no blocks at all.
     return status.f_blocks == 0 ? std::numeric_limits<uint64_t>::max() : uint64_t{status.f_bavail} * status.f_frsize;
   }
+
+  uint32_t read_acl_mode_mask(const Path& path) override { return read_posix_acl_mode_mask(path); }
+  std::optional<std::string> find_group_name(uint32_t group_id) override { return find_posix_group_name(group_id); }
+  std::optional<uint32_t> find_group_id(const std::string& name) override { return find_posix_group_id(name); }
 
   bool detect_other_writer(const Path& path, const std::function<void()>& action) override {
     const CloseWatch watch(path);
@@ -119,6 +128,13 @@ class PosixFileSystem final : public FileSystem {
 
   void set_mode(const Path& path, uint32_t mode) override {
     check_io_result(chmod(path.c_str(), mode), "set the mode of", path);
+  }
+
+  bool try_set_group(const Path& path, uint32_t group_id) override {
+    if (lchown(path.c_str(), -1, group_id) == 0) return true;
+    // EINVAL means that the user namespace does not map the group.
+    if (errno != EPERM && errno != EINVAL) throw_io_error("set the group of", path, errno);
+    return false;
   }
 
   void set_modification_time(const Path& path, int64_t time_ns) override {

@@ -27,6 +27,33 @@ struct EncodedEntry {
   }
 };
 
+struct GroupTable {
+  std::vector<std::string> names;
+  std::vector<uint16_t> numbers;  ///< For the root and then each entry: the group's index plus 1, or 0 for none.
+
+  void visit_fields(auto& visit) { visit(names, numbers); }
+};
+
+GroupTable build_group_table(const Manifest& manifest) {
+  GroupTable table{.numbers = {static_cast<uint16_t>(manifest.root_group_index + 1)}};
+  for (const ManifestGroup& group : manifest.groups) table.names.push_back(group.name);
+  for (const ManifestEntry& entry : manifest.entries) table.numbers.push_back(entry.group_index + 1);
+  return table;
+}
+
+/// Returns false if `table` is malformed.
+bool apply_group_table(const GroupTable& table, Manifest& manifest) {
+  if (table.names.empty() || table.numbers.size() != manifest.entries.size() + 1 ||
+      std::ranges::max(table.numbers) > table.names.size()) {
+    return false;
+  }
+  for (const std::string& name : table.names) manifest.groups.push_back({name});
+  auto number = table.numbers.begin();
+  manifest.root_group_index = *number - 1;
+  for (ManifestEntry& entry : manifest.entries) entry.group_index = *++number - 1;
+  return true;
+}
+
 size_t count_shared_prefix(std::string_view left, std::string_view right) {
   return std::mismatch(left.begin(), left.end(), right.begin(), right.end()).first - left.begin();
 }
@@ -113,6 +140,8 @@ Bytes encode_manifest(const Manifest& manifest) {
     encoder(compress_entry(entry, *previous));
     previous = &entry;
   }
+  // Without groups, the bytes and thus the dataset's checksum are those of release 0.1.0.
+  if (!manifest.groups.empty()) encoder(build_group_table(manifest));
   return bytes;
 }
 
@@ -137,6 +166,11 @@ std::optional<Manifest> decode_manifest(ByteView bytes) {
     text_size += entry.path.size() + entry.link_target.size();
     if (text_size > kMaxManifestSize || !is_valid_next_entry(manifest, entry)) return std::nullopt;
     manifest.entries.push_back(std::move(entry));
+  }
+  if (!decoder.get_remaining().empty()) {
+    GroupTable table;
+    decoder(table);
+    if (!apply_group_table(table, manifest)) return std::nullopt;
   }
   if (!decoder.is_valid() || !decoder.get_remaining().empty()) return std::nullopt;
   if (!manifest.list_escaping_links().empty()) return std::nullopt;

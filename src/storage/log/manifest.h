@@ -17,14 +17,29 @@ constexpr uint64_t kMaxManifestSize = 1024 * kMiB;
 
 enum class EntryType : uint8_t { kFile, kDirectory, kSymlink, kMaxValue = kSymlink };
 
+/// An index into Manifest::groups.
+using GroupIndex = uint16_t;
+constexpr GroupIndex kNoGroup = 0xffff;
+
+struct ManifestGroup {
+  std::string name;
+  uint32_t id = 0;  ///< On this host. Set by a receiver, and not encoded.
+
+  bool operator==(const ManifestGroup&) const = default;
+};
+
+/// True if `mode` gives the group other read or search access than other users.
+constexpr bool depends_on_group(uint32_t mode) { return ((mode ^ (mode >> 3)) & 05) != 0; }
+
 struct ManifestEntry {
   std::string path;  ///< Relative to the dataset's root. Components hold any bytes but '/' and NUL.
   EntryType type = EntryType::kFile;
-  uint16_t mode = 0;                 ///< Permission bits, at most 0777.
-  int64_t modification_time_ns = 0;  ///< Since the Unix epoch.
-  uint64_t size = 0;                 ///< Zero unless the entry is a file.
-  uint64_t content_offset = 0;       ///< The sum of the sizes of all earlier entries.
-  std::string link_target;           ///< Empty unless the entry is a symbolic link.
+  uint16_t mode = 0;                  ///< Permission bits, at most 0777.
+  int64_t modification_time_ns = 0;   ///< Since the Unix epoch.
+  uint64_t size = 0;                  ///< Zero unless the entry is a file.
+  uint64_t content_offset = 0;        ///< The sum of the sizes of all earlier entries.
+  std::string link_target;            ///< Empty unless the entry is a symbolic link.
+  GroupIndex group_index = kNoGroup;  ///< Set only if the mode depends on the group, and that has a name.
 
   uint64_t get_content_end() const { return content_offset + size; }
   bool operator==(const ManifestEntry&) const = default;
@@ -35,7 +50,13 @@ struct ManifestEntry {
 struct Manifest {
   std::vector<ManifestEntry> entries;
   uint16_t root_mode = 0755;  ///< The permission bits of the root directory, at most 0777.
+  GroupIndex root_group_index = kNoGroup;
+  std::vector<ManifestGroup> groups;
 
+  /// Has no modification time.
+  ManifestEntry get_root_entry() const {
+    return {.type = EntryType::kDirectory, .mode = root_mode, .group_index = root_group_index};
+  }
   uint64_t get_content_size() const { return entries.empty() ? 0 : entries.back().get_content_end(); }
   /// The number of regular files, empty ones included.
   size_t count_files() const;

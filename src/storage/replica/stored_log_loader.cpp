@@ -44,7 +44,7 @@ void StoredLogLoader::start_load(Range range) {
       context_.executors.background,
       [sink = context_.sink, range, memory = context_.window.allocate_range(range)] {
         try {
-          return sink->read(range.begin, memory.pieces.front());
+          return sink->read_uncached(range.begin, memory.pieces.front());
         } catch (const Error&) {
           return RangeSet{range};
         }

@@ -24,7 +24,7 @@ SenderStore::SenderStore(FileSystem& file_system, const Path& state_directory, T
     : file_system_(file_system), kind_(kind), directory_(get_kind_directory(state_directory, kind) / name) {
   check_label("name", name);
   create_directories(file_system_, directory_);
-  lock_file_ = file_system_.open_file(directory_ / "lock", OpenMode::kWrite);
+  lock_file_ = file_system_.open_file(directory_ / "lock", OpenMode::kWritePrivate);
   if (!lock_file_->try_lock(LockMode::kExclusive)) {
     throw UsageError(fmt::format("another sender of {:?} is running: {:?} is locked", name, directory_.string()));
   }

@@ -4,6 +4,7 @@
 
 #include "storage/fs/io_error.h"
 #include "storage/source/exclude_filter.h"
+#include "storage/source/source_access.h"
 #include "storage/source/source_links.h"
 
 namespace treecast {
@@ -24,7 +25,9 @@ class Scanner {
     const FileStatus status = get_status(tree_.root);
     tree_.is_single_file = status.type != FileType::kDirectory;
     if (tree_.is_single_file) return add_entry(tree_.root, file_name, status);
-    tree_.manifest.root_mode = status.mode & 0777;
+    const SourceAccessReader::Access access = access_reader_.read_access(tree_.root, status, tree_.manifest.groups);
+    tree_.manifest.root_mode = access.mode;
+    tree_.manifest.root_group_index = access.group_index;
     visit_children(tree_.root, "");
     relocate_links(file_system_, tree_.root, tree_.manifest);
   }
@@ -81,10 +84,12 @@ class Scanner {
       status = get_status(path);
       if (!is_tracked) tree_.untracked_content.insert({content_offset, content_offset + status.size});
     }
+    const SourceAccessReader::Access access = access_reader_.read_access(path, status, tree_.manifest.groups);
     ManifestEntry entry{.path = relative_path,
-                        .mode = static_cast<uint16_t>(status.mode & 0777),
+                        .mode = access.mode,
                         .modification_time_ns = status.modification_time_ns,
-                        .content_offset = content_offset};
+                        .content_offset = content_offset,
+                        .group_index = access.group_index};
     switch (status.type) {
       case FileType::kRegular:
         entry.size = status.size;
@@ -127,6 +132,7 @@ class Scanner {
   FileSystem& file_system_;
   SourceTree& tree_;
   const ExcludeFilter filter_;
+  SourceAccessReader access_reader_{file_system_};
   std::vector<FileStatus> followed_links_;  ///< The links on the path to the current entry.
   uint64_t manifest_size_ = 0;
 };

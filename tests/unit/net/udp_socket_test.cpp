@@ -129,6 +129,14 @@ TEST_P(UdpSocketPair, PortIsExclusiveUntilClosed) {
   EXPECT_THAT(bind_address, ThrowsMessage<Error>(HasSubstr(address.to_string())));
   receiver_->socket.share_port_with_groups();
   EXPECT_THROW(bind_address(), Error);
+  sockaddr_storage name{};
+  socklen_t name_size = sizeof(name);
+  getsockname(receiver_->socket.get_descriptor(), reinterpret_cast<sockaddr*>(&name), &name_size);
+  const Descriptor reusing_socket(socket(name.ss_family, SOCK_DGRAM, 0), "socket");
+  const int enabled = 1;
+  setsockopt(reusing_socket.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
+  EXPECT_EQ(bind(reusing_socket.get(), reinterpret_cast<sockaddr*>(&name), name_size), -1);
+  EXPECT_EQ(errno, EADDRINUSE);
   receiver_.reset();
   EXPECT_NO_THROW(bind_address());
 }

@@ -142,12 +142,12 @@ TEST_F(ExternalChangeTest, AuditFindsSilentCorruptionOfAKeptVersion) {
 
 TEST_F(ExternalChangeTest, AuditRenewsTheSnapshotOfAnIntactVersion) {
   publish_two_versions();
-  file_system_.set_mode(kVersionDirectory / "genome.fa", 0444);
+  file_system_.set_mode(kVersionDirectory / "genome.fa", 0666);
   EXPECT_NE(find_changed_path(), std::nullopt);
   process_.get_store().check_files();
   process_.run_until_idle();
   EXPECT_EQ(find_changed_path(), std::nullopt);
-  EXPECT_TRUE(is_gate_open());
+  expect_published(file_system_, transfer_);
 }
 
 }  // namespace

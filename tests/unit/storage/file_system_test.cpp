@@ -7,8 +7,10 @@
 #include <set>
 #include <thread>
 
+#include <random>
 #include "replica_fixture.h"
 #include "storage/dataset/dataset_sink.h"
+
 #include "storage/fs/file_operations.h"
 #include "storage/fs/mapped_memory.h"
 #include "storage/fs/posix_file.h"
@@ -55,11 +57,29 @@ TEST_P(FileSystemTest, RefusesToWriteThroughALink) {
 }
 
 TEST_P(FileSystemTest, SharedLocksExcludeOnlyAnExclusiveLock) {
-  std::unique_ptr<File> lock = try_lock_path(file_system_, root_, LockMode::kShared);
-  EXPECT_TRUE(try_lock_path(file_system_, root_, LockMode::kShared));
-  EXPECT_FALSE(try_lock_path(file_system_, root_, LockMode::kExclusive));
-  lock.reset();
-  EXPECT_TRUE(try_lock_path(file_system_, root_, LockMode::kExclusive));
+  const auto open_file = [&] { return file_system_.open_file(root_ / "lock", OpenMode::kWrite); };
+  for (const auto try_lock : {&File::try_lock, &File::try_lock_record}) {
+    std::unique_ptr<File> lock = open_file();
+    EXPECT_TRUE(std::invoke(try_lock, lock, LockMode::kShared));
+    EXPECT_TRUE(std::invoke(try_lock, open_file(), LockMode::kShared));
+    EXPECT_FALSE(std::invoke(try_lock, open_file(), LockMode::kExclusive));
+    EXPECT_EQ(open_file()->has_record_lock(), try_lock == &File::try_lock_record);
+    lock.reset();
+    EXPECT_TRUE(std::invoke(try_lock, open_file(), LockMode::kExclusive));
+  }
+}
+
+TEST_P(FileSystemTest, UncachedReadsAcceptAnyOffsetAndSize) {
+  Bytes contents(2 * kMiB + 777);
+  std::generate(contents.begin(), contents.end(), std::mt19937(1));
+  file_system_.open_file(root_ / "file", OpenMode::kWrite)->write(0, contents);
+  const std::unique_ptr<File> file = file_system_.open_file(root_ / "file", OpenMode::kReadUncached);
+  for (const Range range : {Range{0, 3 * kMiB}, {1, 2}, {4095, kMiB + 9000}, {2 * kMiB + 800, 3 * kMiB}}) {
+    Bytes output(range.size());
+    output.resize(file->read(range.begin, output));
+    ASSERT_EQ(output.size(), range.intersect({0, contents.size()}).size());
+    EXPECT_TRUE(output.empty() || std::equal(output.begin(), output.end(), &contents[range.begin]));
+  }
 }
 
 TEST_P(FileSystemTest, KeepsTimesBeforeTheEpoch) {

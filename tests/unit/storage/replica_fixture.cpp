@@ -29,7 +29,7 @@ void expect_entry(FileSystem& file_system, const Path& root, const ManifestEntry
     EXPECT_EQ(file_system.read_symlink(root / entry.path), entry.link_target);
     return;
   }
-  EXPECT_EQ(status->mode, entry.mode);
+  EXPECT_EQ(status->mode, entry.mode & 0555U);
   if (entry.type == EntryType::kFile) {
     EXPECT_TRUE(as_text(*read_file(file_system, root / entry.path)) ==
                 as_text(content.subspan(entry.content_offset, entry.size)));

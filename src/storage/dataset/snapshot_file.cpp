@@ -1,0 +1,116 @@
+#include "storage/dataset/snapshot_file.h"
+
+#include <fmt/core.h>
+
+#include <map>
+
+#include "storage/dataset/entry_access.h"
+#include "storage/dataset/snapshot_record.h"
+#include "storage/fs/file_operations.h"
+#include "storage/fs/io_error.h"
+
+namespace treecast {
+namespace {
+
+/// Release 0.1.0 published entries with the owner's write access and with the receiver's group. They stay so, because
+/// a change would close the gate and could lock out running jobs.
+void resolve_legacy_access(Manifest& manifest, uint32_t group_id) {
+  manifest.groups = {{.id = group_id}};
+  const auto resolve_access = [](uint16_t owner_mode, uint16_t& mode, GroupIndex& group_index) {
+    mode = (mode & 0755) | owner_mode;
+    group_index = depends_on_group(mode) ? 0 : kNoGroup;
+  };
+  resolve_access(0700, manifest.root_mode, manifest.root_group_index);
+  for (ManifestEntry& entry : manifest.entries) {
+    resolve_access(entry.type == EntryType::kDirectory ? 0500 : 0400, entry.mode, entry.group_index);
+  }
+}
+
+std::vector<Path> list_partial_paths(FileSystem& file_system, const Path& path) {
+  std::vector<Path> paths;
+  for (const std::string& name : file_system.list_directory(path.parent_path())) {
+    if (name.starts_with(path.filename().string() + ".")) paths.push_back(path.parent_path() / name);
+  }
+  return paths;
+}
+
+/// One partial snapshot for every user, and one for each group of a directory that cannot read the whole snapshot.
+std::map<Path, GroupIndex> plan_partial_snapshots(const Path& path, const Manifest& manifest,
+                                                  std::optional<GroupIndex> whole_readers) {
+  if (whole_readers == kNoGroup) return {};
+  std::map<Path, GroupIndex> readers_by_path{{path.string() + ".other", kNoGroup}};
+  const auto add_group = [&](const ManifestEntry& entry) {
+    if (entry.type != EntryType::kDirectory || entry.group_index == kNoGroup || entry.group_index == whole_readers) {
+      return;
+    }
+    readers_by_path[fmt::format("{}.group-{}", path.string(), manifest.groups[entry.group_index].id)] =
+        entry.group_index;
+  };
+  add_group(manifest.get_root_entry());
+  std::ranges::for_each(manifest.entries, add_group);
+  return readers_by_path;
+}
+
+void save_snapshot_file(FileSystem& file_system, const Path& path, const Manifest& manifest,
+                        const std::vector<uint64_t>& change_times_ns, std::optional<GroupIndex> readers) {
+  SnapshotRecord record{encode_manifest(manifest), change_times_ns, {}, true};
+  for (const ManifestGroup& group : manifest.groups) record.group_ids.push_back(group.id);
+  const Bytes bytes = encode_record(record);
+  if (read_file(file_system, path) != bytes) replace_file(file_system, path, bytes, readers == kNoGroup ? 0644 : 0600);
+  set_metadata_readers(file_system, path, manifest, readers);
+}
+
+}  // namespace
+
+void save_snapshot(FileSystem& file_system, const Path& path, const Manifest& manifest,
+                   const std::vector<uint64_t>& change_times_ns) {
+  const std::optional<GroupIndex> whole_readers = find_metadata_readers(manifest, MetadataScope::kNames);
+  const std::map<Path, GroupIndex> readers_by_path = plan_partial_snapshots(path, manifest, whole_readers);
+  for (const auto& [partial_path, readers] : readers_by_path) {
+    StoredSnapshot partial{{{}, manifest.root_mode, manifest.root_group_index, manifest.groups}};
+    for (const size_t index : list_visible_entries(manifest, readers)) {
+      partial.manifest.entries.push_back(manifest.entries[index]);
+      partial.change_times_ns.push_back(change_times_ns[index]);
+    }
+    save_snapshot_file(file_system, partial_path, partial.manifest, partial.change_times_ns, readers);
+  }
+  save_snapshot_file(file_system, path, manifest, change_times_ns, whole_readers);
+  for (const Path& partial_path : list_partial_paths(file_system, path)) {
+    if (!readers_by_path.contains(partial_path)) file_system.remove(partial_path);
+  }
+}
+
+std::optional<StoredSnapshot> load_snapshot(FileSystem& file_system, const Path& path) {
+  const std::optional<FileStatus> status = file_system.get_status(path);
+  std::optional<SnapshotRecord> record = load_record<SnapshotRecord>(file_system, path);
+  std::optional<Manifest> manifest = record && status ? decode_manifest(record->encoded_manifest) : std::nullopt;
+  if (!manifest || manifest->entries.size() != record->change_times_ns.size() ||
+      manifest->groups.size() != record->group_ids.size()) {
+    return std::nullopt;
+  }
+  for (size_t index = 0; index < manifest->groups.size(); ++index)
+    manifest->groups[index].id = record->group_ids[index];
+  if (!record->has_published_modes) resolve_legacy_access(*manifest, status->group_id);
+  const bool is_partial = path.has_extension();
+  return StoredSnapshot{std::move(*manifest), std::move(record->change_times_ns), is_partial,
+                        record->has_published_modes || !is_partial};
+}
+
+std::vector<StoredSnapshot> load_readable_snapshots(FileSystem& file_system, const Path& path) {
+  std::vector<Path> paths = list_partial_paths(file_system, path);
+  paths.insert(paths.begin(), path);
+  std::vector<StoredSnapshot> snapshots;
+  for (const Path& candidate : paths) {
+    try {
+      std::optional<StoredSnapshot> snapshot = load_snapshot(file_system, candidate);
+      if (!snapshot) return {};
+      snapshots.push_back(std::move(*snapshot));
+      if (candidate == path) break;
+    } catch (const IoError& error) {
+      if (error.error_number != EACCES || (snapshots.empty() && candidate == paths.back())) throw;
+    }
+  }
+  return snapshots;
+}
+
+}  // namespace treecast

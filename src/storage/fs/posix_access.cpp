@@ -1,0 +1,69 @@
+#include "storage/fs/posix_access.h"
+
+#include <endian.h>
+#include <grp.h>
+#include <linux/limits.h>
+#include <linux/posix_acl.h>
+#include <linux/posix_acl_xattr.h>
+#include <sys/xattr.h>
+
+#include <cstring>
+
+#include "storage/fs/io_error.h"
+
+namespace treecast {
+namespace {
+
+constexpr char kAclAttributeName[] = "system.posix_acl_access";
+
+struct Group {
+  std::string name;
+  uint32_t id = 0;
+};
+
+/// `look_up` is getgrgid_r or getgrnam_r. An unreachable directory service counts as an unknown group.
+std::optional<Group> find_group(const auto& look_up, const auto& key) {
+  group entry{};
+  group* result = nullptr;
+  std::vector<char> buffer(16 * kKiB);
+  while (look_up(key, &entry, buffer.data(), buffer.size(), &result) == ERANGE) buffer.resize(2 * buffer.size());
+  return result ? std::optional(Group{entry.gr_name, entry.gr_gid}) : std::nullopt;
+}
+
+std::vector<posix_acl_xattr_entry> read_acl(const Path& path) {
+  if (getxattr(path.c_str(), kAclAttributeName, nullptr, 0) < 0 && (errno == ENODATA || errno == ENOTSUP)) return {};
+  Bytes bytes(XATTR_SIZE_MAX);
+  const ssize_t size = getxattr(path.c_str(), kAclAttributeName, bytes.data(), bytes.size());
+  constexpr ssize_t kHeaderSize = sizeof(posix_acl_xattr_header);
+  if (check_io_result(size, "read the ACL of", path) <= kHeaderSize) return {};
+  std::vector<posix_acl_xattr_entry> entries((size - kHeaderSize) / sizeof(posix_acl_xattr_entry));
+  std::memcpy(entries.data(), &bytes[kHeaderSize], std::span(entries).size_bytes());
+  return entries;
+}
+
+}  // namespace
+
+std::optional<std::string> find_posix_group_name(uint32_t group_id) {
+  const std::optional<Group> entry = find_group(getgrgid_r, group_id);
+  return entry ? std::optional(entry->name) : std::nullopt;
+}
+
+std::optional<uint32_t> find_posix_group_id(const std::string& name) {
+  const std::optional<Group> entry = find_group(getgrnam_r, name.c_str());
+  return entry ? std::optional(entry->id) : std::nullopt;
+}
+
+// acl(5): the mode's group bits are the mask, not the owning group's permissions. A named entry can also deny what the
+// owning group or other users have, and a copy without that entry must then deny it to all of them.
+uint32_t read_posix_acl_mode_mask(const Path& path) {
+  uint32_t group_bits = 07;
+  uint32_t other_bits = 07;
+  for (const posix_acl_xattr_entry& entry : read_acl(path)) {
+    const uint16_t tag = le16toh(entry.e_tag);
+    if (tag == ACL_USER || tag == ACL_GROUP_OBJ) group_bits &= le16toh(entry.e_perm);
+    if (tag == ACL_USER || tag == ACL_GROUP || tag == ACL_MASK) other_bits &= le16toh(entry.e_perm);
+  }
+  return 0700 | group_bits << 3 | other_bits;
+}
+
+}  // namespace treecast

@@ -1,0 +1,50 @@
+"""Steps that the tests of published versions share."""
+
+import os
+import shutil
+import subprocess
+
+import pytest
+from installation import JOB_USER_ID, SERVICE_USER_ID, build_user_wrapper, transfer_ownership
+from support import DATASET, MB, skip_unless_mounting_is_allowed
+
+from tools.testbed.loop_disk import mount_loop_disk
+from tools.testbed.processes import get_binary_path
+
+requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="running as another user requires root")
+
+
+def get_version_directory(receiver, version):
+    return receiver.data_directory / "datasets" / DATASET / "versions" / version
+
+
+def mount_data_disk(cluster, receiver, file_system, size_bytes=320 * MB):
+    """Returns the path of the disk's image."""
+    skip_unless_mounting_is_allowed()
+    if not os.path.exists("/dev/loop-control") or not os.path.exists(f"/sys/fs/{file_system}"):
+        pytest.skip(f"the kernel lacks loop devices or {file_system}")
+    image_path = cluster.directory / f"{receiver.name}.image"
+    cluster.resources.enter_context(mount_loop_disk(receiver.data_directory, image_path, file_system, size_bytes))
+    return image_path
+
+
+def copy_binary(cluster):
+    """Returns a copy of treecast that every user can run."""
+    cluster.directory.chmod(0o755)
+    path = cluster.directory / "treecast"
+    return path if path.exists() else shutil.copy(get_binary_path(), path)
+
+
+def run_as_user(cluster, *command, user_id=JOB_USER_ID, group_id=None):
+    cluster.directory.chmod(0o755)
+    words = [*build_user_wrapper(cluster.directory, user_id, group_id), *command]
+    return subprocess.run(list(map(str, words)), capture_output=True, timeout=60)
+
+
+def start_as_service_user(cluster, receiver, *options):
+    """Starts `receiver` without the capabilities that override permissions."""
+    replace_binary = ["sh", "-c", 'shift; exec "$0" "$@"', copy_binary(cluster)]
+    if not receiver.processes:
+        transfer_ownership(cluster.directory)
+    receiver.start(*options, wrapper=[*build_user_wrapper(cluster.directory, SERVICE_USER_ID), *replace_binary])
+    receiver.wait_until_ready()

@@ -1,0 +1,39 @@
+"""Disk file systems in image files. Mounting needs root."""
+
+import contextlib
+import mmap
+import os
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+_FORMAT_OPTIONS = {"ext4": ["-m", "0", "-b", "4096", "-E", "lazy_itable_init=0,lazy_journal_init=0"]}
+
+
+@contextlib.contextmanager
+def mount_loop_disk(directory: Path, image_path: Path, file_system: str, size_bytes: int) -> Iterator[Path]:
+    """Formats a sparse image and mounts it at `directory`. Yields the path of the loop device."""
+    directory.mkdir(parents=True, exist_ok=True)
+    with contextlib.ExitStack() as resources:
+        image_path.touch()
+        resources.callback(image_path.unlink)
+        os.truncate(image_path, size_bytes)
+        subprocess.run([f"mkfs.{file_system}", "-q", *_FORMAT_OPTIONS.get(file_system, []), image_path], check=True)
+        attach_command = ["losetup", "--find", "--show", "--direct-io=on", str(image_path)]
+        device = subprocess.run(attach_command, check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
+        resources.callback(subprocess.run, ["losetup", "--detach", device], check=True)
+        subprocess.run(["mount", device, directory], check=True)
+        resources.callback(subprocess.run, ["umount", "--lazy", directory], check=True)
+        yield Path(device)
+
+
+def corrupt_image(image_path: Path, file_bytes: bytes) -> None:
+    """Inverts one byte in each copy of `file_bytes` in the image, below the file system and its page cache."""
+    with image_path.open("r+b") as image, mmap.mmap(image.fileno(), 0) as contents:
+        offset = contents.find(file_bytes)
+        if offset < 0:
+            raise ValueError(f"{image_path} does not hold the {len(file_bytes)} bytes")
+        while offset >= 0:
+            contents[offset] ^= 0xFF
+            offset = contents.find(file_bytes, offset)
+        contents.flush()
