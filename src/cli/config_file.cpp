@@ -3,11 +3,15 @@
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
+#include "base/bytes.h"
+#include "base/toml_limits.h"
 #include "runtime/input_file.h"
 #include "treecast/error.h"
 
 namespace treecast {
 namespace {
+
+constexpr size_t kMaxConfigSize = 256 * kKiB;
 
 /// Values by normalized key.
 using Settings = std::map<std::string, const toml::node*>;
@@ -17,7 +21,10 @@ using Settings = std::map<std::string, const toml::node*>;
 }
 
 toml::table parse_config_file(const std::string& path) {
-  const std::string text = parse_input_file("--config", path, [](std::string contents) { return contents; });
+  const std::string text = parse_input_file("--config", path, [](std::string contents) {
+    check_toml_limits(contents, kMaxConfigSize);
+    return contents;
+  });
   try {
     return toml::parse(text, path);
   } catch (const toml::parse_error& error) {

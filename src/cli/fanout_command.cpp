@@ -43,6 +43,8 @@ int run_fanout(const FanoutArguments& arguments) {
   std::signal(SIGPIPE, SIG_IGN);  // A closed log must not stop the daemon.
   const Roster roster =
       parse_input_file("--roster", arguments.roster_file, [](std::string_view text) { return parse_roster_csv(text); });
+  // The daemons of all machines must compute the same forest.
+  if (!roster.address_errors.empty()) throw UsageError("--roster: " + roster.address_errors.begin()->second);
   run_fanout_service(roster, arguments.daemon, arguments.service);
   return kExitSuccess;
 }

@@ -13,6 +13,10 @@
 namespace treecast {
 namespace {
 
+/// A receiver tries every key on each datagram of an unknown session.
+constexpr size_t kMaxKeyCount = 64;
+constexpr size_t kMaxKeyFileSize = 64 * kKiB;
+
 using KeyValue = std::array<uint8_t, 32>;
 
 struct KeyKind {
@@ -34,6 +38,7 @@ bool parse_value(const std::string& text, KeyValue& value) {
 
 template <typename Key>
 std::vector<Key> parse_keys(std::string_view text, const KeyKind& kind, const KeyKind& other_kind) {
+  if (text.size() > kMaxKeyFileSize) throw UsageError(fmt::format("larger than {} KiB", kMaxKeyFileSize / kKiB));
   std::vector<Key> keys;
   std::istringstream lines(boost::erase_all_copy(std::string(text), kUtf8ByteOrderMark));
   std::string line;
@@ -54,6 +59,7 @@ std::vector<Key> parse_keys(std::string_view text, const KeyKind& kind, const Ke
     }
     keys.push_back({first, second});
   }
+  if (keys.size() > kMaxKeyCount) throw UsageError(fmt::format("{} keys; the limit is {}", keys.size(), kMaxKeyCount));
   if (keys.empty()) throw UsageError(fmt::format("no {} key found; 'treecast keygen' creates one", kind.role));
   return keys;
 }

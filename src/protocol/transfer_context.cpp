@@ -15,6 +15,7 @@ uint32_t TransferContext::get_site(MemberIndex node) const {
 }
 
 void TransferContext::send(const Address& address, MessageBody body) const {
+  if (address == Address{}) return;  // See Member::address.
   environment.transport.send_message({.address = address, .announcement = &get_announcement()},
                                      {std::move(body), get_announcement().transfer.id, self});
 }

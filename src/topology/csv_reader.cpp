@@ -1,12 +1,17 @@
 #include "topology/csv_reader.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <array>
 
 #include "base/check.h"
+#include "treecast/error.h"
 
 namespace treecast {
 namespace {
+
+constexpr size_t kMaxRecordSize = 65'536;
 
 // The last one is the no-break space, which text pasted into a spreadsheet often carries.
 constexpr std::array<std::string_view, 5> kSpaces{" ", "\t", "\r", "\n", "\xc2\xa0"};
@@ -42,6 +47,7 @@ CsvReader::~CsvReader() { csv_free(&parser_); }
 std::optional<CsvRecord> CsvReader::read_record() {
   while (!text_.empty() && !error_line_number_) {
     record_ = {.line_number = next_line_number_};
+    record_size_ = 0;
     for (is_record_complete_ = false; !is_record_complete_ && !text_.empty();) {
       if (parse_line()) continue;
       error_line_number_ = record_.line_number;
@@ -56,6 +62,12 @@ std::optional<CsvRecord> CsvReader::read_record() {
 bool CsvReader::parse_line() {
   const std::string_view line = take_line(text_);
   ++next_line_number_;
+  record_size_ += line.size();
+  if (record_size_ > kMaxRecordSize) {
+    throw UsageError(fmt::format("line {}: the row exceeds the limit of {} bytes{}", record_.line_number,
+                                 kMaxRecordSize,
+                                 record_size_ > line.size() ? "; it may have an unbalanced quotation mark" : ""));
+  }
   return csv_parse(&parser_, line.data(), line.size(), handle_field, handle_record_end, this) == line.size() &&
          (!text_.empty() || csv_fini(&parser_, handle_field, handle_record_end, this) == 0);
 }

@@ -26,6 +26,7 @@ class CsvReader {
   ~CsvReader();
 
   /// Returns the next record that has a non-empty field, or nullopt at the end of the text or at a quoting error.
+  /// Throws UsageError for a record of more than 64 KiB.
   std::optional<CsvRecord> read_record();
   /// The first line of the record that has a quoting error, if one was reached.
   std::optional<size_t> get_error_line_number() const { return error_line_number_; }
@@ -39,6 +40,7 @@ class CsvReader {
   std::string_view text_;
   size_t next_line_number_;
   CsvRecord record_;
+  size_t record_size_ = 0;
   bool is_record_complete_ = false;
   std::optional<size_t> error_line_number_;
 };

@@ -42,10 +42,9 @@ void validate_row(const RosterRow& row) {
   validate_text(row, "name", row.name);
   validate_text(row, "site", row.site);
   validate_text(row, "rack", row.rack);
-  if (row.address.port == 0) throw_row_error(row, fmt::format("the port of '{}' is 0", row.name));
 }
 
-/// Returns the row indexes sorted by `field`, whose values must be unique.
+/// Returns the row indexes sorted by `field`, whose values must be unique unless they are unset.
 template <typename Field>
 std::vector<MemberIndex> build_unique_index(const std::vector<RosterRow>& rows, Field RosterRow::*field,
                                             std::string_view column) {
@@ -57,7 +56,7 @@ std::vector<MemberIndex> build_unique_index(const std::vector<RosterRow>& rows, 
   for (size_t index = 1; index < indexes.size(); ++index) {
     const RosterRow& first = rows[indexes[index - 1]];
     const RosterRow& second = rows[indexes[index]];
-    if (first.*field != second.*field) continue;
+    if (first.*field != second.*field || first.*field == Field{}) continue;
     throw_row_error(second, fmt::format("duplicate {}: '{}' at {} and '{}' at {}", column, first.name,
                                         first.address.to_string(), second.name, second.address.to_string()));
   }
@@ -68,7 +67,9 @@ void append_member(Roster& roster, RosterRow row) {
   const bool is_first = roster.members.empty();
   const bool is_new_site = is_first || row.site != roster.site_names.back();
   const bool is_new_rack = is_new_site || row.rack != roster.rack_names.back();
-  const bool is_new_host = is_new_rack || row.address.ip != roster.members.back().address.ip;
+  const bool is_new_host =
+      is_new_rack || row.address.ip != roster.members.back().address.ip || row.address == Address{};
+  if (!row.address_error.empty()) roster.address_errors.emplace(roster.members.size(), std::move(row.address_error));
   if (is_new_site) roster.site_names.push_back(std::move(row.site));
   if (is_new_rack) roster.rack_names.push_back(std::move(row.rack));
   roster.members.push_back({.name = std::move(row.name),
@@ -94,7 +95,8 @@ Roster build_roster(std::vector<RosterRow> rows) {
   }
   for (const RosterRow& row : rows) validate_row(row);
   const auto is_before = [](const RosterRow& left, const RosterRow& right) {
-    return std::tie(left.site, left.rack, left.address) < std::tie(right.site, right.rack, right.address);
+    return std::tie(left.site, left.rack, left.address, left.name) <
+           std::tie(right.site, right.rack, right.address, right.name);
   };
   // The rows of a decoded roster are already sorted.
   if (!std::is_sorted(rows.begin(), rows.end(), is_before)) std::sort(rows.begin(), rows.end(), is_before);
@@ -114,7 +116,7 @@ uint32_t infer_sender_site(const Roster& roster, const Address& sender_address) 
   const auto get_distance = [&](const Member& member) {
     auto distance = member.address.ip;
     std::transform(distance.begin(), distance.end(), sender_address.ip.begin(), distance.begin(), std::bit_xor<>());
-    return distance;
+    return std::pair(!member.has_address(), distance);
   };
   const auto is_closer = [&](const Member& left, const Member& right) {
     return get_distance(left) < get_distance(right);

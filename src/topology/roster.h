@@ -1,6 +1,7 @@
 #pragma once
 
 #include <limits>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -21,10 +22,12 @@ constexpr size_t kMaxMemberNameSize = 128;
 
 struct Member {
   std::string name;
-  Address address;
+  Address address;    ///< All zeros if the host name did not resolve. Nothing is sent to such a member.
   uint32_t site = 0;  ///< Index into Roster::site_names.
   uint32_t rack = 0;  ///< Index into Roster::rack_names; unique across sites.
   uint32_t host = 0;  ///< Equal for members with the same site, rack and IP address.
+
+  bool has_address() const { return address.port != 0; }
 };
 
 struct RosterRow {
@@ -32,7 +35,8 @@ struct RosterRow {
   Address address;
   std::string site;
   std::string rack;
-  size_t line_number = 0;  ///< For error messages; 0 if the row is not from a file.
+  size_t line_number = 0;     ///< For error messages; 0 if the row is not from a file.
+  std::string address_error;  ///< Why `address` is all zeros.
 };
 
 /// The receivers of a transfer, sorted by site, rack, address and port, so that row order has no effect and each
@@ -42,6 +46,8 @@ struct Roster {
   std::vector<std::string> site_names;
   std::vector<std::string> rack_names;
   std::vector<MemberIndex> members_by_name;  ///< Sorted by name, for find_member.
+  /// Why members have no address. Not encoded, so only the node that read the file knows it.
+  std::map<MemberIndex, std::string> address_errors;
 
   std::optional<MemberIndex> find_member(std::string_view name) const;
 };

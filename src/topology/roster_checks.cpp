@@ -51,16 +51,6 @@ void require_same_spelling(std::string_view column, std::string RosterRow::*fiel
 
 }  // namespace
 
-void check_ip_versions(const std::vector<RosterRow>& rows) {
-  for (const RosterRow& row : rows) {
-    if (row.address.is_ipv4() == rows.front().address.is_ipv4()) continue;
-    throw UsageError(fmt::format(
-        "line {}: {} and {} of line {} are of different IP versions; members send to each other, so a roster must be "
-        "all IPv4 or all IPv6 (a host name with both resolves to IPv4)",
-        row.line_number, row.address.format_ip(), rows.front().address.format_ip(), rows.front().line_number));
-  }
-}
-
 void check_label_spellings(const std::vector<RosterRow>& rows) {
   std::map<std::string, const RosterRow*> sites;
   std::map<std::pair<std::string_view, std::string>, const RosterRow*> racks;

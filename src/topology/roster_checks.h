@@ -6,9 +6,6 @@
 
 namespace treecast {
 
-/// Refuses a mix of IPv4 and IPv6 addresses, because any member may become the parent of any other.
-void check_ip_versions(const std::vector<RosterRow>& rows);
-
 /// Refuses two sites, or two racks of one site, that differ only in letter case, Unicode normalization, separators or
 /// leading zeros.
 void check_label_spellings(const std::vector<RosterRow>& rows);

@@ -2,10 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <atomic>
 #include <boost/algorithm/string/predicate.hpp>
-#include <thread>
-#include <unordered_map>
 
 #include "topology/csv_reader.h"
 #include "topology/roster_checks.h"
@@ -16,7 +13,6 @@ namespace {
 
 constexpr std::string_view kDelimiters = ",;\t|";
 constexpr size_t kMaxHeaderLineNumber = 100;
-constexpr size_t kMaxResolverThreadCount = 64;
 
 struct Header {
   CsvRecord record;
@@ -28,13 +24,6 @@ struct Columns {
   std::optional<size_t> address;
   std::optional<size_t> site;
   std::optional<size_t> rack;
-};
-
-/// A host name and the rows that use it.
-struct Lookup {
-  std::string host;
-  std::vector<RosterRow*> rows;
-  std::optional<std::string> error;
 };
 
 [[noreturn]] void throw_line_error(size_t line_number, std::string_view cause) {
@@ -70,6 +59,7 @@ std::pair<RosterRow, std::string> parse_row(const CsvRecord& record, const Colum
   };
   try {
     const HostPort host_port = split_host_port(get_field(columns.address));
+    if (host_port.port == 0) throw UsageError(fmt::format("the port of '{}' is 0", get_field(columns.name)));
     return {{get_field(columns.name),
              {.port = host_port.port},
              get_field(columns.site),
@@ -79,46 +69,6 @@ std::pair<RosterRow, std::string> parse_row(const CsvRecord& record, const Colum
   } catch (const UsageError& error) {
     throw_line_error(record.line_number, error.what());
   }
-}
-
-// Look-ups start in file order and stop at the first failure, so the error is always that of the earliest line.
-void run_lookups(std::vector<Lookup>& lookups, const AddressResolver& resolver) {
-  std::atomic<size_t> next_index = 0;
-  const auto run_worker = [&] {
-    for (size_t index = next_index++; index < lookups.size(); index = next_index++) {
-      Lookup& lookup = lookups[index];
-      try {
-        const Address address = resolver({lookup.host, lookup.rows.front()->address.port});
-        for (RosterRow* row : lookup.rows) row->address.ip = address.ip;
-      } catch (const std::exception& error) {
-        lookup.error = error.what();
-        next_index = lookups.size();
-      }
-    }
-  };
-  std::vector<std::jthread> threads(std::min(lookups.size(), kMaxResolverThreadCount));
-  for (std::jthread& thread : threads) thread = std::jthread(run_worker);
-  for (std::jthread& thread : threads) thread.join();
-  for (const Lookup& lookup : lookups) {
-    if (lookup.error) throw_line_error(lookup.rows.front()->line_number, *lookup.error);
-  }
-}
-
-/// Sets the IP address of rows[i] to that of hosts[i].
-void resolve_hosts(std::vector<RosterRow>& rows, const std::vector<std::string>& hosts,
-                   const AddressResolver& resolver) {
-  std::vector<Lookup> lookups;
-  std::unordered_map<std::string_view, size_t> lookup_indexes;
-  for (size_t index = 0; index < rows.size(); ++index) {
-    if (const auto numeric = Address::parse_ip(hosts[index], rows[index].address.port)) {
-      rows[index].address = *numeric;
-      continue;
-    }
-    const auto [position, is_new] = lookup_indexes.emplace(hosts[index], lookups.size());
-    if (is_new) lookups.push_back({hosts[index]});
-    lookups[position->second].rows.push_back(&rows[index]);
-  }
-  run_lookups(lookups, resolver);
 }
 
 }  // namespace
@@ -150,8 +100,7 @@ Roster parse_roster_csv(std::string_view text, const AddressResolver& resolver) 
     throw_line_error(*line_number, "unbalanced quotation mark; quote the whole field, and double the marks inside it");
   }
   check_label_spellings(rows);
-  resolve_hosts(rows, hosts, resolver);
-  check_ip_versions(rows);
+  resolve_roster_hosts(rows, hosts, resolver);
   return build_roster(std::move(rows));
 }
 

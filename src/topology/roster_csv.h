@@ -1,15 +1,10 @@
 #pragma once
 
-#include <functional>
 #include <string_view>
 
-#include "base/host_port.h"
-#include "topology/roster.h"
+#include "topology/roster_resolver.h"
 
 namespace treecast {
-
-/// Resolves a host name or throws UsageError. Called from several threads at once, and never for a numeric address.
-using AddressResolver = std::function<Address(const HostPort&)>;
 
 /// Parses UTF-8 CSV with the columns `name` and `address`, and optionally `site` and `rack`, in any order and case.
 /// The delimiter is a comma, semicolon, tab or vertical bar. Other columns, empty rows and rows above the header are

@@ -5,12 +5,14 @@
 
 #include <map>
 
+#include "base/toml_limits.h"
 #include "base/units.h"
 #include "treecast/error.h"
 
 namespace treecast {
 namespace {
 
+constexpr size_t kMaxConfigSize = kMiB;
 constexpr Duration kMaxDelay = 60s;
 constexpr double kMaxBurstLength = 1e9;
 
@@ -141,6 +143,7 @@ void apply_named_tables(const toml::node& section, NodeKind kind, const LinkTree
 }  // namespace
 
 LinkConfig parse_link_config(std::string_view text, const LinkTree& tree) {
+  check_toml_limits(text, kMaxConfigSize);
   toml::table root;
   try {
     root = toml::parse(text);

@@ -71,7 +71,7 @@ void DoctorSession::send_next_request(TimePoint now) {
   const MemberIndex member = has_due_query ? schedule_.extract(schedule_.begin()).value().second : next_new_member_++;
   Query& query = queries_[member];
   MemberObservation& observation = query.observation;
-  if (query.unanswered_count == kMaxUnansweredCount) {
+  if (query.unanswered_count == kMaxUnansweredCount || !inputs_.roster.members[member].has_address()) {
     observation.is_unreachable = true;
     return;
   }

@@ -62,6 +62,9 @@ EjectionPolicy::Decisions EjectionPolicy::evaluate(SourceStatus source, TimePoin
     return {};
   }
 
+  // Too many members without an address fail a push, but only after --eject-after, like other absent members.
+  const std::map<MemberIndex, std::string>& address_errors = context_.topology->roster.address_errors;
+  const bool ejects_unresolved = address_errors.size() <= policy_.max_ejected_count;
   Decisions decisions;
   for (MemberIndex member = 0; member < members_.size(); ++member) {
     Duration& silence = timers_[member].silence;
@@ -70,7 +73,8 @@ EjectionPolicy::Decisions EjectionPolicy::evaluate(SourceStatus source, TimePoin
         silence < policy_.eject_after) {
       earliest_expiry_time_ = now + kHolderSearchTimeout;
     }
-    if (silence >= policy_.eject_after && is_awaited(member) && !faults_.contains(member)) {
+    const bool is_absent = silence >= policy_.eject_after || (ejects_unresolved && address_errors.contains(member));
+    if (is_absent && is_awaited(member) && !faults_.contains(member)) {
       decisions.ejections.push_back(describe_absence(member));
     }
   }
@@ -152,6 +156,8 @@ void EjectionPolicy::evaluate_readmissions(const SourceStatus& source, Offset ma
 }
 
 Fault EjectionPolicy::describe_absence(MemberIndex member) const {
+  const std::map<MemberIndex, std::string>& address_errors = context_.topology->roster.address_errors;
+  if (address_errors.contains(member)) return {member, EjectionReason::kNeverSeen, address_errors.at(member)};
   return {member, members_[member].last_seen_time ? EjectionReason::kUnreachable : EjectionReason::kNeverSeen,
           fmt::format("no report from {} for {:.1f} s", context_.get_address(member).to_string(),
                       to_seconds(timers_[member].silence))};

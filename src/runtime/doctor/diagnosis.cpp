@@ -74,6 +74,10 @@ MemberDiagnosis diagnose_member(const Roster& roster, MemberIndex index, const M
   const Member& member = roster.members[index];
   MemberDiagnosis diagnosis{member.name, member.address.to_string(), roster.site_names[member.site],
                             roster.rack_names[member.rack]};
+  if (!member.has_address()) {
+    diagnosis.findings.push_back({"unresolved_host", roster.address_errors.at(index)});
+    return diagnosis;
+  }
   if (observation.is_unreachable) {
     diagnosis.findings.push_back({"unreachable", observation.reply ? "stopped replying" : "no reply"});
     return diagnosis;
@@ -89,6 +93,7 @@ const std::string& get_remedy(const std::string& problem) {
       {"unreachable",
        "Check that the receiver runs at the roster's address, and that firewalls pass UDP in both directions. "
        "A receiver with the wrong key cannot reply, and says so in its log and in `treecast status`."},
+      {"unresolved_host", "Correct the host name in the roster or its DNS record, or give the IP address."},
       {"wrong_name", "Correct the roster's row, or the receiver's --name, which defaults to the host name."},
       {"wrong_version", "Install the sender's version of treecast, and restart the receiver."},
       {"no_multicast",

@@ -34,7 +34,7 @@ Rate resolve_rate_cap(std::string_view option_name, std::optional<uint64_t> bits
 Route find_roster_route(const Roster& roster) {
   std::optional<Route> selected;
   for (const Member& member : roster.members) {
-    if (selected && is_loopback_address(member.address)) continue;
+    if (!member.has_address() || (selected && is_loopback_address(member.address))) continue;
     const std::optional<Route> route = find_route(member.address);
     if (!route) continue;
     selected = route;

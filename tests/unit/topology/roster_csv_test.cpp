@@ -51,7 +51,26 @@ TEST(RosterCsv, ReportsTheLineAndCauseOfABadRow) {
   EXPECT_USAGE_ERROR(parse_without_resolver(prefix + "b\"c,::2\n"), "line 7: unbalanced quotation mark");
   EXPECT_USAGE_ERROR(parse_without_resolver(prefix + "\xfc,::2"), "line 7: the name is not UTF-8");
   EXPECT_USAGE_ERROR(parse_without_resolver(prefix + std::string(129, 'x') + ",::2"), "line 7: the name has 129 bytes");
-  EXPECT_USAGE_ERROR(parse_without_resolver(prefix + "b,first\nc,second"), "line 7: unknown host first");
+  EXPECT_USAGE_ERROR(parse_without_resolver(prefix + std::string(65'537, ',')), "line 7: the row exceeds the limit");
+}
+
+TEST(RosterCsv, FaultOfTheNameServiceAffectsOnlyItsMembers) {
+  const auto resolve_host = [](const HostPort& host_port) {
+    if (host_port.host.starts_with("missing")) throw UsageError("unknown host " + host_port.host);
+    const std::map<std::string, std::string> records{{"good", "127.0.0.2"}, {"stale", "127.0.0.1"}, {"six", "::1"}};
+    return *Address::parse_ip(records.at(host_port.host), host_port.port);
+  };
+  const Roster roster =
+      parse_roster_csv("name,address\na,127.0.0.1\nb,good\nc,missing1\nd,missing2\ne,stale\nf,six\n", resolve_host);
+  std::map<std::string, std::string> errors;
+  for (const auto& [member, error] : roster.address_errors) errors[roster.members[member].name] = error;
+  using testing::HasSubstr;
+  using testing::Pair;
+  EXPECT_THAT(errors, ElementsAre(Pair("c", "unknown host missing1"), Pair("d", "unknown host missing2"),
+                                  Pair("e", HasSubstr("address of another member")), Pair("f", HasSubstr("is IPv4"))));
+  EXPECT_EQ(std::ranges::count_if(decode_roster(encode_roster(roster)).value().members, &Member::has_address), 2);
+  EXPECT_USAGE_ERROR(parse_roster_csv("name,address\na,good\nb,good\n", resolve_host), "line 3: duplicate address");
+  EXPECT_USAGE_ERROR(parse_without_resolver("name,address\nb,first\nc,second"), "line 2: unknown host first");
 }
 
 TEST(RosterCsv, RefusesMixedIpVersions) {
