@@ -1,10 +1,11 @@
 #pragma once
 
-// AES-256-GCM in place, in two implementations with one interface. AesGcm is the faster one for the architecture.
+// AES-256-GCM in place, in two implementations with one interface. AesGcm is the faster one for the processor.
 
 #include <openssl/types.h>
 
 #include <memory>
+#include <variant>
 
 #include "base/bytes.h"
 #include "crypto/ipsec_mb.h"
@@ -49,7 +50,23 @@ class IpsecMbAesGcm {
   alignas(64) gcm_key_data key_data_{};
 };
 
-using AesGcm = IpsecMbAesGcm;
+class AesGcm {
+ public:
+  explicit AesGcm(const AesKey& key)
+      : cipher_(is_ipsec_mb_supported() ? Cipher(IpsecMbAesGcm(key)) : Cipher(OpensslAesGcm(key))) {}
+
+  void encrypt(const GcmMessage& message) {
+    std::visit([&](auto& cipher) { cipher.encrypt(message); }, cipher_);
+  }
+  [[nodiscard]] bool decrypt(const GcmMessage& message) {
+    return std::visit([&](auto& cipher) { return cipher.decrypt(message); }, cipher_);
+  }
+
+ private:
+  using Cipher = std::variant<IpsecMbAesGcm, OpensslAesGcm>;
+
+  Cipher cipher_;
+};
 
 #else
 

@@ -12,14 +12,18 @@ namespace treecast {
 
 using IpsecMbManager = std::unique_ptr<IMB_MGR, decltype(&free_mb_mgr)>;
 
-/// Returns a job manager whose function table suits this processor.
+/// False on a processor without the instructions of the library's oldest code path, such as QEMU's default model.
+inline bool is_ipsec_mb_supported() {
+  return __builtin_cpu_supports("sse4.2") && __builtin_cpu_supports("aes") && __builtin_cpu_supports("pclmul");
+}
+
+/// Returns a job manager whose function table suits this processor. Requires is_ipsec_mb_supported().
 inline IpsecMbManager create_ipsec_mb_manager() {
   IpsecMbManager manager(alloc_mb_mgr(0), free_mb_mgr);
   TREECAST_CHECK(manager != nullptr);
   IMB_ARCH architecture = IMB_ARCH_NONE;
   init_mb_mgr_auto(manager.get(), &architecture);
-  const bool is_processor_supported_by_ipsec_mb = architecture != IMB_ARCH_NONE;
-  TREECAST_CHECK(is_processor_supported_by_ipsec_mb);
+  TREECAST_CHECK(architecture != IMB_ARCH_NONE);
   return manager;
 }
 

@@ -47,6 +47,7 @@ void run_in_lanes(std::span<const HashJob> jobs) {
 
 // Longest first, so that the lanes finish together. An input that would leave most lanes idle is hashed serially.
 void run_jobs(std::span<HashJob> jobs) {
+  if (!is_ipsec_mb_supported()) return run_serially(jobs);
   std::sort(jobs.begin(), jobs.end(),
             [](const HashJob& left, const HashJob& right) { return left.input.size() > right.input.size(); });
   size_t remaining_size = 0;

@@ -18,6 +18,12 @@ void set_option(int descriptor, int level, int name, const auto& value, std::str
   check_system_call(setsockopt(descriptor, level, name, &value, sizeof value), description);
 }
 
+/// Sets an option that only saves work, if the kernel has it. Linux 4.18 lacks UDP_GRO and IPV6_MULTICAST_ALL.
+void set_option_if_supported(int descriptor, int level, int name, int value, std::string_view description) {
+  const int result = setsockopt(descriptor, level, name, &value, sizeof value);
+  if (result < 0 && errno != ENOPROTOOPT) check_system_call(result, description);
+}
+
 /// `privileged_name` ignores the system's limit, and needs CAP_NET_ADMIN.
 void request_buffer_size(int descriptor, int privileged_name, int name, uint32_t size) {
   if (setsockopt(descriptor, SOL_SOCKET, privileged_name, &size, sizeof size) == 0) return;
@@ -30,7 +36,7 @@ void configure_socket(int descriptor, const SocketOptions& options) {
   set_option(descriptor, SOL_SOCKET, SO_REUSEADDR, int{is_multicast_address(options.address)}, "SO_REUSEADDR");
   set_option(descriptor, SOL_SOCKET, SO_REUSEPORT, int{is_multicast_address(options.address)}, "SO_REUSEPORT");
   set_option(descriptor, SOL_SOCKET, SO_RXQ_OVFL, 1, "SO_RXQ_OVFL");
-  set_option(descriptor, IPPROTO_UDP, UDP_GRO, 1, "UDP_GRO, which needs Linux 5.0");
+  set_option_if_supported(descriptor, IPPROTO_UDP, UDP_GRO, 1, "UDP_GRO");
 
   // The PROBE mode sets don't-fragment and ignores the cached path MTU, which the protocol measures for itself.
   // The IPv4 options also apply to the IPv4 traffic of a dual-stack socket.
@@ -43,7 +49,7 @@ void configure_socket(int descriptor, const SocketOptions& options) {
   set_option(descriptor, IPPROTO_IPV6, IPV6_MTU_DISCOVER, fragments ? IPV6_PMTUDISC_DONT : IPV6_PMTUDISC_PROBE,
              "IPV6_MTU_DISCOVER");
   set_option(descriptor, IPPROTO_IPV6, IPV6_DONTFRAG, int{!fragments}, "IPV6_DONTFRAG");
-  set_option(descriptor, IPPROTO_IPV6, IPV6_MULTICAST_ALL, 0, "IPV6_MULTICAST_ALL");
+  set_option_if_supported(descriptor, IPPROTO_IPV6, IPV6_MULTICAST_ALL, 0, "IPV6_MULTICAST_ALL");
 }
 
 /// What a msghdr points to, besides the payload: the destination, and the segment size, DSCP and TTL.

@@ -68,6 +68,7 @@ TEST(Sha256Batch, HandlesMoreInputsThanTheJobQueueInSeveralThreads) {
 #ifdef __x86_64__
 TEST(Sha256Batch, UsesTheShaInstructionsWithoutAvx512) {
   constexpr uint64_t kRequiredFeatures = IMB_FEATURE_SHANI | IMB_FEATURE_AVX2;
+  if (!is_ipsec_mb_supported()) GTEST_SKIP() << "IPsec-MB does not support this processor";
   IpsecMbManager manager = create_ipsec_mb_manager();
   if ((manager->features & kRequiredFeatures) != kRequiredFeatures) GTEST_SKIP() << "requires SHA and AVX2";
   init_mb_mgr_avx2(manager.get());
