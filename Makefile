@@ -17,7 +17,7 @@ tidy_sources = $(filter $(if $(SINCE),$(changed_sources),%),$(call find_sources,
 SANITIZED_SCENARIOS := uneven-directory-fanout receiver-restart-relay stream-sender-resume-relay
 
 .PHONY: build demo test lint lint-format lint-python lint-tidy format sanitize sanitize-address sanitize-thread clean
-.PHONY: fuzz package package-deb package-tarball package-contents build-packages release-packages test-packages
+.PHONY: fuzz package package-deb package-rpm package-tarball package-contents build-packages release-packages test-packages
 
 # Leaves the tests enabled in a build directory that `make test` has configured.
 build: build-packages
@@ -27,13 +27,16 @@ build: build-packages
 demo: build
 	build/treecast demo $(ARGS)
 
-package: package-deb package-tarball
+package: package-deb package-rpm package-tarball
 
 package-deb package-tarball: package-%: package-contents
 	packaging/build-$*.sh build build/package
 
+package-rpm: package-tarball
+	packaging/build-rpm.sh build/package/treecast build/package
+
 package-contents: build release-packages
-	cmake --build build --target manual
+	cmake --build build --target manual launcher
 
 test: test-packages
 	$(CONFIGURE) -B build -DTREECAST_BUILD_TESTS=ON

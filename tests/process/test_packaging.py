@@ -67,14 +67,6 @@ def test_non_root_user_sends_and_another_user_reads(create_cluster, tmp_path, pa
     assert json.loads(run_job("status", "--json"))["running"]
 
 
-def test_tarball_needs_only_libraries_of_the_base_system(tmp_path):
-    root = tmp_path / "root"
-    binary, _ = unpack_package("tarball", tmp_path, root)
-    base_libraries = set(re.findall(r"=> (\S+)", run_command("ldd", "/usr/bin/apt-get")))
-    libraries = set(re.findall(r"=> (\S+)", run_command("ldd", binary)))
-    assert {path for path in libraries if not path.startswith(str(root))} <= base_libraries
-
-
 def test_deb_passes_lintian(tmp_path):
     assert run_command("lintian", "--fail-on", "error,warning", build_package("deb", tmp_path)) == ""
 

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/auxv.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -24,6 +25,13 @@ Descriptor open_file(const std::filesystem::path& path, int flags) {
   return {open(path.c_str(), flags | O_CLOEXEC, 0600), operation};
 }
 
+/// The tarball's launcher may run this program through a dynamic loader, which /proc/self/exe then names.
+/// It passes its own path as the program's name.
+std::string get_executable_path() {
+  if (getauxval(AT_BASE) == 0) return program_invocation_name;
+  return std::filesystem::read_symlink("/proc/self/exe");
+}
+
 void wait_until(const std::function<bool()>& condition) {
   while (!condition()) {
     check_interruption();
@@ -35,7 +43,7 @@ void wait_until(const std::function<bool()>& condition) {
 
 ChildProcess::ChildProcess(std::vector<std::string> arguments, const Redirections& redirections)
     : subcommand_(arguments.front()), log_path_(redirections.log) {
-  const std::string executable = std::filesystem::read_symlink("/proc/self/exe");
+  const std::string executable = get_executable_path();
   arguments.insert(arguments.begin(), executable);
   const std::vector<char*> argument_pointers = build_pointer_array(arguments);
 
