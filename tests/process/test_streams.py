@@ -176,7 +176,7 @@ def test_failed_producer_leaves_the_stream_resumable(cluster, failure, exit_code
 def test_missing_producer_is_a_usage_error(cluster):
     sender = cluster.start_sender(STREAM_NAME, ["stream", STREAM_NAME, "--", cluster.directory / "missing"])
     assert sender.wait_for_exit(30) == 2
-    assert "cannot start the producer" in sender.read_log()
+    assert "cannot start" in sender.read_log()
 
 
 def test_reader_has_a_damaged_frame_repaired(cluster):

@@ -1,65 +1,15 @@
 #include "runtime/receiver/hook_process.h"
 
-#include <fmt/format.h>
-#include <spawn.h>
 #include <unistd.h>
 
-#include <array>
-#include <csignal>
-#include <cstring>
-#include <vector>
-
-#include "base/process.h"
-#include "treecast/error.h"
+#include "runtime/spawn.h"
 
 namespace treecast {
-namespace {
-
-/// These address the service's main process only; see sd_notify(3).
-bool is_service_manager_variable(std::string_view name) {
-  return name == "NOTIFY_SOCKET" || name == "WATCHDOG_USEC" || name == "WATCHDOG_PID";
-}
-
-std::vector<std::string> merge_environment(const std::map<std::string, std::string>& variables) {
-  std::vector<std::string> entries;
-  for (char** entry = environ; *entry != nullptr; ++entry) {
-    const std::string name(*entry, std::strcspn(*entry, "="));
-    if (!variables.contains(name) && !is_service_manager_variable(name)) entries.emplace_back(*entry);
-  }
-  for (const auto& [name, value] : variables) entries.push_back(fmt::format("{}={}", name, value));
-  return entries;
-}
-
-}  // namespace
 
 pid_t spawn_shell_command(const std::string& command, const std::map<std::string, std::string>& variables,
                           int input_descriptor) {
-  std::vector<std::string> entries = merge_environment(variables);
-  const std::vector<char*> environment = build_pointer_array(entries);
-  const std::array<const char*, 4> arguments{"/bin/sh", "-c", command.c_str(), nullptr};
-
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, input_descriptor, STDIN_FILENO);
-  posix_spawn_file_actions_adddup2(&actions, STDERR_FILENO, STDOUT_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
-  sigset_t all_signals;
-  sigfillset(&all_signals);
-  sigset_t no_signals;
-  sigemptyset(&no_signals);
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  posix_spawnattr_setsigdefault(&attributes, &all_signals);
-  posix_spawnattr_setsigmask(&attributes, &no_signals);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGDEF | POSIX_SPAWN_SETSIGMASK);
-
-  pid_t process_id = 0;
-  const int error = posix_spawn(&process_id, arguments[0], &actions, &attributes,
-                                const_cast<char* const*>(arguments.data()), environment.data());
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&actions);
-  if (error != 0) throw Error(std::string("cannot start /bin/sh: ") + std::strerror(error));
-  return process_id;
+  return spawn_process({"/bin/sh", "-c", command}, variables,
+                       {{STDIN_FILENO, input_descriptor}, {STDOUT_FILENO, STDERR_FILENO}});
 }
 
 }  // namespace treecast

@@ -1,18 +1,15 @@
 #include "runtime/sender/producer_process.h"
 
 #include <fcntl.h>
-#include <fmt/format.h>
-#include <spawn.h>
 #include <unistd.h>
 
 #include <array>
 #include <csignal>
-#include <cstring>
 #include <thread>
 
 #include "base/process.h"
 #include "base/time.h"
-#include "treecast/error.h"
+#include "runtime/spawn.h"
 
 namespace treecast {
 namespace {
@@ -21,18 +18,13 @@ constexpr Duration kTerminationTimeout = 5s;
 
 }  // namespace
 
-ProducerProcess::ProducerProcess(std::vector<std::string> command) {
+ProducerProcess::ProducerProcess(const std::vector<std::string>& command, uint64_t input_offset) {
   std::array<int, 2> pipe_ends{};
   check_system_call(pipe2(pipe_ends.data(), O_CLOEXEC), "pipe2");
   output_.emplace(pipe_ends[0], "pipe2");
   const Descriptor write_end(pipe_ends[1], "pipe2");
-
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, write_end.get(), STDOUT_FILENO);
-  const int error = spawn_with_default_signals(process_id_, build_pointer_array(command).data(), environ, actions);
-  posix_spawn_file_actions_destroy(&actions);
-  if (error != 0) throw UsageError(fmt::format("cannot start the producer {:?}: {}", command[0], std::strerror(error)));
+  process_id_ = spawn_process(command, {{"TREECAST_INPUT_OFFSET", std::to_string(input_offset)}},
+                              {{STDOUT_FILENO, write_end.get()}});
 }
 
 ProducerProcess::~ProducerProcess() {

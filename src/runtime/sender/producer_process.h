@@ -13,8 +13,8 @@ namespace treecast {
 /// A child process whose stdout is a stream's input. It inherits stdin and stderr.
 class ProducerProcess {
  public:
-  /// Searches PATH for command[0]. Throws UsageError if the program cannot be started.
-  explicit ProducerProcess(std::vector<std::string> command);
+  /// Passes `input_offset` as TREECAST_INPUT_OFFSET. Throws UsageError if the program cannot be started.
+  ProducerProcess(const std::vector<std::string>& command, uint64_t input_offset);
   ProducerProcess(const ProducerProcess&) = delete;
   ProducerProcess& operator=(const ProducerProcess&) = delete;
   /// Stops a running process with SIGTERM, and after a timeout with SIGKILL.

@@ -24,7 +24,9 @@ class StreamSendInput final : public SendInput {
       : source_(adopt_transfer(
             open_stream_transfer(context.store, context.request, {input.buffer_size, input.input_offset}))),
         buffer_size_(input.buffer_size),
-        producer_(input.command.empty() ? nullptr : std::make_unique<ProducerProcess>(input.command)),
+        producer_(input.command.empty()
+                      ? nullptr
+                      : std::make_unique<ProducerProcess>(input.command, input.input_offset.value_or(0))),
         reader_(context.loop, producer_ ? producer_->get_output_descriptor() : input.descriptor) {}
 
   TimePoint poll(TimePoint now) override {
