@@ -1,5 +1,7 @@
 # One label, two contents
 
+The design of release 0.1.0, which [a quorum](label-quorum.md) has replaced.
+
 The sender's state binds each label to a checksum. If that state is lost and an operator reuses a label for other contents, only
 receivers know. The [promise check](promise-check.md) found three ways in which `wait --version` then accepted both contents.
 

@@ -10,10 +10,11 @@ std::vector<Bytes> generate_seeds() {
       SubtreeStatistics{{RateBucket{}}}, {{ranges, 9, 1, Digest{}}}, {{3, 4}}, {{.detail = "disk"}}, {{ranges}}};
   std::vector<Bytes> seeds;
   for (const MessageBody& body :
-       std::vector<MessageBody>{Offer{{announcement, encode_tagged(announcement)}, 1, "n1"}, Refusal{1, 2, "n2"},
-                                Probe{}, Request{.missing = ranges}, Heartbeat{}, MtuProbe{.padding = Bytes(9)},
-                                Unbind{}, Report{.summary = summary}, Admission{.registrations = summary.registrations},
-                                Beacon{}, Skip{ranges}, Signed<Notice>{}, NoticeAcknowledgment{}}) {
+       std::vector<MessageBody>{Offer{{announcement, encode_tagged(announcement)}, 1, "n1"},
+                                Refusal{1, Signed<Announcement>{announcement}, "n2"}, Probe{},
+                                Request{.missing = ranges}, Heartbeat{}, MtuProbe{.padding = Bytes(9)}, Unbind{},
+                                Report{.summary = summary}, Admission{.registrations = summary.registrations}, Beacon{},
+                                Skip{ranges}, Signed<Notice>{}, NoticeAcknowledgment{}}) {
     seeds.push_back(encode_tagged(Message{body}));
   }
   return seeds;

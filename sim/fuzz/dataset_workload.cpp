@@ -42,7 +42,7 @@ void edit_random_file(Random& random, Files& files) {
 }  // namespace
 
 DatasetWorkload::DatasetWorkload(const WorkloadContext& context)
-    : Workload(context, TransferKind::kDataset, "dataset") {
+    : Workload(context, TransferKind::kDataset, "dataset", 0) {
   FileSystem& file_system = get_sender_machine().file_system;
   Files files = generate_files(context.random, context.options.dataset_size);
   for (size_t index = 0; index < context.options.version_count; ++index) {
@@ -88,7 +88,9 @@ bool DatasetWorkload::is_published(MemoryFileSystem& disk, const TransferIdentit
 
 SenderTransfer<SenderSource> DatasetWorkload::open_transfer(SenderStore& state, const TransferRequest& request) {
   const size_t index = get_version_index();
-  auto transfer = open_dataset_transfer(state, request, {get_source_directory(index), std::to_string(index)});
+  const std::string label = std::to_string(index);
+  const auto version = context_.options.has_generated_labels ? std::nullopt : std::optional(label);
+  auto transfer = open_dataset_transfer(state, request, {get_source_directory(index), version, label});
   return {transfer.identity, transfer.is_resumed, std::move(transfer.source), std::move(transfer.journal)};
 }
 

@@ -83,6 +83,7 @@ WorldOptions draw_world_options(Random& random, Duration duration) {
   // A separate generator keeps a seed's faults independent of these draws.
   Random operator_random(options.cluster.seed + 1);
   draw_operator_options(operator_random, options);
+  options.has_generated_labels = operator_random.draw_boolean(0.2);
   return options;
 }
 

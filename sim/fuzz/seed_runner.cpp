@@ -14,6 +14,8 @@ namespace treecast::sim {
 namespace {
 
 constexpr Duration kMaxStall = 10s;
+/// The multiples of this number run a second world, with rival senders.
+constexpr uint64_t kRivalSeedInterval = 4;
 constexpr unsigned kSeedTimeoutSeconds = 300;
 
 void check_survivor_stalls(World& world) {
@@ -24,6 +26,13 @@ void check_survivor_stalls(World& world) {
       throw Violation("stall: surviving member {} made no progress for {} s", member, to_seconds(stall));
     }
   }
+}
+
+void run_rival_senders(WorldOptions options, Random& random) {
+  options.has_rival_senders = true;
+  World world(options);
+  FaultInjector(world, random, false).run_faults(random.draw_integer(1, 12), 10s);
+  world.run_to_completion();
 }
 
 void check_no_send_failed(World& world) {
@@ -54,6 +63,9 @@ void run_seed(uint64_t seed, const SeedOutput& output) {
   WorldOptions options = draw_world_options(random, transfer_duration);
   // At the ejection limit, a stream stalls and a push fails by design.
   if (fails_heads_only) options.policy.max_ejected_count = options.cluster.receiver_count - 1;
+  const bool has_permanent_fault = fails_heads_only && fault_count == 0 && options.cluster.receiver_count > 1;
+  // One of two members may be no majority.
+  options.has_generated_labels |= has_permanent_fault && options.cluster.receiver_count == 2;
   options.cluster.node.traced_nodes = output.traced_nodes;
   if (output.is_verbose) {
     options.cluster.node.log_level = LogLevel::kDebug;
@@ -62,12 +74,12 @@ void run_seed(uint64_t seed, const SeedOutput& output) {
 
   World world(options);
   FaultInjector injector(world, random, fails_heads_only);
-  const bool has_permanent_fault = fails_heads_only && fault_count == 0 && options.cluster.receiver_count > 1;
   if (has_permanent_fault) injector.run_permanent_fault(transfer_duration);
   injector.run_faults(fault_count, std::max(options.version_count, 1U) * (transfer_duration + 500ms));
   world.run_to_completion();
   if (fails_heads_only) check_survivor_stalls(world);
   if (fault_count == 0) check_no_send_failed(world);
+  if (seed % kRivalSeedInterval == 0) run_rival_senders(options, random);
 }
 
 uint64_t run_seeds(Range seeds, uint32_t job_count) {

@@ -9,7 +9,7 @@
 namespace treecast::sim {
 
 StreamWorkload::StreamWorkload(const WorkloadContext& context)
-    : Workload(context, TransferKind::kStream, "stream"),
+    : Workload(context, TransferKind::kStream, "stream", 1),
       input_(context.random.draw_bytes(context.options.stream_size)),
       readers_(context.receivers.size()) {}
 

@@ -15,19 +15,19 @@ class Workload::SenderProcess final : public Process, private MembershipJournal 
         cluster(owner.context_.cluster),
         options(owner.context_.options),
         executors(node, owner.sender_.max_job_latency),
-        state(owner.sender_.file_system, "/state", owner.kind_, owner.name_),
-        transfer(owner.open_transfer(
-            state, {executors.get_executors(), cluster.get_topology()->roster, cluster.get_options().plan,
-                    cluster.get_signer(), node.get_random().draw_bits(), options.frames})),
+        topology(owner.prepare_run()),
+        state(owner.sender_.file_system, kStateDirectory, owner.kind_, owner.name_),
+        transfer(owner.open_transfer(state, {executors.get_executors(), topology->roster, cluster.get_options().plan,
+                                             cluster.get_signer(), node.get_random().draw_bits(), options.frames})),
         session(node.get_environment(),
-                {create_announcement(node), options.policy, cluster.get_topology(), cluster.get_signer(),
-                 *transfer.source, *this},
+                {create_announcement(node), options.policy, topology, cluster.get_signer(), *transfer.source,
+                 owner.is_sole_sender() ? *this : *transfer.journal, transfer.known_binding},
                 node.get_local_time()),
         checker(owner.checkers_
                     .try_emplace(transfer.identity.id, transfer.identity, owner.context_.receivers, owner,
                                  cluster.get_verifier())
                     .first->second) {
-    checker.check_sender_start(session);
+    if (owner.is_sole_sender()) checker.check_sender_start(session);
   }
 
   void handle_message(const Message& message, const Address& source_address, TimePoint now) override {
@@ -38,7 +38,8 @@ class Workload::SenderProcess final : public Process, private MembershipJournal 
     if (session.is_finished()) return kInfiniteFuture;
     const TimePoint session_deadline = session.poll(now);
     session.take_events();
-    checker.check_sender(session);
+    if (workload.is_sole_sender()) checker.check_sender(session);
+    workload.context_.label_checker.check_announcement(session.get_announcement(), topology->roster);
     return std::min(session_deadline, workload.poll_source(*transfer.source, now));
   }
 
@@ -46,6 +47,7 @@ class Workload::SenderProcess final : public Process, private MembershipJournal 
   Cluster& cluster;
   const WorldOptions& options;
   VirtualExecutors executors;
+  std::shared_ptr<const Topology> topology;
   SenderStore state;
   SenderTransfer<SenderSource> transfer;
   SenderSession session;
@@ -67,18 +69,19 @@ class Workload::SenderProcess final : public Process, private MembershipJournal 
   Announcement create_announcement(const Node& node) {
     Announcement announcement = options.announcement;
     announcement.transfer = transfer.identity;
-    announcement.generation = state.advance_generation(1);
+    announcement.generation = state.advance_generation(std::exchange(workload.generation_floor_, 1));
     node.write_log(LogLevel::kInfo, fmt::format("sending {} \"{}\", generation {}", transfer.identity.name,
                                                 transfer.identity.version, announcement.generation));
     return cluster.complete_announcement(announcement, node);
   }
 };
 
-Workload::Workload(const WorkloadContext& context, TransferKind kind, std::string name)
+Workload::Workload(const WorkloadContext& context, TransferKind kind, std::string name, uint32_t sender_index)
     : context_(context),
       name_(std::move(name)),
       kind_(kind),
-      sender_(context.cluster.get_sender(2 * static_cast<uint32_t>(kind)), context.options.max_job_latency),
+      first_sender_node_(2 * sender_index),
+      sender_(context.cluster.get_sender(first_sender_node_), context.options.max_job_latency),
       stall_meters_(context.receivers.size()),
       longest_stalls_(context.receivers.size()) {}
 
@@ -86,18 +89,18 @@ void Workload::run_step() {
   if (sender_.prepare_step() && has_data_to_send() && context_.cluster.get_time() >= retry_time_) start_sender();
   auto* process = sender_.get_node().get_process<SenderProcess>();
   if (process && process->session.is_finished()) finish_sender(*process);
-  measure_stalls();
+  if (is_sole_sender()) measure_stalls();
   run_applications();
 }
 
 void Workload::check_message(const Message& message) {
-  if (const auto checker = checkers_.find(message.transfer_id); checker != checkers_.end()) {
+  if (const auto checker = checkers_.find(message.transfer_id); checker != checkers_.end() && is_sole_sender()) {
     checker->second.check_message(message);
   }
 }
 
 void Workload::change_sender_address() {
-  sender_.move_to_node(context_.cluster.get_sender(2 * static_cast<uint32_t>(kind_) + ++address_change_count_ % 2));
+  sender_.move_to_node(context_.cluster.get_sender(first_sender_node_ + ++address_change_count_ % 2));
 }
 
 const SenderSession* Workload::get_session() const {
@@ -116,12 +119,13 @@ bool Workload::cancel_send() {
 }
 
 void Workload::start_sender() {
-  if (!sender_.start_process<SenderProcess>(*this)) retry_time_ = context_.cluster.get_time() + kRetryDelay;
+  if (!sender_.start_process<SenderProcess>(*this)) delay_next_run(kRetryDelay);
 }
 
 void Workload::finish_sender(SenderProcess& process) {
   Node& node = sender_.get_node();
   const Verdict& verdict = *process.session.get_verdict();
+  generation_floor_ = process.session.get_blocking_generation().value_or(0) + 1;
   try {
     if (process.is_cancelled) {
       if (verdict.is_delivered) throw Violation("verdict: delivered, although the {} was cancelled", name_);
@@ -136,15 +140,19 @@ void Workload::finish_sender(SenderProcess& process) {
     node.write_log(LogLevel::kWarning, failures_.emplace_back(error.what()));
   }
   node.kill();
-  retry_time_ = context_.cluster.get_time() + context_.random.draw_duration(1ms, kRetryDelay);
+  delay_next_run(context_.random.draw_duration(1ms, is_sole_sender() ? kRetryDelay : 10 * kRetryDelay));
 }
 
 void Workload::measure_stalls() {
   const auto* process = sender_.get_node().get_process<SenderProcess>();
+  const bool lacks_majority = process && process->session.get_progress().cause == RateLimitCause::kMajority;
   for (MemberIndex member = 0; member < stall_meters_.size(); ++member) {
     const MemberRecord* record = process ? &process->session.get_members()[member] : nullptr;
-    const Duration stall = stall_meters_[member].add_sample(
-        context_.cluster.get_time(), record ? record->confirmed_end : 0, record && !record->published_time);
+    const bool awaits_majority =
+        lacks_majority && record->confirmed_end == process->transfer.source->get_status().produced_end;
+    const Duration stall =
+        stall_meters_[member].add_sample(context_.cluster.get_time(), record ? record->confirmed_end : 0,
+                                         record && !record->published_time && !awaits_majority);
     longest_stalls_[member] = std::max(longest_stalls_[member], stall);
   }
 }
@@ -154,7 +162,7 @@ std::string Workload::describe_sender() const {
   std::string text = fmt::format("the {} has no verdict after {} failed runs", name_, failures_.size());
   if (!failures_.empty()) text += fmt::format(" ({})", failures_.back());
   if (!session) return text + "; its sender is down";
-  for (MemberIndex member = 0; member < context_.receivers.size(); ++member) {
+  for (MemberIndex member = 0; member < session->get_members().size(); ++member) {
     const MemberRecord& record = session->get_members()[member];
     if (record.is_ejected() || record.published_time) continue;
     return fmt::format("{}; sent {}, confirmed {} for {}", text, session->get_progress().sent_end, record.confirmed_end,

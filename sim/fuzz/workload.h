@@ -1,24 +1,29 @@
 #pragma once
 
 #include "sim/core/stall_meter.h"
+#include "sim/fuzz/label_checker.h"
 #include "sim/fuzz/transfer_checker.h"
 #include "sim/fuzz/world_options.h"
 #include "storage/source/sender_transfer.h"
 
 namespace treecast::sim {
 
+inline const Path kStateDirectory = "/state";
+
 struct WorkloadContext {
   const WorldOptions& options;
   Cluster& cluster;
   std::deque<Machine>& receivers;
   Random& random;
+  LabelChecker& label_checker;
+  const bool& have_faults_ended;
 };
 
 /// The sender of a dataset or a stream, the operator who repeats a failed send, and the applications at the receivers.
 class Workload : public DiskReader {
  public:
-  /// The sender alternates between the cluster's sender nodes 2 * kind and 2 * kind + 1.
-  Workload(const WorkloadContext& context, TransferKind kind, std::string name);
+  /// The sender alternates between the cluster's sender nodes 2 * sender_index and 2 * sender_index + 1.
+  Workload(const WorkloadContext& context, TransferKind kind, std::string name, uint32_t sender_index);
 
   /// Starts and stops the sender, and checks what applications see. Throws Violation.
   void run_step();
@@ -41,12 +46,17 @@ class Workload : public DiskReader {
  protected:
   virtual bool has_data_to_send() const = 0;
   virtual SenderTransfer<SenderSource> open_transfer(SenderStore& state, const TransferRequest& request) = 0;
+  /// Called before the sender opens its state. Returns the topology of the run.
+  virtual std::shared_ptr<const Topology> prepare_run() { return context_.cluster.get_topology(); }
+  /// False if another sender may replace this one's transfers, which a TransferChecker would take for data loss.
+  virtual bool is_sole_sender() const { return true; }
   /// Called after each poll of the sender. Returns the next deadline.
   virtual TimePoint poll_source(SenderSource& /*source*/, TimePoint /*now*/) { return kInfiniteFuture; }
   virtual void run_applications() = 0;
 
   /// Returns false if the sender is not running or has a verdict.
   bool cancel_send();
+  void delay_next_run(Duration delay) { retry_time_ = context_.cluster.get_time() + delay; }
 
   std::string describe_sender() const;
   /// Returns nullopt if the receiver is down or has no transfer of this workload.
@@ -64,7 +74,9 @@ class Workload : public DiskReader {
   void measure_stalls();
 
   TransferKind kind_;
+  uint32_t first_sender_node_;
   Machine sender_;
+  uint64_t generation_floor_ = 1;  ///< For the next run.
   uint32_t address_change_count_ = 0;
   TimePoint retry_time_;
   std::map<TransferId, TransferChecker> checkers_;

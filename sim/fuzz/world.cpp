@@ -2,6 +2,7 @@
 
 #include "sim/fuzz/dataset_workload.h"
 #include "sim/fuzz/disk_receiver.h"
+#include "sim/fuzz/rival_workload.h"
 #include "sim/fuzz/stream_workload.h"
 #include "sim/fuzz/violation.h"
 
@@ -25,7 +26,11 @@ World::World(const WorldOptions& options)
   for (MemberIndex member = 0; member < cluster_.get_receiver_count(); ++member) {
     receivers_.emplace_back(cluster_.get_node(member), options.max_job_latency);
   }
-  const WorkloadContext context{options_, cluster_, receivers_, random_};
+  const WorkloadContext context{options_, cluster_, receivers_, random_, label_checker_, have_faults_ended_};
+  if (options.has_rival_senders) {
+    for (const uint32_t index : {0, 1}) workloads_.push_back(std::make_unique<RivalWorkload>(context, index));
+    return;
+  }
   if (options.version_count > 0) workloads_.push_back(std::make_unique<DatasetWorkload>(context));
   if (options.stream_size > 0) workloads_.push_back(std::make_unique<StreamWorkload>(context));
   add_send_filter([this](Transmission& transmission) {
@@ -47,6 +52,7 @@ void World::run_until(const std::function<bool()>& condition, Duration timeout) 
 }
 
 void World::run_to_completion() {
+  have_faults_ended_ = true;
   const TimePoint deadline = get_time() + kCompletionTimeout;
   for (const auto& workload : workloads_) {
     while (true) {
@@ -74,6 +80,7 @@ void World::run_step() {
       machine.start_process<DiskReceiver>(cluster_, machine, cluster_.get_verifier(), options_);
   }
   for (const auto& workload : workloads_) workload->run_step();
+  label_checker_.check_gates(step_count_++ % receivers_.size());
   cluster_.get_scheduler().run_until(get_time() + kStepInterval);
 }
 

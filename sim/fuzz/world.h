@@ -39,6 +39,9 @@ class World {
   Random random_;
   Cluster cluster_;
   std::deque<Machine> receivers_;
+  LabelChecker label_checker_{cluster_, receivers_};
+  uint64_t step_count_ = 0;
+  bool have_faults_ended_ = false;
   std::vector<std::unique_ptr<Workload>> workloads_;
 };
 

@@ -20,6 +20,8 @@ struct WorldOptions {
   /// If the first version is not delivered by then, its sender is killed and the second version is sent.
   TimePoint abandonment_time = kInfiniteFuture;
   bool cancels_abandoned_version = false;  ///< Cancels that version instead of killing its sender.
+  bool has_generated_labels = false;
+  bool has_rival_senders = false;  ///< Two RivalWorkloads replace the dataset and the stream.
 
   uint64_t stream_size = 0;  ///< 0 for no stream.
   Rate stream_rate = Rate::from_mbit(0.25);

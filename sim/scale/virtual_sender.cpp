@@ -15,6 +15,7 @@ Announcement build_announcement(Cluster& cluster, const VirtualLog& log, const V
                            .version = "1",
                            .plan = cluster.get_options().plan,
                            .roster_end = log.roster_end};
+  announcement.transfer.has_generated_label = true;
   announcement.generation = generation;
   return cluster.complete_announcement(announcement, cluster.get_sender());
 }

@@ -95,7 +95,9 @@ std::string format_progress(const SendStatus& status) {
   }
   parts.push_back(format_member_counts(status));
   if (!is_stream) parts.push_back(format_byte_counts(status.counters));
-  if (is_transmitting) {
+  if (status.state == "sending" && status.limit.cause == "majority") {
+    parts.push_back(describe_limit_cause(status.limit.cause));
+  } else if (is_transmitting) {
     parts.push_back(describe_limit(status.limit));
     if (const auto lag = format_lag(status)) parts.push_back(*lag);
   } else if (status.state == "sending" && !status.slowest.empty()) {

@@ -33,14 +33,6 @@ class LogReader {
   virtual void release(Offset offset) = 0;
 };
 
-/// A member's report that it has published a push's label from another transfer.
-struct ReportedLabel {
-  std::string member_name;
-  Digest checksum{};
-
-  void visit_fields(auto& visit) { visit(member_name, checksum); }
-};
-
 struct SourceStatus {
   Offset produced_end = 0;  ///< The log is framed and signed, and for a stream durable, below this offset.
   /// A stream's release point, which survives a restart. Zero for a dataset, and the log's size for a rollback.
@@ -49,10 +41,7 @@ struct SourceStatus {
   double buffer_usage = 0;             ///< A stream's unreleased bytes as a fraction of its buffer; 1 if it is full.
   uint64_t max_frame_size = 0;         ///< Of a stream.
   std::optional<std::string> error;    ///< Fails the send, for example because the source changed.
-  /// The checksum to which a dataset's label is bound. Set with final_digest, or earlier if an earlier run bound it.
-  std::optional<Digest> label_checksum;
-  std::vector<ReportedLabel> reported_labels;  ///< From this run and earlier ones. See Summary::label_holders.
-  size_t unsaved_label_count = 0;              ///< Entries of reported_labels that are not yet durable.
+  ContentHashes content_hashes;        ///< Of a dataset.
 };
 
 /// Whether a replica holds a prefix of the sender's log. A stream forks if the sender's state is restored from a
@@ -69,8 +58,6 @@ class LogSource : public LogReader {
   virtual const SourceStatus& get_status() const = 0;
   /// A dataset source produces frames until produced_end reaches `offset`. Never decreases.
   virtual void set_read_ahead_end(Offset offset) = 0;
-  /// A push adds a new checksum to reported_labels, and saves it.
-  virtual void record_reported_label(const ReportedLabel& /*label*/) {}
   /// Compares a replica's durable_end and durable_run_id with a stream's unreleased frames.
   virtual BranchMatch match_branch(Offset /*offset*/, uint64_t /*run_id*/) const { return BranchMatch::kSame; }
 };
@@ -94,6 +81,13 @@ struct ReplicaFailure {
 
 /// Whether a stream's spool can take the next frame, or else why its oldest data cannot be trimmed.
 enum class SpoolState : uint8_t { kWritable, kUnreleased, kUnread };
+
+/// What a receiver's disk says about one label.
+struct LabelState {
+  std::optional<Digest> checksum;  ///< Unset if the label is free.
+  std::optional<Signed<LabelBinding>> binding;
+  bool is_final = false;  ///< The checksum was committed, or published here.
+};
 
 struct ReplicaStatus {
   /// False until stored state is loaded and the announcement is durable. The protocol writes nothing before that.
@@ -120,8 +114,8 @@ struct ReplicaStatus {
   /// The checksum of the whole log, set once a dataset is durably published or a stream's end is durable.
   /// Cleared if damage is found.
   std::optional<Digest> published_digest;
-  std::optional<Digest> label_checksum;  ///< What this receiver has published under the label from another transfer.
-  bool was_current = false;  ///< This transfer's version was the current one when its re-verification began.
+  std::optional<LabelState> label;  ///< Of a dataset. Set once it is read, even after a failure.
+  bool was_current = false;         ///< This transfer's version was the current one when its re-verification began.
   /// Set while the transfer is cancelled and an earlier transfer's version is current: that transfer's announcement.
   std::shared_ptr<const Signed<Announcement>> predecessor;
   std::optional<ReplicaFailure> failure;  ///< Final for this object; the protocol opens the replica again later.
@@ -145,10 +139,8 @@ class Replica : public LogReader {
   virtual uint64_t write(Range range, ByteView payload) = 0;
   /// Marks the missing bytes of `range` as received, to be filled from local chunks that have the signed digest.
   virtual void skip(Range range) = 0;
-  /// Stores a later announcement of the same transfer. See ReplicaStatus::is_aborted().
+  /// Stores a later announcement of the same transfer, and applies its binding. See ReplicaStatus::is_aborted().
   virtual void save_announcement(const Signed<Announcement>& announcement) = 0;
-  /// Closes the label's job gate and fails if this receiver has published another checksum under the label.
-  virtual void check_label_checksum(const Digest& /*checksum*/) {}
   /// Stores this receiver's latest notice.
   virtual void save_notice(const Signed<Notice>& notice) = 0;
 };

@@ -32,8 +32,7 @@ void TransferContext::count_sent_bytes(uint64_t repair_size, uint64_t relay_size
 }
 
 void TransferContext::send_offer(MemberIndex member, bool is_unreported) const {
-  send(member, Offer{signed_announcement, member, std::string(get_name(member)), is_unreported,
-                     get_announcement().label_checksum ? std::nullopt : published_checksum});
+  send(member, Offer{signed_announcement, member, std::string(get_name(member)), is_unreported});
 }
 
 Destination TransferContext::get_group_destination() const {

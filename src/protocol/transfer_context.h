@@ -23,7 +23,6 @@ struct TransferContext {
   std::shared_ptr<const Topology> topology;  ///< Null while a receiver fetches the roster.
   StripeLayout layout{signed_announcement.value};
   SenderState sender{.generation = signed_announcement.value.generation};  ///< The latest known.
-  std::optional<Digest> published_checksum;                                ///< Of a receiver's dataset.
   mutable TransferCounters counters;
   mutable ProbeLimiter probe_limiter;
 

@@ -14,6 +14,7 @@ std::string describe_limit_cause(const std::string& cause) {
       {"source", "the source"},
       {"buffer_full", "the full --buffer"},
       {"spool_window", "--stream-spool, full of data not yet confirmed"},
+      {"majority", "waiting for a majority of the roster"},
       {"no_feedback", "missing feedback"}};
   return kDescriptions.contains(cause) ? kDescriptions.at(cause) : cause;
 }

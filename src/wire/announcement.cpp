@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <algorithm>
+#include "crypto/sha256.h"
 #include "treecast/error.h"
 
 namespace treecast {
@@ -30,6 +31,25 @@ void check_label(std::string_view parameter, std::string_view label) {
   throw UsageError(
       fmt::format("invalid {} {:?}: expected 1 to {} characters of [A-Za-z0-9._:+-], the first alphanumeric", parameter,
                   label, kMaxLabelSize));
+}
+
+uint64_t TransferIdentity::compute_label_hash() const {
+  return load_little_endian<uint64_t>(compute_sha256(as_bytes(name + "/" + version)).data());
+}
+
+bool outranks(const std::optional<Signed<LabelBinding>>& binding, const std::optional<Signed<LabelBinding>>& other) {
+  return binding && (!other || std::pair(binding->value.state, binding->value.generation) >
+                                   std::pair(other->value.state, other->value.generation));
+}
+
+uint64_t Announcement::get_revision() const {
+  const uint64_t binding_step = binding ? 1 + uint64_t{binding->value.is_final()} : 0;
+  return generation * kRevisionsPerGeneration + (phase == TransferPhase::kActive ? binding_step : 3);
+}
+
+bool Announcement::is_label_committed() const {
+  return transfer.kind != TransferKind::kDataset || transfer.has_generated_label ||
+         phase == TransferPhase::kConcluded || (binding && binding->value.is_final());
 }
 
 bool Announcement::is_valid() const {

@@ -34,10 +34,13 @@ struct TransferIdentity {
   std::string name;
   std::string version;
   PlanParameters plan;
-  Offset roster_end = 0;  ///< The log's first bytes, up to this offset, are the frames that hold the roster.
+  Offset roster_end = 0;             ///< The log's first bytes, up to this offset, are the frames that hold the roster.
+  bool has_generated_label = false;  ///< No other push can use the version label, so it needs no majority.
 
+  /// Identifies the name and the version label.
+  uint64_t compute_label_hash() const;
   bool operator==(const TransferIdentity&) const = default;
-  void visit_fields(auto& visit) { visit(Fixed{id}, kind, name, version, plan, roster_end); }
+  void visit_fields(auto& visit) { visit(Fixed{id}, kind, name, version, plan, roster_end, has_generated_label); }
 };
 
 enum class GroupKind : uint8_t { kNone, kMulticast, kSourceSpecificMulticast, kFanout, kMaxValue = kFanout };
@@ -59,7 +62,36 @@ enum class TransferPhase : uint8_t {
   kMaxValue = kCancelled
 };
 
+/// Explain a difference between two datasets' checksums, or show it before all bytes are read. Zero if unknown.
+struct ContentHashes {
+  uint64_t layout = 0;  ///< Of the manifest without its modification times.
+  uint64_t data = 0;    ///< Of the files' bytes.
+
+  bool operator==(const ContentHashes&) const = default;
+  void visit_fields(auto& visit) { visit(Fixed{layout}, Fixed{data}); }
+};
+
+enum class BindingState : uint8_t { kProposed, kCommitted, kMaxValue = kCommitted };
+
+/// "This label names the contents with this checksum." See LabelElection.
+struct LabelBinding {
+  static constexpr std::string_view kSignatureContext = "treecast label binding 1";
+
+  uint64_t label_hash = 0;  ///< TransferIdentity::compute_label_hash().
+  BindingState state = BindingState::kProposed;
+  uint64_t generation = 0;
+  Digest checksum{};
+  ContentHashes content_hashes;
+
+  bool is_final() const { return state != BindingState::kProposed; }
+  void visit_fields(auto& visit) { visit(Fixed{label_hash}, state, generation, checksum, content_hashes); }
+};
+
+/// Orders the bindings of one label by state and then by generation. A missing binding has the lowest rank.
+bool outranks(const std::optional<Signed<LabelBinding>>& binding, const std::optional<Signed<LabelBinding>>& other);
+
 struct Announcement {
+  static constexpr uint64_t kRevisionsPerGeneration = 4;
   static constexpr std::string_view kSignatureContext = "treecast announcement 2";
   static constexpr std::string_view kVersion1SignatureContext = "treecast announcement 1";
 
@@ -77,19 +109,21 @@ struct Announcement {
   Rate catch_up_rate = kUnlimitedRate;  ///< Cap for each receiver after the verdict.
   Rate min_rate;                        ///< The rate floor; zero for none.
   uint32_t rate_window_ms = 10'000;
-  /// After a verdict or cancellation, the checksum that any member may have published under the dataset's label.
-  std::optional<Digest> label_checksum;
+  std::optional<Signed<LabelBinding>> binding;  ///< Of a dataset's label, from its proposal on.
 
   /// True if every field is in its valid range.
   bool is_valid() const;
-  /// Orders the announcements of one name: by generation, and the end of a run after its start.
-  uint64_t get_revision() const { return generation * 2 + (phase == TransferPhase::kActive ? 0 : 1); }
+  /// Orders the announcements of one name: by generation, and then start, proposal, commit and end of the run.
+  uint64_t get_revision() const;
+  /// True if members may publish what the log holds.
+  bool is_label_committed() const;
+  bool needs_label_votes() const { return phase == TransferPhase::kActive && !is_label_committed(); }
   Duration get_rate_window() const { return std::chrono::milliseconds(rate_window_ms); }
 
   bool decode_version1(ByteView bytes);
   void visit_fields(auto& visit) {
     visit(transfer, generation, phase, sender_address, group, dscp, max_packet_size, run_size, max_rate, max_site_rate,
-          catch_up_rate, min_rate, rate_window_ms, label_checksum);
+          catch_up_rate, min_rate, rate_window_ms, binding);
   }
 };
 

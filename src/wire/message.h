@@ -23,19 +23,17 @@ struct Offer {
   MemberIndex recipient = 0;
   std::string recipient_name;
   bool is_unreported = false;  ///< Set by the sender if no recent report has named the recipient.
-  /// The dataset checksum that the origin has published, unless the announcement has a label_checksum.
-  std::optional<Digest> published_checksum;
 
-  void visit_fields(auto& visit) { visit(announcement, recipient, recipient_name, is_unreported, published_checksum); }
+  void visit_fields(auto& visit) { visit(announcement, recipient, recipient_name, is_unreported); }
 };
 
 /// Answers an offer for another name, or one that a later generation has fenced.
 struct Refusal {
   uint64_t offered_generation = 0;
-  uint64_t held_generation = 0;
+  std::optional<Signed<Announcement>> held;  ///< The announcement that fences the offered one.
   std::string actual_name;
 
-  void visit_fields(auto& visit) { visit(offered_generation, held_generation, actual_name); }
+  void visit_fields(auto& visit) { visit(offered_generation, held, actual_name); }
 };
 
 /// Asks a candidate parent for a heartbeat, without binding to it.

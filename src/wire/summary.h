@@ -53,6 +53,7 @@ enum class RateLimitCause : uint8_t {
   kBufferFull,
   kNoFeedback,
   kSpoolWindow,  ///< Stream spools are full of unreleased data. Also arises at a receiver.
+  kMajority,     ///< Publication waits for a majority of the roster to accept the label.
   kUnknown,      ///< A cause that only a later release knows.
   kMaxValue = kUnknown
 };
@@ -124,21 +125,14 @@ struct ConditionSet {
   void visit_fields(auto& visit) { visit(members, condition); }
 };
 
-/// A member that has published the transfer's label from another transfer.
-struct LabelHolder {
-  MemberIndex member = 0;
-  Digest checksum{};
+/// "Every member in `members` has durably bound the transfer's label to `checksum`, or, without one, to nothing."
+struct LabelVote {
+  RangeSet members;
+  std::optional<Digest> checksum;
+  std::optional<Signed<LabelBinding>> binding;  ///< The highest in rank that the members hold. Not yet verified.
 
-  void visit_fields(auto& visit) { visit(member, checksum); }
+  void visit_fields(auto& visit) { visit(members, checksum, binding); }
 };
-
-/// Appends `holder` and returns true if its checksum is new and `holders` has fewer than two.
-template <typename Holder>
-bool add_label_holder(std::vector<Holder>& holders, const Holder& holder) {
-  if (holders.size() >= 2 || (!holders.empty() && holders[0].checksum == holder.checksum)) return false;
-  holders.push_back(holder);
-  return true;
-}
 
 struct Summary {
   std::optional<SubtreeStatistics> statistics;  ///< Present in the first datagram of a summary.
@@ -146,11 +140,9 @@ struct Summary {
   std::vector<Registration> registrations;
   std::vector<Fault> faults;
   std::vector<ConditionSet> conditions;
-  /// At most two, with distinct checksums, so that one differs from the sender's if any in the subtree does. Present in
-  /// every datagram, so that the sender cannot count a holder as joined without them.
-  std::vector<LabelHolder> label_holders;
+  std::vector<LabelVote> label_votes;  ///< With distinct checksums.
 
-  void visit_fields(auto& visit) { visit(statistics, claims, registrations, faults, conditions, label_holders); }
+  void visit_fields(auto& visit) { visit(statistics, claims, registrations, faults, conditions, label_votes); }
 };
 
 }  // namespace treecast

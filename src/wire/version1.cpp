@@ -24,8 +24,7 @@ Announcement version1::Announcement::convert() const {
           .max_site_rate = max_site_rate,
           .catch_up_rate = catch_up_rate,
           .min_rate = min_rate,
-          .rate_window_ms = rate_window_ms,
-          .label_checksum = label_checksum};
+          .rate_window_ms = rate_window_ms};
 }
 
 Notice version1::Notice::convert() const {

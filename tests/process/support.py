@@ -60,6 +60,15 @@ def start_slow_push(cluster, duration_s, *options, seed=1):
     return sender, source
 
 
+def write_roster(cluster, receivers):
+    """Returns the path of a new roster file that lists only `receivers`."""
+    names = [receiver.name for receiver in receivers]
+    header, *rows = cluster.roster_path.read_text().splitlines(keepends=True)
+    path = cluster.directory / f"roster-{'-'.join(names)}.csv"
+    path.write_text(header + "".join(row for row in rows if row.split(",")[0] in names))
+    return path
+
+
 def probe_gate(receiver, version):
     return receiver.run_command("wait", DATASET, "--version", version, "--timeout", "0s").returncode
 

@@ -1,53 +1,163 @@
-"""Version labels that are reused after a loss of state, and gates on a checksum."""
+"""One content per version label, and gates on a checksum."""
 
 import os
 import shutil
+import struct
 import subprocess
+import time
+import zlib
 
 import pytest
 
 from support import (
     DATASET,
     MB,
+    check_delivery,
     fill_file_system,
     generate_source,
+    get_ejections,
     probe_gate,
     push_dataset,
     skip_unless_mounting_is_allowed,
     start_slow_push,
+    wait_for_version,
+    write_roster,
 )
 from tools.testbed.datasets import invert_bytes, list_files_by_size
 from tools.testbed.nodes import run_treecast
 from tools.testbed.polling import wait_until
 from tools.testbed.processes import get_binary_path
+from tools.testbed.spec import DataPath
 from tools.testbed.tmpfs import mount_tmpfs
 
 
-def test_label_conflict_closes_the_gate_until_the_original_contents_return(cluster):
-    holder, *other_receivers = cluster.receivers
-    original_source = generate_source(cluster)
-    sender = cluster.start_send(original_source, DATASET, "--version", "v1")
-    sender.wait_for_report()
-    shutil.rmtree(sender.state_directory)
-    holder.kill()
-    for receiver in other_receivers:
-        receiver.kill()
-        shutil.rmtree(receiver.data_directory)
-    cluster.start_receivers(other_receivers)
-    options = ("--version", "v1", "--eject-after", "3s", "--max-ejected", len(other_receivers))
-    cluster.start_send(generate_source(cluster, MB, 2), DATASET, *options).wait_for_report(3)
+def send_v1(cluster, source, state_name, *options):
+    arguments = ["send", source, "--dataset", DATASET, "--version", "v1", *options]
+    return cluster.start_sender(DATASET, arguments, state_directory=cluster.directory / state_name)
 
-    cluster.start_receivers([holder])
-    wait_until(lambda: probe_gate(holder, "v1") != 0, "the holder's gate is closed")
+
+def wait_until_majority_is_awaited(sender, receiver):
+    wait_until(lambda: "waiting for a majority" in sender.read_log() or probe_gate(receiver, "v1") == 0, "a decision")
+    assert probe_gate(receiver, "v1") == 1
+
+
+def test_two_senders_with_separate_state_publish_one_content(start_cluster):
+    cluster = start_cluster(3)
+    minority, *majority = cluster.receivers
+    for receiver in majority:
+        receiver.kill()
+    first_sender = send_v1(cluster, generate_source(cluster), "first-state")
+    wait_until_majority_is_awaited(first_sender, minority)
+    minority.process.pause()
+    first_sender.pause()
+    cluster.start_receivers(majority)
+
+    source = generate_source(cluster, seed=2)
+    second_sender = send_v1(cluster, source, "second-state")
+    wait_for_version(majority[0], "v1")
+    first_sender.resume()
+    minority.process.resume()
+
+    check_delivery(cluster, second_sender, source)
+    assert "a newer sender has taken over" in first_sender.wait_for_report(1)["error"]
+
+
+def test_data_spreads_and_publication_waits_until_half_with_the_first_name_is_present(start_cluster):
+    cluster = start_cluster(4)
+    first, second, third, fourth = cluster.receivers
+    push_dataset(cluster, generate_source(cluster, seed=2), "--version", "v0")
+    first.kill()
+    second.kill()
+    source = generate_source(cluster)
+    error = send_v1(cluster, source, "state", "--deadline", "4s").wait_for_report(1)["error"]
+    assert f"2 of 4 members agree, and publication needs 3, or 2 including {first.name}" in error
+
+    sender = send_v1(cluster, source, "state")
+    wait_until_majority_is_awaited(sender, third)
+    assert "waiting for a majority" in run_treecast("status", "--state-dir", sender.state_directory).stdout
+    assert third.get_transfer(DATASET, "v1")["durable_offset"] == MB and probe_gate(third, "v0") == 0
+    fourth.kill()
+    cluster.start_receivers([first])
+    wait_for_version(third, "v1")
+
+
+def test_generated_label_needs_no_majority(start_cluster):
+    cluster = start_cluster(3)
+    for receiver in cluster.receivers[:2]:
+        receiver.kill()
+    sender = cluster.start_send(generate_source(cluster), DATASET, "--eject-after", "3s", "--max-ejected", "2")
+    assert sender.wait_for_report(3)["delivered"] == [cluster.receivers[2].name]
+
+
+def test_copy_with_other_modification_times_fails_and_closes_no_gate(cluster):
+    source, copy = generate_source(cluster), cluster.directory / "copy"
+    push_dataset(cluster, source, "--version", "v1")
+    subprocess.run(["cp", "-r", source, copy], check=True)
+
+    error = send_v1(cluster, copy, "empty-state").wait_for_report(1)["error"]
+
     for receiver in cluster.receivers:
-        receiver.kill()
-    result = holder.run_command("wait", DATASET, "--version", "v1")
-    assert result.returncode != 0 and "version_conflict" in result.stderr and "reopens the gate" in result.stderr
+        wait_until(lambda: receiver.get_transfer(DATASET)["state"] == "failed", "the push is cancelled")
+        assert probe_gate(receiver, "v1") == 0
+    assert "only modification times differ" in error
+    damaged = cluster.receivers[0]
+    invert_bytes(list_files_by_size(damaged.get_current_directory(DATASET))[0], 5)
+    wait_for_version(damaged, "v1")
+    assert cluster.find_wrong_copies(source, DATASET) == {}
+    check_delivery(cluster, send_v1(cluster, source, "empty-state"), source)
 
-    shutil.rmtree(sender.state_directory)
-    cluster.start_receivers([holder])
-    cluster.start_send(original_source, DATASET, *options).wait_for_report(3)
-    assert probe_gate(holder, "v1") == 0
+
+def test_labels_without_a_signed_binding_are_kept_by_their_majority(cluster):
+    source = generate_source(cluster)
+    push_dataset(cluster, source, "--version", "v1")
+    push_dataset(cluster, generate_source(cluster, seed=2), "--version", "v2")
+    for receiver in cluster.receivers:
+        (receiver.data_directory / "bindings" / DATASET / "v1").unlink()
+
+    report = send_v1(cluster, generate_source(cluster, seed=3), "second-state").wait_for_report(1)
+
+    assert "version_conflict" in report["error"]
+    assert all(probe_gate(receiver, "v1") == 0 for receiver in cluster.receivers)
+    push_dataset(cluster, source, "--version", "v1")
+
+
+def write_generation(directory, generation):
+    """Writes a record of format 1, which every release reads."""
+    shifts = range(0, max(generation.bit_length(), 1), 7)
+    body = bytes(generation >> shift & 0x7F | (0x80 if shift < shifts[-1] else 0) for shift in shifts)
+    directory.mkdir(parents=True)
+    (directory / "generation").write_bytes(b"TCR1" + struct.pack("<IB", zlib.crc32(body), len(body)) + body)
+
+
+def start_with_foreign_version(create_cluster, generation=0):
+    """Returns a cluster whose last member holds a v1 that the cluster's sender key has not signed."""
+    cluster = create_cluster(3, data_path=DataPath.LOOPBACK)
+    *other_receivers, outlier = cluster.receivers
+    keys = cluster.directory / "other-keys"
+    run_treecast("keygen", "--output-dir", keys).check_returncode()
+    with (keys / "receiver.key").open("a") as file:
+        file.write((cluster.key_directory / "receiver.key").read_text())
+    outlier.start("--key", keys / "receiver.key")
+    cluster.start_receivers(other_receivers)
+    write_generation(cluster.directory / "other-state" / "datasets" / DATASET, generation)
+    options = ("--key", keys / "sender.key", "--roster", write_roster(cluster, [outlier]))
+    send_v1(cluster, generate_source(cluster, seed=2), "other-state", *options).wait_for_report()
+    return cluster
+
+
+def test_one_members_unproven_label_cancels_nothing(create_cluster):
+    cluster = start_with_foreign_version(create_cluster)
+    push_dataset(cluster, generate_source(cluster), "--version", "v1")
+
+
+def test_one_members_unproven_generation_is_not_adopted(create_cluster):
+    cluster = start_with_foreign_version(create_cluster, 2**62 - 4)
+    sender = cluster.start_send(generate_source(cluster), DATASET, "--eject-after", "3s")
+    sender.wait_for_exit()
+    (report_path,) = sender.state_directory.glob(f"datasets/{DATASET}/reports/*.json")
+    assert int(report_path.stem) < time.time() * 1e6
+    assert list(get_ejections(sender.read_report())) == [cluster.receivers[-1].name]
+    assert "that this key has not signed" in sender.read_log()
 
 
 def prepare_label_reuse(cluster, size):
@@ -73,25 +183,38 @@ def test_nobody_publishes_other_contents_while_a_holder_of_the_label_is_running(
 
     for _ in range(2):
         report = cluster.start_send(source, DATASET, "--version", "v1").wait_for_report(1)
-        assert f"{cluster.receivers[-1].name}: version_conflict" in report["error"]
-        assert all(probe_gate(receiver, "v1") == 1 for receiver in cluster.receivers[:-1])
+        assert "version_conflict" in report["error"] and "different contents" in report["error"]
+        assert [probe_gate(receiver, "v1") for receiver in cluster.receivers] == [1] * 7 + [0]
 
 
-def test_returning_holder_closes_its_gate_after_a_partly_published_push_was_cancelled(cluster):
+def test_majority_of_empty_disks_waits_for_a_briefly_paused_holder(cluster):
     *other_receivers, holder = cluster.receivers
-    source = prepare_label_reuse(cluster, 5 * MB)
+    source = prepare_label_reuse(cluster, 1000)
+    cluster.start_receivers([holder])
+    holder.process.pause()
     cluster.start_receivers(other_receivers)
     sender = cluster.start_send(source, DATASET, "--version", "v1")
-    wait_until(lambda: probe_gate(other_receivers[0], "v1") == 0, "the other contents are published")
-    run_treecast("cancel", DATASET, "--state-dir", sender.state_directory).check_returncode()
-    sender.wait_for_report(1)
+    time.sleep(3)
+    holder.process.resume()
+    assert "version_conflict" in sender.wait_for_report(1)["error"]
+    assert all(probe_gate(receiver, "v1") == 1 for receiver in other_receivers)
+
+
+def test_returning_holder_replaces_a_copy_that_contradicts_the_commit(cluster):
+    *other_receivers, holder = cluster.receivers
+    source = prepare_label_reuse(cluster, MB)
+    cluster.start_receivers(other_receivers)
+    checksum = send_v1(cluster, source, "state", "--eject-after", "3s").wait_for_report(3)["checksum"]
+    result = holder.run_command("wait", DATASET, "--version", "v1", "--checksum", checksum)
+    assert result.returncode == 1 and "holds that label with checksum" in result.stderr
 
     cluster.start_receivers([holder])
 
-    wait_until(lambda: "version_conflict" in run_gate(holder, "--version", "v1").stderr, "the holder's gate is closed")
+    wait_until(lambda: run_gate(holder, "--version", "v1", "--checksum", checksum).returncode == 0, "v1 is replaced")
+    assert cluster.find_wrong_copies(source, DATASET) == {}
 
 
-def test_holder_with_a_full_disk_prevents_publication_and_its_gate_stays_closed(create_cluster):
+def test_holder_with_a_full_disk_prevents_publication_and_its_gate_stays_open(create_cluster):
     skip_unless_mounting_is_allowed()
     cluster = create_cluster()
     *other_receivers, holder = cluster.receivers
@@ -103,12 +226,7 @@ def test_holder_with_a_full_disk_prevents_publication_and_its_gate_stays_closed(
 
     assert "version_conflict" in cluster.start_send(source, DATASET, "--version", "v1").wait_for_report(1)["error"]
     assert all(probe_gate(receiver, "v1") == 1 for receiver in other_receivers)
-    wait_until(lambda: probe_gate(holder, "v1") == 1, "the holder's gate is closed")
-    for receiver in cluster.receivers:
-        receiver.kill()
-    (holder.data_directory / "filler").unlink()
-    cluster.start_receivers([holder])
-    assert "version_conflict" in holder.run_command("wait", DATASET, "--version", "v1").stderr
+    assert probe_gate(holder, "v1") == 0
 
 
 def test_sender_remembers_a_holder_that_has_stopped(cluster):
@@ -120,42 +238,8 @@ def test_sender_remembers_a_holder_that_has_stopped(cluster):
 
     report = cluster.start_send(source, DATASET, "--version", "v1", "--eject-after", "3s").wait_for_report(1)
 
-    assert f"{holder.name}: version_conflict" in report["error"]
+    assert "version_conflict" in report["error"]
     assert all(probe_gate(receiver, "v1") == 1 for receiver in other_receivers)
-
-
-def test_holder_without_a_free_inode_closes_its_gate_after_the_sender_was_killed(create_cluster):
-    skip_unless_mounting_is_allowed()
-    cluster = create_cluster(2)
-    other_receiver, holder = cluster.receivers
-    cluster.resources.enter_context(mount_tmpfs(holder.data_directory, 8 * MB))
-    cluster.start_receivers()
-    source = prepare_label_reuse(cluster, MB)
-    cluster.start_receivers([other_receiver])
-    sender = cluster.start_send(source, DATASET, "--version", "v1")
-    wait_until(lambda: probe_gate(other_receiver, "v1") == 0, "the other contents are published")
-    sender.kill()
-    other_receiver.kill()
-    cluster.start_receivers([holder])
-    wait_until(lambda: holder.get_transfer(DATASET)["state"] == "complete", "the holder has re-verified v1")
-    holder.process.pause()
-    usage = os.statvfs(holder.data_directory)
-    options = f"remount,nr_inodes={usage.f_files - usage.f_ffree}"
-    subprocess.run(["mount", "-o", options, holder.data_directory], check=True)
-    holder.process.resume()
-
-    cluster.start_receivers([other_receiver])
-
-    wait_until(lambda: "version_conflict" in run_gate(holder, "--version", "v1").stderr, "the holder's gate is closed")
-
-
-def test_refused_push_does_not_make_the_original_contents_conflict(cluster):
-    source = prepare_label_reuse(cluster, 1000)
-    cluster.start_receivers()
-    cluster.start_send(source, DATASET, "--version", "v1").wait_for_report(1)
-    invert_bytes(source, 999)
-
-    assert "changed" in cluster.start_send(source, DATASET, "--version", "v1").wait_for_report(1)["error"]
 
 
 def run_gate(receiver, *options):
@@ -178,29 +262,6 @@ def test_checksum_selects_any_kept_version(cluster):
     receiver.kill()
     invert_bytes(list_files_by_size(receiver.data_directory / "datasets" / DATASET / "versions/v1")[0], 5)
     assert run_gate(receiver, "--checksum", checksum).returncode == 1
-
-
-def test_checksum_tells_two_contents_of_one_label_apart_before_the_holder_hears_of_the_conflict(start_cluster):
-    cluster = start_cluster(2)
-    holder, other_receiver = cluster.receivers
-    sender = cluster.start_send(generate_source(cluster), DATASET, "--version", "v1")
-    old_checksum = sender.wait_for_report()["checksum"]
-    for receiver in cluster.receivers:
-        receiver.kill()
-    for directory in (sender.state_directory, other_receiver.data_directory):
-        shutil.rmtree(directory)
-    cluster.start_receivers([other_receiver])
-    sender = cluster.start_send(generate_source(cluster, seed=2), DATASET, "--version", "v1", "--eject-after", "5s")
-    new_checksum = sender.wait_for_report(3)["checksum"]
-
-    for options in (["--checksum", new_checksum], ["--checksum", new_checksum, "--version", "v1"]):
-        assert [run_gate(receiver, *options).returncode for receiver in (holder, other_receiver)] == [1, 0]
-    result = holder.run_command("wait", DATASET, "--version", "v1", "--checksum", new_checksum)
-    assert result.returncode == 1 and old_checksum in result.stderr
-
-    cluster.start_receivers([holder])
-    wait_until(lambda: probe_gate(holder, "v1") != 0, "the label's gate is closed")
-    assert run_gate(holder, "--checksum", old_checksum).returncode == 0
 
 
 @pytest.mark.parametrize("state", ["failed", "ejected"])

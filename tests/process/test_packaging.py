@@ -8,7 +8,7 @@ import socket
 
 import pytest
 from installation import BUILD_DIRECTORY, JOB_USER_ID, build_user_wrapper, run_command, transfer_ownership
-from support import DATASET, generate_source, probe_gate, push_dataset
+from support import DATASET, generate_source
 
 from tools.testbed.polling import wait_until
 from tools.testbed.processes import REPOSITORY_ROOT, get_binary_path
@@ -81,32 +81,12 @@ def test_units_pass_verification_and_are_hardened(tmp_path):
         run_command("systemd-analyze", "security", "--offline=yes", "--threshold=20", service)
 
 
-def get_nightly_options(state_directory, *wrapper):
-    """Runs the nightly unit's command with a stub for treecast, and returns its options after --dataset."""
+def test_nightly_unit_labels_even_its_first_push_with_the_date(tmp_path):
     unit = (PACKAGING_DIRECTORY / "systemd/treecast-send@.service").read_text().replace("\\\n", " ")
     command = re.search("^ExecStart=(.*)", unit, re.M)[1].replace("$$", "$").replace("%i", DATASET).replace("%%", "%")
     words = shlex.split(command.replace("exec treecast", "exec echo"))
-    output = run_command("env", f"STATE_DIRECTORY={state_directory}", "NO_FAKE_STAT=1", *wrapper, *words)
-    return re.search(f"^send /srv/treecast/{DATASET} --dataset {DATASET}(.*) --config", output, re.M)[1].split()
-
-
-def test_nightly_unit_uses_the_date_only_with_state_from_an_earlier_day(tmp_path):
-    assert get_nightly_options(tmp_path) == []
-    dataset_directory = tmp_path / "datasets" / DATASET
-    dataset_directory.mkdir(parents=True)
-    creation_day = run_command("stat", "--format", "%w", dataset_directory).split()[0]
-    if creation_day == "-":
-        pytest.skip("the file system records no creation times")
-    assert get_nightly_options(tmp_path, "faketime", f"{creation_day} 23:59") == []
-    assert get_nightly_options(tmp_path, "faketime", "2099-01-02 02:00") == ["--version", "2099-01-02"]
-
-
-def test_nightly_unit_repeats_a_first_push_that_used_the_date(cluster):
-    source, state_directory = generate_source(cluster), cluster.directory / "state"
-    push_dataset(cluster, source, "--version", "2001-01-01")
-    for _ in range(2):
-        push_dataset(cluster, source, *get_nightly_options(state_directory, "faketime", "2001-01-01 12:00"))
-    assert probe_gate(cluster.receivers[0], "2001-01-01") == 0
+    output = run_command("env", f"STATE_DIRECTORY={tmp_path}", "faketime", "2099-01-02 02:00", *words)
+    assert f"send /srv/treecast/{DATASET} --dataset {DATASET} --version 2099-01-02 --config" in output
 
 
 def test_receiver_notifies_readiness_watchdog_and_stop(create_cluster):

@@ -3,6 +3,8 @@
 #include <cmath>
 #include <tuple>
 
+#include "base/check.h"
+
 namespace treecast {
 namespace {
 
@@ -47,6 +49,7 @@ void compact_claims(std::vector<Claim>& claims, uint64_t offset_tolerance) {
         return distance <= offset_tolerance ? 0 : static_cast<double>(distance);
       },
       [](Claim& lower, const Claim& upper) {
+        TREECAST_CHECK(lower.durable_end <= upper.durable_end && lower.published_digest == upper.published_digest);
         lower.members.insert_all(upper.members);
         lower.epoch = std::min(lower.epoch, upper.epoch);
       });
@@ -84,6 +87,13 @@ void compact_statistics(SubtreeStatistics& statistics) {
 template <typename T>
 void append_all(std::vector<T>& target, const std::vector<T>& source) {
   target.insert(target.end(), source.begin(), source.end());
+}
+
+void merge_label_vote(std::vector<LabelVote>& votes, const LabelVote& added) {
+  const auto existing = std::ranges::find(votes, added.checksum, &LabelVote::checksum);
+  if (existing == votes.end()) return votes.push_back(added);
+  existing->members.insert_all(added.members);
+  if (outranks(added.binding, existing->binding)) existing->binding = added.binding;
 }
 
 /// Distributes list elements over parts of bounded size.
@@ -128,7 +138,7 @@ void merge_summary(Summary& summary, const Summary& other) {
   append_all(summary.claims, other.claims);
   append_all(summary.registrations, other.registrations);
   append_all(summary.faults, other.faults);
-  for (const LabelHolder& holder : other.label_holders) add_label_holder(summary.label_holders, holder);
+  for (const LabelVote& vote : other.label_votes) merge_label_vote(summary.label_votes, vote);
   for (const ConditionSet& added : other.conditions) {
     const auto existing = std::find_if(summary.conditions.begin(), summary.conditions.end(),
                                        [&](const ConditionSet& set) { return set.condition == added.condition; });
@@ -156,7 +166,7 @@ void compact_summary(Summary& summary, uint64_t offset_tolerance) {
 }
 
 std::vector<Summary> split_summary(Summary summary, size_t capacity) {
-  SummarySplitter splitter(std::move(summary.statistics), capacity - compute_field_size(summary.label_holders));
+  SummarySplitter splitter(std::move(summary.statistics), capacity);
   const auto add_list = [&](auto list) {
     for (auto& element : summary.*list) splitter.add_element(list, std::move(element));
   };
@@ -164,9 +174,8 @@ std::vector<Summary> split_summary(Summary summary, size_t capacity) {
   add_list(&Summary::claims);
   add_list(&Summary::faults);
   add_list(&Summary::conditions);
-  std::vector<Summary> parts = splitter.take_parts();
-  for (Summary& part : parts) part.label_holders = summary.label_holders;
-  return parts;
+  add_list(&Summary::label_votes);
+  return splitter.take_parts();
 }
 
 }  // namespace treecast

@@ -108,12 +108,7 @@ void Announcer::offer_to_silent_children(TimePoint now) {
 }
 
 void Announcer::offer_to_next_neighbour(TimePoint now) {
-  const MemberIndex neighbour = neighbours_[neighbour_offer_count_++ % neighbours_.size()];
-  // If the sender ended without a verdict, a child that cannot store data learns the checksum only from an offer.
-  if (context_.is_active() && context_.published_checksum && head_.has_live_child(neighbour, now)) {
-    context_.send_offer(neighbour);
-  }
-  send_offer(neighbour, now);
+  send_offer(neighbours_[neighbour_offer_count_++ % neighbours_.size()], now);
   // A sender without children searches the whole roster for a running member.
   if (context_.self == kSenderIndex && head_.get_bindings().empty()) {
     send_offer(static_cast<MemberIndex>(context_.environment.generate_random() % context_.get_member_count()), now);

@@ -25,7 +25,9 @@ void RepairHead::handle_request(const Request& request, MemberIndex origin, cons
                                 TimePoint now) {
   const Announcement& announcement = context_.get_announcement();
   if (request.revision < announcement.get_revision()) context_.send_offer(origin);
-  if (request.revision / 2 != announcement.generation || request.stripe >= context_.layout.get_stripe_count()) return;
+  if (request.revision / Announcement::kRevisionsPerGeneration != announcement.generation ||
+      request.stripe >= context_.layout.get_stripe_count())
+    return;
 
   for (ChildBinding& binding : bindings_) {
     const Request& previous = binding.get_request();

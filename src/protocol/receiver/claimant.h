@@ -1,10 +1,11 @@
 #pragma once
 
+#include "base/check.h"
 #include "protocol/transfer_context.h"
 
 namespace treecast {
 
-/// A receiver's own claim.
+/// A receiver's own claim, and its vote on the label.
 ///
 ///   start, or damage found --> registering (new incarnation) --admission--> claiming
 class Claimant {
@@ -23,6 +24,7 @@ class Claimant {
 
   /// Call at every poll. Returns true if the sender should learn of the change at once.
   bool update(const ReplicaStatus& status) {
+    TREECAST_CHECK(status.is_open || (status.durable_end == 0 && !status.published_digest));
     const bool has_regressed = status.durable_end < durable_end_ || (published_digest_ && !status.published_digest);
     const bool has_published = !published_digest_ && status.published_digest;
     if (has_regressed) {
@@ -32,7 +34,13 @@ class Claimant {
     durable_end_ = status.durable_end;
     run_id_ = status.durable_run_id;
     published_digest_ = status.published_digest;
-    return has_regressed || has_published;
+    return update_vote(status.label) || has_regressed || has_published;
+  }
+
+  /// A vote is true for any incarnation, so it needs no admission.
+  void add_vote(Summary& summary) const {
+    if (!label_ || !context_.get_announcement().needs_label_votes()) return;
+    summary.label_votes.push_back({{Range::from_value(context_.self)}, label_->checksum, label_->binding});
   }
 
   /// Appends the claim or the registration.
@@ -46,12 +54,20 @@ class Claimant {
   }
 
  private:
+  bool update_vote(const std::optional<LabelState>& label) {
+    if (!label || !context_.get_announcement().needs_label_votes()) return false;
+    if (label_ && label_->checksum == label->checksum) return false;
+    label_ = label;
+    return true;
+  }
+
   const TransferContext& context_;
   uint64_t incarnation_;
   bool is_admitted_ = false;
   Offset durable_end_ = 0;
   uint64_t run_id_ = 0;
   std::optional<Digest> published_digest_;
+  std::optional<LabelState> label_;
 };
 
 }  // namespace treecast

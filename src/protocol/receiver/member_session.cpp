@@ -49,7 +49,7 @@ MemberSession::MemberSession(Environment& environment, const Inputs& inputs, Tim
 
 void MemberSession::update_announcement(const Signed<Announcement>& announcement) {
   context_.signed_announcement = announcement;
-  context_.sender.rate = {};
+  if (!context_.is_active()) context_.sender.rate = {};
   if (parent_role_) parent_role_->announcer.restart();
 }
 
@@ -71,10 +71,6 @@ void MemberSession::handle_message(const Message& message, const Address& source
     if (!context_.topology) context_.self = offer->recipient;
     fetcher_.handle_offer(origin, source_address, now);
     if (offer->is_unreported) fetcher_.handle_report_loss(now);
-    const std::optional<Digest>& checksum = offer->published_checksum;
-    if (checksum && replica_.get_status().label_checksum.value_or(*checksum) != checksum) {
-      replica_.check_label_checksum(*checksum);
-    }
   } else if (!parent_role_) {
     return;
   } else if (const auto* report = std::get_if<Report>(&message.body)) {
@@ -97,7 +93,6 @@ void MemberSession::handle_data(const DataHeader& header, uint64_t size, ByteVie
 void MemberSession::poll(PollTimer& timer) {
   adopt_topology(timer.now);
   if (is_foreign_) return;
-  if (!context_.is_stream()) context_.published_checksum = replica_.get_status().published_digest;
   // After the verdict no sender advances the release point for a member that catches up.
   const bool is_concluded = context_.get_announcement().phase == TransferPhase::kConcluded;
   if (replica_.get_status().is_open && (is_concluded || context_.sender.tick > 0)) {
@@ -255,10 +250,9 @@ Summary MemberSession::build_own_summary(TimePoint now) const {
                                     .relay_bytes_sent = counters.relay_bytes_sent}};
   // Until the signed roster confirms the index that an offer gave, the receiver claims nothing under it.
   if (context_.topology) claimant_.add_to_summary(summary);
-  if (const auto& checksum = replica_.get_status().label_checksum) summary.label_holders = {{context_.self, *checksum}};
-  // An ejected stream member repeats its fault to prevent its readmission. A conflict concerns the whole push.
-  if (std::optional<Fault> fault = find_fault(now);
-      fault && (!is_ejected() || context_.is_stream() || fault->reason == EjectionReason::kVersionConflict)) {
+  claimant_.add_vote(summary);
+  // An ejected stream member repeats its fault to prevent its readmission.
+  if (std::optional<Fault> fault = find_fault(now); fault && (!is_ejected() || context_.is_stream())) {
     fault->detail.resize(std::min(fault->detail.size(), kMaxDetailSize));
     summary.faults.push_back(std::move(*fault));
   }

@@ -23,7 +23,7 @@ class MemberSession {
 
   MemberSession(Environment& environment, const Inputs& inputs, TimePoint now);
 
-  /// Takes a verified announcement of the same generation and a later phase.
+  /// Takes a verified announcement of the same generation and a later revision.
   void update_announcement(const Signed<Announcement>& announcement);
   /// Takes any message of this transfer. A Notice must be verified, and for another member.
   void handle_message(const Message& message, const Address& source_address, TimePoint now);

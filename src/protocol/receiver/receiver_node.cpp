@@ -85,7 +85,7 @@ std::vector<TransferSnapshot> ReceiverNode::get_snapshots(TimePoint now) const {
 bool ReceiverNode::accept_offer(const Offer& offer, MemberIndex origin, const Address& source_address, TimePoint now) {
   const Announcement& offered = offer.announcement.value;
   if (offer.recipient_name != inputs_.name) {
-    refuse_offer(offer, 0, source_address);
+    refuse_offer(offer, std::nullopt, source_address);
     return false;
   }
   Transfer* transfer = find_transfer([&](const TransferIdentity& held) {
@@ -95,7 +95,7 @@ bool ReceiverNode::accept_offer(const Offer& offer, MemberIndex origin, const Ad
   const bool is_same_transfer = held != nullptr && held->transfer == offered.transfer;
   if (held != nullptr && offered.get_revision() <= held->get_revision()) {
     const bool is_fenced = !is_same_transfer || offered.generation < held->generation;
-    if (is_fenced && origin == kSenderIndex) refuse_offer(offer, held->generation, source_address);
+    if (is_fenced && origin == kSenderIndex) refuse_offer(offer, transfer->get_announcement(), source_address);
     // A predecessor that has lost its roster learns its neighbours from their offers.
     return !is_fenced || (origin != kSenderIndex && transfer->predecessor &&
                           transfer->predecessor->get_announcement().value.get_revision() == offered.get_revision());
@@ -120,11 +120,12 @@ bool ReceiverNode::accept_offer(const Offer& offer, MemberIndex origin, const Ad
   return true;
 }
 
-void ReceiverNode::refuse_offer(const Offer& offer, uint64_t held_generation, const Address& source_address) const {
+void ReceiverNode::refuse_offer(const Offer& offer, const std::optional<Signed<Announcement>>& held,
+                                const Address& source_address) const {
   const Announcement& offered = offer.announcement.value;
   environment_.transport.send_message(
       {.address = source_address, .announcement = &offered},
-      {Refusal{offered.generation, held_generation, inputs_.name}, offered.transfer.id, offer.recipient});
+      {Refusal{offered.generation, held, inputs_.name}, offered.transfer.id, offer.recipient});
 }
 
 bool ReceiverNode::handle_notice(Transfer& transfer, const Signed<Notice>& notice, MemberIndex origin) {

@@ -49,7 +49,8 @@ class ReceiverNode {
 
   /// Returns false if the offer is not for this receiver, is invalid, or is older than its current transfer.
   bool accept_offer(const Offer& offer, MemberIndex origin, const Address& source_address, TimePoint now);
-  void refuse_offer(const Offer& offer, uint64_t held_generation, const Address& source_address) const;
+  void refuse_offer(const Offer& offer, const std::optional<Signed<Announcement>>& held,
+                    const Address& source_address) const;
   /// Returns true if the notice is valid and concerns another member.
   bool handle_notice(Transfer& transfer, const Signed<Notice>& notice, MemberIndex origin);
   void start_session(Transfer& transfer, Signed<Announcement> announcement, bool reopens_replica, TimePoint now);

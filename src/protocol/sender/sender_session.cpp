@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/check.h"
 #include "protocol/head/aggregation.h"
 
 namespace treecast {
@@ -11,8 +12,8 @@ namespace {
 /// kJoinRosterCount transmissions of the roster, which a head sends to all its children at once.
 constexpr Duration kJoinTimeout = 400ms;
 constexpr int kJoinRosterCount = 4;
-/// Publication waits this much longer for absent members, one of which may hold other contents under the label.
-constexpr Duration kLabelHolderTimeout = 1600ms;
+/// The label is proposed about this long before the last byte is sent.
+constexpr Duration kVoteLeadTime = 2s;
 constexpr Duration kTickInterval = 50ms;
 constexpr Duration kMaxLingerTime = 1s;
 constexpr Duration kMaxVerdictOfferTime = 200ms;
@@ -48,6 +49,7 @@ SenderSession::SenderSession(Environment& environment, const Inputs& inputs, Tim
       inviter_(context_, members_, now),
       governor_(context_, parent_role_.head, members_),
       transmitter_(context_, parent_role_.head, members_, source_),
+      election_(context_, signer_, source_.get_status()),
       confirmed_end_(source_.get_status().release_offset),
       initial_produced_end_(source_.get_status().produced_end),
       start_time_(now),
@@ -55,6 +57,7 @@ SenderSession::SenderSession(Environment& environment, const Inputs& inputs, Tim
   parent_role_.head.reserve_adoptions_for([this](MemberIndex member, TimePoint time) {
     return members_[member].last_seen_time && inviter_.is_unreported(member, time);
   });
+  election_.record_evidence(inputs.known_binding);
   context_.sender.tick = 1;
   context_.sender.release_offset = confirmed_end_;
   governor_.update(statistics_, 0s, now);
@@ -77,7 +80,6 @@ void SenderSession::handle_message(const Message& message, const Address& source
 
 TimePoint SenderSession::poll(TimePoint now) {
   PollTimer timer(now);
-  check_reported_labels(now);
   if (!verdict_) {
     const std::vector<MemberIndex> changed_members = membership_.apply_durable_notices();
     for (const MemberIndex member : changed_members) notice_sender_.enqueue(member);
@@ -93,6 +95,7 @@ TimePoint SenderSession::poll(TimePoint now) {
       governor_.update(statistics_, ejection_policy_.get_feedback_silence(), now);
     if (std::optional<std::string> failure = find_failure(now)) fail(std::move(*failure), now);
   }
+  if (!verdict_ && context_.get_announcement().needs_label_votes()) poll_election(timer);
   notice_sender_.poll(timer);
   if (verdict_) {
     poll_after_verdict(timer);
@@ -108,7 +111,7 @@ TimePoint SenderSession::poll(TimePoint now) {
 void SenderSession::cancel(TimePoint now) {
   if (verdict_) return;
   fail("the transfer was cancelled", now);
-  announce_phase(TransferPhase::kCancelled);
+  announce_cancellation();
 }
 
 bool SenderSession::eject_member(MemberIndex member) {
@@ -119,6 +122,7 @@ bool SenderSession::eject_member(MemberIndex member) {
 RateGovernor::Decision SenderSession::find_rate_limit() const {
   const RateGovernor::Decision& decision = governor_.get_decision();
   const SourceStatus& source = source_.get_status();
+  if (election_.is_waiting_for_majority()) return {decision.rate, RateLimitCause::kMajority};
   if (!transmitter_.is_idle() || decision.cause == RateLimitCause::kNoFeedback) return decision;
   if (transmitter_.is_spool_window_full()) return {decision.rate, RateLimitCause::kSpoolWindow, slowest_member_};
   if (source.final_digest) return decision;
@@ -146,7 +150,7 @@ void SenderSession::handle_report(const Report& report, TimePoint now) {
   for (const Claim& claim : report.summary.claims) check_held_end(claim.durable_end, now);
   const std::vector<BranchMatch> branches = match_branches(source_, report.summary.claims);
   check_fork(report.summary, branches, now);
-  check_label_conflict(report.summary, now);
+  election_.record_votes(report.summary.label_votes, now);
   if (verdict_) return;
   const size_t first_event_index = events_.size();
   const size_t joined_count = ledger_.get_joined_count();
@@ -165,10 +169,20 @@ void SenderSession::handle_report(const Report& report, TimePoint now) {
 
 void SenderSession::handle_refusal(const Refusal& refusal, MemberIndex origin, TimePoint now) {
   const uint64_t generation = context_.sender.generation;
-  if (verdict_ || refusal.offered_generation != generation || refusal.held_generation < generation) return;
-  if (!transmitter_.is_started()) blocking_generation_ = refusal.held_generation;
+  if (verdict_ || refusal.offered_generation != generation || !refusal.held) return;
+  const TransferIdentity& transfer = context_.get_announcement().transfer;
+  const Announcement& held = refusal.held->value;
+  const bool is_fencing = held.generation > generation || (held.generation == generation && held.transfer != transfer);
+  if (!is_fencing || held.transfer.kind != transfer.kind || held.transfer.name != transfer.name) return;
+  if (!refusal.held->verify(Verifier({signer_.get_public_key()}))) {
+    if (std::exchange(has_unproven_refusal_, true)) return;
+    return context_.write_log(LogLevel::kWarning,
+                              "{} refuses the transfer for a later one that this key has not signed",
+                              context_.get_name(origin));
+  }
+  if (!transmitter_.is_started()) blocking_generation_ = held.generation;
   fail(fmt::format("a newer sender has taken over: {} holds generation {}, and this sender has generation {}",
-                   context_.get_name(origin), refusal.held_generation, generation),
+                   context_.get_name(origin), held.generation, generation),
        now);
 }
 
@@ -192,35 +206,16 @@ void SenderSession::check_fork(const Summary& summary, std::span<const BranchMat
   if (is_forked) fail_on_stale_state("a receiver holds other stream contents than --state-dir", now);
 }
 
-void SenderSession::check_label_conflict(const Summary& summary, TimePoint now) {
-  for (const LabelHolder& holder : summary.label_holders) {
-    if (holder.member >= members_.size()) continue;
-    source_.record_reported_label({std::string(context_.get_name(holder.member)), holder.checksum});
-  }
-  const auto conflict = std::ranges::find(summary.faults, EjectionReason::kVersionConflict, &Fault::reason);
-  const bool is_push = !context_.is_stream() && source_.get_status().release_offset == 0;
-  if (is_push && conflict != summary.faults.end() && conflict->member < members_.size()) {
-    fail_on_label_conflict(context_.get_name(conflict->member), now);
-  }
-}
-
-// A member finds a difference only in bytes that it has received. The checksums show one before the last byte is sent.
-void SenderSession::check_reported_labels(TimePoint now) {
-  const SourceStatus& status = source_.get_status();
-  for (const ReportedLabel& label : status.reported_labels) {
-    if (status.final_digest && label.checksum != *status.final_digest) fail_on_label_conflict(label.member_name, now);
-  }
-}
-
-// Ejecting the holder would let the other members publish different contents under its label.
-void SenderSession::fail_on_label_conflict(std::string_view member_name, TimePoint now) {
-  if (verdict_) return;
-  const TransferIdentity& transfer = context_.get_announcement().transfer;
-  fail(fmt::format("{}: version_conflict: version {} of dataset {} was already published with different contents; send "
-                   "with a new --version",
-                   member_name, transfer.version, transfer.name),
-       now);
-  announce_phase(TransferPhase::kCancelled);
+void SenderSession::poll_election(PollTimer& timer) {
+  const uint64_t unsent_size = Range{context_.sender.sent_end, source_.get_status().produced_end}.size();
+  const bool is_nearly_sent = unsent_size <= governor_.get_decision().rate.get_byte_count(kVoteLeadTime);
+  if (const auto binding = election_.poll(is_nearly_sent, timer)) announce(TransferPhase::kActive, binding);
+  const std::optional<LabelConflict>& conflict = election_.get_conflict();
+  if (!conflict) return;
+  fail(conflict->description, timer.now);
+  // A cancellation is final, so it needs the signed evidence.
+  verdict_->conflicting_binding = conflict->evidence;
+  if (conflict->evidence) announce_cancellation();
 }
 
 void SenderSession::fail_on_stale_state(std::string_view cause, TimePoint now) {
@@ -283,9 +278,7 @@ void SenderSession::start_when_joined(PollTimer& timer) {
   const Duration timeout =
       kJoinTimeout + kJoinRosterCount * compute_roster_transmission_time(context_.get_announcement());
   const bool have_all_joined = ledger_.get_joined_count() == members_.size();
-  if (have_all_joined || timer.is_due(completion_time_)) transmitter_.allow_completion();
   if (!transmitter_.is_started() && (have_all_joined || timer.is_due(join_time_ + timeout))) {
-    completion_time_ = timer.now + kLabelHolderTimeout;
     transmitter_.start(statistics_.base_holder_count * 2 > ledger_.get_joined_count());
   }
 }
@@ -309,10 +302,16 @@ void SenderSession::release_confirmed_data(TimePoint now) {
     confirmed_end_ = confirmed_end;
     source_.release(confirmed_end);
   }
-  context_.sender.release_offset = context_.is_stream() ? source_.get_status().release_offset : confirmed_end_;
-  if (is_published && !verdict_ && !membership_.has_pending_decisions() && !source_.get_status().error) {
+  const SourceStatus& source = source_.get_status();
+  const Offset release_offset = context_.is_stream() ? source.release_offset : confirmed_end_;
+  TREECAST_CHECK(context_.sender.release_offset <= release_offset && release_offset <= confirmed_end_);
+  context_.sender.release_offset = release_offset;
+  if (is_published && !verdict_ && !membership_.has_pending_decisions() && !source.error &&
+      context_.get_announcement().is_label_committed()) {
+    TREECAST_CHECK(source.final_digest.has_value());
     verdict_ = Verdict{.is_delivered = true, .time = now};
-    announce_phase(TransferPhase::kConcluded);
+    announce(TransferPhase::kConcluded,
+             context_.is_stream() ? std::nullopt : std::optional(election_.sign_binding(BindingState::kCommitted)));
   }
 }
 
@@ -333,15 +332,22 @@ std::optional<std::string> SenderSession::find_failure(TimePoint now) const {
 }
 
 void SenderSession::fail(std::string failure, TimePoint now) {
+  if (election_.is_waiting_for_majority()) failure += "; it was " + election_.describe_wait();
   if (!verdict_) verdict_ = Verdict{.failure = std::move(failure), .time = now};
 }
 
-void SenderSession::announce_phase(TransferPhase phase) {
+void SenderSession::announce_cancellation() {
+  const Announcement& announcement = context_.get_announcement();
+  announce(TransferPhase::kCancelled, announcement.is_label_committed() ? announcement.binding : std::nullopt);
+}
+
+void SenderSession::announce(TransferPhase phase, const std::optional<Signed<LabelBinding>>& binding) {
   Announcement announcement = context_.get_announcement();
   announcement.phase = phase;
-  announcement.label_checksum = source_.get_status().label_checksum;
+  announcement.binding = binding;
+  TREECAST_CHECK(announcement.get_revision() > context_.get_announcement().get_revision());
   context_.signed_announcement = Signed<Announcement>::create(std::move(announcement), signer_);
-  context_.sender.rate = {};
+  if (!context_.is_active()) context_.sender.rate = {};
   parent_role_.announcer.restart();
 }
 
@@ -358,8 +364,7 @@ void SenderSession::poll_after_verdict(PollTimer& timer) {
                               request.revision < context_.get_announcement().get_revision();
                      });
   }
-  is_finished_ = (is_phase_known && source_.get_status().unsaved_label_count == 0 &&
-                  notice_sender_.are_notices_delivered(timer.now)) ||
+  is_finished_ = (is_phase_known && notice_sender_.are_notices_delivered(timer.now)) ||
                  timer.is_due(verdict_->time + kMaxLingerTime);
 }
 

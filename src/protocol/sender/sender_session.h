@@ -4,6 +4,7 @@
 #include "protocol/sender/absent_member_inviter.h"
 #include "protocol/sender/claim_ledger.h"
 #include "protocol/sender/ejection_policy.h"
+#include "protocol/sender/label_election.h"
 #include "protocol/sender/membership.h"
 #include "protocol/sender/notice_sender.h"
 #include "protocol/sender/rate_governor.h"
@@ -23,6 +24,7 @@ class SenderSession {
     const Signer& signer;
     LogSource& source;
     MembershipJournal& journal;
+    std::optional<Signed<LabelBinding>> known_binding;  ///< An earlier run's Verdict::conflicting_binding.
   };
 
   SenderSession(Environment& environment, const Inputs& inputs, TimePoint now);
@@ -38,6 +40,7 @@ class SenderSession {
   /// Returns false if the member is already ejected or the ejection would exceed max_ejected_count.
   bool eject_member(MemberIndex member);
 
+  const Announcement& get_announcement() const { return context_.get_announcement(); }
   const std::optional<Verdict>& get_verdict() const { return verdict_; }
   /// True once the verdict and the notices have been passed on, at most about a second after the verdict.
   bool is_finished() const { return is_finished_; }
@@ -57,10 +60,7 @@ class SenderSession {
   /// Fails a stream if a member holds bytes up to `held_end` that neither this run nor its stored state accounts for.
   void check_held_end(Offset held_end, TimePoint now);
   void check_fork(const Summary& summary, std::span<const BranchMatch> branches, TimePoint now);
-  /// Cancel a push if any member, even an ejected one, holds other contents under its label.
-  void check_label_conflict(const Summary& summary, TimePoint now);
-  void check_reported_labels(TimePoint now);
-  void fail_on_label_conflict(std::string_view member_name, TimePoint now);
+  void poll_election(PollTimer& timer);
   void fail_on_stale_state(std::string_view cause, TimePoint now);
   RateGovernor::Decision find_rate_limit() const;
   void process_reports(TimePoint now);
@@ -70,7 +70,8 @@ class SenderSession {
   void release_confirmed_data(TimePoint now);
   std::optional<std::string> find_failure(TimePoint now) const;
   void fail(std::string failure, TimePoint now);
-  void announce_phase(TransferPhase phase);
+  void announce(TransferPhase phase, const std::optional<Signed<LabelBinding>>& binding);
+  void announce_cancellation();
   void poll_after_verdict(PollTimer& timer);
 
   TransferContext context_;
@@ -89,6 +90,7 @@ class SenderSession {
   AbsentMemberInviter inviter_;
   RateGovernor governor_;
   Transmitter transmitter_;
+  LabelElection election_;
 
   SubtreeStatistics statistics_;
   std::vector<ConditionSet> conditions_;
@@ -99,12 +101,12 @@ class SenderSession {
   bool has_new_report_ = false;
   bool is_rate_stale_ = false;
   TimePoint start_time_;
-  TimePoint join_time_ = kInfiniteFuture;        ///< When the latest member joined.
-  TimePoint completion_time_ = kInfiniteFuture;  ///< When the last byte stops waiting for absent members.
+  TimePoint join_time_ = kInfiniteFuture;  ///< When the latest member joined.
   TimePoint tick_time_;
   uint64_t tick_byte_count_ = 0;
   std::optional<Verdict> verdict_;
   std::optional<uint64_t> blocking_generation_;
+  bool has_unproven_refusal_ = false;
   bool is_finished_ = false;
 };
 

@@ -31,6 +31,7 @@ struct Verdict {
   std::string failure;  ///< If not delivered: the phase and the likely causes.
   TimePoint time;
   bool is_state_stale = false;  ///< The stored log contradicts the members' copies, and must not be resumed.
+  std::optional<Signed<LabelBinding>> conflicting_binding;  ///< Set if this binding made the sender cancel the push.
 };
 
 struct SessionProgress {

@@ -40,7 +40,7 @@ void Transmitter::poll(Rate rate, uint32_t min_packet_size, PollTimer& timer) {
   sent_end_ = std::max({sent_end_, std::min(resume_offset_, status.produced_end), status.release_offset});
   const Offset small_log_end =
       context_.get_announcement().transfer.roster_end + kSmallLogRunCount * context_.layout.get_run_size();
-  if (status.final_digest && status.produced_end <= small_log_end) advance(get_releasable_end());
+  if (status.final_digest && status.produced_end <= small_log_end) advance(status.produced_end);
 
   uint32_t batch_count = 0;
   while (is_started_ && send_next(rate, min_packet_size, timer)) {
@@ -61,7 +61,7 @@ void Transmitter::poll(Rate rate, uint32_t min_packet_size, PollTimer& timer) {
 void Transmitter::update_fallback(const RateGovernor::Decision& decision, Rate sent_rate, Duration interval,
                                   TimePoint now) {
   // Without data to send, rates show nothing about either path.
-  const bool is_finished = source_.get_status().final_digest && sent_end_ >= get_releasable_end();
+  const bool is_finished = source_.get_status().final_digest && sent_end_ >= source_.get_status().produced_end;
   if (!context_.get_announcement().group.is_ip_multicast() || is_finished) return;
   fallback_.update({.interval = interval,
                     .sent_rate = sent_rate,
@@ -102,15 +102,10 @@ bool Transmitter::send_next(Rate rate, uint32_t min_packet_size, PollTimer& time
   return true;
 }
 
-Offset Transmitter::get_releasable_end() const {
-  const SourceStatus& status = source_.get_status();
-  return status.produced_end - (status.final_digest && !may_complete_ && !context_.is_stream() ? 1 : 0);
-}
-
 Offset Transmitter::get_sendable_end() const {
   const SourceStatus& status = source_.get_status();
   const Offset window_begin = std::max(status.release_offset, context_.get_announcement().transfer.roster_end);
-  return std::min(get_releasable_end(), window_begin + std::max(spool_window_, status.max_frame_size));
+  return std::min(status.produced_end, window_begin + std::max(spool_window_, status.max_frame_size));
 }
 
 void Transmitter::update_flow_limit(TimePoint now) {

@@ -15,8 +15,6 @@ class Transmitter {
 
   /// Until this call only the roster, or a log of a few runs, is released. Continues from what the children hold.
   void start(bool uses_skips);
-  /// Until this call a dataset's last byte is withheld, so that no member can publish.
-  void allow_completion() { may_complete_ = true; }
   void poll(Rate rate, uint32_t min_packet_size, PollTimer& timer);
   /// Call periodically, with the rate at which the log was sent during `interval`.
   void update_fallback(const RateGovernor::Decision& decision, Rate sent_rate, Duration interval, TimePoint now);
@@ -27,7 +25,7 @@ class Transmitter {
   bool is_group_suspended() const { return fallback_.is_group_suspended(); }
   /// True if the source or the spool window, and not the rate, held back the last poll.
   bool is_idle() const { return is_idle_; }
-  bool is_spool_window_full() const { return get_sendable_end() < get_releasable_end(); }
+  bool is_spool_window_full() const { return get_sendable_end() < source_.get_status().produced_end; }
   ServedLog get_served_log() const { return {source_, sent_end_, uses_skips_}; }
   /// Log bytes transmitted, not counting skipped ones.
   uint64_t get_sent_byte_count() const { return sent_byte_count_; }
@@ -35,7 +33,6 @@ class Transmitter {
  private:
   /// Returns false if nothing more can be sent in this poll.
   bool send_next(Rate rate, uint32_t min_packet_size, PollTimer& timer);
-  Offset get_releasable_end() const;
   Offset get_sendable_end() const;
   void update_flow_limit(TimePoint now);
   void advance(Offset end);
@@ -49,7 +46,6 @@ class Transmitter {
   Pacer pacer_;
   bool is_send_blocked_ = false;  ///< Since the last update_fallback().
   bool is_started_ = false;
-  bool may_complete_ = false;
   bool is_idle_ = false;
   bool uses_skips_ = false;
   Offset resume_offset_;  ///< Bytes below it are served on request only.

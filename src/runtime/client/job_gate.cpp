@@ -30,11 +30,9 @@ std::string describe_transfer(const DatasetQuery& query, const std::optional<Tra
 
 std::string describe_conflict(const TransferIdentity& transfer) {
   return fmt::format(
-      "the job gate of dataset {0} version {1} is closed (version_conflict): different contents were sent under this "
-      "label, and other members may hold them. Send the intended contents with a new --version, or wait with "
-      "--checksum. If no member has published the other contents, either of these reopens the gate: `treecast send` of "
-      "the original contents with --version {1} and an empty --state-dir, or `treecast rollback --dataset {0} "
-      "--version {1}` with the original --state-dir",
+      "the job gate of dataset {0} version {1} is closed (version_conflict): release 0.1.0 saw different contents "
+      "under "
+      "this label. Send the intended contents with --version {1} again, or wait with --checksum",
       transfer.name, transfer.version);
 }
 

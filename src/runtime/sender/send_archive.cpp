@@ -6,6 +6,7 @@
 #include "runtime/node/counter_table.h"
 #include "storage/fs/file_operations.h"
 #include "storage/fs/posix_file_system.h"
+#include "storage/source/source_history.h"
 #include "storage/stream/stream_transfer.h"
 #include "treecast/error.h"
 
@@ -25,12 +26,16 @@ uint64_t SendArchive::begin_run(uint64_t generation_floor) {
   return generation_;
 }
 
-void SendArchive::end_run(SendResult result, bool is_cancelled, const std::string& report_text, SendStatus status) {
+void SendArchive::end_run(SendResult result, bool is_cancelled,
+                          const std::optional<Signed<LabelBinding>>& conflicting_binding,
+                          const std::string& report_text, SendStatus status) {
   status.running = false;
   status.rate_bps = 0;
   try {
     if (result != SendResult::kFailed) {
       store_.record_outcome(TransferOutcome::kDelivered);
+    } else if (conflicting_binding) {
+      record_label_conflict(store_, *conflicting_binding);
     } else if (is_cancelled) {
       store_.record_outcome(TransferOutcome::kCancelled);
     }

@@ -15,7 +15,8 @@ class SendArchive {
   /// Removes the previous run's final status, and returns a durable generation of at least `generation_floor`.
   uint64_t begin_run(uint64_t generation_floor);
   /// Stores the outcome, the report and the final status. A failure is only logged: it does not change the verdict.
-  void end_run(SendResult result, bool is_cancelled, const std::string& report_text, SendStatus status);
+  void end_run(SendResult result, bool is_cancelled, const std::optional<Signed<LabelBinding>>& conflicting_binding,
+               const std::string& report_text, SendStatus status);
 
  private:
   SenderStore store_;

@@ -29,7 +29,8 @@ class SendInput {
   template <typename Source>
   Source& adopt_transfer(SenderTransfer<Source> transfer) {
     Source& source = *transfer.source;
-    transfer_ = {transfer.identity, transfer.is_resumed, std::move(transfer.source), std::move(transfer.journal)};
+    transfer_ = {transfer.identity, transfer.is_resumed, std::move(transfer.source), std::move(transfer.journal),
+                 transfer.known_binding};
     return source;
   }
 

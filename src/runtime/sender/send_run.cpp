@@ -65,7 +65,8 @@ SendReport SendRun::run(const StopEvent& stop_event) {
   SendReport report = build_send_report(snapshot, session_->get_condition_history());
   report.files = input_->list_files();
   const std::string report_text = format_json(report) + "\n";
-  archive_.end_run(report.result, is_cancelled_ || verdict.is_state_stale, report_text, final_status);
+  archive_.end_run(report.result, is_cancelled_ || verdict.is_state_stale, verdict.conflicting_binding, report_text,
+                   final_status);
   if (!configuration_.report_file.empty()) {
     replace_file(get_posix_file_system(), configuration_.report_file, as_bytes(report_text));
   }
@@ -81,7 +82,8 @@ void SendRun::start_session(uint64_t generation_floor) {
   announcement_.generation = archive_.begin_run(generation_floor);
   session_.emplace(runtime_.get_environment(),
                    SenderSession::Inputs{announcement_, configuration_.policy, configuration_.topology, signer_,
-                                         *input_->get_transfer().source, *input_->get_transfer().journal},
+                                         *input_->get_transfer().source, *input_->get_transfer().journal,
+                                         input_->get_transfer().known_binding},
                    TimePoint::clock::now());
 }
 

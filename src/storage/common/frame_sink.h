@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/log_store.h"
 #include "storage/log/frame.h"
 #include "treecast/error.h"
 
@@ -92,10 +93,10 @@ class FrameSink {
   virtual RangeSet read(Offset offset, MutableByteView output) = 0;
   /// Like read(), but returns what the disk holds, whatever the page cache has.
   virtual RangeSet read_uncached(Offset offset, MutableByteView output) { return read(offset, output); }
-  /// See ReplicaStatus::label_checksum. Needs no open() and writes nothing.
-  virtual std::optional<Digest> find_label_checksum() { return std::nullopt; }
-  /// Closes the label's job gate and throws VersionConflictError if the label names other contents than `checksum`.
-  virtual void check_label_checksum(const Digest& /*checksum*/) {}
+  /// See LabelRegister::apply_binding(). Needs no open(), and belongs to group 2. A stream has no label.
+  virtual std::optional<LabelState> apply_binding(const std::optional<Signed<LabelBinding>>& /*binding*/) {
+    return std::nullopt;
+  }
   /// Returns true if another process has found damage in the published copy.
   virtual bool has_damage_mark() { return false; }
   /// Returns true if the published copy's metadata shows a change since publish(). Reads no content.

@@ -58,10 +58,8 @@ std::optional<PublishedVersion> Catalog::find_version(const std::string& name,
       .is_hook_pending = file_system_.get_status(layout.get_hook_mark_path(selected_label)).has_value()};
 }
 
-bool Catalog::is_current_without_conflict(const std::string& name, const std::string& label) const {
-  const DatasetLayout layout(data_directory_, name);
-  return read_current_label(file_system_, layout) == label &&
-         !file_system_.get_status(layout.get_conflict_mark_path(label));
+bool Catalog::is_current(const std::string& name, const std::string& label) const {
+  return read_current_label(file_system_, DatasetLayout(data_directory_, name)) == label;
 }
 
 std::optional<PublishedVersion> Catalog::find_usable_version(const std::string& name,
@@ -103,20 +101,6 @@ void Catalog::mark_damaged(const std::string& name, const std::string& label) co
   create_directories(file_system_, path.parent_path());
   const std::unique_ptr<File> file = file_system_.open_file(path, OpenMode::kWrite);
   file->resize(file->get_status().size + 1);
-  file_system_.sync_paths(std::array{path, path.parent_path()});
-}
-
-void Catalog::mark_conflict(const std::string& name, const std::string& label) const {
-  const DatasetLayout layout(data_directory_, name);
-  const Path path = layout.get_conflict_mark_path(label);
-  try {
-    file_system_.open_file(path, OpenMode::kWrite);
-  } catch (const Error&) {
-    // A rename needs no free inode. The publication that reopens the gate writes a new snapshot.
-    const std::optional<PublishedVersion> version = find_version(name, label);
-    if (!version) throw;
-    file_system_.rename(layout.get_snapshot_path(version->record.transfer.id), path);
-  }
   file_system_.sync_paths(std::array{path, path.parent_path()});
 }
 

@@ -26,7 +26,7 @@ struct PublishedVersion {
   Path directory;  ///< The immutable version directory, below the data directory as it was given.
   bool is_current = false;
   bool is_damaged = false;
-  bool has_conflict = false;     ///< Other members may hold different contents under this label.
+  bool has_conflict = false;  ///< Release 0.1.0 saw other contents under this label, and no push has settled it since.
   bool is_hook_pending = false;  ///< The on-complete hook has not yet finished for this publication.
 };
 
@@ -39,8 +39,8 @@ struct VersionHold {
 };
 
 /// The published versions in a data directory. Works from any process and thread, with or without a running
-/// receiver. Functions block and throw Error; an invalid `name` or `label` is a UsageError. Only mark_damaged(),
-/// mark_conflict() and clear_pending_hook() need write access.
+/// receiver. Functions block and throw Error; an invalid `name` or `label` is a UsageError. Only mark_damaged()
+/// and clear_pending_hook() need write access.
 class Catalog {
  public:
   Catalog(FileSystem& file_system, Path data_directory);
@@ -50,8 +50,8 @@ class Catalog {
   std::vector<PublishedVersion> list_versions(const std::string& name) const;
   /// Returns a published version, damaged or not. Without a label, the current version.
   std::optional<PublishedVersion> find_version(const std::string& name, const std::optional<std::string>& label) const;
-  /// True if `current` names `label` and it has no conflict, even if its record or directory is lost.
-  bool is_current_without_conflict(const std::string& name, const std::string& label) const;
+  /// True if `current` names `label`, even if its record or directory is lost.
+  bool is_current(const std::string& name, const std::string& label) const;
   /// The job gate: returns the version if it is published, not damaged, and has `checksum` or else no conflict.
   /// With only a checksum, the newest such version. With neither argument, the current version.
   std::optional<PublishedVersion> find_usable_version(const std::string& name, const std::optional<std::string>& label,
@@ -62,8 +62,6 @@ class Catalog {
 
   /// Durably closes the job gate for a version, until a receiver has re-verified and repaired it.
   void mark_damaged(const std::string& name, const std::string& label) const;
-  /// Durably closes the job gate for a recorded label, until a transfer with the recorded checksum is published.
-  void mark_conflict(const std::string& name, const std::string& label) const;
   /// Records that the on-complete hook has run.
   void clear_pending_hook(const std::string& name, const std::string& label) const;
 

@@ -22,7 +22,7 @@ DatasetSink::DatasetSink(FileSystem& file_system, const Path& data_directory, co
       verifier_(std::move(verifier)),
       kept_version_count_(kept_version_count),
       frame_file_path_(DatasetLayout::get_frame_file_path(layout_.get_log_directory(transfer.id))),
-      label_guard_(file_system, data_directory, transfer),
+      label_register_(file_system, data_directory, transfer.name, transfer.version),
       publisher_(file_system, data_directory, transfer),
       cleaner_(file_system, data_directory, transfer) {}
 
@@ -152,16 +152,12 @@ void DatasetSink::commit(const FrameHeader& header, ByteView section) {
   record.log_size = header.get_log_end();
   record.content_size = header.get_content_end();
   if (header.kind == FrameKind::kManifest && header.is_section_end) commit_manifest(section);
-  if (header.kind == FrameKind::kContent) {
-    label_guard_.check_content_frame(record);
-    finish_entries(record.content_size);
-  }
+  if (header.kind == FrameKind::kContent) finish_entries(record.content_size);
   if (header.kind == FrameKind::kTrailer && header.is_section_end) commit_trailer(section);
 }
 
 void DatasetSink::commit_manifest(ByteView section) {
   write_state_.record.manifest_checksum = write_state_.record.checksum;
-  label_guard_.check_manifest(write_state_.record);
   std::optional<Manifest> manifest = decode_manifest(section);
   if (!manifest) {
     throw Error(
@@ -269,13 +265,13 @@ void DatasetSink::discard_unsynced_frames(uint64_t first_position) {
 }
 
 void DatasetSink::publish() {
+  label_register_.check_publication(write_state_.record.checksum);
   get_snapshot().require_unchanged_tree();
   get_snapshot().save(layout_.get_snapshot_path(transfer_.id));
   set_metadata_readers(file_system_, frame_file_path_, *manifest_,
                        find_metadata_readers(*manifest_, MetadataScope::kNamesAndDigests));
   file_system_.remove(get_sync_failure_mark_path());
   if (!is_installed_) {
-    label_guard_.check_checksum(write_state_.record.checksum);
     publisher_.prepare_installation(write_state_.record);
     const std::lock_guard lock(location_mutex_);
     publisher_.install_directory();

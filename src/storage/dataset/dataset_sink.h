@@ -4,7 +4,7 @@
 
 #include "storage/dataset/content_writer.h"
 #include "storage/dataset/frame_file.h"
-#include "storage/dataset/label_guard.h"
+#include "storage/dataset/label_register.h"
 #include "storage/dataset/version_cleaner.h"
 #include "storage/dataset/version_publisher.h"
 
@@ -32,8 +32,9 @@ class DatasetSink final : public FrameSink {
   }
   bool has_damage_mark() override { return publisher_.get_damage_mark_size().has_value(); }
   bool has_changed_files() override;
-  std::optional<Digest> find_label_checksum() override { return label_guard_.find_earlier_checksum(); }
-  void check_label_checksum(const Digest& checksum) override { label_guard_.check_checksum(checksum); }
+  std::optional<LabelState> apply_binding(const std::optional<Signed<LabelBinding>>& binding) override {
+    return label_register_.apply_binding(binding);
+  }
   std::shared_ptr<const ChunkBase> load_base() override;
   void release_memory() override;
   bool collect_garbage() override { return cleaner_.empty_trash(); }
@@ -89,7 +90,7 @@ class DatasetSink final : public FrameSink {
   Verifier verifier_;
   std::optional<uint32_t> kept_version_count_;
   Path frame_file_path_;
-  LabelGuard label_guard_;
+  LabelRegister label_register_;
   VersionPublisher publisher_;
   VersionCleaner cleaner_;
   std::unique_ptr<SyncGroup> sync_group_;  ///< Set by the first open().

@@ -21,7 +21,7 @@ bool VersionPublisher::is_installed() const {
 }
 
 bool VersionPublisher::is_current() const {
-  if (!catalog_.is_current_without_conflict(transfer_.name, transfer_.version)) return false;
+  if (!catalog_.is_current(transfer_.name, transfer_.version)) return false;
   const std::optional<VersionRecord> record = load_version_record();
   return record ? record->transfer.id == transfer_.id : is_installed();
 }

@@ -16,7 +16,7 @@ class VersionPublisher {
   Path get_staging_directory() const { return DatasetLayout::get_staging_directory(log_directory_); }
   /// True if the version directory, rather than the staging directory, holds this transfer's content.
   bool is_installed() const;
-  /// True if `current` names this transfer's version, even a damaged one, and the label has no conflict.
+  /// True if `current` names this transfer's version, even a damaged one.
   bool is_current() const;
   /// The label's record, which may be another transfer's.
   std::optional<VersionRecord> load_version_record() const;
@@ -26,7 +26,7 @@ class VersionPublisher {
   /// Returns nullopt if the version has no damage mark. Each report of damage increases the size.
   std::optional<uint64_t> get_damage_mark_size() const;
 
-  /// Step 1, for staged content that has passed its LabelGuard.
+  /// Step 1, for staged content.
   void prepare_installation(const VersionRecord& record) const;
   /// Step 2, for staged content: one rename, which takes no noticeable time.
   void install_directory() const;

@@ -139,26 +139,8 @@ struct Label {
   Digest manifest_digest{};
   Digest checksum{};
 
-  LabelBinding convert() const { return {.manifest_digest = manifest_digest, .checksum = checksum}; }
+  SentLabel convert() const { return {.manifest_digest = manifest_digest, .checksum = checksum}; }
   void visit_fields(auto& visit) { visit(manifest_digest, checksum); }
-};
-
-struct LabelHolder {
-  std::string member_name;
-  Digest checksum{};
-
-  void visit_fields(auto& visit) { visit(member_name, checksum); }
-};
-
-struct LabelHolders {
-  std::vector<LabelHolder> holders;
-
-  ReportedLabelsRecord convert() const {
-    ReportedLabelsRecord record;
-    for (const LabelHolder& holder : holders) record.reports.push_back({holder.member_name, holder.checksum});
-    return record;
-  }
-  void visit_fields(auto& visit) { visit(holders); }
 };
 
 struct Summary {
@@ -202,10 +184,7 @@ bool TransferRecord::decode_version1(ByteView body) {
   return decode_and_convert<version1::SenderTransfer>(body, *this);
 }
 bool NoticeBatch::decode_version1(ByteView body) { return decode_and_convert<version1::Notices>(body, *this); }
-bool LabelBinding::decode_version1(ByteView body) { return decode_and_convert<version1::Label>(body, *this); }
-bool ReportedLabelsRecord::decode_version1(ByteView body) {
-  return decode_and_convert<version1::LabelHolders>(body, *this);
-}
+bool SentLabel::decode_version1(ByteView body) { return decode_and_convert<version1::Label>(body, *this); }
 bool LogSummary::decode_version1(ByteView body) { return decode_and_convert<version1::Summary>(body, *this); }
 bool SyncedEndRecord::decode_version1(ByteView body) { return decode_and_convert<version1::Position>(body, position); }
 

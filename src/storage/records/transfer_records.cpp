@@ -46,13 +46,6 @@ void TransferRecords::save_transfer(const StoredTransfer& transfer) const {
   save_record(file_system_, get_path(identity), ReceiverTransferRecord{transfer, find_predecessor(identity)});
 }
 
-void TransferRecords::remove_superseded_record(const TransferIdentity& transfer) const {
-  const std::optional<ReceiverTransferRecord> record = load_transfer_record(file_system_, get_path(transfer));
-  if (!record || record->announcement.value.transfer == transfer) return;
-  file_system_.remove(get_path(transfer));
-  file_system_.sync_directory(directory_);
-}
-
 std::shared_ptr<const Signed<Announcement>> TransferRecords::load_predecessor(const TransferIdentity& transfer) const {
   const std::optional<ReceiverTransferRecord> record = load_transfer_record(file_system_, get_path(transfer));
   if (!record || !record->predecessor || record->announcement.value.phase != TransferPhase::kCancelled) return nullptr;
@@ -63,17 +56,17 @@ std::optional<Signed<Announcement>> TransferRecords::find_predecessor(const Tran
   if (transfer.kind != TransferKind::kDataset) return std::nullopt;
   const std::optional<ReceiverTransferRecord> record = load_transfer_record(file_system_, get_path(transfer));
   if (!record) return std::nullopt;
-  const auto is_eligible = [&](const Announcement& candidate) {
-    const std::string& label = candidate.transfer.version;
-    // The predecessor's publication would reopen a gate that a conflict has closed, or is about to close.
-    return label != transfer.version && catalog_.is_current_without_conflict(transfer.name, label);
-  };
   try {
     const std::optional<PublishedVersion> current = catalog_.find_version(transfer.name, std::nullopt);
     const bool is_recorded_transfer_current =
         current && current->record.transfer == record->announcement.value.transfer;
     auto candidate = is_recorded_transfer_current ? record->announcement : record->predecessor;
-    if (candidate && is_eligible(candidate->value)) return candidate;
+    if (!candidate) return std::nullopt;
+    const TransferIdentity& earlier = candidate->value.transfer;
+    if (earlier.id != transfer.id && catalog_.is_current(earlier.name, earlier.version) &&
+        (current ? current->record.transfer.id == earlier.id : earlier.version != transfer.version)) {
+      return candidate;
+    }
   } catch (const Error&) {
     // An unreadable old version must not fail the transfer that replaces it.
   }

@@ -23,8 +23,6 @@ class TransferRecords {
   /// Makes the announcement's transfer the current one of its name. Keeps the notice of the same transfer.
   void save_announcement(const Signed<Announcement>& announcement) const;
   void save_transfer(const StoredTransfer& transfer) const;
-  /// Durably removes the record of `transfer`'s name if it holds another transfer. Needs no free space.
-  void remove_superseded_record(const TransferIdentity& transfer) const;
   /// See ReplicaStatus::predecessor. Null if the record of `transfer` is not cancelled or has no predecessor.
   std::shared_ptr<const Signed<Announcement>> load_predecessor(const TransferIdentity& transfer) const;
 

@@ -51,9 +51,7 @@ DiskReplica::DiskReplica(PipelineContext context, const Signed<Announcement>& an
                   [this](Range range, const std::string&) { handle_read_error(range); }),
       jobs_([this](const std::exception_ptr& error) { handle_job_error(error); }),
       self_(this, [](DiskReplica*) {}) {
-  jobs_.submit(
-      context_.executors.sync, [sink = context_.sink] { return sink->find_label_checksum(); },
-      [this](const std::optional<Digest>& checksum) { context_.status.label_checksum = checksum; });
+  apply_binding(std::nullopt);  // Only reads, so that a receiver with a full disk still votes.
   save_announcement(announcement);
   open_sink();
 }
@@ -72,8 +70,7 @@ TimePoint DiskReplica::poll(TimePoint now) {
   }
   if (now >= memory_check_time_) free_idle_memory(now);
   may_hold_memory_ = may_hold_memory_ || pipeline_ || is_read_cache_used_;
-  const bool may_publish = !context_.status.is_aborted(announcement_.value.phase);
-  return std::min({pipeline_ ? pipeline_->poll(now, release_offset_, may_publish) : kInfiniteFuture,
+  return std::min({pipeline_ ? pipeline_->poll(now, release_offset_, may_publish()) : kInfiniteFuture,
                    may_hold_memory_ ? memory_check_time_ : kInfiniteFuture, read_retry_time_});
 }
 
@@ -96,6 +93,13 @@ void DiskReplica::check_files() {
 
 bool DiskReplica::is_publishing(const TransferIdentity& transfer) const {
   return transfer == context_.transfer && !context_.status.is_aborted(announcement_.value.phase);
+}
+
+bool DiskReplica::may_publish() const {
+  const std::optional<LabelState>& label = context_.status.label;
+  return !context_.status.is_aborted(announcement_.value.phase) &&
+         (announcement_.value.is_label_committed() ||
+          (label && label->is_final && label->checksum == pipeline_->get_checksum()));
 }
 
 void DiskReplica::start_file_check() {
@@ -141,9 +145,13 @@ void DiskReplica::save_announcement(const Signed<Announcement>& announcement) {
     if (context_.status.published_digest) withheld_digest_ = std::exchange(context_.status.published_digest, {});
     if (withheld_digest_) start_file_check();
   }
+  const bool adds_only_proposal =
+      announcement.value.generation == announcement_.value.generation && announcement.value.needs_label_votes();
   announcement_ = announcement;
   context_.status.predecessor.reset();
   if (!records_) return;
+  if (announcement.value.binding) apply_binding(announcement.value.binding);
+  if (adds_only_proposal) return;
   const auto save = [records = *records_, announcement] {
     records.save_announcement(announcement);
     return records.load_predecessor(announcement.value.transfer);
@@ -153,22 +161,12 @@ void DiskReplica::save_announcement(const Signed<Announcement>& announcement) {
     if (!predecessor || !predecessor->verify(context_.verifier)) return;
     if (revision == announcement_.value.get_revision()) context_.status.predecessor = std::move(predecessor);
   });
-  if (announcement.value.label_checksum) check_label_checksum(*announcement.value.label_checksum);
 }
 
-// A restart with the earlier transfer's record would publish that transfer again, and so reopen the job gate. The check
-// therefore follows the save, and removes the record if the save has failed.
-void DiskReplica::check_label_checksum(const Digest& checksum) {
-  if (!records_) return;
-  const auto check = [sink = context_.sink, records = *records_, transfer = context_.transfer, checksum] {
-    try {
-      sink->check_label_checksum(checksum);
-    } catch (const VersionConflictError&) {
-      records.remove_superseded_record(transfer);
-      throw;
-    }
-  };
-  jobs_.submit(context_.executors.sync, check, [] {});
+void DiskReplica::apply_binding(const std::optional<Signed<LabelBinding>>& binding) {
+  jobs_.submit(
+      context_.executors.sync, [sink = context_.sink, binding] { return sink->apply_binding(binding); },
+      [this](std::optional<LabelState> label) { context_.status.label = std::move(label); });
 }
 
 void DiskReplica::save_notice(const Signed<Notice>& notice) {

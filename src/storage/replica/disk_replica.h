@@ -37,10 +37,12 @@ class DiskReplica final : public Replica {
   uint64_t write(Range range, ByteView payload) override { return pipeline_ ? pipeline_->write(range, payload) : 0; }
   void skip(Range range) override;
   void save_announcement(const Signed<Announcement>& announcement) override;
-  void check_label_checksum(const Digest& checksum) override;
   void save_notice(const Signed<Notice>& notice) override;
 
  private:
+  void apply_binding(const std::optional<Signed<LabelBinding>>& binding);
+  /// Requires pipeline_.
+  bool may_publish() const;
   void open_sink();
   void start_pipeline(const StoredLog& log);
   /// True if no pipeline is going to read stored bytes, and so find reported damage by itself.

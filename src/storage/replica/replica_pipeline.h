@@ -30,6 +30,8 @@ class ReplicaPipeline {
 
   /// Starts the jobs that are ready, and returns the time at which to call again.
   TimePoint poll(TimePoint now, Offset release_offset, bool may_publish);
+  /// Set once the whole log is committed.
+  const std::optional<Digest>& get_checksum() const { return sync_scheduler_.get_checksum(); }
 
  private:
   JobScope::Observer create_observer();

@@ -1,5 +1,7 @@
 #include "storage/replica/sync_scheduler.h"
 
+#include "base/check.h"
+
 namespace treecast {
 namespace {
 
@@ -55,6 +57,7 @@ void SyncScheduler::start_sync() {
 }
 
 void SyncScheduler::start_publication() {
+  TREECAST_CHECK(context_.status.durable_end == committed_end_);
   is_job_pending_ = true;
   jobs_.submit(
       context_.executors.sync, [sink = context_.sink] { sink->publish(); },

@@ -15,6 +15,7 @@ class SyncScheduler {
   void handle_commit(Offset end, uint64_t content_size, uint64_t run_id);
   /// The sink has committed the whole log.
   void set_checksum(const Digest& checksum) { checksum_ = checksum; }
+  const std::optional<Digest>& get_checksum() const { return checksum_; }
   /// True if writing must wait, to bound the dirty pages.
   bool is_backlogged() const;
 

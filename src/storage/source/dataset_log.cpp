@@ -89,7 +89,7 @@ void DatasetLog::record_source_change(const std::function<void()>& comparison) c
 
 void DatasetLog::finish() {
   content_.sync();
-  const LabelBinding binding{record_.source.manifest_digest, trailer_.checksum};
+  const SentLabel binding{record_.source.manifest_digest, trailer_.checksum};
   if (!bind_label(file_system_, state_directory_, record_.identity.version, binding)) {
     mark_source_changed(file_system_, state_directory_, record_.identity.id);
     throw SourceChangedError(tree_.root);

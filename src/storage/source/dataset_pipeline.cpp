@@ -1,8 +1,5 @@
 #include "storage/source/dataset_pipeline.h"
 
-#include "storage/source/source_history.h"
-#include "wire/summary.h"
-
 namespace treecast {
 namespace {
 
@@ -11,14 +8,17 @@ constexpr uint64_t kMaxPendingFrameCount = 12;
 /// A few milliseconds of reading and hashing.
 constexpr uint64_t kContentCheckSize = 4 * kMiB;
 
+uint64_t compute_layout_hash(Manifest manifest) {
+  for (ManifestEntry& entry : manifest.entries) entry.modification_time_ns = 0;
+  return load_little_endian<uint64_t>(compute_sha256(encode_manifest(manifest)).data());
+}
+
 }  // namespace
 
 DatasetPipeline::DatasetPipeline(const SenderStore& state, const TransferRequest& request, SourceTree tree)
-    : file_system_(state.get_file_system()),
-      state_directory_(state.get_directory()),
-      label_(state.get_transfer()->identity.version),
-      executors_(request.executors),
+    : executors_(request.executors),
       max_payload_size_(request.frame_parameters.max_payload_size),
+      status_{.content_hashes = {.layout = compute_layout_hash(tree.manifest)}},
       log_(std::make_shared<DatasetLog>(state, request, std::move(tree))),
       cache_(
           executors_.read, max_payload_size_,
@@ -26,10 +26,6 @@ DatasetPipeline::DatasetPipeline(const SenderStore& state, const TransferRequest
           [this](Range, const std::string& message) { status_.error = message; }),
       is_content_read_(log_->get_manifest().get_content_size() == 0) {
   status_.produced_end = log_->get_content_begin();
-  status_.reported_labels = load_reported_labels(file_system_, state_directory_, label_);
-  if (const auto binding = load_label_binding(file_system_, state_directory_, label_)) {
-    status_.label_checksum = binding->checksum;
-  }
   cache_.get_available().insert({0, status_.produced_end});
   if (is_content_read_) start_final_check();
 }
@@ -37,17 +33,6 @@ DatasetPipeline::DatasetPipeline(const SenderStore& state, const TransferRequest
 void DatasetPipeline::set_read_ahead_end(Offset offset) {
   read_ahead_end_ = offset;
   start_reads();
-}
-
-void DatasetPipeline::record_reported_label(const ReportedLabel& label) {
-  if (!add_label_holder(status_.reported_labels, label)) return;
-  ++status_.unsaved_label_count;
-  jobs_.submit(
-      executors_.sync,
-      [this, reports = status_.reported_labels] {
-        save_reported_labels(file_system_, state_directory_, label_, reports);
-      },
-      [this] { --status_.unsaved_label_count; });
 }
 
 const std::vector<Digest>& DatasetPipeline::get_file_digests() const {
@@ -80,6 +65,7 @@ void DatasetPipeline::start_hashing(const FramePointer& frame) {
 
 void DatasetPipeline::publish_frame(ContentFrame& frame) {
   --pending_frame_count_;
+  for (const Chunk& chunk : frame.header.chunks) data_hasher_.update(chunk.digest);
   for (const Range range : frame.reusable.get_ranges()) reusable_.insert(range);
   publish_bytes(std::move(frame.encoded_header));
   publish_bytes(std::move(frame.payload));
@@ -109,7 +95,8 @@ void DatasetPipeline::start_content_check(RangeSet content) {
 void DatasetPipeline::publish_trailer() {
   if (status_.error) return;
   publish_bytes(log_->get_trailer_frames());
-  status_.final_digest = status_.label_checksum = log_->get_trailer().checksum;
+  status_.content_hashes.data = load_little_endian<uint64_t>(data_hasher_.finish().data());
+  status_.final_digest = log_->get_trailer().checksum;
 }
 
 void DatasetPipeline::publish_bytes(Bytes bytes) {

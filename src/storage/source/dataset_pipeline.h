@@ -25,7 +25,6 @@ class DatasetPipeline final : public DatasetSource {
   void release(Offset) override {}
   const SourceStatus& get_status() const override { return status_; }
   void set_read_ahead_end(Offset offset) override;
-  void record_reported_label(const ReportedLabel& label) override;
   uint64_t get_content_offset(Offset log_offset) const override { return log_->get_content_offset(log_offset); }
   const Manifest& get_manifest() const override { return log_->get_manifest(); }
   const std::vector<Digest>& get_file_digests() const override;
@@ -41,13 +40,11 @@ class DatasetPipeline final : public DatasetSource {
   void publish_trailer();
   void publish_bytes(Bytes bytes);
 
-  FileSystem& file_system_;
-  const Path state_directory_;
-  const std::string label_;
   const Executors executors_;
   const uint64_t max_payload_size_;
-  const std::shared_ptr<DatasetLog> log_;
   SourceStatus status_;
+  const std::shared_ptr<DatasetLog> log_;
+  Sha256 data_hasher_;  ///< Over the chunk digests, for ContentHashes::data.
   RangeSet reusable_;
   SourceCache cache_;
   Offset read_ahead_end_ = 0;

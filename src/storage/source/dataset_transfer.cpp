@@ -13,8 +13,8 @@ namespace {
 /// Smaller datasets may shrink freely.
 constexpr uint64_t kMinProtectedSize = 100'000'000;
 
-std::optional<LabelBinding> find_binding(const SenderStore& state, const std::string& label) {
-  return load_label_binding(state.get_file_system(), state.get_directory(), label);
+std::optional<SentLabel> find_binding(const SenderStore& state, const std::string& label) {
+  return load_sent_label(state.get_file_system(), state.get_directory(), label);
 }
 
 /// True if the current transfer is unfinished and nothing shows that its source differs from `source`.
@@ -42,7 +42,7 @@ void check_label_is_usable(const SenderStore& state, const TransferRecord& recor
   const std::string& label = record.identity.version;
   const std::optional<TransferRecord>& stored = state.get_transfer();
   bool is_changed = false;
-  if (const std::optional<LabelBinding> binding = find_binding(state, label)) {
+  if (const std::optional<SentLabel> binding = find_binding(state, label)) {
     is_changed = binding->manifest_digest != record.source.manifest_digest;
   } else if (stored && stored->identity.version == label && stored->outcome == TransferOutcome::kUnfinished) {
     is_changed = !is_unfinished_source(state, record.source);
@@ -93,6 +93,8 @@ SenderTransfer<DatasetSource> open_dataset_transfer(SenderStore& state, const Tr
   TransferRecord record = request.build_record(state);
   record.source = tree.compute_fingerprint();
   record.identity.version = select_label(state, dataset, record.source);
+  record.identity.has_generated_label = !dataset.version && (!is_unfinished_source(state, record.source) ||
+                                                             state.get_transfer()->identity.has_generated_label);
   check_label_is_usable(state, record);
 
   const bool is_resumed = is_resumable(state, record);
@@ -107,7 +109,9 @@ SenderTransfer<DatasetSource> open_dataset_transfer(SenderStore& state, const Tr
   return {.identity = state.get_transfer()->identity,
           .is_resumed = is_resumed,
           .source = std::make_unique<DatasetPipeline>(state, request, std::move(tree)),
-          .journal = std::make_unique<NoticeJournal>(state, request.executors.sync)};
+          .journal = std::make_unique<NoticeJournal>(state, request.executors.sync),
+          .known_binding = load_conflicting_binding(state.get_file_system(), state.get_directory(),
+                                                    state.get_transfer()->identity.version)};
 }
 
 }  // namespace treecast

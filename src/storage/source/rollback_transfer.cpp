@@ -20,8 +20,7 @@ class RollbackSource final : public DatasetSource {
         available_{{0, summary_.identity.roster_end}},
         status_{.produced_end = summary_.log_size,
                 .release_offset = summary_.log_size,
-                .final_digest = summary_.trailer.checksum,
-                .label_checksum = summary_.trailer.checksum} {
+                .final_digest = summary_.trailer.checksum} {
     const FrameBuilder builder{summary_.identity.id, request.signer, request.frame_parameters.max_payload_size};
     LogPosition position;
     roster_frames_ = builder.build_frames(FrameKind::kRoster, encode_roster(request.roster), position);

@@ -40,6 +40,7 @@ struct SenderTransfer {
   bool is_resumed = false;
   std::unique_ptr<Source> source;
   std::unique_ptr<MembershipJournal> journal;
+  std::optional<Signed<LabelBinding>> known_binding;  ///< See SenderSession::Inputs.
 };
 
 }  // namespace treecast

@@ -7,7 +7,7 @@ namespace {
 
 Path get_binding_path(const Path& directory, const std::string& label) { return directory / "labels" / label; }
 
-Path get_reports_path(const Path& directory, const std::string& label) { return directory / "reported-labels" / label; }
+Path get_conflict_path(const Path& directory, const std::string& label) { return directory / "conflicts" / label; }
 
 Path get_mark_path(const Path& directory, TransferId transfer_id) {
   return get_transfer_directory(directory, transfer_id) / "source-changed";
@@ -19,31 +19,31 @@ Path get_summary_path(const Path& directory, TransferId transfer_id) {
 
 }  // namespace
 
-std::optional<LabelBinding> load_label_binding(FileSystem& file_system, const Path& directory,
-                                               const std::string& label) {
-  return load_record<LabelBinding>(file_system, get_binding_path(directory, label));
+std::optional<SentLabel> load_sent_label(FileSystem& file_system, const Path& directory, const std::string& label) {
+  return load_record<SentLabel>(file_system, get_binding_path(directory, label));
 }
 
-bool bind_label(FileSystem& file_system, const Path& directory, const std::string& label, const LabelBinding& binding) {
-  if (load_label_binding(file_system, directory, label).value_or(binding) != binding) return false;
+bool bind_label(FileSystem& file_system, const Path& directory, const std::string& label, const SentLabel& binding) {
+  if (load_sent_label(file_system, directory, label).value_or(binding) != binding) return false;
   const Path path = get_binding_path(directory, label);
   create_directories(file_system, path.parent_path());
   save_record(file_system, path, binding);
   return true;
 }
 
-std::vector<ReportedLabel> load_reported_labels(FileSystem& file_system, const Path& directory,
-                                                const std::string& label) {
-  return load_record<ReportedLabelsRecord>(file_system, get_reports_path(directory, label))
-      .value_or(ReportedLabelsRecord{})
-      .reports;
+void record_label_conflict(SenderStore& state, const Signed<LabelBinding>& binding) {
+  FileSystem& file_system = state.get_file_system();
+  const std::string& label = state.get_transfer().value().identity.version;
+  const Path path = get_conflict_path(state.get_directory(), label);
+  create_directories(file_system, path.parent_path());
+  save_record(file_system, path, binding);
+  file_system.remove(get_binding_path(state.get_directory(), label));
+  state.record_outcome(TransferOutcome::kCancelled);
 }
 
-void save_reported_labels(FileSystem& file_system, const Path& directory, const std::string& label,
-                          const std::vector<ReportedLabel>& reports) {
-  const Path path = get_reports_path(directory, label);
-  create_directories(file_system, path.parent_path());
-  save_record(file_system, path, ReportedLabelsRecord{reports});
+std::optional<Signed<LabelBinding>> load_conflicting_binding(FileSystem& file_system, const Path& directory,
+                                                             const std::string& label) {
+  return load_record<Signed<LabelBinding>>(file_system, get_conflict_path(directory, label));
 }
 
 void save_log_summary(FileSystem& file_system, const Path& directory, const LogSummary& summary) {

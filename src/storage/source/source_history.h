@@ -10,32 +10,24 @@
 namespace treecast {
 
 /// The contents that a version label names. Durable before the trailer is sent, and so before any receiver publishes.
-struct LabelBinding {
+struct SentLabel {
   Digest manifest_digest{};
   Digest checksum{};
 
-  bool operator==(const LabelBinding&) const = default;
+  bool operator==(const SentLabel&) const = default;
   bool decode_version1(ByteView body);
   void visit_fields(auto& visit) { visit(manifest_digest, checksum); }
 };
 
-std::optional<LabelBinding> load_label_binding(FileSystem& file_system, const Path& directory,
-                                               const std::string& label);
+std::optional<SentLabel> load_sent_label(FileSystem& file_system, const Path& directory, const std::string& label);
 /// Returns false if `label` is bound to other contents.
 [[nodiscard]] bool bind_label(FileSystem& file_system, const Path& directory, const std::string& label,
-                              const LabelBinding& binding);
+                              const SentLabel& binding);
 
-struct ReportedLabelsRecord {
-  std::vector<ReportedLabel> reports;
-
-  bool decode_version1(ByteView body);
-  void visit_fields(auto& visit) { visit(reports); }
-};
-
-std::vector<ReportedLabel> load_reported_labels(FileSystem& file_system, const Path& directory,
-                                                const std::string& label);
-void save_reported_labels(FileSystem& file_system, const Path& directory, const std::string& label,
-                          const std::vector<ReportedLabel>& reports);
+/// Cancels the current transfer because the members hold `binding`, whose contents may then be sent under the label.
+void record_label_conflict(SenderStore& state, const Signed<LabelBinding>& binding);
+std::optional<Signed<LabelBinding>> load_conflicting_binding(FileSystem& file_system, const Path& directory,
+                                                             const std::string& label);
 
 /// What a rollback needs of a complete log. Durable before the trailer is sent.
 struct LogSummary {

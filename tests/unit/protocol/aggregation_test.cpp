@@ -7,15 +7,17 @@
 namespace treecast {
 namespace {
 
-TEST(AggregationTest, EveryPartNamesTwoLabelHoldersWithDistinctChecksums) {
-  Summary summary{.registrations = std::vector<Registration>(100)};
-  merge_summary(summary, {.label_holders = {{1, Digest{1}}, {2, Digest{1}}, {3, Digest{2}}, {4, Digest{3}}}});
-  const std::vector<Summary> parts = split_summary(summary, 200);
-  ASSERT_GT(parts.size(), 1);
-  for (const Summary& part : parts) {
-    ASSERT_EQ(part.label_holders.size(), 2);
-    EXPECT_NE(part.label_holders[0].checksum, part.label_holders[1].checksum);
-  }
+TEST(AggregationTest, VotesMergeByChecksumAndKeepTheHighestBinding) {
+  const auto create_vote = [](uint64_t member, BindingState state, uint64_t generation) {
+    return LabelVote{{Range::from_value(member)}, Digest{1}, Signed<LabelBinding>{{0, state, generation}}};
+  };
+  Summary summary{.label_votes = {create_vote(1, BindingState::kProposed, 9), {{Range::from_value(0)}}}};
+  merge_summary(summary, {.label_votes = {create_vote(2, BindingState::kCommitted, 5)}});
+  merge_summary(summary, {.label_votes = {create_vote(3, BindingState::kCommitted, 4)}});
+  ASSERT_EQ(summary.label_votes.size(), 2);
+  EXPECT_EQ(summary.label_votes[0].members, RangeSet({{1, 4}}));
+  EXPECT_EQ(summary.label_votes[0].binding.value().value.generation, 5);
+  EXPECT_EQ(summary.label_votes[1].members, RangeSet({{0, 1}}));
 }
 
 RC_GTEST_PROP(AggregationTest, CompactionAndSplittingNameEachMemberOnceAndOverstateNothing, ()) {

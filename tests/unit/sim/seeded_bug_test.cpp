@@ -62,6 +62,18 @@ TEST_P(SeededBug, TrustingAnOldIncarnation) {
   expect_violation_with_bug("confirmation");
 }
 
+TEST_P(SeededBug, CommittingOnAMinority) {
+  for (MemberIndex member = 0; member < 7; ++member) {
+    if (member != root && member != head && member != leaf) world.get_receiver(member).kill();
+  }
+  intercept_reports([&](Report& report, const Transmission&) {
+    if (!GetParam()) return;
+    for (LabelVote& vote : report.summary.label_votes) vote.members.insert_value(sibling);
+  });
+  world.run_for(2s);
+  expect_violation_with_bug("commit");
+}
+
 INSTANTIATE_TEST_SUITE_P(HasBug, SeededBug, testing::Bool());
 
 }  // namespace

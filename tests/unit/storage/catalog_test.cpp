@@ -78,49 +78,54 @@ TEST_F(CatalogTest, RepublishingKeepsTheDirectoryThatAJobHolds) {
   EXPECT_EQ(list_entries("logs/0000000000000002/staging"), list_entries("versions/v1"));
 }
 
-TEST_F(CatalogTest, LabelNeverNamesTwoContents) {
-  const Transfer conflicting(build_sample_dataset(9), 9, "v1");
+/// Has the label and the manifest of the fixture's transfer.
+Transfer build_transfer_with_changed_first_byte(BindingState state) {
+  Dataset dataset = build_sample_dataset();
+  ++dataset.content.front();
+  Transfer transfer(dataset, 9, "v1");
+  transfer.binding_state = state;
+  return transfer;
+}
+
+TEST_F(CatalogTest, ProposalOfOtherContentsIsRefusedEvenAfterTheVersionIsDeleted) {
+  const Transfer conflicting = build_transfer_with_changed_first_byte(BindingState::kProposed);
   Process process(file_system_);
-  publish_version(1);
-  process.receive(conflicting);
-  EXPECT_EQ(process.get_status().failure.value().reason, EjectionReason::kVersionConflict);
-  EXPECT_FALSE(is_gate_open());
-  EXPECT_TRUE(catalog_.find_version("genome", "v1").value().has_conflict);
   process.receive(transfer_);
-  EXPECT_TRUE(is_gate_open());
+  process.receive(conflicting);
+  EXPECT_EQ(process.get_status().label.value().checksum, transfer_.checksum);
+  EXPECT_FALSE(process.get_status().published_digest);
   expect_published(file_system_, transfer_);
 
   for (uint64_t number : {2, 3}) publish_version(number);
+  ASSERT_FALSE(file_system_.get_status(kFrameFile));
   process.receive(conflicting);
-  EXPECT_EQ(process.get_status().failure.value().reason, EjectionReason::kVersionConflict);
+  EXPECT_EQ(process.get_status().label.value().checksum, transfer_.checksum);
   EXPECT_EQ(get_current_label(), "v3");
 }
 
-/// Has the label and the manifest of the fixture's transfer.
-Transfer build_transfer_with_changed_first_byte() {
-  Dataset dataset = build_sample_dataset();
-  ++dataset.content.front();
-  return Transfer(dataset, 9, "v1");
+TEST_F(CatalogTest, AcceptedProposalIsDurableAndExcludesOthers) {
+  Transfer first = transfer_;
+  first.binding_state = BindingState::kProposed;
+  Process(file_system_).receive(first);
+  EXPECT_FALSE(is_gate_open());
+  MemoryFileSystem disk = file_system_.copy_durable_state();
+  Process process(disk);
+  process.receive(build_transfer_with_changed_first_byte(BindingState::kProposed));
+  EXPECT_EQ(process.get_status().label.value().checksum, first.checksum);
 }
 
-TEST_F(CatalogTest, ConflictIsFoundAtTheFirstFrameThatDiffers) {
-  const Transfer conflicting = build_transfer_with_changed_first_byte();
+TEST_F(CatalogTest, CommitOfOtherContentsWithdrawsTheCopyAndReplacesIt) {
+  const Transfer committed = build_transfer_with_changed_first_byte(BindingState::kCommitted);
   Process process(file_system_);
   process.receive(transfer_);
-  process.open_transfer(conflicting);
-  process.deliver({0, conflicting.log.size() / 2});
+  process.open_transfer(committed);
   process.run_until_idle();
-  EXPECT_EQ(process.get_status().failure.value().reason, EjectionReason::kVersionConflict);
   EXPECT_FALSE(is_gate_open());
-}
-
-TEST_F(CatalogTest, LabelOfADeletedVersionRefusesOtherBytesWithTheSameManifest) {
-  for (uint64_t number : {1, 2, 3}) publish_version(number);
-  ASSERT_FALSE(file_system_.get_status(kFrameFile));
-  const Transfer conflicting = build_transfer_with_changed_first_byte();
-  Process process(file_system_);
-  process.receive(conflicting);
-  EXPECT_EQ(process.get_status().failure.value().reason, EjectionReason::kVersionConflict);
+  EXPECT_FALSE(catalog_.is_current("genome", "v1"));
+  process.receive(transfer_);
+  EXPECT_FALSE(is_gate_open());
+  process.receive(committed);
+  expect_published(file_system_, committed);
 }
 
 TEST_F(CatalogTest, DamagedFrameFileCausesNoConflict) {

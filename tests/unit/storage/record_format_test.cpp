@@ -15,7 +15,7 @@ namespace {
 TEST(RecordFormatTest, EveryRecordSkipsUnknownFields) {
   std::apply([](auto... records) { (expect_unknown_fields_skipped(records), ...); },
              std::tuple<ReceiverTransferRecord, VersionRecord, SnapshotRecord, SpoolCheckpoint, SyncedEndRecord,
-                        GenerationRecord, TransferRecord, NoticeBatch, LabelBinding, LogSummary>());
+                        GenerationRecord, TransferRecord, NoticeBatch, SentLabel, Signed<LabelBinding>, LogSummary>());
 }
 
 TEST(RecordFormatTest, MissingDamagedAndUnknownAreThreeResults) {

@@ -111,7 +111,12 @@ void Transfer::append_frames(FrameKind kind, ByteView payload, std::vector<Chunk
 }
 
 Signed<Announcement> Transfer::sign_announcement(TransferPhase phase) const {
-  return Signed<Announcement>::create({.transfer = identity, .generation = identity.id, .phase = phase}, get_signer());
+  const LabelBinding binding{.state = binding_state, .generation = identity.id, .checksum = checksum};
+  return Signed<Announcement>::create({.transfer = identity,
+                                       .generation = identity.id,
+                                       .phase = phase,
+                                       .binding = Signed<LabelBinding>::create(binding, get_signer())},
+                                      get_signer());
 }
 
 void ShuffledExecutors::Queue::submit(std::function<void()> work, std::function<void()> completion) {

@@ -40,6 +40,7 @@ struct Transfer {
 
   Dataset dataset;
   TransferIdentity identity;
+  BindingState binding_state = BindingState::kCommitted;
   Bytes log;
   RangeSet content_ranges;
   Digest checksum{};

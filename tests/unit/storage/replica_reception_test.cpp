@@ -136,17 +136,6 @@ TEST_F(ReplicaReceptionTest, CancelledRollbackDoesNotSwitchTheCurrentVersion) {
   EXPECT_TRUE(catalog_.find_version("genome", "v2").value().is_current);
 }
 
-TEST_F(ReplicaReceptionTest, CancelledTransferDoesNotReopenAGateThatAConflictClosed) {
-  Process process(file_system_);
-  process.receive(transfer_);
-  catalog_.mark_conflict("genome", "v1");
-  process.open_transfer(transfer_);
-  process.get_replica().save_announcement(transfer_.sign_announcement(TransferPhase::kCancelled));
-  process.run_until_idle();
-  EXPECT_EQ(process.get_status().durable_end, transfer_.log.size());
-  EXPECT_FALSE(is_gate_open());
-}
-
 TEST_F(ReplicaReceptionTest, KeepsTheNoticeUntilTheTransferChanges) {
   Process process(file_system_);
   process.open_transfer(transfer_);

@@ -118,8 +118,9 @@ Bytes SenderProcess::read_log() {
 ReceiverProcess::ReceiverProcess(FileSystem& file_system, SenderProcess& sender, uint64_t spool_size)
     : store(file_system, executors.get_executors(), Verifier({get_signer().get_public_key()}),
             {.data_directory = "/data", .stream_spool_size = spool_size}),
-      replica(store.open_replica(
-          Signed<Announcement>::create({.transfer = sender.identity, .generation = sender.identity.id}, get_signer()))),
+      replica(store.open_replica(Signed<Announcement>::create(
+          {.transfer = sender.identity, .generation = sender.identity.id, .phase = TransferPhase::kConcluded},
+          get_signer()))),
       sender_(sender) {
   run_until_idle();
 }
