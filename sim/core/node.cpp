@@ -184,10 +184,10 @@ void Node::dispatch_batch(const PacketBatch& batch, TimePoint local_time) {
 void Node::send_message(const Destination& destination, const Message& message) {
   thread_local Bytes plaintext;
   plaintext.clear();
-  Encoder{plaintext}(message);
+  append_tagged(message, plaintext);
   auto transmission = std::make_shared<Transmission>();
   transmission->wire_sizes = {1, static_cast<uint32_t>(plaintext.size()) + kWireOverhead};
-  transmission->content = options_.has_real_payloads ? decode<Message>(plaintext).value() : message;
+  transmission->content = options_.has_real_payloads ? decode_tagged<Message>(plaintext).value() : message;
   send_transmission(destination, std::move(transmission));
 }
 

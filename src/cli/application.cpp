@@ -25,6 +25,7 @@ void add_commands(CLI::App& application) {
   add_tail_command(application);
   add_status_command(application);
   add_verify_command(application);
+  add_inventory_command(application);
   add_doctor_command(application);
   add_cancel_command(application);
   add_eject_command(application);

@@ -33,6 +33,7 @@ void add_wait_command(CLI::App& application);
 void add_tail_command(CLI::App& application);
 void add_status_command(CLI::App& application);
 void add_verify_command(CLI::App& application);
+void add_inventory_command(CLI::App& application);
 void add_doctor_command(CLI::App& application);
 void add_fanout_command(CLI::App& application);
 void add_cancel_command(CLI::App& application);

@@ -16,13 +16,14 @@ CLI::Option* add_parsed_option(CLI::App& command, const std::string& name,
 
 CLI::Option* add_address_option(CLI::App& command, const std::string& name, std::string& target,
                                 const std::string& description);
-/// Adds --version. An empty label is refused, because it usually comes from an unset shell variable.
-CLI::Option* add_version_option(CLI::App& command, auto& target, const std::string& description) {
+/// Adds a version label. An empty one is refused, because it usually comes from an unset shell variable.
+CLI::Option* add_version_option(CLI::App& command, auto& target, const std::string& description,
+                                const std::string& name = "--version") {
   const auto assign = [&target](const std::string& text) {
     if (text.empty()) throw UsageError("the label is empty");
     target = text;
   };
-  return add_parsed_option(command, "--version", assign, description)->type_name("LABEL");
+  return add_parsed_option(command, name, assign, description)->type_name("LABEL");
 }
 
 CLI::Option* add_file_option(CLI::App& command, const std::string& name, std::filesystem::path& target,

@@ -125,8 +125,8 @@ void DatagramSealer::seal(MutableByteView datagram, HeaderForm form) {
     session_ = std::make_unique<Session>(key_, compute_next_session_id(session_->id));
   }
   session_->byte_count += datagram.size();
-  if (form == HeaderForm::kLong) {
-    datagram[0] = kWireVersion;
+  if (form != HeaderForm::kShort) {
+    datagram[0] = form == HeaderForm::kLong ? kWireVersion : kInventoryVersion;
     store_little_endian(session_->key_id, &datagram[kKeyIdOffset]);
     std::copy(session_->id.begin(), session_->id.end(), &datagram[kSessionIdOffset]);
   } else {
@@ -219,7 +219,7 @@ OpenResult DatagramOpener::open(MutableByteView datagram) {
   const bool is_short = !datagram.empty() && datagram[0] == (kWireVersion | kShortHeaderFlag);
   if (datagram.size() < (is_short ? kShortDatagramOverhead : kDatagramOverhead)) return {OpenStatus::kTruncated};
   if (is_short) return open_short(datagram);
-  if (datagram[0] == kWireVersion) return open_long(datagram);
+  if (datagram[0] == kWireVersion || datagram[0] == kInventoryVersion) return open_long(datagram);
   const bool has_known_key = std::ranges::count(key_ids_, load_little_endian<uint16_t>(&datagram[kKeyIdOffset])) > 0;
   return {has_known_key ? OpenStatus::kUnknownVersion : OpenStatus::kAuthenticationFailed};
 }

@@ -20,16 +20,21 @@
 namespace treecast {
 
 constexpr uint8_t kWireVersion = 2;
+constexpr uint8_t kInventoryVersion = 127;
 constexpr size_t kDatagramHeaderSize = 19;
 constexpr size_t kDatagramTagSize = 16;
 constexpr uint32_t kDatagramOverhead = kDatagramHeaderSize + kDatagramTagSize;
 constexpr size_t kShortDatagramHeaderSize = 9;
 constexpr uint32_t kShortDatagramOverhead = kShortDatagramHeaderSize + kDatagramTagSize;
 
-enum class HeaderForm : uint8_t { kLong, kShort };
+enum class HeaderForm : uint8_t {
+  kLong,
+  kShort,
+  kInventory,  ///< A long header with kInventoryVersion, which every release seals and opens in this way.
+};
 
 constexpr size_t get_header_size(HeaderForm form) {
-  return form == HeaderForm::kLong ? kDatagramHeaderSize : kShortDatagramHeaderSize;
+  return form == HeaderForm::kShort ? kShortDatagramHeaderSize : kDatagramHeaderSize;
 }
 
 /// 2^32 AES blocks per key keep the distinguishing advantage below 2^-60.

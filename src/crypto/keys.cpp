@@ -88,4 +88,11 @@ std::vector<ReceiverKey> parse_receiver_keys(std::string_view text) {
   return parse_keys<ReceiverKey>(text, kReceiverKind, kSenderKind);
 }
 
+std::vector<ReceiverKey> parse_keys_of_either_kind(std::string_view text) {
+  if (text.find(kSenderKind.label) == std::string_view::npos) return parse_receiver_keys(text);
+  std::vector<ReceiverKey> keys;
+  for (const SenderKey& key : parse_sender_keys(text)) keys.push_back(derive_receiver_key(key));
+  return keys;
+}
+
 }  // namespace treecast

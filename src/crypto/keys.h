@@ -42,5 +42,7 @@ std::string format_receiver_key(const ReceiverKey& key);
 /// material; the caller adds the path.
 std::vector<SenderKey> parse_sender_keys(std::string_view text);
 std::vector<ReceiverKey> parse_receiver_keys(std::string_view text);
+/// For a sender's file, returns the corresponding receiver keys.
+std::vector<ReceiverKey> parse_keys_of_either_kind(std::string_view text);
 
 }  // namespace treecast

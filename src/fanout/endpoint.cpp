@@ -13,16 +13,23 @@ namespace {
 constexpr Duration kBlockedRetryInterval = 250us;
 constexpr size_t kMaxDeferredMessageCount = 256;
 
+/// `buffer` is empty if the queue was full.
+void fill_buffer(MutableByteView buffer, ByteView datagram) {
+  std::copy_n(datagram.begin(), buffer.size(), buffer.begin());
+}
+
 }  // namespace
 
-Endpoint::Endpoint(EventLoop& loop, const EndpointOptions& options, DatagramHandler handler)
+Endpoint::Endpoint(EventLoop& loop, const EndpointOptions& options, DatagramHandler handler,
+                   SendErrorHandler on_send_error)
     : loop_(loop),
       handler_(std::move(handler)),
-      interface_index_(options.interface_name.empty() ? find_interface_index(options.listen_address)
-                                                      : get_interface_index(options.interface_name)),
-      socket_({options.listen_address}, counters_),
+      interface_name_(options.interface_name),
+      monitor_(loop, [this] { handle_network_change(); }),
+      socket_({.address = options.listen_address, .on_send_error = std::move(on_send_error)}, counters_),
       send_queue_(socket_),
       memberships_(loop, counters_, [this](UdpSocket& socket) { reader_.read_datagrams(socket, handler_); }) {
+  if (!interface_name_.empty()) get_interface_index(interface_name_);
   if (options.fanout_address) {
     fanout_ = std::make_unique<FanoutClient>(*options.fanout_address, socket_.get_local_address(), send_queue_);
   }
@@ -35,13 +42,12 @@ Endpoint::~Endpoint() {
 }
 
 void Endpoint::send_message(const Destination& destination, ByteView datagram) {
-  MutableByteView buffer;
   switch (select_path(destination)) {
     case Path::kDirect:
-      buffer = send_queue_.allocate_message(prepare_direct_send(destination), datagram.size());
+      send_direct_message(prepare_direct_send(destination), datagram);
       break;
     case Path::kFanout:
-      buffer = fanout_->allocate_message(destination, datagram.size());
+      fill_buffer(fanout_->allocate_message(destination, datagram.size()), datagram);
       break;
     case Path::kUndecided:
       if (deferred_messages_.size() == kMaxDeferredMessageCount) {
@@ -53,7 +59,13 @@ void Endpoint::send_message(const Destination& destination, ByteView datagram) {
     case Path::kUnavailable:
       break;
   }
-  std::copy_n(datagram.begin(), buffer.size(), buffer.begin());
+}
+
+void Endpoint::send_direct_message(const SendOptions& options, ByteView datagram) {
+  const bool may_be_unresolved =
+      silent_peer_sender_.is_silent(options.destination) && monitor_.get_interfaces().is_on_link(options.destination);
+  if (may_be_unresolved && silent_peer_sender_.send_datagram(options, datagram)) return;
+  fill_buffer(send_queue_.allocate_message(options, datagram.size()), datagram);
 }
 
 MutableByteView Endpoint::allocate_data(const Destination& destination, uint32_t size, uint32_t segment_size) {
@@ -66,16 +78,22 @@ MutableByteView Endpoint::allocate_data(const Destination& destination, uint32_t
 }
 
 TimePoint Endpoint::flush(TimePoint now) {
-  const TimePoint hello_time = fanout_ ? fanout_->poll(now) : kInfiniteFuture;
+  silent_peer_sender_.advance_time(now);
+  const TimePoint deadline = std::min(monitor_.poll(now), fanout_ ? fanout_->poll(now) : kInfiniteFuture);
   send_deferred_messages();
-  return send_queue_.flush() ? hello_time : now + kBlockedRetryInterval;
+  return send_queue_.flush() ? deadline : now + kBlockedRetryInterval;
 }
 
 void Endpoint::join_group(const Announcement& announcement) {
   const Group& group = announcement.group;
   if (group.kind == GroupKind::kFanout && fanout_) fanout_->join_group(announcement.transfer.id);
   if (!group.is_ip_multicast()) return;
+  joined_groups_[announcement.transfer.id] = announcement;
+  join_channel(announcement);
+}
 
+void Endpoint::join_channel(const Announcement& announcement) {
+  const Group& group = announcement.group;
   const Address& local_address = socket_.get_local_address();
   if (is_wildcard_address(local_address) && local_address.port == group.address.port) socket_.share_port_with_groups();
   MulticastChannel channel{.group = group.address, .interface_index = select_interface(announcement)};
@@ -86,6 +104,18 @@ void Endpoint::join_group(const Announcement& announcement) {
 void Endpoint::leave_group(const Announcement& announcement) {
   if (fanout_) fanout_->leave_group(announcement.transfer.id);
   memberships_.leave_channel(announcement.transfer.id);
+  joined_groups_.erase(announcement.transfer.id);
+}
+
+void Endpoint::handle_network_change() {
+  multicast_route_target_.reset();
+  if (!interface_name_.empty()) group_failure_ = monitor_.find_interface_failure(interface_name_);
+  try {
+    failure_ = monitor_.find_failure(socket_.get_local_address(), latest_sender_address_);
+    for (const auto& [id, announcement] : joined_groups_) join_channel(announcement);
+  } catch (const Error&) {
+    // The member receives by relay, and joins at a later change.
+  }
 }
 
 Endpoint::Path Endpoint::select_path(const Destination& destination) const {
@@ -101,6 +131,7 @@ Endpoint::Path Endpoint::select_path(const Destination& destination) const {
 
 SendOptions Endpoint::prepare_direct_send(const Destination& destination) {
   const Announcement* const announcement = destination.announcement;
+  if (announcement != nullptr) latest_sender_address_ = announcement->sender_address;
   if (destination.scope == Destination::Scope::kUnicast) {
     return {destination.address, announcement ? announcement->dscp : uint8_t{0}};
   }
@@ -117,7 +148,9 @@ SendOptions Endpoint::prepare_direct_send(const Destination& destination) {
 }
 
 uint32_t Endpoint::select_interface(const Announcement& announcement) const {
-  if (interface_index_ != 0 || is_wildcard_address(announcement.sender_address)) return interface_index_;
+  if (!interface_name_.empty()) return get_interface_index(interface_name_);
+  const uint32_t index = find_interface_index(socket_.get_local_address());
+  if (index != 0 || is_wildcard_address(announcement.sender_address)) return index;
   return find_route(announcement.sender_address).value_or(Route{}).interface_index;
 }
 
@@ -129,11 +162,9 @@ void Endpoint::send_deferred_messages() {
 }
 
 void Endpoint::read_unicast_socket() {
-  if (!fanout_) {
-    reader_.read_datagrams(socket_, handler_);
-    return;
-  }
   reader_.read_datagrams(socket_, [this](const Address& source, MutableByteView datagram) {
+    silent_peer_sender_.record_arrival(source);
+    if (!fanout_) return handler_(source, datagram);
     fanout_->handle_datagram(source, datagram, handler_);
     send_deferred_messages();
   });

@@ -7,7 +7,9 @@
 #include "net/datagram_reader.h"
 #include "net/event_loop.h"
 #include "net/multicast_memberships.h"
+#include "net/network_monitor.h"
 #include "net/send_queue.h"
+#include "net/silent_peer_sender.h"
 #include "protocol/transport.h"
 
 namespace treecast {
@@ -34,11 +36,14 @@ class Endpoint {
  public:
   /// `handler` runs inside loop.run_once() for every datagram, with its original source address, and may call any
   /// method. Throws UsageError for an unknown interface or a remote fan-out address, and Error if binding fails.
-  Endpoint(EventLoop& loop, const EndpointOptions& options, DatagramHandler handler);
+  Endpoint(EventLoop& loop, const EndpointOptions& options, DatagramHandler handler,
+           SendErrorHandler on_send_error = {});
   ~Endpoint();
 
   /// Queues a copy of a control message or MTU probe. It is accepted even while data is refused.
   void send_message(const Destination& destination, ByteView datagram);
+  /// The same for a unicast datagram that never passes through the fan-out layer.
+  void send_direct_message(const SendOptions& options, ByteView datagram);
   /// Queues a batch of `size` bytes (at most 65,000), to be cut into at most 64 datagrams of `segment_size` bytes; the
   /// last may be shorter. The caller writes the datagrams, back to back, into the returned buffer before its next
   /// call. Returns an empty buffer, having queued nothing, under back-pressure.
@@ -49,10 +54,15 @@ class Endpoint {
   bool take_unread_flag() { return reader_.take_unread_flag(); }
 
   /// Does nothing if the announcement's kind of group is not available here. Throws Error if the kernel refuses.
+  /// The group is joined again whenever another interface leads to it, also after a refusal.
   void join_group(const Announcement& announcement);
   /// Does nothing unless the transfer's group was joined.
   void leave_group(const Announcement& announcement);
 
+  /// Says why this host cannot reach its peers, while that is so.
+  const std::optional<std::string>& get_failure() const { return failure_; }
+  /// The same for EndpointOptions::interface_name.
+  const std::optional<std::string>& get_group_failure() const { return group_failure_; }
   /// The unicast socket, for its address and buffer sizes.
   const UdpSocket& get_socket() const { return socket_; }
   /// Totals over the unicast socket and all group sockets.
@@ -70,19 +80,27 @@ class Endpoint {
   uint32_t select_interface(const Announcement& announcement) const;
   void send_deferred_messages();
   void read_unicast_socket();
+  void join_channel(const Announcement& announcement);
+  void handle_network_change();
 
   EventLoop& loop_;
   DatagramHandler handler_;
-  uint32_t interface_index_;
+  std::string interface_name_;
+  NetworkMonitor monitor_;
   SocketCounters counters_;
   UdpSocket socket_;
   SendQueue send_queue_;
+  SilentPeerSender silent_peer_sender_{socket_};
   DatagramReader reader_;
   MulticastMemberships memberships_;
   std::unique_ptr<FanoutClient> fanout_;
   std::optional<Address> multicast_route_target_;   ///< The sender address that selected the outgoing interface.
   std::vector<DeferredMessage> deferred_messages_;  ///< Held until the daemon says whether it carries unicast.
   Bytes discard_buffer_;
+  std::map<TransferId, Announcement> joined_groups_;
+  std::optional<Address> latest_sender_address_;
+  std::optional<std::string> failure_;
+  std::optional<std::string> group_failure_;
 };
 
 }  // namespace treecast

@@ -10,6 +10,7 @@ MulticastMemberships::~MulticastMemberships() {
 }
 
 void MulticastMemberships::join_channel(uint64_t subscriber, const MulticastChannel& channel) {
+  if (subscriptions_.contains(subscriber) && subscriptions_.at(subscriber) == channel) return;
   leave_channel(subscriber);
   if (!descriptors_.contains(channel)) {
     const SocketOptions options{.address = channel.group, .interface_index = channel.interface_index};

@@ -1,13 +1,12 @@
 #include "net/route.h"
 
 #include <fmt/format.h>
-#include <ifaddrs.h>
 #include <net/if.h>
 
 #include <cstring>
-#include <memory>
 
 #include "net/descriptor.h"
+#include "net/interface_table.h"
 #include "net/socket_address.h"
 #include "treecast/error.h"
 
@@ -15,14 +14,6 @@ namespace treecast {
 namespace {
 
 constexpr size_t kFirstIpv4Byte = 12;
-
-bool holds_address(const ifaddrs& entry, const Address& address) {
-  if (!entry.ifa_addr || entry.ifa_addr->sa_family != get_address_family(address)) return false;
-  SocketAddress entry_address{};
-  std::memcpy(&entry_address, entry.ifa_addr, address.is_ipv4() ? sizeof(sockaddr_in) : sizeof(sockaddr_in6));
-  return entry_address.to_address().ip == address.ip ||
-         (is_loopback_address(address) && (entry.ifa_flags & IFF_LOOPBACK));
-}
 
 }  // namespace
 
@@ -46,13 +37,9 @@ uint32_t get_interface_index(const std::string& name) {
 }
 
 uint32_t find_interface_index(const Address& address) {
-  ifaddrs* first_entry = nullptr;
-  check_system_call(getifaddrs(&first_entry), "getifaddrs");
-  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first_entry, freeifaddrs);
-  for (const ifaddrs* entry = first_entry; entry; entry = entry->ifa_next) {
-    if (holds_address(*entry, address)) return if_nametoindex(entry->ifa_name);
-  }
-  return 0;
+  const InterfaceTable interfaces;
+  const NetworkInterface* interface = interfaces.find_by_address(address);
+  return interface != nullptr ? if_nametoindex(interface->name.c_str()) : 0;
 }
 
 bool is_wildcard_address(const Address& address) {

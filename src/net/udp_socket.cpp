@@ -1,6 +1,7 @@
 #include "net/udp_socket.h"
 
 #include <fmt/format.h>
+#include <linux/filter.h>
 #include <netinet/udp.h>
 
 #include <algorithm>
@@ -34,7 +35,8 @@ void configure_socket(int descriptor, const SocketOptions& options) {
   request_buffer_size(descriptor, SO_RCVBUFFORCE, SO_RCVBUF, options.receive_buffer_size);
   request_buffer_size(descriptor, SO_SNDBUFFORCE, SO_SNDBUF, options.send_buffer_size);
   set_option(descriptor, SOL_SOCKET, SO_REUSEADDR, int{is_multicast_address(options.address)}, "SO_REUSEADDR");
-  set_option(descriptor, SOL_SOCKET, SO_REUSEPORT, int{is_multicast_address(options.address)}, "SO_REUSEPORT");
+  set_option(descriptor, SOL_SOCKET, SO_REUSEPORT, int{options.reuses_port || is_multicast_address(options.address)},
+             "SO_REUSEPORT");
   set_option(descriptor, SOL_SOCKET, SO_RXQ_OVFL, 1, "SO_RXQ_OVFL");
   set_option_if_supported(descriptor, IPPROTO_UDP, UDP_GRO, 1, "UDP_GRO");
 
@@ -121,7 +123,8 @@ bool OutgoingBatch::is_segmented() const {
 UdpSocket::UdpSocket(const SocketOptions& options, SocketCounters& counters)
     : descriptor_(socket(get_address_family(options.address), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
                   "cannot create a UDP socket"),
-      counters_(counters) {
+      counters_(counters),
+      on_send_error_(options.on_send_error) {
   configure_socket(get_descriptor(), options);
   const SocketAddress address = SocketAddress::from_address(options.address, options.interface_index);
   const std::string description = fmt::format("cannot listen on {}", options.address.to_string());
@@ -160,6 +163,8 @@ bool UdpSocket::handle_send_error(const OutgoingBatch& batch, int error) {
   }
   if ((error == EIO || error == EINVAL || error == EMSGSIZE) && batch.is_segmented()) return send_without_gso(batch);
   ++(error == EMSGSIZE ? counters_.oversized_sends : counters_.send_errors);
+  // Unicast paths are probed with oversized packets on purpose.
+  if (on_send_error_ && (error != EMSGSIZE || is_for_group(batch))) on_send_error_(batch.options.destination, error);
   return true;
 }
 
@@ -201,6 +206,18 @@ void UdpSocket::join_group(uint32_t interface_index, const std::optional<Address
 // Another unicast socket still cannot bind the port, because it binds without SO_REUSEPORT. SO_REUSEADDR would let
 // any user bind the port and take its traffic.
 void UdpSocket::share_port_with_groups() { set_option(get_descriptor(), SOL_SOCKET, SO_REUSEPORT, 1, "SO_REUSEPORT"); }
+
+// A second receiver still cannot bind the port, because it binds without SO_REUSEPORT.
+std::unique_ptr<UdpSocket> UdpSocket::open_send_only_socket() {
+  set_option(get_descriptor(), SOL_SOCKET, SO_REUSEPORT, 1, "SO_REUSEPORT");
+  auto socket = std::make_unique<UdpSocket>(
+      SocketOptions{.address = local_address_, .reuses_port = true, .on_send_error = on_send_error_}, counters_);
+  // The program selects the port's first socket for every datagram.
+  sock_filter instruction{.code = BPF_RET | BPF_K, .k = 0};
+  set_option(get_descriptor(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, sock_fprog{1, &instruction},
+             "SO_ATTACH_REUSEPORT_CBPF");
+  return socket;
+}
 
 void UdpSocket::set_multicast_interface(uint32_t interface_index) {
   const ip_mreqn request{.imr_ifindex = static_cast<int>(interface_index)};

@@ -3,6 +3,8 @@
 #include <sys/uio.h>
 
 #include <atomic>
+#include <functional>
+#include <memory>
 #include <span>
 
 #include "base/address.h"
@@ -46,12 +48,17 @@ struct SocketCounters {
   std::atomic<uint64_t> truncated_datagrams = 0;  ///< Received, but larger than the buffer.
 };
 
+/// Receives the errno with which the kernel refused a datagram. Must not send.
+using SendErrorHandler = std::function<void(const Address& destination, int error)>;
+
 struct SocketOptions {
   Address address;  ///< Port 0 selects a free port. [::] also carries IPv4. Only a multicast address can be shared.
   uint32_t receive_buffer_size = 32 * kMiB;
   uint32_t send_buffer_size = 4 * kMiB;
   bool allows_fragmentation = false;
   uint32_t interface_index = 0;  ///< The scope of a link-local IPv6 address.
+  bool reuses_port = false;      ///< SO_REUSEPORT.
+  SendErrorHandler on_send_error;
 };
 
 /// A bound, non-blocking UDP socket with GRO enabled. DatagramReader reads from it.
@@ -70,6 +77,8 @@ class UdpSocket {
   void join_group(uint32_t interface_index, const std::optional<Address>& source);
   /// Lets group sockets bind the port of this socket, which a wildcard address otherwise prevents.
   void share_port_with_groups();
+  /// Returns another socket with this one's address and its own send buffer. It receives nothing. Throws Error.
+  std::unique_ptr<UdpSocket> open_send_only_socket();
   /// Selects the interface for datagrams sent to groups. Throws Error.
   void set_multicast_interface(uint32_t interface_index);
 
@@ -91,6 +100,7 @@ class UdpSocket {
   Descriptor descriptor_;
   Address local_address_;
   SocketCounters& counters_;
+  SendErrorHandler on_send_error_;
   QueueRetryPolicy retry_policy_;
   uint32_t last_overflow_count_ = 0;
 };

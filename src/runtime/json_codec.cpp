@@ -4,6 +4,7 @@
 
 #include "treecast/doctor.h"
 #include "treecast/error.h"
+#include "treecast/inventory.h"
 
 template <typename T>
 struct nlohmann::adl_serializer<std::optional<T>> {
@@ -51,6 +52,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SendReport, result, error, kind, dataset, ver
                                    finished_at, duration_s, files, delivered, ejected, unconfirmed, completion_s,
                                    conditions, repair_origins, counters)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SendEvent, time, event, dataset, version, member, reason, elapsed_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VersionInventory, version, checksum, gate_open)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatasetInventory, name, current, checksum, gate_open, versions, transfer_version,
+                                   transfer_state)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StreamInventory, name, state, durable_offset)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberInventory, name, address, site, rack, reachable, error, software_version,
+                                   datasets, streams)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FleetInventory, duration_s, members)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DoctorFinding, problem, detail)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberDiagnosis, name, address, site, rack, findings, software_version, round_trip_s,
                                    path_mtu, receives_multicast, receive_buffer_bytes, free_bytes, disk_rate_bps)
@@ -90,6 +98,7 @@ std::string format_json(const SendStatus& status) { return format_document(statu
 std::string format_json(const std::vector<SendStatus>& statuses) { return format_document({{"transfers", statuses}}); }
 std::string format_json(const SendReport& report) { return format_document(report); }
 std::string format_json(const SendEvent& event) { return format_document(event); }
+std::string format_json(const FleetInventory& inventory) { return format_document(inventory); }
 std::string format_json(const DoctorReport& report) { return format_document(report); }
 std::string format_json(const ControlRequest& request) { return format_document(request); }
 std::string format_control_error(const std::string& message) { return format_document({{"error", message}}); }

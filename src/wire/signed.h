@@ -33,10 +33,8 @@ struct Signed {
   }
 
   void visit_fields(auto& visit) { visit(bytes, signature, format); }
-  void visit_fields(Decoder& visit) {
-    visit(bytes, signature, format);
-    finish_decoding();
-  }
+  /// The positional decoder would not set `value`.
+  void visit_fields(Decoder&) = delete;
   DecodeStatus finish_decoding() {
     if (format == SignedFormat::kTagged) return decode_tagged(bytes, value);
     if constexpr (kHasVersion1) {

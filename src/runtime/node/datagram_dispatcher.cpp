@@ -22,6 +22,10 @@ void DatagramDispatcher::dispatch_datagram(const Address& source_address, Mutabl
     ++counters_.unknown_session_packets;
   } else if (opened.status != OpenStatus::kOk) {
     ++counters_.authentication_failures;
+  } else if (datagram[0] == kInventoryVersion) {
+    const auto message = decode_tagged<InventoryMessage>(opened.plaintext);
+    if (message) return sink_.handle_inventory_message(*message, source_address, opened.key_index, now);
+    ++counters_.malformed_packets;
   } else if (const std::optional<DataHeader> header = decode_data_header(opened.plaintext)) {
     sink_.handle_data(*header, opened.plaintext.subspan(kDataHeaderSize), now);
   } else {

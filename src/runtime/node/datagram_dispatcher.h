@@ -5,6 +5,7 @@
 #include "runtime/node/counter_table.h"
 #include "runtime/node/key_ring.h"
 #include "runtime/node/recent_warning.h"
+#include "wire/inventory.h"
 #include "wire/message.h"
 
 namespace treecast {
@@ -14,8 +15,12 @@ class PacketSink {
  public:
   virtual ~PacketSink() = default;
 
-  virtual void handle_message(const Message& message, const Address& source_address, TimePoint now) = 0;
-  virtual void handle_data(const DataHeader& header, ByteView payload, TimePoint now) = 0;
+  virtual void handle_message(const Message&, const Address& /*source_address*/, TimePoint) {}
+  virtual void handle_data(const DataHeader&, ByteView /*payload*/, TimePoint) {}
+  virtual void handle_inventory_message(const InventoryMessage&, const Address& /*source_address*/,
+                                        size_t /*key_index*/, TimePoint) {}
+  /// See SendErrorHandler.
+  virtual void handle_send_error(const Address& /*destination*/, const std::string& /*reason*/) {}
 };
 
 /// Authenticates and decodes received datagrams. Invalid ones are counted and dropped.

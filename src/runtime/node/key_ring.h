@@ -17,6 +17,9 @@ class KeyRing {
   /// Encrypts in place. A transfer without an assigned key uses that of the latest opened datagram, so that a refusal
   /// reaches its peer.
   void seal_datagram(TransferId transfer_id, MutableByteView datagram, HeaderForm form);
+  void seal_inventory_datagram(size_t key_index, MutableByteView datagram) {
+    sealers_.at(key_index).seal(datagram, HeaderForm::kInventory);
+  }
   /// From now on, the transfer uses the key whose sender signed `announcement`.
   void assign_key(const Signed<Announcement>& announcement);
   /// Accepts the sender of each key.

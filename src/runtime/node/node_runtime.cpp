@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <system_error>
 #include <thread>
 
 #include "base/units.h"
@@ -27,7 +28,8 @@ void write_protocol_log(LogLevel level, const std::string& text) {
 NodeRuntime::NodeRuntime(const EndpointOptions& options, const std::vector<ReceiverKey>& keys, PacketSink& sink)
     : key_ring_(keys),
       dispatcher_(key_ring_, counters_, sink),
-      endpoint_(loop_, options, std::bind_front(&NodeRuntime::handle_datagram, this)),
+      endpoint_(loop_, options, std::bind_front(&NodeRuntime::handle_datagram, this),
+                std::bind_front(&NodeRuntime::handle_send_error, this, std::ref(sink))),
       transport_(endpoint_, options, key_ring_, counters_),
       environment_{transport_, generate_random<uint64_t>, write_protocol_log} {
   if (const std::optional<std::string> warning = get_socket_buffer_warning())
@@ -41,6 +43,7 @@ void NodeRuntime::run_until(const StopEvent& stop_event,
     const TimePoint now = TimePoint::clock::now();
     const std::optional<TimePoint> poll_deadline = poll(now);
     const TimePoint flush_deadline = endpoint_.flush(now);
+    log_network_change();
     if (!poll_deadline) break;
 
     const TimePoint turn_end_time = TimePoint::clock::now();
@@ -64,8 +67,42 @@ CounterValues NodeRuntime::get_counters() const {
 
 std::vector<std::string> NodeRuntime::get_warnings(TimePoint now) const {
   std::vector<std::string> warnings = dispatcher_.get_warnings(now);
-  if (const auto warning = get_socket_buffer_warning()) warnings.push_back(*warning);
+  send_error_warning_.append_if_recent(now, warnings);
+  for (const auto& warning : {get_network_warning(), get_socket_buffer_warning()}) {
+    if (warning) warnings.push_back(*warning);
+  }
   return warnings;
+}
+
+std::optional<std::string> NodeRuntime::get_network_warning() const {
+  if (const auto& failure = endpoint_.get_failure()) return "local network failure: " + *failure;
+  if (const auto& failure = endpoint_.get_group_failure()) return "multicast is unavailable: " + *failure;
+  return std::nullopt;
+}
+
+void NodeRuntime::log_network_change() {
+  const std::optional<std::string> warning = get_network_warning();
+  if (warning == logged_network_warning_) return;
+  logged_network_warning_ = warning;
+  write_log(warning ? LogSeverity::kWarning : LogSeverity::kInfo, warning.value_or("the local network works again"));
+}
+
+void NodeRuntime::handle_send_error(PacketSink& sink, const Address& destination, int error) {
+  const std::string reason =
+      error == EPERM ? "this host's firewall rejects the packets" : std::generic_category().message(error);
+  send_error_warning_.record(TimePoint::clock::now(),
+                             fmt::format("cannot send to {}: {}", destination.to_string(), reason));
+  sink.handle_send_error(destination, reason);
+}
+
+void NodeRuntime::send_inventory_message(const InventoryMessage& message, const Address& destination,
+                                         size_t key_index) {
+  Bytes datagram(kDatagramHeaderSize);
+  append_tagged(message, datagram);
+  datagram.resize(datagram.size() + kDatagramTagSize);
+  key_ring_.seal_inventory_datagram(key_index, datagram);
+  endpoint_.send_direct_message({destination}, datagram);
+  ++counters_.packets_sent;
 }
 
 std::optional<std::string> NodeRuntime::get_socket_buffer_warning() const {

@@ -21,6 +21,9 @@ class NodeRuntime {
   /// sleeps until the deadline that `poll` returned. Returns when `stop_event` is set or `poll` returns nullopt.
   void run_until(const StopEvent& stop_event, const std::function<std::optional<TimePoint>(TimePoint now)>& poll);
 
+  /// `key_index` is a position in the constructor's `keys`.
+  void send_inventory_message(const InventoryMessage& message, const Address& destination, size_t key_index);
+
   EventLoop& get_loop() { return loop_; }
   WorkerPool& get_workers() { return workers_; }
   KeyRing& get_key_ring() { return key_ring_; }
@@ -28,6 +31,8 @@ class NodeRuntime {
   const Address& get_local_address() const { return endpoint_.get_socket().get_local_address(); }
   uint32_t get_receive_buffer_size() const { return endpoint_.get_socket().get_receive_buffer_size(); }
   CounterValues get_counters() const;
+  /// Says why this host cannot reach its peers, while that is so.
+  const std::optional<std::string>& get_network_failure() const { return endpoint_.get_failure(); }
   /// The problems that an operator should fix on this host.
   std::vector<std::string> get_warnings(TimePoint now) const;
 
@@ -35,7 +40,12 @@ class NodeRuntime {
   std::optional<std::string> get_socket_buffer_warning() const;
   void handle_datagram(const Address& source_address, MutableByteView datagram);
   void drain_sockets();
+  void handle_send_error(PacketSink& sink, const Address& destination, int error);
+  std::optional<std::string> get_network_warning() const;
+  void log_network_change();
 
+  RecentWarning send_error_warning_;
+  std::optional<std::string> logged_network_warning_;
   EventLoop loop_;
   WorkerPool workers_{loop_};
   RuntimeCounters counters_;

@@ -6,10 +6,12 @@
 #include <utility>
 
 #include "protocol/doctor/doctor_responder.h"
+#include "protocol/inventory/inventory_responder.h"
 #include "protocol/receiver/receiver_node.h"
 #include "runtime/control/control_server.h"
 #include "runtime/doctor/disk_measurement.h"
 #include "runtime/input_file.h"
+#include "runtime/inventory/local_inventory.h"
 #include "runtime/log.h"
 #include "runtime/metrics/http_server.h"
 #include "runtime/metrics/prometheus_format.h"
@@ -136,6 +138,20 @@ class Receiver::Implementation final : private PacketSink {
     node_.handle_data(header, payload.size(), payload, now);
   }
 
+  void handle_inventory_message(const InventoryMessage& message, const Address& source_address, size_t key_index,
+                                TimePoint) override {
+    const std::optional<InventoryMessage> reply = inventory_responder_.handle_message(message);
+    if (reply) runtime_.send_inventory_message(*reply, source_address, key_index);
+  }
+
+  void collect_inventory(const std::string& name, const InventoryResponder::Callback& callback) {
+    const ReceiverStatus status = get_transfer_statuses(TimePoint::clock::now());
+    const auto result = std::make_shared<Inventory>();
+    executors_.background.submit(
+        [=, this] { *result = collect_local_inventory(options_.data_directory, status, name); },
+        [=] { callback(*result); });
+  }
+
   TimePoint poll(TimePoint now) {
     if (damage_check_timer_.restart_if_due(now)) disk_store_.check_damage_marks();
     if (watchdog_timer_.restart_if_due(now) && options_.on_watchdog) options_.on_watchdog();
@@ -229,6 +245,8 @@ class Receiver::Implementation final : private PacketSink {
   std::unique_ptr<HttpServer> metrics_server_;
   ControlServer control_server_;
   DoctorResponder doctor_responder_;
+  InventoryResponder inventory_responder_{{get_software_version(), runtime_.get_environment().generate_random,
+                                           std::bind_front(&Implementation::collect_inventory, this)}};
   ReceiverNode node_;  ///< Constructed last, because it submits the first jobs.
   IntervalTimer refresh_timer_{kRefreshInterval};
   IntervalTimer damage_check_timer_{kDamageCheckInterval};

@@ -5,6 +5,7 @@
 #include "runtime/log.h"
 #include "runtime/node/counter_table.h"
 #include "storage/fs/file_operations.h"
+#include "storage/migration/format_check.h"
 #include "treecast/error.h"
 
 namespace treecast {
@@ -35,6 +36,9 @@ StatusFile::StatusFile(FileSystem& file_system, const Path& data_directory) {
   // A receiver of release 0.1.0 does not take this lock.
   if (!lock_file_->try_lock(LockMode::kExclusive) || query_control_socket(data_directory, {"status"})) {
     throw UsageError("--data-dir " + data_directory.string() + " is locked by another receiver");
+  }
+  for (const char* name : {kFileName, "transfers", "datasets", "streams", "bindings"}) {
+    require_known_formats(file_system, data_directory / name);
   }
   file_ = file_system.open_file(data_directory / kFileName, OpenMode::kWrite);
 }

@@ -12,7 +12,8 @@ namespace treecast {
 
 class StatusFile {
  public:
-  /// Creates and locks the data directory. Throws UsageError if another receiver holds the lock.
+  /// Creates and locks the data directory. Throws UsageError if another receiver holds the lock, and
+  /// UnknownFormatError if a later release has used the directory.
   StatusFile(FileSystem& file_system, const Path& data_directory);
 
   /// Writes on `executor` the part of `status` that stays true after the receiver stops, if that part changed.

@@ -1,0 +1,68 @@
+#pragma once
+
+// What each member holds right now. Field names equal the JSON names in docs/json.md.
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+namespace treecast {
+
+struct InventoryOptions {
+  std::filesystem::path roster_file;
+  std::filesystem::path key_file;  ///< sender.key or receiver.key. Every key in the file is tried.
+  std::string name;                ///< Selects one dataset or stream. Empty for all.
+  std::stop_token stop_token;      ///< A stop request ends the query; members that have not answered are unreachable.
+};
+
+struct VersionInventory {
+  std::string version;
+  std::string checksum;    ///< In hexadecimal.
+  bool gate_open = false;  ///< `wait --version` would accept it now.
+};
+
+struct DatasetInventory {
+  std::string name;
+  std::optional<std::string> current;      ///< The label of the current version.
+  std::optional<std::string> checksum;     ///< Of the current version.
+  bool gate_open = false;                  ///< Of the current version.
+  std::vector<VersionInventory> versions;  ///< The kept versions, oldest first.
+  std::string transfer_version;            ///< The label of the latest transfer, which may be unfinished, or empty.
+  std::string transfer_state;              ///< Its TransferStatus::state, or empty.
+};
+
+struct StreamInventory {
+  std::string name;
+  std::string state;  ///< See TransferStatus::state.
+  uint64_t durable_offset = 0;
+};
+
+struct MemberInventory {
+  std::string name;
+  std::string address;
+  std::string site;
+  std::string rack;
+  bool reachable = false;            ///< If false, what the member holds is unknown.
+  std::optional<std::string> error;  ///< Why the member is not reachable.
+  std::optional<std::string> software_version;
+  std::vector<DatasetInventory> datasets;
+  std::vector<StreamInventory> streams;
+};
+
+struct FleetInventory {
+  double duration_s = 0;
+  std::vector<MemberInventory> members;  ///< Sorted by site and rack.
+};
+
+/// Asks every member of the roster, which takes seconds and needs no sender. Throws UsageError or Error.
+FleetInventory query_inventory(const InventoryOptions& options);
+
+/// True if the member answered, and its job gate is open for `version` of `dataset`.
+bool has_open_gate(const MemberInventory& member, const std::string& dataset, const std::string& version);
+
+std::string format_json(const FleetInventory& inventory);
+
+}  // namespace treecast

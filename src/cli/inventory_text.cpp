@@ -1,0 +1,108 @@
+#include "cli/inventory_text.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <functional>
+#include <map>
+
+#include "cli/status_text.h"
+#include "treecast/logging.h"
+
+namespace treecast {
+namespace {
+
+constexpr char kExpectedState[] = "gate open";
+constexpr char kUnknownState[] = "unknown";
+
+using Members = std::vector<const MemberInventory*>;
+/// Returns a reachable member's state in one respect, such as its software version.
+using Classifier = std::function<std::string(const MemberInventory&)>;
+
+std::string describe_dataset(const std::string& name, const MemberInventory& member) {
+  const auto dataset = std::ranges::find(member.datasets, name, &DatasetInventory::name);
+  if (dataset == member.datasets.end()) return "none";
+  std::string state = dataset->current ? fmt::format("{} {:.12}", *dataset->current, *dataset->checksum) : "none";
+  if (dataset->current && !dataset->gate_open) state += ", gate closed";
+  if (!dataset->transfer_version.empty() && dataset->transfer_version != dataset->current) {
+    state += fmt::format(", {} {}", dataset->transfer_version, dataset->transfer_state);
+  }
+  return state;
+}
+
+std::string describe_stream(const std::string& name, const MemberInventory& member) {
+  const auto stream = std::ranges::find(member.streams, name, &StreamInventory::name);
+  return stream == member.streams.end() ? "none" : stream->state;
+}
+
+/// Maps each heading of the summary to its classifier.
+std::map<std::string, Classifier> list_subjects(const FleetInventory& inventory, const std::string& name,
+                                                const std::string& expected_label) {
+  std::map<std::string, Classifier> subjects;
+  if (!expected_label.empty()) {
+    subjects[fmt::format("dataset {} version {}", name, expected_label)] = [=](const MemberInventory& member) {
+      return has_open_gate(member, name, expected_label) ? kExpectedState : "has " + describe_dataset(name, member);
+    };
+    return subjects;
+  }
+  subjects["treecast"] = [](const MemberInventory& member) { return member.software_version.value_or(""); };
+  for (const MemberInventory& member : inventory.members) {
+    for (const DatasetInventory& dataset : member.datasets) {
+      subjects.try_emplace("dataset " + dataset.name, std::bind_front(describe_dataset, dataset.name));
+    }
+    for (const StreamInventory& stream : member.streams) {
+      subjects.try_emplace("stream " + stream.name, std::bind_front(describe_stream, stream.name));
+    }
+  }
+  if (subjects.size() == 1 && !name.empty()) subjects[name] = std::bind_front(describe_dataset, name);
+  return subjects;
+}
+
+std::string format_site_counts(const Members& members) {
+  std::map<std::string, size_t> counts;
+  for (const MemberInventory* member : members) ++counts[member->site];
+  counts.erase("");
+  std::string text;
+  for (const auto& [site, count] : counts) text += fmt::format("{}{} {}", text.empty() ? "  (" : ", ", site, count);
+  return text.empty() ? text : escape_text(text) + ")";
+}
+
+}  // namespace
+
+std::string format_inventory_text(const FleetInventory& inventory, const std::string& name,
+                                  const std::string& expected_label) {
+  std::map<std::string, std::vector<std::string>> exceptions;
+  Members unknown_members;
+  for (const MemberInventory& member : inventory.members) {
+    if (member.reachable) continue;
+    unknown_members.push_back(&member);
+    exceptions[fmt::format("{} ({})", kUnknownState, *member.error)].push_back(member.name);
+  }
+  std::string text;
+  const auto append_row = [&](const std::string& state, const Members& members) {
+    text += fmt::format("{:>7}  {}{}\n", members.size(), escape_text(state), format_site_counts(members));
+  };
+  for (const auto& [subject, classify] : list_subjects(inventory, name, expected_label)) {
+    std::map<std::string, Members> groups;
+    for (const MemberInventory& member : inventory.members) {
+      if (member.reachable) groups[classify(member)].push_back(&member);
+    }
+    std::vector<std::pair<std::string, Members>> rows(groups.begin(), groups.end());
+    std::ranges::stable_sort(rows, std::greater(), [](const auto& row) { return row.second.size(); });
+    text += escape_text(subject) + "\n";
+    for (const auto& [state, members] : rows) {
+      append_row(state, members);
+      if (state == (expected_label.empty() ? rows.front().first : kExpectedState)) continue;
+      std::vector<std::string>& names = exceptions[fmt::format("{} ({})", subject, state)];
+      for (const MemberInventory* member : members) names.push_back(member->name);
+    }
+    if (!unknown_members.empty()) append_row(kUnknownState, unknown_members);
+  }
+  if (!exceptions.empty()) text += "\nexceptions:\n";
+  for (const auto& [description, names] : exceptions) {
+    text += fmt::format("  {}: {}\n", escape_text(description), format_names(names));
+  }
+  return text;
+}
+
+}  // namespace treecast

@@ -1,0 +1,106 @@
+#include "treecast/inventory.h"
+
+#include "crypto/random.h"
+#include "protocol/inventory/inventory_session.h"
+#include "runtime/input_file.h"
+#include "runtime/naming.h"
+#include "runtime/node/neighbour_budget.h"
+#include "runtime/node/node_runtime.h"
+#include "topology/roster_csv.h"
+
+namespace treecast {
+namespace {
+
+Address select_wildcard_address(const Roster& roster) {
+  const bool is_ipv4 = std::ranges::any_of(roster.members, &Address::is_ipv4, &Member::address);
+  return is_ipv4 ? Address::from_ipv4(0, 0) : Address{};
+}
+
+/// Runs an InventorySession on the network.
+class InventoryClient final : private PacketSink {
+ public:
+  InventoryClient(const Roster& roster, const std::vector<ReceiverKey>& keys, const std::string& name)
+      : runtime_({select_wildcard_address(roster)}, keys, *this),
+        session_({generate_random<uint64_t>(), name, roster.members.size(), keys.size(), find_neighbour_budget(roster),
+                  [this, &roster](const InventoryMessage& request, size_t key_index) {
+                    const Member& member = roster.members[request.member];
+                    if (member.has_address()) runtime_.send_inventory_message(request, member.address, key_index);
+                  }}) {}
+
+  const InventorySession& run_session(const std::stop_token& stop_token) {
+    StopEvent stop_event;
+    const std::stop_callback stop_callback(stop_token, [&] { stop_event.set(); });
+    runtime_.run_until(stop_event, std::bind_front(&InventorySession::poll, &session_));
+    return session_;
+  }
+
+ private:
+  void handle_inventory_message(const InventoryMessage& message, const Address&, size_t key_index,
+                                TimePoint now) override {
+    session_.handle_message(message, key_index, now);
+  }
+
+  NodeRuntime runtime_;
+  InventorySession session_;
+};
+
+DatasetInventory convert_dataset(const InventoryEntry& entry) {
+  DatasetInventory dataset{
+      .name = entry.name, .transfer_version = entry.transfer_label, .transfer_state = entry.transfer_state};
+  for (const InventoryVersion& version : entry.versions) {
+    dataset.versions.push_back({version.label, format_digest(version.checksum), version.is_gate_open});
+    if (!version.is_current) continue;
+    dataset.current = version.label;
+    dataset.checksum = dataset.versions.back().checksum;
+    dataset.gate_open = version.is_gate_open;
+  }
+  return dataset;
+}
+
+MemberInventory convert_result(const Roster& roster, MemberIndex index, const InventorySession::Result& result) {
+  const Member& member = roster.members[index];
+  MemberInventory output{member.name, member.address.to_string(), roster.site_names[member.site],
+                         roster.rack_names[member.rack]};
+  output.software_version = result.software_version;
+  const Inventory& inventory = result.inventory;
+  if (!member.has_address()) {
+    output.error = roster.address_errors.at(index);
+  } else if (!inventory.error.empty()) {
+    output.error = inventory.error;
+  } else if (inventory.member_name != member.name) {
+    output.error = fmt::format("{} answers as \"{}\"", output.address, inventory.member_name);
+  }
+  output.reachable = !output.error;
+  if (!output.reachable) return output;
+  std::ranges::transform(inventory.datasets, std::back_inserter(output.datasets), convert_dataset);
+  for (const InventoryEntry& stream : inventory.streams) {
+    output.streams.push_back({stream.name, stream.transfer_state, stream.durable_offset});
+  }
+  return output;
+}
+
+}  // namespace
+
+FleetInventory query_inventory(const InventoryOptions& options) {
+  const TimePoint start_time = TimePoint::clock::now();
+  if (!options.name.empty()) check_label("name", options.name);
+  const std::vector<ReceiverKey> keys = parse_key_file(options.key_file, parse_keys_of_either_kind);
+  const Roster roster =
+      parse_input_file("--roster", options.roster_file, [](std::string_view text) { return parse_roster_csv(text); });
+  InventoryClient client(roster, keys, options.name);
+  const InventorySession& session = client.run_session(options.stop_token);
+  FleetInventory inventory{to_seconds(TimePoint::clock::now() - start_time)};
+  for (MemberIndex index = 0; index < roster.members.size(); ++index) {
+    inventory.members.push_back(convert_result(roster, index, session.get_result(index)));
+  }
+  return inventory;
+}
+
+bool has_open_gate(const MemberInventory& member, const std::string& dataset, const std::string& version) {
+  const auto entry = std::ranges::find(member.datasets, dataset, &DatasetInventory::name);
+  return entry != member.datasets.end() && std::ranges::any_of(entry->versions, [&](const VersionInventory& kept) {
+           return kept.version == version && kept.gate_open;
+         });
+}
+
+}  // namespace treecast

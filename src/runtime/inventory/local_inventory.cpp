@@ -1,0 +1,49 @@
+#include "runtime/inventory/local_inventory.h"
+
+#include "runtime/naming.h"
+#include "storage/dataset/catalog.h"
+#include "storage/fs/posix_file_system.h"
+#include "treecast/data_directory.h"
+#include "treecast/error.h"
+
+namespace treecast {
+namespace {
+
+std::vector<InventoryVersion> list_versions(const Catalog& catalog, DatasetQuery query) {
+  std::vector<InventoryVersion> versions;
+  for (const PublishedVersion& version : catalog.list_versions(query.name)) {
+    query.version = version.record.transfer.version;
+    const bool is_gate_open = wait_for_dataset(query, 0s).outcome == WaitOutcome::kPublished;
+    versions.push_back({*query.version, version.record.checksum, is_gate_open, version.is_current});
+  }
+  return versions;
+}
+
+}  // namespace
+
+Inventory collect_local_inventory(const std::filesystem::path& data_directory, const ReceiverStatus& status,
+                                  const std::string& name) {
+  const auto is_selected = [&](const std::string& candidate) { return name.empty() || candidate == name; };
+  Inventory inventory{status.name};
+  std::map<std::string, InventoryEntry> datasets;
+  for (const TransferStatus& transfer : status.transfers) {
+    if (!is_selected(transfer.name)) continue;
+    const bool is_stream = transfer.kind == get_kind_name(TransferKind::kStream);
+    InventoryEntry& entry = is_stream ? inventory.streams.emplace_back() : datasets[transfer.name];
+    entry = {transfer.name, {}, transfer.version, transfer.state, transfer.durable_offset};
+  }
+  try {
+    const Catalog catalog(get_posix_file_system(), data_directory);
+    for (const std::string& dataset : catalog.list_datasets()) {
+      if (!is_selected(dataset)) continue;
+      datasets[dataset].name = dataset;
+      datasets[dataset].versions = list_versions(catalog, {.data_directory = data_directory, .name = dataset});
+    }
+  } catch (const Error& error) {
+    return {status.name, error.what()};
+  }
+  for (auto& [dataset, entry] : datasets) inventory.datasets.push_back(std::move(entry));
+  return inventory;
+}
+
+}  // namespace treecast

@@ -1,0 +1,68 @@
+#pragma once
+
+// The inventory exchange. Its datagrams have no wire version (see HeaderForm::kInventory), and every release answers
+// them, so that a fleet of mixed releases can be diagnosed. Fields may be appended, but never changed or retired.
+
+#include "base/tagged_codec.h"
+
+namespace treecast {
+
+struct InventoryVersion {
+  std::string label;
+  Digest checksum{};
+  bool is_gate_open = false;
+  bool is_current = false;
+
+  void visit_fields(auto& visit) { visit(label, checksum, is_gate_open, is_current); }
+};
+
+/// A dataset or a stream.
+struct InventoryEntry {
+  std::string name;
+  std::vector<InventoryVersion> versions;
+  std::string transfer_label;
+  std::string transfer_state;
+  uint64_t durable_offset = 0;
+
+  void visit_fields(auto& visit) { visit(name, versions, transfer_label, transfer_state, durable_offset); }
+};
+
+/// What a member held at one moment after the first request of a query.
+struct Inventory {
+  std::string member_name;
+  std::string error;  ///< Empty unless the member could not read its data directory.
+  std::vector<InventoryEntry> datasets;
+  std::vector<InventoryEntry> streams;
+
+  void visit_fields(auto& visit) { visit(member_name, error, datasets, streams); }
+};
+
+/// Asks for a part of the encoded Inventory.
+struct InventoryRequest {
+  std::string name;  ///< Selects one dataset or stream. Empty for all.
+  uint64_t offset = 0;
+  uint32_t max_size = 0;  ///< With 0, the reply has only the software version.
+
+  void visit_fields(auto& visit) { visit(name, offset, max_size); }
+};
+
+struct InventoryReply {
+  std::string software_version;
+  uint64_t snapshot_id = 0;  ///< Random. Names one encoded Inventory; 0 while the member still collects it.
+  uint64_t total_size = 0;
+  Bytes part;
+
+  void visit_fields(auto& visit) { visit(software_version, Fixed{snapshot_id}, total_size, part); }
+};
+
+/// A reply repeats the request's other fields.
+struct InventoryMessage {
+  std::variant<InventoryRequest, InventoryReply> body;
+  uint64_t query_id = 0;  ///< Random.
+  uint32_t member = 0;    ///< An index into the requester's roster.
+  uint32_t sequence_number = 0;
+
+  void visit_fields(auto& visit) { visit(body, Fixed{query_id}, member, sequence_number); }
+};
+
+}  // namespace treecast
