@@ -44,6 +44,7 @@ struct SenderOptions {
   std::chrono::nanoseconds rate_window = std::chrono::seconds(10);
   std::chrono::nanoseconds eject_after = std::chrono::seconds(60);
   double max_ejected_fraction = 0.5;
+  uint32_t max_ejected_floor = 0;             ///< `max_ejected_fraction` allows at least this many ejections.
   std::optional<uint32_t> max_ejected_count;  ///< Overrides `max_ejected_fraction`.
   std::optional<std::chrono::nanoseconds> deadline;
 

@@ -7,14 +7,21 @@
 namespace treecast {
 namespace {
 
-void assign_max_ejected(SenderOptions& options, const std::string& text) {
+std::optional<uint32_t> parse_count(std::string_view text) {
   uint32_t count = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), count);
-  if (error == std::errc() && end == text.data() + text.size()) {
-    options.max_ejected_count = count;
-  } else {
-    options.max_ejected_fraction = parse_percentage(text);
-  }
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), count);
+  return error == std::errc() && end == text.end() ? std::optional(count) : std::nullopt;
+}
+
+/// `text` is "N", "P%" or "P%,N".
+void assign_max_ejected(SenderOptions& options, const std::string& text) {
+  options.max_ejected_count = parse_count(text);
+  if (options.max_ejected_count) return;
+  const size_t comma = text.find(',');
+  options.max_ejected_fraction = parse_percentage(text.substr(0, comma));
+  const std::optional<uint32_t> floor = comma == std::string::npos ? 0 : parse_count(text.substr(comma + 1));
+  if (!floor) throw UsageError("expected a member count after the comma, as in 5%,1");
+  options.max_ejected_floor = *floor;
 }
 
 void add_network_options(CLI::App& command, SenderOptions& options) {
@@ -50,7 +57,7 @@ void add_policy_options(CLI::App& command, SenderOptions& options) {
                       "Eject members that stay unreachable this long (default: 60s)");
   add_parsed_option(command, "--max-ejected", std::bind_front(assign_max_ejected, std::ref(options)),
                     "Rather than eject more, a send fails and a stream waits (default: 50%)")
-      ->type_name("N|N%");
+      ->type_name("N|P%[,N]");
   add_duration_option(command, "--deadline", options.deadline, "Fail, resumably, after this time");
 }
 

@@ -100,7 +100,8 @@ SenderPolicy build_policy(const SenderOptions& options, size_t member_count) {
   if (options.deadline) validate_duration("--deadline", *options.deadline);
   const double fraction_count = options.max_ejected_fraction * static_cast<double>(member_count) + kRoundingMargin;
   return {.eject_after = validate_duration("--eject-after", options.eject_after),
-          .max_ejected_count = options.max_ejected_count.value_or(static_cast<uint32_t>(fraction_count)),
+          .max_ejected_count = options.max_ejected_count.value_or(
+              std::max(static_cast<uint32_t>(fraction_count), options.max_ejected_floor)),
           .deadline = options.deadline,
           .ejects_lagging_members = !options.min_rate};
 }
