@@ -17,6 +17,7 @@ tidy_sources = $(filter $(if $(SINCE),$(changed_sources),%),$(call find_sources,
 SANITIZED_SCENARIOS := uneven-directory-fanout receiver-restart-relay stream-sender-resume-relay
 
 .PHONY: build demo test lint lint-format lint-python lint-tidy format sanitize sanitize-address sanitize-thread clean
+.PHONY: build-sanitize-address build-sanitize-thread
 .PHONY: fuzz package package-deb package-rpm package-tarball package-contents build-packages release-packages test-packages
 
 # Leaves the tests enabled in a build directory that `make test` has configured.
@@ -42,16 +43,19 @@ test: test-packages
 	$(CONFIGURE) -B build -DTREECAST_BUILD_TESTS=ON
 	cmake --build build --parallel $(JOBS)
 	$(CTEST) --test-dir build
-	$(PYTHON) -m pytest tests/process --numprocesses $(PYTEST_JOBS)
+	$(PYTHON) -m pytest tests/process --numprocesses $(PYTEST_JOBS) -m 'not exclusive'
+	$(PYTHON) -m pytest tests/process -m exclusive
 
 sanitize: sanitize-address sanitize-thread
 
-sanitize-address: SANITIZERS := address,undefined
-sanitize-thread: SANITIZERS := thread
-sanitize-address sanitize-thread: test-packages
-	$(CONFIGURE) -B build/$@ -DTREECAST_SANITIZE=$(SANITIZERS) \
+build-sanitize-address: SANITIZERS := address,undefined
+build-sanitize-thread: SANITIZERS := thread
+build-sanitize-address build-sanitize-thread: build-%: test-packages
+	$(CONFIGURE) -B build/$* -DTREECAST_SANITIZE=$(SANITIZERS) \
 	  -DCMAKE_CXX_FLAGS_RELWITHDEBINFO='-O1 -g1 -D_GLIBCXX_ASSERTIONS'
-	cmake --build build/$@ --parallel $(JOBS)
+	cmake --build build/$* --parallel $(JOBS)
+
+sanitize-address sanitize-thread: %: build-%
 	$(CTEST) --test-dir build/$@
 	TREECAST_BINARY=build/$@/treecast $(PYTHON) -m pytest --numprocesses $(words $(SANITIZED_SCENARIOS)) \
 	  $(SANITIZED_SCENARIOS:%='tests/process/test_scenarios.py::test_scenario[%-striped]')
