@@ -1,4 +1,4 @@
-# Alert rules for treecast. They expect the receivers' scrape job to be called treecast-receiver.
+# Alert rules for treecast. They expect scrape jobs called treecast-receiver and treecast-monitor.
 groups:
   - name: treecast-receiver
     rules:
@@ -20,6 +20,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.receiver }} lacks {{ $labels.name }}. Run treecast status there."
+      - alert: TreecastHookFailed
+        expr: treecast_failed_hooks > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "An on-complete hook has failed on {{ $labels.receiver }}. Run treecast status there."
       - alert: TreecastKernelDrops
         expr: rate(treecast_kernel_drops_total[2m]) > 0.01 * rate(treecast_packets_received_total[2m])
         for: 3m
@@ -33,19 +39,63 @@ groups:
         expr: >
           changes(treecast_send_confirmed_bytes[2m]) == 0
           and treecast_send_confirmed_bytes < treecast_send_size_bytes
+          unless ignoring (state) treecast_send_state{state!="sending"}
         for: 2m
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.name }} makes no progress. Run treecast status on the sender."
-      # A sender exits after its verdict, so the range keeps this alert active for an hour.
+      - alert: TreecastSendFailed
+        expr: treecast_send_state{state=~"failed|interrupted|unresponsive"}
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The latest run of {{ $labels.name }} is in the state {{ $labels.state }}. See the monitor's page."
+      # For datasets that are not pushed every night, add a matcher such as name!~"a|b".
+      - alert: TreecastPushMissing
+        expr: time() - treecast_send_last_delivery_timestamp_seconds{kind="dataset"} > 26 * 3600
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.name }} has not been delivered for over 26 hours. See the log of treecast-send@{{ $labels.name }}."
+      - alert: TreecastStreamBufferFilling
+        expr: >
+          treecast_send_buffer_used_bytes / treecast_send_buffer_size_bytes > 0.5
+          and ignoring (state) treecast_send_state{state="sending"}
+        labels: {severity: warning}
+        annotations:
+          summary: "The buffer of {{ $labels.name }} is {{ $value | humanizePercentage }} full. Its slowest members risk ejection."
+      # Active until an hour after the verdict: a sender exits then, and a monitor keeps its figures.
       - alert: TreecastMembersEjected
-        expr: last_over_time(treecast_send_ejected_members[1h]) > 0
+        expr: >
+          last_over_time(treecast_send_ejected_members[1h]) > 0
+          unless (time() - treecast_send_last_delivery_timestamp_seconds > 3600
+                  and ignoring (state) treecast_send_state{state="delivered_with_ejections"})
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} members are ejected from {{ $labels.name }}. The report lists the reasons."
       - alert: TreecastRacksInRelay
-        expr: treecast_send_racks_in_relay > 0
+        expr: treecast_send_racks_in_relay > 0 unless ignoring (state) treecast_send_state{state!="sending"}
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "Multicast of {{ $labels.name }} does not reach {{ $value }} racks. Run treecast doctor."
+
+  - name: treecast-monitor
+    rules:
+      - alert: TreecastMonitorDown
+        expr: up{job="treecast-monitor"} == 0 or treecast_monitor_errors > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The monitor {{ $labels.instance }} is down or cannot read its inputs, so failed pushes raise no alert."
+      - alert: TreecastMembersOutdated
+        expr: treecast_inventory_outdated_members{kind="dataset"} > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} members lack the latest version of {{ $labels.name }}. The monitor's page lists them."
+      - alert: TreecastMembersUnreachable
+        expr: treecast_inventory_unreachable_members > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} members do not answer, and may lack the latest version. The monitor's page lists them."

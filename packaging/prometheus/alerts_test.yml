@@ -120,3 +120,104 @@ tests:
           - exp_labels: {severity: warning, name: grch38}
             exp_annotations:
               summary: Multicast of grch38 does not reach 2 racks. Run treecast doctor.
+
+  - interval: 30s
+    input_series:
+      - {series: 'treecast_send_state{name="grch38", state="failed"}', values: 1+0x20}
+      - {series: 'treecast_send_confirmed_bytes{name="grch38"}', values: 10+0x20}
+      - {series: 'treecast_send_size_bytes{name="grch38"}', values: 100+0x20}
+      - {series: 'treecast_send_racks_in_relay{name="grch38"}', values: 1+0x20}
+      - {series: 'treecast_send_state{name="retried", state="failed"}', values: 1 1 stale}
+      - {series: 'treecast_send_state{name="healthy", state="delivered"}', values: 1+0x20}
+    alert_rule_test:
+      - {alertname: TreecastSendStalled, eval_time: 5m, exp_alerts: []}
+      - {alertname: TreecastRacksInRelay, eval_time: 5m, exp_alerts: []}
+      - {alertname: TreecastSendFailed, eval_time: 1m, exp_alerts: []}
+      - alertname: TreecastSendFailed
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: critical, name: grch38, state: failed}
+            exp_annotations:
+              summary: The latest run of grch38 is in the state failed. See the monitor's page.
+
+  - interval: 30s
+    input_series:
+      - {series: 'treecast_send_last_delivery_timestamp_seconds{kind="dataset", name="grch38"}', values: 0+0x3300}
+      - {series: 'treecast_send_state{kind="dataset", name="grch38", state="delivered_with_ejections"}', values: 1+0x3300}
+      - {series: 'treecast_send_ejected_members{kind="dataset", name="grch38"}', values: 3+0x3300}
+      - {series: 'treecast_send_last_delivery_timestamp_seconds{kind="dataset", name="nightly"}', values: 0+0x2880 86400+0x420}
+      - {series: 'treecast_send_last_delivery_timestamp_seconds{kind="stream", name="ended"}', values: 0+0x3300}
+    alert_rule_test:
+      - alertname: TreecastMembersEjected
+        eval_time: 59m
+        exp_alerts:
+          - exp_labels: {severity: warning, kind: dataset, name: grch38}
+            exp_annotations:
+              summary: 3 members are ejected from grch38. The report lists the reasons.
+      - {alertname: TreecastMembersEjected, eval_time: 61m, exp_alerts: []}
+      - {alertname: TreecastPushMissing, eval_time: 25h, exp_alerts: []}
+      - alertname: TreecastPushMissing
+        eval_time: 27h
+        exp_alerts:
+          - exp_labels: {severity: critical, kind: dataset, name: grch38}
+            exp_annotations:
+              summary: grch38 has not been delivered for over 26 hours. See the log of treecast-send@grch38.
+
+  - interval: 30s
+    input_series:
+      - {series: 'treecast_send_buffer_used_bytes{name="updates"}', values: 0+20x4}
+      - {series: 'treecast_send_buffer_size_bytes{name="updates"}', values: 100+0x4}
+      - {series: 'treecast_send_state{name="updates", state="sending"}', values: 1+0x3 stale}
+    alert_rule_test:
+      - {alertname: TreecastStreamBufferFilling, eval_time: 1m, exp_alerts: []}
+      - alertname: TreecastStreamBufferFilling
+        eval_time: 90s
+        exp_alerts:
+          - exp_labels: {severity: warning, name: updates}
+            exp_annotations:
+              summary: The buffer of updates is 60% full. Its slowest members risk ejection.
+      - {alertname: TreecastStreamBufferFilling, eval_time: 2m, exp_alerts: []}
+
+  - interval: 30s
+    input_series:
+      - {series: 'treecast_inventory_outdated_members{kind="dataset", name="grch38"}', values: 2+0x40}
+      - {series: 'treecast_inventory_outdated_members{kind="dataset", name="caught-up"}', values: 2+0x10 0+0x30}
+      - {series: 'treecast_inventory_unreachable_members', values: 4+0x40}
+      - {series: 'treecast_failed_hooks{receiver="an0001"}', values: 1+0x40}
+      - {series: 'treecast_failed_hooks{receiver="an0002"}', values: 0+0x40}
+    alert_rule_test:
+      - {alertname: TreecastMembersOutdated, eval_time: 14m, exp_alerts: []}
+      - alertname: TreecastMembersOutdated
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: warning, kind: dataset, name: grch38}
+            exp_annotations:
+              summary: 2 members lack the latest version of grch38. The monitor's page lists them.
+      - alertname: TreecastMembersUnreachable
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: 4 members do not answer, and may lack the latest version. The monitor's page lists them.
+      - alertname: TreecastHookFailed
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: warning, receiver: an0001}
+            exp_annotations:
+              summary: An on-complete hook has failed on an0001. Run treecast status there.
+
+  - interval: 30s
+    input_series:
+      - {series: 'up{job="treecast-monitor", instance="down"}', values: 0+0x20}
+      - {series: 'treecast_monitor_errors{instance="failing"}', values: 1+0x20}
+      - {series: 'treecast_monitor_errors{instance="healthy"}', values: 0+0x20}
+    alert_rule_test:
+      - alertname: TreecastMonitorDown
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: treecast-monitor, instance: down}
+            exp_annotations:
+              summary: The monitor down is down or cannot read its inputs, so failed pushes raise no alert.
+          - exp_labels: {severity: critical, instance: failing}
+            exp_annotations:
+              summary: The monitor failing is down or cannot read its inputs, so failed pushes raise no alert.

@@ -27,6 +27,7 @@ void add_commands(CLI::App& application) {
   add_verify_command(application);
   add_inventory_command(application);
   add_doctor_command(application);
+  add_monitor_command(application);
   add_cancel_command(application);
   add_eject_command(application);
   add_reports_command(application);

@@ -36,6 +36,7 @@ void add_verify_command(CLI::App& application);
 void add_inventory_command(CLI::App& application);
 void add_doctor_command(CLI::App& application);
 void add_fanout_command(CLI::App& application);
+void add_monitor_command(CLI::App& application);
 void add_cancel_command(CLI::App& application);
 void add_eject_command(CLI::App& application);
 void add_reports_command(CLI::App& application);

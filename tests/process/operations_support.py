@@ -4,8 +4,12 @@ import csv
 import json
 import urllib.request
 
+from prometheus_client.parser import text_string_to_metric_families
+
 from support import DATASET
+from tools.testbed.polling import wait_until
 from tools.testbed.ports import reserve_port
+from tools.testbed.processes import get_binary_path
 
 HOSTILE_TEXT = "<img src=x onerror=alert(1)>\"'\\\nforged {} $(touch injected) `id`; \x1b[2J&"
 
@@ -40,6 +44,23 @@ def reserve_address(cluster):
 def open_url(address, path, **request_fields):
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     return opener.open(urllib.request.Request(f"http://{address}{path}", **request_fields), timeout=30)
+
+
+def read_metric(address, name, /, **labels):
+    """Returns the value of the first sample of treecast_NAME that has `labels`, or None."""
+    families = text_string_to_metric_families(open_url(address, "/metrics").read().decode())
+    samples = (sample for family in families for sample in family.samples if sample.name == f"treecast_{name}")
+    return next((sample.value for sample in samples if labels.items() <= sample.labels.items()), None)
+
+
+def start_monitor(cluster, *options):
+    """Returns the process and its address."""
+    address = reserve_address(cluster)
+    command = [get_binary_path(), "monitor", "--roster", cluster.roster_path, "--metrics", address, "--interval", "1s"]
+    command += ["--key", cluster.key_directory / "receiver.key", "--state-dir", cluster.directory / "state"]
+    monitor = cluster.start_process("monitor", [*command, *options])
+    wait_until(lambda: monitor.check_running() or "serving" in monitor.read_log(), "the monitor is ready")
+    return monitor, address
 
 
 def run_doctor(cluster, *options, expected_exit_code=0):

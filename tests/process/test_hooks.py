@@ -5,7 +5,7 @@ import signal
 
 import pytest
 
-from operations_support import open_url, reserve_address
+from operations_support import read_metric, reserve_address
 from support import DATASET, generate_source, push_dataset
 from tools.testbed.polling import wait_until
 
@@ -60,8 +60,8 @@ class HookedReceiver:
     def wait_for_status(self, text):
         wait_until(lambda: text in self.receiver.run_command("status").stdout, f"status shows {text!r}")
 
-    def read_metrics(self):
-        return open_url(self.metrics_address, "/metrics").read().decode()
+    def read_failure_count(self):
+        return read_metric(self.metrics_address, "failed_hooks")
 
 
 @pytest.fixture
@@ -127,12 +127,13 @@ def test_failed_hook_is_reported_across_restarts_until_one_succeeds(host):
     host.wait_for_status("version v1 exited with code 7")
     host.receiver.process.terminate()
     expected = [{"dataset": DATASET, "version": "v1", "detail": "exited with code 7", "will_rerun": False}]
+    assert host.receiver.read_stored_status()["failed_hooks"] == expected
 
     host.start()
     wait_until(lambda: host.receiver.get_status()["failed_hooks"] == expected, "the failure is loaded")
-    assert f'treecast_failed_hooks{{receiver="{host.receiver.name}"}} 1' in host.read_metrics()
+    assert host.read_failure_count() == 1
     host.push_version(2)
     host.wait_for_log("end v2")
     assert host.read_log() == ["start v1", "end v1", "start v2", "end v2"]
     wait_until(lambda: host.receiver.get_status()["failed_hooks"] == [], "the failure is cleared")
-    assert f'treecast_failed_hooks{{receiver="{host.receiver.name}"}} 0' in host.read_metrics()
+    assert host.read_failure_count() == 0

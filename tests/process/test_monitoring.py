@@ -8,7 +8,14 @@ import subprocess
 
 from prometheus_client.parser import text_string_to_metric_families
 
-from operations_support import HOSTILE_TEXT, open_url, reserve_address, run_doctor, start_receivers_with_hostile_name
+from operations_support import (
+    HOSTILE_TEXT,
+    open_url,
+    reserve_address,
+    run_doctor,
+    start_monitor,
+    start_receivers_with_hostile_name,
+)
 from support import DATASET, check_delivery, generate_source, push_dataset, start_slow_push, wait_for_version
 from tools.testbed.nodes import run_treecast
 from tools.testbed.polling import wait_until
@@ -48,11 +55,13 @@ def test_alert_rules_pass_their_unit_tests():
 def test_prometheus_scrapes_a_push_and_raises_alerts(create_cluster):
     cluster = create_cluster(4)
     sender_address, *receiver_addresses = [reserve_address(cluster) for _ in range(5)]
-    query_api = start_prometheus(
-        cluster, {"treecast-sender": [sender_address], "treecast-receiver": receiver_addresses}
-    )
+    _, monitor_address = start_monitor(cluster)
+    targets = {"sender": [sender_address], "receiver": receiver_addresses, "monitor": [monitor_address]}
+    query_api = start_prometheus(cluster, {f"treecast-{job}": addresses for job, addresses in targets.items()})
     for receiver, address in zip(cluster.receivers, receiver_addresses):
         receiver.start("--metrics", address)
+    cluster.start_send(generate_source(cluster, seed=2), "delivered").wait_for_report()
+    cluster.start_stream("updates")
     _, relayed, cut_off, stopped = cluster.receivers
     start_slow_push(cluster, 30, "--max-rate", "2mbit", "--metrics", sender_address, "--eject-after", "5s")
     cluster.get_fanout().update_links({f"receiver.{relayed.name}": {"group": False}})
@@ -62,13 +71,13 @@ def test_prometheus_scrapes_a_push_and_raises_alerts(create_cluster):
     def get_alert_states():
         return {alert["labels"]["alertname"]: alert["state"] for alert in query_api("alerts").get("alerts", [])}
 
-    expected_names = ["MembersEjected", "RacksInRelay", "ReceiverDown", "TransferIncomplete"]
+    expected_names = ["MembersEjected", "MembersUnreachable", "RacksInRelay", "ReceiverDown", "TransferIncomplete"]
     for name in expected_names:
         wait_until(lambda: f"Treecast{name}" in get_alert_states(), f"alert {name} is active")
     assert get_alert_states()["TreecastMembersEjected"] == "firing"
     assert {rule["health"] for group in query_api("rules")["groups"] for rule in group["rules"]} == {"ok"}
     assert set(re.findall(r"treecast_\w+", RULES_PATH.read_text())) <= set(query_api("label/__name__/values"))
-    for address in sender_address, receiver_addresses[0]:
+    for address in sender_address, monitor_address, receiver_addresses[0]:
         subprocess.run(["promtool", "check", "metrics"], input=open_url(address, "/metrics").read(), check=True)
 
 

@@ -4,11 +4,9 @@
 #include <pwd.h>
 #include <unistd.h>
 
+#include "runtime/client/sender_query.h"
 #include "runtime/control/control_client.h"
-#include "runtime/log.h"
 #include "runtime/naming.h"
-#include "runtime/sender/send_archive.h"
-#include "storage/fs/file_operations.h"
 #include "storage/fs/posix_file_system.h"
 #include "storage/source/sender_state.h"
 
@@ -52,15 +50,6 @@ bool matches_filter(const SendReport& report, const ReportFilter& filter) {
          (filter.last_date.empty() || date <= filter.last_date);
 }
 
-std::optional<SendReport> load_report(const Path& path) {
-  try {
-    return parse_send_report(as_text(read_file(get_posix_file_system(), path).value_or(Bytes{})));
-  } catch (const Error& error) {
-    write_log(LogSeverity::kWarning, fmt::format("skipping the report {}: {}", path.string(), error.what()));
-    return std::nullopt;
-  }
-}
-
 }  // namespace
 
 Path get_default_state_directory() {
@@ -78,8 +67,7 @@ Path get_default_state_directory() {
 std::vector<SendStatus> get_send_statuses(const Path& state_directory) {
   std::vector<SendStatus> statuses;
   for (const SenderStateSummary& summary : list_states(state_directory)) {
-    const std::optional<std::string> reply = query_control_socket(summary.directory, {"status"});
-    statuses.push_back(reply ? parse_send_status(*reply) : load_final_status(summary));
+    statuses.push_back(query_send_status(summary));
   }
   return statuses;
 }

@@ -53,4 +53,11 @@ std::optional<std::string> query_control_socket(const std::filesystem::path& dir
   }
 }
 
+bool is_control_socket_open(const std::filesystem::path& directory) {
+  const ControlAddress address(directory);
+  const Descriptor connection(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0), "socket");
+  // EAGAIN means that the listener's backlog is full.
+  return connect(connection.get(), address.get_socket_address(), sizeof(sockaddr_un)) == 0 || errno == EAGAIN;
+}
+
 }  // namespace treecast

@@ -10,4 +10,7 @@ namespace treecast {
 /// and, with a logged warning, if it is silent for 2 s. Throws Error if access is denied.
 std::optional<std::string> query_control_socket(const std::filesystem::path& directory, const ControlRequest& request);
 
+/// True if a process listens on the control socket in `directory`, even one that does not answer.
+bool is_control_socket_open(const std::filesystem::path& directory);
+
 }  // namespace treecast

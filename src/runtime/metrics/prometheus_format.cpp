@@ -1,55 +1,30 @@
 #include "runtime/metrics/prometheus_format.h"
 
-#include <prometheus/metric_family.h>
-#include <prometheus/text_serializer.h>
-
 #include "protocol/receiver/transfer_snapshot.h"
 #include "runtime/node/counter_table.h"
 
 namespace treecast {
 namespace {
 
-using Labels = std::vector<prometheus::ClientMetric::Label>;
-
-Labels append_label(Labels labels, const std::string& name, std::string_view value) {
+MetricLabels append_label(MetricLabels labels, const std::string& name, std::string_view value) {
   labels.push_back({name, std::string(value)});
   return labels;
 }
 
-/// Groups samples into families. Names get the prefix "treecast_".
-class MetricSet {
- public:
-  void add_gauge(const std::string& name, std::string_view help, const Labels& labels, auto value) {
-    add_sample(name, help, prometheus::MetricType::Gauge, labels).gauge.value = static_cast<double>(value);
-  }
-
-  void add_counters(const CounterValues& counters, const Labels& labels) {
-    for (const CounterDescription& counter : get_counter_table()) {
-      const std::string name(counter.name);
-      const auto value = static_cast<double>(counters.at(name));
-      if (name == "longest_loop_turn_us") {
-        add_gauge("longest_loop_turn_seconds", "The longest turn of the network thread", labels, value / 1e6);
-      } else {
-        add_sample(name + "_total", counter.description, prometheus::MetricType::Counter, labels).counter.value = value;
-      }
+void add_counter_metrics(const CounterValues& counters, const MetricLabels& labels, MetricSet& metrics) {
+  for (const CounterDescription& counter : get_counter_table()) {
+    const std::string name(counter.name);
+    if (!counters.contains(name)) continue;  // An earlier release stored the status.
+    const auto value = static_cast<double>(counters.at(name));
+    if (name == "longest_loop_turn_us") {
+      metrics.add_gauge("longest_loop_turn_seconds", "The longest turn of the network thread", labels, value / 1e6);
+    } else {
+      metrics.add_counter(name + "_total", counter.description, labels, value);
     }
   }
+}
 
-  std::string serialize() const { return prometheus::TextSerializer().Serialize(families_); }
-
- private:
-  prometheus::ClientMetric& add_sample(const std::string& name, std::string_view help, prometheus::MetricType type,
-                                       const Labels& labels) {
-    const std::string full_name = "treecast_" + name;
-    auto family = std::ranges::find(families_, full_name, &prometheus::MetricFamily::name);
-    if (family == families_.end()) family = families_.insert(family, {full_name, std::string(help), type});
-    return family->metric.emplace_back(prometheus::ClientMetric{.label = labels});
-  }
-
-  std::vector<prometheus::MetricFamily> families_;
-};
-
-void add_transfer_metrics(const TransferStatus& transfer, const Labels& labels, MetricSet& metrics) {
+void add_transfer_metrics(const TransferStatus& transfer, const MetricLabels& labels, MetricSet& metrics) {
   metrics.add_gauge("transfer_info", "The transfer's version", append_label(labels, "version", transfer.version), 1);
   for (const TransferState state : {TransferState::kReceiving, TransferState::kComplete, TransferState::kEjected,
                                     TransferState::kLostContact, TransferState::kFailed}) {
@@ -67,8 +42,8 @@ void add_transfer_metrics(const TransferStatus& transfer, const Labels& labels, 
 
 std::string format_metrics(const ReceiverStatus& status) {
   MetricSet metrics;
-  const Labels labels{{"receiver", status.name}};
-  metrics.add_counters(status.counters, labels);
+  const MetricLabels labels{{"receiver", status.name}};
+  add_counter_metrics(status.counters, labels, metrics);
   metrics.add_gauge("warnings", "Problems that `treecast status` lists", labels, status.warnings.size());
   metrics.add_gauge("failed_hooks", "Datasets whose latest hook failed", labels, status.failed_hooks.size());
   for (const TransferStatus& transfer : status.transfers) {
@@ -79,8 +54,13 @@ std::string format_metrics(const ReceiverStatus& status) {
 
 std::string format_metrics(const SendStatus& status) {
   MetricSet metrics;
-  const Labels labels{{"kind", status.kind}, {"name", status.name}};
-  metrics.add_counters(status.counters, labels);
+  add_send_metrics(status, metrics);
+  return metrics.serialize();
+}
+
+void add_send_metrics(const SendStatus& status, MetricSet& metrics) {
+  const MetricLabels labels{{"kind", status.kind}, {"name", status.name}};
+  add_counter_metrics(status.counters, labels, metrics);
   metrics.add_gauge("send_info", "The version being sent", append_label(labels, "version", status.version), 1);
   metrics.add_gauge("send_limit", "What limits the rate", append_label(labels, "cause", status.limit.cause), 1);
   metrics.add_gauge("send_elapsed_seconds", "Time since the start of this run", labels, status.elapsed_s);
@@ -98,7 +78,6 @@ std::string format_metrics(const SendStatus& status) {
     metrics.add_gauge("send_buffer_used_bytes", "A stream's unconfirmed data", labels, status.buffer->used_bytes);
     metrics.add_gauge("send_buffer_size_bytes", "A stream's --buffer", labels, status.buffer->total_bytes);
   }
-  return metrics.serialize();
 }
 
 }  // namespace treecast

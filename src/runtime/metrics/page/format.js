@@ -42,4 +42,4 @@ export function formatMemberState(member, status) {
 }
 
 /** `member` is an entry of the inventory. */
-export const formatHolding = member => formatName(member.state) + (member.version ? `: ${member.version}` : "");
+export const formatHolding = member => `${formatName(member.state)}: ${member.detail}`;

@@ -1,0 +1,145 @@
+#include "runtime/monitor/fleet_view.h"
+
+#include <nlohmann/json.hpp>
+
+#include "runtime/client/sender_query.h"
+#include "runtime/json_codec.h"
+#include "runtime/metrics/prometheus_format.h"
+#include "runtime/naming.h"
+
+namespace treecast {
+
+using nlohmann::json;
+
+NLOHMANN_JSON_SERIALIZE_ENUM(Holding::State, {{Holding::State::kUpToDate, "up_to_date"},
+                                              {Holding::State::kOutdated, "outdated"},
+                                              {Holding::State::kUnreachable, "unreachable"}})
+
+static void to_json(json& document, const VerdictSummary& verdict) {
+  document = {{"result", to_string(verdict.result)}, {"error", verdict.error},
+              {"version", verdict.version},          {"finished_at", verdict.finished_at},
+              {"duration_s", verdict.duration_s},    {"delivered_count", verdict.delivered_count},
+              {"member_count", verdict.member_count}};
+}
+
+namespace {
+
+json describe_inventory(const InventorySample& inventory, const Coverage& coverage) {
+  json members = json::array();
+  for (const MemberInventory& member : inventory.fleet.members) {
+    const Holding& holding = coverage.holdings[members.size()];
+    members.push_back({{"name", member.name},
+                       {"address", member.address},
+                       {"site", member.site},
+                       {"rack", member.rack},
+                       {"software_version", member.software_version.value_or("")},
+                       {"state", holding.state},
+                       {"detail", holding.detail}});
+  }
+  return {{"version", coverage.version.value_or("")},
+          {"age_s", to_seconds(TimePoint::clock::now() - inventory.start_time)},
+          {"members", std::move(members)}};
+}
+
+std::time_t parse_timestamp(const std::string& timestamp) {
+  std::tm fields{};
+  strptime(timestamp.c_str(), "%Y-%m-%dT%H:%M:%S", &fields);
+  return timegm(&fields);
+}
+
+void add_history_metrics(const TransferHistory& history, const MetricLabels& labels, MetricSet& metrics) {
+  add_send_metrics(history.status, metrics);
+  const auto delivery = std::find_if(history.verdicts.rbegin(), history.verdicts.rend(),
+                                     std::mem_fn(&VerdictSummary::sets_fleet_version));
+  if (delivery == history.verdicts.rend()) return;
+  metrics.add_gauge("send_last_delivery_timestamp_seconds", "The time of the latest delivery to the whole roster",
+                    labels, parse_timestamp(delivery->finished_at));
+}
+
+}  // namespace
+
+FleetView::FleetView(std::vector<TransferHistory> histories, std::shared_ptr<const InventorySample> inventory,
+                     std::vector<std::string> errors)
+    : inventory_(std::move(inventory)), errors_(std::move(errors)) {
+  for (TransferHistory& history : histories) {
+    Transfer& transfer = add_transfer(history.status.kind, history.status.name);
+    transfer.history = std::move(history);
+  }
+  if (!inventory_) return;
+  for (const MemberInventory& member : inventory_->fleet.members) {
+    for (const DatasetInventory& dataset : member.datasets) add_transfer("dataset", dataset.name);
+    for (const StreamInventory& stream : member.streams) add_transfer("stream", stream.name);
+  }
+}
+
+std::string FleetView::select_default_key() const {
+  const auto selected = std::ranges::max_element(transfers_, {}, [](const auto& entry) {
+    const std::optional<TransferHistory>& history = entry.second.history;
+    return std::tuple(history && history->status.running, entry.second.kind == "dataset",
+                      history && !history->verdicts.empty() ? history->verdicts.back().finished_at : "");
+  });
+  return selected == transfers_.end() ? "" : selected->first;
+}
+
+const TransferHistory* FleetView::find_history(const std::string& key) const {
+  const auto entry = transfers_.find(key);
+  return entry != transfers_.end() && entry->second.history ? &*entry->second.history : nullptr;
+}
+
+bool FleetView::has_verdict_after_inventory() const {
+  // A verdict in the future, after a step of the clock, must not cause endless queries.
+  const std::string now = format_timestamp(std::chrono::system_clock::now());
+  return inventory_ && std::ranges::any_of(transfers_, [&](const auto& entry) {
+           const std::optional<TransferHistory>& history = entry.second.history;
+           return history && history->status.finished_at > inventory_->started_at && history->status.finished_at <= now;
+         });
+}
+
+std::string FleetView::format_overview(const std::string& key) const {
+  json overview{{"transfers", json::array()}, {"errors", errors_}};
+  for (const auto& [transfer_key, transfer] : transfers_) {
+    json& entry = overview["transfers"].emplace_back(
+        json{{"key", transfer_key}, {"state", transfer.history ? transfer.history->status.state : "unknown"}});
+    if (transfer_key == key) overview["selected"] = key;
+    if (!inventory_) continue;
+    const Coverage coverage = compute_coverage(transfer);
+    entry["outdated_count"] = coverage.holdings.size() - coverage.count_members(Holding::State::kUpToDate);
+    if (transfer_key == key) overview["inventory"] = describe_inventory(*inventory_, coverage);
+  }
+  if (const TransferHistory* history = find_history(key)) {
+    overview["status"] = json::parse(format_json(query_send_status(history->state)));
+    overview["verdicts"] = history->verdicts;
+  }
+  return overview.dump(-1, ' ', false, json::error_handler_t::replace);
+}
+
+std::string FleetView::format_metrics() const {
+  MetricSet metrics;
+  metrics.add_gauge("monitor_errors", "Sources that the monitor cannot read", {}, errors_.size());
+  if (inventory_) {
+    const std::vector<MemberInventory>& members = inventory_->fleet.members;
+    metrics.add_gauge("inventory_members", "Members of the roster", {}, members.size());
+    metrics.add_gauge("inventory_unreachable_members", "Members that did not answer", {},
+                      std::ranges::count(members, false, &MemberInventory::reachable));
+  }
+  for (const auto& [key, transfer] : transfers_) {
+    const MetricLabels labels{{"kind", transfer.kind}, {"name", transfer.name}};
+    if (transfer.history) add_history_metrics(*transfer.history, labels, metrics);
+    if (!inventory_) continue;
+    metrics.add_gauge("inventory_outdated_members", "Members that answered, and lack the latest version or the stream",
+                      labels, compute_coverage(transfer).count_members(Holding::State::kOutdated));
+  }
+  return metrics.serialize();
+}
+
+FleetView::Transfer& FleetView::add_transfer(const std::string& kind, const std::string& name) {
+  return transfers_.try_emplace(kind + "/" + name, Transfer{kind, name}).first->second;
+}
+
+Coverage FleetView::compute_coverage(const Transfer& transfer) const {
+  if (transfer.kind == "stream") return compute_stream_coverage(inventory_->fleet, transfer.name);
+  return compute_dataset_coverage(inventory_->fleet, inventory_->started_at, transfer.name,
+                                  transfer.history ? &*transfer.history : nullptr);
+}
+
+}  // namespace treecast

@@ -1,0 +1,48 @@
+#include "runtime/monitor/history_reader.h"
+
+#include "runtime/client/sender_query.h"
+#include "storage/fs/posix_file_system.h"
+
+namespace treecast {
+namespace {
+
+std::optional<VerdictSummary> load_verdict(const Path& path) {
+  const std::optional<SendReport> report = load_report(path);
+  if (!report) return std::nullopt;
+  return VerdictSummary{.result = report->result,
+                        .error = report->error.value_or(""),
+                        .version = report->version,
+                        .finished_at = report->finished_at,
+                        .duration_s = report->duration_s,
+                        .delivered_count = report->delivered.size(),
+                        .member_count = report->delivered.size() + report->ejected.size() + report->unconfirmed.size()};
+}
+
+}  // namespace
+
+std::vector<TransferHistory> HistoryReader::read_histories() {
+  std::vector<TransferHistory> histories;
+  for (const SenderStateSummary& state : list_sender_states(get_posix_file_system(), state_directory_)) {
+    TransferHistory history{state, read_status(state)};
+    for (const Path& path : state.report_paths) {
+      const auto [entry, is_new] = verdicts_.try_emplace(path);
+      if (is_new) entry->second = load_verdict(path);
+      if (entry->second) history.verdicts.push_back(*entry->second);
+    }
+    histories.push_back(std::move(history));
+  }
+  return histories;
+}
+
+const SendStatus& HistoryReader::read_status(const SenderStateSummary& state) {
+  CachedStatus& cached = statuses_[state.directory];
+  const std::optional<FileStatus> directory_status = get_posix_file_system().get_status(state.directory);
+  if (cached.directory_status && cached.directory_status == directory_status) return cached.status;
+  cached.status = query_send_status(state);
+  const bool is_final = !cached.status.running && !cached.status.members.empty();
+  cached.directory_status = is_final ? directory_status : std::nullopt;
+  cached.status.members = std::vector<MemberStatus>();
+  return cached.status;
+}
+
+}  // namespace treecast

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "storage/source/sender_state.h"
+#include "treecast/report.h"
+
+namespace treecast {
+
+/// A report without its lists.
+struct VerdictSummary {
+  SendResult result = SendResult::kFailed;
+  std::string error;
+  std::string version;
+  std::string finished_at;
+  double duration_s = 0;
+  size_t delivered_count = 0;
+  size_t member_count = 0;
+
+  /// True if every member of the roster should have `version` as its current one afterwards.
+  bool sets_fleet_version() const { return result != SendResult::kFailed; }
+};
+
+/// The runs of one dataset or stream.
+struct TransferHistory {
+  SenderStateSummary state;
+  SendStatus status;                     ///< Of the latest run, without its members.
+  std::vector<VerdictSummary> verdicts;  ///< Oldest first.
+};
+
+/// Reads a state directory repeatedly, and parses each report and each final status only once.
+class HistoryReader {
+ public:
+  explicit HistoryReader(Path state_directory) : state_directory_(std::move(state_directory)) {}
+
+  /// Blocks, and throws Error.
+  std::vector<TransferHistory> read_histories();
+
+ private:
+  struct CachedStatus {
+    std::optional<FileStatus> directory_status;  ///< Every run changes the transfer's directory.
+    SendStatus status;
+  };
+
+  const SendStatus& read_status(const SenderStateSummary& state);
+
+  Path state_directory_;
+  std::map<Path, CachedStatus> statuses_;
+  std::map<Path, std::optional<VerdictSummary>> verdicts_;  ///< Unset for an unreadable report.
+};
+
+}  // namespace treecast

@@ -1,0 +1,143 @@
+"""treecast monitor: its page in headless Chromium, and its metrics."""
+
+import os
+import signal
+
+import psutil
+import pytest
+from selenium.webdriver.common.by import By
+
+from browser_support import get_texts, search_members, wait_for_text
+from operations_support import (
+    HOSTILE_TEXT,
+    read_metric,
+    reserve_address,
+    start_monitor,
+    start_receivers_with_hostile_name,
+)
+from support import DATASET, generate_source, push_dataset, start_slow_push
+from tools.testbed.nodes import run_treecast
+from tools.testbed.polling import wait_until
+from tools.testbed.spec import DataPath
+
+
+def wait_for_metric(address, name, expected, /, **labels):
+    wait_until(lambda: read_metric(address, name, **labels) == expected, f"{name} {labels} is {expected}")
+
+
+def test_page_opened_after_the_runs_shows_each_verdict_and_the_inventory(start_cluster, browser):
+    cluster = start_cluster(4, site_count=2, rack_size=1)
+    absent = cluster.receivers[-1]
+    push_dataset(cluster, generate_source(cluster), "--version", "v1")
+    absent.kill()
+    source = generate_source(cluster, seed=2)
+    for max_ejected, exit_code in (0, 1), (1, 3):
+        options = ["--version", "v2", "--eject-after", "4s", "--max-ejected", max_ejected]
+        cluster.start_send(source, DATASET, *options).wait_for_report(exit_code)
+
+    _, address = start_monitor(cluster)
+    browser.get(f"http://{address}/")
+    wait_for_text(browser, "#notices", "Delivered to 3 of 4 members; 1 ejected.")
+    assert get_texts(browser, "#verdicts b") == ["delivered with ejections", "failed", "delivered"]
+    assert "would exceed --max-ejected" in get_texts(browser, "#verdicts tr")[1]
+    wait_for_text(browser, "#holders", "3 of 4 up to date")
+    assert get_texts(browser, "#inventory .unreachable") == [f"{absent.placement.rack}0/1"]
+    assert get_texts(browser, "#outdated a") == search_members(browser, "unreachable") == [absent.name]
+    assert read_metric(address, "send_ejected_members") == read_metric(address, "inventory_unreachable_members") == 1
+
+    absent.start()
+    wait_for_text(browser, "#holders", "4 of 4 up to date")
+    assert browser.get_log("browser") == []
+
+
+def test_page_follows_a_sender_that_is_paused_killed_and_cancelled(cluster, browser):
+    monitor, address = start_monitor(cluster)
+    browser.get(f"http://{address}/")
+    sender, source = start_slow_push(cluster, 60)
+    wait_for_text(browser, "#rate", "Mbit/s")
+    browser.get(f"http://{address}/#member={cluster.receivers[0].name}")
+    wait_until(lambda: len(get_texts(browser, "#trees tr")) == 8, "the trees are shown")
+    sender.pause()
+    wait_for_text(browser, "#state", "unresponsive")
+    sender.kill()
+    wait_for_text(browser, "#notices", "The sender stopped without a verdict.")
+    assert read_metric(address, "send_state", state="interrupted") == 1
+
+    sender = cluster.start_send(source, DATASET, "--max-rate", "1mbit")
+    wait_for_text(browser, "#state", "sending")
+    run_treecast("cancel", DATASET, "--state-dir", sender.state_directory).check_returncode()
+    wait_for_text(browser, "#notices", "Failed: the transfer was cancelled.")
+    assert monitor.terminate() == 0
+    wait_for_text(browser, "#notices", "The monitor is stopped or unreachable.")
+
+
+def test_member_that_answers_without_the_latest_version_is_outdated(cluster):
+    push_dataset(cluster, generate_source(cluster), "--version", "v1")
+    _, address = start_monitor(cluster)
+    wait_for_metric(address, "inventory_outdated_members", 0, name=DATASET)
+    partial_roster = cluster.directory / "partial.csv"
+    partial_roster.write_text("".join(cluster.roster_path.read_text().splitlines(keepends=True)[:2]))
+    options = ["--version", "v2", "--roster", partial_roster]
+    cluster.start_send(generate_source(cluster, seed=2), DATASET, *options).wait_for_report()
+    wait_for_metric(address, "inventory_outdated_members", 2, name=DATASET)
+
+    # Without the sender's state, the most common version counts as the latest.
+    _, address = start_monitor(cluster, "--state-dir", cluster.directory / "missing")
+    wait_for_metric(address, "inventory_outdated_members", 1, name=DATASET)
+
+
+def test_page_lists_streams_and_keeps_names_as_text(create_cluster, browser):
+    cluster = create_cluster(data_path=DataPath.LOOPBACK)
+    start_receivers_with_hostile_name(cluster)
+    cluster.start_send(generate_source(cluster), DATASET).wait_for_report()
+    cluster.start_stream("updates")
+    _, address = start_monitor(cluster)
+    browser.get(f"http://{address}/")
+    wait_for_text(browser, "#buffer", " of 2 GB")
+    wait_for_text(browser, "#holders", "3 of 3 up to date")
+    browser.find_element(By.PARTIAL_LINK_TEXT, DATASET).click()
+    wait_for_text(browser, "#notices", "Delivered to 3 of 3 members.")
+    wait_for_text(browser, "#inventory .rack", HOSTILE_TEXT)
+    assert browser.find_elements(By.TAG_NAME, "img") == [] and browser.get_log("browser") == []
+
+
+def test_invalid_roster_is_refused_at_the_start_and_reported_later(cluster):
+    monitor, address = start_monitor(cluster)
+    wait_for_metric(address, "inventory_members", 3)
+    roster = cluster.roster_path.read_text()
+    cluster.roster_path.write_text("invalid\n")
+    wait_for_metric(address, "monitor_errors", 1)
+    assert read_metric(address, "inventory_members") is None
+    options = ["--key", cluster.key_directory / "receiver.key", "--metrics", reserve_address(cluster)]
+    assert run_treecast("monitor", "--roster", cluster.roster_path, *options).returncode == 2
+
+    cluster.roster_path.write_text(roster)
+    monitor.send_signal(signal.SIGHUP)
+    wait_for_metric(address, "monitor_errors", 0)
+
+
+@pytest.mark.exclusive
+@pytest.mark.skipif(
+    len(os.sched_getaffinity(0)) < 16 or psutil.virtual_memory().available < 12e9,
+    reason="1,000 receivers need 16 cores and 12 GB of memory",
+)
+def test_pages_with_1000_live_receivers(start_cluster, browser):
+    cluster = start_cluster(1000, data_path=DataPath.LOOPBACK, site_count=3, rack_size=40)
+    (_, monitor_address), sender_address = start_monitor(cluster, "--interval", "5s"), reserve_address(cluster)
+    last = cluster.receivers[-1]
+    last.process.pause()
+    options = ["--metrics", sender_address, "--eject-after", "10m"]
+    sender = cluster.start_send(generate_source(cluster, 200_000), DATASET, *options)
+    wait_until(sender.get_status, "the sender is running")
+    for address in monitor_address, sender_address:
+        browser.get(f"http://{address}/")
+        wait_for_text(browser, "#members-detail", "999 complete")
+        assert len(get_texts(browser, "#sites .rack")) == 27
+        assert search_members(browser, "not seen") == [last.name]
+    last.process.resume()
+    sender.wait_for_report()
+    wait_for_text(browser, "#notices", "Delivered to 1,000 of 1,000 members.")
+    browser.get(f"http://{monitor_address}/")
+    wait_for_text(browser, "#notices", "Delivered to 1,000 of 1,000 members.")
+    wait_for_text(browser, "#holders", "1,000 of 1,000 up to date")
+    assert len(browser.find_elements(By.CSS_SELECTOR, "*")) < 1000
