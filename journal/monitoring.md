@@ -27,3 +27,27 @@ The network thread logs, so a stopped pipe reader would get a healthy receiver e
 
 A regular file always polls as writable, so a log file on a hung file system still blocks. So can another writer that fills
 the pipe between the `poll` and the `write`.
+
+## Showing the verdict
+
+In a browser, the page never showed a verdict: the sender exits within a second of it, and the page polls once a second.
+
+| Option | Result |
+| --- | --- |
+| A held request that the verdict answers | Not built. The server has one thread, and each open page would need another |
+| Always wait before exiting | Rejected: it adds the wait to every timed push that has `--metrics` |
+| Wait 2.5 s if a page polled in the last 5 s | Chosen. The page polls its own path, so scripts and Prometheus cause no wait |
+
+A killed sender cannot report, and a page opened later has no server. `monitor` covers both by reading the state directory.
+Its first test showed a paused sender as `interrupted`, as `status` always had; a socket that still accepts connections now means `unresponsive`.
+
+The monitor compares each inventory with the verdicts from before it. Otherwise the whole fleet would look outdated from each
+verdict until the next inventory.
+
+## The remaining time
+
+The page and the progress line divided the growth of `sent_offset` by time. That offset jumps over reused and resumed ranges, so
+a 4 Mbit/s push showed 48 or 217 Mbit/s. `status` divided all remaining bytes by the pacing rate, and ignored reuse.
+
+The sender knows which bytes of its read-ahead it will skip. It divides the others by the measured rate, and extrapolates the unread
+rest from the last 15 s plus that read-ahead. The estimate is still wrong when all changes lie beyond the read-ahead.
