@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "base/range_set.h"
 #include "base/time.h"
 
@@ -10,14 +12,14 @@ class StallMeter {
  public:
   /// Returns the length of the current stall.
   Duration add_sample(TimePoint now, Offset offset, bool is_data_outstanding) {
-    if (offset > offset_ || !is_data_outstanding) progress_time_ = now;
+    if (offset > offset_ || !is_data_outstanding || !progress_time_) progress_time_ = now;
     offset_ = offset;
-    return now - progress_time_;
+    return now - *progress_time_;
   }
 
  private:
   Offset offset_ = 0;
-  TimePoint progress_time_{};
+  std::optional<TimePoint> progress_time_;
 };
 
 }  // namespace treecast::sim

@@ -12,8 +12,7 @@ Bytes read_bytes(FrameSink& sink, Offset offset, uint64_t size) {
 }  // namespace
 
 Offset LogInspector::find_correct_end(FrameSink& sink, Offset known_end) {
-  const Range trimmed = sink.open().trimmed;
-  Offset end = 0;
+  Offset end = sink.open().trimmed.end;
   Bytes section;
   while (const Frame* frame = find_correct_frame(sink, end)) {
     const FrameHeader& header = frame->header;
@@ -26,7 +25,6 @@ Offset LogInspector::find_correct_end(FrameSink& sink, Offset known_end) {
     } else {
       end = std::max(end, known_end);
     }
-    if (trimmed.contains(end)) end = trimmed.end;
   }
   return end;
 }

@@ -121,25 +121,25 @@ void TransferChecker::check_release(const SenderSession& session) {
   }
 }
 
-void TransferChecker::check_ejection(const Notice& notice, Duration eject_after) const {
-  const Machine& machine = receivers_[notice.member];
+void TransferChecker::check_ejection(MemberIndex member, const Notice& notice, Duration eject_after) const {
+  const Machine& machine = receivers_[member];
   // Absence ends with its cause, whereas a member may stay behind, or failed, for long after a fault.
   const bool is_absence = notice.reason == EjectionReason::kUnreachable || notice.reason == EjectionReason::kNeverSeen;
   if (machine.unhealthy_until > (is_absence ? machine.get_node().get_virtual_time() - eject_after : kInfinitePast)) {
     return;
   }
-  throw Violation("ejection: healthy member {} was ejected from {} as {}: {}", notice.member, transfer_.name,
+  throw Violation("ejection: healthy member {} was ejected from {} as {}: {}", member, transfer_.name,
                   to_string(*notice.reason), notice.detail);
 }
 
-void TransferChecker::check_readmission(const Notice& notice, const SenderSession& session) {
+void TransferChecker::check_readmission(MemberIndex member, const SenderSession& session) {
   check_release(session);
-  const Offset member_end = session.get_members()[notice.member].confirmed_end;
+  const Offset member_end = session.get_members()[member].confirmed_end;
   if (member_end < confirmed_end_) {
-    throw Violation("readmission: offset {} of member {} is below the release point {}", member_end, notice.member,
+    throw Violation("readmission: offset {} of member {} is below the release point {}", member_end, member,
                     confirmed_end_);
   }
-  members_[notice.member].is_readmission_pending = true;
+  members_[member].is_readmission_pending = true;
 }
 
 void TransferChecker::check_delivery(const SenderSession& session) {

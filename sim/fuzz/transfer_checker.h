@@ -30,9 +30,9 @@ class TransferChecker {
   /// Call after each poll of the sender.
   void check_sender(const SenderSession& session);
   /// Call when the sender decides on an ejection.
-  void check_ejection(const Notice& notice, Duration eject_after) const;
+  void check_ejection(MemberIndex member, const Notice& notice, Duration eject_after) const;
   /// Call when the sender decides on a readmission.
-  void check_readmission(const Notice& notice, const SenderSession& session);
+  void check_readmission(MemberIndex member, const SenderSession& session);
 
  private:
   struct Holding {

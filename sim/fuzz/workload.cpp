@@ -17,8 +17,8 @@ class Workload::SenderProcess final : public Process, private MembershipJournal 
         executors(node, owner.sender_.max_job_latency),
         topology(owner.prepare_run()),
         state(owner.sender_.file_system, kStateDirectory, owner.kind_, owner.name_),
-        transfer(owner.open_transfer(state, {executors.get_executors(), topology->roster, cluster.get_options().plan,
-                                             cluster.get_signer(), node.get_random().draw_bits(), options.frames})),
+        transfer(owner.open_transfer(
+            state, {executors.get_executors(), cluster.get_signer(), node.get_random().draw_bits(), options.frames})),
         session(node.get_environment(),
                 {create_announcement(node), options.policy, topology, cluster.get_signer(), *transfer.source,
                  owner.is_sole_sender() ? *this : *transfer.journal, transfer.known_binding},
@@ -56,10 +56,11 @@ class Workload::SenderProcess final : public Process, private MembershipJournal 
 
  private:
   void append(const Notice& notice) override {
+    const MemberIndex member = topology->roster.find_member(notice.member_name).value();
     if (notice.reason) {
-      checker.check_ejection(notice, options.policy.eject_after);
+      checker.check_ejection(member, notice, options.policy.eject_after);
     } else {
-      checker.check_readmission(notice, session);
+      checker.check_readmission(member, session);
     }
     transfer.journal->append(notice);
   }

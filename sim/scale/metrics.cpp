@@ -157,9 +157,10 @@ Json Metrics::describe_ejections() const {
   uint32_t survivor_count = 0;
   for (const Notice& notice : transfer_.sender_disk.notices) {
     if (!notice.reason) continue;
-    members_by_reason[std::string(to_string(*notice.reason))].push_back(notice.member);
+    const MemberIndex member = cluster_.get_topology()->roster.find_member(notice.member_name).value();
+    members_by_reason[std::string(to_string(*notice.reason))].push_back(member);
     ++ejection_count;
-    survivor_count += !transfer_.faulted_nodes.contains_value(notice.member);
+    survivor_count += !transfer_.faulted_nodes.contains_value(member);
   }
   return {{"count", ejection_count}, {"survivor_count", survivor_count}, {"members", members_by_reason}};
 }

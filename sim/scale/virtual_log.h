@@ -5,19 +5,18 @@
 
 namespace treecast::sim {
 
-/// The layout of a log without bytes: the roster, then frames of equal size.
+/// The layout of a log without bytes: frames of equal size.
 struct VirtualLog {
   static constexpr Digest kDigest{1};
 
   std::shared_ptr<const Topology> topology;
-  Offset roster_end = 0;
   Offset end = 0;
   uint64_t frame_size = 0;
 
   /// The highest frame boundary at or below `offset`.
   Offset round_down_to_frame(Offset offset) const {
     if (offset >= end) return end;
-    return offset < roster_end ? 0 : offset - (offset - roster_end) % frame_size;
+    return offset - offset % frame_size;
   }
 };
 

@@ -46,7 +46,7 @@ class VirtualReplica final : public VirtualLogReader<Replica> {
   void start_write() {
     if (is_writing_) return;
     const Offset begin = status_.consumed_end;
-    const Offset frame_end = begin == 0 ? log_.roster_end : std::min(begin + log_.frame_size, log_.end);
+    const Offset frame_end = std::min(begin + log_.frame_size, log_.end);
     if (frame_end == begin || !available_.contains({begin, frame_end})) return;
     is_writing_ = true;
     node_.schedule_storage_job(frame_end - begin, disk_.write_rate.get_transmission_time(frame_end - begin),
@@ -56,7 +56,6 @@ class VirtualReplica final : public VirtualLogReader<Replica> {
   void finish_write(Offset end) {
     is_writing_ = false;
     status_.consumed_end = end;
-    if (!status_.topology && end >= log_.roster_end) status_.topology = log_.topology;
     start_write();
     if (end == log_.end) return start_sync();
     if (std::exchange(is_sync_scheduled_, true)) return;
@@ -71,7 +70,7 @@ class VirtualReplica final : public VirtualLogReader<Replica> {
 
   void finish_sync(Offset end) {
     status_.durable_end = disk_.durable_end = end;
-    status_.durable_content_size = Range{log_.roster_end, end}.size();
+    status_.durable_content_size = end;
     if (end < log_.end) return;
     status_.published_digest = VirtualLog::kDigest;
     if (!disk_.completion_time) disk_.completion_time = node_.get_virtual_time();
@@ -91,6 +90,13 @@ class VirtualReplica final : public VirtualLogReader<Replica> {
 
 std::vector<StoredTransfer> VirtualStorage::load_transfers() {
   return disk_.transfer ? std::vector{*disk_.transfer} : std::vector<StoredTransfer>();
+}
+
+std::shared_ptr<const TopologyLoad> VirtualStorage::load_topology(const Announcement& announcement,
+                                                                  std::optional<Bytes> fetched_roster) {
+  if (fetched_roster) disk_.cached_roster = announcement.roster;
+  return std::make_shared<TopologyLoad>(
+      TopologyLoad{false, disk_.cached_roster == announcement.roster ? log_.topology : nullptr});
 }
 
 std::unique_ptr<Replica> VirtualStorage::open_replica(const Signed<Announcement>& announcement) {

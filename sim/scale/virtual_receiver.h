@@ -12,6 +12,7 @@ struct VirtualDisk {
   Duration sync_interval = 100ms;  ///< Between the starts of syncs, except for the last one.
 
   std::optional<StoredTransfer> transfer;
+  RosterReference cached_roster;
   Offset durable_end = 0;
   std::optional<TimePoint> completion_time;
 };
@@ -22,6 +23,8 @@ class VirtualStorage final : public ReplicaStore {
   VirtualStorage(Node& node, const VirtualLog& log, VirtualDisk& disk) : node_(node), log_(log), disk_(disk) {}
 
   std::vector<StoredTransfer> load_transfers() override;
+  std::shared_ptr<const TopologyLoad> load_topology(const Announcement& announcement,
+                                                    std::optional<Bytes> fetched_roster) override;
   std::unique_ptr<Replica> open_replica(const Signed<Announcement>& announcement) override;
   std::unique_ptr<Replica> open_predecessor(const Signed<Announcement>&) override { return nullptr; }
 

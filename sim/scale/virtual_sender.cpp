@@ -6,15 +6,12 @@ namespace {
 constexpr TransferId kTransferId = 0x1122334455667788;
 constexpr Duration kJournalLatency = 5ms;
 
-Announcement build_announcement(Cluster& cluster, const VirtualLog& log, const VirtualSenderOptions& options,
-                                uint64_t generation) {
+Announcement build_announcement(Cluster& cluster, const VirtualSenderOptions& options, uint64_t generation) {
   Announcement announcement = options.announcement;
   announcement.transfer = {.id = kTransferId,
                            .kind = options.stream_rate ? TransferKind::kStream : TransferKind::kDataset,
                            .name = "simulated",
-                           .version = "1",
-                           .plan = cluster.get_options().plan,
-                           .roster_end = log.roster_end};
+                           .version = "1"};
   announcement.transfer.has_generated_label = true;
   announcement.generation = generation;
   return cluster.complete_announcement(announcement, cluster.get_sender());
@@ -25,7 +22,7 @@ Announcement build_announcement(Cluster& cluster, const VirtualLog& log, const V
 VirtualSource::VirtualSource(Node& node, const VirtualLog& log, const VirtualSenderOptions& options,
                              SourceStatus& status)
     : node_(node), log_(log), options_(options), status_(status) {
-  extend_log(log.roster_end);
+  extend_log(0);
   if (options.stream_rate) produce_stream_frame();
 }
 
@@ -38,7 +35,7 @@ void VirtualSource::release(Offset offset) {
   if (!options_.stream_rate) return;
   TREECAST_CHECK(offset >= status_.release_offset);
   status_.release_offset = offset;
-  available_.erase({log_.roster_end, offset});
+  available_.erase({0, offset});
   update_buffer_usage();
 }
 
@@ -51,7 +48,7 @@ void VirtualSource::produce_stream_frame() {
 
 void VirtualSource::extend_log(Offset end) {
   status_.produced_end = std::max(status_.produced_end, log_.round_down_to_frame(end));
-  available_ = {{0, log_.roster_end}, {status_.release_offset, status_.produced_end}};
+  available_ = {{status_.release_offset, status_.produced_end}};
   if (status_.produced_end == log_.end) status_.final_digest = VirtualLog::kDigest;
   if (options_.stream_rate) update_buffer_usage();
 }
@@ -67,7 +64,7 @@ VirtualSender::VirtualSender(Node& node, Cluster& cluster, const VirtualLog& log
       disk_(disk),
       source_(node, log, options, disk.source_status),
       session_(node.get_environment(),
-               {build_announcement(cluster, log, options, ++disk.generation), options.policy, log.topology,
+               {build_announcement(cluster, options, ++disk.generation), options.policy, log.topology,
                 cluster.get_signer(), source_, *this},
                node.get_local_time()) {}
 

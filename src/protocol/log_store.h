@@ -2,7 +2,7 @@
 
 // The protocol's view of storage. Every call is made on the event loop and returns without blocking. State changes
 // only inside these calls and inside executor completions, after which the event loop polls the protocol.
-// All offsets are log offsets, which count frame headers, the roster and the manifest as well as content.
+// All offsets are log offsets, which count frame headers and the manifest as well as content.
 
 #include <memory>
 #include <optional>
@@ -92,7 +92,6 @@ struct LabelState {
 struct ReplicaStatus {
   /// False until stored state is loaded and the announcement is durable. The protocol writes nothing before that.
   bool is_open = false;
-  std::shared_ptr<const Topology> topology;  ///< Set once the roster is verified.
   /// The end of the unverified frames that opening found, even after a failure; 0 if it could not look.
   std::optional<Offset> stored_end;
   Offset retained_begin = 0;  ///< A stream's trim point.
@@ -100,7 +99,7 @@ struct ReplicaStatus {
   /// Bytes below this were verified by this process, or trimmed, and would survive a power loss. A frame boundary.
   /// Decreases if damage is found.
   Offset durable_end = 0;
-  /// The run id of the stream frame that ends at durable_end. 0 for a dataset, for a roster frame, and for a frame that
+  /// The run id of the stream frame that ends at durable_end. 0 for a dataset, and for a frame that
   /// this process has not verified because it counts as trimmed.
   uint64_t durable_run_id = 0;
   uint64_t durable_content_size = 0;  ///< The content bytes below durable_end: the offset that users see.
@@ -150,6 +149,11 @@ struct StoredTransfer {
   std::optional<Signed<Notice>> notice;
 };
 
+struct TopologyLoad {
+  bool is_pending = true;
+  std::shared_ptr<const Topology> topology;  ///< Stays null if the roster is missing or is not the announced one.
+};
+
 /// A receiver's data directory. It has one current transfer for each kind and name.
 class ReplicaStore {
  public:
@@ -157,6 +161,10 @@ class ReplicaStore {
 
   /// The current transfers. Called once, at start-up; may block.
   virtual std::vector<StoredTransfer> load_transfers() = 0;
+  /// Starts to build the announcement's topology from the cached roster, or from `fetched_roster`, which is then
+  /// cached.
+  virtual std::shared_ptr<const TopologyLoad> load_topology(const Announcement& announcement,
+                                                            std::optional<Bytes> fetched_roster) = 0;
   /// Resumes the transfer if it is the current one of its name, and otherwise makes it the current one.
   /// Any earlier Replica of that kind and name has been destroyed.
   virtual std::unique_ptr<Replica> open_replica(const Signed<Announcement>& announcement) = 0;

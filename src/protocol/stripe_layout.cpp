@@ -3,30 +3,21 @@
 namespace treecast {
 
 StripeIndex StripeLayout::get_stripe(Offset offset) const {
-  return offset < roster_end_ ? 0 : static_cast<StripeIndex>((offset - roster_end_) / run_size_ % stripe_count_);
+  return static_cast<StripeIndex>(offset / run_size_ % stripe_count_);
 }
 
-Offset StripeLayout::get_run_end(Offset offset) const {
-  if (offset < roster_end_) return std::min(roster_end_, offset - offset % run_size_ + run_size_);
-  return offset - (offset - roster_end_) % run_size_ + run_size_;
-}
+Offset StripeLayout::get_run_end(Offset offset) const { return offset - offset % run_size_ + run_size_; }
 
 uint64_t StripeLayout::to_position(StripeIndex stripe, Offset offset) const {
-  const uint64_t roster_size = stripe == 0 ? std::min(offset, roster_end_) : 0;
-  if (offset <= roster_end_) return roster_size;
   const uint64_t cycle_size = run_size_ * stripe_count_;
-  const uint64_t cycle_count = (offset - roster_end_) / cycle_size;
-  const Range partial_cycle{0, (offset - roster_end_) % cycle_size};
+  const uint64_t cycle_count = offset / cycle_size;
+  const Range partial_cycle{0, offset % cycle_size};
   const Range run{stripe * run_size_, (stripe + 1) * run_size_};
-  return roster_size + cycle_count * run_size_ + partial_cycle.intersect(run).size();
+  return cycle_count * run_size_ + partial_cycle.intersect(run).size();
 }
 
 Offset StripeLayout::to_offset(StripeIndex stripe, uint64_t position) const {
-  if (stripe == 0) {
-    if (position < roster_end_) return position;
-    position -= roster_end_;
-  }
-  return roster_end_ + (position / run_size_ * stripe_count_ + stripe) * run_size_ + position % run_size_;
+  return (position / run_size_ * stripe_count_ + stripe) * run_size_ + position % run_size_;
 }
 
 Offset StripeLayout::find_first_missing(StripeIndex stripe, const RangeSet& offsets, Offset from) const {

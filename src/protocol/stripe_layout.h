@@ -4,14 +4,12 @@
 
 namespace treecast {
 
-/// Maps log offsets to stripes. The roster belongs to stripe 0, and the runs after it rotate over all stripes.
+/// Maps log offsets to stripes. The runs rotate over all stripes.
 /// A *position* numbers the bytes of one stripe consecutively, so that a request for many runs is a single range.
 class StripeLayout {
  public:
   explicit StripeLayout(const Announcement& announcement)
-      : stripe_count_(announcement.transfer.plan.stripe_count),
-        run_size_(announcement.run_size),
-        roster_end_(announcement.transfer.roster_end) {}
+      : stripe_count_(announcement.plan.stripe_count), run_size_(announcement.run_size) {}
 
   uint32_t get_stripe_count() const { return stripe_count_; }
   uint32_t get_stripe_mask() const { return static_cast<uint32_t>((uint64_t{1} << stripe_count_) - 1); }
@@ -32,7 +30,6 @@ class StripeLayout {
  private:
   uint32_t stripe_count_;
   uint64_t run_size_;
-  Offset roster_end_;
 };
 
 }  // namespace treecast

@@ -11,7 +11,7 @@ std::string_view TransferContext::get_name(MemberIndex node) const {
 }
 
 uint32_t TransferContext::get_site(MemberIndex node) const {
-  return node == kSenderIndex ? get_announcement().transfer.plan.sender_site : topology->roster.members[node].site;
+  return node == kSenderIndex ? get_announcement().plan.sender_site : topology->roster.members[node].site;
 }
 
 void TransferContext::send(const Address& address, MessageBody body) const {
@@ -32,7 +32,7 @@ void TransferContext::count_sent_bytes(uint64_t repair_size, uint64_t relay_size
 }
 
 void TransferContext::send_offer(MemberIndex member, bool is_unreported) const {
-  send(member, Offer{signed_announcement, member, std::string(get_name(member)), is_unreported});
+  send(member, Offer{signed_announcement, member, NameHash::compute(get_name(member)), is_unreported});
 }
 
 Destination TransferContext::get_group_destination() const {

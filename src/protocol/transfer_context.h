@@ -20,7 +20,7 @@ struct TransferContext {
   Environment& environment;
   Signed<Announcement> signed_announcement;
   MemberIndex self = kSenderIndex;
-  std::shared_ptr<const Topology> topology;  ///< Null while a receiver fetches the roster.
+  std::shared_ptr<const Topology> topology;
   StripeLayout layout{signed_announcement.value};
   SenderState sender{.generation = signed_announcement.value.generation};  ///< The latest known.
   mutable TransferCounters counters;
@@ -29,7 +29,7 @@ struct TransferContext {
   const Announcement& get_announcement() const { return signed_announcement.value; }
   bool is_stream() const { return get_announcement().transfer.kind == TransferKind::kStream; }
   bool is_active() const { return get_announcement().phase == TransferPhase::kActive; }
-  uint32_t get_member_count() const { return topology ? static_cast<uint32_t>(topology->roster.members.size()) : 0; }
+  uint32_t get_member_count() const { return static_cast<uint32_t>(topology->roster.members.size()); }
 
   /// These take a roster member or kSenderIndex.
   const Address& get_address(MemberIndex node) const;

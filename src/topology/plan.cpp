@@ -59,7 +59,21 @@ bool Plan::precedes(StripeIndex stripe, MemberIndex first, MemberIndex second) c
 
 std::shared_ptr<const Topology> build_topology(Roster roster, const PlanParameters& parameters) {
   Plan plan(roster, parameters);
-  return std::make_shared<const Topology>(Topology{std::move(roster), std::move(plan)});
+  Bytes encoded_roster = encode_roster(roster);
+  return std::make_shared<const Topology>(
+      Topology{std::move(roster), std::move(plan), parameters, std::move(encoded_roster)});
+}
+
+std::shared_ptr<const Topology> decode_topology(Bytes encoded_roster, const PlanParameters& parameters) {
+  std::optional<Roster> roster = decode_roster(encoded_roster);
+  if (!roster) return nullptr;
+  try {
+    Plan plan(*roster, parameters);
+    return std::make_shared<const Topology>(
+        Topology{std::move(*roster), std::move(plan), parameters, std::move(encoded_roster)});
+  } catch (const UsageError&) {
+    return nullptr;
+  }
 }
 
 }  // namespace treecast

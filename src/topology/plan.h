@@ -65,8 +65,12 @@ class Plan {
 struct Topology {
   Roster roster;
   Plan plan;
+  PlanParameters parameters;
+  Bytes encoded_roster;
 };
 
 std::shared_ptr<const Topology> build_topology(Roster roster, const PlanParameters& parameters);
+/// Returns nullptr if the roster is malformed or the parameters are invalid for it.
+std::shared_ptr<const Topology> decode_topology(Bytes encoded_roster, const PlanParameters& parameters);
 
 }  // namespace treecast

@@ -52,14 +52,26 @@ bool Announcement::is_label_committed() const {
          phase == TransferPhase::kConcluded || (binding && binding->value.is_final());
 }
 
+RosterReference RosterReference::compute(ByteView encoded_roster) {
+  return {compute_sha256(encoded_roster), encoded_roster.size()};
+}
+
+Announcement Announcement::with_topology(const Topology& topology) const {
+  Announcement announcement = *this;
+  announcement.roster = RosterReference::compute(topology.encoded_roster);
+  announcement.plan = topology.parameters;
+  return announcement;
+}
+
 bool Announcement::is_valid() const {
   const bool has_valid_labels =
       is_valid_label(transfer.name) &&
       (is_valid_label(transfer.version) || (transfer.kind == TransferKind::kStream && transfer.version.empty()));
-  return has_valid_labels && transfer.plan.stripe_count >= 1 && transfer.plan.stripe_count <= kMaxStripeCount &&
-         transfer.roster_end < kMaxOffset && generation < kMaxOffset && max_packet_size >= kMinPacketSize &&
-         max_packet_size <= kMaxPacketSize && run_size >= 1 && run_size <= kMaxRunSize && is_valid_cap(max_rate) &&
-         is_valid_cap(max_site_rate) && is_valid_cap(catch_up_rate) && min_rate <= kUnlimitedRate;
+  return has_valid_labels && plan.stripe_count >= 1 && plan.stripe_count <= kMaxStripeCount &&
+         roster.size <= kMaxEncodedRosterSize && transfer.log_begin < kMaxOffset && generation < kMaxOffset &&
+         max_packet_size >= kMinPacketSize && max_packet_size <= kMaxPacketSize && run_size >= 1 &&
+         run_size <= kMaxRunSize && is_valid_cap(max_rate) && is_valid_cap(max_site_rate) &&
+         is_valid_cap(catch_up_rate) && min_rate <= kUnlimitedRate;
 }
 
 std::string_view to_string(EjectionReason reason) {

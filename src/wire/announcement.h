@@ -33,14 +33,14 @@ struct TransferIdentity {
   TransferKind kind = TransferKind::kDataset;
   std::string name;
   std::string version;
-  PlanParameters plan;
-  Offset roster_end = 0;             ///< The log's first bytes, up to this offset, are the frames that hold the roster.
+  /// The offset of the first frame. Nonzero only in logs of release 0.1.0, which began with their roster.
+  Offset log_begin = 0;
   bool has_generated_label = false;  ///< No other push can use the version label, so it needs no majority.
 
   /// Identifies the name and the version label.
   uint64_t compute_label_hash() const;
   bool operator==(const TransferIdentity&) const = default;
-  void visit_fields(auto& visit) { visit(Fixed{id}, kind, name, version, plan, roster_end, has_generated_label); }
+  void visit_fields(auto& visit) { visit(Fixed{id}, kind, name, version, log_begin, has_generated_label); }
 };
 
 enum class GroupKind : uint8_t { kNone, kMulticast, kSourceSpecificMulticast, kFanout, kMaxValue = kFanout };
@@ -90,6 +90,18 @@ struct LabelBinding {
 /// Orders the bindings of one label by state and then by generation. A missing binding has the lowest rank.
 bool outranks(const std::optional<Signed<LabelBinding>>& binding, const std::optional<Signed<LabelBinding>>& other);
 
+constexpr uint64_t kMaxEncodedRosterSize = 64 * kMiB;
+
+/// Names the result of encode_roster(), which members fetch from each other.
+struct RosterReference {
+  Digest digest{};
+  uint64_t size = 0;  ///< Zero in an announcement of release 0.1.0.
+
+  static RosterReference compute(ByteView encoded_roster);
+  bool operator==(const RosterReference&) const = default;
+  void visit_fields(auto& visit) { visit(digest, size); }
+};
+
 struct Announcement {
   static constexpr uint64_t kRevisionsPerGeneration = 4;
   static constexpr std::string_view kSignatureContext = "treecast announcement 2";
@@ -110,7 +122,12 @@ struct Announcement {
   Rate min_rate;                        ///< The rate floor; zero for none.
   uint32_t rate_window_ms = 10'000;
   std::optional<Signed<LabelBinding>> binding;  ///< Of a dataset's label, from its proposal on.
+  /// These may change between generations. A MemberIndex has a meaning only within one generation.
+  RosterReference roster;
+  PlanParameters plan;
 
+  /// Returns a copy with the roster and the plan of `topology`.
+  Announcement with_topology(const Topology& topology) const;
   /// True if every field is in its valid range.
   bool is_valid() const;
   /// Orders the announcements of one name: by generation, and then start, proposal, commit and end of the run.
@@ -123,7 +140,7 @@ struct Announcement {
   bool decode_version1(ByteView bytes);
   void visit_fields(auto& visit) {
     visit(transfer, generation, phase, sender_address, group, dscp, max_packet_size, run_size, max_rate, max_site_rate,
-          catch_up_rate, min_rate, rate_window_ms, binding);
+          catch_up_rate, min_rate, rate_window_ms, binding, roster, plan);
   }
 };
 
@@ -150,14 +167,16 @@ struct Notice {
   static constexpr std::string_view kVersion1SignatureContext = "treecast notice 1";
 
   TransferId transfer_id = 0;
-  MemberIndex member = 0;
+  std::string member_name;
   uint64_t sequence_number = 0;          ///< Increases within a transfer, from 1. The member's highest notice holds.
   std::optional<EjectionReason> reason;  ///< nullopt readmits the member.
   Offset durable_offset = 0;             ///< The member's confirmed log offset at the decision.
   std::string detail;
 
   bool decode_version1(ByteView bytes);
-  void visit_fields(auto& visit) { visit(Fixed{transfer_id}, member, sequence_number, reason, durable_offset, detail); }
+  void visit_fields(auto& visit) {
+    visit(Fixed{transfer_id}, member_name, sequence_number, reason, durable_offset, detail);
+  }
 };
 
 }  // namespace treecast

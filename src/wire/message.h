@@ -7,6 +7,7 @@
 #include "wire/announcement.h"
 #include "wire/data_packet.h"
 #include "wire/doctor_messages.h"
+#include "wire/name_hash.h"
 #include "wire/summary.h"
 
 namespace treecast {
@@ -21,7 +22,7 @@ constexpr uint8_t get_path_tag(Token child_token) { return child_token / 2 % kPa
 struct Offer {
   Signed<Announcement> announcement;
   MemberIndex recipient = 0;
-  std::string recipient_name;
+  NameHash recipient_name;
   bool is_unreported = false;  ///< Set by the sender if no recent report has named the recipient.
 
   void visit_fields(auto& visit) { visit(announcement, recipient, recipient_name, is_unreported); }
@@ -34,6 +35,20 @@ struct Refusal {
   std::string actual_name;
 
   void visit_fields(auto& visit) { visit(offered_generation, held, actual_name); }
+};
+
+/// To the origin of an offer: asks for bytes of the announcement's roster. The reply is data packets, whose offsets are
+/// those of the encoded roster and whose timestamps count up from `timestamp`.
+struct RosterRequest {
+  static constexpr uint32_t kMaxPacketCount = 64;
+
+  uint64_t generation = 0;
+  uint32_t transfer_tag = 0;  ///< For the reply's DataHeader. Random.
+  Timestamp timestamp = 0;
+  uint32_t payload_size = 0;  ///< Of each packet.
+  RangeSet missing;
+
+  void visit_fields(auto& visit) { visit(generation, Fixed{transfer_tag}, Fixed{timestamp}, payload_size, missing); }
 };
 
 /// Asks a candidate parent for a heartbeat, without binding to it.
@@ -57,15 +72,14 @@ struct Request {
   Timestamp timestamp = 0;
   /// The latest timestamp received on this binding. Bytes sent up to it and still missing were lost.
   Timestamp echoed_timestamp = 0;
-  Rate rate;                  ///< The parent paces this binding at this rate.
-  Rate path_limit;            ///< The rate that the child's network paths carry, over all stripes.
-  uint32_t packet_size = 0;   ///< The largest IP packet that arrived on this binding.
-  Offset needed_offset = 0;   ///< The lowest log offset of the stripe that the child lacks.
-  Offset flow_limit = 0;      ///< The sender should not pass this offset. Zero if the child needs no data.
-  Offset received_end = 0;    ///< One past the highest log offset that the child holds.
-  Offset literal_end = 0;     ///< Below this log offset the child needs bytes, and cannot use a Skip.
-  bool is_relay = false;      ///< The child expects nothing of this stripe from the group.
-  bool is_bootstrap = false;  ///< The child only fetches the roster.
+  Rate rate;                 ///< The parent paces this binding at this rate.
+  Rate path_limit;           ///< The rate that the child's network paths carry, over all stripes.
+  uint32_t packet_size = 0;  ///< The largest IP packet that arrived on this binding.
+  Offset needed_offset = 0;  ///< The lowest log offset of the stripe that the child lacks.
+  Offset flow_limit = 0;     ///< The sender should not pass this offset. Zero if the child needs no data.
+  Offset received_end = 0;   ///< One past the highest log offset that the child holds.
+  Offset literal_end = 0;    ///< Below this log offset the child needs bytes, and cannot use a Skip.
+  bool is_relay = false;     ///< The child expects nothing of this stripe from the group.
   GroupReception reception = GroupReception::kUnknown;
   bool is_group_policed = false;  ///< See PolicerDetector.
   Range scope;
@@ -73,8 +87,8 @@ struct Request {
 
   void visit_fields(auto& visit) {
     visit(stripe, Fixed{child_token}, Fixed{parent_token}, revision, Fixed{timestamp}, Fixed{echoed_timestamp}, rate,
-          path_limit, packet_size, needed_offset, flow_limit, received_end, literal_end, is_relay, is_bootstrap,
-          reception, is_group_policed, scope, missing);
+          path_limit, packet_size, needed_offset, flow_limit, received_end, literal_end, is_relay, reception,
+          is_group_policed, scope, missing);
   }
 };
 
@@ -198,7 +212,7 @@ struct NoticeAcknowledgment {
 /// An alternative's index is its type on the wire, so append new ones.
 using MessageBody =
     std::variant<Offer, Refusal, Probe, Request, Heartbeat, MtuProbe, Unbind, Report, Admission, Beacon, Skip,
-                 Signed<Notice>, NoticeAcknowledgment, Signed<DoctorRequest>, DoctorProbe, DoctorReply>;
+                 Signed<Notice>, NoticeAcknowledgment, Signed<DoctorRequest>, DoctorProbe, DoctorReply, RosterRequest>;
 
 struct Message {
   MessageBody body;

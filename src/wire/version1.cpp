@@ -7,8 +7,7 @@ TransferIdentity version1::Identity::convert() const {
           .kind = is_stream ? TransferKind::kStream : TransferKind::kDataset,
           .name = name,
           .version = version,
-          .plan = {stripe_count, max_children, sender_site, chain_sites},
-          .roster_end = roster_end};
+          .log_begin = roster_end};
 }
 
 Announcement version1::Announcement::convert() const {
@@ -24,12 +23,13 @@ Announcement version1::Announcement::convert() const {
           .max_site_rate = max_site_rate,
           .catch_up_rate = catch_up_rate,
           .min_rate = min_rate,
-          .rate_window_ms = rate_window_ms};
+          .rate_window_ms = rate_window_ms,
+          .plan = {transfer.stripe_count, transfer.max_children, transfer.sender_site, transfer.chain_sites}};
 }
 
 Notice version1::Notice::convert() const {
   return {.transfer_id = transfer_id,
-          .member = member,
+          .member_name = format_member_placeholder(member),
           .sequence_number = sequence_number,
           .reason = reason,
           .durable_offset = durable_offset,

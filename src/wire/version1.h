@@ -50,6 +50,9 @@ struct Announcement {
   }
 };
 
+/// The member_name of a converted notice, which had only an index. No roster has such a name.
+inline std::string format_member_placeholder(uint32_t member) { return '\0' + std::to_string(member); }
+
 struct Notice {
   uint64_t transfer_id = 0;
   uint32_t member = 0;

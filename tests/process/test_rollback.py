@@ -95,10 +95,9 @@ def test_rollback_fails_if_every_copy_has_the_same_damage(cluster):
     check_delivery(cluster, start_rollback(cluster, "v2"), second)
 
 
-@pytest.mark.parametrize("arguments, message", [(["v0"], "[v2, v1]"), (["v1", "--stripes", "3"], "--stripes")])
-def test_unknown_version_and_other_trees_are_refused(cluster, arguments, message):
+def test_unknown_version_is_refused(cluster):
     _, second, _ = push_two_versions(cluster)
-    sender = start_rollback(cluster, *arguments)
+    sender = start_rollback(cluster, "v0")
     assert sender.wait_for_exit() == 2
-    assert message in sender.read_log()
+    assert "[v2, v1]" in sender.read_log()
     assert cluster.find_wrong_copies(second, DATASET) == {}

@@ -43,7 +43,6 @@ def measure_spool_prefix(spool_directory: Path, seed: int) -> int:
     """Returns the offset up to which a spool of one transfer holds the stream of `seed`, from its oldest segment on."""
     paths = spool_directory.glob("*.segment.*")
     segments = sorted((int(path.suffixes[-2][1:], 16), int(path.suffix[1:], 16), path) for path in paths)
-    segments = [segment for segment in segments if segment[0] > 0]  # Segment 0 holds only the roster.
     end_offset = segments[0][1] if segments else 0
     expected_content = SeededBytes(seed, end_offset)
     for log_offset, _, path in segments:

@@ -36,11 +36,14 @@ std::vector<MemberIndex> find_neighbours(const Topology& topology, MemberIndex n
 }
 
 Duration compute_roster_transmission_time(const Announcement& announcement) {
-  return kInitialRate.get_transmission_time(announcement.transfer.roster_end);
+  return kInitialRate.get_transmission_time(announcement.roster.size);
 }
 
-Announcer::Announcer(const TransferContext& context, const RepairHead& head)
-    : context_(context), head_(head), neighbours_(find_neighbours(*context.topology, context.self)) {}
+Announcer::Announcer(const TransferContext& context, const RepairHead& head, const RosterSupplier& roster_supplier)
+    : context_(context),
+      head_(head),
+      roster_supplier_(roster_supplier),
+      neighbours_(find_neighbours(*context.topology, context.self)) {}
 
 void Announcer::restart() {
   round_count_ = 0;
@@ -57,7 +60,9 @@ void Announcer::handle_refusal(const Refusal& refusal, MemberIndex origin, TimeP
 }
 
 void Announcer::store_notice(const Signed<Notice>& notice) {
-  StoredNotice& stored = notices_[notice.value.member];
+  const std::optional<MemberIndex> member = context_.topology->roster.find_member(notice.value.member_name);
+  if (!member) return;
+  StoredNotice& stored = notices_[*member];
   if (notice.value.sequence_number > stored.notice.value.sequence_number) stored = {notice};
 }
 
@@ -99,7 +104,7 @@ void Announcer::offer_to_silent_children(TimePoint now) {
       if (head_.has_live_child(child, now)) continue;
       recipients.insert(child);
       // A complete child stays bound only in stripe 0, so only there does silence mean absence.
-      if (stripe != 0 || round_count_ < kFirstBypassRound) continue;
+      if (stripe != 0 || round_count_ < kFirstBypassRound || roster_supplier_.is_supplying(child, now)) continue;
       const std::span<const MemberIndex> grandchildren = plan.get_children(stripe, child);
       recipients.insert(grandchildren.begin(), grandchildren.end());
     }

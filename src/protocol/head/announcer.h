@@ -3,6 +3,7 @@
 #include <map>
 
 #include "protocol/head/repair_head.h"
+#include "protocol/head/roster_supplier.h"
 
 namespace treecast {
 
@@ -19,13 +20,12 @@ Duration compute_roster_transmission_time(const Announcement& announcement);
 /// Also repeats to a neighbour the notice that the sender left for it.
 class Announcer {
  public:
-  /// Requires context.topology.
-  Announcer(const TransferContext& context, const RepairHead& head);
+  Announcer(const TransferContext& context, const RepairHead& head, const RosterSupplier& roster_supplier);
 
   /// Call when the announcement changes.
   void restart();
   void handle_refusal(const Refusal& refusal, MemberIndex origin, TimePoint now);
-  /// `notice` must be verified, and for a roster member.
+  /// `notice` must be verified.
   void store_notice(const Signed<Notice>& notice);
   /// Sends `member` its stored notice, if any, at most once a second.
   void repeat_notice(MemberIndex member, TimePoint now);
@@ -50,6 +50,7 @@ class Announcer {
 
   const TransferContext& context_;
   const RepairHead& head_;
+  const RosterSupplier& roster_supplier_;
   std::vector<MemberIndex> neighbours_;
   size_t neighbour_offer_count_ = 0;
   uint32_t round_count_ = 0;

@@ -7,11 +7,13 @@ namespace treecast {
 
 /// The components that face a node's children. The sender and every receiver have the same ones.
 struct ParentRole {
-  /// Requires context.topology.
   ParentRole(const TransferContext& context, RepairHead::StateProvider get_state)
-      : head(context, std::move(get_state)), collector(context, head), announcer(context, head) {}
+      : head(context, std::move(get_state)),
+        collector(context, head),
+        roster_supplier(context),
+        announcer(context, head, roster_supplier) {}
 
-  /// Handles the message if it is a Probe, Request, Unbind or Refusal. message.origin must be a roster member.
+  /// Handles the messages that a child sends, except reports. message.origin must be a roster member.
   void handle_message(const Message& message, const Address& source_address, TimePoint now);
   void poll(const ServedLog& log, PollTimer& timer);
   /// Merges the children's summaries, and this node's observations of other members, into `summary`.
@@ -19,6 +21,7 @@ struct ParentRole {
 
   RepairHead head;
   ReportCollector collector;
+  RosterSupplier roster_supplier;
   Announcer announcer;
 };
 

@@ -45,7 +45,7 @@ void RepairHead::handle_request(const Request& request, MemberIndex origin, cons
     }
   }
   const std::optional<HeadState> state = get_state(request.stripe, now);
-  if (!state || !(request.is_bootstrap || can_adopt(request.stripe, origin, now))) {
+  if (!state || !can_adopt(request.stripe, origin, now)) {
     send_state({request.stripe, request.child_token}, origin, state, false);
     return;
   }
@@ -143,7 +143,7 @@ bool RepairHead::can_adopt(StripeIndex stripe, MemberIndex member, TimePoint now
   if (plan.get_parent(stripe, member) == context_.self) return true;
   const size_t adoption_count = std::count_if(bindings_.begin(), bindings_.end(), [&](const ChildBinding& binding) {
     const Request& request = binding.get_request();
-    return request.stripe == stripe && !request.is_bootstrap && binding.get_member() != member &&
+    return request.stripe == stripe && binding.get_member() != member &&
            (is_live(binding, now) || binding.get_age(now) < 2 * kHeartbeatInterval) &&
            plan.get_parent(stripe, binding.get_member()) != context_.self;
   });

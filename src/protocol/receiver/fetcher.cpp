@@ -16,24 +16,12 @@ Fetcher::Fetcher(const TransferContext& context, Replica& replica, RateControlle
       replica_(replica),
       group_(context),
       flow_(context, replica, rate_controller, now),
-      corrupt_frame_count_(replica.get_status().corrupt_frame_count) {}
-
-void Fetcher::handle_offer(MemberIndex origin, const Address& address, TimePoint now) {
-  if (!context_.topology) {
-    const bool has_supplier = !uplinks_.empty() &&
-                              uplinks_[0].get_binding().get_state() != ParentBinding::State::kRefused &&
-                              uplinks_[0].get_binding().get_silence(now) < 3 * kHeartbeatInterval;
-    if (!has_supplier) {
-      remove_uplinks(0);
-      uplinks_.emplace_back(context_, replica_.get_received(), origin, address);
-    }
-  }
-  for (Uplink& uplink : uplinks_) uplink.handle_offer(origin);
+      corrupt_frame_count_(replica.get_status().corrupt_frame_count) {
+  uplinks_.reserve(context_.layout.get_stripe_count());
 }
 
-void Fetcher::unbind_roster_supplier() {
-  remove_uplinks(0);
-  uplinks_.reserve(context_.layout.get_stripe_count());
+void Fetcher::handle_offer(MemberIndex origin) {
+  for (Uplink& uplink : uplinks_) uplink.handle_offer(origin);
 }
 
 bool Fetcher::handle_data(const DataHeader& header, uint64_t size, ByteView payload, TimePoint now) {
@@ -92,7 +80,7 @@ void Fetcher::poll(bool is_background, bool is_dormant, PollTimer& timer) {
   const bool is_fetching = needs_data();
   if (!is_fetching) remove_uplinks(context_.is_active() ? 1 : 0);
   const size_t uplink_count = is_fetching ? context_.layout.get_stripe_count() : size_t{context_.is_active()};
-  while (context_.topology && uplinks_.size() < uplink_count) {
+  while (uplinks_.size() < uplink_count) {
     uplinks_.emplace_back(context_, replica_.get_received(), static_cast<StripeIndex>(uplinks_.size()));
   }
   detect_discards();
@@ -105,8 +93,7 @@ void Fetcher::poll(bool is_background, bool is_dormant, PollTimer& timer) {
     bottleneck_.update(timer.now);
   }
 
-  const Offset needed_end = context_.topology ? kMaxOffset : context_.get_announcement().transfer.roster_end;
-  StripeDemand demand{.window_end = is_fetching && status.is_open ? std::min(flow_.get_window_end(), needed_end) : 0,
+  StripeDemand demand{.window_end = is_fetching && status.is_open ? flow_.get_window_end() : 0,
                       .literal_end = status.has_base ? status.literal_end : kMaxOffset,
                       .window_size = flow_.get_window_span(),
                       .path_limit = flow_.get_path_limit(),
@@ -117,7 +104,7 @@ void Fetcher::poll(bool is_background, bool is_dormant, PollTimer& timer) {
   demand.is_group_policed = group_.is_policed();
   for (StripeIndex stripe = 0; stripe < uplinks_.size(); ++stripe) {
     Uplink& uplink = uplinks_[stripe];
-    demand.is_relay = !context_.topology || !group_.is_receiving(stripe);
+    demand.is_relay = !group_.is_receiving(stripe);
     demand.is_slow = bottleneck_.is_slow_with_any_parent(stripe);
     demand.is_path_congested =
         stripe == bottleneck_.get_congested_stripe() || timer.now - trial_time_ < kParentTrialTime;
@@ -204,7 +191,6 @@ void Fetcher::detect_discards() {
   corrupt_frame_count_ = status.corrupt_frame_count;
   literal_end_ = status.literal_end;
   context_.environment.counters.corrupt_frames += corrupt_count;
-  if (corrupt_count > 0 && !context_.topology) remove_uplinks(0);  // The next offer names another supplier.
   for (Uplink& uplink : uplinks_) uplink.handle_discard(corrupt_count > 0);
 }
 

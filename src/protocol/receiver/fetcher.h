@@ -12,10 +12,7 @@ class Fetcher {
  public:
   Fetcher(const TransferContext& context, Replica& replica, RateControllerKind rate_controller, TimePoint now);
 
-  /// Starts to fetch the roster from `origin`, unless the roster is known or another node is supplying it.
-  void handle_offer(MemberIndex origin, const Address& address, TimePoint now);
-  /// Ends that binding. The next poll binds to the planned parents. Requires context.topology.
-  void unbind_roster_supplier();
+  void handle_offer(MemberIndex origin);
   /// Returns true if any of the bytes were new.
   bool handle_data(const DataHeader& header, uint64_t size, ByteView payload, TimePoint now);
   /// Returns true if the heartbeat is authentic.

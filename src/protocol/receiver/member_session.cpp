@@ -7,8 +7,6 @@
 namespace treecast {
 namespace {
 
-constexpr Duration kContactTimeout = 5s;
-
 /// Removes what other nodes still repeat of `member`'s own reports, which may stem from an earlier incarnation.
 void remove_member(Summary& summary, MemberIndex member) {
   for (Claim& claim : summary.claims) claim.members.erase(Range::from_value(member));
@@ -29,33 +27,28 @@ Offset find_served_begin(const Replica& replica) {
 
 }  // namespace
 
-std::string_view to_string(TransferState state) {
-  constexpr std::array kNames{"receiving", "complete", "ejected", "lost_contact", "failed"};
-  return kNames.at(static_cast<size_t>(state));
-}
-
 MemberSession::MemberSession(Environment& environment, const Inputs& inputs, TimePoint now)
-    : context_{environment, inputs.announcement},
-      name_(inputs.name),
+    : context_{environment, inputs.announcement, inputs.self, inputs.topology},
       replica_(inputs.replica),
       notice_(inputs.notice),
       fetcher_(context_, replica_, inputs.rate_controller, now),
+      parent_role_(context_, std::bind_front(&MemberSession::get_head_state, this)),
       claimant_(context_),
       reporter_(context_),
       rate_floor_(context_.get_announcement().min_rate, context_.get_announcement().get_rate_window()),
       contact_time_(now) {
-  adopt_topology(now);
+  context_.sender.tick = inputs.is_invited_by_sender ? 1 : 0;
 }
 
 void MemberSession::update_announcement(const Signed<Announcement>& announcement) {
   context_.signed_announcement = announcement;
   if (!context_.is_active()) context_.sender.rate = {};
-  if (parent_role_) parent_role_->announcer.restart();
+  parent_role_.announcer.restart();
 }
 
 void MemberSession::handle_message(const Message& message, const Address& source_address, TimePoint now) {
   const MemberIndex origin = message.origin;
-  if (is_foreign_ || (context_.topology && origin != kSenderIndex && origin >= context_.get_member_count())) {
+  if (origin != kSenderIndex && origin >= context_.get_member_count()) {
     ++context_.environment.counters.invalid_messages;
   } else if (const auto* heartbeat = std::get_if<Heartbeat>(&message.body)) {
     handle_heartbeat(*heartbeat, origin, now);
@@ -68,31 +61,26 @@ void MemberSession::handle_message(const Message& message, const Address& source
   } else if (const auto* admission = std::get_if<Admission>(&message.body)) {
     handle_admission(*admission);
   } else if (const auto* offer = std::get_if<Offer>(&message.body)) {
-    if (!context_.topology) context_.self = offer->recipient;
-    fetcher_.handle_offer(origin, source_address, now);
+    fetcher_.handle_offer(origin);
     if (offer->is_unreported) fetcher_.handle_report_loss(now);
-  } else if (!parent_role_) {
-    return;
   } else if (const auto* report = std::get_if<Report>(&message.body)) {
-    if (parent_role_->collector.handle_report(*report, now) && report->is_urgent) reporter_.set_urgent();
+    if (parent_role_.collector.handle_report(*report, now) && report->is_urgent) reporter_.set_urgent();
   } else if (const auto* notice = std::get_if<Signed<Notice>>(&message.body)) {
-    if (notice->value.member < context_.get_member_count()) parent_role_->announcer.store_notice(*notice);
+    parent_role_.announcer.store_notice(*notice);
   } else if (origin != kSenderIndex) {
-    parent_role_->handle_message(message, source_address, now);
+    parent_role_.handle_message(message, source_address, now);
   }
 }
 
 void MemberSession::handle_data(const DataHeader& header, uint64_t size, ByteView payload, TimePoint now) {
-  if (is_foreign_ || !fetcher_.handle_data(header, size, payload, now)) return;
-  if (parent_role_) parent_role_->head.handle_arrival({header.offset, header.offset + size});
+  if (!fetcher_.handle_data(header, size, payload, now)) return;
+  parent_role_.head.handle_arrival({header.offset, header.offset + size});
   if (header.is_from_group || gateways_.empty()) return;
   const auto gateway = gateways_.find(context_.layout.get_stripe(header.offset));
   if (gateway != gateways_.end()) gateway->second.forward_data({header.offset, header.offset + size});
 }
 
 void MemberSession::poll(PollTimer& timer) {
-  adopt_topology(timer.now);
-  if (is_foreign_) return;
   // After the verdict no sender advances the release point for a member that catches up.
   const bool is_concluded = context_.get_announcement().phase == TransferPhase::kConcluded;
   if (replica_.get_status().is_open && (is_concluded || context_.sender.tick > 0)) {
@@ -100,39 +88,19 @@ void MemberSession::poll(PollTimer& timer) {
   }
   const bool is_background = !context_.is_active() || (is_ejected() && !context_.is_stream());
   fetcher_.poll(is_background, is_dormant(timer.now), timer);
-  if (parent_role_) {
-    poll_gateways(timer);
-    parent_role_->poll({replica_}, timer);
-  }
+  poll_gateways(timer);
+  parent_role_.poll({replica_}, timer);
   poll_reports(timer);
 }
 
 TransferSnapshot MemberSession::get_snapshot(TimePoint now) const {
   const FlowController& flow = fetcher_.get_flow();
-  TransferSnapshot snapshot{.announcement = context_.get_announcement(),
-                            .ejection_reason = notice_ ? notice_->reason : std::nullopt,
-                            .replica = replica_.get_status(),
-                            .receive_rate = fetcher_.needs_data() ? flow.get_goodput() : Rate{},
-                            .cause = is_awaiting_release() ? RateLimitCause::kSpoolWindow : flow.get_estimate().cause,
-                            .is_lagging = fetcher_.is_lagging()};
-  const auto set_state = [&](TransferState state, std::string detail) {
-    snapshot.state = state;
-    snapshot.detail = std::move(detail);
-  };
-  if (snapshot.replica.published_digest) {
-    set_state(TransferState::kComplete, "");
-  } else if (is_ejected()) {
-    set_state(TransferState::kEjected, notice_->detail);
-  } else if (snapshot.replica.failure) {
-    set_state(TransferState::kFailed, snapshot.replica.failure->detail);
-  } else if (snapshot.replica.is_aborted(snapshot.announcement.phase)) {
-    set_state(TransferState::kFailed, "the sender cancelled the transfer");
-  } else if (is_foreign_) {
-    set_state(TransferState::kFailed, "the transfer's roster does not list this receiver's name");
-  } else if (now - contact_time_ > kContactTimeout) {
-    set_state(TransferState::kLostContact, "");
-  }
-  if (!parent_role_) return snapshot;
+  TransferSnapshot snapshot =
+      build_transfer_snapshot(context_.get_announcement(), replica_.get_status(), notice_, now - contact_time_);
+  snapshot.topology = context_.topology;
+  snapshot.receive_rate = fetcher_.needs_data() ? flow.get_goodput() : Rate{};
+  snapshot.cause = is_awaiting_release() ? RateLimitCause::kSpoolWindow : flow.get_estimate().cause;
+  snapshot.is_lagging = fetcher_.is_lagging();
 
   std::set<MemberIndex> parents;
   for (StripeIndex stripe = 0; stripe < fetcher_.get_uplinks().size(); ++stripe) {
@@ -140,27 +108,12 @@ TransferSnapshot MemberSession::get_snapshot(TimePoint now) const {
     if (fetcher_.needs_data() && !fetcher_.get_group().is_receiving(stripe)) ++snapshot.relayed_stripe_count;
   }
   std::set<MemberIndex> children;
-  for (const ChildBinding& binding : parent_role_->head.get_bindings()) {
+  for (const ChildBinding& binding : parent_role_.head.get_bindings()) {
     if (RepairHead::is_live(binding, now)) children.insert(binding.get_member());
   }
   snapshot.parents.assign(parents.begin(), parents.end());
   snapshot.children.assign(children.begin(), children.end());
   return snapshot;
-}
-
-void MemberSession::adopt_topology(TimePoint now) {
-  const std::shared_ptr<const Topology>& topology = replica_.get_status().topology;
-  if (context_.topology || is_foreign_ || !topology) return;
-  const std::optional<MemberIndex> self = topology->roster.find_member(name_);
-  if (!self) {
-    is_foreign_ = true;
-    stop(now);
-    return;
-  }
-  context_.topology = topology;
-  context_.self = *self;
-  fetcher_.unbind_roster_supplier();
-  parent_role_.emplace(context_, [this](StripeIndex stripe, TimePoint time) { return get_head_state(stripe, time); });
 }
 
 void MemberSession::handle_heartbeat(const Heartbeat& heartbeat, MemberIndex origin, TimePoint now) {
@@ -186,13 +139,12 @@ void MemberSession::handle_admission(const Admission& admission) {
   }
   context_.sender.epoch = std::max(context_.sender.epoch, admission.epoch);
   if (claimant_.handle_admission(admission)) reporter_.set_urgent();
-  if (parent_role_) parent_role_->collector.forward_admissions(admission.registrations);
+  parent_role_.collector.forward_admissions(admission.registrations);
 }
 
 void MemberSession::handle_skip(const Skip& skip, MemberIndex origin) {
   fetcher_.handle_skip(skip);
-  if (!parent_role_) return;
-  for (const Range offsets : skip.ranges.get_ranges()) parent_role_->head.handle_arrival(offsets);
+  for (const Range offsets : skip.ranges.get_ranges()) parent_role_.head.handle_arrival(offsets);
   for (const auto& [stripe, gateway] : gateways_) {
     const std::vector<Uplink>& uplinks = fetcher_.get_uplinks();
     if (stripe < uplinks.size() && uplinks[stripe].get_binding().get_parent() == origin) gateway.forward_skip(skip);
@@ -208,7 +160,7 @@ void MemberSession::poll_gateways(PollTimer& timer) {
     const MemberIndex parent = stripe < uplinks.size() ? uplinks[stripe].get_binding().get_parent() : context_.self;
     const bool is_site_root = parent == kSenderIndex || context_.get_site(parent) != context_.get_site(context_.self);
     if (is_site_root && fetcher_.get_group().needs_gateway(stripe, timer.now) && !is_dormant(timer.now)) {
-      gateways_.try_emplace(stripe, context_, parent_role_->head, stripe);
+      gateways_.try_emplace(stripe, context_, parent_role_.head, stripe);
     } else {
       gateways_.erase(stripe);
     }
@@ -218,7 +170,7 @@ void MemberSession::poll_gateways(PollTimer& timer) {
 void MemberSession::poll_reports(PollTimer& timer) {
   const ReplicaStatus& status = replica_.get_status();
   if (claimant_.update(status)) reporter_.set_urgent();
-  if (!context_.is_active() || fetcher_.get_uplinks().empty() || (!context_.topology && !status.failure)) return;
+  if (!context_.is_active() || fetcher_.get_uplinks().empty()) return;
   reporter_.update_rate(fetcher_.get_flow().get_estimate().rate);
   const ParentBinding& binding = fetcher_.get_uplinks()[0].get_binding();
   if (!reporter_.is_due(binding, is_dormant(timer.now), timer)) return;
@@ -229,7 +181,7 @@ void MemberSession::poll_reports(PollTimer& timer) {
                      status.spool_state == SpoolState::kWritable && fetcher_.is_data_available(timer.now), timer.now);
   if (rate_floor_.get_violation() && fetcher_.try_other_parent(timer.now)) rate_floor_.clear_violation();
   Summary summary = build_own_summary(timer.now);
-  if (parent_role_) merge_summary(summary, collect_child_summaries(binding, timer.now));
+  merge_summary(summary, collect_child_summaries(binding, timer.now));
   reporter_.send(std::move(summary), binding, timer);
 }
 
@@ -238,7 +190,7 @@ Summary MemberSession::collect_child_summaries(const ParentBinding& binding, Tim
   const MemberIndex parent = binding.get_parent();
   const bool is_in_order = parent == kSenderIndex || context_.topology->plan.precedes(0, parent, context_.self);
   Summary summary;
-  if (is_in_order || binding.get_head_state().is_attached) parent_role_->collect_summaries(summary, now);
+  if (is_in_order || binding.get_head_state().is_attached) parent_role_.collect_summaries(summary, now);
   remove_member(summary, context_.self);
   return summary;
 }
@@ -248,8 +200,7 @@ Summary MemberSession::build_own_summary(TimePoint now) const {
   Summary summary{SubtreeStatistics{.base_holder_count = replica_.get_status().has_base ? 1U : 0U,
                                     .repair_bytes_sent = counters.repair_bytes_sent,
                                     .relay_bytes_sent = counters.relay_bytes_sent}};
-  // Until the signed roster confirms the index that an offer gave, the receiver claims nothing under it.
-  if (context_.topology) claimant_.add_to_summary(summary);
+  claimant_.add_to_summary(summary);
   claimant_.add_vote(summary);
   // An ejected stream member repeats its fault to prevent its readmission.
   if (std::optional<Fault> fault = find_fault(now); fault && (!is_ejected() || context_.is_stream())) {

@@ -15,10 +15,12 @@ class MemberSession {
  public:
   struct Inputs {
     const Signed<Announcement>& announcement;
-    const std::string& name;
+    std::shared_ptr<const Topology> topology;
+    MemberIndex self;
     Replica& replica;
     const std::optional<Notice>& notice;  ///< This receiver's latest; kept up to date by the owner.
     RateControllerKind rate_controller;
+    bool is_invited_by_sender;  ///< The sender itself has offered this generation, so it is running.
   };
 
   MemberSession(Environment& environment, const Inputs& inputs, TimePoint now);
@@ -36,7 +38,6 @@ class MemberSession {
   TransferSnapshot get_snapshot(TimePoint now) const;
 
  private:
-  void adopt_topology(TimePoint now);
   void handle_heartbeat(const Heartbeat& heartbeat, MemberIndex origin, TimePoint now);
   void handle_admission(const Admission& admission);
   void handle_skip(const Skip& skip, MemberIndex origin);
@@ -51,18 +52,16 @@ class MemberSession {
   bool is_dormant(TimePoint now) const { return now - contact_time_ > kDormancyTimeout; }
 
   TransferContext context_;
-  const std::string& name_;
   Replica& replica_;
   const std::optional<Notice>& notice_;
   Fetcher fetcher_;
-  std::optional<ParentRole> parent_role_;  ///< Present once the roster is known.
+  ParentRole parent_role_;
   std::map<StripeIndex, SiteGateway> gateways_;
   Claimant claimant_;
   Reporter reporter_;
   RateFloorMonitor rate_floor_;
   ConditionTimer spool_full_;
-  bool is_foreign_ = false;  ///< The stored roster lacks this receiver's name.
-  TimePoint contact_time_;   ///< The last sign of the sender, or after the verdict of a parent.
+  TimePoint contact_time_;  ///< The last sign of the sender, or after the verdict of a parent.
   TimePoint gateway_check_time_ = kInfinitePast;
 };
 

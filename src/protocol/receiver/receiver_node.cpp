@@ -1,12 +1,22 @@
 #include "protocol/receiver/receiver_node.h"
 
 namespace treecast {
+namespace {
+
+constexpr char kAbsentFromRoster[] = "this receiver's name matches no member of the roster, or several; set --name";
+
+}  // namespace
+
+void ReceiverNode::Transfer::stop_session(TimePoint now) {
+  if (session) session->stop(now);
+  session.reset();
+}
 
 ReceiverNode::Transfer* ReceiverNode::find_transfer(const auto& predicate) {
   for (Transfer& transfer : transfers_) {
-    if (predicate(transfer.get_announcement().value.transfer)) return &transfer;
+    if (predicate(transfer.announcement.value.transfer)) return &transfer;
     Transfer* predecessor = transfer.predecessor.get();
-    if (predecessor != nullptr && predicate(predecessor->get_announcement().value.transfer)) return predecessor;
+    if (predecessor != nullptr && predicate(predecessor->announcement.value.transfer)) return predecessor;
   }
   return nullptr;
 }
@@ -16,7 +26,7 @@ ReceiverNode::ReceiverNode(Environment& environment, Inputs inputs, TimePoint no
   for (const StoredTransfer& stored : inputs_.store.load_transfers()) {
     Transfer& transfer = transfers_.emplace_back();
     if (stored.notice) transfer.notice = stored.notice->value;
-    start_session(transfer, stored.announcement, true, now);
+    restart_transfer(transfer, stored.announcement, true, now);
   }
 }
 
@@ -25,6 +35,11 @@ void ReceiverNode::handle_message(const Message& message, const Address& source_
   if (offer != nullptr && !accept_offer(*offer, message.origin, source_address, now)) return;
   Transfer* transfer = find_transfer([&](const TransferIdentity& held) { return held.id == message.transfer_id; });
   if (transfer == nullptr) return;
+  if (offer != nullptr) {
+    transfer->roster_fetcher->handle_offer(*offer, source_address);
+    transfer->is_invited_by_sender |= message.origin == kSenderIndex;
+  }
+  if (!transfer->session) return;
   const auto* notice = std::get_if<Signed<Notice>>(&message.body);
   if (notice != nullptr && !handle_notice(*transfer, *notice, message.origin)) return;
   transfer->session->handle_message(message, source_address, now);
@@ -33,7 +48,14 @@ void ReceiverNode::handle_message(const Message& message, const Address& source_
 void ReceiverNode::handle_data(const DataHeader& header, uint64_t size, ByteView payload, TimePoint now) {
   Transfer* transfer = find_transfer(
       [&](const TransferIdentity& held) { return static_cast<uint32_t>(held.id) == header.transfer_tag; });
-  if (transfer != nullptr) transfer->session->handle_data(header, size, payload, now);
+  if (transfer != nullptr) {
+    if (transfer->session) transfer->session->handle_data(header, size, payload, now);
+    return;
+  }
+  for (const Transfer& other : transfers_) {
+    if (other.roster_fetcher->handle_data(header, size, payload, now)) return;
+    if (other.predecessor) other.predecessor->roster_fetcher->handle_data(header, size, payload, now);
+  }
 }
 
 TimePoint ReceiverNode::poll(TimePoint now) {
@@ -44,7 +66,7 @@ TimePoint ReceiverNode::poll(TimePoint now) {
     if (announcement && !transfer.predecessor) {
       transfer.predecessor = std::make_unique<Transfer>();
       transfer.predecessor->is_predecessor = true;
-      start_session(*transfer.predecessor, *announcement, true, now);
+      restart_transfer(*transfer.predecessor, *announcement, true, now);
     }
     if (transfer.predecessor) poll_transfer(*transfer.predecessor, timer);
   }
@@ -56,49 +78,65 @@ void ReceiverNode::poll_transfer(Transfer& transfer, PollTimer& timer) {
   transfer.recovery.update(status);
   const std::optional<ReplicaFailure>& failure = status.failure;
   if (failure && transfer.reopen_time == kInfiniteFuture) {
-    transfer.session->get_context().write_log(LogLevel::kWarning, "{}: {}", to_string(failure->reason),
-                                              failure->detail);
+    write_log(transfer, LogLevel::kWarning, fmt::format("{}: {}", to_string(failure->reason), failure->detail));
     transfer.reopen_time = timer.now + transfer.recovery.record_failure(status);
   }
-  const TransferPhase phase = transfer.get_announcement().value.phase;
-  const bool lacks_released_bytes =
-      transfer.replica->get_received().get_contiguous_end(0) < transfer.session->get_context().sender.release_offset;
+  const TransferPhase phase = transfer.announcement.value.phase;
+  const bool lacks_released_bytes = transfer.session && transfer.replica->get_received().get_contiguous_end(0) <
+                                                            transfer.session->get_context().sender.release_offset;
   const bool may_catch_up = (phase != TransferPhase::kActive || lacks_released_bytes) && !status.is_aborted(phase);
   const bool needs_reopening =
       failure ? failure->reason == EjectionReason::kStorageError && timer.is_due(transfer.reopen_time)
               : may_catch_up && transfer.watchdog.poll(*transfer.replica, timer.now);
   if (needs_reopening) {
-    start_session(transfer, transfer.get_announcement(), true, timer.now);
+    restart_transfer(transfer, transfer.announcement, true, timer.now);
   }
-  transfer.session->poll(timer);
+  if (!transfer.session && !transfer.is_absent_from_roster) {
+    transfer.roster_fetcher->poll(timer);
+    if (transfer.roster_fetcher->get_topology()) start_session(transfer, timer.now);
+  }
+  if (transfer.session) transfer.session->poll(timer);
 }
 
 std::vector<TransferSnapshot> ReceiverNode::get_snapshots(TimePoint now) const {
   std::vector<TransferSnapshot> snapshots;
   for (const Transfer& transfer : transfers_) {
-    ReplicaStatus& status = snapshots.emplace_back(transfer.session->get_snapshot(now)).replica;
-    status.durable_content_size = transfer.recovery.get_durable_content_size(status);
+    TransferSnapshot& snapshot = snapshots.emplace_back(
+        transfer.session ? transfer.session->get_snapshot(now)
+                         : build_transfer_snapshot(transfer.announcement.value, transfer.replica->get_status(),
+                                                   transfer.notice, now - transfer.start_time));
+    snapshot.replica.durable_content_size = transfer.recovery.get_durable_content_size(snapshot.replica);
+    if (transfer.is_absent_from_roster && snapshot.state != TransferState::kComplete) {
+      snapshot.state = TransferState::kFailed;
+      snapshot.detail = kAbsentFromRoster;
+    }
   }
   return snapshots;
 }
 
 bool ReceiverNode::accept_offer(const Offer& offer, MemberIndex origin, const Address& source_address, TimePoint now) {
   const Announcement& offered = offer.announcement.value;
-  if (offer.recipient_name != inputs_.name) {
+  if (!name_.may_match(offer.recipient_name)) {
     refuse_offer(offer, std::nullopt, source_address);
     return false;
   }
   Transfer* transfer = find_transfer([&](const TransferIdentity& held) {
     return held.kind == offered.transfer.kind && held.name == offered.transfer.name;
   });
-  const Announcement* held = transfer != nullptr ? &transfer->get_announcement().value : nullptr;
+  const Announcement* held = transfer != nullptr ? &transfer->announcement.value : nullptr;
   const bool is_same_transfer = held != nullptr && held->transfer == offered.transfer;
+  if (is_same_transfer && held->generation == offered.generation &&
+      (transfer->is_absent_from_roster ||
+       (transfer->session && transfer->session->get_context().self != offer.recipient))) {
+    refuse_offer(offer, std::nullopt, source_address);
+    return false;
+  }
   if (held != nullptr && offered.get_revision() <= held->get_revision()) {
     const bool is_fenced = !is_same_transfer || offered.generation < held->generation;
-    if (is_fenced && origin == kSenderIndex) refuse_offer(offer, transfer->get_announcement(), source_address);
+    if (is_fenced && origin == kSenderIndex) refuse_offer(offer, transfer->announcement, source_address);
     // A predecessor that has lost its roster learns its neighbours from their offers.
     return !is_fenced || (origin != kSenderIndex && transfer->predecessor &&
-                          transfer->predecessor->get_announcement().value.get_revision() == offered.get_revision());
+                          transfer->predecessor->announcement.value.get_revision() == offered.get_revision());
   }
   if (!offered.is_valid() || !offer.announcement.verify(inputs_.verifier)) {
     ++environment_.counters.invalid_messages;
@@ -107,16 +145,17 @@ bool ReceiverNode::accept_offer(const Offer& offer, MemberIndex origin, const Ad
 
   if (is_same_transfer) transfer->replica->save_announcement(offer.announcement);
   if (is_same_transfer && held->generation == offered.generation) {
-    transfer->session->update_announcement(offer.announcement);
+    transfer->announcement = offer.announcement;
+    if (transfer->session) transfer->session->update_announcement(offer.announcement);
     return true;
   }
   if (transfer == nullptr) transfer = &transfers_.emplace_back();
   if (!is_same_transfer) transfer->notice.reset();
   transfer->watchdog = {};
-  start_session(*transfer, offer.announcement, !is_same_transfer || transfer->replica->get_status().failure, now);
-  transfer->session->get_context().write_log(LogLevel::kInfo, "{} version \"{}\" from {}",
-                                             is_same_transfer ? "resuming" : "receiving", offered.transfer.version,
-                                             offered.sender_address.to_string());
+  restart_transfer(*transfer, offer.announcement, !is_same_transfer || transfer->replica->get_status().failure, now);
+  write_log(*transfer, LogLevel::kInfo,
+            fmt::format("{} version \"{}\" from {}", is_same_transfer ? "resuming" : "receiving",
+                        offered.transfer.version, offered.sender_address.to_string()));
   return true;
 }
 
@@ -130,11 +169,11 @@ void ReceiverNode::refuse_offer(const Offer& offer, const std::optional<Signed<A
 
 bool ReceiverNode::handle_notice(Transfer& transfer, const Signed<Notice>& notice, MemberIndex origin) {
   const TransferContext& context = transfer.session->get_context();
-  if (notice.value.transfer_id != context.get_announcement().transfer.id || !notice.verify(inputs_.verifier)) {
+  if (notice.value.transfer_id != transfer.announcement.value.transfer.id || !notice.verify(inputs_.verifier)) {
     ++environment_.counters.invalid_messages;
     return false;
   }
-  if (notice.value.member != context.self) return true;
+  if (notice.value.member_name != context.get_name(context.self)) return true;
   const bool is_new = !transfer.notice || notice.value.sequence_number > transfer.notice->sequence_number;
   if (is_new) {
     transfer.notice = notice.value;
@@ -152,27 +191,41 @@ bool ReceiverNode::handle_notice(Transfer& transfer, const Signed<Notice>& notic
   return false;
 }
 
-// NOLINTNEXTLINE(performance-unnecessary-value-param): the argument may belong to the session that is destroyed here.
-void ReceiverNode::start_session(Transfer& transfer, Signed<Announcement> announcement, bool reopens_replica,
-                                 TimePoint now) {
-  if (transfer.predecessor) transfer.predecessor->session->stop(now);
+void ReceiverNode::restart_transfer(Transfer& transfer, const Signed<Announcement>& announcement, bool reopens_replica,
+                                    TimePoint now) {
+  if (transfer.predecessor) transfer.predecessor->stop_session(now);
   transfer.predecessor.reset();
-  if (transfer.session) {
-    transfer.session->stop(now);
+  transfer.stop_session(now);
+  if (transfer.replica) {
     if (reopens_replica) transfer.recovery.record_reopening(transfer.replica->get_status());
-    if (transfer.get_announcement().value.transfer != announcement.value.transfer) transfer.recovery = {};
+    if (transfer.announcement.value.transfer != announcement.value.transfer) transfer.recovery = {};
   }
-  transfer.session.reset();
+  transfer.announcement = announcement;
+  transfer.start_time = now;
+  transfer.is_absent_from_roster = transfer.is_invited_by_sender = false;
   if (reopens_replica) {
     transfer.replica.reset();
     transfer.replica = transfer.is_predecessor ? inputs_.store.open_predecessor(announcement)
                                                : inputs_.store.open_replica(announcement);
     transfer.reopen_time = kInfiniteFuture;
   }
+  transfer.roster_fetcher = std::make_unique<RosterFetcher>(environment_, inputs_.store, transfer.announcement.value);
+}
+
+void ReceiverNode::start_session(Transfer& transfer, TimePoint now) {
+  const std::shared_ptr<const Topology>& topology = transfer.roster_fetcher->get_topology();
+  const std::optional<MemberIndex> self = name_.find_member(topology->roster);
+  transfer.is_absent_from_roster = !self;
+  if (!self) return write_log(transfer, LogLevel::kWarning, kAbsentFromRoster);
   transfer.session.emplace(
       environment_,
-      MemberSession::Inputs{announcement, inputs_.name, *transfer.replica, transfer.notice, inputs_.rate_controller},
+      MemberSession::Inputs{transfer.announcement, topology, *self, *transfer.replica, transfer.notice,
+                            inputs_.rate_controller, transfer.is_invited_by_sender},
       now);
+}
+
+void ReceiverNode::write_log(const Transfer& transfer, LogLevel level, const std::string& text) const {
+  environment_.write_log(level, transfer.announcement.value.transfer.name + ": " + text);
 }
 
 }  // namespace treecast

@@ -4,7 +4,9 @@
 
 #include "protocol/receiver/catch_up_watchdog.h"
 #include "protocol/receiver/member_session.h"
+#include "protocol/receiver/receiver_name.h"
 #include "protocol/receiver/replica_recovery.h"
+#include "protocol/receiver/roster_fetcher.h"
 
 namespace treecast {
 
@@ -16,6 +18,7 @@ class ReceiverNode {
     const Verifier& verifier;
     ReplicaStore& store;
     RateControllerKind rate_controller = RateControllerKind::kDeliveryRate;
+    bool is_host_name = false;  ///< See ReceiverName.
   };
 
   /// Resumes the stored transfers.
@@ -35,16 +38,21 @@ class ReceiverNode {
  private:
   /// The current transfer of one kind and name, or its predecessor.
   struct Transfer {
+    Signed<Announcement> announcement;
     std::unique_ptr<Replica> replica;
     std::optional<Notice> notice;
-    std::optional<MemberSession> session;
+    std::unique_ptr<RosterFetcher> roster_fetcher;
+    std::optional<MemberSession> session;  ///< Absent until the roster is known, and if it lacks this receiver.
+    bool is_absent_from_roster = false;
+    bool is_invited_by_sender = false;
+    TimePoint start_time;
     TimePoint reopen_time = kInfiniteFuture;  ///< When to retry after a storage error.
     ReplicaRecovery recovery;
     CatchUpWatchdog watchdog;
     bool is_predecessor = false;
     std::unique_ptr<Transfer> predecessor;  ///< See ReplicaStatus::predecessor.
 
-    const Signed<Announcement>& get_announcement() const { return session->get_context().signed_announcement; }
+    void stop_session(TimePoint now);
   };
 
   /// Returns false if the offer is not for this receiver, is invalid, or is older than its current transfer.
@@ -53,13 +61,17 @@ class ReceiverNode {
                     const Address& source_address) const;
   /// Returns true if the notice is valid and concerns another member.
   bool handle_notice(Transfer& transfer, const Signed<Notice>& notice, MemberIndex origin);
-  void start_session(Transfer& transfer, Signed<Announcement> announcement, bool reopens_replica, TimePoint now);
+  void start_session(Transfer& transfer, TimePoint now);
+  void write_log(const Transfer& transfer, LogLevel level, const std::string& text) const;
+  void restart_transfer(Transfer& transfer, const Signed<Announcement>& announcement, bool reopens_replica,
+                        TimePoint now);
   void poll_transfer(Transfer& transfer, PollTimer& timer);
   /// Tests a current transfer before its predecessor.
   Transfer* find_transfer(const auto& predicate);
 
   Environment& environment_;
   Inputs inputs_;
+  ReceiverName name_{inputs_.name, inputs_.is_host_name};
   std::list<Transfer> transfers_;
 };
 

@@ -17,6 +17,7 @@ struct TransferSnapshot {
   std::optional<EjectionReason> ejection_reason;  ///< Remains set if an ejected member completes later.
   std::string detail;                             ///< Explains kEjected and kFailed.
   ReplicaStatus replica;
+  std::shared_ptr<const Topology> topology;  ///< Null until the receiver has found its name in the roster.
   std::vector<MemberIndex> parents;   ///< Distinct, over all stripes; may hold kSenderIndex. Empty without a topology.
   std::vector<MemberIndex> children;  ///< Distinct, over all stripes.
   uint32_t relayed_stripe_count = 0;
@@ -24,5 +25,9 @@ struct TransferSnapshot {
   RateLimitCause cause = RateLimitCause::kProbing;
   bool is_lagging = false;
 };
+
+/// Sets the fields up to `replica`. `silence` is the time since the last sign of the sender or a parent.
+TransferSnapshot build_transfer_snapshot(const Announcement& announcement, const ReplicaStatus& replica,
+                                         const std::optional<Notice>& notice, Duration silence);
 
 }  // namespace treecast

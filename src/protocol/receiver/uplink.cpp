@@ -24,14 +24,7 @@ Uplink::Uplink(const TransferContext& context, const RangeSet& received, StripeI
       binding_(context, context.topology->plan.get_parent(stripe, context.self),
                context.get_address(context.topology->plan.get_parent(stripe, context.self)), context.generate_token()),
       loss_detector_(context.layout, stripe),
-      selector_(std::in_place, context, stripe) {}
-
-Uplink::Uplink(const TransferContext& context, const RangeSet& received, MemberIndex offerer, const Address& address)
-    : context_(context),
-      received_(received),
-      stripe_(0),
-      binding_(context, offerer, address, context.generate_token()),
-      loss_detector_(context.layout, 0) {}
+      selector_(context, stripe) {}
 
 void Uplink::handle_data(const DataHeader& header, uint64_t size, TimePoint now) {
   loss_detector_.advance_expected_end(header.offset + size);
@@ -49,7 +42,7 @@ bool Uplink::handle_heartbeat(const Heartbeat& heartbeat, MemberIndex origin, Ti
     binding_.assume_round_trip_time(subtract_timestamps(to_timestamp(now), heartbeat.echoed_timestamp));
   }
   if (heartbeat.child_token != binding_.get_child_token()) {
-    if (!selector_ || !selector_->handle_heartbeat(heartbeat, origin, now)) return false;
+    if (!selector_.handle_heartbeat(heartbeat, origin, now)) return false;
     check_time_ = kInfinitePast;
     return true;
   }
@@ -76,13 +69,13 @@ void Uplink::handle_offer(MemberIndex origin) {
 
 void Uplink::handle_discard(bool is_corrupt) {
   is_request_needed_ = true;
-  if (is_corrupt && selector_) selector_->distrust_parent();
+  if (is_corrupt) selector_.distrust_parent();
 }
 
 void Uplink::poll(const StripeDemand& demand, PollTimer& timer) {
   // Each request is a chance to check the parent, so only a search needs a timer of its own.
-  if (selector_ && timer.now >= check_time_) check_parent(demand, timer.now);
-  if (selector_ && selector_->is_searching()) timer.schedule(check_time_);
+  if (timer.now >= check_time_) check_parent(demand, timer.now);
+  if (selector_.is_searching()) timer.schedule(check_time_);
 
   is_request_needed_ |= loss_detector_.poll(received_, demand.window_end, binding_.get_round_trip_time(), timer);
   if (!scheduled_request_) schedule_request(demand, timer);
@@ -108,8 +101,8 @@ bool Uplink::has_live_parent(TimePoint now) const {
 }
 
 bool Uplink::is_attached(TimePoint now) const {
-  return has_live_parent(now) && binding_.get_head_state().is_attached && selector_ &&
-         !selector_->is_out_of_order(binding_.get_parent());
+  return has_live_parent(now) && binding_.get_head_state().is_attached &&
+         !selector_.is_out_of_order(binding_.get_parent());
 }
 
 void Uplink::check_parent(const StripeDemand& demand, TimePoint now) {
@@ -141,10 +134,10 @@ void Uplink::check_parent(const StripeDemand& demand, TimePoint now) {
       .is_stalled = stall_time >= kStallTimeout + 4 * binding_.get_round_trip_time(),
       .is_dormant = demand.is_dormant};
   if (demand.is_relay && demand.window_end > 0) {
-    const PlanParameters& plan = context_.get_announcement().transfer.plan;
+    const PlanParameters& plan = context_.get_announcement().plan;
     requirement.planned_relay_count = std::max(plan.stripe_count, plan.max_children);
   }
-  if (const std::optional<MemberIndex> parent = selector_->poll(binding_, requirement, now)) {
+  if (const std::optional<MemberIndex> parent = selector_.poll(binding_, requirement, now)) {
     ++context_.environment.counters.parent_changes;
     rebind(*parent, context_.get_address(*parent));
   }
@@ -201,9 +194,7 @@ Duration Uplink::get_renewal_interval(const StripeDemand& demand, TimePoint now)
                                  is_quiet ? kQuietInterval : kHeartbeatInterval, kMaxRenewalInterval);
   if (demand.is_dormant && (silence == 0s || silence > kDormantInterval)) interval = kDormantInterval;
 
-  const bool is_unbound = binding_.get_state() == ParentBinding::State::kRequested;
-  const bool is_joining = stripe_ == 0 && (is_unbound || (!selector_ && demand.window_end > 0));
-  if (!is_joining) return interval;
+  if (stripe_ != 0 || binding_.get_state() != ParentBinding::State::kRequested) return interval;
   // The sender waits until the last member has joined, so the interval starts short and doubles.
   return std::min(interval, std::max({kMinJoinInterval, 2 * round_trip_time, request_time_ - first_request_time_}));
 }
@@ -226,14 +217,13 @@ uint32_t Uplink::send_request(const StripeDemand& demand, const ScheduledRequest
                   .rate = demand.rate,
                   .path_limit = demand.path_limit,
                   .needed_offset = find_needed_offset(),
-                  .flow_limit = selector_ ? Range{demand.window_size / 8, demand.window_end}.size() : 0,
+                  .flow_limit = Range{demand.window_size / 8, demand.window_end}.size(),
                   .received_end = received_.get_upper_bound(),
                   .literal_end = demand.literal_end,
                   .is_relay = demand.is_relay,
-                  .is_bootstrap = !selector_,
                   .reception = demand.reception,
                   .is_group_policed = demand.is_group_policed};
-  if (selector_ && context_.get_site(binding_.get_parent()) != context_.get_site(context_.self)) {
+  if (context_.get_site(binding_.get_parent()) != context_.get_site(context_.self)) {
     request.rate =
         std::min(request.rate, context_.get_announcement().max_site_rate * (1.0 / layout.get_stripe_count()));
   }

@@ -27,10 +27,8 @@ struct StripeDemand {
 /// The child's role in one stripe: times and builds requests, and replaces the binding when the selector says so.
 class Uplink {
  public:
-  /// Binds to the planned parent. Requires context.topology.
+  /// Binds to the planned parent.
   Uplink(const TransferContext& context, const RangeSet& received, StripeIndex stripe);
-  /// Binds to the node that made the offer, to fetch the roster.
-  Uplink(const TransferContext& context, const RangeSet& received, MemberIndex offerer, const Address& address);
 
   void handle_data(const DataHeader& header, uint64_t size, TimePoint now);
   /// Returns true if the heartbeat is authentic: it carries one of this uplink's tokens.
@@ -38,9 +36,7 @@ class Uplink {
   void handle_mtu_probe(const MtuProbe& probe) { is_request_needed_ |= binding_.handle_mtu_probe(probe); }
   /// An offer shows that `origin` has just become able to answer.
   void handle_offer(MemberIndex origin);
-  void handle_report_loss(TimePoint now) {
-    if (selector_) selector_->handle_report_loss(now);
-  }
+  void handle_report_loss(TimePoint now) { selector_.handle_report_loss(now); }
   /// Storage has discarded received bytes.
   void handle_discard(bool is_corrupt);
   void advance_expected_end(Offset offset) { loss_detector_.advance_expected_end(offset); }
@@ -52,7 +48,7 @@ class Uplink {
   const FetchLagDetector& get_lag() const { return lag_detector_; }
   /// True if the chain of parents reaches the sender.
   bool is_attached(TimePoint now) const;
-  bool is_data_expired() const { return selector_ && selector_->is_data_expired(); }
+  bool is_data_expired() const { return selector_.is_data_expired(); }
 
  private:
   /// What had arrived when a request was scheduled. Gaps that remain below it after the reordering delay are losses.
@@ -81,7 +77,7 @@ class Uplink {
   Token previous_child_token_ = 0;
   LossDetector loss_detector_;
   FetchLagDetector lag_detector_;
-  std::optional<ParentSelector> selector_;  ///< Absent while fetching the roster.
+  ParentSelector selector_;
 
   bool is_request_needed_ = true;
   std::optional<ScheduledRequest> scheduled_request_;

@@ -7,8 +7,10 @@ Membership::Membership(const TransferContext& context, MembershipJournal& journa
     : context_(context), journal_(journal), members_(members), events_(events), max_ejected_count_(max_ejected_count) {
   for (const Notice& notice : journal.get_durable_notices()) {
     sequence_number_ = std::max(sequence_number_, notice.sequence_number);
-    ejected_members_.erase(Range::from_value(notice.member));
-    if (notice.reason) ejected_members_.insert_value(notice.member);
+    const std::optional<MemberIndex> member = context.topology->roster.find_member(notice.member_name);
+    if (!member) continue;
+    ejected_members_.erase(Range::from_value(*member));
+    if (notice.reason) ejected_members_.insert_value(*member);
   }
 }
 
@@ -38,18 +40,20 @@ std::vector<MemberIndex> Membership::apply_durable_notices() {
   const std::vector<Notice>& notices = journal_.get_durable_notices();
   for (; applied_count_ < notices.size(); ++applied_count_) {
     const Notice& notice = notices[applied_count_];
-    MemberRecord& record = members_.at(notice.member);
+    const std::optional<MemberIndex> member = context_.topology->roster.find_member(notice.member_name);
+    if (!member) continue;
+    MemberRecord& record = members_.at(*member);
     record.notice = notice;
     record.is_notice_acknowledged = false;
-    changed_members.push_back(notice.member);
-    if (!is_pending(notice.member)) continue;  // A decision of an earlier run.
-    pending_members_.erase(Range::from_value(notice.member));
-    events_.push_back({notice.reason ? MemberEvent::Kind::kEjected : MemberEvent::Kind::kReadmitted, notice.member});
+    changed_members.push_back(*member);
+    if (!is_pending(*member)) continue;  // A decision of an earlier run.
+    pending_members_.erase(Range::from_value(*member));
+    events_.push_back({notice.reason ? MemberEvent::Kind::kEjected : MemberEvent::Kind::kReadmitted, *member});
     if (notice.reason) {
-      context_.write_log(LogLevel::kWarning, "ejected {}: {}: {}", context_.get_name(notice.member),
-                         to_string(*notice.reason), notice.detail);
+      context_.write_log(LogLevel::kWarning, "ejected {}: {}: {}", notice.member_name, to_string(*notice.reason),
+                         notice.detail);
     } else {
-      context_.write_log(LogLevel::kInfo, "readmitted {}", context_.get_name(notice.member));
+      context_.write_log(LogLevel::kInfo, "readmitted {}", notice.member_name);
     }
   }
   return changed_members;
@@ -57,8 +61,8 @@ std::vector<MemberIndex> Membership::apply_durable_notices() {
 
 void Membership::append_notice(MemberIndex member, std::optional<EjectionReason> reason, std::string detail) {
   pending_members_.insert_value(member);
-  journal_.append({context_.get_announcement().transfer.id, member, ++sequence_number_, reason,
-                   members_[member].confirmed_end, std::move(detail)});
+  journal_.append({context_.get_announcement().transfer.id, std::string(context_.get_name(member)), ++sequence_number_,
+                   reason, members_[member].confirmed_end, std::move(detail)});
 }
 
 }  // namespace treecast

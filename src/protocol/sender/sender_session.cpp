@@ -30,8 +30,9 @@ std::vector<BranchMatch> match_branches(const LogSource& source, const std::vect
 }  // namespace
 
 SenderSession::SenderSession(Environment& environment, const Inputs& inputs, TimePoint now)
-    : context_{environment, Signed<Announcement>::create(inputs.announcement, inputs.signer), kSenderIndex,
-               inputs.topology},
+    : context_{environment,
+               Signed<Announcement>::create(inputs.announcement.with_topology(*inputs.topology), inputs.signer),
+               kSenderIndex, inputs.topology},
       policy_(inputs.policy),
       signer_(inputs.signer),
       source_(inputs.source),

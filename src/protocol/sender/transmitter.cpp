@@ -24,7 +24,7 @@ Transmitter::Transmitter(const TransferContext& context, const RepairHead& head,
       group_(context, head, kSenderPathTag,
              context.get_announcement().group.kind == GroupKind::kNone ? 0 : context.layout.get_stripe_mask()),
       fallback_(context),
-      resume_offset_(std::max(context.get_announcement().transfer.roster_end, source.get_status().release_offset)) {}
+      resume_offset_(std::max(context.get_announcement().transfer.log_begin, source.get_status().release_offset)) {}
 
 void Transmitter::start(bool uses_skips) {
   is_started_ = true;
@@ -39,7 +39,7 @@ void Transmitter::poll(Rate rate, uint32_t min_packet_size, PollTimer& timer) {
   const SourceStatus& status = source_.get_status();
   sent_end_ = std::max({sent_end_, std::min(resume_offset_, status.produced_end), status.release_offset});
   const Offset small_log_end =
-      context_.get_announcement().transfer.roster_end + kSmallLogRunCount * context_.layout.get_run_size();
+      context_.get_announcement().transfer.log_begin + kSmallLogRunCount * context_.layout.get_run_size();
   if (status.final_digest && status.produced_end <= small_log_end) advance(status.produced_end);
 
   uint32_t batch_count = 0;
@@ -104,7 +104,7 @@ bool Transmitter::send_next(Rate rate, uint32_t min_packet_size, PollTimer& time
 
 Offset Transmitter::get_sendable_end() const {
   const SourceStatus& status = source_.get_status();
-  const Offset window_begin = std::max(status.release_offset, context_.get_announcement().transfer.roster_end);
+  const Offset window_begin = std::max(status.release_offset, context_.get_announcement().transfer.log_begin);
   return std::min(status.produced_end, window_begin + std::max(spool_window_, status.max_frame_size));
 }
 

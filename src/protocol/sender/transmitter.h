@@ -13,7 +13,7 @@ class Transmitter {
   Transmitter(const TransferContext& context, const RepairHead& head, const std::vector<MemberRecord>& members,
               LogSource& source);
 
-  /// Until this call only the roster, or a log of a few runs, is released. Continues from what the children hold.
+  /// Until this call only a log of a few runs is released. Continues from what the children hold.
   void start(bool uses_skips);
   void poll(Rate rate, uint32_t min_packet_size, PollTimer& timer);
   /// Call periodically, with the rate at which the log was sent during `interval`.

@@ -16,6 +16,11 @@ class KeyedReplicaStore final : public ReplicaStore {
     return transfers;
   }
 
+  std::shared_ptr<const TopologyLoad> load_topology(const Announcement& announcement,
+                                                    std::optional<Bytes> fetched_roster) override {
+    return store_.load_topology(announcement, std::move(fetched_roster));
+  }
+
   std::unique_ptr<Replica> open_replica(const Signed<Announcement>& announcement) override {
     key_ring_.assign_key(announcement);
     return store_.open_replica(announcement);

@@ -60,7 +60,7 @@ EndpointOptions resolve_endpoint_options(const ReceiverOptions& options) {
 std::vector<std::string> list_member_names(const TransferSnapshot& snapshot, const std::vector<MemberIndex>& members) {
   std::vector<std::string> names;
   names.reserve(members.size());
-  for (const MemberIndex member : members) names.push_back(get_member_name(snapshot.replica.topology->roster, member));
+  for (const MemberIndex member : members) names.push_back(get_member_name(snapshot.topology->roster, member));
   return names;
 }
 
@@ -94,7 +94,8 @@ bool is_receiving(const TransferSnapshot& snapshot) {
 class Receiver::Implementation final : private PacketSink {
  public:
   explicit Implementation(ReceiverOptions options)
-      : options_(normalize_options(std::move(options))),
+      : is_named_after_host_(options.name.empty()),
+        options_(normalize_options(std::move(options))),
         keys_(parse_key_file(options_.key_file, parse_receiver_keys)),
         status_file_(get_posix_file_system(), options_.data_directory),
         runtime_(resolve_endpoint_options(options_), keys_, *this),
@@ -112,7 +113,8 @@ class Receiver::Implementation final : private PacketSink {
         node_(runtime_.get_environment(),
               {options_.name, runtime_.get_key_ring().get_verifier(), keyed_store_,
                options_.uses_loss_driven_rate_control ? RateControllerKind::kLossDriven
-                                                      : RateControllerKind::kDeliveryRate},
+                                                      : RateControllerKind::kDeliveryRate,
+               is_named_after_host_},
               TimePoint::clock::now()) {
     disk_store_.audit_versions();
     write_log(LogSeverity::kInfo,
@@ -233,6 +235,7 @@ class Receiver::Implementation final : private PacketSink {
                                         std::vector<HttpResource>{{"/metrics", kMetricsContentType, produce_metrics}});
   }
 
+  const bool is_named_after_host_;
   const ReceiverOptions options_;
   const std::vector<ReceiverKey> keys_;
   StopEvent stop_event_;

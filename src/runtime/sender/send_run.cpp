@@ -9,6 +9,7 @@
 #include "runtime/node/network_options.h"
 #include "storage/fs/file_operations.h"
 #include "storage/fs/posix_file_system.h"
+#include "storage/migration/version1_roster.h"
 
 namespace treecast {
 namespace {
@@ -26,11 +27,7 @@ SendRun::SendRun(const SenderOptions& options, TransferKind kind, const std::str
       http_server_(configuration_.metrics_address
                        ? std::make_unique<SenderHttpServer>(*configuration_.metrics_address, archive_.get_directory())
                        : nullptr),
-      input_(open_input({runtime_.get_loop(),
-                         archive_.get_store(),
-                         {runtime_.get_workers().get_executors(), configuration_.topology->roster, configuration_.plan,
-                          signer_, generate_random<TransferId>()},
-                         configuration_.policy.eject_after})),
+      input_(create_input(open_input)),
       control_server_(runtime_.get_loop(), archive_.get_directory(), kControlSocketMode,
                       {{"status", std::bind_front(&SendRun::handle_status_request, this)},
                        {"trees", std::bind_front(&SendRun::handle_trees_request, this)},
@@ -43,6 +40,12 @@ SendRun::SendRun(const SenderOptions& options, TransferKind kind, const std::str
   announcement_.sender_address.port = runtime_.get_local_address().port;
   // The wall clock puts a sender that has lost its state above its earlier generations.
   start_session(static_cast<uint64_t>(start_wall_time_.time_since_epoch() / 1us));
+}
+
+std::unique_ptr<SendInput> SendRun::create_input(const InputFactory& open_input) {
+  const TransferRequest request{runtime_.get_workers().get_executors(), signer_, generate_random<TransferId>()};
+  version1::upgrade_sender_transfer(archive_.get_store(), request, *configuration_.topology);
+  return open_input({runtime_.get_loop(), archive_.get_store(), request, configuration_.policy.eject_after});
 }
 
 SendReport SendRun::run(const StopEvent& stop_event) {

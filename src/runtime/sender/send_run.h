@@ -28,6 +28,7 @@ class SendRun final : private PacketSink {
   void handle_message(const Message& message, const Address& source_address, TimePoint now) override;
   void handle_data(const DataHeader&, ByteView, TimePoint) override {}
 
+  std::unique_ptr<SendInput> create_input(const InputFactory& open_input);
   void start_session(uint64_t generation_floor);
   Verdict run_sessions(const StopEvent& stop_event);
   std::optional<TimePoint> poll(TimePoint now);

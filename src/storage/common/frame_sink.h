@@ -11,7 +11,7 @@ namespace treecast {
 struct StoredLog {
   /// The bytes that read() may be able to supply. The upper bound is a frame boundary.
   RangeSet stored;
-  /// The frames that a stream has trimmed: from the roster's end to a frame boundary. Disjoint from `stored`.
+  /// From 0 to the transfer's log_begin, or to the end of the frames that a stream has trimmed. Disjoint from `stored`.
   Range trimmed;
   /// The end of `trimmed` that is still on disk. read() verifies it, so it is served without delaying claims.
   Range verified_on_read;
@@ -58,7 +58,7 @@ class FrameSink {
   virtual ~FrameSink() = default;
 
   /// Loads what is stored of this transfer. Called first, and again whenever the pipeline restarts verification after
-  /// finding damage; commit() then restarts at offset 0.
+  /// finding damage; commit() then restarts at the first frame.
   virtual StoredLog open() = 0;
 
   struct WriteResult {

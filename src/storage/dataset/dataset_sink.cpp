@@ -45,11 +45,13 @@ StoredLog DatasetSink::open() {
   if (kept_version_count_) cleaner_.retire_logs(1);
   bases_ = cleaner_.list_bases();
 
-  StoredLog log{.has_base = !bases_.empty(), .is_current = publisher_.is_current()};
+  StoredLog log{
+      .trimmed = {0, transfer_.log_begin}, .has_base = !bases_.empty(), .is_current = publisher_.is_current()};
   for (const FrameLocation& frame : frame_index_.find_frames()) log.stored.insert(frame.log_range);
+  log.stored.erase(log.trimmed);
   if (file_system_.get_status(get_sync_failure_mark_path())) write_state_.possibly_unsynced = log.stored;
   const std::optional<VersionRecord> record = publisher_.load_version_record();
-  if (record && !log.stored.contains({0, record->log_size})) mark_damaged();
+  if (record && !log.stored.contains({transfer_.log_begin, record->log_size})) mark_damaged();
   return log;
 }
 
@@ -312,7 +314,7 @@ RangeSet DatasetSink::read_log(Offset offset, MutableByteView output, OpenMode c
   std::unique_lock state_lock(state_mutex_);
   const std::span<const FrameLocation> indexed_frames = frame_index_.find_frames(range);
   const std::vector<FrameLocation> frames(indexed_frames.begin(), indexed_frames.end());
-  if (!cached_manifest_ && !encoded_manifest_.empty() && range.end > transfer_.roster_end) {
+  if (!cached_manifest_ && !encoded_manifest_.empty()) {
     cached_manifest_ = std::make_shared<Manifest>(decode_manifest(encoded_manifest_).value());
   }
   const std::shared_ptr<const Manifest> manifest = cached_manifest_;

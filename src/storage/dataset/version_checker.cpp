@@ -59,10 +59,12 @@ VersionChecker::VersionChecker(FileSystem& file_system, const Path& data_directo
 }
 
 void VersionChecker::load_metadata(FileSystem& file_system, const PublishedVersion& version) {
-  Offset log_end = 0;
+  const Offset log_begin = version.record.transfer.log_begin;
+  Offset log_end = log_begin;
   Digest checksum{};
   Bytes encoded_manifest;
   scan_frame_file(*frame_file_, [&](const FrameHeader& header, ByteView bytes) {
+    if (header.log_offset < log_begin) return;
     const ByteView payload = bytes.subspan(header.get_header_size());
     const bool is_content = header.kind == FrameKind::kContent;
     if (header.log_offset != log_end || !(is_content || verify_frame_payload(header, payload))) {

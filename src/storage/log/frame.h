@@ -8,7 +8,7 @@
 
 namespace treecast {
 
-/// Consecutive frames of one kind form a section. Sections appear in this order.
+/// Consecutive frames of one kind form a section. Sections appear in this order. Only release 0.1.0 wrote kRoster.
 enum class FrameKind : uint8_t { kRoster, kManifest, kContent, kTrailer, kMaxValue = kTrailer };
 
 /// The first bytes of a header, which determine its size.
@@ -42,9 +42,8 @@ struct Chunk {
 
 struct FrameHeader {
   FrameKind kind = FrameKind::kContent;
-  bool is_section_end =
-      false;              ///< Set on the last frame of the roster, the manifest and the trailer; never on content.
-  Offset log_offset = 0;  ///< Of the header's first byte.
+  bool is_section_end = false;  ///< Set on the last frame of the manifest and the trailer; never on content.
+  Offset log_offset = 0;        ///< Of the header's first byte.
   uint64_t content_offset = 0;  ///< The number of content bytes in all earlier frames.
   std::vector<Chunk> chunks;    ///< At least one. Their concatenation is the payload.
   /// Set on a stream's content and trailer frames: the checksum of all earlier frames (see extend_checksum).

@@ -25,7 +25,7 @@ constexpr uint64_t interpolate_content_offset(LogPosition begin, LogPosition end
   return end.content_offset - std::min(distance, end.content_offset - begin.content_offset);
 }
 
-/// Builds the frames of the roster, the manifest, the trailer and a stream's content. Thread-safe.
+/// Builds the frames of the manifest, the trailer and a stream's content. Thread-safe.
 struct FrameBuilder {
   TransferId transfer_id = 0;
   Signer signer;

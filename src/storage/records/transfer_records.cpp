@@ -34,6 +34,16 @@ std::vector<StoredTransfer> TransferRecords::load_all() const {
   return transfers;
 }
 
+std::vector<RosterReference> TransferRecords::list_rosters() const {
+  std::vector<RosterReference> rosters;
+  for (const std::string& file_name : file_system_.list_directory(directory_)) {
+    const std::optional<ReceiverTransferRecord> record = load_transfer_record(file_system_, directory_ / file_name);
+    if (record) rosters.push_back(record->announcement.value.roster);
+    if (record && record->predecessor) rosters.push_back(record->predecessor->value.roster);
+  }
+  return rosters;
+}
+
 void TransferRecords::save_announcement(const Signed<Announcement>& announcement) const {
   const std::optional<ReceiverTransferRecord> previous =
       load_transfer_record(file_system_, get_path(announcement.value.transfer));

@@ -20,6 +20,8 @@ class TransferRecords {
 
   /// Omits damaged records; the transfer resumes when it is offered again.
   std::vector<StoredTransfer> load_all() const;
+  /// The rosters of the current transfers and their predecessors.
+  std::vector<RosterReference> list_rosters() const;
   /// Makes the announcement's transfer the current one of its name. Keeps the notice of the same transfer.
   void save_announcement(const Signed<Announcement>& announcement) const;
   void save_transfer(const StoredTransfer& transfer) const;

@@ -43,10 +43,9 @@ ReplicaFailure convert_to_failure(const std::exception_ptr& exception) {
 }  // namespace
 
 DiskReplica::DiskReplica(PipelineContext context, const Signed<Announcement>& announcement,
-                         std::optional<TransferRecords> records, TopologyLoader load_topology)
+                         std::optional<TransferRecords> records)
     : context_(std::move(context)),
       records_(std::move(records)),
-      load_topology_(std::move(load_topology)),
       read_cache_(context_.executors.read, kReadCacheSize, create_loader(context_.sink),
                   [this](Range range, const std::string&) { handle_read_error(range); }),
       jobs_([this](const std::exception_ptr& error) { handle_job_error(error); }),
@@ -192,7 +191,7 @@ void DiskReplica::open_sink() {
 void DiskReplica::start_pipeline(const StoredLog& log) {
   context_.status.stored_end = std::max(log.stored.get_upper_bound(), log.trimmed.end);
   if (context_.status.failure) return;
-  pipeline_ = std::make_unique<ReplicaPipeline>(context_, log, load_topology_,
+  pipeline_ = std::make_unique<ReplicaPipeline>(context_, log,
                                                 [this](const std::exception_ptr& error) { handle_job_error(error); });
   context_.status.has_base = log.has_base;
   context_.status.was_current = log.is_current;
@@ -220,7 +219,7 @@ void DiskReplica::restart_verification() {
 void DiskReplica::handle_read_error(Range range) {
   // A concurrent write may have trimmed released bytes, which is no damage.
   const Offset released_end = std::max(release_offset_, context_.window.get_trimmed().end);
-  const Range released = range.intersect({context_.transfer.roster_end, released_end});
+  const Range released = range.intersect({0, released_end});
   if (context_.transfer.kind == TransferKind::kStream && !released.empty()) {
     context_.window.mark_unreadable(released);
     has_new_read_error_ = true;

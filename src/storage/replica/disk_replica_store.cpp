@@ -8,11 +8,6 @@
 namespace treecast {
 namespace {
 
-std::shared_ptr<const Topology> decode_topology(ByteView encoded_roster, const PlanParameters& parameters) {
-  std::optional<Roster> roster = decode_roster(encoded_roster);
-  return roster ? build_topology(std::move(*roster), parameters) : nullptr;
-}
-
 Executors select_executors(const Executors& all, TransferKind kind) {
   if (kind == TransferKind::kDataset) return all;
   return {.hash = all.stream,
@@ -33,9 +28,7 @@ DiskReplicaStore::DiskReplicaStore(FileSystem& file_system, const Executors& exe
       options_(std::move(options)),
       records_(file_system, options_.data_directory),
       auditor_(file_system, options_.data_directory, executors,
-               std::bind_front(&DiskReplicaStore::has_publishing_replica, this)) {
-  if (!options_.load_topology) options_.load_topology = decode_topology;
-}
+               std::bind_front(&DiskReplicaStore::has_publishing_replica, this)) {}
 
 std::vector<StoredTransfer> DiskReplicaStore::load_transfers() {
   std::vector<StoredTransfer> transfers = records_.load_all();
@@ -60,7 +53,7 @@ std::unique_ptr<Replica> DiskReplicaStore::create_replica(const Signed<Announcem
                                                           const std::optional<TransferRecords>& records) {
   const TransferIdentity& transfer = announcement.value.transfer;
   PipelineContext context{transfer, verifier_, select_executors(executors_, transfer.kind), std::move(sink)};
-  auto replica = std::make_unique<DiskReplica>(std::move(context), announcement, records, options_.load_topology);
+  auto replica = std::make_unique<DiskReplica>(std::move(context), announcement, records);
   std::erase_if(replicas_, [](const std::weak_ptr<DiskReplica>& other) { return other.expired(); });
   replicas_.push_back(replica->get_weak_pointer());
   return replica;

@@ -3,10 +3,11 @@
 #include "base/executor.h"
 #include "base/time.h"
 #include "protocol/log_store.h"
+#include "storage/common/frame_sink.h"
 #include "storage/dataset/version_auditor.h"
 #include "storage/fs/file_system.h"
 #include "storage/records/transfer_records.h"
-#include "storage/replica/frame_writer.h"
+#include "storage/replica/roster_cache.h"
 
 namespace treecast {
 
@@ -16,10 +17,7 @@ struct ReplicaStoreOptions {
   Path data_directory;
   uint32_t kept_version_count = 2;              ///< Per dataset, the current version included. At least 1.
   uint64_t stream_spool_size = 16'000'000'000;  ///< Per stream.
-  /// Runs on an executor. Empty selects decode_roster() and build_topology(); the simulator supplies one topology
-  /// for all its nodes.
-  TopologyLoader load_topology;
-  bool has_public_streams = false;  ///< See ReceiverOptions.
+  bool has_public_streams = false;              ///< See ReceiverOptions.
 };
 
 /// A receiver's data directory. Used on the event loop only. The caller ensures that one process uses the directory.
@@ -30,6 +28,10 @@ class DiskReplicaStore final : public ReplicaStore {
   DiskReplicaStore(FileSystem& file_system, const Executors& executors, Verifier verifier, ReplicaStoreOptions options);
 
   std::vector<StoredTransfer> load_transfers() override;
+  std::shared_ptr<const TopologyLoad> load_topology(const Announcement& announcement,
+                                                    std::optional<Bytes> fetched_roster) override {
+    return rosters_.load_topology(announcement, std::move(fetched_roster));
+  }
   std::unique_ptr<Replica> open_replica(const Signed<Announcement>& announcement) override;
   std::unique_ptr<Replica> open_predecessor(const Signed<Announcement>& announcement) override;
 
@@ -56,6 +58,7 @@ class DiskReplicaStore final : public ReplicaStore {
   Verifier verifier_;
   ReplicaStoreOptions options_;
   TransferRecords records_;
+  RosterCache rosters_{file_system_, options_.data_directory, executors_, verifier_};
   std::vector<std::weak_ptr<DiskReplica>> replicas_;
   VersionAuditor auditor_;
 };

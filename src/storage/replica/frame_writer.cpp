@@ -8,9 +8,6 @@
 
 namespace treecast {
 
-FrameWriter::FrameWriter(std::shared_ptr<FrameSink> sink, PlanParameters plan, TopologyLoader load_topology)
-    : sink_(std::move(sink)), plan_(plan), load_topology_(std::move(load_topology)) {}
-
 FrameWriter::Result FrameWriter::write_batch(const std::vector<Frame>& frames, bool is_in_order,
                                              Offset release_offset) {
   if (std::exchange(has_incomplete_batch_, true)) throw Error("an earlier batch of frames could not be written");
@@ -42,10 +39,7 @@ void FrameWriter::commit_frame(const Frame& frame, Result& result) {
   if (!header.is_section_end) return sink_->commit(header, {});
 
   const Bytes section = std::exchange(section_, {});
-  if (header.kind == FrameKind::kRoster) {
-    result.topology = load_topology_(section, plan_);
-    if (!result.topology) throw Error(fmt::format("the signed roster of {} bytes is malformed", section.size()));
-  } else if (header.kind == FrameKind::kTrailer) {
+  if (header.kind == FrameKind::kTrailer) {
     const std::optional<Trailer> trailer = decode<Trailer>(section);
     if (!trailer) throw Error(fmt::format("the signed trailer of {} bytes is malformed", section.size()));
     result.checksum = trailer->checksum;

@@ -5,11 +5,7 @@
 
 namespace treecast {
 
-/// Returns the topology for an encoded roster, or nullptr if it is malformed.
-using TopologyLoader =
-    std::function<std::shared_ptr<const Topology>(ByteView roster, const PlanParameters& parameters)>;
-
-/// Passes verified frames to a sink, and decodes the roster and the trailer. Runs on the write executor.
+/// Passes verified frames to a sink, and decodes the trailer. Runs on the write executor.
 class FrameWriter {
  public:
   struct Frame {
@@ -22,12 +18,11 @@ class FrameWriter {
     bool is_spool_unread = false;
     std::optional<uint64_t> spool_window;
     Range trimmed;
-    uint64_t content_size = 0;                 ///< See FrameSink::get_content_size().
-    std::shared_ptr<const Topology> topology;  ///< Set if the batch completed the roster.
-    std::optional<Digest> checksum;            ///< Set if the batch completed the log.
+    uint64_t content_size = 0;       ///< See FrameSink::get_content_size().
+    std::optional<Digest> checksum;  ///< Set if the batch completed the log.
   };
 
-  FrameWriter(std::shared_ptr<FrameSink> sink, PlanParameters plan, TopologyLoader load_topology);
+  explicit FrameWriter(std::shared_ptr<FrameSink> sink) : sink_(std::move(sink)) {}
 
   /// Writes the frames that are not stored. If `is_in_order`, the batch follows the last committed frame, and is
   /// committed too. Throws Error; after that, later calls throw without using the sink.
@@ -37,8 +32,6 @@ class FrameWriter {
   void commit_frame(const Frame& frame, Result& result);
 
   std::shared_ptr<FrameSink> sink_;
-  PlanParameters plan_;
-  TopologyLoader load_topology_;
   Bytes section_;  ///< The payloads of the current section's committed frames.
   bool has_incomplete_batch_ = false;
 };

@@ -17,18 +17,17 @@ constexpr Offset kMinDeferredOffset = 32 * kMiB;
 
 }  // namespace
 
-ReplicaPipeline::ReplicaPipeline(PipelineContext& context, const StoredLog& log, TopologyLoader load_topology,
-                                 ErrorHandler error_handler)
+ReplicaPipeline::ReplicaPipeline(PipelineContext& context, const StoredLog& log, ErrorHandler error_handler)
     : context_(context),
       error_handler_(std::move(error_handler)),
-      trimmed_content_size_(log.trimmed_content_size),
       loader_(context, create_observer(), create_failure_handler()),
       reuser_(context, create_observer()),
-      writer_(std::make_shared<FrameWriter>(context.sink, context.transfer.plan, std::move(load_topology))),
+      writer_(std::make_shared<FrameWriter>(context.sink)),
       sync_scheduler_(context, create_observer()),
       is_content_accessible_(context.transfer.kind == TransferKind::kStream),
       jobs_(create_observer()) {
   context_.window.reset(log);
+  sync_scheduler_.handle_commit(log.trimmed.end, log.trimmed_content_size, /*run_id=*/0);
   const auto create_verifier = [&](Range bounds) {
     return std::make_unique<FrameVerifier>(context_, bounds, create_observer(), create_failure_handler());
   };
@@ -139,7 +138,7 @@ std::vector<FrameWriter::Frame> ReplicaPipeline::collect_write_batch(FrameVerifi
         {frame.header, context_.window.pin_range(is_content && is_stored ? Range{} : frame.range), is_stored});
     batch_size += frame.range.size();
     chunk_count += frame.header.chunks.size();
-    // The protocol waits for the roster, whereas committing a manifest can take long.
+    // Committing a manifest can take long, and must precede the writes of content.
     if (frame.header.is_section_end) break;
     if (batch_size >= kMaxWriteBatchSize || chunk_count >= kMaxWriteBatchChunkCount) return batch;
   }
@@ -185,7 +184,6 @@ void ReplicaPipeline::finish_write(FrameVerifier& verifier, size_t batch_size, c
     }
   }
   context_.window.mark_trimmed(result.trimmed);
-  if (result.topology && !context_.status.topology) context_.status.topology = result.topology;
   content_size_ = result.content_size;
   context_.status.spool_window = result.spool_window;
   if (result.checksum) sync_scheduler_.set_checksum(*result.checksum);
@@ -197,11 +195,7 @@ void ReplicaPipeline::finish_write(FrameVerifier& verifier, size_t batch_size, c
 
 void ReplicaPipeline::handle_commit(const FrameHeader& header) {
   if (header.kind == FrameKind::kManifest && header.is_section_end) is_content_accessible_ = true;
-  if (const Range trimmed = context_.window.get_trimmed(); trimmed.contains(header.get_log_end())) {
-    sync_scheduler_.handle_commit(trimmed.end, trimmed_content_size_, /*run_id=*/0);
-  } else {
-    sync_scheduler_.handle_commit(header.get_log_end(), header.get_content_end(), header.run_id);
-  }
+  sync_scheduler_.handle_commit(header.get_log_end(), header.get_content_end(), header.run_id);
 }
 
 }  // namespace treecast

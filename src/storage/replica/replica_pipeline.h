@@ -21,8 +21,7 @@ class ReplicaPipeline {
   using ErrorHandler = std::function<void(const std::exception_ptr& error)>;
 
   /// Resets the context's window to `log`.
-  ReplicaPipeline(PipelineContext& context, const StoredLog& log, TopologyLoader load_topology,
-                  ErrorHandler error_handler);
+  ReplicaPipeline(PipelineContext& context, const StoredLog& log, ErrorHandler error_handler);
 
   /// See Replica.
   uint64_t write(Range range, ByteView payload);
@@ -49,7 +48,6 @@ class ReplicaPipeline {
 
   PipelineContext& context_;
   ErrorHandler error_handler_;
-  uint64_t trimmed_content_size_;
   std::unique_ptr<FrameVerifier> main_verifier_;
   std::unique_ptr<FrameVerifier> ahead_verifier_;  ///< Null unless stored frames are being re-verified.
   std::vector<PendingFrame> uncommitted_frames_;   ///< Written for ahead_verifier_.

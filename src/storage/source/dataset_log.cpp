@@ -21,9 +21,9 @@ std::vector<Path> list_base_header_paths(const Path& state_directory, const Tran
   return paths;
 }
 
-Bytes build_leading_frames(const FrameBuilder& builder, const Roster& roster, const Manifest& manifest) {
-  LogPosition position;
-  Bytes frames = builder.build_frames(FrameKind::kRoster, encode_roster(roster), position);
+Bytes build_leading_frames(const FrameBuilder& builder, Offset log_begin, const Manifest& manifest) {
+  LogPosition position{log_begin};
+  Bytes frames(log_begin);
   const Bytes manifest_frames = builder.build_frames(FrameKind::kManifest, encode_manifest(manifest), position);
   frames.insert(frames.end(), manifest_frames.begin(), manifest_frames.end());
   return frames;
@@ -38,7 +38,7 @@ DatasetLog::DatasetLog(const SenderStore& state, const TransferRequest& request,
       parameters_(request.frame_parameters),
       tree_(std::move(tree)),
       builder_{record_.identity.id, request.signer, parameters_.max_payload_size},
-      leading_frames_(build_leading_frames(builder_, request.roster, tree_.manifest)),
+      leading_frames_(build_leading_frames(builder_, record_.identity.log_begin, tree_.manifest)),
       reuse_index_(file_system_, list_base_header_paths(state_directory_, record_)),
       content_(file_system_, tree_, get_header_path(state_directory_, record_.identity.id), builder_,
                get_content_begin()),
@@ -47,7 +47,7 @@ DatasetLog::DatasetLog(const SenderStore& state, const TransferRequest& request,
       file_hasher_(tree_.manifest) {
   TREECAST_CHECK(parameters_.average_chunk_size >= 4 &&
                  parameters_.average_chunk_size <= parameters_.max_payload_size / 4);
-  for (Offset offset = 0; offset < leading_frames_.size();) {
+  for (Offset offset = record_.identity.log_begin; offset < leading_frames_.size();) {
     const FrameHeader header = decode_frame_header(ByteView(leading_frames_).subspan(offset)).value();
     trailer_.checksum = extend_checksum(trailer_.checksum, header);
     offset = header.get_log_end();

@@ -41,7 +41,7 @@ class DatasetLog {
   void read(Offset offset, MutableByteView output);
 
   const Manifest& get_manifest() const { return tree_.manifest; }
-  /// The end of the roster and manifest frames.
+  /// The end of the manifest frames.
   Offset get_content_begin() const { return leading_frames_.size(); }
   uint64_t get_content_offset(Offset log_offset) const { return content_.get_content_offset(log_offset); }
   // Valid after finish():

@@ -7,6 +7,10 @@
 namespace treecast {
 namespace {
 
+Path get_journal_path(const SenderStore& state) {
+  return get_transfer_directory(state.get_directory(), state.get_transfer()->identity.id) / "notices";
+}
+
 /// The file is a sequence of NoticeBatch records.
 std::vector<Notice> load_notices(FileSystem& file_system, const Path& path) {
   const Bytes contents = read_file(file_system, path).value_or(Bytes());
@@ -22,12 +26,12 @@ std::vector<Notice> load_notices(FileSystem& file_system, const Path& path) {
 }
 
 void append_readmissions(std::vector<Notice>& notices) {
-  std::map<MemberIndex, Notice> latest_notices;
-  for (const Notice& notice : notices) latest_notices[notice.member] = notice;
+  std::map<std::string, Notice> latest_notices;
+  for (const Notice& notice : notices) latest_notices[notice.member_name] = notice;
   for (const auto& [member, latest] : latest_notices) {
     if (!latest.reason) continue;
     notices.push_back({.transfer_id = latest.transfer_id,
-                       .member = member,
+                       .member_name = member,
                        .sequence_number = notices.back().sequence_number + 1,
                        .detail = "the send was repeated"});
   }
@@ -38,7 +42,7 @@ void append_readmissions(std::vector<Notice>& notices) {
 NoticeJournal::NoticeJournal(const SenderStore& state, Executor& sync_executor) : sync_executor_(sync_executor) {
   FileSystem& file_system = state.get_file_system();
   const TransferRecord& transfer = state.get_transfer().value();
-  const Path path = get_transfer_directory(state.get_directory(), transfer.identity.id) / "notices";
+  const Path path = get_journal_path(state);
   durable_notices_ = load_notices(file_system, path);
   if (transfer.outcome == TransferOutcome::kDelivered) append_readmissions(durable_notices_);
   // Rewriting also makes durable the notices that a killed process wrote without a successful sync.
@@ -69,6 +73,14 @@ void NoticeJournal::start_commit() {
         committing_notices_.clear();
         start_commit();
       });
+}
+
+void rename_journal_members(const SenderStore& state, const std::map<std::string, std::string>& new_names) {
+  NoticeBatch batch{load_notices(state.get_file_system(), get_journal_path(state))};
+  for (Notice& notice : batch.notices) {
+    if (new_names.contains(notice.member_name)) notice.member_name = new_names.at(notice.member_name);
+  }
+  replace_file(state.get_file_system(), get_journal_path(state), encode_record(batch));
 }
 
 }  // namespace treecast

@@ -38,4 +38,7 @@ class NoticeJournal final : public MembershipJournal {
   JobScope jobs_{error_};
 };
 
+/// Durably replaces each member name that is a key of `new_names` in the current transfer's notices. Blocks.
+void rename_journal_members(const SenderStore& state, const std::map<std::string, std::string>& new_names);
+
 }  // namespace treecast

@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include "crypto/sha256.h"
+#include "storage/migration/version1_roster.h"
 #include "storage/source/notice_journal.h"
-#include "storage/source/source_cache.h"
 #include "storage/source/source_history.h"
 #include "treecast/error.h"
 
@@ -14,22 +14,17 @@ namespace {
 /// A log that is complete and released, so that the sender transmits none of it and members look elsewhere.
 class RollbackSource final : public DatasetSource {
  public:
-  RollbackSource(LogSummary summary, const TransferRequest& request)
+  explicit RollbackSource(LogSummary summary)
       : summary_(std::move(summary)),
         manifest_(decode_manifest(summary_.encoded_manifest).value()),
-        available_{{0, summary_.identity.roster_end}},
         status_{.produced_end = summary_.log_size,
                 .release_offset = summary_.log_size,
-                .final_digest = summary_.trailer.checksum} {
-    const FrameBuilder builder{summary_.identity.id, request.signer, request.frame_parameters.max_payload_size};
-    LogPosition position;
-    roster_frames_ = builder.build_frames(FrameKind::kRoster, encode_roster(request.roster), position);
-  }
+                .final_digest = summary_.trailer.checksum} {}
 
-  const RangeSet& get_available() const override { return available_; }
-  const RangeSet& get_reusable() const override { return reusable_; }
+  const RangeSet& get_available() const override { return no_ranges_; }
+  const RangeSet& get_reusable() const override { return no_ranges_; }
   bool prefetch(Range) override { return true; }
-  void read(Offset offset, MutableByteView output) override { copy_overlap(0, roster_frames_, offset, output); }
+  void read(Offset, MutableByteView) override {}
   void set_cache_begin(Offset) override {}
   void release(Offset) override {}
   const SourceStatus& get_status() const override { return status_; }
@@ -43,10 +38,8 @@ class RollbackSource final : public DatasetSource {
  private:
   const LogSummary summary_;
   const Manifest manifest_;
-  const RangeSet available_;
-  const RangeSet reusable_{};
+  const RangeSet no_ranges_{};
   const SourceStatus status_;
-  Bytes roster_frames_;
 };
 
 LogSummary find_delivered_log(const SenderStore& state, const std::string& version) {
@@ -66,21 +59,22 @@ LogSummary find_delivered_log(const SenderStore& state, const std::string& versi
 SenderTransfer<DatasetSource> open_rollback_transfer(SenderStore& state, const TransferRequest& request,
                                                      const std::string& version) {
   LogSummary summary = find_delivered_log(state, version);
-  if (summary.configuration_digest != request.build_record(state).configuration_digest) {
-    throw UsageError(
-        fmt::format("cannot roll back to version {:?}: it was sent with another --roster, --key or tree option "
-                    "(such as --site or --stripes); use the same ones, or send its files again",
-                    version));
+  const Digest configuration_digest = request.build_record(state).configuration_digest;
+  if (summary.configuration_digest != configuration_digest &&
+      !version1::is_dataset_signed_by(state, summary.identity.id, request.signer)) {
+    throw UsageError(fmt::format(
+        "cannot roll back to version {:?}: it was sent with another --key; use that key, or send its files again",
+        version));
   }
   // As a delivered transfer, it readmits its ejected members, and no `send` without --version resumes it.
   state.begin_transfer({.identity = summary.identity,
-                        .configuration_digest = summary.configuration_digest,
+                        .configuration_digest = configuration_digest,
                         .outcome = TransferOutcome::kDelivered,
                         .source = {.manifest_digest = compute_sha256(summary.encoded_manifest)},
                         .delivered_ids = state.get_transfer()->delivered_ids});
   return {.identity = summary.identity,
           .is_resumed = true,
-          .source = std::make_unique<RollbackSource>(std::move(summary), request),
+          .source = std::make_unique<RollbackSource>(std::move(summary)),
           .journal = std::make_unique<NoticeJournal>(state, request.executors.sync)};
 }
 

@@ -21,7 +21,7 @@ struct SourceFingerprint {
 /// The current transfer of one kind and name.
 struct TransferRecord {
   TransferIdentity identity;
-  Digest configuration_digest{};  ///< Covers the roster, the plan, the sender key and the frame parameters.
+  Digest configuration_digest{};  ///< Covers the sender key and the frame parameters.
   TransferOutcome outcome = TransferOutcome::kUnfinished;
   SourceFingerprint source;  ///< Datasets only.
   /// The dataset transfers that were delivered last, the latest first. That one's chunks are reusable.

@@ -2,20 +2,14 @@
 
 #include "base/check.h"
 #include "crypto/sha256.h"
-#include "storage/log/frame_builder.h"
 
 namespace treecast {
 
 TransferRecord TransferRequest::build_record(const SenderStore& state) const {
   TREECAST_CHECK(frame_parameters.max_payload_size > 0 && frame_parameters.max_payload_size <= kMaxFramePayloadSize);
-  const Bytes encoded_roster = encode_roster(roster);
   Bytes configuration;
-  Encoder{configuration}(encoded_roster, plan, signer.get_public_key(), frame_parameters);
-  return {.identity = {.id = new_transfer_id,
-                       .kind = state.get_kind(),
-                       .name = state.get_name(),
-                       .plan = plan,
-                       .roster_end = compute_framed_size(encoded_roster.size(), frame_parameters.max_payload_size)},
+  Encoder{configuration}(signer.get_public_key(), frame_parameters);
+  return {.identity = {.id = new_transfer_id, .kind = state.get_kind(), .name = state.get_name()},
           .configuration_digest = compute_sha256(configuration)};
 }
 

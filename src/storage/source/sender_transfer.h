@@ -16,8 +16,6 @@ namespace treecast {
 
 struct TransferRequest {
   Executors executors;
-  const Roster& roster;
-  PlanParameters plan;
   const Signer& signer;
   /// Random for each run. The transfer's id unless a stored one is resumed, and the run id of new stream frames.
   TransferId new_transfer_id = 0;

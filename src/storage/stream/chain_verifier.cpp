@@ -8,7 +8,6 @@
 namespace treecast {
 
 void ChainVerifier::verify_frame(const Spool& spool, const FrameHeader& header) {
-  if (header.kind == FrameKind::kRoster) return;
   const std::optional<Digest> expected = header.log_offset == end_ ? checksum_ : spool.load_checksum(header.log_offset);
   if (expected && header.previous_checksum != expected) {
     throw VersionConflictError(

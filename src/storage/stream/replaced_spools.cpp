@@ -12,9 +12,10 @@ ReplacedSpools::ReplacedSpools(const SpoolFiles& current, uint64_t capacity)
   for (const SpoolFiles& files : list_spools(current.get_file_system(), current.get_directory())) {
     if (files.get_transfer_id() == current.get_transfer_id()) continue;
     ReplacedSpool& spool = spools_.emplace_back(ReplacedSpool{files});
+    const LogPosition retained_begin = files.load_checkpoint().retained_begin;
     for (const LogPosition segment : files.list_segments()) {
       const auto status = files.get_file_system().get_status(files.get_segment_path(segment));
-      if (segment.log_offset == 0 || !status || status->size == 0) continue;
+      if (segment < retained_begin || !status || status->size == 0) continue;
       spool.segments.push_back(segment);
       spool.end = segment.log_offset + status->size;
     }

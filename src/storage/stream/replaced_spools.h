@@ -19,7 +19,7 @@ class ReplacedSpools {
  private:
   struct ReplacedSpool {
     SpoolFiles files;
-    std::list<LogPosition> segments;  ///< After the roster's.
+    std::list<LogPosition> segments;
     Offset end = 0;
   };
 

@@ -24,8 +24,8 @@ std::optional<SegmentCursor> SegmentCursor::open(const SpoolFiles& files, LogPos
 std::optional<FrameHeader> SegmentCursor::read_header() const {
   auto header = decode_frame_header(read_header_bytes(*file_, position_.log_offset - begin_.log_offset));
   if (header && get_begin_position(*header) != position_) return std::nullopt;
-  // After the roster's segment, the only frame without content is the trailer, which ends its section.
-  if (header && header->kind != FrameKind::kContent && begin_.log_offset > 0 && !header->is_section_end) {
+  // The only frame without content is the trailer, which ends its section.
+  if (header && header->kind != FrameKind::kContent && !header->is_section_end) {
     return std::nullopt;
   }
   return header;

@@ -21,22 +21,23 @@ bool is_forced_boundary(Offset offset) { return (offset * 0x9e3779b97f4a7c15) >>
 
 }  // namespace
 
-Spool::Spool(SpoolFiles files, Offset roster_end, Verifier verifier, uint64_t capacity)
+Spool::Spool(SpoolFiles files, Offset log_begin, Verifier verifier, uint64_t capacity)
     : files_(std::move(files)),
       file_system_(files_.get_file_system()),
-      roster_end_(roster_end),
+      log_begin_(log_begin),
       verifier_(std::move(verifier)),
       segment_size_(std::clamp<uint64_t>(capacity / kMinSegmentCount, 1, kMaxSegmentSize)) {}
 
 void Spool::recover() {
   SpoolCheckpoint checkpoint = files_.load_checkpoint();
-  checkpoint.retained_begin = std::max(checkpoint.retained_begin, LogPosition{roster_end_, 0});
+  checkpoint.retained_begin = std::max(checkpoint.retained_begin, LogPosition{log_begin_, 0});
+  checkpoint.synced_end = std::max(checkpoint.synced_end, LogPosition{log_begin_, 0});
   file_system_.sync_directory(files_.get_directory());
   std::deque<LogPosition> segments;
   for (const LogPosition segment : files_.list_segments()) {
     if (segment >= checkpoint.retained_begin) {
       segments.push_back(segment);
-    } else if (segment.log_offset > 0) {
+    } else if (segment.log_offset >= log_begin_) {
       file_system_.remove(files_.get_segment_path(segment));
     }
   }
@@ -87,7 +88,7 @@ Range Spool::verify_segment(Offset offset) const {
 }
 
 std::optional<Digest> Spool::load_checksum(Offset end) const {
-  if (end == roster_end_) return Digest{};
+  if (end == log_begin_) return Digest{};
   const SpoolCheckpoint checkpoint = get_checkpoint();
   if (end == checkpoint.retained_begin.log_offset) return checkpoint.trimmed_checksum;
   const LogPosition segment = find_segment(end - 1).first;
@@ -121,7 +122,6 @@ void Spool::truncate(Offset end) {
 
 void Spool::prepare_segment(LogPosition position) {
   const Offset offset = position.log_offset;
-  if (offset < roster_end_) return;
   const bool is_first = segments_.empty() || position < segments_.front();
   if (!is_first) {
     if (offset < end_ || position == segments_.back()) return;
@@ -137,7 +137,6 @@ void Spool::write(LogPosition position, std::span<const ByteView> pieces) {
   const bool is_overwrite = position.log_offset < end_;
   prepare_segment(position);
   write_pieces(position.log_offset, pieces);
-  if (position.log_offset < roster_end_) file_system_.sync_directory(files_.get_directory());
   if (!is_overwrite) return;
   // recover() takes valid frames below synced_end for durable, so this one must become durable or invalid.
   try {

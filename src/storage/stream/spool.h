@@ -8,15 +8,14 @@
 
 namespace treecast {
 
-/// A stream's log on disk, at the sender or a receiver: segment files of whole frames. The roster has the first
-/// segment to itself, and is never trimmed.
+/// A stream's log on disk, at the sender or a receiver: segment files of whole frames.
 ///
 /// Functions block and throw Error. One thread makes the changes; sync(), read() and verify_segment() may run on
 /// others.
 class Spool {
  public:
   /// `capacity` is the size that the owner keeps the spool within, and determines the size of the segments.
-  Spool(SpoolFiles files, Offset roster_end, Verifier verifier, uint64_t capacity);
+  Spool(SpoolFiles files, Offset log_begin, Verifier verifier, uint64_t capacity);
 
   /// Loads the stored state, drops a torn tail and makes the rest durable. Call it first; it may be called again.
   void recover();
@@ -41,17 +40,17 @@ class Spool {
 
   /// The offset becomes durable with the next checkpoint.
   void raise_release_offset(Offset offset);
-  /// Saves a checkpoint, and deletes the segments that end at or below `offset`, except the roster's and the last.
+  /// Saves a checkpoint, and deletes the segments that end at or below `offset`, except the last.
   /// The frames below `offset` are synced.
   void trim(Offset offset);
 
   const SpoolFiles& get_files() const { return files_; }
   SpoolCheckpoint get_checkpoint() const;
-  Offset get_roster_end() const { return roster_end_; }
-  Range get_trimmed() const { return {roster_end_, get_checkpoint().retained_begin.log_offset}; }
+  Offset get_log_begin() const { return log_begin_; }
+  Range get_trimmed() const { return {0, get_checkpoint().retained_begin.log_offset}; }
   Offset get_end() const { return end_; }
   uint64_t get_segment_size() const { return segment_size_; }
-  /// The first positions of the segments after the roster's.
+  /// The first positions of the segments.
   const std::deque<LogPosition>& get_segments() const { return segments_; }
 
  private:
@@ -63,7 +62,7 @@ class Spool {
 
   const SpoolFiles files_;
   FileSystem& file_system_;
-  const Offset roster_end_;
+  const Offset log_begin_;
   const Verifier verifier_;
   const uint64_t segment_size_;
   Offset end_ = 0;

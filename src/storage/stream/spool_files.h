@@ -6,7 +6,7 @@
 namespace treecast {
 
 struct SpoolCheckpoint {
-  LogPosition retained_begin;  ///< The frames between the roster and this position are trimmed.
+  LogPosition retained_begin;  ///< The frames below this position are trimmed.
   LogPosition synced_end;      ///< A lower bound on the end of the durable frames.
   Offset release_offset = 0;
   std::optional<Digest> trimmed_checksum;  ///< Of the frames below retained_begin. Unset if the last was damaged.

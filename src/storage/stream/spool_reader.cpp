@@ -128,7 +128,7 @@ bool SpoolReader::seek_segment() {
   std::optional<LogPosition> selected;
   const LogPosition retained_begin = files_->load_checkpoint().retained_begin;
   for (const LogPosition segment : files_->list_segments()) {
-    if (segment.log_offset == 0 || segment < retained_begin) continue;
+    if (segment < retained_begin) continue;
     if (segment.content_offset < offset_ || (!selected && segment.content_offset == offset_)) selected = segment;
     if (marks_skipped_as_read_ && segment > retained_begin && segment.content_offset <= offset_) {
       create_mark(files_->get_read_mark_path(segment.log_offset));

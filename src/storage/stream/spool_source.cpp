@@ -247,7 +247,7 @@ void SpoolSource::update_buffer_usage() {
 }
 
 uint64_t SpoolSource::get_unreleased_size() const {
-  const Offset begin = std::max(release_offset_, spool_->get_roster_end());
+  const Offset begin = std::max(release_offset_, spool_->get_log_begin());
   return status_.produced_end - begin + Range{get_spooled_offset(), input_offset_}.size();
 }
 

@@ -11,7 +11,7 @@ namespace treecast {
 /// One job runs at a time.
 class SpoolSource final : public StreamSource {
  public:
-  /// `spool` is recovered and holds at least the roster; `has_ended` tells whether it holds the trailer, and
+  /// `spool` is recovered; `has_ended` tells whether it holds the trailer, and
   /// `checksum` covers its frames. stream.input_offset is at or below its end.
   SpoolSource(std::shared_ptr<Spool> spool, bool has_ended, const Digest& checksum, const TransferRequest& request,
               const StreamRequest& stream);

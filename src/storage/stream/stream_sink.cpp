@@ -14,11 +14,10 @@ constexpr ptrdiff_t kReverifiedSegmentCount = 8;
 StreamSink::StreamSink(FileSystem& file_system, const Path& data_directory, const TransferIdentity& transfer,
                        const Verifier& verifier, uint64_t capacity, bool is_public)
     : file_system_(file_system),
-      roster_end_(transfer.roster_end),
       capacity_(capacity),
       is_public_(is_public),
-      spool_({file_system, get_spool_directory(data_directory, transfer.name), transfer.id}, roster_end_, verifier,
-             capacity) {}
+      spool_({file_system, get_spool_directory(data_directory, transfer.name), transfer.id}, transfer.log_begin,
+             verifier, capacity) {}
 
 StoredLog StreamSink::open() {
   create_directories(file_system_, spool_.get_files().get_directory());
@@ -30,14 +29,10 @@ StoredLog StreamSink::open() {
   const LogPosition begin = select_verification_begin();
   spool_.get_files().remove_mark(spool_.get_files().get_damage_mark_path());
 
-  StoredLog log;
-  log.stored.insert({0, spool_.get_end()});
-  if (begin.log_offset > roster_end_) {
-    log.trimmed = {roster_end_, begin.log_offset};
-    log.trimmed_content_size = begin.content_offset;
-    log.verified_on_read = {spool_.get_trimmed().end, begin.log_offset};
-    log.stored.erase(log.trimmed);
-  }
+  StoredLog log{.stored = {{begin.log_offset, spool_.get_end()}},
+                .trimmed = {0, begin.log_offset},
+                .verified_on_read = {spool_.get_trimmed().end, begin.log_offset},
+                .trimmed_content_size = begin.content_offset};
   const std::lock_guard lock(verification_mutex_);
   unverified_ = {log.verified_on_read};
   return log;
@@ -71,7 +66,7 @@ FrameSink::WriteResult StreamSink::write(const FrameHeader& header, std::span<co
                                          Offset release_offset) {
   spool_.raise_release_offset(release_offset);
   WriteResult result;
-  if (header.log_offset >= std::max(spool_.get_end(), roster_end_)) {
+  if (header.log_offset >= spool_.get_end()) {
     spool_.prepare_segment(get_begin_position(header));
     result = trim_to_capacity(header.get_log_end(), release_offset);
   }
@@ -100,7 +95,7 @@ FrameSink::WriteResult StreamSink::trim_to_capacity(Offset end, Offset release_o
     if (!result.is_written) break;
     spool_.trim(segment_end);
     files.remove_mark(files.get_read_mark_path(segment_end));
-    result.trimmed = {roster_end_, segment_end};
+    result.trimmed = {0, segment_end};
   }
   return result;
 }

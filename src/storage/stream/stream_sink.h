@@ -30,7 +30,6 @@ class StreamSink final : public FrameSink {
   LogPosition select_verification_begin();
 
   FileSystem& file_system_;
-  const Offset roster_end_;
   const uint64_t capacity_;
   const bool is_public_;
   Spool spool_;

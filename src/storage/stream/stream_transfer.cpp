@@ -46,14 +46,8 @@ RecoveredSpool recover_spool(const SenderStore& state, const TransferRequest& re
       find_last_segment(files).content_offset > 0 && files.load_checkpoint().synced_end.log_offset == 0;
   if (is_checkpoint_lost) report_damage(state, 0);
   const auto spool =
-      std::make_shared<Spool>(files, identity.roster_end, Verifier({request.signer.get_public_key()}), buffer_size);
+      std::make_shared<Spool>(files, identity.log_begin, Verifier({request.signer.get_public_key()}), buffer_size);
   spool->recover();
-
-  const FrameBuilder builder{identity.id, request.signer, request.frame_parameters.max_payload_size};
-  LogPosition roster_end;
-  const Bytes roster_frames = builder.build_frames(FrameKind::kRoster, encode_roster(request.roster), roster_end);
-  spool->write({}, std::array{ByteView(roster_frames)});
-  spool->sync(roster_end);
 
   bool has_ended = false;
   const auto detect_trailer = [&](const FrameHeader& header, ByteView) {
@@ -72,10 +66,9 @@ std::optional<RecoveredSpool> resume_spool(const SenderStore& state, const Trans
   if (!stored || stored->outcome != TransferOutcome::kUnfinished) return std::nullopt;
   if (stored->configuration_digest != requested.configuration_digest) {
     const SpoolFiles files = get_spool_files(state.get_file_system(), state.get_directory(), stored->identity.id);
-    const bool holds_only_roster = find_last_segment(files).log_offset == 0;
-    if (holds_only_roster) return std::nullopt;
-    refuse_resume(state, files.load_checkpoint().synced_end.content_offset,
-                  "its original --roster, --key, --stripes and --max-children");
+    if (files.list_segments().empty() || find_last_segment(files).log_offset < stored->identity.log_begin)
+      return std::nullopt;
+    refuse_resume(state, files.load_checkpoint().synced_end.content_offset, "its original --key");
   }
   RecoveredSpool recovered = recover_spool(state, request, stream.buffer_size);
   if (recovered.spooled_offset > 0 && !stream.input_offset) {

@@ -26,7 +26,7 @@ struct StreamRequest {
 };
 
 /// Resumes the stored stream or durably records a new one; docs/state-format.md has the rules. Blocks; call it on the
-/// event loop's thread. Throws UsageError if a resume lacks input_offset or changes the roster, plan or key, and if
+/// event loop's thread. Throws UsageError if a resume lacks input_offset or changes the key, and if
 /// input_offset leaves a gap.
 SenderTransfer<StreamSource> open_stream_transfer(SenderStore& state, const TransferRequest& request,
                                                   const StreamRequest& stream);

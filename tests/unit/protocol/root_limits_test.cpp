@@ -22,7 +22,7 @@ struct RootLimitsTest : testing::Test {
 
   NullTransport transport;
   Environment environment{transport, [] { return 1; }};
-  TransferContext context{environment};
+  TransferContext context{environment, {{.run_size = 1}}};
   std::vector<ChildBinding> bindings;
   std::vector<MemberRecord> members{3};
   TimePoint now;

@@ -8,9 +8,7 @@ namespace treecast {
 namespace {
 
 StripeLayout generate_layout() {
-  return StripeLayout(
-      {.transfer = {.plan = {.stripe_count = generate_integer(1, 9)}, .roster_end = generate_integer(0, 30)},
-       .run_size = generate_integer(1, 12)});
+  return StripeLayout({.run_size = generate_integer(1, 12), .plan = {.stripe_count = generate_integer(1, 9)}});
 }
 
 RC_GTEST_PROP(StripeLayoutTest, PositionsNumberEachStripeConsecutively, ()) {

@@ -41,11 +41,14 @@ TEST(Scenario, ResultDependsOnlyOnSeedAndThreadCount) {
 }
 
 TEST(Scenario, LargeRosterOnSlowLinksDoesNotOverloadTheSender) {
-  Scenario scenario{.time_limit = 4s};
+  Scenario scenario{.time_limit = 3s};  // While the roots fetch the roster.
   scenario.transfer.cluster.receiver_count = 30'000;
   scenario.transfer.cluster.host_link.rate = Rate::from_mbit(50);
   scenario.transfer.sender.announcement.max_packet_size = 9000;
   EXPECT_LT(run_scenario(scenario)["sender"]["packets_received_per_s"]["max_1s"], 200);
+  scenario.time_limit = 6s;  // Members have joined, and request data.
+  const Json result = run_scenario(scenario);
+  EXPECT_LT(result["sender"]["packets_received_per_s"]["max_1s"], 500);
 }
 
 TEST(Scenario, FewRunningMembersOfALargeRosterReachTheSender) {
@@ -117,7 +120,7 @@ TEST(Scenario, StreamKeepsTheChildrenOfASlowHead) {
     Scenario scenario = create_scenario(DataPath::kRelay);
     scenario.transfer.cluster.seed = seed;
     scenario.transfer.cluster.host_link.rate = Rate::from_mbit(1000);
-    if (seed % 2 == 0) scenario.transfer.sender.announcement.transfer.plan = {.stripe_count = 1, .max_children = 4};
+    if (seed % 2 == 0) scenario.transfer.cluster.plan = {.stripe_count = 1, .max_children = 4};
     scenario.transfer.sender.stream_rate = Rate::from_mbit(8);
     scenario.transfer.sender.stream_buffer_size = 2'000'000;
     scenario.transfer.content_size = 20'000'000;

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "storage/fs/file_operations.h"
+#include "storage/fs/pieces.h"
 #include "storage/log/trailer.h"
 
 namespace treecast::replica_test {
@@ -83,9 +84,6 @@ Transfer::Transfer(Dataset source, TransferId id, const std::string& version, ui
     append_chunks(payload.size(), chunk_size / 10, chunks);
     append_frames(kind, payload, chunks);
   };
-  append_section(FrameKind::kRoster,
-                 encode_roster(build_roster({{.name = "node", .address = *Address::parse_ip("127.0.0.1", 7400)}})));
-  identity.roster_end = log.size();
   append_section(FrameKind::kManifest, encode_manifest(dataset.manifest));
   std::vector<Chunk> chunks;
   for (const ManifestEntry& entry : dataset.manifest.entries) append_chunks(entry.size, chunk_size, chunks);

@@ -15,7 +15,6 @@ TEST_F(ReplicaReceptionTest, PublishesDurablyAndSwitchesCurrent) {
   EXPECT_EQ(status.durable_end, transfer_.log.size());
   EXPECT_EQ(status.consumed_end, transfer_.log.size());
   EXPECT_EQ(status.durable_content_size, transfer_.dataset.content.size());
-  EXPECT_EQ(status.topology->roster.members.at(0).name, "node");
   EXPECT_FALSE(status.has_base);
   MemoryFileSystem durable = file_system_.copy_durable_state();
   expect_published(durable, transfer_);

@@ -44,9 +44,8 @@ SenderProcess::SenderProcess(FileSystem& file_system, TransferKind kind, uint64_
     : executors(seed), store(file_system, "/state", kind, "genome") {}
 
 TransferRequest SenderProcess::build_request() {
-  static const Roster roster = build_roster({{"an0001", Address::from_ipv4(0x7f000001, 7400)}});
   static TransferId last_transfer_id = 0;
-  return {executors.get_executors(), roster, plan, get_signer(), ++last_transfer_id, {1024, 128}};
+  return {executors.get_executors(), get_signer(), ++last_transfer_id, {1024, 128}};
 }
 
 template <typename Source>

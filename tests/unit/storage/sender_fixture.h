@@ -43,7 +43,6 @@ class SenderProcess {
 
   replica_test::ShuffledExecutors executors;
   SenderStore store;
-  PlanParameters plan;
   TimePoint now;
   TransferIdentity identity;
   bool is_resumed = false;

@@ -27,7 +27,7 @@ class SenderStoreTest : public testing::Test {
     sender_->store.record_outcome(TransferOutcome::kDelivered);
   }
   void eject_member(MemberIndex member) {
-    sender_->journal->append({first_id_, member, ++sequence_number_, EjectionReason::kUnreachable});
+    sender_->journal->append({first_id_, std::to_string(member), ++sequence_number_, EjectionReason::kUnreachable});
   }
 
   MemoryFileSystem file_system_;
@@ -134,16 +134,6 @@ TEST_F(SenderStoreTest, DeliveredLabelNeverNamesOtherContent) {
   }
   write_file(file_system_, "/source/added", {});
   EXPECT_THROW(restart_sender().open_dataset("v1"), UsageError);
-}
-
-TEST_F(SenderStoreTest, ChangedPlanMakesANewTransferWithTheSameLabel) {
-  eject_member(0);
-  sender_->run_until_idle();
-  restart_sender().plan.stripe_count = 1;
-  sender_->open_dataset(std::nullopt);
-  EXPECT_NE(sender_->identity.id, first_id_);
-  EXPECT_EQ(sender_->identity.version, "v1");
-  EXPECT_TRUE(sender_->journal->get_durable_notices().empty());
 }
 
 TEST_F(SenderStoreTest, CancelledTransferIsNotResumed) {

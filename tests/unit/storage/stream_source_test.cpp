@@ -36,7 +36,7 @@ TEST_F(StreamSourceTest, FirstLineIsCommittedAtOnceAndLaterOnesAreGrouped) {
   EXPECT_EQ(source.get_spooled_offset(), 5u);
   for (Duration time = 100us; time <= 100ms; time += 100us) append_line(time);
   EXPECT_EQ(source.get_spooled_offset(), 5005u);
-  EXPECT_EQ(verify_log(sender_->read_log(), sender_->identity.id).size(), 12u);  // The roster and 11 commits.
+  EXPECT_EQ(verify_log(sender_->read_log(), sender_->identity.id).size(), 11u);
 }
 
 TEST_F(StreamSourceTest, SmallCommitWaitsLongerWhileMuchIsUnreleased) {
@@ -60,7 +60,7 @@ TEST_F(StreamSourceTest, FullBufferBlocksUntilReleaseAndTheSpoolStaysBounded) {
   size_t offset = sender_->feed(input_);
   while (offset < input_.size()) {
     ASSERT_EQ(source.get_status().buffer_usage, 1);
-    ASSERT_LE(list_files("segment").size(), 10u);
+    ASSERT_LE(list_files("segment").size(), 9u);
     ASSERT_EQ(source.get_content_offset(source.get_status().produced_end), offset);
     source.release(source.get_status().produced_end - 1000);
     offset += sender_->feed(input_.subspan(offset));
@@ -73,8 +73,7 @@ TEST_F(StreamSourceTest, FullBufferBlocksUntilReleaseAndTheSpoolStaysBounded) {
   restart_sender().open_stream(0, 4000);
   EXPECT_EQ(sender_->get_status().release_offset, unreleased.begin);
   EXPECT_EQ(sender_->read(unreleased), expected);
-  EXPECT_EQ(verify_log(sender_->read({0, sender_->identity.roster_end}), sender_->identity.id).size(), 1u);
-  EXPECT_FALSE(sender_->source->get_available().contains_value(sender_->identity.roster_end));
+  EXPECT_FALSE(sender_->source->get_available().contains_value(0));
 }
 
 TEST_F(StreamSourceTest, ClaimMatchesOnlyAFrameEndWithItsRunId) {
@@ -85,7 +84,7 @@ TEST_F(StreamSourceTest, ClaimMatchesOnlyAFrameEndWithItsRunId) {
   const FrameHeader& first = frames.at(1);
   const FrameHeader& second = frames.back();  // Of the second run.
   SenderSource& source = *sender_->source;
-  EXPECT_EQ(source.match_branch(sender_->identity.roster_end, 0), BranchMatch::kSame);
+  EXPECT_EQ(source.match_branch(0, 0), BranchMatch::kSame);
   EXPECT_EQ(source.match_branch(first.get_log_end(), first.run_id), BranchMatch::kSame);
   EXPECT_EQ(source.match_branch(second.get_log_end(), second.run_id), BranchMatch::kSame);
   EXPECT_EQ(source.match_branch(second.get_log_end(), first.run_id), BranchMatch::kForked);
@@ -99,13 +98,11 @@ TEST_F(StreamSourceTest, ClaimMatchesOnlyAFrameEndWithItsRunId) {
   EXPECT_EQ(source.match_branch(first.get_log_end(), 0), BranchMatch::kSame);
 }
 
-TEST_F(StreamSourceTest, ResumeNeedsTheSamePlanAndAnOffsetWithoutAGap) {
+TEST_F(StreamSourceTest, ResumeNeedsAnOffsetWithoutAGap) {
   spool_input(1000);
   EXPECT_EQ(read_spooled_offset(file_system_, list_sender_states(file_system_, "/state").at(0)), 1000u);
   EXPECT_THAT([&] { restart_sender().open_stream(); }, ThrowsMessage<UsageError>(HasSubstr("--input-offset")));
   EXPECT_THAT([&] { restart_sender().open_stream(1001); }, ThrowsMessage<UsageError>(HasSubstr("gap")));
-  restart_sender().plan.stripe_count = 1;
-  EXPECT_THAT([&] { sender_->open_stream(0); }, ThrowsMessage<UsageError>(HasSubstr("--stripes")));
   EXPECT_EQ(restart_sender().open_stream(1000).get_spooled_offset(), 1000u);
 }
 
@@ -208,7 +205,7 @@ TEST_F(StreamSourceTest, DifferentOverlapFailsEvenIfItIsReleasedDuringTheResume)
     restart_sender().open_stream(0);
     EXPECT_EQ(sender_->feed(input_), input_.size());
     EXPECT_EQ(sender_->get_status().error, std::nullopt);
-    EXPECT_EQ(list_files("segment").size(), 2u);
+    EXPECT_EQ(list_files("segment").size(), 1u);
   }
 }
 

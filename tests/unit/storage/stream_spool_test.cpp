@@ -129,7 +129,7 @@ TEST_F(StreamSpoolTest, ClosedReaderDelaysNobodyAndGetsAnErrorInsteadOfAGap) {
   for (int round = 0; round < 8; ++round) {
     drain_reader(reader_);
     send_content(3000);
-    EXPECT_LE(get_files().list_segments().size(), 9u);
+    EXPECT_LE(get_files().list_segments().size(), 8u);
   }
   EXPECT_EQ(create_reader(500).read().state, SpoolReadState::kTrimmed);
   file_system_.crash(1);
@@ -174,7 +174,7 @@ TEST_F(StreamSpoolTest, EjectionIsReportedAfterTheStoredDataAndEndsWithReadmissi
   send_content(1000);
   const auto save_notice = [&](uint64_t sequence_number, std::optional<EjectionReason> reason) {
     receiver_->replica->save_notice(
-        Signed<Notice>::create({sender_->identity.id, 0, sequence_number, reason}, get_signer()));
+        Signed<Notice>::create({sender_->identity.id, "node", sequence_number, reason}, get_signer()));
     receiver_->run_until_idle();
   };
   save_notice(1, EjectionReason::kUnreachable);
@@ -230,8 +230,8 @@ TEST_F(StreamSpoolTest, OffsetWithinAReplacedTransferRequiresATransferId) {
 TEST_F(StreamSpoolTest, ReaderWithholdsDamagedBytesAndHasThemRepaired) {
   restart_receiver();
   send_content(30'000);
-  file_system_.corrupt_byte(get_segment_path(2), 300);
-  file_system_.remove(get_segment_path(4));
+  file_system_.corrupt_byte(get_segment_path(1), 300);
+  file_system_.remove(get_segment_path(3));
   EXPECT_EQ(drain_reader(reader_), SpoolReadState::kDamaged);
   receiver_->store.check_damage_marks();
   receiver_->run_until_idle();
@@ -244,10 +244,9 @@ TEST_F(StreamSpoolTest, ReaderWithholdsDamagedBytesAndHasThemRepaired) {
 TEST_F(StreamSpoolTest, RestartRefetchesDamagedTruncatedAndMissingSegments) {
   restart_receiver();
   send_content(30'000);
-  file_system_.corrupt_byte(get_segment_path(0), 30);
-  file_system_.corrupt_byte(get_segment_path(2), 300);
-  file_system_.open_file(get_segment_path(6), OpenMode::kWrite)->resize(100);
-  for (const size_t index : {4, 1}) file_system_.remove(get_segment_path(index));
+  file_system_.corrupt_byte(get_segment_path(1), 300);
+  file_system_.open_file(get_segment_path(5), OpenMode::kWrite)->resize(100);
+  for (const size_t index : {3, 0}) file_system_.remove(get_segment_path(index));
   restart_receiver();
   EXPECT_EQ(get_status().durable_content_size, 0u);
   end_stream();
@@ -284,7 +283,7 @@ TEST_F(StreamSpoolTest, RestartVerifiesOldReleasedSegmentsWhenTheyAreServed) {
   restart_receiver(36'000);
   send_content(28'000);
   // A smaller capacity gives more segments; the sink is bypassed so that none is trimmed.
-  Spool spool(get_files(), sender_->identity.roster_end, Verifier({get_signer().get_public_key()}), 8);
+  Spool spool(get_files(), sender_->identity.log_begin, Verifier({get_signer().get_public_key()}), 8);
   spool.recover();
   sender_->feed(ByteView(content_).subspan(28'000));
   for (const FrameHeader& header : verify_log(sender_->read_log(), sender_->identity.id)) {
@@ -295,7 +294,7 @@ TEST_F(StreamSpoolTest, RestartVerifiesOldReleasedSegmentsWhenTheyAreServed) {
     spool.sync(get_end_position(header));
   }
   restart_receiver();
-  EXPECT_GT(get_status().retained_begin, sender_->identity.roster_end);
+  EXPECT_GT(get_status().retained_begin, sender_->identity.log_begin);
   EXPECT_EQ(get_status().durable_content_size, 30'000u);
   drain_reader(reader_);
   EXPECT_EQ(reader_.get_offset(), 30'000u);
@@ -307,9 +306,9 @@ TEST_F(StreamSpoolTest, RestartVerifiesOldReleasedSegmentsWhenTheyAreServed) {
     receiver_->run_until_idle();
     return receiver_->replica->get_available().contains_value(begin);
   };
-  file_system_.corrupt_byte(get_segment_path(1), 300);
-  EXPECT_FALSE(is_served(1));
-  EXPECT_TRUE(is_served(2));
+  file_system_.corrupt_byte(get_segment_path(0), 300);
+  EXPECT_FALSE(is_served(0));
+  EXPECT_TRUE(is_served(1));
 }
 
 TEST_F(StreamSpoolTest, OffsetsPass32Bits) {
@@ -332,7 +331,7 @@ class ForkedStreamTest : public StreamSpoolTest {
  protected:
   /// Returns one frame of a log that has the sender's transfer id and frame sizes, but other contents.
   Bytes build_forked_frame(int frame_index) {
-    LogPosition position{sender_->identity.roster_end};
+    LogPosition position{sender_->identity.log_begin};
     Digest checksum{};
     Bytes frame;
     for (int index = 0; index <= frame_index; ++index) {
@@ -361,7 +360,7 @@ TEST_F(ForkedStreamTest, FirstForkedFrameIsRefusedBeforeAndAfterARestart) {
 TEST_F(ForkedStreamTest, StoredFramesOfTwoBranchesAreNeitherConfirmedNorRead) {
   restart_receiver();
   send_content(1000);
-  file_system_.open_file(get_segment_path(1), OpenMode::kWrite)->write(0, build_forked_frame(0));
+  file_system_.open_file(get_segment_path(0), OpenMode::kWrite)->write(0, build_forked_frame(0));
   restart_receiver();
   EXPECT_EQ(get_status().failure.value().reason, EjectionReason::kVersionConflict);
   EXPECT_EQ(reader_.read().data.size(), 500u);

@@ -52,7 +52,7 @@ size_t compute_largest_offer_size(size_t label_size, size_t member_name_size) {
   const std::string label(label_size, 'a');
   const Address address = Address::parse_ip("127.0.0.1", 65535).value();
   const Announcement announcement{
-      .transfer = {.id = 1, .name = label, .version = label, .roster_end = 1U << 30U},
+      .transfer = {.id = 1, .name = label, .version = label, .log_begin = 1U << 30U},
       .generation = uint64_t{1} << 62U,
       .sender_address = address,
       .group = {.address = address, .ttl = 255},
@@ -61,9 +61,10 @@ size_t compute_largest_offer_size(size_t label_size, size_t member_name_size) {
       .min_rate = kUnlimitedRate,
       .rate_window_ms = 1U << 31U,
       .binding = Signed<LabelBinding>::create({1, BindingState::kCommitted, uint64_t{1} << 62U, Digest{1}, {1, 1}},
-                                              Signer(SigningSeed{1}))};
+                                              Signer(SigningSeed{1})),
+      .roster = {Digest{1}, kMaxEncodedRosterSize}};
   const Offer offer{Signed<Announcement>::create(announcement, Signer({})), 1'000'000,
-                    std::string(member_name_size, 'a')};
+                    NameHash::compute(std::string(member_name_size, 'a'))};
   return encode_tagged(Message{offer, 1, kSenderIndex}).size() + kDatagramOverhead + address.get_header_size();
 }
 
@@ -84,8 +85,8 @@ TEST(AnnouncementTest, OutOfRangeFieldsAreInvalid) {
   EXPECT_TRUE(create_announcement().is_valid());
   std::vector<Announcement> invalid(6, create_announcement());
   invalid[0].run_size = 0;
-  invalid[1].transfer.plan.stripe_count = 0;
-  invalid[2].transfer.plan.stripe_count = kMaxStripeCount + 1;
+  invalid[1].plan.stripe_count = 0;
+  invalid[2].plan.stripe_count = kMaxStripeCount + 1;
   invalid[3].transfer.version = "";
   invalid[4].max_packet_size = kMinPacketSize - 1;
   invalid[5].max_rate = {};

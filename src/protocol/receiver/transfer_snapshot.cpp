@@ -1,0 +1,33 @@
+#include "protocol/receiver/transfer_snapshot.h"
+
+namespace treecast {
+
+std::string_view to_string(TransferState state) {
+  constexpr std::array kNames{"receiving", "complete", "ejected", "lost_contact", "failed"};
+  return kNames.at(static_cast<size_t>(state));
+}
+
+TransferSnapshot build_transfer_snapshot(const Announcement& announcement, const ReplicaStatus& replica,
+                                         const std::optional<Notice>& notice, Duration silence) {
+  constexpr Duration kContactTimeout = 5s;
+  TransferSnapshot snapshot{
+      .announcement = announcement, .ejection_reason = notice ? notice->reason : std::nullopt, .replica = replica};
+  const auto set_state = [&](TransferState state, std::string detail) {
+    snapshot.state = state;
+    snapshot.detail = std::move(detail);
+  };
+  if (replica.published_digest) {
+    set_state(TransferState::kComplete, "");
+  } else if (snapshot.ejection_reason) {
+    set_state(TransferState::kEjected, notice->detail);
+  } else if (replica.failure) {
+    set_state(TransferState::kFailed, replica.failure->detail);
+  } else if (replica.is_aborted(announcement.phase)) {
+    set_state(TransferState::kFailed, "the sender cancelled the transfer");
+  } else if (silence > kContactTimeout) {
+    set_state(TransferState::kLostContact, "");
+  }
+  return snapshot;
+}
+
+}  // namespace treecast

@@ -1,0 +1,73 @@
+#include "storage/replica/roster_cache.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "storage/fs/file_operations.h"
+#include "storage/migration/version1_roster.h"
+#include "treecast/error.h"
+
+namespace treecast {
+
+Path RosterCache::Files::get_path(const RosterReference& roster) const {
+  return data_directory / "rosters" / fmt::format("{:02x}", fmt::join(roster.digest, ""));
+}
+
+Bytes RosterCache::Files::read_roster(const Announcement& announcement) const {
+  try {
+    if (announcement.roster.size > 0) return read_file(file_system, get_path(announcement.roster)).value_or(Bytes());
+    return version1::read_replica_roster(file_system, data_directory, announcement.transfer, verifier);
+  } catch (const Error&) {
+    return {};
+  }
+}
+
+void RosterCache::Files::save_roster(const RosterReference& roster, ByteView bytes) const {
+  const Path directory = get_path(roster).parent_path();
+  create_directories(file_system, directory);
+  replace_file(file_system, get_path(roster), bytes, 0600);
+  std::set<Path> used_paths{get_path(roster)};
+  for (const RosterReference& used : TransferRecords(file_system, data_directory).list_rosters())
+    used_paths.insert(get_path(used));
+  for (const std::string& name : file_system.list_directory(directory)) {
+    if (!used_paths.contains(directory / name)) file_system.remove(directory / name);
+  }
+}
+
+RosterCache::RosterCache(FileSystem& file_system, Path data_directory, const Executors& executors, Verifier verifier)
+    : files_{file_system, std::move(data_directory), std::move(verifier)}, executors_(executors) {}
+
+std::shared_ptr<const TopologyLoad> RosterCache::load_topology(const Announcement& announcement,
+                                                               std::optional<Bytes> fetched_roster) {
+  const RosterReference& roster = announcement.roster;
+  const bool is_fetched = fetched_roster.has_value();
+  std::erase_if(entries_, [](const Entry& entry) { return entry.load.expired(); });
+  for (const Entry& entry : entries_) {
+    std::shared_ptr<const TopologyLoad> load = entry.load.lock();
+    const bool is_usable = load->topology || (load->is_pending && !is_fetched);
+    if (is_usable && entry.roster == roster && entry.plan == announcement.plan) return load;
+  }
+
+  const auto load = std::make_shared<TopologyLoad>();
+  if (roster.size > 0) entries_.push_back({roster, announcement.plan, load});
+  jobs_.submit(
+      executors_.read,
+      [files = files_, announcement, fetched = std::move(fetched_roster)]() mutable {
+        Bytes bytes = fetched ? std::move(*fetched) : files.read_roster(announcement);
+        const bool is_authentic =
+            announcement.roster.size > 0 ? RosterReference::compute(bytes) == announcement.roster : !fetched;
+        return is_authentic ? decode_topology(std::move(bytes), announcement.plan) : nullptr;
+      },
+      [this, load, roster, is_fetched](const std::shared_ptr<const Topology>& topology) {
+        *load = {.is_pending = false, .topology = topology};
+        if (!topology || !is_fetched) return;
+        // This executor also publishes, so a member that has published can supply the roster after a power loss.
+        jobs_.submit(
+            executors_.sync,
+            [files = files_, roster, topology] { files.save_roster(roster, topology->encoded_roster); }, [] {});
+      });
+  return load;
+}
+
+}  // namespace treecast

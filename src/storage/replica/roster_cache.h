@@ -1,0 +1,42 @@
+#pragma once
+
+#include "storage/common/job_scope.h"
+#include "storage/records/transfer_records.h"
+
+namespace treecast {
+
+/// Keeps the rosters of a receiver's transfers in files named by their digests, and shares equal topologies.
+/// A roster that cannot be stored or read is fetched again.
+class RosterCache {
+ public:
+  RosterCache(FileSystem& file_system, Path data_directory, const Executors& executors, Verifier verifier);
+
+  /// See ReplicaStore.
+  std::shared_ptr<const TopologyLoad> load_topology(const Announcement& announcement,
+                                                    std::optional<Bytes> fetched_roster);
+
+ private:
+  struct Entry {
+    RosterReference roster;
+    PlanParameters plan;
+    std::weak_ptr<TopologyLoad> load;
+  };
+  /// The blocking operations. Each job has a copy.
+  struct Files {
+    FileSystem& file_system;
+    Path data_directory;
+    Verifier verifier;
+
+    Path get_path(const RosterReference& roster) const;
+    Bytes read_roster(const Announcement& announcement) const;
+    /// Also deletes the rosters that no stored announcement refers to.
+    void save_roster(const RosterReference& roster, ByteView bytes) const;
+  };
+
+  Files files_;
+  Executors executors_;
+  std::vector<Entry> entries_;
+  JobScope jobs_{[](const std::exception_ptr&) {}};
+};
+
+}  // namespace treecast
