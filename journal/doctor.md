@@ -34,3 +34,25 @@ Single runs on a shared, heavily loaded 32-core machine.
 | 90 receiver processes, 3 without multicast and 1 with MTU 1400 | 3.4 s, of which 3 s is the multicast timeout |
 | 5,000 loopback addresses, none answering | 7.8 s |
 | 5,000 members, 1% down (simulated, no latency) | Under 7 s, and at most 135 replies in 10 ms |
+
+## Dead neighbours
+
+With 2,000 dead members on the sender's subnet and 212,992-byte socket buffers, `doctor` failed all 8 healthy members. A
+datagram for an unresolved address waits in the kernel for up to 3 s and is charged to its socket, so a few hundred block
+it. A push's offers share the data socket, so the fix belongs below both.
+
+| Option | Outcome |
+| --- | --- |
+| Limit the bytes queued for silent members | Not built. An estimated 16 dead members a second: two minutes for 2,000 |
+| Ask the kernel for each neighbour's state | Not built. A netlink exchange for each datagram |
+| More sockets on free ports | Not built. Firewalls and the duplicate-name check expect one source port |
+| A second socket on the same port, replaced when full | Chosen. `SO_REUSEPORT` with a one-instruction program keeps all arrivals on the main socket |
+
+The neighbour table is the second limit. The poller starts a query only while its estimate of unevictable entries is
+below three quarters of `gc_thresh3`. A push is not limited like that, because dead members would then starve live ones.
+
+## The addresses that a send uses
+
+Members answered `doctor` at the packet's source address, but report to a sender at its announced address, so a sender
+behind NAT passed. They now answer at both, and the copy names the translated address. For the paths between members, a
+member forwards the signed request to each planned parent, which answers to the roster address in it and needs no state.

@@ -31,7 +31,7 @@ install(FILES sysusers.conf RENAME treecast.conf DESTINATION lib/sysusers.d COMP
 get_property(library_modules GLOBAL PROPERTY TREECAST_MODULES)
 list(REMOVE_ITEM library_modules treecast_cli treecast_sim)
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/treecast)
-write_basic_package_version_file(treecast-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(treecast-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(TARGETS treecast_library ${library_modules} EXPORT treecast-targets COMPONENT library
   INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 install(DIRECTORY ../include/ TYPE INCLUDE COMPONENT library)

@@ -232,8 +232,8 @@ void Node::send_transmission(const Destination& destination, std::shared_ptr<Tra
   if (destination.scope == Destination::Scope::kUnicast) {
     transmission->destination = network_.find_node(destination.address).value();
   } else {
-    TREECAST_CHECK(destination.announcement->group.kind != GroupKind::kNone);
-    transmission->group = destination.announcement->transfer.id;
+    TREECAST_CHECK(destination.channel.group.kind != GroupKind::kNone);
+    transmission->group = destination.channel.id;
   }
   for (const auto& filter : options_.send_filters) {
     if (!filter(*transmission)) return;
@@ -248,14 +248,14 @@ void Node::send_transmission(const Destination& destination, std::shared_ptr<Tra
   network_.send(std::move(transmission));
 }
 
-void Node::join_group(const Announcement& announcement) {
-  TREECAST_CHECK(groups_.insert(announcement.transfer.id).second);
-  network_.change_membership(get_index(), announcement.transfer.id, 1);
+void Node::join_group(const Channel& channel) {
+  TREECAST_CHECK(groups_.insert(channel.id).second);
+  network_.change_membership(get_index(), channel.id, 1);
 }
 
-void Node::leave_group(const Announcement& announcement) {
-  TREECAST_CHECK(groups_.erase(announcement.transfer.id) == 1);
-  network_.change_membership(get_index(), announcement.transfer.id, -1);
+void Node::leave_group(const Channel& channel) {
+  TREECAST_CHECK(groups_.erase(channel.id) == 1);
+  network_.change_membership(get_index(), channel.id, -1);
 }
 
 }  // namespace treecast::sim

@@ -116,8 +116,8 @@ class Node final : private Transport {
   void send_message(const Destination& destination, const Message& message) override;
   bool send_data(const Destination& destination, const DataHeader& header, uint64_t size, uint32_t payload_size,
                  LogReader& log) override;
-  void join_group(const Announcement& announcement) override;
-  void leave_group(const Announcement& announcement) override;
+  void join_group(const Channel& channel) override;
+  void leave_group(const Channel& channel) override;
 
   void send_transmission(const Destination& destination, std::shared_ptr<Transmission> transmission);
   void dispatch_batch(const PacketBatch& batch, TimePoint local_time);

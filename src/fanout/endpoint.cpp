@@ -84,27 +84,27 @@ TimePoint Endpoint::flush(TimePoint now) {
   return send_queue_.flush() ? deadline : now + kBlockedRetryInterval;
 }
 
-void Endpoint::join_group(const Announcement& announcement) {
-  const Group& group = announcement.group;
-  if (group.kind == GroupKind::kFanout && fanout_) fanout_->join_group(announcement.transfer.id);
+void Endpoint::join_group(const Channel& channel) {
+  const Group& group = channel.group;
+  if (group.kind == GroupKind::kFanout && fanout_) fanout_->join_group(channel.id);
   if (!group.is_ip_multicast()) return;
-  joined_groups_[announcement.transfer.id] = announcement;
-  join_channel(announcement);
+  joined_groups_[channel.id] = channel;
+  join_ip_group(channel);
 }
 
-void Endpoint::join_channel(const Announcement& announcement) {
-  const Group& group = announcement.group;
+void Endpoint::join_ip_group(const Channel& channel) {
+  const Group& group = channel.group;
   const Address& local_address = socket_.get_local_address();
   if (is_wildcard_address(local_address) && local_address.port == group.address.port) socket_.share_port_with_groups();
-  MulticastChannel channel{.group = group.address, .interface_index = select_interface(announcement)};
-  if (group.kind == GroupKind::kSourceSpecificMulticast) channel.source = Address{announcement.sender_address.ip};
-  memberships_.join_channel(announcement.transfer.id, channel);
+  MulticastChannel membership{.group = group.address, .interface_index = select_interface(channel)};
+  if (group.kind == GroupKind::kSourceSpecificMulticast) membership.source = Address{channel.sender_address.ip};
+  memberships_.join_channel(channel.id, membership);
 }
 
-void Endpoint::leave_group(const Announcement& announcement) {
-  if (fanout_) fanout_->leave_group(announcement.transfer.id);
-  memberships_.leave_channel(announcement.transfer.id);
-  joined_groups_.erase(announcement.transfer.id);
+void Endpoint::leave_group(const Channel& channel) {
+  if (fanout_) fanout_->leave_group(channel.id);
+  memberships_.leave_channel(channel.id);
+  joined_groups_.erase(channel.id);
 }
 
 void Endpoint::handle_network_change() {
@@ -112,7 +112,7 @@ void Endpoint::handle_network_change() {
   if (!interface_name_.empty()) group_failure_ = monitor_.find_interface_failure(interface_name_);
   try {
     failure_ = monitor_.find_failure(socket_.get_local_address(), latest_sender_address_);
-    for (const auto& [id, announcement] : joined_groups_) join_channel(announcement);
+    for (const auto& [id, channel] : joined_groups_) join_ip_group(channel);
   } catch (const Error&) {
     // The member receives by relay, and joins at a later change.
   }
@@ -120,7 +120,7 @@ void Endpoint::handle_network_change() {
 
 Endpoint::Path Endpoint::select_path(const Destination& destination) const {
   if (destination.scope != Destination::Scope::kUnicast) {
-    const Group& group = destination.announcement->group;
+    const Group& group = destination.channel.group;
     if (group.is_ip_multicast()) return Path::kDirect;
     return group.kind == GroupKind::kFanout && fanout_ ? Path::kFanout : Path::kUnavailable;
   }
@@ -130,28 +130,28 @@ Endpoint::Path Endpoint::select_path(const Destination& destination) const {
 }
 
 SendOptions Endpoint::prepare_direct_send(const Destination& destination) {
-  const Announcement* const announcement = destination.announcement;
-  if (announcement != nullptr) latest_sender_address_ = announcement->sender_address;
+  const Channel& channel = destination.channel;
+  if (!is_wildcard_address(channel.sender_address)) latest_sender_address_ = channel.sender_address;
   if (destination.scope == Destination::Scope::kUnicast) {
-    return {destination.address, announcement ? announcement->dscp : uint8_t{0}};
+    return {destination.address, channel.dscp};
   }
-  if (multicast_route_target_ != announcement->sender_address) {
+  if (multicast_route_target_ != channel.sender_address) {
     send_queue_.flush();  // Queued datagrams must leave through the previous interface.
     try {
-      socket_.set_multicast_interface(select_interface(*announcement));
-      multicast_route_target_ = announcement->sender_address;
+      socket_.set_multicast_interface(select_interface(channel));
+      multicast_route_target_ = channel.sender_address;
     } catch (const Error&) {
       ++counters_.send_errors;  // The interface has been removed.
     }
   }
-  return {announcement->group.address, announcement->dscp, announcement->group.ttl};
+  return {channel.group.address, channel.dscp, channel.group.ttl};
 }
 
-uint32_t Endpoint::select_interface(const Announcement& announcement) const {
+uint32_t Endpoint::select_interface(const Channel& channel) const {
   if (!interface_name_.empty()) return get_interface_index(interface_name_);
   const uint32_t index = find_interface_index(socket_.get_local_address());
-  if (index != 0 || is_wildcard_address(announcement.sender_address)) return index;
-  return find_route(announcement.sender_address).value_or(Route{}).interface_index;
+  if (index != 0 || is_wildcard_address(channel.sender_address)) return index;
+  return find_route(channel.sender_address).value_or(Route{}).interface_index;
 }
 
 void Endpoint::send_deferred_messages() {

@@ -53,11 +53,11 @@ class Endpoint {
   /// True if a socket was not read to its end since the last call.
   bool take_unread_flag() { return reader_.take_unread_flag(); }
 
-  /// Does nothing if the announcement's kind of group is not available here. Throws Error if the kernel refuses.
+  /// Does nothing if the channel's kind of group is not available here. Throws Error if the kernel refuses.
   /// The group is joined again whenever another interface leads to it, also after a refusal.
-  void join_group(const Announcement& announcement);
+  void join_group(const Channel& channel);
   /// Does nothing unless the transfer's group was joined.
-  void leave_group(const Announcement& announcement);
+  void leave_group(const Channel& channel);
 
   /// Says why this host cannot reach its peers, while that is so.
   const std::optional<std::string>& get_failure() const { return failure_; }
@@ -77,10 +77,10 @@ class Endpoint {
 
   Path select_path(const Destination& destination) const;
   SendOptions prepare_direct_send(const Destination& destination);
-  uint32_t select_interface(const Announcement& announcement) const;
+  uint32_t select_interface(const Channel& channel) const;
   void send_deferred_messages();
   void read_unicast_socket();
-  void join_channel(const Announcement& announcement);
+  void join_ip_group(const Channel& channel);
   void handle_network_change();
 
   EventLoop& loop_;
@@ -97,7 +97,7 @@ class Endpoint {
   std::optional<Address> multicast_route_target_;   ///< The sender address that selected the outgoing interface.
   std::vector<DeferredMessage> deferred_messages_;  ///< Held until the daemon says whether it carries unicast.
   Bytes discard_buffer_;
-  std::map<TransferId, Announcement> joined_groups_;
+  std::map<TransferId, Channel> joined_groups_;
   std::optional<Address> latest_sender_address_;
   std::optional<std::string> failure_;
   std::optional<std::string> group_failure_;

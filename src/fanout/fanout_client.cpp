@@ -34,7 +34,7 @@ EndpointData make_header(const Destination& destination, uint32_t segment_size) 
   EndpointData header{.peer = destination.address, .segment_size = segment_size};
   if (destination.scope != Destination::Scope::kUnicast) {
     header.scope = destination.scope == Destination::Scope::kGroup ? FanoutScope::kGroup : FanoutScope::kSiteGroup;
-    header.group = destination.announcement->transfer.id;
+    header.group = destination.channel.id;
   }
   return header;
 }

@@ -18,6 +18,7 @@ struct Environment {
   /// `text` may contain names and details from other hosts, unescaped.
   std::function<void(LogLevel level, const std::string& text)> write_log;
   ProtocolCounters counters;
+  std::optional<std::string> network_failure;  ///< Set while this host's own link or address is unusable.
 };
 
 }  // namespace treecast

@@ -16,7 +16,7 @@ uint32_t TransferContext::get_site(MemberIndex node) const {
 
 void TransferContext::send(const Address& address, MessageBody body) const {
   if (address == Address{}) return;  // See Member::address.
-  environment.transport.send_message({.address = address, .announcement = &get_announcement()},
+  environment.transport.send_message({.address = address, .channel = get_announcement().get_channel()},
                                      {std::move(body), get_announcement().transfer.id, self});
 }
 
@@ -37,7 +37,7 @@ void TransferContext::send_offer(MemberIndex member, bool is_unreported) const {
 
 Destination TransferContext::get_group_destination() const {
   return {.scope = self == kSenderIndex ? Destination::Scope::kGroup : Destination::Scope::kSiteGroup,
-          .announcement = &get_announcement()};
+          .channel = get_announcement().get_channel()};
 }
 
 }  // namespace treecast

@@ -10,8 +10,7 @@ struct Destination {
 
   Scope scope = Scope::kUnicast;
   Address address;  ///< For kUnicast.
-  /// The transfer's current announcement, for the group, TTL and DSCP. Valid during the call.
-  const Announcement* announcement = nullptr;
+  Channel channel;
 };
 
 /// The protocol's view of the network: unreliable datagrams, sealed by the implementation. No call blocks, and none
@@ -26,8 +25,8 @@ class Transport {
   [[nodiscard]] virtual bool send_data(const Destination& destination, const DataHeader& header, uint64_t size,
                                        uint32_t payload_size, LogReader& log) = 0;
   /// Calls alternate for each transfer. A failure to join is logged, and the member then receives by relay.
-  virtual void join_group(const Announcement& announcement) = 0;
-  virtual void leave_group(const Announcement& announcement) = 0;
+  virtual void join_group(const Channel& channel) = 0;
+  virtual void leave_group(const Channel& channel) = 0;
 };
 
 }  // namespace treecast

@@ -55,6 +55,16 @@ struct Group {
   void visit_fields(auto& visit) { visit(kind, address, ttl); }
 };
 
+/// What the network needs to know of a transfer, or of a run of `doctor`.
+struct Channel {
+  TransferId id = 0;
+  Address sender_address;
+  Group group;
+  uint8_t dscp = 0;
+
+  void visit_fields(auto& visit) { visit(Fixed{id}, sender_address, group, dscp); }
+};
+
 enum class TransferPhase : uint8_t {
   kActive,
   kConcluded,  ///< The verdict: members that lack data catch up from their neighbours.
@@ -135,6 +145,7 @@ struct Announcement {
   /// True if members may publish what the log holds.
   bool is_label_committed() const;
   bool needs_label_votes() const { return phase == TransferPhase::kActive && !is_label_committed(); }
+  Channel get_channel() const { return {transfer.id, sender_address, group, dscp}; }
   Duration get_rate_window() const { return std::chrono::milliseconds(rate_window_ms); }
 
   bool decode_version1(ByteView bytes);

@@ -210,9 +210,9 @@ struct NoticeAcknowledgment {
 };
 
 /// An alternative's index is its type on the wire, so append new ones.
-using MessageBody =
-    std::variant<Offer, Refusal, Probe, Request, Heartbeat, MtuProbe, Unbind, Report, Admission, Beacon, Skip,
-                 Signed<Notice>, NoticeAcknowledgment, Signed<DoctorRequest>, DoctorProbe, DoctorReply, RosterRequest>;
+using MessageBody = std::variant<Offer, Refusal, Probe, Request, Heartbeat, MtuProbe, Unbind, Report, Admission, Beacon,
+                                 Skip, Signed<Notice>, NoticeAcknowledgment, Signed<DoctorRequest>, DoctorProbe,
+                                 DoctorReply, RosterRequest, DoctorPeerRequest, DoctorPeerReply>;
 
 struct Message {
   MessageBody body;

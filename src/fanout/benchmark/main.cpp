@@ -40,7 +40,7 @@ struct alignas(64) ReceiverResult {
   TimePoint last_arrival_time;
 };
 
-const Announcement kAnnouncement{.transfer = {.id = 1}, .group = {GroupKind::kFanout}};
+const Channel kChannel{.id = 1, .group = {GroupKind::kFanout}};
 
 pid_t start_process(const std::function<void()>& run) {
   const pid_t process = check_system_call(fork(), "fork");
@@ -66,7 +66,7 @@ double sum_cpu_seconds(const std::vector<pid_t>& processes) {
   uint64_t byte_count = 0;
   Endpoint endpoint(loop, {address, "", Address{address.ip, kDaemonPort}},
                     [&](const Address&, ByteView datagram) { byte_count += datagram.size(); });
-  endpoint.join_group(kAnnouncement);
+  endpoint.join_group(kChannel);
   while (true) {
     loop.run_once(endpoint.flush(Clock::now()));
     if (byte_count != result.byte_count) result = {byte_count, Clock::now()};
@@ -78,7 +78,7 @@ double run_sender(const Workload& workload) {
   const Address daemon_address = Address::from_ipv4(kFirstMachineIp, kDaemonPort);
   const uint32_t segment_size = workload.packet_size - daemon_address.get_header_size();
   const uint32_t batch_size = std::min(kMaxPacketSize / segment_size, kMaxSegmentCount) * segment_size;
-  const Destination group{.scope = Destination::Scope::kGroup, .announcement = &kAnnouncement};
+  const Destination group{.scope = Destination::Scope::kGroup, .channel = kChannel};
   EventLoop loop;
   Endpoint endpoint(loop, {Address{daemon_address.ip}, "", daemon_address}, [](const Address&, ByteView) {});
   const TimePoint start_time = Clock::now();

@@ -34,15 +34,18 @@ class DoctorResponder {
 
  private:
   struct RunState {
-    Announcement announcement;
+    Channel channel;
     DoctorReply reply;
     TimePoint expiry;
   };
   using RunMap = std::map<TransferId, RunState>;
 
-  void handle_request(const DoctorRequest& request, const Address& source_address, TimePoint now);
+  bool is_authentic(const Signed<DoctorRequest>& request);
+  void probe_peers(const Signed<DoctorRequest>& request, const RunState& run);
+  void handle_peer_request(const DoctorPeerRequest& peer_request);
+  void handle_request(const Signed<DoctorRequest>& signed_request, const Address& source_address, TimePoint now);
   void handle_probe(const DoctorProbe& probe, TransferId run_id);
-  void begin_run(const DoctorRun& run, TimePoint now);
+  void begin_run(const Channel& run, TimePoint now);
   void end_run(RunMap::iterator run);
   RunMap::iterator find_oldest_run();
   void start_measurement(TimePoint now);

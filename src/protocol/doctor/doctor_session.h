@@ -1,11 +1,8 @@
 #pragma once
 
-#include <set>
-
 #include "protocol/doctor/mtu_search.h"
 #include "protocol/environment.h"
-#include "protocol/rate/pacer.h"
-#include "protocol/timing.h"
+#include "protocol/polling/fleet_poller.h"
 
 namespace treecast {
 
@@ -14,19 +11,24 @@ struct MemberObservation {
   MtuSearch mtu_search;
   std::optional<DoctorReply> reply;  ///< The latest.
   Duration min_round_trip_time = Duration::max();
-  bool is_unreachable = false;  ///< The member never replied, or stopped replying.
+  bool is_unreachable = true;  ///< The member never replied, or stopped replying.
+  bool reaches_sender_address = false;
+  std::optional<Address> translated_address;  ///< See DoctorReply.
+  std::vector<MemberIndex> peers;             ///< See DoctorRequest.
 };
 
 /// The sender's side of `doctor`: probes the group, and queries each member until its observation is complete.
-/// A member sends one reply for each unicast request, so pacing the requests also paces the replies.
 class DoctorSession {
  public:
   struct Inputs {
-    DoctorRun run;
+    Channel run;
     uint32_t max_packet_size = kStandardPacketSize;
     Rate max_rate = kUnlimitedRate;
-    const Roster& roster;
+    const Topology& topology;
     Signer signer;
+    NeighbourBudget neighbour_budget;
+    /// Called for each retransmission to a member that has never replied.
+    std::function<void(MemberIndex)> on_silence = [](MemberIndex) {};
   };
 
   DoctorSession(Transport& transport, Inputs inputs);
@@ -34,32 +36,19 @@ class DoctorSession {
   void handle_message(const Message& message, TimePoint now);
   /// Returns the next deadline, or nullopt when every observation is final.
   std::optional<TimePoint> poll(TimePoint now);
-  const MemberObservation& get_observation(MemberIndex member) const { return queries_[member].observation; }
+  const MemberObservation& get_observation(MemberIndex member) const { return observations_[member]; }
 
  private:
-  struct Query {
-    MemberObservation observation;
-    uint32_t sequence_number = 0;  ///< Of the outstanding request and its retransmissions.
-    uint32_t unanswered_count = 0;
-    TimePoint request_time;  ///< Of the first transmission.
-    TimePoint first_reply_time = kInfiniteFuture;
-    TimePoint due_time = kInfinitePast;
-  };
-
-  void send_next_request(TimePoint now);
+  void send_request(MemberIndex member, TimePoint now);
   void send_probe(const Destination& destination, uint32_t packet_size, TimePoint now);
-  void record_transmission(uint32_t packet_size, TimePoint now);
-  void schedule_request(MemberIndex member, TimePoint due_time);
-  bool is_complete(const Query& query, TimePoint now) const;
+  /// `elapsed` counts from the member's first reply.
+  bool is_complete(const MemberObservation& observation, Duration elapsed) const;
 
   Transport& transport_;
   Inputs inputs_;
-  Announcement announcement_;
-  std::vector<Query> queries_;
-  std::set<std::pair<TimePoint, MemberIndex>> schedule_;  ///< The members whose query has begun and not ended.
-  MemberIndex next_new_member_ = 0;
+  std::vector<MemberObservation> observations_;
+  FleetPoller poller_;
   uint32_t latest_small_mtu_ = 0;
-  Pacer pacer_;
   TimePoint group_probe_time_ = kInfinitePast;
 };
 

@@ -107,7 +107,7 @@ uint64_t ChildBinding::send_bytes(LogReader& reader, Range offsets, TimePoint no
                           .transfer_tag = static_cast<uint32_t>(announcement.transfer.id),
                           .timestamp = timestamps_.allocate(now, (size + payload_size - 1) / payload_size),
                           .offset = offsets.begin};
-  const Destination destination{.address = context_->get_address(member_), .announcement = &announcement};
+  const Destination destination{.address = context_->get_address(member_), .channel = announcement.get_channel()};
   if (!context_->environment.transport.send_data(destination, header, size, payload_size, reader)) {
     pacer_.back_off(now);
     return 0;

@@ -26,7 +26,7 @@ class RosterReader final : public LogReader {
 
 void RosterSupplier::handle_request(const RosterRequest& request, MemberIndex origin, TimePoint now) {
   const Announcement& announcement = context_.get_announcement();
-  const Destination destination{.address = context_.get_address(origin), .announcement = &announcement};
+  const Destination destination{.address = context_.get_address(origin), .channel = announcement.get_channel()};
   const uint32_t max_payload_size =
       compute_payload_size(announcement.max_packet_size, destination.address.get_header_size());
   if (request.generation != announcement.generation || request.payload_size == 0 ||

@@ -38,8 +38,6 @@ class FleetPoller {
   /// Of the outstanding request and its retransmissions.
   uint32_t get_sequence_number(MemberIndex member) const { return queries_[member].sequence_number; }
   uint32_t get_retransmission_count(MemberIndex member) const { return queries_[member].unanswered_count - 1; }
-  /// True if the member never replied, or stopped replying. Requires is_finished().
-  bool has_timed_out(MemberIndex member) const { return queries_[member].unanswered_count > 0; }
   bool is_finished() const { return next_new_member_ == queries_.size() && schedule_.empty(); }
   Rate get_rate() const { return rate_; }
 

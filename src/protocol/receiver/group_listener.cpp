@@ -27,9 +27,9 @@ void GroupListener::set_joined(bool is_joined, TimePoint now) {
   sources_.clear();
   update_stripes();
   if (is_joined) {
-    context_.environment.transport.join_group(announcement);
+    context_.environment.transport.join_group(announcement.get_channel());
   } else {
-    context_.environment.transport.leave_group(announcement);
+    context_.environment.transport.leave_group(announcement.get_channel());
   }
 }
 
@@ -78,8 +78,8 @@ void GroupListener::poll(TimePoint now) {
   // A switch that snoops IGMP without a querier forgets a member until it joins again.
   if (is_joined_ && sources_.empty() && now >= renewal_time_) {
     renewal_time_ = now + kRenewalInterval;
-    context_.environment.transport.leave_group(context_.get_announcement());
-    context_.environment.transport.join_group(context_.get_announcement());
+    context_.environment.transport.leave_group(context_.get_announcement().get_channel());
+    context_.environment.transport.join_group(context_.get_announcement().get_channel());
   }
 }
 

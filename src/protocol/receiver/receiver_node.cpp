@@ -163,7 +163,7 @@ void ReceiverNode::refuse_offer(const Offer& offer, const std::optional<Signed<A
                                 const Address& source_address) const {
   const Announcement& offered = offer.announcement.value;
   environment_.transport.send_message(
-      {.address = source_address, .announcement = &offered},
+      {.address = source_address, .channel = offered.get_channel()},
       {Refusal{offered.generation, held, inputs_.name}, offered.transfer.id, offer.recipient});
 }
 

@@ -95,7 +95,7 @@ void RosterFetcher::send_request(Exchange& exchange, TimePoint now) {
     if (gap.empty()) break;
     remaining_size -= request.missing.insert(gap.intersect({0, gap.begin + remaining_size}));
   }
-  environment_.transport.send_message({.address = address, .announcement = &announcement_},
+  environment_.transport.send_message({.address = address, .channel = announcement_.get_channel()},
                                       {request, announcement_.transfer.id, self});
   exchange.deadline = now + std::min<Duration>(exchange.timeout * (1 << exchange.unanswered_count++), kMaxTimeout);
 }

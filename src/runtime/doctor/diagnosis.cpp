@@ -8,15 +8,18 @@
 namespace treecast {
 namespace {
 
+void check_version(const std::string& version, const DoctorRequirements& requirements, MemberDiagnosis& diagnosis) {
+  diagnosis.software_version = version;
+  if (version == requirements.software_version) return;
+  diagnosis.findings.push_back(
+      {"wrong_version", fmt::format("runs {}, the sender runs {}", version, requirements.software_version)});
+}
+
 void check_identity(const DoctorReply& reply, const DoctorRequirements& requirements, MemberDiagnosis& diagnosis) {
-  diagnosis.software_version = reply.software_version;
   if (reply.name != diagnosis.name) {
     diagnosis.findings.push_back({"wrong_name", fmt::format("{} answers as \"{}\"", diagnosis.address, reply.name)});
   }
-  if (reply.software_version != requirements.software_version) {
-    diagnosis.findings.push_back({"wrong_version", fmt::format("runs {}, the sender runs {}", reply.software_version,
-                                                               requirements.software_version)});
-  }
+  check_version(reply.software_version, requirements, diagnosis);
 }
 
 void check_network(const MemberObservation& observation, uint32_t packet_size, MemberDiagnosis& diagnosis) {
@@ -24,6 +27,11 @@ void check_network(const MemberObservation& observation, uint32_t packet_size, M
   const uint32_t path_mtu = observation.mtu_search.get_result();
   diagnosis.round_trip_s = to_seconds(observation.min_round_trip_time);
   diagnosis.path_mtu = path_mtu;
+  if (!observation.reaches_sender_address) {
+    diagnosis.findings.push_back(
+        {"sender_unreachable", fmt::format("cannot reach the sender's own address; the sender's packets arrive from {}",
+                                           observation.translated_address->format_ip())});
+  }
   if (path_mtu < packet_size) {
     diagnosis.findings.push_back({"small_mtu", fmt::format("path MTU {}, below --mtu {}", path_mtu, packet_size)});
   }
@@ -40,6 +48,26 @@ void check_network(const MemberObservation& observation, uint32_t packet_size, M
     diagnosis.findings.push_back(
         {"small_multicast_mtu", fmt::format("group packets of {} bytes are lost", packet_size)});
   }
+}
+
+/// A peer that the sender cannot reach either has its own finding.
+void check_peers(const Roster& roster, const DoctorSession& session, const MemberObservation& observation,
+                 MemberDiagnosis& diagnosis) {
+  std::vector<std::string> names;
+  for (size_t index = 0; index < observation.peers.size(); ++index) {
+    const MemberIndex peer = observation.peers[index];
+    if (observation.reply->reached_peers.contains_value(index) || session.get_observation(peer).is_unreachable)
+      continue;
+    names.push_back(roster.members[peer].name);
+  }
+  if (!names.empty())
+    diagnosis.findings.push_back({"peer_unreachable", fmt::format("no reply from {}", fmt::join(names, ", "))});
+}
+
+DoctorFinding explain_silence(const Member& member, const MemberObservation& observation, const SilenceCauses& causes) {
+  if (causes.network_failure) return {"local_network", *causes.network_failure};
+  if (causes.send_errors.contains(member.address)) return {"local_network", causes.send_errors.at(member.address)};
+  return {"unreachable", observation.reply ? "stopped replying" : "no reply"};
 }
 
 void check_disk(const std::optional<DiskMeasurement>& disk, const DoctorRequirements& requirements,
@@ -69,8 +97,8 @@ void check_disk(const std::optional<DiskMeasurement>& disk, const DoctorRequirem
 
 }  // namespace
 
-MemberDiagnosis diagnose_member(const Roster& roster, MemberIndex index, const MemberObservation& observation,
-                                const DoctorRequirements& requirements) {
+MemberDiagnosis diagnose_member(const Roster& roster, MemberIndex index, const DoctorSession& session,
+                                const SilenceCauses& causes, const DoctorRequirements& requirements) {
   const Member& member = roster.members[index];
   MemberDiagnosis diagnosis{member.name, member.address.to_string(), roster.site_names[member.site],
                             roster.rack_names[member.rack]};
@@ -78,12 +106,16 @@ MemberDiagnosis diagnose_member(const Roster& roster, MemberIndex index, const M
     diagnosis.findings.push_back({"unresolved_host", roster.address_errors.at(index)});
     return diagnosis;
   }
+  const MemberObservation& observation = session.get_observation(index);
   if (observation.is_unreachable) {
-    diagnosis.findings.push_back({"unreachable", observation.reply ? "stopped replying" : "no reply"});
+    if (causes.software_versions.contains(index))
+      check_version(causes.software_versions.at(index), requirements, diagnosis);
+    if (diagnosis.findings.empty()) diagnosis.findings.push_back(explain_silence(member, observation, causes));
     return diagnosis;
   }
   check_identity(*observation.reply, requirements, diagnosis);
   check_network(observation, requirements.packet_size, diagnosis);
+  check_peers(roster, session, observation, diagnosis);
   check_disk(observation.reply->disk, requirements, diagnosis);
   return diagnosis;
 }
@@ -92,7 +124,16 @@ const std::string& get_remedy(const std::string& problem) {
   static const std::map<std::string, std::string> kRemedies{
       {"unreachable",
        "Check that the receiver runs at the roster's address, and that firewalls pass UDP in both directions. "
-       "A receiver with the wrong key cannot reply, and says so in its log and in `treecast status`."},
+       "A receiver with the wrong key cannot reply, and says so in its log and in `treecast status`. Release 0.1.0 "
+       "cannot reply either."},
+      {"local_network",
+       "The sender's host cannot send to these members. Check its interfaces, routes and firewall, and --listen."},
+      {"sender_unreachable",
+       "Members report to the sender's own address, so it must not be behind NAT. In a container, use the host's "
+       "network. On a host with several addresses, pass a reachable one as --listen."},
+      {"peer_unreachable",
+       "Members repair and relay for each other. Open the receivers' UDP port between all of them, in both directions, "
+       "and check their routes."},
       {"unresolved_host", "Correct the host name in the roster or its DNS record, or give the IP address."},
       {"wrong_name", "Correct the roster's row, or the receiver's --name, which defaults to the host name."},
       {"wrong_version", "Install the sender's version of treecast, and restart the receiver."},

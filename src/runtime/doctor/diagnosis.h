@@ -13,9 +13,16 @@ struct DoctorRequirements {
   Rate disk_rate;
 };
 
-/// Requires a final `observation`.
-MemberDiagnosis diagnose_member(const Roster& roster, MemberIndex index, const MemberObservation& observation,
-                                const DoctorRequirements& requirements);
+/// What explains the silence of members.
+struct SilenceCauses {
+  std::map<MemberIndex, std::string> software_versions;  ///< From the inventory exchange.
+  std::map<Address, std::string> send_errors;
+  std::optional<std::string> network_failure;
+};
+
+/// Requires a finished `session`.
+MemberDiagnosis diagnose_member(const Roster& roster, MemberIndex index, const DoctorSession& session,
+                                const SilenceCauses& causes, const DoctorRequirements& requirements);
 
 /// `problem` is that of a DoctorFinding.
 const std::string& get_remedy(const std::string& problem);

@@ -2,6 +2,7 @@
 
 #include "crypto/random.h"
 #include "runtime/doctor/diagnosis.h"
+#include "runtime/node/neighbour_budget.h"
 #include "runtime/node/node_runtime.h"
 #include "runtime/sender/send_configuration.h"
 #include "treecast/version.h"
@@ -20,24 +21,43 @@ class FleetProber final : private PacketSink {
 
   const DoctorSession& run_session() {
     runtime_.run_until(StopEvent(), std::bind_front(&DoctorSession::poll, &session_));
+    causes_.network_failure = runtime_.get_environment().network_failure;
     return session_;
   }
+  const SilenceCauses& get_silence_causes() const { return causes_; }
 
  private:
-  static DoctorSession::Inputs build_inputs(const SendConfiguration& configuration) {
+  DoctorSession::Inputs build_inputs(const SendConfiguration& configuration) {
     const Announcement& announcement = configuration.announcement;
-    return {.run = {generate_random<TransferId>(), announcement.sender_address, announcement.group, announcement.dscp},
+    const Roster& roster = configuration.topology->roster;
+    const Address sender_address{announcement.sender_address.ip, runtime_.get_local_address().port};
+    // A member of another wire version still answers this request.
+    const auto request_version = [this, &roster](MemberIndex member) {
+      runtime_.send_inventory_message({InventoryRequest{}, run_id_, member}, roster.members[member].address, 0);
+    };
+    return {.run = {run_id_, sender_address, announcement.group, announcement.dscp},
             .max_packet_size = announcement.max_packet_size,
             .max_rate = std::min(announcement.max_rate, announcement.max_site_rate),
-            .roster = configuration.topology->roster,
-            .signer = Signer(configuration.key.signing_seed)};
+            .topology = *configuration.topology,
+            .signer = Signer(configuration.key.signing_seed),
+            .neighbour_budget = find_neighbour_budget(roster),
+            .on_silence = request_version};
   }
 
   void handle_message(const Message& message, const Address&, TimePoint now) override {
     session_.handle_message(message, now);
   }
-  void handle_data(const DataHeader&, ByteView, TimePoint) override {}
+  void handle_inventory_message(const InventoryMessage& message, const Address&, size_t, TimePoint) override {
+    const auto* reply = std::get_if<InventoryReply>(&message.body);
+    if (reply != nullptr && message.query_id == run_id_)
+      causes_.software_versions[message.member] = reply->software_version;
+  }
+  void handle_send_error(const Address& destination, const std::string& reason) override {
+    causes_.send_errors[destination] = reason;
+  }
 
+  const TransferId run_id_ = generate_random<TransferId>();
+  SilenceCauses causes_;
   NodeRuntime runtime_;
   DoctorSession session_;
 };
@@ -63,7 +83,7 @@ DoctorReport diagnose_fleet(const DoctorOptions& options) {
                       .duration_s = to_seconds(TimePoint::clock::now() - start_time)};
   const Roster& roster = configuration.topology->roster;
   for (MemberIndex index = 0; index < roster.members.size(); ++index) {
-    report.members.push_back(diagnose_member(roster, index, session.get_observation(index), requirements));
+    report.members.push_back(diagnose_member(roster, index, session, prober.get_silence_causes(), requirements));
     for (const DoctorFinding& finding : report.members.back().findings) {
       report.remedies.try_emplace(finding.problem, get_remedy(finding.problem));
     }

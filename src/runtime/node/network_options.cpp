@@ -18,15 +18,15 @@ std::optional<Address> resolve_address_option(std::string_view option_name, cons
   }
 }
 
-std::string describe_data_path(const Announcement& announcement, const EndpointOptions& options) {
-  if (announcement.group.kind == GroupKind::kNone) return "relay";
-  if (announcement.group.kind == GroupKind::kFanout) return "the fan-out layer";
+std::string describe_data_path(const Channel& channel, const EndpointOptions& options) {
+  if (channel.group.kind == GroupKind::kNone) return "relay";
+  if (channel.group.kind == GroupKind::kFanout) return "the fan-out layer";
   uint32_t interface_index = options.interface_name.empty() ? find_interface_index(options.listen_address)
                                                             : if_nametoindex(options.interface_name.c_str());
-  if (interface_index == 0) interface_index = find_route(announcement.sender_address).value_or(Route{}).interface_index;
+  if (interface_index == 0) interface_index = find_route(channel.sender_address).value_or(Route{}).interface_index;
   std::array<char, IF_NAMESIZE> name_buffer{};
   const char* interface_name = if_indextoname(interface_index, name_buffer.data());
-  return fmt::format("multicast group {} on interface {}", announcement.group.address.to_string(),
+  return fmt::format("multicast group {} on interface {}", channel.group.address.to_string(),
                      interface_name != nullptr ? interface_name : "(chosen by the routing table)");
 }
 

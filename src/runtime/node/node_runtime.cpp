@@ -43,7 +43,7 @@ void NodeRuntime::run_until(const StopEvent& stop_event,
     const TimePoint now = TimePoint::clock::now();
     const std::optional<TimePoint> poll_deadline = poll(now);
     const TimePoint flush_deadline = endpoint_.flush(now);
-    log_network_change();
+    report_network_change();
     if (!poll_deadline) break;
 
     const TimePoint turn_end_time = TimePoint::clock::now();
@@ -80,10 +80,11 @@ std::optional<std::string> NodeRuntime::get_network_warning() const {
   return std::nullopt;
 }
 
-void NodeRuntime::log_network_change() {
+void NodeRuntime::report_network_change() {
   const std::optional<std::string> warning = get_network_warning();
   if (warning == logged_network_warning_) return;
   logged_network_warning_ = warning;
+  environment_.network_failure = endpoint_.get_failure();
   write_log(warning ? LogSeverity::kWarning : LogSeverity::kInfo, warning.value_or("the local network works again"));
 }
 

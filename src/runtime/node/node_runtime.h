@@ -31,8 +31,6 @@ class NodeRuntime {
   const Address& get_local_address() const { return endpoint_.get_socket().get_local_address(); }
   uint32_t get_receive_buffer_size() const { return endpoint_.get_socket().get_receive_buffer_size(); }
   CounterValues get_counters() const;
-  /// Says why this host cannot reach its peers, while that is so.
-  const std::optional<std::string>& get_network_failure() const { return endpoint_.get_failure(); }
   /// The problems that an operator should fix on this host.
   std::vector<std::string> get_warnings(TimePoint now) const;
 
@@ -42,7 +40,7 @@ class NodeRuntime {
   void drain_sockets();
   void handle_send_error(PacketSink& sink, const Address& destination, int error);
   std::optional<std::string> get_network_warning() const;
-  void log_network_change();
+  void report_network_change();
 
   RecentWarning send_error_warning_;
   std::optional<std::string> logged_network_warning_;

@@ -21,7 +21,7 @@ void SealedTransport::send_message(const Destination& destination, const Message
 
 bool SealedTransport::send_data(const Destination& destination, const DataHeader& header, uint64_t size,
                                 uint32_t payload_size, LogReader& log) {
-  const TransferId transfer_id = destination.announcement->transfer.id;
+  const TransferId transfer_id = destination.channel.id;
   const uint32_t segment_size = payload_size + kDataPacketOverhead;
   const uint32_t max_batch_size = std::clamp(kMaxPacketSize / segment_size, 1U, kMaxSegmentCount) * segment_size;
   const uint64_t packet_count = (size + payload_size - 1) / payload_size;
@@ -62,14 +62,14 @@ void SealedTransport::write_data_packet(TransferId transfer_id, DataHeader& head
   ++header.timestamp;
 }
 
-void SealedTransport::join_group(const Announcement& announcement) {
+void SealedTransport::join_group(const Channel& channel) {
   LogSeverity level = LogSeverity::kInfo;
-  std::string text = "joined " + describe_data_path(announcement, endpoint_options_);
+  std::string text = "joined " + describe_data_path(channel, endpoint_options_);
   try {
-    endpoint_.join_group(announcement);
+    endpoint_.join_group(channel);
   } catch (const Error& error) {
     level = LogSeverity::kWarning;
-    text = fmt::format("cannot join {}, receiving by relay: {}", describe_data_path(announcement, endpoint_options_),
+    text = fmt::format("cannot join {}, receiving by relay: {}", describe_data_path(channel, endpoint_options_),
                        error.what());
   }
   if (std::exchange(latest_join_text_, text) != text) write_log(level, text);

@@ -15,11 +15,10 @@ class SealedTransport final : public Transport {
       : endpoint_(endpoint), endpoint_options_(std::move(endpoint_options)), key_ring_(key_ring), counters_(counters) {}
 
   void send_message(const Destination& destination, const Message& message) override;
-  /// Requires destination.announcement.
   bool send_data(const Destination& destination, const DataHeader& header, uint64_t size, uint32_t payload_size,
                  LogReader& log) override;
-  void join_group(const Announcement& announcement) override;
-  void leave_group(const Announcement& announcement) override { endpoint_.leave_group(announcement); }
+  void join_group(const Channel& channel) override;
+  void leave_group(const Channel& channel) override { endpoint_.leave_group(channel); }
 
  private:
   /// Fills `datagram` with the sealed packet that `header` describes, and advances `header` to the next packet.

@@ -6,6 +6,7 @@
 #include "runtime/node/counter_table.h"
 #include "storage/fs/file_operations.h"
 #include "storage/fs/posix_file_system.h"
+#include "storage/migration/format_check.h"
 #include "storage/source/source_history.h"
 #include "storage/stream/stream_transfer.h"
 #include "treecast/error.h"
@@ -18,7 +19,9 @@ constexpr char kStatusFileName[] = "status.json";
 }  // namespace
 
 SendArchive::SendArchive(const Path& state_directory, TransferKind kind, const std::string& name)
-    : store_(get_posix_file_system(), state_directory, kind, name) {}
+    : store_(get_posix_file_system(), state_directory, kind, name) {
+  require_known_formats(get_posix_file_system(), get_directory());
+}
 
 uint64_t SendArchive::begin_run(uint64_t generation_floor) {
   get_posix_file_system().remove(get_directory() / kStatusFileName);

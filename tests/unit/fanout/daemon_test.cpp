@@ -29,7 +29,7 @@ class DaemonTest : public testing::Test {
 
   TestEndpoint& add_group_member(const Address& address) {
     TestEndpoint& receiver = add_endpoint(address);
-    receiver.endpoint.join_group(announcement_);
+    receiver.endpoint.join_group(channel_);
     return receiver;
   }
 
@@ -48,7 +48,7 @@ class DaemonTest : public testing::Test {
   Roster roster_ = make_test_roster(1, 1, 3);
   FanoutOptions options_;
   Address sender_address_;
-  Announcement announcement_{.transfer = {.id = kTestGroup}, .group = {GroupKind::kFanout}};
+  Channel channel_{.id = kTestGroup, .group = {GroupKind::kFanout}};
   TestNetwork network_;
 };
 
@@ -58,7 +58,7 @@ TEST_F(DaemonTest, ThreadsDeliverExactlyTheCountedPacketsInOrder) {
   TestEndpoint& receiver = add_group_member(roster_.members[0].address);
   TestEndpoint& lossy_receiver = add_group_member(roster_.members[1].address);
   TestEndpoint& sender = add_endpoint(sender_address_);
-  for (uint32_t number = 0; number < 128; number += 64) sender.send_to_group(announcement_, number, 64);
+  for (uint32_t number = 0; number < 128; number += 64) sender.send_to_group(channel_, number, 64);
 
   EXPECT_EQ(network_.wait_for_packets(receiver, 128), make_number_range(0, 128));
   EXPECT_EQ(receiver.last_source, sender_address_);
@@ -122,9 +122,9 @@ TEST_F(DaemonTest, MembershipSurvivesADaemonRestartAndEndsOnLeave) {
   network_.daemons.clear();
   start_daemon();
   wait_for_statistic("/group_members", 1);
-  add_endpoint(sender_address_).send_to_group(announcement_, 0, 1);
+  add_endpoint(sender_address_).send_to_group(channel_, 0, 1);
   EXPECT_THAT(network_.wait_for_packets(receiver, 1), ElementsAre(0));
-  receiver.endpoint.leave_group(announcement_);
+  receiver.endpoint.leave_group(channel_);
   wait_for_statistic("/group_members", 0);
 }
 
@@ -149,8 +149,8 @@ TEST_F(DaemonTest, InvalidAndUnroutableDatagramsAreCounted) {
 
 TEST_F(DaemonTest, FanoutGroupWithoutADaemonAddressIsIgnored) {
   TestEndpoint& receiver = network_.add_endpoint({roster_.members[0].address});
-  receiver.endpoint.join_group(announcement_);
-  receiver.send_to_group(announcement_, 0, 1);
+  receiver.endpoint.join_group(channel_);
+  receiver.send_to_group(channel_, 0, 1);
   receiver.send_packets({.address = receiver.address}, 1, 1);
   EXPECT_THAT(network_.wait_for_packets(receiver, 1), ElementsAre(1));
 }
@@ -175,7 +175,7 @@ TEST_F(DaemonTest, ForestDeliversToEveryMachine) {
   ASSERT_TRUE(network_.run_until([&] { return ++turn_count > 20; }));
 
   for (uint32_t number = 0; number < 64 * kForestStripeCount; number += 64) {
-    sender.send_to_group(announcement_, number, 64);
+    sender.send_to_group(channel_, number, 64);
     for (TestEndpoint* receiver : receivers) {
       ASSERT_EQ(network_.wait_for_packets(*receiver, 64), make_number_range(number, number + 64));
       EXPECT_EQ(receiver->last_source, sender_address_);

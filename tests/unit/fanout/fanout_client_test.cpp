@@ -15,9 +15,9 @@ class FanoutClientTest : public testing::Test {
 
   /// Offers 100 full batches, and returns the number accepted.
   int send_batches(Destination::Scope scope = Destination::Scope::kGroup) {
-    const Announcement announcement;
+    const Channel channel;
     int count = 0;
-    while (count < 100 && !client_.allocate_data({scope, {}, &announcement}, 64'000, 1000).empty()) ++count;
+    while (count < 100 && !client_.allocate_data({scope, {}, channel}, 64'000, 1000).empty()) ++count;
     return count;
   }
 

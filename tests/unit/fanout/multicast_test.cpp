@@ -20,8 +20,8 @@ class MulticastTest : public NetworkNamespaceTest, public testing::WithParamInte
   }
   Address get_wildcard_address(uint16_t port) const { return Address::parse_ip(version_.wildcard, port).value(); }
 
-  Announcement make_announcement(TransferId id, int group, GroupKind kind = GroupKind::kMulticast) const {
-    return {.transfer = {.id = id},
+  Channel make_channel(TransferId id, int group, GroupKind kind = GroupKind::kMulticast) const {
+    return {.id = id,
             .sender_address = get_host_address(1),
             .group = {kind, Address::parse_ip(version_.group_prefix + std::to_string(group), 7400).value()}};
   }
@@ -32,13 +32,13 @@ class MulticastTest : public NetworkNamespaceTest, public testing::WithParamInte
 INSTANTIATE_TEST_SUITE_P(UsesIpv6, MulticastTest, testing::Bool());
 
 TEST_P(MulticastTest, InterfaceComesFromNameListenAddressOrRoute) {
-  const Announcement announcement = make_announcement(1, 1);
-  network_.add_endpoint({get_wildcard_address(announcement.group.address.port), "test0"});
+  const Channel channel = make_channel(1, 1);
+  network_.add_endpoint({get_wildcard_address(channel.group.address.port), "test0"});
   network_.add_endpoint({get_host_address(1)});
   network_.add_endpoint({get_wildcard_address(0)});
-  for (TestEndpoint& receiver : network_.endpoints) receiver.endpoint.join_group(announcement);
+  for (TestEndpoint& receiver : network_.endpoints) receiver.endpoint.join_group(channel);
   for (TestEndpoint& sender : network_.endpoints) {
-    sender.send_to_group(announcement, 0, 3);
+    sender.send_to_group(channel, 0, 3);
     for (TestEndpoint& receiver : network_.endpoints) {
       ASSERT_THAT(network_.wait_for_packets(receiver, 3), ElementsAre(0, 1, 2));
       EXPECT_EQ(receiver.last_source, (Address{get_host_address(1).ip, sender.address.port}));
@@ -47,10 +47,10 @@ TEST_P(MulticastTest, InterfaceComesFromNameListenAddressOrRoute) {
 }
 
 TEST_P(MulticastTest, ReceivesEachJoinedGroupOnceAndNoOther) {
-  const std::array transfers{make_announcement(1, 1), make_announcement(2, 1), make_announcement(3, 2)};
+  const std::array transfers{make_channel(1, 1), make_channel(2, 1), make_channel(3, 2)};
   TestEndpoint& sender = network_.add_endpoint({get_host_address(1)});
   TestEndpoint& receiver = network_.add_endpoint({get_wildcard_address(7400)});
-  for (const Announcement& transfer : transfers) receiver.endpoint.join_group(transfer);
+  for (const Channel& transfer : transfers) receiver.endpoint.join_group(transfer);
   sender.endpoint.join_group(transfers[2]);
   sender.send_to_group(transfers[0], 0, 2);
   EXPECT_THAT(network_.wait_for_packets(receiver, 2), ElementsAre(0, 1));
@@ -65,14 +65,14 @@ TEST_P(MulticastTest, ReceivesEachJoinedGroupOnceAndNoOther) {
 
 TEST_P(MulticastTest, SourceSpecificGroupExcludesOtherSources) {
   run_command("ip address add 10.201.0.3/24 dev test0 && ip address add fd77::3/64 dev test0 nodad");
-  const Announcement announcement = make_announcement(1, 1, GroupKind::kSourceSpecificMulticast);
+  const Channel channel = make_channel(1, 1, GroupKind::kSourceSpecificMulticast);
   TestEndpoint& receiver = network_.add_endpoint({get_host_address(1)});
   TestEndpoint& other_source = network_.add_endpoint({get_host_address(3)});
-  receiver.endpoint.join_group(announcement);
-  other_source.endpoint.join_group(make_announcement(1, 1));
-  other_source.send_to_group(announcement, 0, 1);
+  receiver.endpoint.join_group(channel);
+  other_source.endpoint.join_group(make_channel(1, 1));
+  other_source.send_to_group(channel, 0, 1);
   EXPECT_THAT(network_.wait_for_packets(other_source, 1), ElementsAre(0));
-  network_.add_endpoint({announcement.sender_address}).send_to_group(announcement, 1, 1);
+  network_.add_endpoint({channel.sender_address}).send_to_group(channel, 1, 1);
   EXPECT_THAT(network_.wait_for_packets(receiver, 1), ElementsAre(1));
 }
 

@@ -29,9 +29,8 @@ struct TestEndpoint {
     return !buffer.empty();
   }
 
-  void send_to_group(const Announcement& announcement, uint32_t first_number, uint32_t count) {
-    ASSERT_TRUE(
-        send_packets({.scope = Destination::Scope::kGroup, .announcement = &announcement}, first_number, count));
+  void send_to_group(const Channel& channel, uint32_t first_number, uint32_t count) {
+    ASSERT_TRUE(send_packets({.scope = Destination::Scope::kGroup, .channel = channel}, first_number, count));
   }
 
   Endpoint endpoint;

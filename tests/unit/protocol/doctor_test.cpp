@@ -15,8 +15,8 @@ struct RecordingTransport final : Transport {
     messages.emplace_back(destination.address, message);
   }
   bool send_data(const Destination&, const DataHeader&, uint64_t, uint32_t, LogReader&) override { return false; }
-  void join_group(const Announcement&) override { ++membership_count; }
-  void leave_group(const Announcement&) override { --membership_count; }
+  void join_group(const Channel&) override { ++membership_count; }
+  void leave_group(const Channel&) override { --membership_count; }
 
   std::vector<std::pair<Address, Message>> messages;
   int membership_count = 0;
@@ -37,11 +37,13 @@ TEST(MtuSearch, FindsEveryMtuWithAnyHintDespiteLoss) {
 }
 
 TEST(DoctorSession, Queries5000MembersInSecondsWithoutBursts) {
-  const Roster roster = build_roster(generate_rows({.racks_per_site = {125}, .hosts_per_rack = {40}}));
+  const auto topology =
+      build_topology(build_roster(generate_rows({.racks_per_site = {125}, .hosts_per_rack = {40}})), {});
+  const Roster& roster = topology->roster;
   const auto is_down = [](MemberIndex member) { return member % 100 == 0; };
   RecordingTransport transport;
-  DoctorSession session(transport,
-                        {.run = {1, roster.members[0].address}, .roster = roster, .signer = Signer(SigningSeed{1})});
+  DoctorSession session(
+      transport, {.run = {1, roster.members[0].address}, .topology = *topology, .signer = Signer(SigningSeed{1})});
   std::map<Address, uint32_t> probe_sizes;
   std::map<int64_t, int> reply_counts;  // For each 10 ms.
   TimePoint now;
@@ -55,7 +57,8 @@ TEST(DoctorSession, Queries5000MembersInSecondsWithoutBursts) {
       ASSERT_LE(++reply_counts[now.time_since_epoch() / 10ms], 135);
       const DoctorReply reply{.sequence_number = request->value.sequence_number,
                               .unicast_packet_size = probe_sizes[address],
-                              .disk = DiskMeasurement{}};
+                              .disk = DiskMeasurement{},
+                              .reached_peers = {{0, request->value.peers.size()}}};
       session.handle_message({reply, 1, request->value.recipient}, now);
     }
     if (messages.empty()) now = *deadline;

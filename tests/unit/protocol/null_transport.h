@@ -7,8 +7,8 @@ namespace treecast {
 class NullTransport final : public Transport {
   void send_message(const Destination&, const Message&) override {}
   bool send_data(const Destination&, const DataHeader&, uint64_t, uint32_t, LogReader&) override { return true; }
-  void join_group(const Announcement&) override {}
-  void leave_group(const Announcement&) override {}
+  void join_group(const Channel&) override {}
+  void leave_group(const Channel&) override {}
 };
 
 }  // namespace treecast

@@ -76,7 +76,7 @@ TEST(NodeRuntime, SplitsRunOfSmallPacketsIntoSeveralBatches) {
 
   sender.send_message(receiver, announcement.transfer.id);  // Makes the session known.
   ASSERT_TRUE(sender.runtime.get_environment().transport.send_data(
-      {.address = receiver.runtime.get_local_address(), .announcement = &announcement},
+      {.address = receiver.runtime.get_local_address(), .channel = announcement.get_channel()},
       {.timestamp = 7, .offset = 1000}, expected.size(), kPayloadSize, log));
   sender.receive_packets(0);
   receiver.receive_packets(1 + kPacketCount);

@@ -13,6 +13,8 @@ namespace treecast {
 
 /// Gives every field a value that is not omitted.
 struct FieldFiller {
+  uint64_t max_integer = 1;
+
   void operator()(auto&&... fields) { (fill(fields), ...); }
 
   template <typename T>
@@ -20,7 +22,7 @@ struct FieldFiller {
     if constexpr (std::is_enum_v<T>) {
       value = T::kMaxValue;
     } else if constexpr (std::is_integral_v<T>) {
-      value = 1;
+      value = static_cast<T>(std::min<uint64_t>(max_integer, std::numeric_limits<T>::max()));
     } else if constexpr (requires { value.signature, value.format; }) {
       fill(value.value);
       value.bytes = encode_tagged(value.value);
