@@ -7,6 +7,7 @@
 #include "wire/announcement.h"
 #include "wire/data_packet.h"
 #include "wire/doctor_messages.h"
+#include "wire/history_messages.h"
 #include "wire/name_hash.h"
 #include "wire/summary.h"
 
@@ -210,9 +211,10 @@ struct NoticeAcknowledgment {
 };
 
 /// An alternative's index is its type on the wire, so append new ones.
-using MessageBody = std::variant<Offer, Refusal, Probe, Request, Heartbeat, MtuProbe, Unbind, Report, Admission, Beacon,
-                                 Skip, Signed<Notice>, NoticeAcknowledgment, Signed<DoctorRequest>, DoctorProbe,
-                                 DoctorReply, RosterRequest, DoctorPeerRequest, DoctorPeerReply>;
+using MessageBody =
+    std::variant<Offer, Refusal, Probe, Request, Heartbeat, MtuProbe, Unbind, Report, Admission, Beacon, Skip,
+                 Signed<Notice>, NoticeAcknowledgment, Signed<DoctorRequest>, DoctorProbe, DoctorReply, RosterRequest,
+                 DoctorPeerRequest, DoctorPeerReply, KeptLogsRequest, KeptLogs, FrameFileRequest, FrameFilePart>;
 
 struct Message {
   MessageBody body;

@@ -58,6 +58,7 @@ def create_source_directory(cluster, file_system):
 def start_blocked_send(cluster, source, *options, wrapper=()):
     """Yields a sender that has read the first megabyte of `source`, and cannot read all of it until the block ends."""
     write_seeded_file(source / "z-large", 40 * MB, seed=0)
+    push_dataset(cluster, generate_source(cluster, 1000))
     cluster.receivers[0].kill()
     arguments = ["send", source, "--dataset", DATASET, "--version", "v1", "--max-rate", "400mbit", *options]
     sender = cluster.start_sender(DATASET, arguments, wrapper=wrapper)
@@ -172,7 +173,7 @@ def test_empty_source_requires_allow_shrink(cluster):
     push_dataset(cluster, mount_point, "--allow-shrink")
 
 
-@pytest.mark.parametrize("state_name", ["state"])
+@pytest.mark.parametrize("state_name", ["state", "fresh-state"])
 def test_source_under_half_of_a_large_version_requires_allow_shrink(cluster, state_name):
     source = write_seeded_file(cluster.directory / "source", 0, seed=1)
     for size in (100 * MB - 1, 1, 100 * MB):
@@ -182,6 +183,21 @@ def test_source_under_half_of_a_large_version_requires_allow_shrink(cluster, sta
     for _ in range(2):
         check_shrink_is_refused(cluster, source, state_name)
     push_dataset(cluster, source, "--allow-shrink")
+
+
+def test_sender_without_state_checks_the_size_once_a_member_answers(cluster):
+    source = write_seeded_file(cluster.directory / "source", 0, seed=1)
+    os.truncate(source, 100 * MB)
+    push_dataset(cluster, source)
+    os.truncate(source, 1)
+    cluster.receivers[0].kill()
+    arguments = ["send", source, "--dataset", DATASET, "--version", "v2"]
+    sender = cluster.start_sender(DATASET, arguments, state_directory=cluster.directory / "fresh-state")
+    wait_until(sender.get_status, "the sender is running")
+    cluster.start_receivers()
+    assert "--allow-shrink" in sender.wait_for_report(expected_exit_code=1)["error"]
+    check_shrink_is_refused(cluster, source, "fresh-state")
+    assert probe_gate(cluster.receivers[0], "v2") == 1
 
 
 def test_unreadable_lost_and_found_is_skipped_and_logged(cluster):

@@ -19,6 +19,7 @@
 #include "runtime/node/network_options.h"
 #include "runtime/node/node_runtime.h"
 #include "runtime/receiver/hook_runner.h"
+#include "runtime/receiver/kept_log_server.h"
 #include "runtime/receiver/keyed_replica_store.h"
 #include "runtime/receiver/status_file.h"
 #include "storage/fs/posix_file_system.h"
@@ -133,6 +134,7 @@ class Receiver::Implementation final : private PacketSink {
  private:
   void handle_message(const Message& message, const Address& source_address, TimePoint now) override {
     doctor_responder_.handle_message(message, source_address, now);
+    kept_log_server_.handle_message(message, source_address);
     node_.handle_message(message, source_address, now);
   }
 
@@ -250,6 +252,7 @@ class Receiver::Implementation final : private PacketSink {
   DoctorResponder doctor_responder_;
   InventoryResponder inventory_responder_{{get_software_version(), runtime_.get_environment().generate_random,
                                            std::bind_front(&Implementation::collect_inventory, this)}};
+  KeptLogServer kept_log_server_{runtime_.get_environment().transport, executors_.read, options_.data_directory};
   ReceiverNode node_;  ///< Constructed last, because it submits the first jobs.
   IntervalTimer refresh_timer_{kRefreshInterval};
   IntervalTimer damage_check_timer_{kDamageCheckInterval};

@@ -12,6 +12,9 @@ namespace {
 
 /// Added to --eject-after, so that an unreachable member is ejected before a rollback counts as stalled.
 constexpr Duration kStallMargin = 10s;
+/// A push begins without an answer after this time, so that `status` and `cancel` work while no member runs.
+constexpr Duration kPushSurveyTimeout = 500ms;
+constexpr Duration kRollbackSurveyTimeout = 2s;
 
 DatasetRequest create_dataset_request(const DatasetInput& input) {
   // A colon in a directory name would break search paths such as PATH.
@@ -23,6 +26,23 @@ DatasetRequest create_dataset_request(const DatasetInput& input) {
           .source_options = {input.exclude_patterns, input.copies_links},
           .allows_shrink = input.allows_shrink,
           .log_warning = [](const std::string& message) { write_log(LogSeverity::kWarning, message); }};
+}
+
+std::optional<KeptLog> get_published_version(const MemberHistory& history) {
+  return history.get_published_log() ? std::optional(history.get_published_log()->log) : std::nullopt;
+}
+
+/// Copies the members' log of `version` into the state, unless it is there, and returns its id.
+std::optional<TransferId> import_version(const std::string& version, const InputContext& context) {
+  check_label("version", version);
+  context.history.start_survey(version);
+  context.history.wait_until_idle(TimePoint::clock::now() + kRollbackSurveyTimeout);
+  context.history.cancel_survey();
+  const std::optional<CommonLog>& kept = context.history.get_published_log();
+  if (!kept) return std::nullopt;
+  context.history.start_import(*kept, context.request.build_record(context.store).configuration_digest);
+  context.history.wait_until_idle(kInfiniteFuture);
+  return kept->log.identity.id;
 }
 
 class DatasetSendInput : public SendInput {
@@ -43,15 +63,61 @@ class DatasetSendInput : public SendInput {
     return files;
   }
 
- private:
+ protected:
   DatasetSource& source_;
+};
+
+/// Starts the source once the sender knows what the members hold.
+class PushInput final : public DatasetSendInput {
+ public:
+  PushInput(DatasetRequest request, const InputContext& context)
+      : DatasetSendInput(open_dataset_transfer(context.store, context.request, request)),
+        request_(std::move(request)),
+        store_(context.store),
+        history_(context.history) {
+    if (!store_.get_transfer()->delivered_ids.empty()) history_.cancel_survey();
+  }
+
+  TimePoint poll(TimePoint now) override {
+    const TimePoint deadline = history_.poll(now);
+    if (!history_.is_idle() || is_started_) return deadline;
+    if (base_ids_) {
+      is_started_ = true;
+      source_.start_production(base_ids_->empty() ? store_.get_transfer()->list_base_ids() : *base_ids_);
+    } else {
+      // The first answer may have arrived after the transfer was opened.
+      request_.previous_version = get_published_version(history_);
+      if (request_.previous_version) check_source_size(store_, request_, source_.get_manifest());
+      base_ids_ = start_imports();
+    }
+    return now;
+  }
+
+ private:
+  std::vector<TransferId> start_imports() {
+    const TransferRecord& record = *store_.get_transfer();
+    std::vector<TransferId> ids;
+    for (const std::optional<CommonLog>& base : {history_.get_published_log(), history_.get_unfinished_log()}) {
+      if (!base || base->log.identity.id == record.identity.id) continue;
+      history_.start_import(*base, record.configuration_digest);
+      ids.push_back(base->log.identity.id);
+    }
+    return ids;
+  }
+
+  DatasetRequest request_;
+  const SenderStore& store_;
+  MemberHistory& history_;
+  std::optional<std::vector<TransferId>> base_ids_;  ///< Set after the survey.
+  bool is_started_ = false;
 };
 
 /// The sender has no data, so the rollback can complete only while some member makes progress.
 class RollbackSendInput final : public DatasetSendInput {
  public:
   RollbackSendInput(const std::string& version, const InputContext& context)
-      : DatasetSendInput(open_rollback_transfer(context.store, context.request, version)),
+      : DatasetSendInput(
+            open_rollback_transfer(context.store, context.request, version, import_version(version, context))),
         stall_timeout_(context.eject_after + kStallMargin) {}
 
   void check_progress(std::span<const MemberRecord> members, TimePoint now) override {
@@ -80,8 +146,11 @@ class RollbackSendInput final : public DatasetSendInput {
 }  // namespace
 
 std::unique_ptr<SendInput> open_dataset_input(const DatasetInput& input, const InputContext& context) {
-  return std::make_unique<DatasetSendInput>(
-      open_dataset_transfer(context.store, context.request, create_dataset_request(input)));
+  context.history.start_survey(std::nullopt);
+  context.history.wait_until_idle(TimePoint::clock::now() + kPushSurveyTimeout);
+  DatasetRequest request = create_dataset_request(input);
+  request.previous_version = get_published_version(context.history);
+  return std::make_unique<PushInput>(std::move(request), context);
 }
 
 std::unique_ptr<SendInput> open_rollback_input(const std::string& version, const InputContext& context) {

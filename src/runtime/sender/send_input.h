@@ -2,6 +2,7 @@
 
 #include "net/event_loop.h"
 #include "protocol/sender/sender_status.h"
+#include "runtime/sender/member_history.h"
 #include "storage/source/sender_transfer.h"
 #include "treecast/sender.h"
 
@@ -41,6 +42,7 @@ class SendInput {
 struct InputContext {
   EventLoop& loop;
   SenderStore& store;
+  MemberHistory& history;
   TransferRequest request;
   Duration eject_after{};
 };

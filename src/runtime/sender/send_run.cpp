@@ -45,10 +45,11 @@ SendRun::SendRun(const SenderOptions& options, TransferKind kind, const std::str
 std::unique_ptr<SendInput> SendRun::create_input(const InputFactory& open_input) {
   const TransferRequest request{runtime_.get_workers().get_executors(), signer_, generate_random<TransferId>()};
   version1::upgrade_sender_transfer(archive_.get_store(), request, *configuration_.topology);
-  return open_input({runtime_.get_loop(), archive_.get_store(), request, configuration_.policy.eject_after});
+  return open_input({runtime_.get_loop(), archive_.get_store(), history_, request, configuration_.policy.eject_after});
 }
 
 SendReport SendRun::run(const StopEvent& stop_event) {
+  is_running_ = true;
   const TransferIdentity& transfer = announcement_.transfer;
   write_log(LogSeverity::kInfo,
             fmt::format("{} {} {}{} from {} to {} members through {}, in packets of up to {} bytes",
@@ -78,7 +79,8 @@ SendReport SendRun::run(const StopEvent& stop_event) {
 }
 
 void SendRun::handle_message(const Message& message, const Address& source_address, TimePoint now) {
-  session_->handle_message(message, source_address, now);
+  history_.handle_message(message, now);
+  if (is_running_) session_->handle_message(message, source_address, now);
 }
 
 void SendRun::start_session(uint64_t generation_floor) {

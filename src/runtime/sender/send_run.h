@@ -49,6 +49,8 @@ class SendRun final : private PacketSink {
   SendArchive archive_;
   NodeRuntime runtime_;
   std::unique_ptr<SenderHttpServer> http_server_;  ///< Null without --metrics.
+  MemberHistory history_{runtime_, configuration_, archive_.get_store()};
+  bool is_running_ = false;  ///< Opening the input may receive messages before the later members exist.
   std::unique_ptr<SendInput> input_;
   ControlServer control_server_;
   WorkerThread status_worker_;  ///< Formats status replies, whose size grows with the roster.

@@ -8,19 +8,6 @@
 namespace treecast {
 namespace {
 
-Path get_header_path(const Path& state_directory, TransferId transfer_id) {
-  return get_transfer_directory(state_directory, transfer_id) / "headers";
-}
-
-std::vector<Path> list_base_header_paths(const Path& state_directory, const TransferRecord& record) {
-  std::vector<Path> paths;
-  const auto delivered_id = record.delivered_ids.empty() ? std::nullopt : std::optional(record.delivered_ids.front());
-  for (const std::optional<TransferId>& id : {delivered_id, record.abandoned_id}) {
-    if (id && *id != record.identity.id) paths.push_back(get_header_path(state_directory, *id));
-  }
-  return paths;
-}
-
 Bytes build_leading_frames(const FrameBuilder& builder, Offset log_begin, const Manifest& manifest) {
   LogPosition position{log_begin};
   Bytes frames(log_begin);
@@ -39,7 +26,7 @@ DatasetLog::DatasetLog(const SenderStore& state, const TransferRequest& request,
       tree_(std::move(tree)),
       builder_{record_.identity.id, request.signer, parameters_.max_payload_size},
       leading_frames_(build_leading_frames(builder_, record_.identity.log_begin, tree_.manifest)),
-      reuse_index_(file_system_, list_base_header_paths(state_directory_, record_)),
+      reuse_index_(file_system_, {}),
       content_(file_system_, tree_, get_header_path(state_directory_, record_.identity.id), builder_,
                get_content_begin()),
       reader_(file_system_, tree_),
@@ -52,6 +39,14 @@ DatasetLog::DatasetLog(const SenderStore& state, const TransferRequest& request,
     trailer_.checksum = extend_checksum(trailer_.checksum, header);
     offset = header.get_log_end();
   }
+}
+
+void DatasetLog::index_bases(const std::vector<TransferId>& base_ids) {
+  std::vector<Path> paths;
+  for (const TransferId id : base_ids) {
+    if (id != record_.identity.id) paths.push_back(get_header_path(state_directory_, id));
+  }
+  reuse_index_ = ReuseIndex(file_system_, paths);
 }
 
 void DatasetLog::read_next_frame(ContentFrame& frame) {

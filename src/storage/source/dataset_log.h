@@ -25,6 +25,7 @@ class DatasetLog {
  public:
   DatasetLog(const SenderStore& state, const TransferRequest& request, SourceTree tree);
 
+  void index_bases(const std::vector<TransferId>& base_ids);
   /// Reads and chunks the next frame. After the last one, leaves `frame` without chunks.
   void read_next_frame(ContentFrame& frame);
   void hash_files(const ContentFrame& frame) { file_hasher_.update(frame.payload); }
@@ -59,7 +60,7 @@ class DatasetLog {
   const SourceTree tree_;
   const FrameBuilder builder_;
   const Bytes leading_frames_;
-  const ReuseIndex reuse_index_;
+  ReuseIndex reuse_index_;
   ContentLog content_;
   ContentReader reader_;
   LogPosition read_position_;

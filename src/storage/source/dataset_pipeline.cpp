@@ -27,6 +27,13 @@ DatasetPipeline::DatasetPipeline(const SenderStore& state, const TransferRequest
       is_content_read_(log_->get_manifest().get_content_size() == 0) {
   status_.produced_end = log_->get_content_begin();
   cache_.get_available().insert({0, status_.produced_end});
+}
+
+void DatasetPipeline::start_production(const std::vector<TransferId>& base_ids) {
+  is_started_ = true;
+  jobs_.submit(
+      executors_.hash, [this, base_ids] { log_->index_bases(base_ids); }, [] {});
+  start_reads();
   if (is_content_read_) start_final_check();
 }
 
@@ -41,7 +48,7 @@ const std::vector<Digest>& DatasetPipeline::get_file_digests() const {
 }
 
 void DatasetPipeline::start_reads() {
-  while (!is_content_read_ && !status_.error && pending_frame_count_ < kMaxPendingFrameCount &&
+  while (is_started_ && !is_content_read_ && !status_.error && pending_frame_count_ < kMaxPendingFrameCount &&
          status_.produced_end + pending_frame_count_ * max_payload_size_ < read_ahead_end_) {
     ++pending_frame_count_;
     const auto frame = std::make_shared<ContentFrame>(ContentFrame{.payload = cache_.take_spare_buffer()});

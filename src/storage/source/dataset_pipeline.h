@@ -26,6 +26,7 @@ class DatasetPipeline final : public DatasetSource {
   const SourceStatus& get_status() const override { return status_; }
   void set_read_ahead_end(Offset offset) override;
   uint64_t get_content_offset(Offset log_offset) const override { return log_->get_content_offset(log_offset); }
+  void start_production(const std::vector<TransferId>& base_ids) override;
   const Manifest& get_manifest() const override { return log_->get_manifest(); }
   const std::vector<Digest>& get_file_digests() const override;
 
@@ -47,6 +48,7 @@ class DatasetPipeline final : public DatasetSource {
   Sha256 data_hasher_;  ///< Over the chunk digests, for ContentHashes::data.
   RangeSet reusable_;
   SourceCache cache_;
+  bool is_started_ = false;
   Offset read_ahead_end_ = 0;
   uint64_t pending_frame_count_ = 0;
   bool is_content_read_ = false;

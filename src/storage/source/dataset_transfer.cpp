@@ -63,25 +63,29 @@ bool is_resumable(const SenderStore& state, const TransferRecord& record) {
   return is_unfinished_source(state, record.source);
 }
 
-/// An unmounted or half-written source would displace the good versions that the receivers keep.
-void check_source_size(const SenderStore& state, const SourceTree& tree) {
-  const auto refuse_source = [&](std::string_view reason) {
-    throw UsageError(
-        fmt::format("source {:?} {}; check that it is mounted and complete, or send it with --allow-shrink",
-                    tree.root.string(), reason));
-  };
-  if (tree.manifest.count_files() == 0) refuse_source("is empty: it has no regular file");
+KeptLog find_delivered_version(const SenderStore& state) {
   const std::optional<TransferRecord>& stored = state.get_transfer();
-  if (!stored || stored->delivered_ids.empty()) return;
-  const auto previous = load_log_summary(state.get_file_system(), state.get_directory(), stored->delivered_ids.front());
-  const uint64_t previous_size = previous ? previous->content_end.content_offset : 0;
-  const uint64_t size = tree.manifest.get_content_size();
-  if (previous_size < kMinProtectedSize || 2 * size >= previous_size) return;
-  refuse_source(fmt::format("has {} bytes, less than half of the {} bytes of version {:?}", size, previous_size,
-                            previous->identity.version));
+  if (!stored || stored->delivered_ids.empty()) return {};
+  const auto summary = load_log_summary(state.get_file_system(), state.get_directory(), stored->delivered_ids.front());
+  return summary ? KeptLog{summary->identity, summary->content_end.content_offset} : KeptLog{};
 }
 
 }  // namespace
+
+// An unmounted or half-written source would displace the good versions that the receivers keep.
+void check_source_size(const SenderStore& state, const DatasetRequest& dataset, const Manifest& manifest) {
+  if (dataset.allows_shrink) return;
+  const auto refuse_source = [&](std::string_view reason) {
+    throw UsageError(
+        fmt::format("source {:?} {}; check that it is mounted and complete, or send it with --allow-shrink",
+                    dataset.source_path.string(), reason));
+  };
+  if (manifest.count_files() == 0) refuse_source("is empty: it has no regular file");
+  const KeptLog previous = dataset.previous_version ? *dataset.previous_version : find_delivered_version(state);
+  if (previous.content_size < kMinProtectedSize || 2 * manifest.get_content_size() >= previous.content_size) return;
+  refuse_source(fmt::format("has {} bytes, less than half of the {} bytes of version {:?}", manifest.get_content_size(),
+                            previous.content_size, previous.identity.version));
+}
 
 SenderTransfer<DatasetSource> open_dataset_transfer(SenderStore& state, const TransferRequest& request,
                                                     const DatasetRequest& dataset) {
@@ -90,6 +94,7 @@ SenderTransfer<DatasetSource> open_dataset_transfer(SenderStore& state, const Tr
   for (const Path& path : tree.skipped_directories) {
     dataset.log_warning(fmt::format("skipping the unreadable directory {:?}", path.string()));
   }
+  check_source_size(state, dataset, tree.manifest);
   TransferRecord record = request.build_record(state);
   record.source = tree.compute_fingerprint();
   record.identity.version = select_label(state, dataset, record.source);
@@ -99,7 +104,6 @@ SenderTransfer<DatasetSource> open_dataset_transfer(SenderStore& state, const Tr
 
   const bool is_resumed = is_resumable(state, record);
   if (!is_resumed) {
-    if (!dataset.allows_shrink) check_source_size(state, tree);
     if (const std::optional<TransferRecord>& previous = state.get_transfer()) {
       record.delivered_ids = previous->delivered_ids;
       if (!previous->was_delivered(previous->identity.id)) record.abandoned_id = previous->identity.id;

@@ -2,12 +2,15 @@
 
 #include "storage/source/sender_transfer.h"
 #include "storage/source/source_tree.h"
+#include "wire/history_messages.h"
 
 namespace treecast {
 
 /// A dataset's log, produced from the source files while it is sent.
 class DatasetSource : public SenderSource {
  public:
+  /// A push produces no content before this call. The chunks of the stored transfers `base_ids` become reusable.
+  virtual void start_production(const std::vector<TransferId>& /*base_ids*/) {}
   /// Manifest::get_content_size() is the dataset's size.
   virtual const Manifest& get_manifest() const = 0;
   /// The SHA-256 of each regular file, in manifest order. Empty until SourceStatus::final_digest is set.
@@ -21,7 +24,12 @@ struct DatasetRequest {
   SourceOptions source_options;
   bool allows_shrink = false;  ///< --allow-shrink.
   std::function<void(const std::string&)> log_warning = [](const std::string&) {};
+  std::optional<KeptLog> previous_version;  ///< The members' current version. Default: the last one that was delivered.
 };
+
+/// Throws UsageError if `manifest` has no file, or under half the content of a large previous version, unless
+/// `dataset` allows that.
+void check_source_size(const SenderStore& state, const DatasetRequest& dataset, const Manifest& manifest);
 
 /// Scans the source, and resumes the stored transfer or durably records a new one; docs/state-format.md has the rules.
 /// Blocks; call it on the event loop's thread. Throws UsageError for an invalid source or label, for a label that

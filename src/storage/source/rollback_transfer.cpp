@@ -42,23 +42,32 @@ class RollbackSource final : public DatasetSource {
   const SourceStatus status_;
 };
 
-LogSummary find_delivered_log(const SenderStore& state, const std::string& version) {
+LogSummary find_delivered_log(const SenderStore& state, const std::string& version,
+                              const std::vector<TransferId>& ids) {
+  const std::optional<SentLabel> sent = load_sent_label(state.get_file_system(), state.get_directory(), version);
   std::vector<std::string> labels;
-  for (const TransferId id : state.get_transfer().value_or(TransferRecord{}).delivered_ids) {
+  for (const TransferId id : ids) {
     std::optional<LogSummary> summary = load_log_summary(state.get_file_system(), state.get_directory(), id);
     if (!summary) continue;
-    if (summary->identity.version == version) return std::move(*summary);
+    const bool has_sent_checksum = !sent || sent->checksum == summary->trailer.checksum;
+    if (summary->identity.version == version && has_sent_checksum) return std::move(*summary);
     labels.push_back(summary->identity.version);
   }
-  throw UsageError(fmt::format("cannot roll back to version {:?}: the delivered versions recorded in {:?} are [{}]",
-                               version, state.get_directory().string(), fmt::join(labels, ", ")));
+  throw UsageError(fmt::format(
+      "cannot roll back to version {:?}: no member that was asked has an intact copy signed with this --key, and "
+      "the delivered versions recorded in {:?} are [{}]",
+      version, state.get_directory().string(), fmt::join(labels, ", ")));
 }
 
 }  // namespace
 
 SenderTransfer<DatasetSource> open_rollback_transfer(SenderStore& state, const TransferRequest& request,
-                                                     const std::string& version) {
-  LogSummary summary = find_delivered_log(state, version);
+                                                     const std::string& version,
+                                                     std::optional<TransferId> imported_id) {
+  const std::vector<TransferId> delivered_ids = state.get_transfer().value_or(TransferRecord{}).delivered_ids;
+  std::vector<TransferId> candidate_ids = delivered_ids;
+  if (imported_id) candidate_ids.insert(candidate_ids.begin(), *imported_id);
+  LogSummary summary = find_delivered_log(state, version, candidate_ids);
   const Digest configuration_digest = request.build_record(state).configuration_digest;
   if (summary.configuration_digest != configuration_digest &&
       !version1::is_dataset_signed_by(state, summary.identity.id, request.signer)) {
@@ -71,7 +80,7 @@ SenderTransfer<DatasetSource> open_rollback_transfer(SenderStore& state, const T
                         .configuration_digest = configuration_digest,
                         .outcome = TransferOutcome::kDelivered,
                         .source = {.manifest_digest = compute_sha256(summary.encoded_manifest)},
-                        .delivered_ids = state.get_transfer()->delivered_ids});
+                        .delivered_ids = delivered_ids});
   return {.identity = summary.identity,
           .is_resumed = true,
           .source = std::make_unique<RollbackSource>(std::move(summary)),

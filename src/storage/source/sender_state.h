@@ -28,6 +28,13 @@ struct TransferRecord {
   std::vector<TransferId> delivered_ids;
   std::optional<TransferId> abandoned_id;  ///< The preceding dataset transfer if it was not delivered.
 
+  /// The transfers whose chunks the members probably hold.
+  std::vector<TransferId> list_base_ids() const {
+    std::vector<TransferId> ids;
+    if (!delivered_ids.empty()) ids.push_back(delivered_ids.front());
+    if (abandoned_id) ids.push_back(*abandoned_id);
+    return ids;
+  }
   bool was_delivered(TransferId id) const { return std::ranges::count(delivered_ids, id) > 0; }
   bool decode_version1(ByteView body);
   void visit_fields(auto& visit) {

@@ -46,6 +46,10 @@ std::optional<Signed<LabelBinding>> load_conflicting_binding(FileSystem& file_sy
   return load_record<Signed<LabelBinding>>(file_system, get_conflict_path(directory, label));
 }
 
+Path get_header_path(const Path& directory, TransferId transfer_id) {
+  return get_transfer_directory(directory, transfer_id) / "headers";
+}
+
 void save_log_summary(FileSystem& file_system, const Path& directory, const LogSummary& summary) {
   save_record(file_system, get_summary_path(directory, summary.identity.id), summary);
 }

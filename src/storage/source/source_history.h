@@ -45,6 +45,9 @@ struct LogSummary {
   }
 };
 
+/// The file that holds the content frame headers of a transfer, concatenated.
+Path get_header_path(const Path& directory, TransferId transfer_id);
+
 void save_log_summary(FileSystem& file_system, const Path& directory, const LogSummary& summary);
 std::optional<LogSummary> load_log_summary(FileSystem& file_system, const Path& directory, TransferId transfer_id);
 

@@ -59,8 +59,10 @@ Source& SenderProcess::adopt_transfer(SenderTransfer<Source> transfer) {
 }
 
 DatasetSource& SenderProcess::open_dataset(std::optional<std::string> version, const Path& path) {
-  return adopt_transfer(
+  DatasetSource& result = adopt_transfer(
       open_dataset_transfer(store, build_request(), {path, std::move(version), "today", {}, /*allows_shrink=*/true}));
+  result.start_production(store.get_transfer()->list_base_ids());
+  return result;
 }
 
 StreamSource& SenderProcess::open_stream(std::optional<uint64_t> input_offset, uint64_t buffer_size) {

@@ -1,0 +1,76 @@
+#include "protocol/history/kept_log_survey.h"
+
+namespace treecast {
+namespace {
+
+constexpr size_t kSampleSize = 15;
+constexpr Duration kRetransmissionInterval = 100ms;
+/// How long the rest of the sample may take after the first reply.
+constexpr Duration kReplyTimeout = 250ms;
+
+}  // namespace
+
+KeptLogSurvey::KeptLogSurvey(KeptLogsRequest request, size_t member_count, uint64_t seed, RequestSender send_request)
+    : request_(std::move(request)), send_request_(std::move(send_request)) {
+  // The roster is sorted by site and rack, so equal distances spread the sample over them.
+  for (size_t index = 0; index < kSampleSize; ++index) {
+    add_member(static_cast<MemberIndex>((seed % member_count + index * member_count / kSampleSize) % member_count));
+  }
+}
+
+void KeptLogSurvey::add_member(MemberIndex member) {
+  if (replies_.empty()) request_times_.emplace(member, kInfinitePast);
+}
+
+void KeptLogSurvey::handle_reply(MemberIndex member, const KeptLogs& logs, TimePoint now) {
+  const auto request = request_times_.extract(member);
+  if (!request) return;
+  replies_.push_back({{member, std::min(now - request.mapped(), kRetransmissionInterval)}, logs});
+  deadline_ = std::min(deadline_, now + kReplyTimeout);
+}
+
+bool KeptLogSurvey::poll(PollTimer& timer) {
+  const size_t sample_size = replies_.size() + request_times_.size();
+  const bool has_majority = 2 * find_largest_group(&KeptLogs::published).size() > sample_size;
+  if (request_times_.empty() || has_majority || timer.is_due(deadline_)) return true;
+  for (auto& [member, request_time] : request_times_) {
+    if (timer.now >= request_time + kRetransmissionInterval) {
+      request_time = timer.now;
+      send_request_(member, request_);
+    }
+    timer.schedule(request_time + kRetransmissionInterval);
+  }
+  return false;
+}
+
+std::optional<CommonLog> KeptLogSurvey::find_common_log(std::optional<KeptLog> KeptLogs::*field) const {
+  std::vector<Reply> group = find_largest_group(field);
+  const size_t voter_count =
+      std::ranges::count_if(replies_, [&](const Reply& reply) { return (reply.logs.*field).has_value(); });
+  if (2 * group.size() <= voter_count || (group.size() == 1 && replies_.size() > 2)) return std::nullopt;
+
+  const auto get_size = [&](const Reply& reply) { return (reply.logs.*field)->frame_file_size; };
+  std::ranges::sort(group, std::greater(), get_size);
+  const size_t holder_count = std::ranges::find(group, 0U, get_size) - group.begin();
+  CommonLog common{*(group[holder_count / 2].logs.*field)};
+  for (const Reply& reply : std::span(group).first(holder_count)) {
+    if (get_size(reply) >= common.log.frame_file_size) common.holders.push_back(reply.holder);
+  }
+  std::ranges::sort(common.holders, {}, &LogHolder::round_trip_time);
+  return common;
+}
+
+std::vector<KeptLogSurvey::Reply> KeptLogSurvey::find_largest_group(std::optional<KeptLog> KeptLogs::*field) const {
+  std::map<std::pair<Bytes, uint64_t>, std::vector<Reply>> groups;
+  std::vector<Reply> largest;
+  for (const Reply& reply : replies_) {
+    const std::optional<KeptLog>& log = reply.logs.*field;
+    if (!log) continue;
+    std::vector<Reply>& group = groups[{encode_tagged(log->identity), log->content_size}];
+    group.push_back(reply);
+    if (group.size() > largest.size()) largest = group;
+  }
+  return largest;
+}
+
+}  // namespace treecast

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "protocol/timing.h"
+#include "wire/message.h"
+
+namespace treecast {
+
+using RequestSender = std::function<void(MemberIndex member, MessageBody request)>;
+
+struct LogHolder {
+  MemberIndex member = 0;
+  Duration round_trip_time{};
+};
+
+/// A log on which the members agree.
+struct CommonLog {
+  KeptLog log;                     ///< With the median size of the holders' frame files.
+  std::vector<LogHolder> holders;  ///< The members whose frame file is at least that large, the nearest first.
+};
+
+/// Asks a sample of the roster which logs of a dataset it keeps. The answers are unsigned, so a log counts only if most
+/// of those that name any agree on it, and one member is believed only if at most one other has answered.
+class KeptLogSurvey {
+ public:
+  /// `seed` selects the sample.
+  KeptLogSurvey(KeptLogsRequest request, size_t member_count, uint64_t seed, RequestSender send_request);
+
+  /// Extends a sample that is silent by a member that is known to run.
+  void add_member(MemberIndex member);
+  void handle_reply(MemberIndex member, const KeptLogs& logs, TimePoint now);
+  /// Returns true once the result is final, which takes at least one reply.
+  bool poll(PollTimer& timer);
+  std::optional<CommonLog> find_common_log(std::optional<KeptLog> KeptLogs::*field) const;
+
+ private:
+  struct Reply {
+    LogHolder holder;
+    KeptLogs logs;
+  };
+
+  /// The largest group of replies that name one log.
+  std::vector<Reply> find_largest_group(std::optional<KeptLog> KeptLogs::*field) const;
+
+  KeptLogsRequest request_;
+  RequestSender send_request_;
+  std::map<MemberIndex, TimePoint> request_times_;  ///< Of the members that have not replied.
+  std::vector<Reply> replies_;
+  TimePoint deadline_ = kInfiniteFuture;
+};
+
+}  // namespace treecast

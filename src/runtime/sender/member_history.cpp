@@ -1,0 +1,115 @@
+#include "runtime/sender/member_history.h"
+
+#include <fmt/format.h>
+
+#include "crypto/random.h"
+#include "runtime/log.h"
+#include "storage/dataset/kept_logs.h"
+#include "storage/fs/file_operations.h"
+#include "storage/source/source_history.h"
+
+namespace treecast {
+namespace {
+
+/// Of a FrameFilePart's IP packet.
+constexpr uint64_t kMaxPartOverhead = 180;
+
+}  // namespace
+
+MemberHistory::MemberHistory(NodeRuntime& runtime, const SendConfiguration& configuration, SenderStore& store)
+    : runtime_(runtime),
+      configuration_(configuration),
+      topology_(configuration.topology),
+      store_(store),
+      query_id_(generate_random<TransferId>()) {}
+
+void MemberHistory::start_survey(std::optional<std::string> label) {
+  survey_.emplace(KeptLogsRequest{store_.get_name(), std::move(label)}, topology_->roster.members.size(), query_id_,
+                  std::bind_front(&MemberHistory::send_request, this));
+}
+
+void MemberHistory::start_import(const CommonLog& log, const Digest& configuration_digest) {
+  if (log.holders.empty() || load_log_summary(store_.get_file_system(), store_.get_directory(), log.log.identity.id)) {
+    return;
+  }
+  configuration_digest_ = configuration_digest;
+  imports_.push_back(log);
+}
+
+void MemberHistory::wait_until_idle(TimePoint deadline) {
+  runtime_.run_until(StopEvent(), [&](TimePoint now) {
+    const TimePoint poll_deadline = std::min(poll(now), deadline);
+    return is_idle() || now >= deadline ? std::nullopt : std::optional(poll_deadline);
+  });
+}
+
+void MemberHistory::handle_message(const Message& message, TimePoint now) {
+  if (message.origin >= topology_->roster.members.size()) return;
+  if (survey_) survey_->add_member(message.origin);
+  if (message.transfer_id != query_id_) return;
+  if (const auto* logs = std::get_if<KeptLogs>(&message.body); logs && survey_)
+    survey_->handle_reply(message.origin, *logs, now);
+  if (const auto* part = std::get_if<FrameFilePart>(&message.body); part && fetcher_) fetcher_->handle_part(*part);
+}
+
+TimePoint MemberHistory::poll(TimePoint now) {
+  if (error_) throw Error(*error_);
+  PollTimer timer(now);
+  if (survey_ && survey_->poll(timer)) {
+    published_log_ = survey_->find_common_log(&KeptLogs::published);
+    unfinished_log_ = survey_->find_common_log(&KeptLogs::unfinished);
+    survey_.reset();
+  }
+  if (!imports_.empty() && !download_file_) start_download(now);
+  if (fetcher_ && fetcher_->poll(timer)) finish_download();
+  return timer.get_next_deadline();
+}
+
+void MemberHistory::send_request(MemberIndex member, MessageBody request) {
+  runtime_.get_environment().transport.send_message(
+      {.address = topology_->roster.members[member].address, .channel = configuration_.announcement.get_channel()},
+      {std::move(request), query_id_, member});
+}
+
+Path MemberHistory::get_download_path() const {
+  return get_transfer_directory(store_.get_directory(), imports_.front().log.identity.id) / "download";
+}
+
+void MemberHistory::start_download(TimePoint now) {
+  const CommonLog& source = imports_.front();
+  write_log(LogSeverity::kInfo, fmt::format("{}: copying {} bytes of frame headers of transfer {:016x} from {}",
+                                            store_.get_name(), source.log.frame_file_size, source.log.identity.id,
+                                            topology_->roster.members[source.holders.front().member].name));
+  create_directories(store_.get_file_system(), get_download_path().parent_path());
+  download_file_ = store_.get_file_system().open_file(get_download_path(), OpenMode::kWrite);
+  store_.get_file_system().remove(get_download_path());
+  const auto write_batch = [this](uint64_t offset, Bytes bytes) {
+    jobs_.submit(
+        runtime_.get_workers().get_executors().write,
+        [this, offset, batch = std::move(bytes)] { download_file_->write(offset, batch); }, [] {});
+  };
+  const Announcement& announcement = configuration_.announcement;
+  fetcher_.emplace(
+      FrameFileFetcher::Inputs{store_.get_name(), source,
+                               std::min(kMaxFrameFilePartSize, announcement.max_packet_size - kMaxPartOverhead),
+                               std::min(announcement.max_rate, announcement.max_site_rate),
+                               std::bind_front(&MemberHistory::send_request, this), write_batch},
+      now);
+}
+
+void MemberHistory::finish_download() {
+  fetcher_.reset();
+  jobs_.submit(
+      runtime_.get_workers().get_executors().write,
+      [this, identity = imports_.front().log.identity,
+       public_key = derive_receiver_key(configuration_.key).public_key] {
+        import_frame_file(store_.get_file_system(), store_.get_directory(), *download_file_, identity,
+                          configuration_digest_, Verifier({public_key}));
+      },
+      [this] {
+        download_file_.reset();
+        imports_.pop_front();
+      });
+}
+
+}  // namespace treecast

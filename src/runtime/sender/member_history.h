@@ -1,0 +1,57 @@
+#pragma once
+
+#include <deque>
+
+#include "protocol/history/frame_file_fetcher.h"
+#include "runtime/node/node_runtime.h"
+#include "runtime/sender/send_configuration.h"
+#include "storage/common/job_scope.h"
+#include "storage/source/sender_state.h"
+
+namespace treecast {
+
+/// Asks the members which logs of a dataset they keep, and copies those that the sender's state lacks into it.
+class MemberHistory {
+ public:
+  MemberHistory(NodeRuntime& runtime, const SendConfiguration& configuration, SenderStore& store);
+
+  /// `label` selects the published version; the default is the current one.
+  void start_survey(std::optional<std::string> label);
+  /// Call it after the survey. See TransferRecord for `configuration_digest`.
+  void start_import(const CommonLog& log, const Digest& configuration_digest);
+  void cancel_survey() { survey_.reset(); }
+  /// Runs the event loop until is_idle() or `deadline`.
+  void wait_until_idle(TimePoint deadline);
+
+  void handle_message(const Message& message, TimePoint now);
+  /// Returns the next deadline. Throws Error if the state cannot be written.
+  TimePoint poll(TimePoint now);
+
+  /// True if no survey or import is in progress. An import also ends if no holder answers.
+  bool is_idle() const { return !survey_ && imports_.empty(); }
+  const std::optional<CommonLog>& get_published_log() const { return published_log_; }
+  const std::optional<CommonLog>& get_unfinished_log() const { return unfinished_log_; }
+
+ private:
+  void send_request(MemberIndex member, MessageBody request);
+  Path get_download_path() const;
+  void start_download(TimePoint now);
+  void finish_download();
+
+  NodeRuntime& runtime_;
+  const SendConfiguration& configuration_;
+  const std::shared_ptr<const Topology> topology_;
+  SenderStore& store_;
+  const TransferId query_id_;
+  std::optional<KeptLogSurvey> survey_;
+  std::optional<CommonLog> published_log_;
+  std::optional<CommonLog> unfinished_log_;
+  Digest configuration_digest_{};
+  std::deque<CommonLog> imports_;
+  std::unique_ptr<File> download_file_;  ///< Set while the first import is in progress.
+  std::optional<FrameFileFetcher> fetcher_;
+  std::optional<std::string> error_;
+  JobScope jobs_{error_};
+};
+
+}  // namespace treecast

@@ -1,0 +1,116 @@
+#include "storage/dataset/kept_logs.h"
+
+#include <charconv>
+
+#include "storage/dataset/catalog.h"
+#include "storage/dataset/dataset_layout.h"
+#include "storage/dataset/frame_file.h"
+#include "storage/fs/file_operations.h"
+#include "storage/log/manifest.h"
+#include "storage/source/source_history.h"
+
+namespace treecast {
+namespace {
+
+uint64_t get_frame_file_size(FileSystem& file_system, const Path& log_directory) {
+  return file_system.get_status(DatasetLayout::get_frame_file_path(log_directory)).value_or(FileStatus{}).size;
+}
+
+/// Collects the summary of a log from its frames.
+class SummaryBuilder {
+ public:
+  SummaryBuilder(LogSummary summary, const Verifier& verifier) : summary_(std::move(summary)), verifier_(verifier) {}
+
+  void add_frame(const FrameHeader& header, ByteView bytes) {
+    checksum_ = extend_checksum(checksum_, header);
+    // The trailer's checksum covers the content headers, which spares a signature check for each.
+    if (header.kind != FrameKind::kManifest && header.kind != FrameKind::kTrailer) return;
+    const ByteView payload = bytes.subspan(header.get_header_size());
+    is_valid_ = is_valid_ && verify_frame_header(bytes, summary_.identity.id, header.log_offset, verifier_) &&
+                verify_frame_payload(header, payload);
+    if (header.kind == FrameKind::kManifest) summary_.content_begin = get_end_position(header);
+    if (encoded_trailer_.empty()) summary_.content_end = get_begin_position(header);
+    summary_.log_size = header.get_log_end();
+    Bytes& section = header.kind == FrameKind::kManifest ? summary_.encoded_manifest : encoded_trailer_;
+    section.insert(section.end(), payload.begin(), payload.end());
+  }
+
+  std::optional<LogSummary> finish() {
+    std::optional<Trailer> trailer = decode<Trailer>(encoded_trailer_);
+    if (!is_valid_ || !trailer || trailer->checksum != checksum_ || !decode_manifest(summary_.encoded_manifest)) {
+      return std::nullopt;
+    }
+    summary_.trailer = std::move(*trailer);
+    return std::move(summary_);
+  }
+
+ private:
+  LogSummary summary_;
+  const Verifier& verifier_;
+  Digest checksum_{};
+  Bytes encoded_trailer_;
+  bool is_valid_ = true;
+};
+
+}  // namespace
+
+KeptLogs find_kept_logs(FileSystem& file_system, const Path& data_directory, const KeptLogsRequest& request) {
+  const DatasetLayout layout(data_directory, request.dataset);
+  std::optional<VersionRecord> record;
+  if (request.label) record = load_record<VersionRecord>(file_system, layout.get_record_path(*request.label));
+  std::vector<TransferId> published_ids;
+  for (const PublishedVersion& version : Catalog(file_system, data_directory).list_versions(request.dataset)) {
+    published_ids.push_back(version.record.transfer.id);
+    if (version.is_current && !request.label) record = version.record;
+  }
+  KeptLogs logs;
+  if (record) {
+    const uint64_t size = get_frame_file_size(file_system, layout.get_log_directory(record->transfer.id));
+    logs.published = {record->transfer, record->content_size, size};
+  }
+  // VersionCleaner keeps the largest unfinished log as a base.
+  for (const std::string& name : file_system.list_directory(layout.get_logs_directory())) {
+    KeptLog log;
+    std::from_chars(name.data(), name.data() + name.size(), log.identity.id, 16);
+    if (std::ranges::count(published_ids, log.identity.id) > 0) continue;
+    log.frame_file_size = get_frame_file_size(file_system, layout.get_log_directory(log.identity.id));
+    if (log.frame_file_size > logs.unfinished.value_or(KeptLog{}).frame_file_size) logs.unfinished = log;
+  }
+  return logs;
+}
+
+std::vector<FrameFilePart> read_frame_file_parts(FileSystem& file_system, const Path& data_directory,
+                                                 const FrameFileRequest& request) {
+  const Path log_directory = DatasetLayout(data_directory, request.dataset).get_log_directory(request.log_id);
+  const auto file = file_system.open_file(DatasetLayout::get_frame_file_path(log_directory), OpenMode::kRead);
+  const uint64_t part_size = std::min(request.part_size, kMaxFrameFilePartSize);
+  std::vector<FrameFilePart> parts;
+  for (Range range : request.ranges.get_ranges()) {
+    for (; !range.empty() && parts.size() < kMaxRequestedPartCount; range.begin += part_size) {
+      Bytes bytes(std::min(part_size, range.size()));
+      bytes.resize(file->read(range.begin, bytes));
+      parts.push_back({request.log_id, range.begin, std::move(bytes)});
+    }
+  }
+  return parts;
+}
+
+void import_frame_file(FileSystem& file_system, const Path& state_directory, File& frame_file,
+                       const TransferIdentity& identity, const Digest& configuration_digest, const Verifier& verifier) {
+  const auto header_file = file_system.open_file(get_header_path(state_directory, identity.id), OpenMode::kWrite);
+  uint64_t header_file_size = 0;
+  SummaryBuilder builder({identity, configuration_digest}, verifier);
+  scan_frame_file(frame_file, [&](const FrameHeader& header, ByteView bytes) {
+    builder.add_frame(header, bytes);
+    if (header.kind != FrameKind::kContent) return;
+    header_file->write(header_file_size, bytes);
+    header_file_size += bytes.size();
+  });
+  header_file->resize(header_file_size);
+  if (const std::optional<LogSummary> summary = builder.finish()) {
+    header_file->sync();
+    save_log_summary(file_system, state_directory, *summary);
+  }
+}
+
+}  // namespace treecast

@@ -1,0 +1,19 @@
+#pragma once
+
+// Both ends of the copy of a member's frame file into a sender's state. Every function blocks and throws Error.
+
+#include "storage/fs/file_system.h"
+#include "wire/history_messages.h"
+
+namespace treecast {
+
+KeptLogs find_kept_logs(FileSystem& file_system, const Path& data_directory, const KeptLogsRequest& request);
+std::vector<FrameFilePart> read_frame_file_parts(FileSystem& file_system, const Path& data_directory,
+                                                 const FrameFileRequest& request);
+
+/// Stores the content headers of `frame_file` as those of a transfer in `state_directory`, which is
+/// SenderStore::get_directory(). Also stores its LogSummary if a signed trailer confirms the manifest and every header.
+void import_frame_file(FileSystem& file_system, const Path& state_directory, File& frame_file,
+                       const TransferIdentity& identity, const Digest& configuration_digest, const Verifier& verifier);
+
+}  // namespace treecast

@@ -1,0 +1,53 @@
+#pragma once
+
+// The messages by which a sender learns which logs of a dataset the members keep, and copies their frame headers.
+// A reply repeats the request's Message::transfer_id, which is random, and its Message::origin, which is the member.
+
+#include "wire/announcement.h"
+
+namespace treecast {
+
+struct KeptLog {
+  TransferIdentity identity;     ///< Only the id is set for an unfinished log.
+  uint64_t content_size = 0;     ///< 0 for an unfinished log.
+  uint64_t frame_file_size = 0;  ///< 0 if the member has deleted the version.
+
+  void visit_fields(auto& visit) { visit(identity, content_size, frame_file_size); }
+};
+
+struct KeptLogsRequest {
+  std::string dataset;
+  std::optional<std::string> label;  ///< Selects the published version. Default: the current one.
+
+  void visit_fields(auto& visit) { visit(dataset, label); }
+};
+
+struct KeptLogs {
+  std::optional<KeptLog> published;
+  std::optional<KeptLog> unfinished;
+
+  void visit_fields(auto& visit) { visit(published, unfinished); }
+};
+
+constexpr uint64_t kMaxFrameFilePartSize = 1100;
+constexpr uint64_t kMaxRequestedPartCount = 16;
+
+/// Asks for up to kMaxRequestedPartCount parts of a log without its content bytes.
+struct FrameFileRequest {
+  std::string dataset;
+  TransferId log_id = 0;
+  RangeSet ranges;
+  uint64_t part_size = 0;
+
+  void visit_fields(auto& visit) { visit(dataset, Fixed{log_id}, ranges, part_size); }
+};
+
+struct FrameFilePart {
+  TransferId log_id = 0;
+  uint64_t offset = 0;
+  Bytes bytes;
+
+  void visit_fields(auto& visit) { visit(Fixed{log_id}, offset, bytes); }
+};
+
+}  // namespace treecast
