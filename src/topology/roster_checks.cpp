@@ -12,15 +12,21 @@
 namespace treecast {
 namespace {
 
-/// Applies Unicode case folding and the normalization form NFKC. Leaves invalid UTF-8, which has its own error.
-std::string fold_case(std::string_view text) {
+/// Calls a libunistring function that allocates its result. Leaves invalid UTF-8, which has its own error.
+std::string convert_text(std::string_view text, const auto& convert) {
   const auto* bytes = reinterpret_cast<const uint8_t*>(text.data());
   if (u8_check(bytes, text.size()) != nullptr) return std::string(text);
   size_t size = 0;
-  const std::unique_ptr<uint8_t, decltype(&std::free)> folded(
-      u8_casefold(bytes, text.size(), nullptr, UNINORM_NFKC, nullptr, &size), &std::free);
-  if (!folded) throw std::bad_alloc();
-  return {folded.get(), folded.get() + size};
+  const std::unique_ptr<uint8_t, decltype(&std::free)> converted(convert(bytes, &size), &std::free);
+  if (!converted) throw std::bad_alloc();
+  return {converted.get(), converted.get() + size};
+}
+
+/// Applies Unicode case folding and the normalization form NFKC.
+std::string fold_case(std::string_view text) {
+  return convert_text(text, [&](const uint8_t* bytes, size_t* size) {
+    return u8_casefold(bytes, text.size(), nullptr, UNINORM_NFKC, nullptr, size);
+  });
 }
 
 /// Maps "Rack-01" and "rack 1" to one value. Each number is terminated, so "r1-11" and "r11-1" stay distinct.
@@ -50,6 +56,12 @@ void require_same_spelling(std::string_view column, std::string RosterRow::*fiel
 }
 
 }  // namespace
+
+std::string compose_characters(std::string_view text) {
+  return convert_text(text, [&](const uint8_t* bytes, size_t* size) {
+    return u8_normalize(UNINORM_NFC, bytes, text.size(), nullptr, size);
+  });
+}
 
 void check_label_spellings(const std::vector<RosterRow>& rows) {
   std::map<std::string, const RosterRow*> sites;

@@ -62,8 +62,8 @@ std::pair<RosterRow, std::string> parse_row(const CsvRecord& record, const Colum
     if (host_port.port == 0) throw UsageError(fmt::format("the port of '{}' is 0", get_field(columns.name)));
     return {{get_field(columns.name),
              {.port = host_port.port},
-             get_field(columns.site),
-             get_field(columns.rack),
+             compose_characters(get_field(columns.site)),
+             compose_characters(get_field(columns.rack)),
              record.line_number},
             host_port.host};
   } catch (const UsageError& error) {

@@ -80,9 +80,10 @@ TEST(RosterCsv, RefusesMixedIpVersions) {
 
 TEST(RosterCsv, RefusesTwoUnicodeSpellingsOfOneSite) {
   const std::string prefix = "name,address,site\na,::1,z\u00fcrich\nb,::2,";
-  for (const char* site : {"zu\u0308rich", "z\u00dcrich", "z\u00fc\u00a0rich"}) {
+  for (const char* site : {"z\u00dcrich", "z\u00fc\u00a0rich"}) {
     EXPECT_USAGE_ERROR(parse_without_resolver(prefix + site), "only in letter case, Unicode normalization");
   }
+  EXPECT_EQ(parse_without_resolver(prefix + "zu\u0308rich").site_names.size(), 1);
   EXPECT_EQ(parse_without_resolver(prefix + "zurich").site_names.size(), 2);
   EXPECT_USAGE_ERROR(parse_without_resolver(prefix + "\xe4\nc,::3,\xf6"), "is not UTF-8");
 }
