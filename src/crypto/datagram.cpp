@@ -4,8 +4,10 @@
 #include <openssl/kdf.h>
 #include <openssl/params.h>
 
-#include <list>
-#include <unordered_map>
+#include <boost/multi_index/hashed_index.hpp>
+#include <boost/multi_index/key.hpp>
+#include <boost/multi_index/sequenced_index.hpp>
+#include <boost/multi_index_container.hpp>
 
 #include "base/check.h"
 #include "base/codec.h"
@@ -154,56 +156,50 @@ class DatagramOpener::SessionCache {
   bool decrypt(const ClusterKey& key, const Session& session, MutableByteView datagram, HeaderForm form) {
     if (const auto position = find_entry(session); position != entries_.end()) {
       if (!decrypt_datagram(position->cipher, session.id, datagram, form)) return false;
-      entries_.splice(entries_.begin(), entries_, position);
+      entries_.relocate(entries_.begin(), position);
       return true;
     }
     AesGcm cipher(derive_session_key(key, session.id));
     if (!decrypt_datagram(cipher, session.id, datagram, form)) return false;
-    entries_.push_front({std::move(cipher), session});
-    positions_.emplace(get_short_id(session.id), entries_.begin());
-    if (entries_.size() > capacity_) evict_last_entry();
+    entries_.push_front({std::move(cipher), session, get_short_id(session.id)});
+    if (entries_.size() > capacity_) entries_.pop_back();
     return true;
   }
 
   /// Returns the first session with `short_id` that satisfies `predicate`, which may change the cache only if it holds.
   std::optional<Session> find_session(ShortId short_id, const auto& predicate) {
-    for (auto [candidate, end] = positions_.equal_range(short_id); candidate != end; ++candidate) {
-      if (const Session session = candidate->second->session; predicate(session)) return session;
+    for (auto [candidate, end] = entries_.get<1>().equal_range(short_id); candidate != end; ++candidate) {
+      if (const Session session = candidate->session; predicate(session)) return session;
     }
     return std::nullopt;
   }
 
-  bool contains(ShortId short_id) const { return positions_.contains(short_id); }
+  bool contains(ShortId short_id) const { return entries_.get<1>().count(short_id) > 0; }
   size_t size() const { return entries_.size(); }
 
  private:
   struct Entry {
-    AesGcm cipher;
+    mutable AesGcm cipher;
     Session session;
+    ShortId short_id;
   };
-  using PositionMap = std::unordered_multimap<ShortId, std::list<Entry>::iterator>;
+  /// Index 0 starts with the most recently used entry.
+  using Entries = boost::multi_index_container<
+      Entry,
+      boost::multi_index::indexed_by<boost::multi_index::sequenced<>,
+                                     boost::multi_index::hashed_non_unique<boost::multi_index::key<&Entry::short_id>>>>;
 
-  PositionMap::iterator find_position(const Session& session) {
-    for (auto [candidate, end] = positions_.equal_range(get_short_id(session.id)); candidate != end; ++candidate) {
-      if (candidate->second->session == session) return candidate;
-    }
-    return positions_.end();
-  }
-
-  std::list<Entry>::iterator find_entry(const Session& session) {
+  Entries::iterator find_entry(const Session& session) {
     if (entries_.empty() || entries_.front().session == session) return entries_.begin();
-    const auto position = find_position(session);
-    return position == positions_.end() ? entries_.end() : position->second;
-  }
-
-  void evict_last_entry() {
-    positions_.erase(find_position(entries_.back().session));
-    entries_.pop_back();
+    for (auto [candidate, end] = entries_.get<1>().equal_range(get_short_id(session.id)); candidate != end;
+         ++candidate) {
+      if (candidate->session == session) return entries_.project<0>(candidate);
+    }
+    return entries_.end();
   }
 
   size_t capacity_;
-  std::list<Entry> entries_;
-  PositionMap positions_;
+  Entries entries_;
 };
 
 DatagramOpener::DatagramOpener(const std::vector<ClusterKey>& keys, size_t cache_capacity)
