@@ -7,7 +7,7 @@
 namespace treecast {
 
 struct DoctorOptions {
-  SenderOptions sender;  ///< The check uses the roster, the key, the network options and the rate caps.
+  SenderOptions sender;  ///< The check uses the roster, the key, the network and tree options, and the rate caps.
   uint64_t min_free_size = 10'000'000'000;
   std::optional<uint64_t> min_disk_rate;  ///< In bits per second. Default: sender.max_rate, or else 400 Mbit/s.
 };

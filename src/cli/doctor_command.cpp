@@ -17,7 +17,7 @@ void add_doctor_command(CLI::App& application) {
   CLI::App& command =
       *application.add_subcommand("doctor", "Probe the fleet, and list its problems with their remedies");
   command.footer(
-      "Takes the options of send, and ignores those for state, reports, metrics, trees and ejection.\n"
+      "Takes the options of send, and ignores those for state, reports, metrics and ejection.\n"
       "Exits with 1 if it finds a problem.\n\n"
       "Example:\n"
       "  treecast doctor --roster roster.csv --key sender.key --multicast 239.192.74.0:7401");
