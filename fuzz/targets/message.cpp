@@ -1,5 +1,6 @@
 #include "wire/message.h"
 #include "../harness.h"
+#include "wire/inventory.h"
 
 namespace treecast::fuzz {
 
@@ -9,18 +10,19 @@ std::vector<Bytes> generate_seeds() {
   const Summary summary{
       SubtreeStatistics{{RateBucket{}}}, {{ranges, 9, 1, Digest{}}}, {{3, 4}}, {{.detail = "disk"}}, {{ranges}}};
   std::vector<Bytes> seeds;
-  for (const MessageBody& body :
-       std::vector<MessageBody>{Offer{{announcement, encode_tagged(announcement)}, 1, "n1"},
-                                Refusal{1, Signed<Announcement>{announcement}, "n2"}, Probe{},
-                                Request{.missing = ranges}, Heartbeat{}, MtuProbe{.padding = Bytes(9)}, Unbind{},
-                                Report{.summary = summary}, Admission{.registrations = summary.registrations}, Beacon{},
-                                Skip{ranges}, Signed<Notice>{}, NoticeAcknowledgment{}}) {
+  for (const MessageBody& body : std::vector<MessageBody>{
+           Offer{{announcement, encode_tagged(announcement)}, 1}, Refusal{1, Signed<Announcement>{announcement}, "n2"},
+           Probe{}, Request{.missing = ranges}, Heartbeat{}, MtuProbe{.padding = Bytes(9)}, Unbind{},
+           Report{.summary = summary}, Admission{.registrations = summary.registrations}, Beacon{}, Skip{ranges},
+           Signed<Notice>{}, NoticeAcknowledgment{}}) {
     seeds.push_back(encode_tagged(Message{body}));
   }
   return seeds;
 }
 
 void check_input(ByteView input) {
+  check_round_trip<InventoryMessage>(input);
+  check_round_trip<Inventory>(input);
   const std::optional<Message> message = check_round_trip<Message>(input);
   const auto* offer = message ? std::get_if<Offer>(&message->body) : nullptr;
   if (offer == nullptr || !offer->announcement.value.is_valid()) return;
