@@ -40,6 +40,24 @@ With four or five sites, the last stripe's degree limit then stranded capacity i
 before it expires leaves 1 of 10,800 one above the even share: five sites, and fewer local hosts than extra edges. That rule
 is off when `max_children` is below the stripe count, where it gave depth 1,000 for 1,000 hosts (3 stripes, 2 children).
 
+## Stability under roster edits
+
+Each stripe took the next unused parts of a group as its heads. One more host moved every later stripe's heads, and
+with them all children. A removed or re-addressed host also shifted all later positions.
+
+The share of parents that stay, over all stripes, as the mean (and minimum) of 20 random edits:
+
+| Option | 5,040 hosts in racks of 40: replace 50 | One rack of 60: add one | remove one | replace one |
+| --- | --- | --- | --- | --- |
+| Consecutive heads, hosts sorted by address | 63% (60%) | not measured | not measured | 65% (12%) |
+| A: hosts keep their positions; new or last hosts fill the gaps | 63% (59%) | 25% | 45% (43%) | 98% |
+| B: stripe s takes parts s, s + k, s + 2k and so on | 76% (74%) | 89% | 61% (5%) | 63% (4%) |
+| **A and B (chosen)** | 92% (91%) | 89% | 85% (84%) | 98% |
+
+A alone was expected to suffice, but gains nothing unless a rack keeps its size. B leaves loads and planning time as they
+were, and adds one hop for 4,926 hosts (8) and none for 49,851 (10). A makes the order part of the encoded roster; a
+restarted sender returns to the order by address. Removing one host of 12 still moves 45% of the parents.
+
 ## Backup parents
 
 For its host, rack, site and the fleet, a member lists the scope's uplink, an adopter that differs between siblings, its

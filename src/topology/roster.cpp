@@ -88,6 +88,15 @@ std::optional<MemberIndex> Roster::find_member(std::string_view name) const {
   return *position;
 }
 
+std::vector<RosterRow> Roster::list_rows() const {
+  std::vector<RosterRow> rows;
+  rows.reserve(members.size());
+  for (const Member& member : members)
+    rows.push_back({member.name, member.address, site_names[member.site], rack_names[member.rack]});
+  for (const auto& [member, error] : address_errors) rows[member].address_error = error;
+  return rows;
+}
+
 Roster build_roster(std::vector<RosterRow> rows) {
   if (rows.empty()) throw UsageError("the roster has no members");
   if (rows.size() > kMaxMemberCount) {
@@ -95,8 +104,8 @@ Roster build_roster(std::vector<RosterRow> rows) {
   }
   for (const RosterRow& row : rows) validate_row(row);
   const auto is_before = [](const RosterRow& left, const RosterRow& right) {
-    return std::tie(left.site, left.rack, left.address, left.name) <
-           std::tie(right.site, right.rack, right.address, right.name);
+    return std::tie(left.site, left.rack, left.position, left.address, left.name) <
+           std::tie(right.site, right.rack, right.position, right.address, right.name);
   };
   // The rows of a decoded roster are already sorted.
   if (!std::is_sorted(rows.begin(), rows.end(), is_before)) std::sort(rows.begin(), rows.end(), is_before);
@@ -150,6 +159,7 @@ std::optional<Roster> decode_roster(ByteView bytes) {
     row = {std::move(member.name), member.address, member.site.value_or(row.site), member.rack.value_or(row.rack)};
     // Later rows copy these two names, so their size is checked first.
     if (!decoder.is_valid() || std::max(row.site.size(), row.rack.size()) > kMaxMemberNameSize) return std::nullopt;
+    row.position = rows.size();
     rows.push_back(row);
   }
   if (!decoder.get_remaining().empty()) return std::nullopt;

@@ -37,9 +37,10 @@ struct RosterRow {
   std::string rack;
   size_t line_number = 0;     ///< For error messages; 0 if the row is not from a file.
   std::string address_error;  ///< Why `address` is all zeros.
+  size_t position = 0;        ///< Orders the hosts of a rack, ahead of their addresses. See continue_roster().
 };
 
-/// The receivers of a transfer, sorted by site, rack, address and port, so that row order has no effect and each
+/// The receivers of a transfer, sorted by site, rack, position and address, so that row order has no effect and each
 /// site, rack and host is one range of member indexes.
 struct Roster {
   std::vector<Member> members;
@@ -50,6 +51,8 @@ struct Roster {
   std::map<MemberIndex, std::string> address_errors;
 
   std::optional<MemberIndex> find_member(std::string_view name) const;
+  /// The inverse of build_roster(), by member index.
+  std::vector<RosterRow> list_rows() const;
 };
 
 /// Throws UsageError for an empty roster, a duplicate name or address, or an exceeded limit.

@@ -42,10 +42,11 @@ class TreeBuilder {
     uint32_t part_index;  ///< Within the group.
     /// A remainder below the degree limit. It is used first: accumulated fragments would make the last stripe a chain.
     bool is_fragment = false;
+    int64_t preference = 0;  ///< Decides between equal capacities; see compute_preference().
 
     bool operator<(const PartCapacity& other) const {
-      return std::tie(is_fragment, capacity, other.part_index) <
-             std::tie(other.is_fragment, other.capacity, part_index);
+      return std::tie(is_fragment, capacity, preference) <
+             std::tie(other.is_fragment, other.capacity, other.preference);
     }
   };
 
@@ -92,16 +93,24 @@ class TreeBuilder {
     return group.level == ScopeTree::Level::kFleet && part.part_index == parameters_.sender_site;
   }
 
+  /// Stripe s prefers the parts s, s + k, s + 2k and so on, and then the last ones. So a group keeps most of its heads
+  /// when it gains or loses parts at its end.
+  int64_t compute_preference(StripeIndex stripe, const ScopeTree::Group& group, int64_t part_index) const {
+    return part_index % parameters_.stripe_count == stripe ? 2 * int64_t{group.part_count} - part_index : part_index;
+  }
+
   void distribute_degrees(ScopeIndex scope) {
     const ScopeTree::Group& group = scopes_.get_group(scope);
-    std::priority_queue<PartCapacity> queue;
     std::vector<PartCapacity> parts = compute_capacities(scope);
     for (StripeIndex stripe = 0; stripe < parameters_.stripe_count; ++stripe) {
-      for (const PartCapacity part : parts) {
+      std::priority_queue<PartCapacity> queue;
+      for (PartCapacity& part : parts) {
+        part.preference = compute_preference(stripe, group, part.part_index);
         if (!is_sender_site(group, part)) queue.push(part);
       }
-      parts = select_heads(stripe, scope, queue);
-      rank_parts(stripe, group, parts);
+      const std::vector<PartCapacity> heads = select_heads(stripe, scope, queue);
+      for (const PartCapacity head : heads) parts[head.part_index] = head;
+      rank_parts(stripe, group, heads);
     }
   }
 
@@ -126,7 +135,7 @@ class TreeBuilder {
       degrees_[stripe][get_parts(group)[part.part_index]] = static_cast<uint32_t>(degree);
       edge_count -= degree;
       const int64_t capacity = part.capacity - degree;
-      heads.push_back({capacity, part.part_index, capacity > 0 && capacity < max_degree_});
+      heads.push_back({capacity, part.part_index, capacity > 0 && capacity < max_degree_, part.preference});
     };
     if (group.level == ScopeTree::Level::kFleet) {
       add_head({0, parameters_.sender_site}, parameters_.chain_sites ? 1 : edge_count);
@@ -154,7 +163,7 @@ class TreeBuilder {
 
     const auto get_priority = [&](PartCapacity head) {
       return std::tuple(is_sender_site(group, head), degrees_[stripe][get_parts(group)[head.part_index]],
-                        head.part_index);
+                        head.preference);
     };
     std::sort(heads.begin(), heads.end(),
               [&](PartCapacity left, PartCapacity right) { return get_priority(left) > get_priority(right); });

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "topology/roster.h"
+
+namespace treecast {
+
+struct RosterChange {
+  size_t added_count = 0;
+  size_t removed_count = 0;
+  size_t moved_count = 0;  ///< Members with another address, site or rack.
+};
+
+RosterChange compare_rosters(const Roster& previous, const Roster& next);
+
+/// Returns `next`, adapted so that a running transfer changes little:
+/// - A member without an address keeps its previous one if that is free, so a name service outage ejects nobody.
+/// - A host keeps its position in its rack, and so most of its parents and children. New hosts fill the positions of
+///   removed ones, and then the last hosts of the rack do.
+Roster continue_roster(const Roster& previous, const Roster& next);
+
+}  // namespace treecast
