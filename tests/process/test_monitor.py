@@ -3,7 +3,6 @@
 import os
 import signal
 
-import psutil
 import pytest
 from selenium.webdriver.common.by import By
 
@@ -117,16 +116,13 @@ def test_invalid_roster_is_refused_at_the_start_and_reported_later(cluster):
 
 
 @pytest.mark.exclusive
-@pytest.mark.skipif(
-    len(os.sched_getaffinity(0)) < 16 or psutil.virtual_memory().available < 12e9,
-    reason="1,000 receivers need 16 cores and 12 GB of memory",
-)
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 16, reason="1,000 receivers need 16 cores")
 def test_pages_with_1000_live_receivers(start_cluster, browser):
     cluster = start_cluster(1000, data_path=DataPath.LOOPBACK, site_count=3, rack_size=40)
     (_, monitor_address), sender_address = start_monitor(cluster, "--interval", "5s"), reserve_address(cluster)
     last = cluster.receivers[-1]
     last.process.pause()
-    options = ["--metrics", sender_address, "--eject-after", "10m"]
+    options = ["--metrics", sender_address, "--eject-after", "10m", "--stripes", 2]  # Each stripe has heartbeats.
     sender = cluster.start_send(generate_source(cluster, 200_000), DATASET, *options)
     wait_until(sender.get_status, "the sender is running")
     for address in monitor_address, sender_address:

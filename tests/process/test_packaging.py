@@ -41,6 +41,7 @@ def test_non_root_user_sends_and_another_user_reads(create_cluster, tmp_path, pa
     cluster = create_cluster(data_path=DataPath.LOOPBACK)
     directory = cluster.directory
     binary, config_path = unpack_package(package_format, tmp_path, directory / "install root")
+    assert (binary.parents[1] / "share/treecast/alerts.yml").is_file()
     config = config_path.read_text().replace("/etc/treecast/roster.csv", str(cluster.roster_path))
     config = config.replace("/etc/treecast", str(cluster.key_directory)).replace("/var/lib", str(directory))
     config_path.write_text(config.replace("# public-streams", "public-streams"))
@@ -87,6 +88,32 @@ def test_nightly_unit_labels_even_its_first_push_with_the_date(tmp_path):
     words = shlex.split(command.replace("exec treecast", "exec echo"))
     output = run_command("env", f"STATE_DIRECTORY={tmp_path}", "faketime", "2099-01-02 02:00", *words)
     assert f"send /srv/treecast/{DATASET} --dataset {DATASET} --version 2099-01-02 --config" in output
+
+
+@pytest.mark.parametrize("receiver_count, tolerated_count", [(4, 1), (40, 2)])
+def test_configuration_fails_a_push_above_five_percent_ejected(start_cluster, receiver_count, tolerated_count):
+    cluster = start_cluster(receiver_count, data_path=DataPath.LOOPBACK)
+    source = generate_source(cluster, 100_000)
+    options = ["--config", PACKAGING_DIRECTORY / "treecast.toml", "--eject-after", "8s"]
+    for absent_count, exit_code in (tolerated_count, 3), (tolerated_count + 1, 1):
+        for receiver in cluster.receivers[-absent_count:]:
+            receiver.kill()
+        report = cluster.start_send(source, f"absent{absent_count}", *options).wait_for_report(exit_code)
+    assert f"--max-ejected ({tolerated_count})" in report["error"]
+
+
+def test_stream_unit_resumes_its_producer(cluster):
+    producer_path = cluster.directory / "producers/updates"
+    producer_path.parent.mkdir()
+    producer_path.write_text('#!/bin/sh\necho "from $TREECAST_INPUT_OFFSET"\n[ "$TREECAST_INPUT_OFFSET" != 0 ]\n')
+    producer_path.chmod(0o755)
+    (cluster.directory / "treecast.toml").symlink_to(PACKAGING_DIRECTORY / "treecast.toml")
+    unit = (PACKAGING_DIRECTORY / "systemd/treecast-stream@.service").read_text()
+    command = re.search("^ExecStart=treecast (.*)", unit, re.M)[1].replace("%i", "updates")
+    for exit_code in 1, 0:
+        arguments = command.replace("/etc/treecast", str(cluster.directory)).split()
+        cluster.start_sender("updates", arguments).wait_for_report(exit_code)
+    assert cluster.receivers[0].run_command("tail", "updates").stdout == "from 0\nfrom 7\n"
 
 
 def test_receiver_notifies_readiness_watchdog_and_stop(create_cluster):

@@ -107,7 +107,8 @@ std::string FleetView::format_overview(const std::string& key) const {
     if (transfer_key == key) overview["inventory"] = describe_inventory(*inventory_, coverage);
   }
   if (const TransferHistory* history = find_history(key)) {
-    overview["status"] = json::parse(format_json(query_send_status(history->state)));
+    const bool lacks_members = history->status.members.size() < history->status.member_count;
+    overview["status"] = json::parse(format_json(lacks_members ? query_send_status(history->state) : history->status));
     overview["verdicts"] = history->verdicts;
   }
   return overview.dump(-1, ' ', false, json::error_handler_t::replace);

@@ -34,15 +34,17 @@ std::vector<TransferHistory> HistoryReader::read_histories() {
   return histories;
 }
 
-const SendStatus& HistoryReader::read_status(const SenderStateSummary& state) {
-  CachedStatus& cached = statuses_[state.directory];
+SendStatus HistoryReader::read_status(const SenderStateSummary& state) {
   const std::optional<FileStatus> directory_status = get_posix_file_system().get_status(state.directory);
-  if (cached.directory_status && cached.directory_status == directory_status) return cached.status;
-  cached.status = query_send_status(state);
-  const bool is_final = !cached.status.running && !cached.status.members.empty();
-  cached.directory_status = is_final ? directory_status : std::nullopt;
-  cached.status.members = std::vector<MemberStatus>();
-  return cached.status;
+  const auto cached = final_statuses_.find(state.directory);
+  if (cached != final_statuses_.end() && cached->second.directory_status == directory_status) {
+    return cached->second.status;
+  }
+  SendStatus status = query_send_status(state);
+  if (status.running || status.members.empty()) return status;
+  status.members.clear();
+  final_statuses_[state.directory] = {directory_status, status};
+  return status;
 }
 
 }  // namespace treecast

@@ -22,7 +22,7 @@ struct VerdictSummary {
 /// The runs of one dataset or stream.
 struct TransferHistory {
   SenderStateSummary state;
-  SendStatus status;                     ///< Of the latest run, without its members.
+  SendStatus status;                     ///< Of the latest run. Without its members once it has ended.
   std::vector<VerdictSummary> verdicts;  ///< Oldest first.
 };
 
@@ -40,10 +40,10 @@ class HistoryReader {
     SendStatus status;
   };
 
-  const SendStatus& read_status(const SenderStateSummary& state);
+  SendStatus read_status(const SenderStateSummary& state);
 
   Path state_directory_;
-  std::map<Path, CachedStatus> statuses_;
+  std::map<Path, CachedStatus> final_statuses_;
   std::map<Path, std::optional<VerdictSummary>> verdicts_;  ///< Unset for an unreadable report.
 };
 

@@ -7,7 +7,7 @@ export function renderTransfers(transfers, selectedKey) {
   setContent("transfers", ...transfers.map(({key, state, outdated_count: outdatedCount}) => {
     const isSettled = state === "unknown" || state.startsWith("delivered");
     const [kind, name] = key.split("/");
-    const summary = outdatedCount ? `${formatCount(outdatedCount)} not up to date` : "";
+    const summary = outdatedCount ? `${formatCount(outdatedCount)} missing` : "";
     const details = [kind === "stream" && kind, isSettled ? summary : formatName(state)].filter(Boolean);
     return createElement("a", {
       href: `?${new URLSearchParams({transfer: key})}`,
@@ -19,19 +19,19 @@ export function renderTransfers(transfers, selectedKey) {
 
 export function renderVerdicts(verdicts) {
   setRows("verdicts", verdicts.toReversed(), Infinity, verdict => [
-    formatTime(verdict.finished_at),
     verdict.version,
     [createElement("b", {className: verdict.result}, formatName(verdict.result)),
      createElement("p", {}, verdict.error)],
     `${formatCount(verdict.delivered_count)} of ${formatCount(verdict.member_count)}`,
     formatDuration(verdict.duration_s),
+    formatTime(verdict.finished_at),
   ]);
 }
 
 export function renderHolders(inventory) {
   const countState = state => formatCount(inventory.members.filter(member => member.state === state).length);
   setContent("holders", `${countState("up_to_date")} of ${formatCount(inventory.members.length)} up to date`);
-  setContent("holders-detail", inventory.version ? `with ${inventory.version}; ` : "",
-             `${countState("outdated")} outdated, ${countState("unreachable")} unreachable; `,
-             `asked ${Math.floor(inventory.age_s)} s ago`);
+  setContent("holders-detail", `${countState("outdated")} outdated, ${countState("unreachable")} unreachable`);
+  const expectation = inventory.version ? `have version ${inventory.version} or a later one` : "are up to date";
+  setContent("inventory-title", `Inventory of ${Math.floor(inventory.age_s)} s ago: members that ${expectation}`);
 }

@@ -12,7 +12,8 @@ import {createNotice, createRunNotice, renderSummary} from "./summary.js";
 
 const REFRESH_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 15000;
-const STALE_AGE_S = 3;
+/** A monitor needs 2 s to find that a sender does not answer. */
+const STALE_AGE_S = 4;
 
 const searchInput = document.getElementById("search");
 const chart = new RateChart();
@@ -67,6 +68,7 @@ function renderPage() {
     trees: isSending && trees?.addresses.length === status.members.length,
     members: hasRun || inventory,
     inventory,
+    holders: inventory && !isSending,
     verdicts: verdicts?.length,
   };
   for (const element of document.querySelectorAll("[data-part]")) element.hidden = !parts[element.dataset.part];
@@ -119,6 +121,8 @@ searchInput.value = getFragmentParameter("search") ?? "";
 searchInput.addEventListener("input", renderPage);
 window.addEventListener("hashchange", showFragment);
 // A link to the current fragment causes no hashchange event.
-document.addEventListener("click", event => event.target.closest("a[href^='#']")?.href === location.href && showFragment());
+document.addEventListener("click", event => {
+  if (event.target.closest("a[href^='#']")?.href === location.href) showFragment();
+});
 setInterval(() => isStale() && renderPage(), REFRESH_INTERVAL_MS);
 refreshOverview();

@@ -8,7 +8,7 @@ const BUFFER_WARNING_USAGE = 0.5;
 const getBufferUsage = status => status.buffer ? status.buffer.used_bytes / status.buffer.total_bytes : 0;
 
 function renderLimit(status) {
-  const isSent = status.kind === "dataset" && status.sent_offset >= status.bytes;
+  const isSent = status.kind === "dataset" && status.sent_offset >= status.bytes && status.limit.cause !== "majority";
   const member = isSent ? status.slowest[0] : status.limit.member;
   setContent("limit", isSent ? "pending confirmations" : status.limit.description);
   setContent("limit-detail", ...(member ? ["at ", createMemberLink(member)] : []));
