@@ -14,7 +14,7 @@ from bench.breakdown import ShaperSampler, compute_breakdown
 from bench.drivers.base import Driver
 from bench.results import RunResult
 from bench.usage import ProcessUsage, count_busy_cpus
-from bench.workloads import hash_directory
+from tools.testbed.datasets import hash_files
 from tools.testbed.namespaces import Host
 
 POLL_SECONDS = 0.01
@@ -41,10 +41,10 @@ def _read_traffic_since(hosts: list[Host], earlier_totals: list[Counter[str]]) -
     return [later - earlier for earlier, later in zip(earlier_totals, _read_totals(hosts))]
 
 
-def _sync_and_hash(directory: Path) -> tuple[dict[Path, bytes], float]:
+def _sync_and_hash(directory: Path) -> tuple[dict[str, str], float]:
     start_time = time.monotonic()
     subprocess.run(["sync", "--file-system", directory], check=True)
-    return hash_directory(directory), time.monotonic() - start_time
+    return hash_files(directory), time.monotonic() - start_time
 
 
 class Measurement:

@@ -1,6 +1,5 @@
-"""Creates, changes and hashes the benchmarks' datasets."""
+"""Creates and changes the benchmarks' datasets."""
 
-import hashlib
 import random
 from pathlib import Path
 
@@ -42,12 +41,3 @@ def change_dataset(directory: Path, changed_bytes: int, seed: int) -> None:
             offset = len(content) if path in appended else generator.randrange(len(content))
             content[offset:offset + (len(edit) if path in overwritten else 0)] = edit
         path.write_bytes(content)
-
-
-def hash_directory(directory: Path) -> dict[Path, bytes]:
-    """Maps relative file names to SHA-256 digests. Uses OpenSSL: Debian 12's sha256sum is five times slower."""
-    digests = {}
-    for path in list_files(directory):
-        with path.open("rb") as file:
-            digests[path.relative_to(directory)] = hashlib.file_digest(file, "sha256").digest()
-    return digests

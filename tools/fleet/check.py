@@ -4,16 +4,16 @@ import argparse
 import contextlib
 import json
 import re
-import subprocess
 import time
 
-from tools.fleet.datasets import combine_digests, run_sha256sum
+from tools.fleet.datasets import combine_digests
 from tools.fleet.links import STATISTICS_FILE
 from tools.fleet.processes import Daemon, list_daemons
 from tools.fleet.settings import Settings
 from tools.fleet.streams import READERS_DAEMON, get_reader_path
 from tools.fleet.trees import get_parents_path
 from tools.fleet.values import FleetError, Record, read_record, write_record
+from tools.testbed.datasets import hash_files
 from tools.testbed.polling import wait_until
 
 _MAX_WARNING_COUNT = 8
@@ -78,8 +78,8 @@ def check_host(settings: Settings, arguments: argparse.Namespace) -> None:
             receiver["digest"] = receiver["reader"].pop("digest")
         elif copy_directory.exists():
             try:
-                receiver["digest"] = combine_digests(run_sha256sum(copy_directory, deadline - time.monotonic()))
-            except (subprocess.SubprocessError, OSError) as error:
+                receiver["digest"] = combine_digests(hash_files(copy_directory, deadline))
+            except OSError as error:
                 receiver["error"] = str(error)[-_MAX_LINE_LENGTH:]
     write_record(settings.get_output_path(arguments.run, "check.json"), record | _collect_warnings(settings))
     if missing_count := sum("digest" not in receiver for receiver in receivers.values()):

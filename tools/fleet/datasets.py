@@ -6,25 +6,18 @@ import json
 import os
 import random
 import shutil
-import subprocess
+import time
 from pathlib import Path
 
 from tools.fleet.settings import Settings
 from tools.fleet.values import write_record
+from tools.testbed.datasets import hash_files
 
 SOURCE_DIRECTORY = "source"
 SOURCE_DIGESTS_FILE = "source-digests.json"
 
 _BLOCK_BYTES = 1 << 20
 _PARETO_SHAPE = 0.7
-
-
-def run_sha256sum(directory: Path, timeout_s: float) -> dict[str, str]:
-    """Maps the relative path of each file under `directory` to its digest."""
-    paths = [str(path.relative_to(directory)) for path in directory.rglob("*") if not path.is_dir()]
-    command = ["sha256sum", "--zero", "--", *paths]
-    output = subprocess.check_output(command, cwd=directory, stdin=subprocess.DEVNULL, timeout=timeout_s)
-    return {path: line[:64].decode() for path, line in zip(paths, output.split(b"\0"))}
 
 
 def combine_digests(digests: dict[str, str]) -> str:
@@ -49,4 +42,4 @@ def generate_source(settings: Settings, arguments: argparse.Namespace) -> None:
                 file.write(generator.randbytes(min(_BLOCK_BYTES, remaining_bytes)))
             file.flush()
             os.fsync(file.fileno())  # Write-back must not compete with the push.
-    write_record(digests_path, run_sha256sum(directory, arguments.timeout))
+    write_record(digests_path, hash_files(directory, time.monotonic() + arguments.timeout))
