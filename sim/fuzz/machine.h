@@ -1,7 +1,7 @@
 #pragma once
 
 #include "sim/core/node.h"
-#include "storage/fs/memory_file_system.h"
+#include "support/memory_file_system.h"
 #include "treecast/error.h"
 
 namespace treecast::sim {

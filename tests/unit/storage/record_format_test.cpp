@@ -3,11 +3,11 @@
 #include "../wire/unknown_fields.h"
 #include "storage/dataset/snapshot_record.h"
 #include "storage/fs/file_operations.h"
-#include "storage/fs/memory_file_system.h"
 #include "storage/records/transfer_records.h"
 #include "storage/source/notice_journal.h"
 #include "storage/source/source_history.h"
 #include "storage/stream/spool_files.h"
+#include "support/memory_file_system.h"
 
 namespace treecast {
 namespace {

@@ -8,8 +8,8 @@
 
 #include "storage/dataset/catalog.h"
 #include "storage/dataset/version_checker.h"
-#include "storage/fs/memory_file_system.h"
 #include "storage/replica/disk_replica_store.h"
+#include "support/memory_file_system.h"
 
 namespace treecast::replica_test {
 

@@ -5,7 +5,7 @@
 #include <map>
 #include <random>
 
-#include "storage/fs/memory_file_system.h"
+#include "support/memory_file_system.h"
 
 namespace treecast {
 

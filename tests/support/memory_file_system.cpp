@@ -1,8 +1,8 @@
-#include "storage/fs/memory_file_system.h"
+#include "support/memory_file_system.h"
 
 #include "storage/fs/io_error.h"
-#include "storage/fs/memory_disk.h"
 #include "storage/fs/pieces.h"
+#include "support/memory_disk.h"
 
 namespace treecast {
 namespace {

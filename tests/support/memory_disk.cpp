@@ -1,4 +1,4 @@
-#include "storage/fs/memory_disk.h"
+#include "support/memory_disk.h"
 
 #include <algorithm>
 #include <deque>
