@@ -14,7 +14,7 @@ from bench.breakdown import ShaperSampler, compute_breakdown
 from bench.drivers.base import Driver
 from bench.results import RunResult
 from bench.usage import ProcessUsage, count_busy_cpus
-from tools.testbed.datasets import hash_files
+from tools.testbed.hashing import hash_files
 from tools.testbed.namespaces import Host
 
 POLL_SECONDS = 0.01

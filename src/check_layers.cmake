@@ -4,8 +4,8 @@ cmake_minimum_required(VERSION 3.25)
 
 # Lowest first. Every directory of storage is a layer of its own.
 set(layers base crypto topology wire protocol
-  storage/fs storage/log storage/common storage/source storage/dataset storage/records storage/stream storage/replica
-  storage/migration net fanout runtime cli)
+  storage/fs storage/log storage/common storage/source storage/dataset storage/records storage/stream storage/migration
+  storage/replica net fanout runtime cli)
 list(JOIN layers "|" layer_pattern)
 
 function(find_layer_index path result)

@@ -9,7 +9,8 @@ from tools.faults.stored_data import measure_copy_prefix, measure_frame_file_pre
 from tools.faults.transfer import RecordedTransfer
 from tools.faults.trial import Trial
 from tools.testbed.cluster import Cluster
-from tools.testbed.datasets import count_file_bytes, hash_files, invert_bytes
+from tools.testbed.datasets import count_file_bytes, invert_bytes
+from tools.testbed.hashing import hash_files
 from tools.testbed.nodes import JsonObject, Receiver
 from tools.testbed.polling import wait_until
 from tools.testbed.processes import Argument

@@ -4,6 +4,7 @@ import argparse
 import contextlib
 import json
 import re
+import subprocess
 import time
 
 from tools.fleet.datasets import combine_digests
@@ -13,7 +14,7 @@ from tools.fleet.settings import Settings
 from tools.fleet.streams import READERS_DAEMON, get_reader_path
 from tools.fleet.trees import get_parents_path
 from tools.fleet.values import FleetError, Record, read_record, write_record
-from tools.testbed.datasets import hash_files
+from tools.testbed.hashing import hash_files
 from tools.testbed.polling import wait_until
 
 _MAX_WARNING_COUNT = 8

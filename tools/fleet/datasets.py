@@ -11,7 +11,7 @@ from pathlib import Path
 
 from tools.fleet.settings import Settings
 from tools.fleet.values import write_record
-from tools.testbed.datasets import hash_files
+from tools.testbed.hashing import hash_files
 
 SOURCE_DIRECTORY = "source"
 SOURCE_DIGESTS_FILE = "source-digests.json"

@@ -18,7 +18,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import IO
 
-from tools.testbed.datasets import find_differing_files, hash_files
+from tools.testbed.datasets import find_differing_files
+from tools.testbed.hashing import hash_files
 from tools.testbed.fabrics import Fabric, FanoutFabric, NamespaceFabric
 from tools.testbed.layout import SENDER_NAME, Placement, place_receivers
 from tools.testbed.namespaces import Network

@@ -1,16 +1,14 @@
 """Seeded datasets, and comparison of their copies by SHA-256."""
 
-import hashlib
-import math
 import os
 import random
-import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from tools.testbed.hashing import hash_files
 from tools.testbed.seeded_bytes import SeededBytes
 
-_BLOCK_BYTES = 1 << 20
+_WRITE_BYTES = 1 << 20
 
 
 def write_seeded_file(path: Path, byte_count: int, seed: int | str) -> Path:
@@ -18,8 +16,8 @@ def write_seeded_file(path: Path, byte_count: int, seed: int | str) -> Path:
     path.parent.mkdir(parents=True, exist_ok=True)
     content = SeededBytes(seed)
     with path.open("wb") as output:
-        for offset in range(0, byte_count, _BLOCK_BYTES):
-            output.write(content.read(min(_BLOCK_BYTES, byte_count - offset)))
+        for offset in range(0, byte_count, _WRITE_BYTES):
+            output.write(content.read(min(_WRITE_BYTES, byte_count - offset)))
     return path
 
 
@@ -43,24 +41,6 @@ def generate_dataset(directory: Path, total_bytes: int, seed: int, file_count: i
     with ThreadPoolExecutor(max_workers=8) as pool:
         list(pool.map(write_file, range(file_count)))
     return directory
-
-
-def hash_files(path: Path, deadline: float = math.inf) -> dict[str, str]:
-    """Maps each regular file under `path` (or `path` itself, if it is a file) by relative name to its SHA-256 digest.
-
-    Raises TimeoutError once time.monotonic() passes `deadline`.
-    """
-    directory = path if path.is_dir() else path.parent
-    digests = {}
-    for file_path in list_files_by_size(path) if path.is_dir() else [path]:
-        digest = hashlib.sha256()
-        with file_path.open("rb") as file:
-            while block := file.read(_BLOCK_BYTES):
-                if time.monotonic() > deadline:
-                    raise TimeoutError(f"timed out hashing {file_path}")
-                digest.update(block)
-        digests[str(file_path.relative_to(directory))] = digest.hexdigest()
-    return digests
 
 
 def find_differing_files(expected_digests: dict[str, str], copy_directory: Path) -> list[str]:

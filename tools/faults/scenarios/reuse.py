@@ -6,7 +6,8 @@ from pathlib import Path
 from tools.faults.push import Push
 from tools.faults.trial import MB, MBIT, Scenario, Trial
 from tools.testbed.cluster import Cluster
-from tools.testbed.datasets import count_file_bytes, find_differing_files, hash_files, invert_bytes, list_files_by_size
+from tools.testbed.datasets import count_file_bytes, find_differing_files, invert_bytes, list_files_by_size
+from tools.testbed.hashing import hash_files
 from tools.testbed.polling import wait_until
 from tools.testbed.seeded_bytes import SeededBytes
 from tools.testbed.spec import ClusterSpec, format_rate

@@ -11,7 +11,8 @@ import psutil
 from tools.faults.push import Push
 from tools.faults.stream import Stream, create_stream_spec
 from tools.faults.trial import FANOUT_LAYER_PATHS, MB, Scenario, Trial
-from tools.testbed.datasets import find_differing_files, hash_files
+from tools.testbed.datasets import find_differing_files
+from tools.testbed.hashing import hash_files
 from tools.testbed.polling import wait_until
 from tools.testbed.seeded_bytes import SeededBytes
 from tools.testbed.spec import ClusterSpec
