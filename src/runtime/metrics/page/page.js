@@ -68,7 +68,7 @@ function renderPage() {
     trees: isSending && trees?.addresses.length === status.members.length,
     members: hasRun || inventory,
     inventory,
-    holders: inventory && !isSending,
+    holders: inventory && !(isSending && status.kind === "dataset"),
     verdicts: verdicts?.length,
   };
   for (const element of document.querySelectorAll("[data-part]")) element.hidden = !parts[element.dataset.part];
