@@ -7,7 +7,6 @@ import os
 import random
 import shutil
 import time
-from pathlib import Path
 
 from tools.fleet.settings import Settings
 from tools.fleet.values import write_record
