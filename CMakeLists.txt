@@ -73,6 +73,7 @@ target_include_directories(treecast_library INTERFACE $<BUILD_INTERFACE:${PROJEC
 target_link_libraries(treecast_library INTERFACE $<LINK_ONLY:treecast_runtime>)
 
 if(PROJECT_IS_TOP_LEVEL)
+  add_custom_target(check_layers ALL ${CMAKE_COMMAND} -P ${PROJECT_SOURCE_DIR}/src/check_layers.cmake)
   add_subdirectory(packaging)
 else()
   set_target_properties(treecast treecast_cli PROPERTIES EXCLUDE_FROM_ALL ON)

@@ -51,3 +51,8 @@ a 4 Mbit/s push showed 48 or 217 Mbit/s. `status` divided all remaining bytes by
 
 The sender knows which bytes of its read-ahead it will skip. It divides the others by the measured rate, and extrapolates the unread
 rest from the last 15 s plus that read-ahead. The estimate is still wrong when all changes lie beyond the read-ahead.
+
+## A thousand receivers in the browser test
+
+On 4 cores, 1,000 receivers starved the browser and the test timed out, with 8 stripes and with 1. With 2 stripes on an idle 32-core
+machine it passed in 20, 22 and 23 s. `make test` therefore runs it alone, and skips it below 16 cores.

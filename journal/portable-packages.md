@@ -13,7 +13,8 @@ It has to be built on a plain Debian 12, and it resolves host and group names, w
 
 The launcher is a program, because dash drops variables such as `BASH_FUNC_module%%`, which jobs under `treecast wait` inherit.
 It gives the library path to the loader as an option, so hooks and jobs keep the host's libraries. Under the loader, `/proc/self/exe`
-names the loader, which `demo` has to allow for.
+names the loader, which `demo` has to allow for. In a root with glibc 2.28, a push resolved its roster through a test
+module that was linked against that glibc and its libpthread.
 
 On a processor without AES-NI, IPsec-MB has no code path, and the program aborted. OpenSSL, which other architectures already used, is now
 selected at run time. The first test under `qemu-x86_64` failed for another reason: QEMU refuses socket options that it cannot translate.

@@ -3,7 +3,6 @@
 #include "crypto/sha256.h"
 #include "storage/dataset/dataset_layout.h"
 #include "storage/dataset/frame_file.h"
-#include "storage/log/header_file.h"
 #include "storage/source/notice_journal.h"
 #include "storage/stream/spool_files.h"
 #include "wire/version1.h"
@@ -58,14 +57,6 @@ Bytes read_replica_roster(FileSystem& file_system, const Path& data_directory, c
                         : DatasetLayout::get_frame_file_path(
                               DatasetLayout(data_directory, transfer.name).get_log_directory(transfer.id));
   return read_roster_frames(file_system, path, transfer, verifier);
-}
-
-bool is_dataset_signed_by(const SenderStore& state, TransferId transfer_id, const Signer& signer) {
-  const Path path = get_transfer_directory(state.get_directory(), transfer_id) / "headers";
-  if (!state.get_file_system().get_status(path)) return false;
-  const Bytes bytes = read_header_bytes(*state.get_file_system().open_file(path, OpenMode::kRead), 0);
-  const std::optional<FrameHeader> header = decode_frame_header(bytes);
-  return header && verify_frame_header(bytes, transfer_id, header->log_offset, Verifier({signer.get_public_key()}));
 }
 
 void upgrade_sender_transfer(SenderStore& state, const TransferRequest& request, const Topology& topology) {

@@ -11,9 +11,6 @@ namespace treecast::version1 {
 Bytes read_replica_roster(FileSystem& file_system, const Path& data_directory, const TransferIdentity& transfer,
                           const Verifier& verifier);
 
-/// True if `signer` signed the frame headers that the sender has stored for a dataset.
-bool is_dataset_signed_by(const SenderStore& state, TransferId transfer_id, const Signer& signer);
-
 /// If release 0.1.0 began the current transfer with the request's key, makes it resumable with any roster. A dataset's
 /// sender stored no roster, so it must also have used `topology`; otherwise a new transfer reuses its chunks.
 void upgrade_sender_transfer(SenderStore& state, const TransferRequest& request, const Topology& topology);

@@ -3,13 +3,22 @@
 #include <fmt/format.h>
 
 #include "crypto/sha256.h"
-#include "storage/migration/version1_roster.h"
+#include "storage/log/header_file.h"
 #include "storage/source/notice_journal.h"
 #include "storage/source/source_history.h"
 #include "treecast/error.h"
 
 namespace treecast {
 namespace {
+
+/// True if `signer` signed the frame headers that the sender has stored for a dataset.
+bool is_dataset_signed_by(const SenderStore& state, TransferId transfer_id, const Signer& signer) {
+  const Path path = get_transfer_directory(state.get_directory(), transfer_id) / "headers";
+  if (!state.get_file_system().get_status(path)) return false;
+  const Bytes bytes = read_header_bytes(*state.get_file_system().open_file(path, OpenMode::kRead), 0);
+  const std::optional<FrameHeader> header = decode_frame_header(bytes);
+  return header && verify_frame_header(bytes, transfer_id, header->log_offset, Verifier({signer.get_public_key()}));
+}
 
 /// A log that is complete and released, so that the sender transmits none of it and members look elsewhere.
 class RollbackSource final : public DatasetSource {
@@ -70,7 +79,7 @@ SenderTransfer<DatasetSource> open_rollback_transfer(SenderStore& state, const T
   LogSummary summary = find_delivered_log(state, version, candidate_ids);
   const Digest configuration_digest = request.build_record(state).configuration_digest;
   if (summary.configuration_digest != configuration_digest &&
-      !version1::is_dataset_signed_by(state, summary.identity.id, request.signer)) {
+      !is_dataset_signed_by(state, summary.identity.id, request.signer)) {
     throw UsageError(fmt::format(
         "cannot roll back to version {:?}: it was sent with another --key; use that key, or send its files again",
         version));
