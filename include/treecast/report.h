@@ -25,6 +25,12 @@ struct ReportedEjection {
   bool notice_acknowledged = false;
 };
 
+/// A member that holds a stream only from `first_offset` on.
+struct ReportedLateJoin {
+  std::string name;
+  uint64_t first_offset = 0;
+};
+
 /// Bytes sent in addition to the sender's first transmission, by their origin.
 struct RepairOrigins {
   uint64_t sender_repair_bytes = 0;
@@ -44,7 +50,7 @@ struct SendReport {
   std::string finished_at;
   double duration_s = 0;
   std::vector<ReportedFile> files;
-  /// Every roster name is in exactly one of `delivered`, `ejected` and `unconfirmed`.
+  /// Every roster name is in exactly one of `delivered`, `joined_late`, `ejected` and `unconfirmed`.
   std::vector<std::string> delivered;
   std::vector<ReportedEjection> ejected;
   std::vector<std::string> unconfirmed;
@@ -52,9 +58,12 @@ struct SendReport {
   std::map<std::string, std::vector<std::string>> conditions;  ///< The members that were ever in each condition.
   RepairOrigins repair_origins;
   CounterValues counters;
+  std::vector<ReportedLateJoin> joined_late;
+  std::optional<std::string> base;  ///< Of a stream: "DATASET@LABEL".
 };
 
-/// Returns "delivered", "unconfirmed" or the ejection reason, or nullopt if the roster had no such member.
+/// Returns "delivered", "joined_late", "unconfirmed" or the ejection reason, or nullopt if the roster had no such
+/// member.
 std::optional<std::string> find_member_outcome(const SendReport& report, const std::string& member_name);
 
 /// A change of one member's state during a send.

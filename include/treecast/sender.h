@@ -72,6 +72,10 @@ struct StreamInput {
   /// If not empty, a program and its arguments, whose stdout is read instead of `descriptor`. The stream ends only if
   /// the program exits with code 0. Otherwise the send fails, and can be resumed.
   std::vector<std::string> command;
+  /// Replaces `input_offset` with the spooled offset. `command` must start at $TREECAST_INPUT_OFFSET.
+  bool starts_at_spooled_offset = false;
+  std::string base;         ///< "DATASET@LABEL", the dataset version that the stream updates. May be empty.
+  bool takes_over = false;  ///< Continues the unfinished stream of a lost sender from the receivers' copies.
 };
 
 /// Sends datasets and streams to a roster of running receivers, one at a time.

@@ -17,13 +17,23 @@ class EjectedError : public Error {
   using Error::Error;
 };
 
+/// Where a reader starts.
+enum class StreamStart {
+  kOffset,    ///< At the offset that the constructor takes.
+  kEarliest,  ///< At the oldest stored byte. Data before a gap counts only while it is unread.
+  kLatest,    ///< After the bytes that the receiver holds at the first read().
+};
+
 struct StreamReaderOptions {
   /// A StoredStream::transfer_id. If empty, the stream that is current when reading starts; read() then throws
-  /// UsageError if a stored, replaced stream also reaches the nonzero first offset.
+  /// UsageError for a nonzero offset if another stream has had this name, or with `base` this name and base.
   std::string transfer_id;
   /// Lets the receiver delete the bytes below the reader's first offset, as if they had been read. For a consumer that
   /// resumes: a receiver that lost its disk fetches those bytes again, and would keep them as unread.
   bool marks_skipped_as_read = false;
+  StreamStart start = StreamStart::kOffset;
+  /// "DATASET@LABEL". If set, reads the latest stream that was started with this base, and waits until there is one.
+  std::string base;
 };
 
 /// One stream in a receiver's spool. A replaced stream is kept until it was read and its space is needed.
@@ -48,11 +58,13 @@ class StreamReader {
   ~StreamReader();
 
   /// Blocks until the stream has begun and has more verified bytes, and returns them. They are valid until the next
-  /// call. An empty result is the stream's normal end. Throws EjectedError, or Error if the bytes were trimmed or the
-  /// stream was cancelled or replaced; it never skips a byte.
+  /// call. An empty result is the stream's normal end. Throws EjectedError, or Error if the receiver lacks the bytes or
+  /// the stream was cancelled or replaced; it never skips a byte.
   std::span<const uint8_t> read();
   /// The stream offset of the next byte.
   uint64_t get_offset() const;
+  /// Names the stream that the offsets refer to. Empty until read() has found it.
+  std::string get_transfer_id() const;
 
  private:
   class Implementation;

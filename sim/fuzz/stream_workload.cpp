@@ -3,31 +3,91 @@
 #include <utility>
 
 #include "sim/fuzz/violation.h"
+#include "sim/fuzz/virtual_executors.h"
+#include "storage/stream/stream_importer.h"
 #include "storage/stream/stream_sink.h"
-#include "storage/stream/stream_transfer.h"
 
 namespace treecast::sim {
 
+/// `stream --take-over`, up to the point where it resumes the stream.
+class StreamWorkload::TakeOverProcess final : public Process {
+ public:
+  TakeOverProcess(Node& node, StreamWorkload& owner)
+      : node_(node),
+        owner_(owner),
+        cluster_(owner.context_.cluster),
+        executors_(node, 1ms),
+        state_(owner.get_sender_machine().file_system, kStateDirectory, TransferKind::kStream, owner.name_),
+        importer_(state_, {executors_.get_executors(), cluster_.get_signer(), 0, owner.context_.options.frames},
+                  {owner.context_.options.stream_buffer_size}),
+        session_(node.get_environment(),
+                 {owner.name_, cluster_.get_topology()->roster, cluster_.get_signer(), importer_,
+                  cluster_.complete_announcement({}, node).sender_address, owner.context_.options.policy.eject_after},
+                 node.get_local_time()) {}
+
+  void handle_message(const Message& message, const Address&, TimePoint now) override {
+    if (!finish) session_.handle_message(message, now);
+  }
+
+  TimePoint poll(TimePoint now) override {
+    PollTimer timer(now);
+    Machine& machine = owner_.get_sender_machine();
+    try {
+      if (finish || !session_.poll(timer)) return timer.get_next_deadline();
+      const uint64_t offset =
+          read_spooled_offset(machine.file_system, {state_.get_directory(), *state_.get_transfer()});
+      node_.write_log(LogLevel::kInfo, fmt::format("took over at offset {}", offset));
+      finish = std::bind_front(&StreamWorkload::finish_take_over, &owner_, offset);
+    } catch (const UsageError& error) {
+      // Every member has lost its disk, so that only the old sender can continue.
+      node_.write_log(LogLevel::kWarning, error.what());
+      finish = [&machine, &disk = owner_.lost_disk_] {
+        machine.replace_disk(*std::exchange(disk, std::nullopt));
+        machine.start();
+      };
+    } catch (const Error& error) {
+      node_.write_log(LogLevel::kWarning, error.what());
+      finish = std::bind_front(&StreamWorkload::delay_next_run, &owner_, 1s);
+    }
+    return kInfiniteFuture;
+  }
+
+  Callback finish;  ///< Set once the process has ended. Call it after the process is destroyed.
+
+ private:
+  Node& node_;
+  StreamWorkload& owner_;
+  Cluster& cluster_;
+  VirtualExecutors executors_;
+  SenderStore state_;
+  StreamImporter importer_;
+  TakeOverSession session_;
+};
+
 StreamWorkload::StreamWorkload(const WorkloadContext& context)
     : Workload(context, TransferKind::kStream, "stream", 1),
-      input_(context.random.draw_bytes(context.options.stream_size)),
-      readers_(context.receivers.size()) {}
+      branches_{context.random.draw_bytes(context.options.stream_size)} {
+  for (Machine& machine : context.receivers) consumers_.emplace_back(machine, name_, branches_);
+}
 
 std::string StreamWorkload::describe_pending_work() {
   if (has_data_to_send()) return is_blocked_by_ejection_limit() ? "" : describe_sender();
-  std::vector<bool> is_confirmed;
-  for (MemberIndex member = 0; member < readers_.size(); ++member) {
-    is_confirmed.push_back(!get_deliveries().back()[member].is_ejected() &&
-                           context_.receivers[member].get_data_loss_count() == 0);
+  const std::vector<MemberRecord>& records = get_deliveries().back();
+  bool is_end_retained = false;
+  for (MemberIndex member = 0; member < consumers_.size(); ++member) {
+    if (records[member].is_ejected()) continue;
+    const uint64_t data_loss_count = context_.receivers[member].get_data_loss_count();
+    is_end_retained |= data_loss_count == 0;
+    if (records[member].first_offset == 0 && late_members_.contains(member) &&
+        late_members_[member] == data_loss_count) {
+      throw Violation("verdict: member {} joined late, but counts as delivered", member);
+    }
   }
-  // The other members can catch up only from a spool that is too large to be trimmed.
-  const bool is_retained = context_.options.stream_spool_size > 10 * input_.size() + kMiB &&
-                           std::count(is_confirmed.begin(), is_confirmed.end(), true) > 0;
-  for (MemberIndex member = 0; member < readers_.size(); ++member) {
-    const Reader& reader = readers_[member];
-    if (reader.state == SpoolReadState::kEnded || !(is_retained || is_confirmed[member])) continue;
+  for (MemberIndex member = 0; is_end_retained && member < consumers_.size(); ++member) {
+    const StreamConsumer& consumer = consumers_[member];
+    if (consumer.has_finished()) continue;
     return fmt::format("the stream is delivered, but the reader is in state {} at offset {} on {}",
-                       static_cast<int>(reader.state), reader.offset, describe_receiver(member));
+                       static_cast<int>(consumer.get_state()), consumer.get_offset(), describe_receiver(member));
   }
   return "";
 }
@@ -36,7 +96,7 @@ bool StreamWorkload::is_blocked_by_ejection_limit() const {
   const SenderSession* session = get_session();
   if (!session) return false;
   uint32_t expired_count = 0;
-  for (MemberIndex member = 0; member < readers_.size(); ++member) {
+  for (MemberIndex member = 0; member < consumers_.size(); ++member) {
     const MemberRecord& record = session->get_members()[member];
     expired_count += record.confirmed_end < session->get_progress().release_offset &&
                      (record.is_ejected() || context_.receivers[member].get_data_loss_count() > 0);
@@ -50,7 +110,7 @@ std::unique_ptr<FrameSink> StreamWorkload::create_sink(FileSystem& disk, const T
 }
 
 bool StreamWorkload::is_published(MemoryFileSystem& disk, const TransferIdentity&) const {
-  return SpoolReader(disk, kDataDirectory, name_, {input_.size()}).read().state == SpoolReadState::kEnded;
+  return SpoolReader(disk, kDataDirectory, name_, {branches_.back().size()}).read().state == SpoolReadState::kEnded;
 }
 
 SenderTransfer<SenderSource> StreamWorkload::open_transfer(SenderStore& state, const TransferRequest& request) {
@@ -64,71 +124,77 @@ SenderTransfer<SenderSource> StreamWorkload::open_transfer(SenderStore& state, c
 TimePoint StreamWorkload::poll_source(SenderSource& source, TimePoint now) {
   auto& stream = static_cast<StreamSource&>(source);
   if (appended_offset_ < produced_offset_) {
-    appended_offset_ += stream.append(ByteView(input_).first(produced_offset_).subspan(appended_offset_));
+    appended_offset_ += stream.append(ByteView(branches_.back()).first(produced_offset_).subspan(appended_offset_));
   }
-  if (appended_offset_ == input_.size() && !std::exchange(is_input_closed_, true)) stream.finish();
+  if (appended_offset_ == branches_.back().size() && !std::exchange(is_input_closed_, true)) stream.finish();
   spooled_offset_ = std::max(spooled_offset_, stream.get_spooled_offset());
   return stream.poll(now);
 }
 
 void StreamWorkload::run_applications() {
   run_producer();
-  for (MemberIndex member = 0; member < readers_.size(); ++member) {
-    if (context_.random.draw_boolean(0.05)) run_reader(member);
+  for (MemberIndex member = 0; member < consumers_.size(); ++member) {
+    if (!context_.random.draw_boolean(0.05)) continue;
+    consumers_[member].read_available_bytes();
+    if (consumers_[member].has_met_gap() && produced_offset_ < branches_.back().size()) {
+      late_members_[member] = context_.receivers[member].get_data_loss_count();
+    }
+    reset_forked_member(member);
+  }
+  Node& node = get_sender_machine().get_node();
+  if (auto* process = node.get_process<TakeOverProcess>(); process && process->finish && !node.is_paused()) {
+    const Callback finish = process->finish;
+    node.kill();
+    finish();
   }
 }
 
 void StreamWorkload::run_producer() {
   const TimePoint now = context_.cluster.get_time();
-  if (now < next_burst_time_ || produced_offset_ == input_.size()) return;
+  if (now < next_burst_time_ || produced_offset_ == branches_.back().size()) return;
   const Duration interval = context_.random.draw_duration(5ms, 1s);
   next_burst_time_ = now + interval;
-  produced_offset_ =
-      std::min<uint64_t>(produced_offset_ + context_.options.stream_rate.get_byte_count(interval) + 1, input_.size());
+  produced_offset_ = std::min<uint64_t>(produced_offset_ + context_.options.stream_rate.get_byte_count(interval) + 1,
+                                        branches_.back().size());
   if (Node& node = get_sender_machine().get_node(); node.is_started()) node.schedule(now, [] {});
 }
 
-void StreamWorkload::run_reader(MemberIndex member) {
-  Reader& reader = readers_[member];
+void StreamWorkload::reset_forked_member(MemberIndex member) {
   Machine& machine = context_.receivers[member];
-  if (!machine.can_run_applications()) return;
-  // Segments that are fetched again after a data loss need a reader too, even if it had reached the end before.
-  if (std::exchange(reader.data_loss_count, machine.get_data_loss_count()) != machine.get_data_loss_count() &&
-      reader.state == SpoolReadState::kEnded) {
-    reader.state = SpoolReadState::kNoData;
-    reader.spool.reset();
+  const std::optional<TransferSnapshot> snapshot = find_snapshot(member);
+  if (!machine.can_run_applications() || !snapshot || !snapshot->replica.failure ||
+      snapshot->replica.failure->reason != EjectionReason::kVersionConflict) {
+    return;
   }
-  if (reader.state == SpoolReadState::kEnded) return;
-  const bool has_lost_power =
-      std::exchange(reader.power_cut_count, machine.get_power_cut_count()) != machine.get_power_cut_count();
-  try {
-    if (!reader.spool || has_lost_power || reader.state == SpoolReadState::kEjected) {
-      // After a data loss, the receiver fetches segments again that the reader has already passed.
-      const SpoolReadOptions options{.offset = reader.offset,
-                                     .marks_skipped_as_read = machine.get_data_loss_count() > 0};
-      reader.spool = std::make_unique<SpoolReader>(machine.file_system, kDataDirectory, name_, options);
-    }
-    do {
-      const SpoolReadResult result = reader.spool->read();
-      // After a power cut inside the sync of a read mark, read() would never have returned.
-      if (!machine.can_run_applications()) return;
-      if (!as_text(input_).substr(reader.offset).starts_with(as_text(result.data))) {
-        throw Violation("reader: member {} read wrong bytes at offset {}", member, reader.offset);
-      }
-      reader.offset += result.data.size();
-      reader.state = result.state;
-    } while (reader.state == SpoolReadState::kData);
-  } catch (const Error& error) {
-    if (machine.get_data_loss_count() == 0) throw Violation("reader: member {} failed: {}", member, error.what());
-    machine.get_node().write_log(LogLevel::kDebug, error.what());
-    reader.spool.reset();
+  if (branches_.size() == 1 || machine.unhealthy_until == kInfinitePast) {
+    throw Violation("fork: {} is on another branch", describe_receiver(member));
   }
-  const bool is_cut_off = reader.state == SpoolReadState::kTrimmed || reader.state == SpoolReadState::kReplaced ||
-                          (reader.state == SpoolReadState::kDamaged && machine.get_data_loss_count() == 0);
-  if (is_cut_off || (reader.state == SpoolReadState::kEnded && reader.offset != input_.size())) {
-    throw Violation("reader: member {} stopped in state {} at offset {}", member, static_cast<int>(reader.state),
-                    reader.offset);
-  }
+  machine.replace_disk({});
+  machine.start();
+}
+
+void StreamWorkload::destroy_sender() {
+  const SenderSession* session = get_session();
+  if (!session || session->get_progress().confirmed_end == 0 || spooled_offset_ == branches_.back().size()) return;
+  Machine& machine = get_sender_machine();
+  machine.get_node().write_log(LogLevel::kWarning, "FAULT sender destroyed");
+  lost_disk_ = machine.file_system.copy_durable_state();
+  machine.replace_disk({});
+  change_sender_address();
+  machine.start();
+}
+
+void StreamWorkload::start_sender() {
+  if (!lost_disk_) return Workload::start_sender();
+  if (!get_sender_machine().start_process<TakeOverProcess>(*this)) delay_next_run(1s);
+}
+
+void StreamWorkload::finish_take_over(uint64_t offset) {
+  lost_disk_.reset();
+  reset_checkers();
+  spooled_offset_ = offset;
+  Bytes& input = branches_.emplace_back(Bytes(branches_.back()));
+  for (size_t index = offset; index < input.size(); ++index) ++input[index];
 }
 
 }  // namespace treecast::sim

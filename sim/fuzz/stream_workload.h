@@ -1,25 +1,20 @@
 #pragma once
 
+#include "sim/fuzz/stream_consumer.h"
 #include "sim/fuzz/workload.h"
-#include "storage/stream/spool_reader.h"
 
 namespace treecast::sim {
 
-/// A bursty producer that resumes with an overlap, and one reader at each receiver that resumes at its offset.
+/// A bursty producer that resumes with an overlap, and one reader at each receiver.
 class StreamWorkload final : public Workload {
  public:
   explicit StreamWorkload(const WorkloadContext& context);
 
   std::string describe_pending_work() override;
+  void destroy_sender() override;
 
  private:
-  struct Reader {
-    std::unique_ptr<SpoolReader> spool;
-    uint64_t offset = 0;
-    uint64_t power_cut_count = 0;
-    uint64_t data_loss_count = 0;
-    SpoolReadState state = SpoolReadState::kNotBegun;
-  };
+  class TakeOverProcess;
 
   std::unique_ptr<FrameSink> create_sink(FileSystem& disk, const TransferIdentity& transfer) const override;
   bool is_published(MemoryFileSystem& disk, const TransferIdentity& transfer) const override;
@@ -27,19 +22,26 @@ class StreamWorkload final : public Workload {
   SenderTransfer<SenderSource> open_transfer(SenderStore& state, const TransferRequest& request) override;
   TimePoint poll_source(SenderSource& source, TimePoint now) override;
   void run_applications() override;
+  void start_sender() override;
 
   void run_producer();
-  void run_reader(MemberIndex member);
+  /// The operator resets a member that holds an abandoned branch.
+  void reset_forked_member(MemberIndex member);
+  /// The producer replays other bytes than before, so that a reader that changes the branch is detected.
+  void finish_take_over(uint64_t offset);
   /// True if a member lost released data and cannot be ejected, so that the stream rightly waits forever.
   bool is_blocked_by_ejection_limit() const;
 
-  Bytes input_;
+  std::vector<Bytes> branches_;                ///< See StreamConsumer.
+  std::optional<MemoryFileSystem> lost_disk_;  ///< Set until the take-over has succeeded.
   uint64_t produced_offset_ = 0;
   uint64_t appended_offset_ = 0;
   uint64_t spooled_offset_ = 0;
   bool is_input_closed_ = false;
   TimePoint next_burst_time_;
-  std::vector<Reader> readers_;
+  std::deque<StreamConsumer> consumers_;
+  /// For each member that was seen to lack bytes before the stream's end: its data loss count at that time.
+  std::map<MemberIndex, uint64_t> late_members_;
 };
 
 }  // namespace treecast::sim

@@ -32,6 +32,8 @@ class Workload : public DiskReader {
   virtual std::string describe_pending_work() = 0;
 
   Machine& get_sender_machine() { return sender_; }
+  /// Replaces the sender with one that has no state, if the workload supports that.
+  virtual void destroy_sender() {}
   /// Kills the sender; its next run has another address.
   void change_sender_address();
   /// Returns nullptr while the sender is down.
@@ -53,6 +55,9 @@ class Workload : public DiskReader {
   /// Called after each poll of the sender. Returns the next deadline.
   virtual TimePoint poll_source(SenderSource& /*source*/, TimePoint /*now*/) { return kInfiniteFuture; }
   virtual void run_applications() = 0;
+  virtual void start_sender();
+  /// Call when a sender continues the transfer without the earlier one's journal and release point.
+  void reset_checkers() { checkers_.clear(); }
 
   /// Returns false if the sender is not running or has a verdict.
   bool cancel_send();
@@ -69,7 +74,6 @@ class Workload : public DiskReader {
  private:
   class SenderProcess;
 
-  void start_sender();
   void finish_sender(SenderProcess& process);
   void measure_stalls();
 

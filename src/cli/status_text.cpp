@@ -134,17 +134,18 @@ std::string format_status_text(const ReceiverStatus& status) {
 }
 
 std::string format_result_line(const SendReport& report) {
-  return fmt::format("{}: {}, {} to {} of {} members in {} ({}){}\n", to_string(report.result),
-                     format_title(report.kind, report.dataset, report.version), format_size(report.bytes),
-                     report.delivered.size(),
-                     report.delivered.size() + report.ejected.size() + report.unconfirmed.size(),
-                     format_duration(from_seconds(report.duration_s)), format_byte_counts(report.counters),
-                     report.checksum && report.kind == "dataset" ? ", checksum " + *report.checksum : "");
+  return fmt::format(
+      "{}: {}, {} to {} of {} members in {} ({}){}\n", to_string(report.result),
+      format_title(report.kind, report.dataset, report.version), format_size(report.bytes), report.delivered.size(),
+      report.delivered.size() + report.joined_late.size() + report.ejected.size() + report.unconfirmed.size(),
+      format_duration(from_seconds(report.duration_s)), format_byte_counts(report.counters),
+      report.checksum && report.kind == "dataset" ? ", checksum " + *report.checksum : "");
 }
 
 std::string format_problems(const SendReport& report) {
   std::map<std::string, std::vector<std::string>> groups = report.conditions;
   for (const ReportedEjection& member : report.ejected) groups["ejected as " + member.reason].push_back(member.name);
+  for (const ReportedLateJoin& member : report.joined_late) groups["joined late"].push_back(member.name);
   if (!report.unconfirmed.empty()) groups["unconfirmed"] = report.unconfirmed;
   std::string text;
   for (const auto& [label, names] : groups) text += fmt::format("{}: {}\n", label, format_names(names));

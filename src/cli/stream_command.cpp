@@ -7,7 +7,7 @@ namespace treecast {
 void add_stream_command(CLI::App& application) {
   CLI::App& command = *application.add_subcommand("stream", "Stream a command's output, or stdin, to a roster");
   command.footer(
-      "Exit codes: 0 delivered to the whole roster, 1 failed, 2 usage error, 3 delivered but some were ejected.\n\n"
+      "Exit codes: 0 delivered to the whole roster, 1 failed, 2 usage error, 3 some were ejected or joined late.\n\n"
       "Examples:\n"
       "  treecast stream updates --roster hosts.csv --key sender.key -- produce-updates\n"
       "  treecast stream updates --input-offset 0 --roster hosts.csv --key sender.key < updates.log   # resumes");
@@ -17,9 +17,16 @@ void add_stream_command(CLI::App& application) {
       ->take_all()
       ->type_name("");
   add_size_option(command, "--buffer", input->buffer_size, "Unconfirmed data that blocks the producer (default: 2GB)");
-  add_size_option(command, "--input-offset", input->input_offset,
-                  "Stream offset of the first input byte; required to resume")
+  const auto assign_input_offset = [input](const std::string& text) {
+    input->starts_at_spooled_offset = text == "spooled";
+    input->input_offset = input->starts_at_spooled_offset ? std::nullopt : std::optional(parse_size(text));
+  };
+  add_parsed_option(command, "--input-offset", assign_input_offset,
+                    "Offset of the first input byte, or spooled; required to resume")
       ->type_name("N");
+  add_version_option(command, input->base, "The dataset version that the stream updates", "--base")
+      ->type_name("DATASET@LABEL");
+  command.add_flag("--take-over", input->takes_over, "Continue the stream of a lost sender from the receivers' copies");
   add_send_action(command, [input](Sender& sender) { return sender.send_stream(*input); });
 }
 

@@ -18,6 +18,13 @@ struct TailArguments {
   bool lists_transfers = false;
 };
 
+void parse_start(TailArguments& arguments, const std::string& text) {
+  const bool is_offset = text != "earliest" && text != "latest";
+  arguments.offset = is_offset ? parse_size(text) : 0;
+  arguments.options.start = text == "earliest" ? StreamStart::kEarliest : StreamStart::kLatest;
+  if (is_offset) arguments.options.start = StreamStart::kOffset;
+}
+
 int print_transfers(const TailArguments& arguments) {
   for (const StoredStream& stream : list_stored_streams(arguments.data_directory, arguments.name)) {
     print_output(fmt::format("{} {} {} {}\n", stream.transfer_id, stream.begin_offset, stream.end_offset,
@@ -31,7 +38,12 @@ int run_tail(const TailArguments& arguments) {
   // A buffered stdout would split each write in two, and wake the consumer twice.
   std::setvbuf(stdout, nullptr, _IONBF, 0);
   try {
-    for (auto bytes = reader.read(); !bytes.empty(); bytes = reader.read()) print_output(as_text(bytes));
+    auto bytes = reader.read();
+    if (arguments.options.start != StreamStart::kOffset) {
+      fmt::print(stderr, "treecast: reading transfer {} from offset {}\n", reader.get_transfer_id(),
+                 reader.get_offset() - bytes.size());
+    }
+    for (; !bytes.empty(); bytes = reader.read()) print_output(as_text(bytes));
   } catch (const EjectedError& error) {
     return print_error(error.what(), kExitEjected);
   }
@@ -49,8 +61,11 @@ void add_tail_command(CLI::App& application) {
   const auto arguments = std::make_shared<TailArguments>();
   command.add_option("NAME", arguments->name, "The stream, which need not have begun")->required()->type_name("");
   add_data_directory_option(command, arguments->data_directory)->required();
-  add_size_option(command, "--from-offset", arguments->offset, "Offset of the first byte to print (default: 0)")
+  add_parsed_option(command, "--from-offset", std::bind_front(parse_start, std::ref(*arguments)),
+                    "Offset of the first byte to print, earliest or latest (default: 0)")
       ->type_name("N");
+  add_version_option(command, arguments->options.base, "Read only the stream that was started with this base", "--base")
+      ->type_name("DATASET@LABEL");
   command.add_flag("--mark-skipped-read", arguments->options.marks_skipped_as_read,
                    "Let the receiver delete the bytes below --from-offset");
   command.add_option("--transfer", arguments->options.transfer_id, "Read this transfer, which may be a replaced one")

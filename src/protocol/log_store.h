@@ -7,7 +7,7 @@
 #include <memory>
 #include <optional>
 
-#include "wire/announcement.h"
+#include "wire/stream_messages.h"
 
 namespace treecast {
 
@@ -60,6 +60,9 @@ class LogSource : public LogReader {
   virtual void set_read_ahead_end(Offset offset) = 0;
   /// Compares a replica's durable_end and durable_run_id with a stream's unreleased frames.
   virtual BranchMatch match_branch(Offset /*offset*/, uint64_t /*run_id*/) const { return BranchMatch::kSame; }
+  /// True if `header` is signed for `offset` of this stream, and its frame is neither in this log nor abandoned.
+  virtual bool is_fork_evidence(Offset /*offset*/, ByteView /*header*/) const { return false; }
+  virtual std::vector<TakeOver> get_take_overs() const { return {}; }
 };
 
 /// The sender's durable record of membership decisions.
@@ -95,6 +98,7 @@ struct ReplicaStatus {
   /// The end of the unverified frames that opening found, even after a failure; 0 if it could not look.
   std::optional<Offset> stored_end;
   Offset retained_begin = 0;  ///< A stream's trim point.
+  uint64_t first_offset = 0;  ///< See Registration.
   Offset consumed_end = 0;    ///< Bytes below this are written and need no RAM. The receive window starts here.
   /// Bytes below this were verified by this process, or trimmed, and would survive a power loss. A frame boundary.
   /// Decreases if damage is found.
@@ -138,6 +142,11 @@ class Replica : public LogReader {
   virtual uint64_t write(Range range, ByteView payload) = 0;
   /// Marks the missing bytes of `range` as received, to be filled from local chunks that have the signed digest.
   virtual void skip(Range range) = 0;
+  /// Requires is_open. See ExtentQuery.
+  virtual LogExtent get_extent(uint64_t /*entry_margin*/) const { return {}; }
+  /// Gives up a stream's missing bytes below `offset`, and returns the new first_offset. Returns nullopt, and does
+  /// nothing, unless `header` is signed for `offset`.
+  virtual std::optional<uint64_t> skip_to_frame(Offset /*offset*/, ByteView /*header*/) { return std::nullopt; }
   /// Stores a later announcement of the same transfer, and applies its binding. See ReplicaStatus::is_aborted().
   virtual void save_announcement(const Signed<Announcement>& announcement) = 0;
   /// Stores this receiver's latest notice.

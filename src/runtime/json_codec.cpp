@@ -48,9 +48,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SendStatus, kind, name, version,
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReportedFile, path, bytes, sha256)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReportedEjection, name, reason, detail, durable_offset, notice_acknowledged)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RepairOrigins, sender_repair_bytes, head_repair_bytes, head_relay_bytes)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SendReport, result, error, kind, dataset, version, bytes, checksum, started_at,
-                                   finished_at, duration_s, files, delivered, ejected, unconfirmed, completion_s,
-                                   conditions, repair_origins, counters)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReportedLateJoin, name, first_offset)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SendReport, result, error, kind, dataset, version, bytes, checksum,
+                                                started_at, finished_at, duration_s, files, delivered, ejected,
+                                                unconfirmed, completion_s, conditions, repair_origins, counters,
+                                                joined_late, base)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SendEvent, time, event, dataset, version, member, reason, elapsed_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VersionInventory, version, checksum, gate_open)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatasetInventory, name, current, checksum, gate_open, versions, transfer_version,
@@ -72,9 +74,11 @@ std::string format_document(const json& document) {
 }
 
 template <typename T>
-T parse_document(std::string_view text) {
+T parse_document(std::string_view text, const char* required_field = nullptr) {
   try {
-    return json::parse(text).get<T>();
+    const json document = json::parse(text);
+    if (required_field != nullptr) static_cast<void>(document.at(required_field));
+    return document.get<T>();
   } catch (const json::exception& error) {
     throw Error(error.what());
   }
@@ -107,7 +111,7 @@ ControlRequest parse_control_request(std::string_view text) { return parse_docum
 ReceiverStatus parse_receiver_status(std::string_view text) { return parse_status<ReceiverStatus>(text); }
 FailedHook parse_failed_hook(std::string_view text) { return parse_document<FailedHook>(text); }
 SendStatus parse_send_status(std::string_view text) { return parse_status<SendStatus>(text); }
-SendReport parse_send_report(std::string_view text) { return parse_document<SendReport>(text); }
+SendReport parse_send_report(std::string_view text) { return parse_document<SendReport>(text, "result"); }
 
 void check_control_reply(std::string_view text) {
   const auto reply = parse_document<std::map<std::string, std::string>>(text);

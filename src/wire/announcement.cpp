@@ -63,6 +63,15 @@ Announcement Announcement::with_topology(const Topology& topology) const {
   return announcement;
 }
 
+void check_stream_base(std::string_view base) {
+  if (base.empty()) return;
+  const size_t separator = base.find('@');
+  if (separator == std::string_view::npos)
+    throw UsageError(fmt::format("invalid --base {:?}: expected DATASET@LABEL", base));
+  check_label("--base dataset", base.substr(0, separator));
+  check_label("--base label", base.substr(separator + 1));
+}
+
 bool Announcement::is_valid() const {
   const bool has_valid_labels =
       is_valid_label(transfer.name) &&

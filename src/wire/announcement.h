@@ -8,6 +8,7 @@
 #include "base/rate.h"
 #include "topology/plan.h"
 #include "wire/signed.h"
+#include "wire/take_over.h"
 
 namespace treecast {
 
@@ -24,8 +25,13 @@ constexpr uint32_t kMaxPacketSize = 65'000;
 bool is_valid_label(std::string_view label);
 /// Throws UsageError, naming `parameter`, unless is_valid_label(label).
 void check_label(std::string_view parameter, std::string_view label);
+/// Throws UsageError unless `base` is empty or "DATASET@LABEL".
+void check_stream_base(std::string_view base);
 
 enum class TransferKind : uint8_t { kDataset, kStream, kMaxValue = kStream };
+
+/// Whether other streams have had a stream's name, so that an offset alone may refer to one of them.
+enum class NameReuse : uint8_t { kNone, kOtherBase, kSameBase, kMaxValue = kSameBase };
 
 /// The part of an announcement that is fixed for a TransferId.
 struct TransferIdentity {
@@ -36,11 +42,15 @@ struct TransferIdentity {
   /// The offset of the first frame. Nonzero only in logs of release 0.1.0, which began with their roster.
   Offset log_begin = 0;
   bool has_generated_label = false;  ///< No other push can use the version label, so it needs no majority.
+  std::string base;                  ///< "DATASET@LABEL", the version that a stream updates, or empty.
+  NameReuse name_reuse = NameReuse::kNone;
 
   /// Identifies the name and the version label.
   uint64_t compute_label_hash() const;
   bool operator==(const TransferIdentity&) const = default;
-  void visit_fields(auto& visit) { visit(Fixed{id}, kind, name, version, log_begin, has_generated_label); }
+  void visit_fields(auto& visit) {
+    visit(Fixed{id}, kind, name, version, log_begin, has_generated_label, base, name_reuse);
+  }
 };
 
 enum class GroupKind : uint8_t { kNone, kMulticast, kSourceSpecificMulticast, kFanout, kMaxValue = kFanout };
@@ -135,6 +145,8 @@ struct Announcement {
   /// These may change between generations. A MemberIndex has a meaning only within one generation.
   RosterReference roster;
   PlanParameters plan;
+  std::vector<TakeOver> take_overs;  ///< Of a stream, the latest last.
+  bool is_fenced = false;            ///< A take-over has begun. Members accept no data until it announces its offset.
 
   /// Returns a copy with the roster and the plan of `topology`.
   Announcement with_topology(const Topology& topology) const;
@@ -146,12 +158,18 @@ struct Announcement {
   bool is_label_committed() const;
   bool needs_label_votes() const { return phase == TransferPhase::kActive && !is_label_committed(); }
   Channel get_channel() const { return {transfer.id, sender_address, group, dscp}; }
+  /// DataHeader::transfer_tag. A take-over changes it, so that members ignore the data of the abandoned branch.
+  uint32_t get_data_tag() const {
+    return take_overs.empty() ? static_cast<uint32_t>(transfer.id) : take_overs.back().get_branch_tag();
+  }
+  /// Notices up to this sequence number are those of a sender that was taken over, and void.
+  uint64_t get_notice_floor() const { return take_overs.empty() ? 0 : take_overs.back().generation; }
   Duration get_rate_window() const { return std::chrono::milliseconds(rate_window_ms); }
 
   bool decode_version1(ByteView bytes);
   void visit_fields(auto& visit) {
     visit(transfer, generation, phase, sender_address, group, dscp, max_packet_size, run_size, max_rate, max_site_rate,
-          catch_up_rate, min_rate, rate_window_ms, binding, roster, plan);
+          catch_up_rate, min_rate, rate_window_ms, binding, roster, plan, take_overs, is_fenced);
   }
 };
 

@@ -21,7 +21,7 @@ constexpr uint8_t kPathTagCount = 64;
 struct DataHeader {
   bool is_from_group = false;
   uint8_t path_tag = 0;       ///< Below kPathTagCount. Names the binding or the group source that sent the packet.
-  uint32_t transfer_tag = 0;  ///< The low 32 bits of the TransferId.
+  uint32_t transfer_tag = 0;  ///< See Announcement::get_data_tag().
   Timestamp timestamp = 0;
   Offset offset = 0;
 };

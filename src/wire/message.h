@@ -9,6 +9,7 @@
 #include "wire/doctor_messages.h"
 #include "wire/history_messages.h"
 #include "wire/name_hash.h"
+#include "wire/stream_messages.h"
 #include "wire/summary.h"
 
 namespace treecast {
@@ -214,7 +215,8 @@ struct NoticeAcknowledgment {
 using MessageBody =
     std::variant<Offer, Refusal, Probe, Request, Heartbeat, MtuProbe, Unbind, Report, Admission, Beacon, Skip,
                  Signed<Notice>, NoticeAcknowledgment, Signed<DoctorRequest>, DoctorProbe, DoctorReply, RosterRequest,
-                 DoctorPeerRequest, DoctorPeerReply, KeptLogsRequest, KeptLogs, FrameFileRequest, FrameFilePart>;
+                 ExtentQuery, ExtentReply, RangeQuery, RangeReply, DoctorPeerRequest, DoctorPeerReply, KeptLogsRequest,
+                 KeptLogs, FrameFileRequest, FrameFilePart>;
 
 struct Message {
   MessageBody body;

@@ -25,9 +25,10 @@ struct Claim {
 struct Registration {
   MemberIndex member = 0;
   uint64_t incarnation = 0;
+  uint64_t first_offset = 0;  ///< The content offset at which it joined a stream late. Its claims cover no byte below.
 
   auto operator<=>(const Registration&) const = default;
-  void visit_fields(auto& visit) { visit(member, Fixed{incarnation}); }
+  void visit_fields(auto& visit) { visit(member, Fixed{incarnation}, first_offset); }
 };
 
 constexpr size_t kMaxDetailSize = 160;

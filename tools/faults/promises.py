@@ -42,14 +42,15 @@ def find_lost_durable_data(record: MemberRecord) -> Iterator[str]:
 def find_report_errors(report: JsonObject, exit_code: int, roster_names: Iterable[str]) -> Iterator[str]:
     """P3: the report lists each roster name once, and its result and the exit code follow from those lists."""
     ejected_names = [entry["name"] for entry in report["ejected"]]
-    if sorted(report["delivered"] + report["unconfirmed"] + ejected_names) != sorted(roster_names):
-        yield "P3: delivered, ejected and unconfirmed are not a partition of the roster"
+    late_names = [entry["name"] for entry in report["joined_late"]]
+    if sorted(report["delivered"] + report["unconfirmed"] + ejected_names + late_names) != sorted(roster_names):
+        yield "P3: delivered, joined_late, ejected and unconfirmed are not a partition of the roster"
     if exit_code != _EXIT_CODES[report["result"]]:
         yield f"P3: the exit code is {exit_code} for the result {report['result']}"
     if report["result"] != "failed":
         if report["unconfirmed"] or not report["delivered"]:
             yield f"P3: delivery was declared to {report['delivered']}, with {report['unconfirmed']} unconfirmed"
-        if bool(ejected_names) != (report["result"] == "delivered_with_ejections"):
+        if bool(ejected_names + late_names) != (report["result"] == "delivered_with_ejections"):
             yield f"P3: the result is {report['result']}, with the ejections {ejected_names}"
 
 

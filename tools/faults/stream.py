@@ -37,9 +37,13 @@ class Stream(RecordedTransfer):
         self.producer = StreamProducer(self.cluster, self.spec, *options, start_offset=input_offset)
         self._attach_sender(self.producer.sender)
 
-    def check_delivery(self, expected_ejections: Mapping[str, str] | None = None) -> JsonObject:
+    def check_delivery(
+        self, expected_ejections: Mapping[str, str] | None = None, expected_late_names: Sequence[str] = ()
+    ) -> JsonObject:
         """Waits for the verdict, checks the record and that each delivered member's reader got every byte (P1)."""
         report = self._check_verdict(expected_ejections or {})
+        late_names = [entry["name"] for entry in report["joined_late"]]
+        self.trial.check_condition(late_names == list(expected_late_names), f"P7: {late_names} joined late")
         for name in report["delivered"]:
             self.readers[self.cluster.get_receiver(name)].wait_for_end(self.timeout_s)
         return report

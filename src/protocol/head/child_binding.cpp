@@ -104,7 +104,7 @@ uint64_t ChildBinding::send_bytes(LogReader& reader, Range offsets, TimePoint no
   const Rate batch_rate = std::clamp(Rate::from_mbit(10), link_rate * 0.15, link_rate);
   const uint64_t size = std::min(offsets.size(), Pacer::compute_batch_size(batch_rate, payload_size));
   const DataHeader header{.path_tag = get_path_tag(request_.child_token),
-                          .transfer_tag = static_cast<uint32_t>(announcement.transfer.id),
+                          .transfer_tag = announcement.get_data_tag(),
                           .timestamp = timestamps_.allocate(now, (size + payload_size - 1) / payload_size),
                           .offset = offsets.begin};
   const Destination destination{.address = context_->get_address(member_), .channel = announcement.get_channel()};

@@ -22,7 +22,7 @@ bool GroupSource::send_data(LogReader& reader, Range offsets, uint32_t payload_s
   if (beacon_.sent_byte_count == 0) send_beacon(now);
   const DataHeader header{.is_from_group = true,
                           .path_tag = beacon_.path_tag,
-                          .transfer_tag = static_cast<uint32_t>(context_.get_announcement().transfer.id),
+                          .transfer_tag = context_.get_announcement().get_data_tag(),
                           .timestamp = timestamps_.allocate(now),
                           .offset = offsets.begin};
   Transport& transport = context_.environment.transport;

@@ -16,7 +16,7 @@ class Claimant {
   /// Call after raising context.sender.epoch to the admission's. Returns true if it admits this receiver.
   bool handle_admission(const Admission& admission) {
     const auto& registrations = admission.registrations;
-    const Registration own{context_.self, incarnation_};
+    const Registration own{context_.self, incarnation_, first_offset_};
     if (is_admitted_ || std::find(registrations.begin(), registrations.end(), own) == registrations.end()) return false;
     is_admitted_ = true;
     return true;
@@ -25,12 +25,14 @@ class Claimant {
   /// Call at every poll. Returns true if the sender should learn of the change at once.
   bool update(const ReplicaStatus& status) {
     TREECAST_CHECK(status.is_open || (status.durable_end == 0 && !status.published_digest));
-    const bool has_regressed = status.durable_end < durable_end_ || (published_digest_ && !status.published_digest);
+    const bool has_regressed = status.durable_end < durable_end_ || status.first_offset != first_offset_ ||
+                               (published_digest_ && !status.published_digest);
     const bool has_published = !published_digest_ && status.published_digest;
     if (has_regressed) {
       incarnation_ = context_.environment.generate_random();
       is_admitted_ = false;
     }
+    first_offset_ = status.first_offset;
     durable_end_ = status.durable_end;
     run_id_ = status.durable_run_id;
     published_digest_ = status.published_digest;
@@ -49,7 +51,7 @@ class Claimant {
       summary.claims.push_back(
           {{Range::from_value(context_.self)}, durable_end_, context_.sender.epoch, published_digest_, run_id_});
     } else {
-      summary.registrations.push_back({context_.self, incarnation_});
+      summary.registrations.push_back({context_.self, incarnation_, first_offset_});
     }
   }
 
@@ -64,6 +66,7 @@ class Claimant {
   const TransferContext& context_;
   uint64_t incarnation_;
   bool is_admitted_ = false;
+  uint64_t first_offset_ = 0;
   Offset durable_end_ = 0;
   uint64_t run_id_ = 0;
   std::optional<Digest> published_digest_;

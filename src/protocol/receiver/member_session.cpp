@@ -33,6 +33,7 @@ MemberSession::MemberSession(Environment& environment, const Inputs& inputs, Tim
       notice_(inputs.notice),
       fetcher_(context_, replica_, inputs.rate_controller, now),
       parent_role_(context_, std::bind_front(&MemberSession::get_head_state, this)),
+      late_joiner_(context_, replica_, inputs.verifier),
       claimant_(context_),
       reporter_(context_),
       rate_floor_(context_.get_announcement().min_rate, context_.get_announcement().get_rate_window()),
@@ -67,13 +68,16 @@ void MemberSession::handle_message(const Message& message, const Address& source
     if (parent_role_.collector.handle_report(*report, now) && report->is_urgent) reporter_.set_urgent();
   } else if (const auto* notice = std::get_if<Signed<Notice>>(&message.body)) {
     parent_role_.announcer.store_notice(*notice);
-  } else if (origin != kSenderIndex) {
-    parent_role_.handle_message(message, source_address, now);
+  } else if (const auto* query = std::get_if<RangeQuery>(&message.body)) {
+    answer_range_query(context_, replica_, *query, origin);
+  } else {
+    late_joiner_.handle_message(message, now);
+    if (origin != kSenderIndex) parent_role_.handle_message(message, source_address, now);
   }
 }
 
 void MemberSession::handle_data(const DataHeader& header, uint64_t size, ByteView payload, TimePoint now) {
-  if (!fetcher_.handle_data(header, size, payload, now)) return;
+  if (context_.get_announcement().is_fenced || !fetcher_.handle_data(header, size, payload, now)) return;
   parent_role_.head.handle_arrival({header.offset, header.offset + size});
   if (header.is_from_group || gateways_.empty()) return;
   const auto gateway = gateways_.find(context_.layout.get_stripe(header.offset));
@@ -81,6 +85,8 @@ void MemberSession::handle_data(const DataHeader& header, uint64_t size, ByteVie
 }
 
 void MemberSession::poll(PollTimer& timer) {
+  if (context_.get_announcement().is_fenced) return parent_role_.announcer.poll(timer);
+  late_joiner_.poll(timer);
   // After the verdict no sender advances the release point for a member that catches up.
   const bool is_concluded = context_.get_announcement().phase == TransferPhase::kConcluded;
   if (replica_.get_status().is_open && (is_concluded || context_.sender.tick > 0)) {

@@ -7,6 +7,7 @@
 #include "protocol/receiver/reporter.h"
 #include "protocol/receiver/site_gateway.h"
 #include "protocol/receiver/transfer_snapshot.h"
+#include "protocol/stream/late_joiner.h"
 
 namespace treecast {
 
@@ -18,6 +19,7 @@ class MemberSession {
     std::shared_ptr<const Topology> topology;
     MemberIndex self;
     Replica& replica;
+    const Verifier& verifier;
     const std::optional<Notice>& notice;  ///< This receiver's latest; kept up to date by the owner.
     RateControllerKind rate_controller;
     bool is_invited_by_sender;  ///< The sender itself has offered this generation, so it is running.
@@ -57,6 +59,7 @@ class MemberSession {
   Fetcher fetcher_;
   ParentRole parent_role_;
   std::map<StripeIndex, SiteGateway> gateways_;
+  LateJoiner late_joiner_;
   Claimant claimant_;
   Reporter reporter_;
   RateFloorMonitor rate_floor_;

@@ -5,6 +5,23 @@ namespace {
 
 constexpr char kAbsentFromRoster[] = "this receiver's name matches no member of the roster, or several; set --name";
 
+ExtentReply build_extent_reply(const ExtentQuery& query, const Signed<Announcement>& announcement,
+                               const Replica& replica) {
+  ExtentReply reply{query.token};
+  if (replica.get_status().is_open) {
+    reply.extent = replica.get_extent(query.entry_margin);
+  } else if (replica.get_status().failure) {
+    reply.extent.emplace();
+  }
+  if (!query.stream_name.empty()) {
+    reply.announcement = announcement;
+  } else if (reply.extent) {
+    // A parent serves nothing beyond a damaged range.
+    reply.extent->retained.end = std::min(reply.extent->retained.end, replica.get_received().get_contiguous_end(0));
+  }
+  return reply;
+}
+
 }  // namespace
 
 void ReceiverNode::Transfer::stop_session(TimePoint now) {
@@ -14,9 +31,9 @@ void ReceiverNode::Transfer::stop_session(TimePoint now) {
 
 ReceiverNode::Transfer* ReceiverNode::find_transfer(const auto& predicate) {
   for (Transfer& transfer : transfers_) {
-    if (predicate(transfer.announcement.value.transfer)) return &transfer;
+    if (predicate(transfer.announcement.value)) return &transfer;
     Transfer* predecessor = transfer.predecessor.get();
-    if (predecessor != nullptr && predicate(predecessor->announcement.value.transfer)) return predecessor;
+    if (predecessor != nullptr && predicate(predecessor->announcement.value)) return predecessor;
   }
   return nullptr;
 }
@@ -31,9 +48,12 @@ ReceiverNode::ReceiverNode(Environment& environment, Inputs inputs, TimePoint no
 }
 
 void ReceiverNode::handle_message(const Message& message, const Address& source_address, TimePoint now) {
+  if (const auto* query = std::get_if<ExtentQuery>(&message.body)) {
+    return answer_extent_query(*query, message, source_address, now);
+  }
   const auto* offer = std::get_if<Offer>(&message.body);
   if (offer != nullptr && !accept_offer(*offer, message.origin, source_address, now)) return;
-  Transfer* transfer = find_transfer([&](const TransferIdentity& held) { return held.id == message.transfer_id; });
+  Transfer* transfer = find_transfer([&](const Announcement& held) { return held.transfer.id == message.transfer_id; });
   if (transfer == nullptr) return;
   if (offer != nullptr) {
     transfer->roster_fetcher->handle_offer(*offer, source_address);
@@ -46,8 +66,8 @@ void ReceiverNode::handle_message(const Message& message, const Address& source_
 }
 
 void ReceiverNode::handle_data(const DataHeader& header, uint64_t size, ByteView payload, TimePoint now) {
-  Transfer* transfer = find_transfer(
-      [&](const TransferIdentity& held) { return static_cast<uint32_t>(held.id) == header.transfer_tag; });
+  Transfer* transfer =
+      find_transfer([&](const Announcement& held) { return held.get_data_tag() == header.transfer_tag; });
   if (transfer != nullptr) {
     if (transfer->session) transfer->session->handle_data(header, size, payload, now);
     return;
@@ -120,8 +140,8 @@ bool ReceiverNode::accept_offer(const Offer& offer, MemberIndex origin, const Ad
     refuse_offer(offer, std::nullopt, source_address);
     return false;
   }
-  Transfer* transfer = find_transfer([&](const TransferIdentity& held) {
-    return held.kind == offered.transfer.kind && held.name == offered.transfer.name;
+  Transfer* transfer = find_transfer([&](const Announcement& held) {
+    return held.transfer.kind == offered.transfer.kind && held.transfer.name == offered.transfer.name;
   });
   const Announcement* held = transfer != nullptr ? &transfer->announcement.value : nullptr;
   const bool is_same_transfer = held != nullptr && held->transfer == offered.transfer;
@@ -149,10 +169,13 @@ bool ReceiverNode::accept_offer(const Offer& offer, MemberIndex origin, const Ad
     if (transfer->session) transfer->session->update_announcement(offer.announcement);
     return true;
   }
+  // Reopening drops the buffered bytes of a branch that a take-over abandons, and checks the stored ones.
+  const bool is_same_branch = is_same_transfer && held->take_overs == offered.take_overs;
   if (transfer == nullptr) transfer = &transfers_.emplace_back();
-  if (!is_same_transfer) transfer->notice.reset();
+  if (!is_same_branch) transfer->notice.reset();
   transfer->watchdog = {};
-  restart_transfer(*transfer, offer.announcement, !is_same_transfer || transfer->replica->get_status().failure, now);
+  restart_transfer(*transfer, offer.announcement,
+                   !is_same_branch || offered.is_fenced || transfer->replica->get_status().failure, now);
   write_log(*transfer, LogLevel::kInfo,
             fmt::format("{} version \"{}\" from {}", is_same_transfer ? "resuming" : "receiving",
                         offered.transfer.version, offered.sender_address.to_string()));
@@ -167,8 +190,29 @@ void ReceiverNode::refuse_offer(const Offer& offer, const std::optional<Signed<A
       {Refusal{offered.generation, held, inputs_.name}, offered.transfer.id, offer.recipient});
 }
 
+void ReceiverNode::answer_extent_query(const ExtentQuery& query, const Message& message, const Address& source_address,
+                                       TimePoint now) {
+  const auto is_queried = [&](const Announcement& held) {
+    return held.transfer.kind == TransferKind::kStream &&
+           (held.transfer.name == query.stream_name || held.transfer.id == message.transfer_id);
+  };
+  Transfer* transfer = find_transfer(is_queried);
+  if (query.fence && (transfer == nullptr || transfer->announcement.value.generation < query.fence->value.generation)) {
+    accept_offer({.announcement = *query.fence, .recipient_name = NameHash::compute(inputs_.name)}, message.origin,
+                 source_address, now);
+    transfer = find_transfer(is_queried);
+  }
+  environment_.transport.send_message(
+      {.address = source_address},
+      {transfer ? build_extent_reply(query, transfer->announcement, *transfer->replica)
+                : ExtentReply{query.token, LogExtent{}},
+       message.transfer_id,
+       transfer && transfer->session ? transfer->session->get_context().self : MemberIndex{kMaxMemberCount}});
+}
+
 bool ReceiverNode::handle_notice(Transfer& transfer, const Signed<Notice>& notice, MemberIndex origin) {
   const TransferContext& context = transfer.session->get_context();
+  if (notice.value.sequence_number <= transfer.announcement.value.get_notice_floor()) return false;
   if (notice.value.transfer_id != transfer.announcement.value.transfer.id || !notice.verify(inputs_.verifier)) {
     ++environment_.counters.invalid_messages;
     return false;
@@ -219,8 +263,8 @@ void ReceiverNode::start_session(Transfer& transfer, TimePoint now) {
   if (!self) return write_log(transfer, LogLevel::kWarning, kAbsentFromRoster);
   transfer.session.emplace(
       environment_,
-      MemberSession::Inputs{transfer.announcement, topology, *self, *transfer.replica, transfer.notice,
-                            inputs_.rate_controller, transfer.is_invited_by_sender},
+      MemberSession::Inputs{transfer.announcement, topology, *self, *transfer.replica, inputs_.verifier,
+                            transfer.notice, inputs_.rate_controller, transfer.is_invited_by_sender},
       now);
 }
 

@@ -59,6 +59,8 @@ class ReceiverNode {
   bool accept_offer(const Offer& offer, MemberIndex origin, const Address& source_address, TimePoint now);
   void refuse_offer(const Offer& offer, const std::optional<Signed<Announcement>>& held,
                     const Address& source_address) const;
+  void answer_extent_query(const ExtentQuery& query, const Message& message, const Address& source_address,
+                           TimePoint now);
   /// Returns true if the notice is valid and concerns another member.
   bool handle_notice(Transfer& transfer, const Signed<Notice>& notice, MemberIndex origin);
   void start_session(Transfer& transfer, TimePoint now);

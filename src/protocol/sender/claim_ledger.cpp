@@ -22,6 +22,7 @@ void ClaimLedger::apply_registration(const Registration& registration, TimePoint
   MemberRecord& record = members_[registration.member];
   std::optional<Incarnation>& incarnation = incarnations_[registration.member];
   record_contact(record, now);
+  record.first_offset = std::max(record.first_offset, registration.first_offset);
   if (!incarnation) {
     // Members claim only after an admission in this generation, so no earlier claim can exist.
     incarnation = Incarnation{registration.incarnation, 0};

@@ -35,7 +35,7 @@ class Membership {
   RangeSet ejected_members_;  ///< Pending decisions included.
   RangeSet pending_members_;
   size_t applied_count_ = 0;
-  uint64_t sequence_number_ = 0;
+  uint64_t sequence_number_ = context_.get_announcement().get_notice_floor();
 };
 
 }  // namespace treecast

@@ -20,19 +20,16 @@ constexpr Duration kMaxVerdictOfferTime = 200ms;
 /// Up to this fraction of the members may have a smaller spool window than the sender uses.
 constexpr double kSpoolWindowQuantile = 0.25;
 
-std::vector<BranchMatch> match_branches(const LogSource& source, const std::vector<Claim>& claims) {
-  std::vector<BranchMatch> branches;
-  branches.reserve(claims.size());
-  for (const Claim& claim : claims) branches.push_back(source.match_branch(claim.durable_end, claim.run_id));
-  return branches;
+Signed<Announcement> sign_announcement(const SenderSession::Inputs& inputs) {
+  Announcement announcement = inputs.announcement.with_topology(*inputs.topology);
+  announcement.take_overs = inputs.source.get_take_overs();
+  return Signed<Announcement>::create(std::move(announcement), inputs.signer);
 }
 
 }  // namespace
 
 SenderSession::SenderSession(Environment& environment, const Inputs& inputs, TimePoint now)
-    : context_{environment,
-               Signed<Announcement>::create(inputs.announcement.with_topology(*inputs.topology), inputs.signer),
-               kSenderIndex, inputs.topology},
+    : context_{environment, sign_announcement(inputs), kSenderIndex, inputs.topology},
       policy_(inputs.policy),
       signer_(inputs.signer),
       source_(inputs.source),
@@ -52,7 +49,6 @@ SenderSession::SenderSession(Environment& environment, const Inputs& inputs, Tim
       transmitter_(context_, parent_role_.head, members_, source_),
       election_(context_, signer_, source_.get_status()),
       confirmed_end_(source_.get_status().release_offset),
-      initial_produced_end_(source_.get_status().produced_end),
       start_time_(now),
       tick_time_(now) {
   parent_role_.head.reserve_adoptions_for([this](MemberIndex member, TimePoint time) {
@@ -71,9 +67,13 @@ void SenderSession::handle_message(const Message& message, const Address& source
     handle_report(*report, now);
   } else if (const auto* acknowledgment = std::get_if<NoticeAcknowledgment>(&message.body)) {
     notice_sender_.handle_acknowledgment(*acknowledgment, message.origin);
+  } else if (const auto* query = std::get_if<ExtentQuery>(&message.body)) {
+    answer_extent_query(*query, message.origin);
+  } else if (const auto* range_query = std::get_if<RangeQuery>(&message.body)) {
+    answer_range_query(context_, source_, *range_query, message.origin);
   } else {
     if (const auto* refusal = std::get_if<Refusal>(&message.body)) handle_refusal(*refusal, message.origin, now);
-    if (const auto* request = std::get_if<Request>(&message.body)) check_held_end(request->received_end, now);
+    fork_detector_.handle_message(message, now);
     parent_role_.handle_message(message, source_address, now);
     is_rate_stale_ = true;
   }
@@ -97,6 +97,7 @@ TimePoint SenderSession::poll(TimePoint now) {
     if (std::optional<std::string> failure = find_failure(now)) fail(std::move(*failure), now);
   }
   if (!verdict_ && context_.get_announcement().needs_label_votes()) poll_election(timer);
+  if (!verdict_) poll_fork_detector(timer);
   notice_sender_.poll(timer);
   if (verdict_) {
     poll_after_verdict(timer);
@@ -148,11 +149,8 @@ std::vector<MemberEvent> SenderSession::take_events() { return std::exchange(eve
 
 void SenderSession::handle_report(const Report& report, TimePoint now) {
   if (verdict_ || !parent_role_.collector.handle_report(report, now)) return;
-  for (const Claim& claim : report.summary.claims) check_held_end(claim.durable_end, now);
-  const std::vector<BranchMatch> branches = match_branches(source_, report.summary.claims);
-  check_fork(report.summary, branches, now);
+  const std::vector<BranchMatch> branches = fork_detector_.check_summary(report.summary, now);
   election_.record_votes(report.summary.label_votes, now);
-  if (verdict_) return;
   const size_t first_event_index = events_.size();
   const size_t joined_count = ledger_.get_joined_count();
   ledger_.apply_summary(report.summary, branches, source_.get_status().final_digest, now);
@@ -181,30 +179,28 @@ void SenderSession::handle_refusal(const Refusal& refusal, MemberIndex origin, T
                               "{} refuses the transfer for a later one that this key has not signed",
                               context_.get_name(origin));
   }
-  if (!transmitter_.is_started()) blocking_generation_ = held.generation;
-  fail(fmt::format("a newer sender has taken over: {} holds generation {}, and this sender has generation {}",
-                   context_.get_name(origin), held.generation, generation),
+  // A stream that another sender has continued or replaced must not displace that sender.
+  const bool is_superseded = context_.is_stream() && (held.transfer == transfer || confirmed_end_ > transfer.log_begin);
+  if (!transmitter_.is_started() && !is_superseded) blocking_generation_ = held.generation;
+  fail(fmt::format("a newer sender has taken over: {} holds generation {} from {}, and this sender has generation {}",
+                   context_.get_name(origin), held.generation, held.sender_address.to_string(), generation),
        now);
 }
 
-void SenderSession::check_held_end(Offset held_end, TimePoint now) {
-  const Offset known_end = std::max(initial_produced_end_, context_.sender.sent_end);
-  if (verdict_ || !context_.is_stream() || held_end <= known_end) return;
-  fail_on_stale_state(
-      fmt::format("a receiver holds the stream up to log offset {}, but --state-dir accounts only for {}", held_end,
-                  known_end),
-      now);
+void SenderSession::answer_extent_query(const ExtentQuery& query, MemberIndex origin) const {
+  const Offset release_offset = context_.sender.release_offset;
+  const ReleasePoint point{context_.get_announcement().transfer.id, release_offset};
+  context_.send(origin, ExtentReply{.token = query.token,
+                                    .extent = LogExtent{.retained = {release_offset, context_.sender.sent_end},
+                                                        .entry_offset = release_offset},
+                                    .release_point = Signed<ReleasePoint>::create(point, signer_)});
 }
 
-void SenderSession::check_fork(const Summary& summary, std::span<const BranchMatch> branches, TimePoint now) {
-  if (verdict_ || !context_.is_stream()) return;
-  const std::optional<Digest>& final_digest = source_.get_status().final_digest;
-  bool is_forked = std::ranges::count(branches, BranchMatch::kForked) > 0;
-  for (const Fault& fault : summary.faults) is_forked |= fault.reason == EjectionReason::kVersionConflict;
-  for (const Claim& claim : summary.claims) {
-    is_forked |= final_digest && claim.published_digest && claim.published_digest != final_digest;
-  }
-  if (is_forked) fail_on_stale_state("a receiver holds other stream contents than --state-dir", now);
+void SenderSession::poll_fork_detector(PollTimer& timer) {
+  std::optional<std::string> failure = fork_detector_.poll(timer);
+  if (!failure) return;
+  fail(std::move(*failure), timer.now);
+  verdict_->is_state_stale = true;
 }
 
 void SenderSession::poll_election(PollTimer& timer) {
@@ -219,19 +215,12 @@ void SenderSession::poll_election(PollTimer& timer) {
   if (conflict->evidence) announce_cancellation();
 }
 
-void SenderSession::fail_on_stale_state(std::string_view cause, TimePoint now) {
-  fail(
-      fmt::format("{}, as after a restore from a backup. The stream cannot be resumed from this state; start a new one",
-                  cause),
-      now);
-  verdict_->is_state_stale = true;
-}
-
 void SenderSession::process_reports(TimePoint now) {
   Summary summary{SubtreeStatistics{}};
   parent_role_.collect_summaries(summary, now);
   summary.claims.clear();  // The ledger has applied each on arrival, without rounding.
   compact_summary(summary, 0);
+  fork_detector_.defer_conflicts(summary.faults, now);
   ejection_policy_.record_faults(summary.faults, now);
   statistics_ = std::move(*summary.statistics);
   conditions_ = std::move(summary.conditions);

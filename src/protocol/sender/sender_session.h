@@ -9,6 +9,7 @@
 #include "protocol/sender/notice_sender.h"
 #include "protocol/sender/rate_governor.h"
 #include "protocol/sender/transmitter.h"
+#include "protocol/stream/fork_detector.h"
 
 namespace treecast {
 
@@ -57,11 +58,9 @@ class SenderSession {
  private:
   void handle_report(const Report& report, TimePoint now);
   void handle_refusal(const Refusal& refusal, MemberIndex origin, TimePoint now);
-  /// Fails a stream if a member holds bytes up to `held_end` that neither this run nor its stored state accounts for.
-  void check_held_end(Offset held_end, TimePoint now);
-  void check_fork(const Summary& summary, std::span<const BranchMatch> branches, TimePoint now);
+  void answer_extent_query(const ExtentQuery& query, MemberIndex origin) const;
+  void poll_fork_detector(PollTimer& timer);
   void poll_election(PollTimer& timer);
-  void fail_on_stale_state(std::string_view cause, TimePoint now);
   RateGovernor::Decision find_rate_limit() const;
   void process_reports(TimePoint now);
   void advance_tick(TimePoint now);
@@ -90,13 +89,13 @@ class SenderSession {
   AbsentMemberInviter inviter_;
   RateGovernor governor_;
   Transmitter transmitter_;
+  ForkDetector fork_detector_{context_, source_};
   LabelElection election_;
 
   SubtreeStatistics statistics_;
   std::vector<ConditionSet> conditions_;
   ConditionHistory condition_history_;
   Offset confirmed_end_;                       ///< See SessionProgress.
-  Offset initial_produced_end_;                ///< Bounds what earlier runs of a stream have sent.
   std::optional<MemberIndex> slowest_member_;  ///< The remaining member with the lowest confirmed offset.
   bool has_new_report_ = false;
   bool is_rate_stale_ = false;

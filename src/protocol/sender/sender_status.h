@@ -13,6 +13,7 @@ struct MemberRecord {
   std::optional<TimePoint> published_time;  ///< When its claim of publication arrived. Reset when it restarts.
   std::optional<Notice> notice;             ///< The latest journalled decision.
   bool is_notice_acknowledged = false;
+  uint64_t first_offset = 0;  ///< The highest of its registrations, which can arrive in any order. A content offset.
 
   bool is_ejected() const { return notice && notice->reason; }
 };

@@ -80,6 +80,7 @@ void eject_member(const SendReference& send, const std::string& member_name) {
 
 std::optional<std::string> find_member_outcome(const SendReport& report, const std::string& member_name) {
   if (std::ranges::count(report.delivered, member_name) > 0) return "delivered";
+  if (std::ranges::count(report.joined_late, member_name, &ReportedLateJoin::name) > 0) return "joined_late";
   if (std::ranges::count(report.unconfirmed, member_name) > 0) return "unconfirmed";
   const auto ejection = std::ranges::find(report.ejected, member_name, &ReportedEjection::name);
   return ejection == report.ejected.end() ? std::nullopt : std::optional(ejection->reason);

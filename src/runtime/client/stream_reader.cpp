@@ -24,7 +24,7 @@ constexpr Duration kRepairTimeout = 20s;
 /// A reader that keeps up runs out of data after every frame. It loads the transfer's state only this often.
 constexpr Duration kStateLoadInterval = 200ms;
 
-std::string format_transfer_id(const SpoolFiles& files) { return fmt::format("{:016x}", files.get_transfer_id()); }
+std::string format_transfer_id(TransferId transfer_id) { return fmt::format("{:016x}", transfer_id); }
 
 void require_spool_access(const Path& data_directory, const std::string& name) {
   const Path directory = get_spool_directory(data_directory, name);
@@ -37,9 +37,22 @@ void require_spool_access(const Path& data_directory, const std::string& name) {
 TransferId find_stored_transfer(const Path& data_directory, const std::string& name, const std::string& transfer_id) {
   require_spool_access(data_directory, name);
   for (const SpoolFiles& files : list_spools(get_posix_file_system(), get_spool_directory(data_directory, name))) {
-    if (format_transfer_id(files) == transfer_id) return files.get_transfer_id();
+    if (format_transfer_id(files.get_transfer_id()) == transfer_id) return files.get_transfer_id();
   }
   throw UsageError(fmt::format("{:?} holds no transfer {:?} of stream {}", data_directory.string(), transfer_id, name));
+}
+
+std::optional<std::string> describe_final_state(const SpoolReadResult& result) {
+  switch (result.state) {
+    case SpoolReadState::kTrimmed:
+      return fmt::format("this receiver does not hold it; the earliest offset after it is {}", result.resume_offset);
+    case SpoolReadState::kReplaced:
+      return "the stream was cancelled or replaced before its end";
+    case SpoolReadState::kAbandoned:
+      return fmt::format("a take-over has replaced this receiver's bytes from offset {} on", result.resume_offset);
+    default:
+      return std::nullopt;
+  }
 }
 
 }  // namespace
@@ -59,6 +72,7 @@ class StreamReader::Implementation {
   }
 
   uint64_t get_offset() const { return spool_.get_offset(); }
+  std::optional<TransferId> get_transfer_id() const { return spool_.get_transfer_id(); }
 
  private:
   ByteView read_frame() {
@@ -71,10 +85,7 @@ class StreamReader::Implementation {
     while (true) {
       const SpoolReadResult result = spool_.read();
       if (!result.data.empty() || result.state == SpoolReadState::kEnded) return result.data;
-      if (result.state == SpoolReadState::kTrimmed) throw Error(describe_failure("the spool no longer holds the data"));
-      if (result.state == SpoolReadState::kReplaced) {
-        throw Error(describe_failure("the stream was cancelled or replaced before its end"));
-      }
+      if (const std::optional<std::string> cause = describe_final_state(result)) throw Error(describe_failure(*cause));
       if (result.state == SpoolReadState::kDamaged) request_repair();
       check_progress(result);
       watcher_.wait_for_change(spool_.get_watch_directory(), kStatusInterval);
@@ -98,17 +109,15 @@ class StreamReader::Implementation {
   void check_progress(const SpoolReadResult& result) {
     const TimePoint now = TimePoint::clock::now();
     std::optional<std::string> reason = get_reason_name(result.ejection_reason);
-    if (result.ejection_reason != EjectionReason::kDataExpired) {
-      if (now - progress_time_ < kStatusInterval) return;
-      const TransferStatus transfer =
-          find_transfer_status(data_directory_, TransferKind::kStream, name_).value_or(TransferStatus{});
-      // A receiver whose disk has failed cannot store its notice.
-      if (transfer.state == "ejected") reason = transfer.ejection_reason;
-      // Re-verification, and catch-up below the reader's offset, are progress that yields no bytes for this reader.
-      const bool has_advanced = std::exchange(receiver_offset_, transfer.durable_offset) != transfer.durable_offset;
-      if (has_advanced || (!reason && result.state != SpoolReadState::kDamaged)) progress_time_ = now;
-      if (now - progress_time_ < (reason ? kReadmissionTimeout : kRepairTimeout)) return;
-    }
+    if (now - progress_time_ < kStatusInterval) return;
+    const TransferStatus transfer =
+        find_transfer_status(data_directory_, TransferKind::kStream, name_).value_or(TransferStatus{});
+    // A receiver whose disk has failed cannot store its notice.
+    if (transfer.state == "ejected") reason = transfer.ejection_reason;
+    // Re-verification, and catch-up below the reader's offset, are progress that yields no bytes for this reader.
+    const bool has_advanced = std::exchange(receiver_offset_, transfer.durable_offset) != transfer.durable_offset;
+    if (has_advanced || (!reason && result.state != SpoolReadState::kDamaged)) progress_time_ = now;
+    if (now - progress_time_ < (reason ? kReadmissionTimeout : kRepairTimeout)) return;
     if (!reason) throw Error(describe_failure("the stored data is damaged, and no running receiver has repaired it"));
     throw EjectedError(describe_failure(fmt::format("this receiver was ejected ({})", *reason)));
   }
@@ -131,7 +140,7 @@ std::vector<StoredStream> list_stored_streams(const std::filesystem::path& data_
   std::vector<StoredStream> streams;
   for (const SpoolFiles& files : list_spools(file_system, get_spool_directory(data_directory, name))) {
     const SpoolCheckpoint checkpoint = files.load_checkpoint();
-    streams.push_back({format_transfer_id(files), checkpoint.retained_begin.content_offset,
+    streams.push_back({format_transfer_id(files.get_transfer_id()), find_earliest_offset(files, 0),
                        checkpoint.synced_end.content_offset,
                        current && current->announcement.value.transfer.id == files.get_transfer_id()});
   }
@@ -141,7 +150,11 @@ std::vector<StoredStream> list_stored_streams(const std::filesystem::path& data_
 StreamReader::StreamReader(const std::filesystem::path& data_directory, const std::string& name, uint64_t offset,
                            const StreamReaderOptions& options) {
   check_label("stream name", name);
-  SpoolReadOptions spool_options{.offset = offset, .marks_skipped_as_read = options.marks_skipped_as_read};
+  check_stream_base(options.base);
+  SpoolReadOptions spool_options{.offset = offset,
+                                 .marks_skipped_as_read = options.marks_skipped_as_read,
+                                 .start = static_cast<SpoolStart>(options.start),
+                                 .base = options.base};
   if (!options.transfer_id.empty()) {
     spool_options.transfer_id = find_stored_transfer(data_directory, name, options.transfer_id);
   }
@@ -151,5 +164,10 @@ StreamReader::StreamReader(const std::filesystem::path& data_directory, const st
 StreamReader::~StreamReader() = default;
 std::span<const uint8_t> StreamReader::read() { return implementation_->read(); }
 uint64_t StreamReader::get_offset() const { return implementation_->get_offset(); }
+
+std::string StreamReader::get_transfer_id() const {
+  const std::optional<TransferId> transfer_id = implementation_->get_transfer_id();
+  return transfer_id ? format_transfer_id(*transfer_id) : "";
+}
 
 }  // namespace treecast

@@ -2,6 +2,7 @@
 
 #include "net/event_loop.h"
 #include "protocol/sender/sender_status.h"
+#include "runtime/sender/member_exchange.h"
 #include "runtime/sender/member_history.h"
 #include "storage/source/sender_transfer.h"
 #include "treecast/sender.h"
@@ -45,6 +46,7 @@ struct InputContext {
   MemberHistory& history;
   TransferRequest request;
   Duration eject_after{};
+  MemberExchange& exchange;
 };
 
 /// Resume or start a transfer. They block, and throw UsageError or Error.

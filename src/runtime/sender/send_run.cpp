@@ -19,11 +19,12 @@ constexpr mode_t kControlSocketMode = 0600;
 }  // namespace
 
 SendRun::SendRun(const SenderOptions& options, TransferKind kind, const std::string& name,
-                 const InputFactory& open_input)
+                 const InputFactory& open_input, const StopEvent& stop_event)
     : configuration_(resolve_send_configuration(options)),
       signer_(configuration_.key.signing_seed),
       archive_(configuration_.state_directory, kind, name),
       runtime_(configuration_.endpoint, {derive_receiver_key(configuration_.key)}, *this),
+      exchange_(runtime_, configuration_, stop_event),
       http_server_(configuration_.metrics_address
                        ? std::make_unique<SenderHttpServer>(*configuration_.metrics_address, archive_.get_directory())
                        : nullptr),
@@ -45,7 +46,8 @@ SendRun::SendRun(const SenderOptions& options, TransferKind kind, const std::str
 std::unique_ptr<SendInput> SendRun::create_input(const InputFactory& open_input) {
   const TransferRequest request{runtime_.get_workers().get_executors(), signer_, generate_random<TransferId>()};
   version1::upgrade_sender_transfer(archive_.get_store(), request, *configuration_.topology);
-  return open_input({runtime_.get_loop(), archive_.get_store(), history_, request, configuration_.policy.eject_after});
+  return open_input(
+      {runtime_.get_loop(), archive_.get_store(), history_, request, configuration_.policy.eject_after, exchange_});
 }
 
 SendReport SendRun::run(const StopEvent& stop_event) {
@@ -80,6 +82,7 @@ SendReport SendRun::run(const StopEvent& stop_event) {
 
 void SendRun::handle_message(const Message& message, const Address& source_address, TimePoint now) {
   history_.handle_message(message, now);
+  exchange_.handle_message(message, now);
   if (is_running_) session_->handle_message(message, source_address, now);
 }
 

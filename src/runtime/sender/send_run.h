@@ -18,7 +18,8 @@ class SendRun final : private PacketSink {
   using InputFactory = std::function<std::unique_ptr<SendInput>(const InputContext&)>;
 
   /// Locks the state and opens the input. `options` must outlive this object. Throws UsageError or Error.
-  SendRun(const SenderOptions& options, TransferKind kind, const std::string& name, const InputFactory& open_input);
+  SendRun(const SenderOptions& options, TransferKind kind, const std::string& name, const InputFactory& open_input,
+          const StopEvent& stop_event);
   ~SendRun() override { runtime_.get_workers().stop(); }
 
   /// Sends until the verdict or `stop_event`, and stores the report. Call once.
@@ -48,6 +49,7 @@ class SendRun final : private PacketSink {
   const Signer signer_;
   SendArchive archive_;
   NodeRuntime runtime_;
+  MemberExchange exchange_;
   std::unique_ptr<SenderHttpServer> http_server_;  ///< Null without --metrics.
   MemberHistory history_{runtime_, configuration_, archive_.get_store()};
   bool is_running_ = false;  ///< Opening the input may receive messages before the later members exist.

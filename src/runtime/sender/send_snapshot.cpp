@@ -105,8 +105,8 @@ void SendSnapshot::convert_offsets(const std::function<uint64_t(Offset)>& get_co
 
 SendResult SendSnapshot::get_result() const {
   if (!verdict->is_delivered) return SendResult::kFailed;
-  return std::ranges::any_of(members, &MemberRecord::is_ejected) ? SendResult::kDeliveredWithEjections
-                                                                 : SendResult::kDelivered;
+  const auto lacks_data = [](const MemberRecord& record) { return record.is_ejected() || record.first_offset > 0; };
+  return std::ranges::any_of(members, lacks_data) ? SendResult::kDeliveredWithEjections : SendResult::kDelivered;
 }
 
 SendStatus summarize_send(const SendSnapshot& snapshot) {
@@ -177,6 +177,7 @@ SendReport build_send_report(const SendSnapshot& snapshot, const ConditionHistor
                                        statistics.relay_bytes_sent},
                     .counters = snapshot.counters};
   if (!snapshot.verdict->is_delivered) report.error = snapshot.verdict->failure;
+  if (!snapshot.transfer.base.empty()) report.base = snapshot.transfer.base;
   if (snapshot.checksum) report.checksum = format_digest(*snapshot.checksum);
   for (MemberIndex index = 0; index < snapshot.members.size(); ++index) {
     const std::string& name = roster.members[index].name;
@@ -184,6 +185,8 @@ SendReport build_send_report(const SendSnapshot& snapshot, const ConditionHistor
     if (record.is_ejected()) {
       report.ejected.push_back({name, *get_reason_name(record.notice->reason), record.notice->detail,
                                 record.notice->durable_offset, record.is_notice_acknowledged});
+    } else if (record.first_offset > 0) {
+      report.joined_late.push_back({name, record.first_offset});
     } else if (record.published_time) {
       report.delivered.push_back(name);
       report.completion_s[name] = to_seconds(*record.published_time - snapshot.start_time);
@@ -198,6 +201,7 @@ SendReport build_send_report(const SendSnapshot& snapshot, const ConditionHistor
   }
   std::ranges::sort(report.delivered);
   std::ranges::sort(report.unconfirmed);
+  std::ranges::sort(report.joined_late, {}, &ReportedLateJoin::name);
   std::ranges::sort(report.ejected, {}, &ReportedEjection::name);
   return report;
 }

@@ -9,7 +9,7 @@ struct Sender::Implementation {
   StopEvent stop_event;
 
   SendReport send(TransferKind kind, const std::string& name, const SendRun::InputFactory& open_input) const {
-    return SendRun(options, kind, name, open_input).run(stop_event);
+    return SendRun(options, kind, name, open_input, stop_event).run(stop_event);
   }
 };
 

@@ -2,11 +2,12 @@
 
 #include <utility>
 
-#include "protocol/timing.h"
+#include "runtime/log.h"
+#include "runtime/node/neighbour_budget.h"
 #include "runtime/sender/descriptor_reader.h"
 #include "runtime/sender/producer_process.h"
 #include "runtime/sender/send_input.h"
-#include "storage/stream/stream_transfer.h"
+#include "storage/stream/stream_importer.h"
 
 namespace treecast {
 namespace {
@@ -17,16 +18,38 @@ constexpr Duration kEndOfFileDelay = 20ms;
 constexpr Duration kProducerPollInterval = 50ms;
 /// A failed producer's last output is spooled in this time. Its children may keep the pipe open for ever.
 constexpr Duration kFailedProducerDrainTime = 500ms;
+/// A new stream's sender asks this many members for an earlier stream of the name, with one retransmission.
+constexpr size_t kHistorySampleSize = 64;
+constexpr Duration kHistoryTimeout = 500ms;
+
+void record_earlier_stream(const InputContext& context) {
+  StreamSurvey survey(context.exchange.get_environment(), context.request.signer, context.exchange.get_roster(),
+                      {.stream_name = context.store.get_name()}, {}, kHistorySampleSize);
+  context.exchange.run_session(survey, TimePoint::clock::now() + kHistoryTimeout);
+  if (survey.get_announcement()) record_stream(context.store, survey.get_announcement()->transfer);
+}
+
+void take_stream_over(const StreamRequest& stream, const InputContext& context) {
+  MemberExchange& exchange = context.exchange;
+  write_log(LogSeverity::kInfo, fmt::format("asking the members for the state of stream {}", context.store.get_name()));
+  StreamImporter importer(context.store, context.request, stream);
+  TakeOverSession session(
+      exchange.get_environment(),
+      {context.store.get_name(), exchange.get_roster(), context.request.signer, importer, exchange.get_sender_address(),
+       context.eject_after, find_neighbour_budget(exchange.get_roster())},
+      TimePoint::clock::now());
+  if (!exchange.run_session(session)) throw Error("interrupted; repeat --take-over");
+}
 
 class StreamSendInput final : public SendInput {
  public:
-  StreamSendInput(const StreamInput& input, const InputContext& context)
-      : source_(adopt_transfer(
-            open_stream_transfer(context.store, context.request, {input.buffer_size, input.input_offset}))),
+  StreamSendInput(const StreamInput& input, const StreamRequest& stream, const InputContext& context)
+      : source_(adopt_transfer(open_stream_transfer(context.store, context.request, stream))),
         buffer_size_(input.buffer_size),
         producer_(input.command.empty()
                       ? nullptr
-                      : std::make_unique<ProducerProcess>(input.command, input.input_offset.value_or(0))),
+                      : std::make_unique<ProducerProcess>(input.command,
+                                                          input.input_offset.value_or(source_.get_spooled_offset()))),
         reader_(context.loop, producer_ ? producer_->get_output_descriptor() : input.descriptor) {}
 
   TimePoint poll(TimePoint now) override {
@@ -79,7 +102,23 @@ class StreamSendInput final : public SendInput {
 }  // namespace
 
 std::unique_ptr<SendInput> open_stream_input(const StreamInput& input, const InputContext& context) {
-  return std::make_unique<StreamSendInput>(input, context);
+  check_stream_base(input.base);
+  if (input.starts_at_spooled_offset && input.command.empty()) {
+    throw UsageError("--input-offset spooled needs a COMMAND that starts at $TREECAST_INPUT_OFFSET");
+  }
+  const StreamRequest stream{input.buffer_size, input.input_offset, input.starts_at_spooled_offset, input.base};
+  const std::optional<TransferRecord>& stored = context.store.get_transfer();
+  if (input.takes_over) {
+    take_stream_over(stream, context);
+  } else if (!stored || stored->outcome != TransferOutcome::kUnfinished) {
+    record_earlier_stream(context);
+  }
+  auto result = std::make_unique<StreamSendInput>(input, stream, context);
+  if (result->get_transfer().is_resumed) {
+    write_log(LogSeverity::kInfo,
+              fmt::format("stream {} continues at offset {}", input.name, result->get_content_size()));
+  }
+  return result;
 }
 
 }  // namespace treecast

@@ -3,6 +3,7 @@
 #include "protocol/log_store.h"
 #include "storage/log/frame.h"
 #include "treecast/error.h"
+#include "wire/stream_messages.h"
 
 namespace treecast {
 
@@ -16,6 +17,7 @@ struct StoredLog {
   /// The end of `trimmed` that is still on disk. read() verifies it, so it is served without delaying claims.
   Range verified_on_read;
   uint64_t trimmed_content_size = 0;  ///< The content bytes below trimmed.end.
+  uint64_t first_offset = 0;          ///< See ReplicaStatus.
   bool has_base = false;              ///< load_base() would find chunks.
   bool is_current = false;            ///< The log is that of the dataset's current version.
 };
@@ -97,6 +99,10 @@ class FrameSink {
   virtual std::optional<LabelState> apply_binding(const std::optional<Signed<LabelBinding>>& /*binding*/) {
     return std::nullopt;
   }
+  /// See Replica. Does not block.
+  virtual LogExtent get_extent(uint64_t /*entry_margin*/) const { return {}; }
+  /// Makes the next open() continue a stream at the frame with this verified header. Does not block.
+  virtual void request_skip(const FrameHeader& /*header*/) {}
   /// Returns true if another process has found damage in the published copy.
   virtual bool has_damage_mark() { return false; }
   /// Returns true if the published copy's metadata shows a change since publish(). Reads no content.

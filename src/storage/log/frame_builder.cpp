@@ -12,7 +12,7 @@ constexpr size_t kMinSplitSize = 32 * kKiB;
 /// Equal chunks keep all lanes of multi-buffer SHA-256 busy (journal/stream-spool.md).
 size_t select_stream_chunk_count(size_t payload_size) {
   if (payload_size < kMinSplitSize) return 1;
-  return payload_size <= kHashLaneCount * kMaxMultiBufferInputSize ? kHashLaneCount : 2 * kHashLaneCount;
+  return payload_size <= kHashLaneCount * kMaxMultiBufferInputSize ? kHashLaneCount : kMaxStreamChunkCount;
 }
 
 std::vector<Chunk> build_chunks(ByteView payload, size_t chunk_count) {

@@ -4,6 +4,8 @@
 
 namespace treecast {
 
+constexpr size_t kMaxStreamChunkCount = 32;
+
 /// A frame boundary.
 struct LogPosition {
   Offset log_offset = 0;

@@ -48,7 +48,9 @@ void TransferRecords::save_announcement(const Signed<Announcement>& announcement
   const std::optional<ReceiverTransferRecord> previous =
       load_transfer_record(file_system_, get_path(announcement.value.transfer));
   const bool is_resumed = previous && previous->announcement.value.transfer.id == announcement.value.transfer.id;
-  save_transfer({announcement, is_resumed ? previous->notice : std::nullopt});
+  const bool keeps_notice =
+      is_resumed && previous->notice && previous->notice->value.sequence_number > announcement.value.get_notice_floor();
+  save_transfer({announcement, keeps_notice ? previous->notice : std::nullopt});
 }
 
 void TransferRecords::save_transfer(const StoredTransfer& transfer) const {

@@ -137,6 +137,16 @@ void DiskReplica::skip(Range range) {
   if (pipeline_) pipeline_->skip(range);
 }
 
+std::optional<uint64_t> DiskReplica::skip_to_frame(Offset offset, ByteView header) {
+  const auto verified = verify_frame_header(header, context_.transfer.id, offset, context_.verifier);
+  if (!verified || !pipeline_) return std::nullopt;
+  context_.sink->request_skip(*verified);
+  const uint64_t durable_content_size = context_.status.durable_content_size;
+  restart_verification();
+  context_.status.durable_content_size = durable_content_size;  // No stored byte is in doubt.
+  return verified->content_offset;
+}
+
 void DiskReplica::save_announcement(const Signed<Announcement>& announcement) {
   // A new run of the sender reports what the disk holds now, so the publication is claimed only after a check.
   if (context_.transfer.kind == TransferKind::kDataset &&
@@ -193,6 +203,7 @@ void DiskReplica::start_pipeline(const StoredLog& log) {
   if (context_.status.failure) return;
   pipeline_ = std::make_unique<ReplicaPipeline>(context_, log,
                                                 [this](const std::exception_ptr& error) { handle_job_error(error); });
+  context_.status.first_offset = log.first_offset;
   context_.status.has_base = log.has_base;
   context_.status.was_current = log.is_current;
   context_.status.is_open = true;

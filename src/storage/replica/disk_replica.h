@@ -36,6 +36,8 @@ class DiskReplica final : public Replica {
   const RangeSet& get_received() const override { return context_.window.get_received(); }
   uint64_t write(Range range, ByteView payload) override { return pipeline_ ? pipeline_->write(range, payload) : 0; }
   void skip(Range range) override;
+  LogExtent get_extent(uint64_t entry_margin) const override { return context_.sink->get_extent(entry_margin); }
+  std::optional<uint64_t> skip_to_frame(Offset offset, ByteView header) override;
   void save_announcement(const Signed<Announcement>& announcement) override;
   void save_notice(const Signed<Notice>& notice) override;
 

@@ -38,7 +38,7 @@ std::vector<StoredTransfer> DiskReplicaStore::load_transfers() {
 }
 
 std::unique_ptr<Replica> DiskReplicaStore::open_replica(const Signed<Announcement>& announcement) {
-  return create_replica(announcement, create_sink(announcement.value.transfer), records_);
+  return create_replica(announcement, create_sink(announcement.value), records_);
 }
 
 std::unique_ptr<Replica> DiskReplicaStore::open_predecessor(const Signed<Announcement>& announcement) {
@@ -87,11 +87,13 @@ bool DiskReplicaStore::has_publishing_replica(const TransferIdentity& transfer) 
   });
 }
 
-std::shared_ptr<FrameSink> DiskReplicaStore::create_sink(const TransferIdentity& transfer) const {
+std::shared_ptr<FrameSink> DiskReplicaStore::create_sink(const Announcement& announcement) const {
+  const TransferIdentity& transfer = announcement.transfer;
   TREECAST_CHECK(is_valid_label(transfer.name));
   if (transfer.kind == TransferKind::kStream) {
     return std::make_shared<StreamSink>(file_system_, options_.data_directory, transfer, verifier_,
-                                        options_.stream_spool_size, options_.has_public_streams);
+                                        options_.stream_spool_size, options_.has_public_streams,
+                                        announcement.take_overs);
   }
   return std::make_shared<DatasetSink>(file_system_, options_.data_directory, transfer, verifier_,
                                        options_.kept_version_count);

@@ -51,7 +51,7 @@ class DiskReplicaStore final : public ReplicaStore {
   std::unique_ptr<Replica> create_replica(const Signed<Announcement>& announcement, std::shared_ptr<FrameSink> sink,
                                           const std::optional<TransferRecords>& records);
   bool has_publishing_replica(const TransferIdentity& transfer) const;
-  std::shared_ptr<FrameSink> create_sink(const TransferIdentity& transfer) const;
+  std::shared_ptr<FrameSink> create_sink(const Announcement& announcement) const;
 
   FileSystem& file_system_;
   Executors executors_;

@@ -39,11 +39,13 @@ SenderStore::SenderStore(FileSystem& file_system, const Path& state_directory, T
   }
 }
 
+uint64_t SenderStore::load_generation() const {
+  return load_record<GenerationRecord>(file_system_, directory_ / "generation").value_or(GenerationRecord{}).generation;
+}
+
 uint64_t SenderStore::advance_generation(uint64_t floor) {
-  const Path path = directory_ / "generation";
-  const auto stored = load_record<GenerationRecord>(file_system_, path).value_or(GenerationRecord{});
-  const uint64_t generation = std::max(stored.generation + 1, floor);
-  save_record(file_system_, path, GenerationRecord{generation});
+  const uint64_t generation = std::max(load_generation() + 1, floor);
+  save_record(file_system_, directory_ / "generation", GenerationRecord{generation});
   return generation;
 }
 

@@ -55,6 +55,8 @@ class SenderStore {
   /// Throws UsageError if `name` is not a valid label or another process holds the lock.
   SenderStore(FileSystem& file_system, const Path& state_directory, TransferKind kind, const std::string& name);
 
+  /// Returns 0 before the first run.
+  uint64_t load_generation() const;
   /// Durably stores and returns max(previous generation + 1, `floor`).
   uint64_t advance_generation(uint64_t floor);
   /// Records the verdict of the transfer that open_dataset_transfer() or open_stream_transfer() returned.

@@ -6,8 +6,8 @@
 
 namespace treecast {
 
-/// The spools of a stream's earlier transfers at a receiver. They share the capacity with the current one, and their
-/// unread segments are never deleted. Blocks and throws Error.
+/// The spools of a stream's earlier transfers at a receiver, and the detached segments of the current one. They share
+/// the capacity with the current spool, and their unread segments are never deleted. Blocks and throws Error.
 class ReplacedSpools {
  public:
   ReplacedSpools(const SpoolFiles& current, uint64_t capacity);
@@ -17,10 +17,15 @@ class ReplacedSpools {
   bool trim_read_segment();
 
  private:
+  struct Segment {
+    LogPosition begin;
+    Offset end = 0;
+    bool is_detached = false;
+  };
   struct ReplacedSpool {
     SpoolFiles files;
-    std::list<LogPosition> segments;
-    Offset end = 0;
+    bool is_current = false;
+    std::list<Segment> segments;
   };
 
   /// Charged for each spool, which bounds the number of short transfers that are kept.

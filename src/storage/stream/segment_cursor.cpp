@@ -53,4 +53,13 @@ bool SegmentCursor::is_unlinked(const SpoolFiles& files) const {
   return !status || status->inode != file_->get_status().inode;
 }
 
+std::optional<FrameHeader> find_last_header(const SpoolFiles& files, LogPosition begin) {
+  for (std::vector<LogPosition> segments = files.list_segments(); !segments.empty() && segments.back() >= begin;
+       segments.pop_back()) {
+    std::optional<SegmentCursor> cursor = SegmentCursor::open(files, segments.back(), segments.back());
+    if (auto header = cursor ? cursor->advance_to(kMaxOffset) : std::nullopt) return header;
+  }
+  return std::nullopt;
+}
+
 }  // namespace treecast

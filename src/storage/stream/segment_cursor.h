@@ -33,4 +33,7 @@ class SegmentCursor {
   LogPosition position_;
 };
 
+/// Returns the last readable header in the segments from `begin` on, synced or not.
+std::optional<FrameHeader> find_last_header(const SpoolFiles& files, LogPosition begin);
+
 }  // namespace treecast

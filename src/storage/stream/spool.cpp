@@ -37,7 +37,7 @@ void Spool::recover() {
   for (const LogPosition segment : files_.list_segments()) {
     if (segment >= checkpoint.retained_begin) {
       segments.push_back(segment);
-    } else if (segment.log_offset >= log_begin_) {
+    } else if (segment.log_offset >= log_begin_ && !checkpoint.retains(segment)) {
       file_system_.remove(files_.get_segment_path(segment));
     }
   }
@@ -185,7 +185,7 @@ void Spool::sync(LogPosition end) {
   checkpoint_.synced_end = end;
 }
 
-RangeSet Spool::read(Offset offset, MutableByteView output) const {
+RangeSet Spool::read(Offset offset, MutableByteView output, OpenMode mode) const {
   RangeSet missing;
   while (!output.empty()) {
     const auto [segment, segment_end] = find_segment(offset);
@@ -193,7 +193,7 @@ RangeSet Spool::read(Offset offset, MutableByteView output) const {
     const Path path = files_.get_segment_path(segment);
     size_t read_size = 0;
     if (file_system_.get_status(path)) {
-      read_size = file_system_.open_file(path, OpenMode::kRead)->read(offset - segment.log_offset, part);
+      read_size = file_system_.open_file(path, mode)->read(offset - segment.log_offset, part);
     }
     missing.insert({offset + read_size, offset + part.size()});
     offset += part.size();
@@ -220,6 +220,21 @@ void Spool::trim(Offset offset) {
   // The checkpoint comes first, so that recovery can tell a trimmed segment from a lost one.
   files_.save_checkpoint(get_checkpoint());
   for (const LogPosition segment : trimmed_segments) file_system_.remove(files_.get_segment_path(segment));
+}
+
+void Spool::skip_to(const FrameHeader& header) {
+  SpoolCheckpoint checkpoint = get_checkpoint();
+  const LogPosition begin = get_begin_position(header);
+  if (begin <= checkpoint.retained_begin) return;
+  if (checkpoint.detached.empty()) checkpoint.detached.begin = checkpoint.retained_begin.log_offset;
+  checkpoint.detached.end = begin.log_offset;
+  checkpoint.retained_begin = begin;
+  checkpoint.synced_end = std::max(checkpoint.synced_end, begin);
+  checkpoint.release_offset = std::max(checkpoint.release_offset, begin.log_offset);
+  checkpoint.trimmed_checksum = header.previous_checksum;
+  checkpoint.first_offset = begin.content_offset;
+  files_.save_checkpoint(checkpoint);
+  recover();
 }
 
 SpoolCheckpoint Spool::get_checkpoint() const {

@@ -34,7 +34,7 @@ class Spool {
   /// Makes the written frames durable. `end` is at or below the end of those written before the call.
   void sync(LogPosition end);
   /// Returns the ranges that are not stored.
-  RangeSet read(Offset offset, MutableByteView output) const;
+  RangeSet read(Offset offset, MutableByteView output, OpenMode mode = OpenMode::kRead) const;
   /// Drops all but the newest synced bytes from the page cache.
   void evict_cache();
 
@@ -43,6 +43,8 @@ class Spool {
   /// Saves a checkpoint, and deletes the segments that end at or below `offset`, except the last.
   /// The frames below `offset` are synced.
   void trim(Offset offset);
+  /// Durably continues the log at the frame with this header, and detaches the segments before it.
+  void skip_to(const FrameHeader& header);
 
   const SpoolFiles& get_files() const { return files_; }
   SpoolCheckpoint get_checkpoint() const;
@@ -52,11 +54,11 @@ class Spool {
   uint64_t get_segment_size() const { return segment_size_; }
   /// The first positions of the segments.
   const std::deque<LogPosition>& get_segments() const { return segments_; }
+  /// The first position of the segment for `offset`, and the offset at which the next one starts. Thread-safe.
+  std::pair<LogPosition, Offset> find_segment(Offset offset) const;
 
  private:
   void evict_unsynced_segments() const;
-  /// The first position of the segment for `offset`, and the offset at which the next one starts.
-  std::pair<LogPosition, Offset> find_segment(Offset offset) const;
   void write_pieces(Offset offset, std::span<const ByteView> pieces);
   void truncate(Offset end);
 

@@ -44,6 +44,10 @@ std::vector<LogPosition> SpoolFiles::list_segments() const {
   return segments;
 }
 
+Offset SpoolFiles::find_segment_end(LogPosition begin) const {
+  return begin.log_offset + file_system_.get_status(get_segment_path(begin)).value_or(FileStatus{}).size;
+}
+
 void SpoolFiles::remove_all() const {
   const std::string prefix = format_file_name("");
   for (const Path& directory : {directory_ / kMarkDirectoryName, directory_}) {

@@ -10,9 +10,16 @@ struct SpoolCheckpoint {
   LogPosition synced_end;      ///< A lower bound on the end of the durable frames.
   Offset release_offset = 0;
   std::optional<Digest> trimmed_checksum;  ///< Of the frames below retained_begin. Unset if the last was damaged.
+  /// Segments that begin in this range precede a late join, and stay below retained_begin until they are read.
+  Range detached;
+  uint64_t first_offset = 0;         ///< The content offset of the latest late join.
+  std::vector<TakeOver> take_overs;  ///< At the sender.
 
+  bool retains(LogPosition segment) const { return segment >= retained_begin || detached.contains(segment.log_offset); }
   bool decode_version1(ByteView body);
-  void visit_fields(auto& visit) { visit(retained_begin, synced_end, release_offset, trimmed_checksum); }
+  void visit_fields(auto& visit) {
+    visit(retained_begin, synced_end, release_offset, trimmed_checksum, detached, first_offset, take_overs);
+  }
 };
 
 struct SyncedEndRecord {
@@ -36,6 +43,8 @@ class SpoolFiles {
   Path get_segment_path(LogPosition begin) const;
   /// The first position of each segment, in log order.
   std::vector<LogPosition> list_segments() const;
+  /// The log offset at which the segment's file ends. A missing file is empty.
+  Offset find_segment_end(LogPosition begin) const;
   void remove_all() const;
 
   /// A missing or damaged checkpoint is all zeros.
@@ -70,5 +79,7 @@ std::vector<SpoolFiles> list_spools(FileSystem& file_system, const Path& directo
 
 /// The directory of a receiver's spools for the stream `name`.
 Path get_spool_directory(const Path& data_directory, const std::string& name);
+/// The StreamHistory in a receiver's spool directory.
+inline Path get_history_path(const Path& spool_directory) { return spool_directory / "history"; }
 
 }  // namespace treecast

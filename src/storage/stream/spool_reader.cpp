@@ -11,16 +11,6 @@
 namespace treecast {
 namespace {
 
-/// Includes the frames that are not synced, because readers see them.
-uint64_t find_content_end(const SpoolFiles& files) {
-  const uint64_t synced_end = files.load_checkpoint().synced_end.content_offset;
-  const std::vector<LogPosition> segments = files.list_segments();
-  auto cursor = segments.empty() ? std::nullopt : SegmentCursor::open(files, segments.back(), segments.back());
-  if (!cursor) return synced_end;
-  cursor->advance_to(kMaxOffset);
-  return std::max(synced_end, cursor->get_position().content_offset);
-}
-
 std::optional<SegmentCursor> open_segment(const SpoolFiles& files, LogPosition begin) {
   std::optional<SegmentCursor> cursor = SegmentCursor::open(files, begin, begin);
   if (cursor) cursor->lock_segment();
@@ -36,23 +26,23 @@ SpoolReader::SpoolReader(FileSystem& file_system, const Path& data_directory, co
       name_(name),
       spool_directory_(get_spool_directory(data_directory, name)),
       offset_(options.offset),
-      marks_skipped_as_read_(options.marks_skipped_as_read) {
-  if (options.transfer_id) files_.emplace(file_system_, spool_directory_, *options.transfer_id);
-}
+      options_(options) {}
 
 SpoolReadResult SpoolReader::read() {
   if (const auto result = read_appended()) return *result;
 
   const std::optional<StoredTransfer> current = load_current_transfer();
-  if (!files_ && !current) return {SpoolReadState::kNotBegun};
-  if (!files_) {
-    check_offset_is_unambiguous(current->announcement.value.transfer.id);
-    files_.emplace(file_system_, spool_directory_, current->announcement.value.transfer.id);
+  if (!files_ && !open_transfer(current)) return {SpoolReadState::kNotBegun};
+  if (current && current->announcement.value.transfer.id == files_->get_transfer_id()) {
+    take_overs_ = current->announcement.value.take_overs;
   }
   const LogPosition synced_end = files_->load_checkpoint().synced_end;
   // The state was loaded first, so every frame that was written before it is visible to this attempt.
   if (cursor_ && cursor_->is_unlinked(*files_)) seek_segment();
   if (const auto result = read_frames()) return *result;
+  if (const TakeOver* take_over = find_replacing_take_over()) {
+    return {.state = SpoolReadState::kAbandoned, .resume_offset = take_over->content_offset};
+  }
 
   const bool is_frame_missing =
       offset_ < synced_end.content_offset || (cursor_ && cursor_->get_position() < synced_end);
@@ -60,22 +50,34 @@ SpoolReadResult SpoolReader::read() {
     // The attempt may have selected a segment that was then trimmed.
     seek_segment();
     if (const auto result = read_frames()) return *result;
-    if (offset_ < files_->load_checkpoint().retained_begin.content_offset) return {SpoolReadState::kTrimmed};
+    if (offset_ < files_->load_checkpoint().retained_begin.content_offset) return handle_gap();
     if (std::exchange(reported_damage_offset_, offset_) != offset_) create_mark(files_->get_damage_mark_path());
   }
   if (const auto result = current ? find_interruption(*current) : std::nullopt) return *result;
   return {is_frame_missing ? SpoolReadState::kDamaged : SpoolReadState::kNoData};
 }
 
-void SpoolReader::check_offset_is_unambiguous(TransferId current_id) const {
-  if (offset_ == 0) return;
-  for (const SpoolFiles& files : list_spools(file_system_, spool_directory_)) {
-    if (files.get_transfer_id() == current_id || find_content_end(files) < offset_) continue;
-    throw UsageError(
-        fmt::format("offset {} of stream {:?} may refer to the replaced transfer {:016x} or to the current transfer "
-                    "{:016x}; select one with --transfer",
-                    offset_, name_, files.get_transfer_id(), current_id));
+bool SpoolReader::open_transfer(const std::optional<StoredTransfer>& current) {
+  const std::optional<TransferId> transfer_id = select_transfer(
+      file_system_, spool_directory_, current ? &current->announcement.value.transfer : nullptr, options_);
+  if (!transfer_id) {
+    // Every byte of a stream that begins later is new.
+    if (options_.start == SpoolStart::kLatest) options_.start = SpoolStart::kEarliest;
+    return false;
   }
+  files_.emplace(file_system_, spool_directory_, *transfer_id);
+  if (options_.start == SpoolStart::kEarliest) offset_ = find_earliest_offset(*files_, 0);
+  if (options_.start == SpoolStart::kLatest) offset_ = find_latest_offset(*files_);
+  return true;
+}
+
+SpoolReadResult SpoolReader::handle_gap() {
+  if (cursor_) mark_segment_read();
+  cursor_.reset();
+  const uint64_t next_offset = find_earliest_offset(*files_, offset_ + 1);
+  if (options_.start == SpoolStart::kOffset) return {.state = SpoolReadState::kTrimmed, .resume_offset = next_offset};
+  offset_ = next_offset;
+  return read_frames().value_or(SpoolReadResult{});
 }
 
 std::optional<SpoolReadResult> SpoolReader::find_interruption(const StoredTransfer& current) {
@@ -100,11 +102,14 @@ std::optional<StoredTransfer> SpoolReader::load_current_transfer() const {
 }
 
 std::optional<SpoolReadResult> SpoolReader::read_frames() {
-  if (!cursor_ && !seek_segment()) return std::nullopt;
+  if (find_replacing_take_over() || (!cursor_ && !seek_segment())) return std::nullopt;
   while (!has_ended_) {
     const std::optional<FrameHeader> header = cursor_->read_header();
     if (!header && enter_next_segment()) continue;
     if (!header) return std::nullopt;
+    last_frame_end_ = header->get_log_end();
+    last_run_id_ = header->run_id;
+    if (find_replacing_take_over()) return std::nullopt;
     const uint64_t unread_size = Range{offset_, header->get_content_end()}.size();
     const bool is_trailer = header->kind == FrameKind::kTrailer;
     if ((unread_size > 0 || is_trailer) && !load_frame(*header)) return std::nullopt;
@@ -112,7 +117,9 @@ std::optional<SpoolReadResult> SpoolReader::read_frames() {
     cursor_->advance_past(*header);
     has_ended_ = is_trailer;
     offset_ += unread_size;
-    if (unread_size > 0) return SpoolReadResult{SpoolReadState::kData, ByteView(frame_).last(unread_size)};
+    if (unread_size == 0) continue;
+    options_.start = SpoolStart::kOffset;
+    return SpoolReadResult{SpoolReadState::kData, ByteView(frame_).last(unread_size)};
   }
   return get_end_result();
 }
@@ -126,13 +133,15 @@ bool SpoolReader::seek_segment() {
   // A segment that ends exactly at offset_ is preferred to the next one: an earlier reader may have stopped there
   // without marking it.
   std::optional<LogPosition> selected;
-  const LogPosition retained_begin = files_->load_checkpoint().retained_begin;
+  const SpoolCheckpoint checkpoint = files_->load_checkpoint();
   for (const LogPosition segment : files_->list_segments()) {
-    if (segment < retained_begin) continue;
-    if (segment.content_offset < offset_ || (!selected && segment.content_offset == offset_)) selected = segment;
-    if (marks_skipped_as_read_ && segment > retained_begin && segment.content_offset <= offset_) {
-      create_mark(files_->get_read_mark_path(segment.log_offset));
+    if (!checkpoint.retains(segment) || segment.content_offset > offset_) continue;
+    const bool follows_detached = selected && *selected < checkpoint.retained_begin;
+    const Offset previous_end = follows_detached ? files_->find_segment_end(*selected) : segment.log_offset;
+    if (options_.marks_skipped_as_read && (selected || segment > checkpoint.retained_begin)) {
+      create_mark(files_->get_read_mark_path(previous_end));
     }
+    if (segment.content_offset < offset_ || !selected || previous_end != segment.log_offset) selected = segment;
   }
   cursor_ = selected ? open_segment(*files_, *selected) : std::nullopt;
   return cursor_.has_value();
@@ -159,7 +168,7 @@ SpoolReadResult SpoolReader::get_end_result() const {
 
 void SpoolReader::mark_segment_read() const {
   const LogPosition end = cursor_->get_position();
-  const bool was_skipped = end.content_offset < offset_ && !marks_skipped_as_read_;
+  const bool was_skipped = end.content_offset < offset_ && !options_.marks_skipped_as_read;
   // A segment that was fetched again after damage is another file, but has been read.
   const bool is_retained = file_system_.get_status(files_->get_segment_path(cursor_->get_begin())).has_value();
   if (!was_skipped && is_retained) create_mark(files_->get_read_mark_path(end.log_offset));

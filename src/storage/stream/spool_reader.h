@@ -2,32 +2,27 @@
 
 #include "protocol/log_store.h"
 #include "storage/stream/segment_cursor.h"
+#include "storage/stream/start_position.h"
 
 namespace treecast {
 
 enum class SpoolReadState : uint8_t {
-  kData,      ///< `data` holds the next bytes.
-  kNoData,    ///< The stream is open and has no further bytes yet.
-  kNotBegun,  ///< The receiver has no stream of this name yet.
-  kEnded,     ///< The stream ended normally and every byte was read. Final.
-  kTrimmed,   ///< The bytes at the reader's offset were deleted. Final.
-  kDamaged,   ///< The next frame is damaged on disk. A running receiver fetches it again if a neighbour retains it.
-  kEjected,   ///< Every stored byte was read and the receiver is ejected. Final only for kDataExpired.
-  kReplaced,  ///< A new transfer of this name began, or the sender cancelled this one, before its end. Final.
+  kData,       ///< `data` holds the next bytes.
+  kNoData,     ///< The stream is open and has no further bytes yet.
+  kNotBegun,   ///< The receiver has no stream of this name yet.
+  kEnded,      ///< The stream ended normally and every byte was read. Final.
+  kTrimmed,    ///< The bytes at the reader's offset were deleted, or skipped by a late join. Final.
+  kDamaged,    ///< The next frame is damaged on disk. A running receiver fetches it again if a neighbour retains it.
+  kEjected,    ///< Every stored byte was read and the receiver is ejected.
+  kReplaced,   ///< A new transfer of this name began, or the sender cancelled this one, before its end. Final.
+  kAbandoned,  ///< A take-over has replaced the bytes before or at the reader's offset. Final.
 };
 
 struct SpoolReadResult {
   SpoolReadState state = SpoolReadState::kNoData;
   ByteView data;                                  ///< Valid until the next read().
   std::optional<EjectionReason> ejection_reason;  ///< Set with kEjected.
-};
-
-struct SpoolReadOptions {
-  uint64_t offset = 0;  ///< The content offset of the first byte.
-  /// May name a replaced transfer. By default, the one that is current at the first read() after the stream began;
-  /// that read() throws UsageError if a replaced transfer also reaches a nonzero `offset`.
-  std::optional<TransferId> transfer_id;
-  bool marks_skipped_as_read = false;  ///< The bytes below `offset` count as read.
+  uint64_t resume_offset = 0;  ///< With kTrimmed, the next stored offset. With kAbandoned, that of the take-over.
 };
 
 /// Reads a stream from a receiver's data directory, in any process. From the first read() that finds the stream,
@@ -44,6 +39,10 @@ class SpoolReader {
   std::optional<SpoolReadResult> read_appended() { return cursor_ ? read_frames() : std::nullopt; }
   /// The content offset of the next byte.
   uint64_t get_offset() const { return offset_; }
+  /// Unset until read() has found the stream.
+  std::optional<TransferId> get_transfer_id() const {
+    return files_ ? std::optional(files_->get_transfer_id()) : std::nullopt;
+  }
   /// New data creates or modifies a file in this directory, which does not exist before the stream begins. An
   /// ejection or a cancellation does not, so also call read() periodically.
   const Path& get_watch_directory() const { return spool_directory_; }
@@ -52,8 +51,13 @@ class SpoolReader {
   std::optional<StoredTransfer> load_current_transfer() const;
 
  private:
-  /// Throws UsageError if offset_ may be a position in a transfer other than `current_id`.
-  void check_offset_is_unambiguous(TransferId current_id) const;
+  /// Selects the transfer and the first offset. Returns false if the stream has not begun.
+  bool open_transfer(const std::optional<StoredTransfer>& current);
+  /// Returns kTrimmed, unless the reader may still move to the next stored offset.
+  SpoolReadResult handle_gap();
+  const TakeOver* find_replacing_take_over() const {
+    return treecast::find_replacing_take_over(take_overs_, last_frame_end_, last_run_id_);
+  }
   /// Returns kData or kEnded, or nullopt if the next frame is not readable.
   std::optional<SpoolReadResult> read_frames();
   /// Returns kReplaced or kEjected, or nullopt if the transfer continues.
@@ -71,11 +75,14 @@ class SpoolReader {
   std::string name_;
   Path spool_directory_;
   uint64_t offset_;
-  bool marks_skipped_as_read_;
+  SpoolReadOptions options_;  ///< `start` becomes kOffset with the first byte.
   std::optional<SpoolFiles> files_;
   std::optional<SegmentCursor> cursor_;
   std::optional<Digest> checksum_;  ///< Of the frames below the cursor. Unset after a seek.
   Bytes frame_;
+  std::vector<TakeOver> take_overs_;
+  Offset last_frame_end_ = 0;  ///< Of the latest frame that the cursor has reached.
+  uint64_t last_run_id_ = 0;
   bool has_ended_ = false;
   std::optional<uint64_t> reported_damage_offset_;
 };

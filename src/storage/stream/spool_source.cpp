@@ -34,6 +34,11 @@ ReadCache::Loader create_loader(const std::shared_ptr<const Spool>& spool) {
   };
 }
 
+uint64_t compute_run_id(uint64_t random_bits, const std::vector<TakeOver>& take_overs) {
+  return std::max<uint64_t>(take_overs.empty() ? random_bits : random_bits << 32 | take_overs.back().get_branch_tag(),
+                            1);
+}
+
 }  // namespace
 
 SpoolSource::SpoolSource(std::shared_ptr<Spool> spool, bool has_ended, const Digest& checksum,
@@ -41,7 +46,7 @@ SpoolSource::SpoolSource(std::shared_ptr<Spool> spool, bool has_ended, const Dig
     : spool_(std::move(spool)),
       executor_(request.executors.stream),
       builder_{spool_->get_files().get_transfer_id(), request.signer, request.frame_parameters.max_payload_size,
-               /*run_id=*/std::max<uint64_t>(request.new_transfer_id, 1)},
+               compute_run_id(request.new_transfer_id, spool_->get_checkpoint().take_overs)},
       buffer_size_(stream.buffer_size),
       has_stored_trailer_(has_ended),
       cache_(request.executors.read, builder_.max_payload_size, create_loader(spool_),
@@ -50,7 +55,7 @@ SpoolSource::SpoolSource(std::shared_ptr<Spool> spool, bool has_ended, const Dig
                if (range.intersect(spool_->get_trimmed()).empty()) status_.error = message;
              }),
       checksum_(checksum),
-      input_offset_(stream.input_offset.value_or(0)) {
+      input_offset_(stream.input_offset.value_or(spool_->get_checkpoint().synced_end.content_offset)) {
   const SpoolCheckpoint checkpoint = spool_->get_checkpoint();
   commit_ends_ = {checkpoint.retained_begin, checkpoint.synced_end};
   unverified_overlap_ = {std::max(input_offset_, checkpoint.retained_begin.content_offset),
@@ -89,6 +94,13 @@ BranchMatch SpoolSource::match_branch(Offset offset, uint64_t run_id) const {
   if (boundary == frame_boundaries_.end() || boundary->offset != offset) return BranchMatch::kForked;
   if (run_id == 0) return offset <= release_offset_ ? BranchMatch::kSame : BranchMatch::kUnknown;
   return run_id == boundary->run_id ? BranchMatch::kSame : BranchMatch::kForked;
+}
+
+bool SpoolSource::is_fork_evidence(Offset offset, ByteView header) const {
+  const auto frame =
+      verify_frame_header(header, builder_.transfer_id, offset, Verifier({builder_.signer.get_public_key()}));
+  return frame && match_branch(frame->get_log_end(), frame->run_id) == BranchMatch::kForked &&
+         !find_replacing_take_over(get_take_overs(), frame->get_log_end(), frame->run_id);
 }
 
 size_t SpoolSource::append_overlap(ByteView input) {

@@ -25,6 +25,8 @@ class SpoolSource final : public StreamSource {
   const SourceStatus& get_status() const override { return status_; }
   void set_read_ahead_end(Offset) override {}
   BranchMatch match_branch(Offset offset, uint64_t run_id) const override;
+  bool is_fork_evidence(Offset offset, ByteView header) const override;
+  std::vector<TakeOver> get_take_overs() const override { return spool_->get_checkpoint().take_overs; }
   uint64_t get_content_offset(Offset log_offset) const override;
   size_t append(ByteView input) override;
   void finish() override;

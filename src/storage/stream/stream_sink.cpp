@@ -1,6 +1,12 @@
 #include "storage/stream/stream_sink.h"
 
+#include <fmt/format.h>
+
+#include <utility>
+
 #include "storage/fs/file_operations.h"
+#include "storage/stream/segment_cursor.h"
+#include "storage/stream/stream_history.h"
 
 namespace treecast {
 namespace {
@@ -12,8 +18,10 @@ constexpr ptrdiff_t kReverifiedSegmentCount = 8;
 }  // namespace
 
 StreamSink::StreamSink(FileSystem& file_system, const Path& data_directory, const TransferIdentity& transfer,
-                       const Verifier& verifier, uint64_t capacity, bool is_public)
+                       const Verifier& verifier, uint64_t capacity, bool is_public, std::vector<TakeOver> take_overs)
     : file_system_(file_system),
+      transfer_(transfer),
+      take_overs_(std::move(take_overs)),
       capacity_(capacity),
       is_public_(is_public),
       spool_({file_system, get_spool_directory(data_directory, transfer.name), transfer.id}, transfer.log_begin,
@@ -23,7 +31,15 @@ StoredLog StreamSink::open() {
   create_directories(file_system_, spool_.get_files().get_directory());
   set_directory_permissions(file_system_, spool_.get_files().get_directory(), is_public_ ? 0755 : 0750);
   spool_.get_files().create_mark_directory();
+  record_history();
   spool_.recover();
+  std::unique_lock skip_lock(mutex_);
+  const std::optional<FrameHeader> skip = std::exchange(requested_skip_, std::nullopt);
+  skip_lock.unlock();
+  if (skip) spool_.skip_to(*skip);
+  // A waiting reader locks this segment before it has any data.
+  spool_.prepare_segment(spool_.get_checkpoint().retained_begin);
+  load_last_frame();
   write_chain_ = commit_chain_ = {};
   replaced_spools_.emplace(spool_.get_files(), capacity_);
   const LogPosition begin = select_verification_begin();
@@ -32,10 +48,50 @@ StoredLog StreamSink::open() {
   StoredLog log{.stored = {{begin.log_offset, spool_.get_end()}},
                 .trimmed = {0, begin.log_offset},
                 .verified_on_read = {spool_.get_trimmed().end, begin.log_offset},
-                .trimmed_content_size = begin.content_offset};
+                .trimmed_content_size = begin.content_offset,
+                .first_offset = spool_.get_checkpoint().first_offset};
   const std::lock_guard lock(verification_mutex_);
   unverified_ = {log.verified_on_read};
   return log;
+}
+
+void StreamSink::record_history() const {
+  const Path& directory = spool_.get_files().get_directory();
+  StreamHistory::record_transfer(file_system_, get_history_path(directory), transfer_);
+  // Release 0.1.0 kept no history.
+  for (const SpoolFiles& files : list_spools(file_system_, directory)) {
+    StreamHistory::record_transfer(file_system_, get_history_path(directory), {.id = files.get_transfer_id()});
+  }
+}
+
+void StreamSink::load_last_frame() {
+  const LogPosition begin = spool_.get_checkpoint().retained_begin;
+  const std::optional<FrameHeader> last_header = find_last_header(spool_.get_files(), begin);
+  const LogPosition position = last_header ? get_begin_position(*last_header) : begin;
+  const LogPosition end = spool_.verify_frames(position, [this](const FrameHeader& header, ByteView) {
+    if (!find_replacing_take_over(take_overs_, header.get_log_end(), header.run_id)) return;
+    throw VersionConflictError(fmt::format(
+        "a take-over has replaced bytes that this receiver holds; stop it and delete streams/{}", transfer_.name));
+  });
+  const std::lock_guard lock(mutex_);
+  last_frame_ = {position.log_offset, end.log_offset};
+}
+
+LogExtent StreamSink::get_extent(uint64_t entry_margin) const {
+  const SpoolCheckpoint checkpoint = spool_.get_checkpoint();
+  const Offset begin = checkpoint.retained_begin.log_offset;
+  const std::lock_guard lock(mutex_);
+  if (last_frame_.end <= begin) return {};
+  const Offset release_offset = std::max(checkpoint.release_offset, begin);
+  const Offset max_entry = spool_.find_segment(std::min(release_offset, last_frame_.begin)).first.log_offset;
+  const Offset entry =
+      entry_margin == 0 ? begin : spool_.find_segment(begin + std::min(entry_margin, kMaxOffset) - 1).second;
+  return {{begin, last_frame_.end}, last_frame_.begin, release_offset, std::min(entry, max_entry)};
+}
+
+void StreamSink::request_skip(const FrameHeader& header) {
+  const std::lock_guard lock(mutex_);
+  requested_skip_ = header;
 }
 
 RangeSet StreamSink::read(Offset offset, MutableByteView output) {
@@ -74,6 +130,8 @@ FrameSink::WriteResult StreamSink::write(const FrameHeader& header, std::span<co
   write_chain_.verify_frame(spool_, header);
   spool_.evict_cache();
   spool_.write(get_begin_position(header), pieces);
+  const std::lock_guard lock(mutex_);
+  if (header.log_offset >= last_frame_.begin) last_frame_ = {header.log_offset, header.get_log_end()};
   return result;
 }
 

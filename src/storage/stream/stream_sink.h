@@ -7,12 +7,13 @@
 
 namespace treecast {
 
-/// A receiver's spool. A segment is trimmed only to make room, and only once it is released, read and not leased.
+/// A receiver's spool. A segment is trimmed only to make room, and only once it is released, read and not locked.
 class StreamSink final : public FrameSink {
  public:
   /// Unless `is_public`, users outside the group of the spool directory can neither read the stream nor create marks.
   StreamSink(FileSystem& file_system, const Path& data_directory, const TransferIdentity& transfer,
-             const Verifier& verifier, uint64_t capacity, bool is_public = false);
+             const Verifier& verifier, uint64_t capacity, bool is_public = false,
+             std::vector<TakeOver> take_overs = {});
 
   StoredLog open() override;
   WriteResult write(const FrameHeader& header, std::span<const ByteView> pieces, Offset release_offset) override;
@@ -22,14 +23,24 @@ class StreamSink final : public FrameSink {
   /// The synced trailer frame is the stream's end.
   void publish() override {}
   RangeSet read(Offset offset, MutableByteView output) override;
+  RangeSet read_uncached(Offset offset, MutableByteView output) override {
+    return spool_.read(offset, output, OpenMode::kReadUncached);
+  }
+  LogExtent get_extent(uint64_t entry_margin) const override;
+  void request_skip(const FrameHeader& header) override;
   bool has_damage_mark() override;
 
  private:
   /// Trims until the log up to `end` fits, or reports why it does not.
   WriteResult trim_to_capacity(Offset end, Offset release_offset);
   LogPosition select_verification_begin();
+  void record_history() const;
+  /// Throws VersionConflictError if a take-over has abandoned that frame.
+  void load_last_frame();
 
   FileSystem& file_system_;
+  const TransferIdentity transfer_;
+  const std::vector<TakeOver> take_overs_;
   const uint64_t capacity_;
   const bool is_public_;
   Spool spool_;
@@ -39,6 +50,10 @@ class StreamSink final : public FrameSink {
   RangeSet unverified_;  ///< Retained bytes that the pipeline does not re-verify, and that read() has not verified yet.
   std::optional<ReplacedSpools> replaced_spools_;
   uint64_t unread_replaced_size_ = 0;  ///< What trim_to_capacity() last failed to trim from replaced_spools_.
+
+  mutable std::mutex mutex_;  ///< Guards the members below, and is never held during I/O.
+  Range last_frame_;
+  std::optional<FrameHeader> requested_skip_;
 };
 
 }  // namespace treecast

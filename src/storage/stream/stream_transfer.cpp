@@ -4,6 +4,7 @@
 
 #include "storage/source/notice_journal.h"
 #include "storage/stream/spool_source.h"
+#include "storage/stream/stream_history.h"
 #include "treecast/error.h"
 
 namespace treecast {
@@ -70,14 +71,30 @@ std::optional<RecoveredSpool> resume_spool(const SenderStore& state, const Trans
       return std::nullopt;
     refuse_resume(state, files.load_checkpoint().synced_end.content_offset, "its original --key");
   }
+  stream.check_base_of(stored->identity);
   RecoveredSpool recovered = recover_spool(state, request, stream.buffer_size);
-  if (recovered.spooled_offset > 0 && !stream.input_offset) {
+  if (recovered.spooled_offset > 0 && !stream.input_offset && !stream.starts_at_spooled_offset) {
     refuse_resume(state, recovered.spooled_offset, "--input-offset");
   }
   return recovered;
 }
 
+/// Outside the stream's directory, which an operator removes to start a new stream.
+Path get_sender_history_path(const SenderStore& state) {
+  return state.get_directory().parent_path().parent_path() / "stream-history" / (state.get_name() + ".history");
+}
+
 }  // namespace
+
+void StreamRequest::check_base_of(const TransferIdentity& transfer) const {
+  if (base.empty() || base == transfer.base) return;
+  throw UsageError(
+      fmt::format("the unfinished stream {:?} has the base {:?}, not --base {}", transfer.name, transfer.base, base));
+}
+
+void record_stream(const SenderStore& state, const TransferIdentity& transfer) {
+  StreamHistory::record_transfer(state.get_file_system(), get_sender_history_path(state), transfer);
+}
 
 SenderTransfer<StreamSource> open_stream_transfer(SenderStore& state, const TransferRequest& request,
                                                   const StreamRequest& stream) {
@@ -91,9 +108,14 @@ SenderTransfer<StreamSource> open_stream_transfer(SenderStore& state, const Tran
                                  *stream.input_offset, state.get_name(), spooled_offset));
   }
   if (!is_resumed) {
+    if (state.get_transfer()) record_stream(state, state.get_transfer()->identity);
+    record.identity.base = stream.base;
+    record.identity.name_reuse =
+        StreamHistory::load(state.get_file_system(), get_sender_history_path(state)).find_name_reuse(record.identity);
     state.begin_transfer(std::move(record));
     recovered = recover_spool(state, request, stream.buffer_size);
   }
+  record_stream(state, state.get_transfer()->identity);
   return {.identity = state.get_transfer()->identity,
           .is_resumed = is_resumed,
           .source = std::make_unique<SpoolSource>(recovered->spool, recovered->has_ended, recovered->checksum, request,

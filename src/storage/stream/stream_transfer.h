@@ -21,9 +21,17 @@ class StreamSource : public SenderSource {
 };
 
 struct StreamRequest {
-  uint64_t buffer_size = 2'000'000'000;  ///< --buffer: the limit on unreleased log bytes.
-  std::optional<uint64_t> input_offset;  ///< --input-offset.
+  uint64_t buffer_size = 2'000'000'000;   ///< --buffer: the limit on unreleased log bytes.
+  std::optional<uint64_t> input_offset;   ///< --input-offset.
+  bool starts_at_spooled_offset = false;  ///< Makes input_offset optional for a resume.
+  std::string base;
+
+  /// Throws UsageError if this request names another base than the unfinished stream `transfer`.
+  void check_base_of(const TransferIdentity& transfer) const;
 };
+
+/// Durably records that `transfer` has had the stream's name. Blocks.
+void record_stream(const SenderStore& state, const TransferIdentity& transfer);
 
 /// Resumes the stored stream or durably records a new one; docs/state-format.md has the rules. Blocks; call it on the
 /// event loop's thread. Throws UsageError if a resume lacks input_offset or changes the key, and if

@@ -214,17 +214,17 @@ TEST_F(StreamSpoolTest, ReplacedTransferKeepsItsUnreadDataUntilItIsRead) {
   EXPECT_TRUE(old_files.list_segments().empty());
 }
 
-TEST_F(StreamSpoolTest, OffsetWithinAReplacedTransferRequiresATransferId) {
+TEST_F(StreamSpoolTest, OffsetOfAReusedNameRequiresATransferId) {
   restart_receiver();
   send_content(1000);
   start_transfer();
   restart_receiver();
   send_content(2000);
-  for (const uint64_t offset : {400, 1000}) {
+  for (const uint64_t offset : {400, 1000, 1001}) {
     EXPECT_THAT([&] { create_reader(offset).read(); }, ThrowsMessage<UsageError>(HasSubstr("--transfer")));
     EXPECT_EQ(create_reader(offset, sender_->identity.id).read().state, SpoolReadState::kData);
   }
-  for (const uint64_t offset : {0, 1001}) EXPECT_EQ(create_reader(offset).read().state, SpoolReadState::kData);
+  EXPECT_EQ(create_reader().read().state, SpoolReadState::kData);
 }
 
 TEST_F(StreamSpoolTest, ReaderWithholdsDamagedBytesAndHasThemRepaired) {

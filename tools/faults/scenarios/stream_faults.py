@@ -5,6 +5,7 @@ from functools import partial
 from tools.faults.stream import Stream, create_stream_spec
 from tools.faults.trial import MB, Scenario, Trial
 from tools.testbed.spec import ClusterSpec
+from tools.testbed.streams import StreamReader
 
 
 def crash_head(trial: Trial, buffer_s: int) -> None:
@@ -42,10 +43,12 @@ def restart_receiver_after_ejection(trial: Trial, is_data_retained: bool) -> Non
     else:
         reader = stream.readers[receiver]
         exit_code = reader.wait_for_exit(stream.timeout_s)
-        has_explained = exit_code == 3 and "data_expired" in reader.tail.read_log()
+        has_explained = exit_code == 1 and "the earliest offset after it" in reader.tail.read_log()
         trial.check_condition(has_explained, f"P1: tail exited with {exit_code}: {reader.tail.describe_log()}")
-        stream.check_notice(receiver, "data_expired")
-        stream.check_delivery({receiver.name: "data_expired"})
+        first_offset = int(reader.tail.read_log().split()[-1])
+        StreamReader(cluster, receiver, spec, first_offset).wait_for_end(stream.timeout_s)
+        entries = stream.check_delivery(expected_late_names=[receiver.name])["joined_late"]
+        trial.check_condition(entries[0]["first_offset"] == first_offset, f"P3: {entries}, expected {first_offset}")
     stream.check_reader_stalls(cluster.receivers[:-1])
 
 

@@ -1,0 +1,73 @@
+#include "sim/fuzz/stream_consumer.h"
+
+#include <utility>
+
+#include "sim/fuzz/violation.h"
+
+namespace treecast::sim {
+
+void StreamConsumer::read_available_bytes() {
+  if (!machine_.can_run_applications()) return;
+  const bool has_lost_power =
+      std::exchange(power_cut_count_, machine_.get_power_cut_count()) != machine_.get_power_cut_count();
+  try {
+    if (!spool_ || has_lost_power || state_ == SpoolReadState::kEjected || state_ == SpoolReadState::kEnded) {
+      // After a data loss, the receiver fetches segments again that the reader has already passed.
+      const SpoolReadOptions options{.offset = offset_, .marks_skipped_as_read = machine_.get_data_loss_count() > 0};
+      spool_ = std::make_unique<SpoolReader>(machine_.file_system, kDataDirectory, stream_name_, options);
+    }
+    // After a power cut inside the sync of a read mark, read() would never have returned.
+    for (SpoolReadResult result = spool_->read(); machine_.can_run_applications(); result = spool_->read()) {
+      state_ = result.state;
+      if (state_ != SpoolReadState::kData) return handle_stop(result);
+      check_data(result.data);
+    }
+  } catch (const Error& error) {
+    if (machine_.get_data_loss_count() == 0) {
+      throw Violation("reader: member {} failed: {}", machine_.get_node().get_index(), error.what());
+    }
+    machine_.get_node().write_log(LogLevel::kDebug, error.what());
+    spool_.reset();
+  }
+}
+
+void StreamConsumer::check_data(ByteView data) {
+  for (size_t index = 0; index < branches_.size(); ++index) {
+    if (!as_text(branches_[index]).substr(offset_).starts_with(as_text(data)) || !continues_into(index)) continue;
+    branch_index_ = index;
+    offset_ += data.size();
+    return;
+  }
+  throw Violation("reader: member {} read wrong bytes at offset {}", machine_.get_node().get_index(), offset_);
+}
+
+void StreamConsumer::handle_stop(const SpoolReadResult& result) {
+  const bool is_interrupted = state_ == SpoolReadState::kTrimmed || state_ == SpoolReadState::kAbandoned;
+  const std::vector<SpoolFiles> spools = list_spools(machine_.file_system, spool_->get_watch_directory());
+  const bool was_trimmed_unread =
+      state_ == SpoolReadState::kTrimmed && spools.at(0).load_checkpoint().first_offset <= offset_;
+  if (state_ == SpoolReadState::kReplaced || was_trimmed_unread ||
+      (is_interrupted && machine_.unhealthy_until == kInfinitePast) ||
+      (state_ == SpoolReadState::kDamaged && machine_.get_data_loss_count() == 0) ||
+      (state_ == SpoolReadState::kEnded && offset_ != branches_.back().size())) {
+    throw Violation("reader: member {} stopped in state {} at offset {}", machine_.get_node().get_index(),
+                    static_cast<int>(state_), offset_);
+  }
+  if (!is_interrupted) return;
+  spool_.reset();
+  if (state_ == SpoolReadState::kAbandoned) {
+    offset_ = std::min(offset_, result.resume_offset);
+    return;
+  }
+  offset_ = result.resume_offset;
+  branch_index_.reset();
+  gap_data_loss_count_ = machine_.get_data_loss_count();
+}
+
+// A receiver that has lost the abandoned frames that its reader got cannot detect the change of branch.
+bool StreamConsumer::continues_into(size_t branch_index) const {
+  return !branch_index_ || machine_.get_power_cut_count() > 0 ||
+         as_text(branches_[branch_index]).starts_with(as_text(branches_[*branch_index_]).substr(0, offset_));
+}
+
+}  // namespace treecast::sim

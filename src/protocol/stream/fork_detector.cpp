@@ -1,0 +1,78 @@
+#include "protocol/stream/fork_detector.h"
+
+namespace treecast {
+namespace {
+
+constexpr Duration kQueryInterval = 400ms;
+constexpr Duration kConflictDeferral = 3s;
+
+}  // namespace
+
+std::vector<BranchMatch> ForkDetector::check_summary(const Summary& summary, TimePoint now) {
+  const std::optional<Digest>& final_digest = source_.get_status().final_digest;
+  std::vector<BranchMatch> branches;
+  branches.reserve(summary.claims.size());
+  for (const Claim& claim : summary.claims) {
+    branches.push_back(source_.match_branch(claim.durable_end, claim.run_id));
+    const bool has_other_digest = final_digest && claim.published_digest && claim.published_digest != final_digest;
+    if ((branches.back() == BranchMatch::kForked || has_other_digest) && !claim.members.empty()) {
+      add_suspect(static_cast<MemberIndex>(claim.members.get_upper_bound() - 1), now);
+    }
+  }
+  for (const Fault& fault : summary.faults) {
+    if (fault.reason == EjectionReason::kVersionConflict) add_suspect(fault.member, now);
+  }
+  return branches;
+}
+
+void ForkDetector::handle_message(const Message& message, TimePoint now) {
+  if (const auto* request = std::get_if<Request>(&message.body)) {
+    if (request->received_end > std::max(initial_produced_end_, context_.sender.sent_end)) {
+      add_suspect(message.origin, now);
+    }
+  } else if (const auto* reply = std::get_if<ExtentReply>(&message.body)) {
+    if (header_fetcher_ || reply->token != token_ || !reply->extent) return;
+    header_fetcher_ = create_header_fetcher(context_, queried_member_, reply->extent->last_frame_offset,
+                                            reply->extent->retained.end, now);
+  } else if (const auto* part = std::get_if<RangeReply>(&message.body); part && header_fetcher_) {
+    header_fetcher_->handle_reply(*part, now);
+  }
+}
+
+void ForkDetector::defer_conflicts(std::vector<Fault>& faults, TimePoint now) const {
+  std::erase_if(faults, [&](const Fault& fault) {
+    const auto entry = first_suspicion_times_.find(fault.member);
+    return fault.reason == EjectionReason::kVersionConflict && entry != first_suspicion_times_.end() &&
+           now - entry->second < kConflictDeferral;
+  });
+}
+
+std::optional<std::string> ForkDetector::poll(PollTimer& timer) {
+  if (header_fetcher_) {
+    if (!header_fetcher_->poll(timer)) return std::nullopt;
+    if (source_.is_fork_evidence(header_fetcher_->get_begin(), header_fetcher_->get_bytes())) {
+      return fmt::format(
+          "{} holds other stream contents than --state-dir, as after a restore from a backup. The stream cannot be "
+          "resumed from this state; continue it with --take-over, or start a new one",
+          context_.get_name(queried_member_));
+    }
+    header_fetcher_.reset();
+  }
+  if (unqueried_suspects_.empty() || !timer.renew_if_due(query_time_, kQueryInterval)) return std::nullopt;
+  // In turn, so that a member that repeats a false report cannot hide the others.
+  const Range next = unqueried_suspects_.find_first_overlap({queried_member_ + uint64_t{1}, kMaxOffset});
+  queried_member_ =
+      static_cast<MemberIndex>(next.empty() ? unqueried_suspects_.get_ranges().front().begin : next.begin);
+  unqueried_suspects_.erase(Range::from_value(queried_member_));
+  token_ = context_.generate_token();
+  context_.send(queried_member_, ExtentQuery{token_});
+  return std::nullopt;
+}
+
+void ForkDetector::add_suspect(MemberIndex member, TimePoint now) {
+  if (!context_.is_stream() || member >= context_.get_member_count()) return;
+  first_suspicion_times_.try_emplace(member, now);
+  unqueried_suspects_.insert_value(member);
+}
+
+}  // namespace treecast

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/stream/range_fetcher.h"
+
+namespace treecast {
+
+/// Moves a stream's member past released bytes that no neighbour retains, to the oldest frame that one does.
+///
+///   stalled below the release point --> query the neighbours and the sender --> fetch the entry frame's header -->
+///   skip
+class LateJoiner {
+ public:
+  LateJoiner(const TransferContext& context, Replica& replica, const Verifier& verifier)
+      : context_(context), replica_(replica), verifier_(verifier) {}
+
+  void handle_message(const Message& message, TimePoint now);
+  void poll(PollTimer& timer);
+
+ private:
+  struct Search {
+    Token token = 0;
+    TimePoint start_time;
+    std::map<MemberIndex, std::optional<LogExtent>> extents;  ///< Has every queried node.
+    Offset proven_release_offset = 0;
+    TimePoint query_time = kInfinitePast;
+    std::optional<RangeFetcher> header_fetcher;
+  };
+
+  bool is_concluded() const { return context_.get_announcement().phase == TransferPhase::kConcluded; }
+  void start_search(TimePoint now);
+  /// Returns true when the search has ended.
+  bool poll_search(PollTimer& timer);
+  /// Returns true once all nodes have replied or timed out.
+  bool poll_queries(PollTimer& timer);
+  bool is_retained() const;
+  /// Returns the node with the lowest entry offset that is above needed_offset_ and proven to be released.
+  std::optional<MemberIndex> select_supplier() const;
+
+  const TransferContext& context_;
+  Replica& replica_;
+  const Verifier& verifier_;
+  Offset needed_offset_ = 0;
+  TimePoint search_time_ = kInfiniteFuture;
+  /// Neighbours keep trimming while the member starts to fetch. Doubles with each skip until the member has caught up.
+  uint64_t entry_margin_ = 0;
+  std::optional<Search> search_;
+};
+
+}  // namespace treecast

@@ -1,0 +1,31 @@
+#pragma once
+
+// Where a stream's reader starts. The functions block and throw Error.
+
+#include "storage/stream/spool_files.h"
+
+namespace treecast {
+
+/// Has the values of StreamStart.
+enum class SpoolStart : uint8_t { kOffset, kEarliest, kLatest };
+
+/// See StreamReaderOptions.
+struct SpoolReadOptions {
+  uint64_t offset = 0;  ///< The content offset of the first byte.
+  std::optional<TransferId> transfer_id;
+  bool marks_skipped_as_read = false;
+  SpoolStart start = SpoolStart::kOffset;
+  std::string base;
+};
+
+/// Returns nullopt if the stream has not begun. `current` is null if the receiver has no transfer of this name.
+/// Throws UsageError if options.offset may refer to another transfer.
+std::optional<TransferId> select_transfer(FileSystem& file_system, const Path& spool_directory,
+                                          const TransferIdentity* current, const SpoolReadOptions& options);
+
+/// Returns the content offset of the first unread detached segment from `min_offset` on, or else the trim point.
+uint64_t find_earliest_offset(const SpoolFiles& files, uint64_t min_offset);
+/// Includes the frames that are not synced, because readers see them.
+uint64_t find_latest_offset(const SpoolFiles& files);
+
+}  // namespace treecast

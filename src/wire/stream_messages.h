@@ -1,0 +1,71 @@
+#pragma once
+
+// Direct queries about a node's copy of a stream, for late joins, take-overs and fork checks.
+
+#include "wire/announcement.h"
+
+namespace treecast {
+
+/// What a node stores of a stream. Each offset is a frame boundary. Unsigned, so it only says where to look for frames.
+struct LogExtent {
+  Range retained;
+  Offset last_frame_offset = 0;
+  Offset release_offset = 0;
+  Offset entry_offset = 0;  ///< Where a late member can join; see ExtentQuery::entry_margin.
+
+  void visit_fields(auto& visit) { visit(retained, last_frame_offset, release_offset, entry_offset); }
+};
+
+/// "The sender no longer keeps the log below `offset`." A member skips bytes only on this evidence, or on a verdict.
+struct ReleasePoint {
+  static constexpr std::string_view kSignatureContext = "treecast release point 2";
+
+  TransferId transfer_id = 0;
+  Offset offset = 0;
+
+  void visit_fields(auto& visit) { visit(Fixed{transfer_id}, offset); }
+};
+
+struct ExtentQuery {
+  uint64_t token = 0;
+  /// If set, the query is for the member's current stream of this name, whatever its transfer id.
+  std::string stream_name;
+  /// The entry offset should be this far above the oldest retained byte, but not above the release point.
+  uint64_t entry_margin = 0;
+  std::optional<Signed<Announcement>> fence;  ///< The member adopts it before it answers.
+
+  void visit_fields(auto& visit) { visit(Fixed{token}, stream_name, entry_margin, fence); }
+};
+
+struct ExtentReply {
+  uint64_t token = 0;
+  std::optional<LogExtent> extent;                    ///< Unset while the member opens its copy.
+  std::optional<Signed<Announcement>> announcement;   ///< For a query by name.
+  std::optional<Signed<ReleasePoint>> release_point;  ///< From the sender.
+
+  void visit_fields(auto& visit) { visit(Fixed{token}, extent, announcement, release_point); }
+};
+
+/// The most bytes that one RangeQuery is answered with.
+constexpr uint64_t kMaxRangeQuerySize = 128 * kKiB;
+/// No frame header of a stream is longer.
+constexpr uint64_t kMaxStreamHeaderSize = 1280;
+
+/// Asks for log bytes without a binding. The node sends those that it has in RAM, and starts to load the others.
+struct RangeQuery {
+  uint64_t token = 0;
+  RangeSet ranges;
+  uint32_t packet_size = 0;
+
+  void visit_fields(auto& visit) { visit(Fixed{token}, ranges, packet_size); }
+};
+
+struct RangeReply {
+  uint64_t token = 0;
+  Offset offset = 0;
+  Bytes bytes;
+
+  void visit_fields(auto& visit) { visit(Fixed{token}, offset, bytes); }
+};
+
+}  // namespace treecast
