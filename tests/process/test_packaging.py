@@ -102,6 +102,20 @@ def test_configuration_fails_a_push_above_five_percent_ejected(start_cluster, re
     assert f"--max-ejected ({tolerated_count})" in report["error"]
 
 
+def test_stream_unit_resumes_its_producer(cluster):
+    producer_path = cluster.directory / "producers/updates"
+    producer_path.parent.mkdir()
+    producer_path.write_text('#!/bin/sh\necho "from $TREECAST_INPUT_OFFSET"\n[ "$TREECAST_INPUT_OFFSET" != 0 ]\n')
+    producer_path.chmod(0o755)
+    (cluster.directory / "treecast.toml").symlink_to(PACKAGING_DIRECTORY / "treecast.toml")
+    unit = (PACKAGING_DIRECTORY / "systemd/treecast-stream@.service").read_text()
+    command = re.search("^ExecStart=treecast (.*)", unit, re.M)[1].replace("%i", "updates")
+    for exit_code in 1, 0:
+        arguments = command.replace("/etc/treecast", str(cluster.directory)).split()
+        cluster.start_sender("updates", arguments).wait_for_report(exit_code)
+    assert cluster.receivers[0].run_command("tail", "updates").stdout == "from 0\nfrom 7\n"
+
+
 def test_receiver_notifies_readiness_watchdog_and_stop(create_cluster):
     cluster = create_cluster(1, data_path=DataPath.LOOPBACK)
     receiver = cluster.receivers[0]
