@@ -30,10 +30,26 @@ A sender's site that feeds two remote sites exports 2k edges and has k to spare,
 
 | 4,926 hosts in three sites, 8 stripes | Load | Computed relay limit | Depth | WAN hops |
 | --- | --- | --- | --- | --- |
-| Default | 9 | 89% of line rate | 7 | 1 |
+| One hop | 9 | 89% of line rate | 7 | 1 |
 | `chain_sites` | 8 | 100% | 8 | 2 |
 
-The default keeps remote sites independent of each other, and needs no link between them. Neither was timed on a network.
+A small site pays more: in `three-sites`, four hosts carry a load of 10, and the push took 1.43 T1. On 2,000 random
+rosters of three to five sites, the busiest host's load has a median of 9, a 90th percentile of 14 and a maximum of 32.
+With `chain_sites` it is at most 8 in all of them, and the mean depth rises from 5.3 to 6.5.
+
+Simulated with the control layer of 0.1.0. The random cases are those of `score` seeds 1 to 199 that have three sites:
+
+| Option | `three-sites`, healthy members | 29 relay cases: verdict over bound, median and mean | 15 mixed | 16 group |
+| --- | --- | --- | --- | --- |
+| One hop | 30.0 s | 1.09, 1.25 | 1.13, 1.41 | 1.04, 1.08 |
+| Chained; one remote site relays six stripes, the other two | 25.9 s | 1.06, 1.17 | 1.07, 1.34 | 1.03, 1.08 |
+| **Chained; they relay four each** | 24.5 s | 1.05, 1.17 | 1.10, 1.34 | 1.03, 1.09 |
+
+The six-to-two split came from the rule that uses leftover capacity first. It left one remote site without slack.
+
+Chaining has a cost: the worst relay case rose from 3.1 to the simulation's limit of 4 times its bound. With a group it
+gains nothing, so a sender chains by default only if it has no group. If the remote sites cannot reach each other, their
+entries fall back to the sender's site, and a push to 12 members takes 1.42 T1.
 
 The extra edges were first split evenly over racks, which gave load 10 where 9 was possible; they now follow host counts.
 With four or five sites, the last stripe's degree limit then stranded capacity in 303 of 10,800 random fleets. Using capacity

@@ -52,6 +52,7 @@ Cluster::Cluster(ClusterOptions options)
   for (uint32_t number = options_.site_count; number-- > 0;) add_site(number, rows);
   degrade_links();
   add_sender_host();
+  options_.plan.chain_sites |= options_.data_path == DataPath::kRelay && !options_.has_independent_sites;
   options_.plan.sender_site = options_.site_count - 1;
   topology_ = build_topology(build_roster(std::move(rows)), options_.plan);
 }

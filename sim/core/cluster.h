@@ -45,6 +45,7 @@ struct ClusterOptions {
   DataPath data_path = DataPath::kMulticast;
   uint32_t unicast_rack_count = 0;  ///< This many racks, the last ones, have no multicast.
   PlanParameters plan;
+  bool has_independent_sites = false;  ///< See SenderOptions.
   RateControllerKind rate_controller = RateControllerKind::kDeliveryRate;
   NodeOptions node;
   ProcessorOptions processor;  ///< Of each host. The sender's has speed 1, no pauses and no link cost.

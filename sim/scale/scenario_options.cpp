@@ -123,6 +123,8 @@ void add_transfer_options(CLI::App& command, VirtualTransferOptions& options) {
   add_parsed(command, "--stream-rate", options.sender.stream_rate, parse_positive_rate, "Send a stream at this rate");
   add_parsed(command, "--buffer", options.sender.stream_buffer_size, parse_size, "The stream's buffer (2GB)");
   add_count(command, "--stripes", options.cluster.plan.stripe_count, kMaxStripeCount, "Stripe count");
+  command.add_flag("--chain-sites", options.cluster.plan.chain_sites, "As for treecast send");
+  command.add_flag("--no-chain-sites", options.cluster.has_independent_sites, "As for treecast send");
   command.add_option("--max-children", options.cluster.plan.max_children, "Children per head and stripe");
   add_count(command, "--mtu", announcement.max_packet_size, kMaxPacketSize, "The transfer's largest IP packet");
   add_parsed(command, "--run-size", announcement.run_size, parse_size, "Log bytes per run (one GSO batch)");

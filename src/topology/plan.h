@@ -17,8 +17,8 @@ struct PlanParameters {
   uint32_t max_children = 0;  ///< Per head and stripe. 0 selects stripe_count, or 2 for a single stripe.
   uint32_t sender_site = 0;   ///< The site that holds the root of every stripe.
   /// Lets remote sites relay to each other. With three or more sites, this lowers the busiest host's load from at least
-  /// stripe_count + 1 children to stripe_count. Off by default because it adds a second WAN hop and makes remote sites
-  /// depend on each other; turn it on for relaying over a full WAN mesh. See journal/tree-planner.md.
+  /// stripe_count + 1 children to stripe_count. It adds a second WAN hop, so senders select it only if they
+  /// have no group, where heads' uploads limit the rate. See journal/tree-planner.md.
   bool chain_sites = false;
 
   bool operator==(const PlanParameters&) const = default;

@@ -135,7 +135,9 @@ class TreeBuilder {
       degrees_[stripe][get_parts(group)[part.part_index]] = static_cast<uint32_t>(degree);
       edge_count -= degree;
       const int64_t capacity = part.capacity - degree;
-      heads.push_back({capacity, part.part_index, capacity > 0 && capacity < max_degree_, part.preference});
+      // Remote sites take turns, so that they share the relaying evenly.
+      const bool is_fragment = capacity > 0 && capacity < max_degree_ && group.level != ScopeTree::Level::kFleet;
+      heads.push_back({capacity, part.part_index, is_fragment, part.preference});
     };
     if (group.level == ScopeTree::Level::kFleet) {
       add_head({0, parameters_.sender_site}, parameters_.chain_sites ? 1 : edge_count);

@@ -100,6 +100,16 @@ RC_GTEST_PROP(Plan, RemoteSitesAreOneWanHopFromTheSenderSite, ()) {
   }
 }
 
+TEST(Plan, ChainedRemoteSitesRelayEqualShares) {
+  const Roster roster = build_roster(generate_rows({.site_count = 3}));
+  const Plan plan(roster, {.chain_sites = true});
+  std::vector<size_t> loads(3);
+  for (StripeIndex stripe = 0; stripe < 8; ++stripe) {
+    for (MemberIndex member = 0; member < 3; ++member) loads[member] += plan.get_children(stripe, member).size();
+  }
+  EXPECT_EQ(loads, (std::vector<size_t>{8, 4, 4}));
+}
+
 TEST(Plan, SmallFleetsRelayAtLineRateWithRootsOnDifferentHosts) {
   for (uint32_t host_count = 1; host_count <= 40; ++host_count) {
     SCOPED_TRACE(host_count);
