@@ -37,3 +37,15 @@ Release 0.1.0 kept no signed binding, and after a key rotation the sender cannot
 checksum with or without evidence. The first sketch let such holders refuse only in the second round. A new member would then have
 accepted the wrong proposal, and that signed proposal would have blocked the right content for ever. Counting them as
 opponents in the first round prevents the proposal.
+
+## Cost
+
+`python3 -m bench.compare CASE --tools treecast-multicast`, with an explicit label, on 32 vCPUs (AMD EPYC) and tmpfs, alternating the
+two commits. The slowest runs coincided with other load on the host. On a disk, each of the two rounds adds a record's two syncs.
+
+| Case | Runs | Before (3371f99), median and range | With the quorum (37a582d) |
+| --- | --- | --- | --- |
+| `8x1gbit-loss1` | 3 | 21.73 s (21.71 to 23.69) | 21.73 s (21.71 to 21.76) |
+| `1kb-to-300` | 9 | 0.293 s (0.263 to 0.910) | 0.287 s (0.271 to 0.776) |
+
+In `1kb-to-300`, members send 19% more bytes, for the two further rounds of offers.

@@ -50,7 +50,7 @@ struct SendReport {
   std::string finished_at;
   double duration_s = 0;
   std::vector<ReportedFile> files;
-  /// Every roster name is in exactly one of `delivered`, `joined_late`, `ejected` and `unconfirmed`.
+  /// Every roster name is in exactly one of `delivered`, `joined_late`, `ejected`, `unconfirmed` and `not_selected`.
   std::vector<std::string> delivered;
   std::vector<ReportedEjection> ejected;
   std::vector<std::string> unconfirmed;
@@ -58,12 +58,14 @@ struct SendReport {
   std::map<std::string, std::vector<std::string>> conditions;  ///< The members that were ever in each condition.
   RepairOrigins repair_origins;
   CounterValues counters;
+  std::string operation = "send";         ///< Or "rollback", "revoke" or "retire".
+  std::vector<std::string> not_selected;  ///< See SenderOptions::selectors.
   std::vector<ReportedLateJoin> joined_late;
   std::optional<std::string> base;  ///< Of a stream: "DATASET@LABEL".
 };
 
-/// Returns "delivered", "joined_late", "unconfirmed" or the ejection reason, or nullopt if the roster had no such
-/// member.
+/// Returns "delivered", "joined_late", "unconfirmed", "not_selected" or the ejection reason, or nullopt if the roster
+/// had no such member.
 std::optional<std::string> find_member_outcome(const SendReport& report, const std::string& member_name);
 
 /// A change of one member's state during a send.

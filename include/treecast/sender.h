@@ -52,6 +52,9 @@ struct SenderOptions {
   /// throw. `on_progress` is called at the start, when the version is known, about five times a second, and at the end.
   std::function<void(const SendStatus&)> on_progress;
   std::function<void(const SendEvent&)> on_event;
+
+  /// Limits a push or rollback to the members that match any of these: "site=GLOB", "rack=SITE/GLOB" or "name=GLOB".
+  std::vector<std::string> selectors;
 };
 
 struct DatasetInput {
@@ -89,9 +92,12 @@ class Sender {
 
   SendReport send_dataset(const DatasetInput& input);
   SendReport send_stream(const StreamInput& input);
-  /// Makes a recently delivered version current again, from the receivers' own copies. The state directory, the roster,
-  /// the key and the tree options must be those that it was sent with.
+  /// Makes a recently delivered version current again, from the receivers' own copies.
   SendReport roll_back_dataset(const std::string& name, const std::string& version);
+  /// Closes a version's job gate at every receiver, for good. Throws UsageError for the current version.
+  SendReport revoke_version(const std::string& name, const std::string& version);
+  /// Closes all gates of a dataset at every receiver, which deletes each version once no job holds it.
+  SendReport retire_dataset(const std::string& name);
 
   /// Makes the running send, and every later one, return a failed report. Thread-safe and async-signal-safe.
   void stop();

@@ -3,6 +3,7 @@
 #include "storage/dataset/catalog.h"
 #include "storage/fs/file_operations.h"
 #include "storage/source/dataset_transfer.h"
+#include "topology/member_selector.h"
 
 namespace treecast::sim {
 namespace {
@@ -44,28 +45,24 @@ bool RivalWorkload::has_data_to_send() const {
   return sender_index_ == 0 && (!earlier_delivery_count_ || get_deliveries().size() == *earlier_delivery_count_);
 }
 
-std::shared_ptr<const Topology> RivalWorkload::prepare_run() {
+RunTopologies RivalWorkload::prepare_run() {
   Random& random = context_.random;
   content_index_ = random.draw_integer(0, kContentCount - 1);
   if (random.draw_boolean(0.4)) remove_recursively(get_sender_machine().file_system, kStateDirectory);
   if (context_.have_faults_ended) {
     earlier_delivery_count_ = get_deliveries().size();
     interruption_time_ = kInfiniteFuture;
-    return context_.cluster.get_topology();
+    return Workload::prepare_run();
   }
   interruption_time_ = context_.cluster.get_time() + random.draw_duration(200ms, 20s);
-  const Roster& roster = context_.cluster.get_topology()->roster;
-  const double omission_probability = random.draw_element({0.0, 0.0, 0.3});
-  std::vector<RosterRow> rows;
-  for (const Member& member : roster.members) {
-    if (random.draw_boolean(omission_probability)) continue;
-    rows.push_back({member.name, member.address, roster.site_names[member.site], roster.rack_names[member.rack]});
+  const double omission_probability = random.draw_element({0.0, 0.0, 0.3, 0.7});
+  RangeSet members{Range::from_value(random.draw_integer(0, context_.receivers.size() - 1))};
+  for (MemberIndex member = 0; member < context_.receivers.size(); ++member) {
+    if (!random.draw_boolean(omission_probability)) members.insert_value(member);
   }
-  if (rows.empty()) return context_.cluster.get_topology();
-  Roster subset = build_roster(std::move(rows));
-  PlanParameters plan = context_.cluster.get_options().plan;
-  plan.sender_site = subset.site_names.size() - 1;
-  return build_topology(std::move(subset), plan);
+  const std::shared_ptr<const Topology>& whole = context_.cluster.get_topology();
+  const bool is_canary = omission_probability > 0.5;
+  return {restrict_topology(*whole, members), is_canary ? whole : nullptr};
 }
 
 SenderTransfer<SenderSource> RivalWorkload::open_transfer(SenderStore& state, const TransferRequest& request) {

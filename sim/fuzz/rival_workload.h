@@ -16,7 +16,7 @@ class RivalWorkload final : public Workload {
  private:
   bool has_data_to_send() const override;
   SenderTransfer<SenderSource> open_transfer(SenderStore& state, const TransferRequest& request) override;
-  std::shared_ptr<const Topology> prepare_run() override;
+  RunTopologies prepare_run() override;
   void run_applications() override;
   bool is_sole_sender() const override { return false; }
   std::unique_ptr<FrameSink> create_sink(FileSystem&, const TransferIdentity&) const override { return nullptr; }

@@ -15,13 +15,13 @@ class Workload::SenderProcess final : public Process, private MembershipJournal 
         cluster(owner.context_.cluster),
         options(owner.context_.options),
         executors(node, owner.sender_.max_job_latency),
-        topology(owner.prepare_run()),
+        topologies(owner.prepare_run()),
         state(owner.sender_.file_system, kStateDirectory, owner.kind_, owner.name_),
         transfer(owner.open_transfer(
             state, {executors.get_executors(), cluster.get_signer(), node.get_random().draw_bits(), options.frames})),
         session(node.get_environment(),
-                {create_announcement(node), options.policy, topology, cluster.get_signer(), *transfer.source,
-                 owner.is_sole_sender() ? *this : *transfer.journal, transfer.known_binding},
+                {create_announcement(node), options.policy, topologies.members, cluster.get_signer(), *transfer.source,
+                 owner.is_sole_sender() ? *this : *transfer.journal, transfer.known_binding, topologies.voters},
                 node.get_local_time()),
         checker(owner.checkers_
                     .try_emplace(transfer.identity.id, transfer.identity, owner.context_.receivers, owner,
@@ -39,7 +39,8 @@ class Workload::SenderProcess final : public Process, private MembershipJournal 
     const TimePoint session_deadline = session.poll(now);
     session.take_events();
     if (workload.is_sole_sender()) checker.check_sender(session);
-    workload.context_.label_checker.check_announcement(session.get_announcement(), topology->roster);
+    workload.context_.label_checker.check_announcement(
+        session.get_announcement(), (topologies.voters ? topologies.voters : topologies.members)->roster);
     return std::min(session_deadline, workload.poll_source(*transfer.source, now));
   }
 
@@ -47,7 +48,7 @@ class Workload::SenderProcess final : public Process, private MembershipJournal 
   Cluster& cluster;
   const WorldOptions& options;
   VirtualExecutors executors;
-  std::shared_ptr<const Topology> topology;
+  RunTopologies topologies;
   SenderStore state;
   SenderTransfer<SenderSource> transfer;
   SenderSession session;
@@ -56,7 +57,7 @@ class Workload::SenderProcess final : public Process, private MembershipJournal 
 
  private:
   void append(const Notice& notice) override {
-    const MemberIndex member = topology->roster.find_member(notice.member_name).value();
+    const MemberIndex member = topologies.members->roster.find_member(notice.member_name).value();
     if (notice.reason) {
       checker.check_ejection(member, notice, options.policy.eject_after);
     } else {

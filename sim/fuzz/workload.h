@@ -19,6 +19,12 @@ struct WorkloadContext {
   const bool& have_faults_ended;
 };
 
+/// See SenderSession::Inputs.
+struct RunTopologies {
+  std::shared_ptr<const Topology> members;
+  std::shared_ptr<const Topology> voters;
+};
+
 /// The sender of a dataset or a stream, the operator who repeats a failed send, and the applications at the receivers.
 class Workload : public DiskReader {
  public:
@@ -48,8 +54,8 @@ class Workload : public DiskReader {
  protected:
   virtual bool has_data_to_send() const = 0;
   virtual SenderTransfer<SenderSource> open_transfer(SenderStore& state, const TransferRequest& request) = 0;
-  /// Called before the sender opens its state. Returns the topology of the run.
-  virtual std::shared_ptr<const Topology> prepare_run() { return context_.cluster.get_topology(); }
+  /// Called before the sender opens its state.
+  virtual RunTopologies prepare_run() { return {context_.cluster.get_topology()}; }
   /// False if another sender may replace this one's transfers, which a TransferChecker would take for data loss.
   virtual bool is_sole_sender() const { return true; }
   /// Called after each poll of the sender. Returns the next deadline.

@@ -20,6 +20,8 @@ void add_commands(CLI::App& application) {
   add_receive_command(application);
   add_send_command(application);
   add_rollback_command(application);
+  add_revoke_command(application);
+  add_retire_command(application);
   add_stream_command(application);
   add_wait_command(application);
   add_tail_command(application);

@@ -28,6 +28,8 @@ void add_keygen_command(CLI::App& application);
 void add_receive_command(CLI::App& application);
 void add_send_command(CLI::App& application);
 void add_rollback_command(CLI::App& application);
+void add_revoke_command(CLI::App& application);
+void add_retire_command(CLI::App& application);
 void add_stream_command(CLI::App& application);
 void add_wait_command(CLI::App& application);
 void add_tail_command(CLI::App& application);

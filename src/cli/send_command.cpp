@@ -23,7 +23,8 @@ void add_send_command(CLI::App& application) {
       ->type_name("GLOB");
   command.add_flag("--copy-links", input->copies_links, "Send the file or directory that each symbolic link refers to");
   command.add_flag("--allow-shrink", input->allows_shrink, "Accept a source that is empty or has shrunk by over half");
-  add_send_action(command, [input](Sender& sender) { return sender.send_dataset(*input); });
+  add_send_action(
+      command, [input](Sender& sender) { return sender.send_dataset(*input); }, /*has_selectors=*/true);
 }
 
 }  // namespace treecast

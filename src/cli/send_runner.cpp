@@ -54,9 +54,17 @@ int run_send(SendArguments arguments, const SendFunction& send) {
 
 }  // namespace
 
-void add_send_action(CLI::App& command, SendFunction send) {
+void add_send_action(CLI::App& command, SendFunction send, bool has_selectors) {
   const auto arguments = std::make_shared<SendArguments>();
   add_sender_options(command, arguments->options);
+  if (has_selectors) {
+    command
+        .add_option("--only", arguments->options.selectors,
+                    "Only members with site=GLOB, rack=SITE/GLOB or name=GLOB; repeatable")
+        ->take_all()
+        ->allow_extra_args(false)
+        ->type_name("SELECTOR");
+  }
   add_file_option(command, "--events", arguments->events_file, "Append a JSON line per member event; - is stdout");
   set_command_action(command, [arguments, send_input = std::move(send)] { return run_send(*arguments, send_input); });
 }

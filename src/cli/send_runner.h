@@ -10,6 +10,6 @@ using SendFunction = std::function<SendReport(Sender& sender)>;
 
 /// Completes `send` or `stream`: adds their common options, and an action that calls `send` with progress, events and
 /// signal handling, prints the result and returns the exit code.
-void add_send_action(CLI::App& command, SendFunction send);
+void add_send_action(CLI::App& command, SendFunction send, bool has_selectors = false);
 
 }  // namespace treecast

@@ -136,7 +136,11 @@ std::string format_status_text(const ReceiverStatus& status) {
 std::string format_result_line(const SendReport& report) {
   return fmt::format(
       "{}: {}, {} to {} of {} members in {} ({}){}\n", to_string(report.result),
-      format_title(report.kind, report.dataset, report.version), format_size(report.bytes), report.delivered.size(),
+      format_title(report.kind, report.dataset, report.version),
+      report.operation == "revoke"   ? "revocation"
+      : report.operation == "retire" ? "retirement"
+                                     : format_size(report.bytes),
+      report.delivered.size(),
       report.delivered.size() + report.joined_late.size() + report.ejected.size() + report.unconfirmed.size(),
       format_duration(from_seconds(report.duration_s)), format_byte_counts(report.counters),
       report.checksum && report.kind == "dataset" ? ", checksum " + *report.checksum : "");

@@ -33,6 +33,12 @@ void check_label(std::string_view parameter, std::string_view label) {
                   label, kMaxLabelSize));
 }
 
+std::string TransferIdentity::get_slot_name() const {
+  if (directive == Directive::kVote) return "vote-" + name;
+  if (directive == Directive::kRevoke) return "revocation-" + name + "@" + version;
+  return (kind == TransferKind::kDataset ? "dataset-" : "stream-") + name;
+}
+
 uint64_t TransferIdentity::compute_label_hash() const {
   return load_little_endian<uint64_t>(compute_sha256(as_bytes(name + "/" + version)).data());
 }
@@ -48,8 +54,9 @@ uint64_t Announcement::get_revision() const {
 }
 
 bool Announcement::is_label_committed() const {
-  return transfer.kind != TransferKind::kDataset || transfer.has_generated_label ||
-         phase == TransferPhase::kConcluded || (binding && binding->value.is_final());
+  return transfer.kind != TransferKind::kDataset || transfer.directive == Directive::kRetire ||
+         (transfer.has_generated_label && !log_key) || phase == TransferPhase::kConcluded ||
+         (binding && binding->value.is_final());
 }
 
 RosterReference RosterReference::compute(ByteView encoded_roster) {
@@ -75,7 +82,9 @@ void check_stream_base(std::string_view base) {
 bool Announcement::is_valid() const {
   const bool has_valid_labels =
       is_valid_label(transfer.name) &&
-      (is_valid_label(transfer.version) || (transfer.kind == TransferKind::kStream && transfer.version.empty()));
+      (is_valid_label(transfer.version) ||
+       ((transfer.kind == TransferKind::kStream || transfer.directive == Directive::kRetire) &&
+        transfer.version.empty()));
   return has_valid_labels && plan.stripe_count >= 1 && plan.stripe_count <= kMaxStripeCount &&
          roster.size <= kMaxEncodedRosterSize && transfer.log_begin < kMaxOffset && generation < kMaxOffset &&
          max_packet_size >= kMinPacketSize && max_packet_size <= kMaxPacketSize && run_size >= 1 &&

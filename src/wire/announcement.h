@@ -33,6 +33,15 @@ enum class TransferKind : uint8_t { kDataset, kStream, kMaxValue = kStream };
 /// Whether other streams have had a stream's name, so that an offset alone may refer to one of them.
 enum class NameReuse : uint8_t { kNone, kOtherBase, kSameBase, kMaxValue = kSameBase };
 
+/// What members do for a dataset transfer that has no log.
+enum class Directive : uint8_t {
+  kNone,
+  kVote,    ///< Vote on the label of a push to other members.
+  kRevoke,  ///< Close the label's gate for good.
+  kRetire,  ///< Remove the dataset. Has no label.
+  kMaxValue = kRetire
+};
+
 /// The part of an announcement that is fixed for a TransferId.
 struct TransferIdentity {
   TransferId id = 0;
@@ -44,12 +53,15 @@ struct TransferIdentity {
   bool has_generated_label = false;  ///< No other push can use the version label, so it needs no majority.
   std::string base;                  ///< "DATASET@LABEL", the version that a stream updates, or empty.
   NameReuse name_reuse = NameReuse::kNone;
+  Directive directive = Directive::kNone;
 
+  /// A receiver has one current transfer for each slot name, which is safe as a file name.
+  std::string get_slot_name() const;
   /// Identifies the name and the version label.
   uint64_t compute_label_hash() const;
   bool operator==(const TransferIdentity&) const = default;
   void visit_fields(auto& visit) {
-    visit(Fixed{id}, kind, name, version, log_begin, has_generated_label, base, name_reuse);
+    visit(Fixed{id}, kind, name, version, log_begin, has_generated_label, base, name_reuse, directive);
   }
 };
 
@@ -91,7 +103,7 @@ struct ContentHashes {
   void visit_fields(auto& visit) { visit(Fixed{layout}, Fixed{data}); }
 };
 
-enum class BindingState : uint8_t { kProposed, kCommitted, kMaxValue = kCommitted };
+enum class BindingState : uint8_t { kProposed, kCommitted, kRevoked, kMaxValue = kRevoked };
 
 /// "This label names the contents with this checksum." See LabelElection.
 struct LabelBinding {
@@ -100,7 +112,7 @@ struct LabelBinding {
   uint64_t label_hash = 0;  ///< TransferIdentity::compute_label_hash().
   BindingState state = BindingState::kProposed;
   uint64_t generation = 0;
-  Digest checksum{};
+  Digest checksum{};  ///< All zeros if the label is revoked.
   ContentHashes content_hashes;
 
   bool is_final() const { return state != BindingState::kProposed; }
@@ -147,6 +159,8 @@ struct Announcement {
   PlanParameters plan;
   std::vector<TakeOver> take_overs;  ///< Of a stream, the latest last.
   bool is_fenced = false;            ///< A take-over has begun. Members accept no data until it announces its offset.
+  /// The earlier sender key that signed a dataset's frames. Only a commit then authenticates their checksum.
+  std::optional<PublicKey> log_key;
 
   /// Returns a copy with the roster and the plan of `topology`.
   Announcement with_topology(const Topology& topology) const;
@@ -169,7 +183,7 @@ struct Announcement {
   bool decode_version1(ByteView bytes);
   void visit_fields(auto& visit) {
     visit(transfer, generation, phase, sender_address, group, dscp, max_packet_size, run_size, max_rate, max_site_rate,
-          catch_up_rate, min_rate, rate_window_ms, binding, roster, plan, take_overs, is_fenced);
+          catch_up_rate, min_rate, rate_window_ms, binding, roster, plan, take_overs, is_fenced, log_key);
   }
 };
 

@@ -3,6 +3,8 @@
 namespace treecast {
 namespace {
 
+/// Indexed by Directive.
+constexpr std::array kActivityNames{"receiving", "voting on", "revoking", "retiring"};
 constexpr char kAbsentFromRoster[] = "this receiver's name matches no member of the roster, or several; set --name";
 
 ExtentReply build_extent_reply(const ExtentQuery& query, const Signed<Announcement>& announcement,
@@ -121,6 +123,7 @@ void ReceiverNode::poll_transfer(Transfer& transfer, PollTimer& timer) {
 std::vector<TransferSnapshot> ReceiverNode::get_snapshots(TimePoint now) const {
   std::vector<TransferSnapshot> snapshots;
   for (const Transfer& transfer : transfers_) {
+    if (transfer.announcement.value.transfer.directive != Directive::kNone) continue;
     TransferSnapshot& snapshot = snapshots.emplace_back(
         transfer.session ? transfer.session->get_snapshot(now)
                          : build_transfer_snapshot(transfer.announcement.value, transfer.replica->get_status(),
@@ -141,10 +144,12 @@ bool ReceiverNode::accept_offer(const Offer& offer, MemberIndex origin, const Ad
     return false;
   }
   Transfer* transfer = find_transfer([&](const Announcement& held) {
-    return held.transfer.kind == offered.transfer.kind && held.transfer.name == offered.transfer.name;
+    return held.transfer.name == offered.transfer.name &&
+           held.transfer.get_slot_name() == offered.transfer.get_slot_name();
   });
   const Announcement* held = transfer != nullptr ? &transfer->announcement.value : nullptr;
-  const bool is_same_transfer = held != nullptr && held->transfer == offered.transfer;
+  const bool is_same_transfer =
+      held != nullptr && held->transfer == offered.transfer && held->log_key == offered.log_key;
   if (is_same_transfer && held->generation == offered.generation &&
       (transfer->is_absent_from_roster ||
        (transfer->session && transfer->session->get_context().self != offer.recipient))) {
@@ -176,9 +181,11 @@ bool ReceiverNode::accept_offer(const Offer& offer, MemberIndex origin, const Ad
   transfer->watchdog = {};
   restart_transfer(*transfer, offer.announcement,
                    !is_same_branch || offered.is_fenced || transfer->replica->get_status().failure, now);
-  write_log(*transfer, LogLevel::kInfo,
-            fmt::format("{} version \"{}\" from {}", is_same_transfer ? "resuming" : "receiving",
-                        offered.transfer.version, offered.sender_address.to_string()));
+  write_log(
+      *transfer, LogLevel::kInfo,
+      fmt::format("{} version \"{}\" from {}",
+                  is_same_transfer ? "resuming" : kActivityNames.at(static_cast<size_t>(offered.transfer.directive)),
+                  offered.transfer.version, offered.sender_address.to_string()));
   return true;
 }
 

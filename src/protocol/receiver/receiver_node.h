@@ -36,7 +36,7 @@ class ReceiverNode {
   std::vector<TransferSnapshot> get_snapshots(TimePoint now) const;
 
  private:
-  /// The current transfer of one kind and name, or its predecessor.
+  /// The current transfer of one slot name, or its predecessor.
   struct Transfer {
     Signed<Announcement> announcement;
     std::unique_ptr<Replica> replica;

@@ -115,6 +115,7 @@ RangeSet LabelElection::find_supporters() const {
 }
 
 bool LabelElection::contradicts_source(const LabelBinding& binding) const {
+  if (binding.state == BindingState::kRevoked) return true;
   if (source_.final_digest) return binding.checksum != *source_.final_digest;
   const uint64_t layout = source_.content_hashes.layout;
   return layout != 0 && binding.content_hashes.layout != 0 && binding.content_hashes.layout != layout;
@@ -127,6 +128,7 @@ bool LabelElection::is_in_force(const LabelBinding& binding) const {
 }
 
 std::string LabelElection::describe_difference(const LabelBinding& binding) const {
+  if (binding.state == BindingState::kRevoked) return "was revoked";
   const std::string_view subject = binding.is_final() ? "already names" : "was proposed by an unfinished send for";
   if (binding.content_hashes.data == 0 || binding.content_hashes != source_.content_hashes) {
     return fmt::format("{} different contents", subject);

@@ -47,7 +47,10 @@ SenderSession::SenderSession(Environment& environment, const Inputs& inputs, Tim
       inviter_(context_, members_, now),
       governor_(context_, parent_role_.head, members_),
       transmitter_(context_, parent_role_.head, members_, source_),
-      election_(context_, signer_, source_.get_status()),
+      vote_collector_(inputs.voter_topology && inputs.announcement.needs_label_votes()
+                          ? std::make_unique<VoteCollector>(context_, inputs.voter_topology, signer_)
+                          : nullptr),
+      election_(vote_collector_ ? vote_collector_->get_context() : context_, signer_, source_.get_status()),
       confirmed_end_(source_.get_status().release_offset),
       start_time_(now),
       tick_time_(now) {
@@ -55,6 +58,9 @@ SenderSession::SenderSession(Environment& environment, const Inputs& inputs, Tim
     return members_[member].last_seen_time && inviter_.is_unreported(member, time);
   });
   election_.record_evidence(inputs.known_binding);
+  if (inputs.announcement.transfer.directive == Directive::kRevoke) {
+    announce(TransferPhase::kActive, election_.sign_binding(BindingState::kRevoked));
+  }
   context_.sender.tick = 1;
   context_.sender.release_offset = confirmed_end_;
   governor_.update(statistics_, 0s, now);
@@ -62,6 +68,7 @@ SenderSession::SenderSession(Environment& environment, const Inputs& inputs, Tim
 }
 
 void SenderSession::handle_message(const Message& message, const Address& source_address, TimePoint now) {
+  if (vote_collector_) handle_voter_message(message, source_address, now);
   if (message.transfer_id != context_.get_announcement().transfer.id || message.origin >= members_.size()) return;
   if (const auto* report = std::get_if<Report>(&message.body)) {
     handle_report(*report, now);
@@ -72,7 +79,8 @@ void SenderSession::handle_message(const Message& message, const Address& source
   } else if (const auto* range_query = std::get_if<RangeQuery>(&message.body)) {
     answer_range_query(context_, source_, *range_query, message.origin);
   } else {
-    if (const auto* refusal = std::get_if<Refusal>(&message.body)) handle_refusal(*refusal, message.origin, now);
+    if (const auto* refusal = std::get_if<Refusal>(&message.body))
+      handle_refusal(*refusal, context_, message.origin, now);
     fork_detector_.handle_message(message, now);
     parent_role_.handle_message(message, source_address, now);
     is_rate_stale_ = true;
@@ -98,6 +106,7 @@ TimePoint SenderSession::poll(TimePoint now) {
   }
   if (!verdict_ && context_.get_announcement().needs_label_votes()) poll_election(timer);
   if (!verdict_) poll_fork_detector(timer);
+  if (vote_collector_) vote_collector_->poll(context_.sender.tick, timer);
   notice_sender_.poll(timer);
   if (verdict_) {
     poll_after_verdict(timer);
@@ -150,7 +159,7 @@ std::vector<MemberEvent> SenderSession::take_events() { return std::exchange(eve
 void SenderSession::handle_report(const Report& report, TimePoint now) {
   if (verdict_ || !parent_role_.collector.handle_report(report, now)) return;
   const std::vector<BranchMatch> branches = fork_detector_.check_summary(report.summary, now);
-  election_.record_votes(report.summary.label_votes, now);
+  if (!vote_collector_) election_.record_votes(report.summary.label_votes, now);
   const size_t first_event_index = events_.size();
   const size_t joined_count = ledger_.get_joined_count();
   ledger_.apply_summary(report.summary, branches, source_.get_status().final_digest, now);
@@ -166,24 +175,34 @@ void SenderSession::handle_report(const Report& report, TimePoint now) {
   has_new_report_ = true;
 }
 
-void SenderSession::handle_refusal(const Refusal& refusal, MemberIndex origin, TimePoint now) {
+void SenderSession::handle_voter_message(const Message& message, const Address& source_address, TimePoint now) {
+  const TransferContext& vote = vote_collector_->get_context();
+  if (message.transfer_id != vote.get_announcement().transfer.id || message.origin >= vote.get_member_count()) return;
+  if (const auto* refusal = std::get_if<Refusal>(&message.body); refusal != nullptr && vote.is_active()) {
+    handle_refusal(*refusal, vote, message.origin, now);
+  }
+  election_.record_votes(vote_collector_->handle_message(message, source_address, now), now);
+}
+
+void SenderSession::handle_refusal(const Refusal& refusal, const TransferContext& refused, MemberIndex origin,
+                                   TimePoint now) {
   const uint64_t generation = context_.sender.generation;
   if (verdict_ || refusal.offered_generation != generation || !refusal.held) return;
-  const TransferIdentity& transfer = context_.get_announcement().transfer;
+  const TransferIdentity& transfer = refused.get_announcement().transfer;
   const Announcement& held = refusal.held->value;
   const bool is_fencing = held.generation > generation || (held.generation == generation && held.transfer != transfer);
-  if (!is_fencing || held.transfer.kind != transfer.kind || held.transfer.name != transfer.name) return;
+  if (!is_fencing || held.transfer.get_slot_name() != transfer.get_slot_name()) return;
   if (!refusal.held->verify(Verifier({signer_.get_public_key()}))) {
     if (std::exchange(has_unproven_refusal_, true)) return;
     return context_.write_log(LogLevel::kWarning,
                               "{} refuses the transfer for a later one that this key has not signed",
-                              context_.get_name(origin));
+                              refused.get_name(origin));
   }
   // A stream that another sender has continued or replaced must not displace that sender.
   const bool is_superseded = context_.is_stream() && (held.transfer == transfer || confirmed_end_ > transfer.log_begin);
   if (!transmitter_.is_started() && !is_superseded) blocking_generation_ = held.generation;
   fail(fmt::format("a newer sender has taken over: {} holds generation {} from {}, and this sender has generation {}",
-                   context_.get_name(origin), held.generation, held.sender_address.to_string(), generation),
+                   refused.get_name(origin), held.generation, held.sender_address.to_string(), generation),
        now);
 }
 
@@ -300,8 +319,10 @@ void SenderSession::release_confirmed_data(TimePoint now) {
       context_.get_announcement().is_label_committed()) {
     TREECAST_CHECK(source.final_digest.has_value());
     verdict_ = Verdict{.is_delivered = true, .time = now};
-    announce(TransferPhase::kConcluded,
-             context_.is_stream() ? std::nullopt : std::optional(election_.sign_binding(BindingState::kCommitted)));
+    const Announcement& announcement = context_.get_announcement();
+    announce(TransferPhase::kConcluded, announcement.transfer.has_generated_label
+                                            ? election_.sign_binding(BindingState::kCommitted)
+                                            : announcement.binding);
   }
 }
 
@@ -339,6 +360,7 @@ void SenderSession::announce(TransferPhase phase, const std::optional<Signed<Lab
   context_.signed_announcement = Signed<Announcement>::create(std::move(announcement), signer_);
   if (!context_.is_active()) context_.sender.rate = {};
   parent_role_.announcer.restart();
+  if (vote_collector_) vote_collector_->follow_announcement(context_.get_announcement());
 }
 
 void SenderSession::poll_after_verdict(PollTimer& timer) {

@@ -9,6 +9,7 @@
 #include "protocol/sender/notice_sender.h"
 #include "protocol/sender/rate_governor.h"
 #include "protocol/sender/transmitter.h"
+#include "protocol/sender/vote_collector.h"
 #include "protocol/stream/fork_detector.h"
 
 namespace treecast {
@@ -26,6 +27,7 @@ class SenderSession {
     LogSource& source;
     MembershipJournal& journal;
     std::optional<Signed<LabelBinding>> known_binding;  ///< An earlier run's Verdict::conflicting_binding.
+    std::shared_ptr<const Topology> voter_topology;     ///< The whole roster, if `topology` is a part of it.
   };
 
   SenderSession(Environment& environment, const Inputs& inputs, TimePoint now);
@@ -57,7 +59,8 @@ class SenderSession {
 
  private:
   void handle_report(const Report& report, TimePoint now);
-  void handle_refusal(const Refusal& refusal, MemberIndex origin, TimePoint now);
+  void handle_voter_message(const Message& message, const Address& source_address, TimePoint now);
+  void handle_refusal(const Refusal& refusal, const TransferContext& refused, MemberIndex origin, TimePoint now);
   void answer_extent_query(const ExtentQuery& query, MemberIndex origin) const;
   void poll_fork_detector(PollTimer& timer);
   void poll_election(PollTimer& timer);
@@ -90,6 +93,7 @@ class SenderSession {
   RateGovernor governor_;
   Transmitter transmitter_;
   ForkDetector fork_detector_{context_, source_};
+  std::unique_ptr<VoteCollector> vote_collector_;  ///< Null unless other members than the push's vote.
   LabelElection election_;
 
   SubtreeStatistics statistics_;

@@ -7,6 +7,7 @@
 #include "runtime/naming.h"
 #include "storage/dataset/catalog.h"
 #include "storage/dataset/dataset_layout.h"
+#include "storage/dataset/label_register.h"
 #include "storage/dataset/tree_snapshot.h"
 #include "storage/fs/posix_file_system.h"
 #include "treecast/data_directory.h"
@@ -59,6 +60,10 @@ WaitResult check_dataset(const Catalog& catalog, const DatasetQuery& query) {
             .checksum = format_digest(hold->version.record.checksum),
             .directory = hold->version.directory,
             .hold = std::make_shared<VersionHold>(std::move(*hold))};
+  }
+  if (query.version &&
+      LabelRegister(get_posix_file_system(), query.data_directory, query.name, *query.version).is_revoked()) {
+    return {.outcome = WaitOutcome::kFailed, .message = describe_query(query) + " was revoked"};
   }
   const auto transfer = find_transfer_status(query.data_directory, TransferKind::kDataset, query.name);
   WaitResult result{.message = describe_transfer(query, transfer)};

@@ -67,7 +67,7 @@ Path get_default_state_directory() {
 std::vector<SendStatus> get_send_statuses(const Path& state_directory) {
   std::vector<SendStatus> statuses;
   for (const SenderStateSummary& summary : list_states(state_directory)) {
-    statuses.push_back(query_send_status(summary));
+    if (!summary.record.is_retired()) statuses.push_back(query_send_status(summary));
   }
   return statuses;
 }
@@ -82,6 +82,7 @@ std::optional<std::string> find_member_outcome(const SendReport& report, const s
   if (std::ranges::count(report.delivered, member_name) > 0) return "delivered";
   if (std::ranges::count(report.joined_late, member_name, &ReportedLateJoin::name) > 0) return "joined_late";
   if (std::ranges::count(report.unconfirmed, member_name) > 0) return "unconfirmed";
+  if (std::ranges::count(report.not_selected, member_name) > 0) return "not_selected";
   const auto ejection = std::ranges::find(report.ejected, member_name, &ReportedEjection::name);
   return ejection == report.ejected.end() ? std::nullopt : std::optional(ejection->reason);
 }

@@ -14,9 +14,10 @@ struct VerdictSummary {
   double duration_s = 0;
   size_t delivered_count = 0;
   size_t member_count = 0;
+  bool is_fleet_push = true;  ///< False for a revocation, a retirement and a run with --only.
 
   /// True if every member of the roster should have `version` as its current one afterwards.
-  bool sets_fleet_version() const { return result != SendResult::kFailed; }
+  bool sets_fleet_version() const { return is_fleet_push && result != SendResult::kFailed; }
 };
 
 /// The runs of one dataset or stream.

@@ -33,7 +33,7 @@ void KeyRing::assign_key(const Signed<Announcement>& announcement) {
     std::erase_if(assignments_, [&](const Assignment& assignment) { return assignment.transfer == transfer; });
     // A name keeps two assignments, for a cancelled transfer and its predecessor.
     const auto has_same_name = [&](const Assignment& assignment) {
-      return assignment.transfer.kind == transfer.kind && assignment.transfer.name == transfer.name;
+      return assignment.transfer.get_slot_name() == transfer.get_slot_name();
     };
     if (std::ranges::count_if(assignments_, has_same_name) == 2) {
       assignments_.erase(std::ranges::find_if(assignments_, has_same_name));

@@ -75,7 +75,9 @@ class PushInput final : public DatasetSendInput {
         request_(std::move(request)),
         store_(context.store),
         history_(context.history) {
-    if (!store_.get_transfer()->delivered_ids.empty()) history_.cancel_survey();
+    // After a push with --only, only the members know which version most of them hold.
+    if (!store_.get_transfer()->delivered_ids.empty() && !store_.get_transfer()->is_delivery_partial)
+      history_.cancel_survey();
   }
 
   TimePoint poll(TimePoint now) override {
@@ -120,10 +122,13 @@ class RollbackSendInput final : public DatasetSendInput {
             open_rollback_transfer(context.store, context.request, version, import_version(version, context))),
         stall_timeout_(context.eject_after + kStallMargin) {}
 
+  std::string get_operation() const override { return "rollback"; }
+
   void check_progress(std::span<const MemberRecord> members, TimePoint now) override {
     uint64_t progress = 0;
     for (const MemberRecord& member : members) {
-      progress += member.confirmed_end + member.is_ejected();
+      // Without a holder, members are ejected one after another as they give up their search.
+      progress += member.confirmed_end + (has_holder_ && member.is_ejected());
       has_holder_ = has_holder_ || member.published_time;
     }
     if (std::exchange(progress_, progress) != progress) stall_deadline_ = now + stall_timeout_;

@@ -101,10 +101,10 @@ void MemberHistory::finish_download() {
   fetcher_.reset();
   jobs_.submit(
       runtime_.get_workers().get_executors().write,
-      [this, identity = imports_.front().log.identity,
-       public_key = derive_receiver_key(configuration_.key).public_key] {
+      [this, identity = imports_.front().log.identity, keys = configuration_.earlier_keys]() mutable {
+        keys.push_back(derive_receiver_key(configuration_.key).public_key);
         import_frame_file(store_.get_file_system(), store_.get_directory(), *download_file_, identity,
-                          configuration_digest_, Verifier({public_key}));
+                          configuration_digest_, Verifier(keys));
       },
       [this] {
         download_file_.reset();

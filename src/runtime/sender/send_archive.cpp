@@ -23,20 +23,24 @@ SendArchive::SendArchive(const Path& state_directory, TransferKind kind, const s
   require_known_formats(get_posix_file_system(), get_directory());
 }
 
-uint64_t SendArchive::begin_run(uint64_t generation_floor) {
-  get_posix_file_system().remove(get_directory() / kStatusFileName);
+uint64_t SendArchive::begin_run(const TransferIdentity& transfer, uint64_t generation_floor) {
+  if (transfer.directive != Directive::kRevoke) get_posix_file_system().remove(get_directory() / kStatusFileName);
   generation_ = store_.advance_generation(generation_floor);
   return generation_;
 }
 
-void SendArchive::end_run(SendResult result, bool is_cancelled,
+void SendArchive::end_run(const SendReport& report, const Announcement& announcement, bool is_cancelled,
                           const std::optional<Signed<LabelBinding>>& conflicting_binding,
                           const std::string& report_text, SendStatus status) {
   status.running = false;
   status.rate_bps = 0;
   try {
-    if (result != SendResult::kFailed) {
-      store_.record_outcome(TransferOutcome::kDelivered);
+    if (announcement.transfer.directive == Directive::kRevoke) {
+      save_conflicting_binding(store_, announcement.transfer.version, announcement.binding.value());
+      return store_.save_report(generation_, report_text);
+    }
+    if (report.result != SendResult::kFailed) {
+      store_.record_outcome(TransferOutcome::kDelivered, !report.not_selected.empty());
     } else if (conflicting_binding) {
       record_label_conflict(store_, *conflicting_binding);
     } else if (is_cancelled) {

@@ -6,6 +6,7 @@
 namespace treecast {
 
 /// What a run reads from and leaves in the state directory. Locks its dataset or stream. Every function blocks.
+/// A revocation leaves the outcome and the status of the dataset's latest push in place.
 class SendArchive {
  public:
   SendArchive(const std::filesystem::path& state_directory, TransferKind kind, const std::string& name);
@@ -13,10 +14,11 @@ class SendArchive {
   const std::filesystem::path& get_directory() const { return store_.get_directory(); }
   SenderStore& get_store() { return store_; }
   /// Removes the previous run's final status, and returns a durable generation of at least `generation_floor`.
-  uint64_t begin_run(uint64_t generation_floor);
+  uint64_t begin_run(const TransferIdentity& transfer, uint64_t generation_floor);
   /// Stores the outcome, the report and the final status. A failure is only logged: it does not change the verdict.
-  void end_run(SendResult result, bool is_cancelled, const std::optional<Signed<LabelBinding>>& conflicting_binding,
-               const std::string& report_text, SendStatus status);
+  void end_run(const SendReport& report, const Announcement& announcement, bool is_cancelled,
+               const std::optional<Signed<LabelBinding>>& conflicting_binding, const std::string& report_text,
+               SendStatus status);
 
  private:
   SenderStore store_;

@@ -7,6 +7,7 @@
 #include "net/route.h"
 #include "runtime/input_file.h"
 #include "runtime/node/network_options.h"
+#include "topology/member_selector.h"
 #include "topology/roster_csv.h"
 #include "treecast/state_directory.h"
 
@@ -123,24 +124,30 @@ std::filesystem::path resolve_report_file(const std::filesystem::path& report_fi
 
 SendConfiguration resolve_send_configuration(const SenderOptions& options) {
   require_range("--stripes", options.stripe_count, 1, kMaxStripeCount);
-  const SenderKey key = parse_key_file(options.key_file, parse_sender_keys).front();
+  const std::vector<SenderKey> keys = parse_key_file(options.key_file, parse_sender_keys);
+  std::vector<PublicKey> earlier_keys;
+  for (const SenderKey& key : std::span(keys).subspan(1)) earlier_keys.push_back(derive_receiver_key(key).public_key);
   Roster roster =
       parse_input_file("--roster", options.roster_file, [](std::string_view text) { return parse_roster_csv(text); });
   const Route route = find_roster_route(roster);
   const Address listen_address =
       resolve_address_option("--listen", options.listen_address, 0).value_or(route.local_address);
   const Announcement announcement = build_announcement(options, listen_address, route);
-  const SenderPolicy policy = build_policy(options, roster.members.size());
   const PlanParameters plan{options.stripe_count, options.max_children,
                             resolve_sender_site(options, roster, announcement.sender_address), options.chains_sites};
+  const std::shared_ptr<const Topology> whole = build_topology(std::move(roster), plan);
+  const std::shared_ptr<const Topology> selected =
+      options.selectors.empty() ? whole : restrict_topology(*whole, select_members(whole->roster, options.selectors));
   return {
-      .key = key,
-      .topology = build_topology(std::move(roster), plan),
+      .key = keys.front(),
+      .earlier_keys = earlier_keys,
+      .topology = selected,
+      .voter_topology = selected == whole ? nullptr : whole,
       .plan = plan,
       .endpoint = {listen_address, options.interface_name, resolve_address_option("--fanout", options.fanout_address)},
       .metrics_address = resolve_address_option("--metrics", options.metrics_address),
       .announcement = announcement,
-      .policy = policy,
+      .policy = build_policy(options, selected->roster.members.size()),
       .state_directory = options.state_directory.empty() ? get_default_state_directory() : options.state_directory,
       .report_file = resolve_report_file(options.report_file)};
 }

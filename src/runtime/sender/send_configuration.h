@@ -10,7 +10,9 @@ namespace treecast {
 /// SenderOptions after validation, with files read and defaults resolved.
 struct SendConfiguration {
   SenderKey key;
-  std::shared_ptr<const Topology> topology;
+  std::vector<PublicKey> earlier_keys;             ///< Those of the key file's other lines.
+  std::shared_ptr<const Topology> topology;        ///< Of the selected members.
+  std::shared_ptr<const Topology> voter_topology;  ///< Of the whole roster. Null without --only.
   PlanParameters plan;
   EndpointOptions endpoint;
   std::optional<Address> metrics_address;

@@ -9,7 +9,7 @@
 
 namespace treecast {
 
-/// What differs between sending a dataset, rolling one back and sending a stream.
+/// What differs between the operations of a sender.
 class SendInput {
  public:
   virtual ~SendInput() = default;
@@ -21,6 +21,8 @@ class SendInput {
   virtual uint64_t get_content_size() const = 0;
   virtual std::optional<StreamBuffer> get_buffer() const { return std::nullopt; }
   virtual std::vector<ReportedFile> list_files() const = 0;
+  /// See SendReport::operation.
+  virtual std::string get_operation() const { return "send"; }
   /// Called several times a second. Throws Error if the members cannot complete the transfer from this input.
   virtual void check_progress(std::span<const MemberRecord> /*members*/, TimePoint /*now*/) {}
   /// Returns the report's error message for a send that failed with `cause`.
@@ -31,8 +33,8 @@ class SendInput {
   template <typename Source>
   Source& adopt_transfer(SenderTransfer<Source> transfer) {
     Source& source = *transfer.source;
-    transfer_ = {transfer.identity, transfer.is_resumed, std::move(transfer.source), std::move(transfer.journal),
-                 transfer.known_binding};
+    transfer_ = {transfer.identity,           transfer.is_resumed,    std::move(transfer.source),
+                 std::move(transfer.journal), transfer.known_binding, transfer.log_key};
     return source;
   }
 
@@ -52,6 +54,9 @@ struct InputContext {
 /// Resume or start a transfer. They block, and throw UsageError or Error.
 std::unique_ptr<SendInput> open_dataset_input(const DatasetInput& input, const InputContext& context);
 std::unique_ptr<SendInput> open_rollback_input(const std::string& version, const InputContext& context);
+std::unique_ptr<SendInput> open_revocation_input(const SenderOptions& options, const std::string& version,
+                                                 const InputContext& context);
+std::unique_ptr<SendInput> open_retirement_input(const InputContext& context);
 std::unique_ptr<SendInput> open_stream_input(const StreamInput& input, const InputContext& context);
 
 }  // namespace treecast

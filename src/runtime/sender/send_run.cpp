@@ -16,6 +16,22 @@ namespace {
 
 constexpr mode_t kControlSocketMode = 0600;
 
+std::string_view describe_activity(const SenderTransfer<SenderSource>& transfer) {
+  if (transfer.identity.directive == Directive::kNone) return transfer.is_resumed ? "resuming" : "sending";
+  return transfer.identity.directive == Directive::kRevoke ? "revoking" : "retiring";
+}
+
+std::vector<std::string> list_unselected_members(const SendConfiguration& configuration) {
+  if (!configuration.voter_topology) return {};
+  const Roster& roster = configuration.voter_topology->roster;
+  std::vector<std::string> names;
+  for (const MemberIndex index : roster.members_by_name) {
+    const std::string& name = roster.members[index].name;
+    if (!configuration.topology->roster.find_member(name)) names.push_back(name);
+  }
+  return names;
+}
+
 }  // namespace
 
 SendRun::SendRun(const SenderOptions& options, TransferKind kind, const std::string& name,
@@ -38,13 +54,15 @@ SendRun::SendRun(const SenderOptions& options, TransferKind kind, const std::str
       observer_(runtime_.get_loop(), options),
       announcement_(configuration_.announcement) {
   announcement_.transfer = input_->get_transfer().identity;
+  announcement_.log_key = input_->get_transfer().log_key;
   announcement_.sender_address.port = runtime_.get_local_address().port;
   // The wall clock puts a sender that has lost its state above its earlier generations.
   start_session(static_cast<uint64_t>(start_wall_time_.time_since_epoch() / 1us));
 }
 
 std::unique_ptr<SendInput> SendRun::create_input(const InputFactory& open_input) {
-  const TransferRequest request{runtime_.get_workers().get_executors(), signer_, generate_random<TransferId>()};
+  const TransferRequest request{
+      runtime_.get_workers().get_executors(), signer_, generate_random<TransferId>(), {}, configuration_.earlier_keys};
   version1::upgrade_sender_transfer(archive_.get_store(), request, *configuration_.topology);
   return open_input(
       {runtime_.get_loop(), archive_.get_store(), history_, request, configuration_.policy.eject_after, exchange_});
@@ -55,8 +73,8 @@ SendReport SendRun::run(const StopEvent& stop_event) {
   const TransferIdentity& transfer = announcement_.transfer;
   write_log(LogSeverity::kInfo,
             fmt::format("{} {} {}{} from {} to {} members through {}, in packets of up to {} bytes",
-                        input_->get_transfer().is_resumed ? "resuming" : "sending", get_kind_name(transfer.kind),
-                        transfer.name, transfer.version.empty() ? "" : " version " + transfer.version,
+                        describe_activity(input_->get_transfer()), get_kind_name(transfer.kind), transfer.name,
+                        transfer.version.empty() ? "" : " version " + transfer.version,
                         announcement_.sender_address.to_string(), configuration_.topology->roster.members.size(),
                         describe_data_path(announcement_, configuration_.endpoint), announcement_.max_packet_size));
   Verdict verdict = run_sessions(stop_event);
@@ -69,10 +87,12 @@ SendReport SendRun::run(const StopEvent& stop_event) {
   const SendStatus final_status = build_send_status(snapshot);
   if (http_server_) http_server_->set_final_status(final_status);
   SendReport report = build_send_report(snapshot, session_->get_condition_history());
+  report.operation = input_->get_operation();
+  report.not_selected = list_unselected_members(configuration_);
   report.files = input_->list_files();
   const std::string report_text = format_json(report) + "\n";
-  archive_.end_run(report.result, is_cancelled_ || verdict.is_state_stale, verdict.conflicting_binding, report_text,
-                   final_status);
+  archive_.end_run(report, session_->get_announcement(), is_cancelled_ || verdict.is_state_stale,
+                   verdict.conflicting_binding, report_text, final_status);
   if (!configuration_.report_file.empty()) {
     replace_file(get_posix_file_system(), configuration_.report_file, as_bytes(report_text));
   }
@@ -87,11 +107,11 @@ void SendRun::handle_message(const Message& message, const Address& source_addre
 }
 
 void SendRun::start_session(uint64_t generation_floor) {
-  announcement_.generation = archive_.begin_run(generation_floor);
+  announcement_.generation = archive_.begin_run(announcement_.transfer, generation_floor);
   session_.emplace(runtime_.get_environment(),
                    SenderSession::Inputs{announcement_, configuration_.policy, configuration_.topology, signer_,
                                          *input_->get_transfer().source, *input_->get_transfer().journal,
-                                         input_->get_transfer().known_binding},
+                                         input_->get_transfer().known_binding, configuration_.voter_topology},
                    TimePoint::clock::now());
 }
 
@@ -187,6 +207,7 @@ void SendRun::handle_trees_request(const ControlRequest&, const ControlResponder
 
 void SendRun::handle_cancel_request(const ControlRequest&, const ControlResponder& respond) {
   if (session_->get_verdict()) throw Error("the send has already reached its verdict");
+  if (announcement_.transfer.directive != Directive::kNone) throw Error("`revoke` and `retire` cannot be cancelled");
   session_->cancel(TimePoint::clock::now());
   is_cancelled_ = true;
   respond(kEmptyControlReply);

@@ -178,7 +178,8 @@ SendReport build_send_report(const SendSnapshot& snapshot, const ConditionHistor
                     .counters = snapshot.counters};
   if (!snapshot.verdict->is_delivered) report.error = snapshot.verdict->failure;
   if (!snapshot.transfer.base.empty()) report.base = snapshot.transfer.base;
-  if (snapshot.checksum) report.checksum = format_digest(*snapshot.checksum);
+  if (snapshot.checksum && snapshot.transfer.directive == Directive::kNone)
+    report.checksum = format_digest(*snapshot.checksum);
   for (MemberIndex index = 0; index < snapshot.members.size(); ++index) {
     const std::string& name = roster.members[index].name;
     const MemberRecord& record = snapshot.members[index];

@@ -11,6 +11,11 @@ struct Sender::Implementation {
   SendReport send(TransferKind kind, const std::string& name, const SendRun::InputFactory& open_input) const {
     return SendRun(options, kind, name, open_input, stop_event).run(stop_event);
   }
+  SendReport send_to_whole_roster(TransferKind kind, const std::string& name,
+                                  const SendRun::InputFactory& open_input) const {
+    if (!options.selectors.empty()) throw UsageError("--only applies to `send` and `rollback` alone");
+    return send(kind, name, open_input);
+  }
 };
 
 Sender::Sender(SenderOptions options) : implementation_(new Implementation{std::move(options)}) {}
@@ -24,8 +29,18 @@ SendReport Sender::roll_back_dataset(const std::string& name, const std::string&
   return implementation_->send(TransferKind::kDataset, name, std::bind_front(open_rollback_input, version));
 }
 
+SendReport Sender::revoke_version(const std::string& name, const std::string& version) {
+  return implementation_->send_to_whole_roster(
+      TransferKind::kDataset, name, std::bind_front(open_revocation_input, implementation_->options, version));
+}
+
+SendReport Sender::retire_dataset(const std::string& name) {
+  return implementation_->send_to_whole_roster(TransferKind::kDataset, name, open_retirement_input);
+}
+
 SendReport Sender::send_stream(const StreamInput& input) {
-  return implementation_->send(TransferKind::kStream, input.name, std::bind_front(open_stream_input, input));
+  return implementation_->send_to_whole_roster(TransferKind::kStream, input.name,
+                                               std::bind_front(open_stream_input, input));
 }
 
 void Sender::stop() { implementation_->stop_event.set(); }

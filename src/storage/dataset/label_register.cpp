@@ -37,7 +37,8 @@ LabelState LabelRegister::apply_binding(const std::optional<Signed<LabelBinding>
     return state;
   }
   const Digest& checksum = binding->value.checksum;
-  if (load_published_checksum().value_or(checksum) != checksum) withdraw_version();
+  if (binding->value.state == BindingState::kRevoked || load_published_checksum().value_or(checksum) != checksum)
+    withdraw_version();
   create_directories(file_system_, binding_path_.parent_path());
   save_record(file_system_, binding_path_, *binding);
   return {checksum, binding, binding->value.is_final()};
@@ -46,7 +47,8 @@ LabelState LabelRegister::apply_binding(const std::optional<Signed<LabelBinding>
 void LabelRegister::check_publication(const Digest& checksum) const {
   const LabelState state = load_state();
   if (!state.is_final || state.checksum == checksum) return;
-  throw VersionConflictError(fmt::format("version {} of dataset {} already names different contents", label_, name_));
+  throw VersionConflictError(fmt::format("version {} of dataset {} {}", label_, name_,
+                                         is_revoked() ? "was revoked" : "already names different contents"));
 }
 
 std::optional<Digest> LabelRegister::load_published_checksum() const {
@@ -55,9 +57,15 @@ std::optional<Digest> LabelRegister::load_published_checksum() const {
 }
 
 void LabelRegister::withdraw_version() const {
+  if (!file_system_.get_status(record_path_.parent_path())) return;
   if (catalog_.is_current(name_, label_)) file_system_.remove(layout_.get_current_link());
   file_system_.remove(record_path_);
   file_system_.sync_paths(std::array{layout_.get_root(), record_path_.parent_path()});
+}
+
+bool LabelRegister::is_revoked() const {
+  const std::optional<Signed<LabelBinding>> binding = load_state().binding;
+  return binding && binding->value.state == BindingState::kRevoked;
 }
 
 }  // namespace treecast

@@ -14,15 +14,16 @@ class LabelRegister {
   /// Needs no write access.
   LabelState load_state() const;
   /// Applies a verified binding, if there is one, and returns a state that would survive a power loss. A proposal
-  /// binds only a free label. A commit replaces a binding of lower rank, and withdraws a copy that contradicts it.
+  /// binds only a free label. A final one replaces a binding of lower rank, and withdraws a copy that contradicts it.
   LabelState apply_binding(const std::optional<Signed<LabelBinding>>& binding) const;
   /// Throws VersionConflictError if the label is final for other contents than `checksum`.
   void check_publication(const Digest& checksum) const;
+  /// Closes the label's gate. Needs no free space.
+  void withdraw_version() const;
+  bool is_revoked() const;
 
  private:
   std::optional<Digest> load_published_checksum() const;
-  /// Closes the label's gate. Needs no free space.
-  void withdraw_version() const;
 
   FileSystem& file_system_;
   Catalog catalog_;

@@ -65,7 +65,7 @@ std::shared_ptr<const Signed<Announcement>> TransferRecords::load_predecessor(co
 }
 
 std::optional<Signed<Announcement>> TransferRecords::find_predecessor(const TransferIdentity& transfer) const {
-  if (transfer.kind != TransferKind::kDataset) return std::nullopt;
+  if (transfer.kind != TransferKind::kDataset || transfer.directive != Directive::kNone) return std::nullopt;
   const std::optional<ReceiverTransferRecord> record = load_transfer_record(file_system_, get_path(transfer));
   if (!record) return std::nullopt;
   try {
@@ -85,8 +85,6 @@ std::optional<Signed<Announcement>> TransferRecords::find_predecessor(const Tran
   return std::nullopt;
 }
 
-Path TransferRecords::get_path(const TransferIdentity& transfer) const {
-  return directory_ / ((transfer.kind == TransferKind::kDataset ? "dataset-" : "stream-") + transfer.name);
-}
+Path TransferRecords::get_path(const TransferIdentity& transfer) const { return directory_ / transfer.get_slot_name(); }
 
 }  // namespace treecast

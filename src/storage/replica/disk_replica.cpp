@@ -43,9 +43,10 @@ ReplicaFailure convert_to_failure(const std::exception_ptr& exception) {
 }  // namespace
 
 DiskReplica::DiskReplica(PipelineContext context, const Signed<Announcement>& announcement,
-                         std::optional<TransferRecords> records)
+                         std::optional<TransferRecords> records, Verifier announcement_verifier)
     : context_(std::move(context)),
       records_(std::move(records)),
+      announcement_verifier_(std::move(announcement_verifier)),
       read_cache_(context_.executors.read, kReadCacheSize, create_loader(context_.sink),
                   [this](Range range, const std::string&) { handle_read_error(range); }),
       jobs_([this](const std::exception_ptr& error) { handle_job_error(error); }),
@@ -97,7 +98,7 @@ bool DiskReplica::is_publishing(const TransferIdentity& transfer) const {
 bool DiskReplica::may_publish() const {
   const std::optional<LabelState>& label = context_.status.label;
   return !context_.status.is_aborted(announcement_.value.phase) &&
-         (announcement_.value.is_label_committed() ||
+         ((announcement_.value.is_label_committed() && !announcement_.value.log_key) ||
           (label && label->is_final && label->checksum == pipeline_->get_checksum()));
 }
 
@@ -167,7 +168,7 @@ void DiskReplica::save_announcement(const Signed<Announcement>& announcement) {
   };
   jobs_.submit(context_.executors.sync, save, [this, revision = announcement.value.get_revision()](auto predecessor) {
     // After the retirement of its key, re-verification would mistake its signatures for damage.
-    if (!predecessor || !predecessor->verify(context_.verifier)) return;
+    if (!predecessor || !predecessor->verify(announcement_verifier_)) return;
     if (revision == announcement_.value.get_revision()) context_.status.predecessor = std::move(predecessor);
   });
 }

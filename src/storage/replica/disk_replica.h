@@ -13,8 +13,8 @@ namespace treecast {
 class DiskReplica final : public Replica {
  public:
   /// A predecessor has no `records`, because it is not its name's current transfer.
-  DiskReplica(PipelineContext context, const Signed<Announcement>& announcement,
-              std::optional<TransferRecords> records);
+  DiskReplica(PipelineContext context, const Signed<Announcement>& announcement, std::optional<TransferRecords> records,
+              Verifier announcement_verifier);
 
   /// Expires when this object is destroyed.
   std::weak_ptr<DiskReplica> get_weak_pointer() const { return self_; }
@@ -59,6 +59,7 @@ class DiskReplica final : public Replica {
   PipelineContext context_;
   Signed<Announcement> announcement_;
   std::optional<TransferRecords> records_;
+  Verifier announcement_verifier_;
   ReadCache read_cache_;
   std::unique_ptr<ReplicaPipeline> pipeline_;  ///< Null unless receiving.
   std::optional<Digest> withheld_digest_;  ///< The published digest, while the files are checked for a new generation.

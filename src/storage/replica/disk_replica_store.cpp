@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "storage/dataset/dataset_sink.h"
+#include "storage/replica/directive_replica.h"
 #include "storage/replica/disk_replica.h"
 #include "storage/stream/stream_sink.h"
 
@@ -38,13 +39,20 @@ std::vector<StoredTransfer> DiskReplicaStore::load_transfers() {
 }
 
 std::unique_ptr<Replica> DiskReplicaStore::open_replica(const Signed<Announcement>& announcement) {
+  if (announcement.value.transfer.directive != Directive::kNone) {
+    auto replica =
+        std::make_unique<DirectiveReplica>(file_system_, options_.data_directory, executors_, records_, announcement);
+    std::erase_if(directives_, [](const auto& other) { return other.expired(); });
+    directives_.push_back(replica->get_weak_pointer());
+    return replica;
+  }
   return create_replica(announcement, create_sink(announcement.value), records_);
 }
 
 std::unique_ptr<Replica> DiskReplicaStore::open_predecessor(const Signed<Announcement>& announcement) {
   // Its clean-up would delete the log of the cancelled transfer, which is still open.
   auto sink = std::make_shared<DatasetSink>(file_system_, options_.data_directory, announcement.value.transfer,
-                                            verifier_, std::nullopt);
+                                            get_frame_verifier(announcement.value), std::nullopt);
   return create_replica(announcement, std::move(sink), std::nullopt);
 }
 
@@ -52,8 +60,9 @@ std::unique_ptr<Replica> DiskReplicaStore::create_replica(const Signed<Announcem
                                                           std::shared_ptr<FrameSink> sink,
                                                           const std::optional<TransferRecords>& records) {
   const TransferIdentity& transfer = announcement.value.transfer;
-  PipelineContext context{transfer, verifier_, select_executors(executors_, transfer.kind), std::move(sink)};
-  auto replica = std::make_unique<DiskReplica>(std::move(context), announcement, records);
+  PipelineContext context{transfer, get_frame_verifier(announcement.value), select_executors(executors_, transfer.kind),
+                          std::move(sink)};
+  auto replica = std::make_unique<DiskReplica>(std::move(context), announcement, records, verifier_);
   std::erase_if(replicas_, [](const std::weak_ptr<DiskReplica>& other) { return other.expired(); });
   replicas_.push_back(replica->get_weak_pointer());
   return replica;
@@ -62,6 +71,9 @@ std::unique_ptr<Replica> DiskReplicaStore::create_replica(const Signed<Announcem
 TimePoint DiskReplicaStore::poll(TimePoint now) {
   TimePoint deadline = kInfiniteFuture;
   for (const std::weak_ptr<DiskReplica>& entry : replicas_) {
+    if (const auto replica = entry.lock()) deadline = std::min(deadline, replica->poll(now));
+  }
+  for (const std::weak_ptr<DirectiveReplica>& entry : directives_) {
     if (const auto replica = entry.lock()) deadline = std::min(deadline, replica->poll(now));
   }
   return deadline;
@@ -95,8 +107,8 @@ std::shared_ptr<FrameSink> DiskReplicaStore::create_sink(const Announcement& ann
                                         options_.stream_spool_size, options_.has_public_streams,
                                         announcement.take_overs);
   }
-  return std::make_shared<DatasetSink>(file_system_, options_.data_directory, transfer, verifier_,
-                                       options_.kept_version_count);
+  return std::make_shared<DatasetSink>(file_system_, options_.data_directory, transfer,
+                                       get_frame_verifier(announcement), options_.kept_version_count);
 }
 
 }  // namespace treecast

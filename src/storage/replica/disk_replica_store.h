@@ -11,6 +11,7 @@
 
 namespace treecast {
 
+class DirectiveReplica;
 class DiskReplica;
 
 struct ReplicaStoreOptions {
@@ -52,6 +53,9 @@ class DiskReplicaStore final : public ReplicaStore {
                                           const std::optional<TransferRecords>& records);
   bool has_publishing_replica(const TransferIdentity& transfer) const;
   std::shared_ptr<FrameSink> create_sink(const Announcement& announcement) const;
+  Verifier get_frame_verifier(const Announcement& announcement) const {
+    return announcement.log_key ? Verifier({*announcement.log_key}) : verifier_;
+  }
 
   FileSystem& file_system_;
   Executors executors_;
@@ -60,6 +64,7 @@ class DiskReplicaStore final : public ReplicaStore {
   TransferRecords records_;
   RosterCache rosters_{file_system_, options_.data_directory, executors_, verifier_};
   std::vector<std::weak_ptr<DiskReplica>> replicas_;
+  std::vector<std::weak_ptr<DirectiveReplica>> directives_;
   VersionAuditor auditor_;
 };
 

@@ -99,7 +99,8 @@ void DatasetLog::finish() {
                     trailer_,
                     {get_content_begin(), 0},
                     read_position_,
-                    position.log_offset});
+                    position.log_offset,
+                    builder_.signer.get_public_key()});
   trailer_offset_ = read_position_.log_offset;
 }
 

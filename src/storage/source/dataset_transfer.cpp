@@ -24,10 +24,17 @@ bool is_unfinished_source(const SenderStore& state, const SourceFingerprint& sou
          !is_source_marked_changed(state.get_file_system(), state.get_directory(), stored->identity.id);
 }
 
+/// True if a send of `source` without --version resumes or promotes the current transfer.
+bool continues_transfer(const SenderStore& state, const SourceFingerprint& source) {
+  const std::optional<TransferRecord>& stored = state.get_transfer();
+  return is_unfinished_source(state, source) || (stored && stored->outcome == TransferOutcome::kDelivered &&
+                                                 stored->is_delivery_partial && stored->source == source);
+}
+
 std::string select_label(const SenderStore& state, const DatasetRequest& dataset, const SourceFingerprint& source) {
   if (dataset.version) return *dataset.version;
   const std::optional<TransferRecord>& stored = state.get_transfer();
-  if (is_unfinished_source(state, source)) return stored->identity.version;
+  if (continues_transfer(state, source)) return stored->identity.version;
   // Two sends within the resolution of a timestamp get distinct labels.
   std::string label = dataset.default_version;
   for (int suffix = 2; find_binding(state, label) || (stored && stored->identity.version == label); ++suffix) {
@@ -41,6 +48,7 @@ std::string select_label(const SenderStore& state, const DatasetRequest& dataset
 void check_label_is_usable(const SenderStore& state, const TransferRecord& record) {
   const std::string& label = record.identity.version;
   const std::optional<TransferRecord>& stored = state.get_transfer();
+  check_label_is_not_revoked(state, label);
   bool is_changed = false;
   if (const std::optional<SentLabel> binding = find_binding(state, label)) {
     is_changed = binding->manifest_digest != record.source.manifest_digest;
@@ -98,7 +106,7 @@ SenderTransfer<DatasetSource> open_dataset_transfer(SenderStore& state, const Tr
   TransferRecord record = request.build_record(state);
   record.source = tree.compute_fingerprint();
   record.identity.version = select_label(state, dataset, record.source);
-  record.identity.has_generated_label = !dataset.version && (!is_unfinished_source(state, record.source) ||
+  record.identity.has_generated_label = !dataset.version && (!continues_transfer(state, record.source) ||
                                                              state.get_transfer()->identity.has_generated_label);
   check_label_is_usable(state, record);
 
@@ -106,6 +114,7 @@ SenderTransfer<DatasetSource> open_dataset_transfer(SenderStore& state, const Tr
   if (!is_resumed) {
     if (const std::optional<TransferRecord>& previous = state.get_transfer()) {
       record.delivered_ids = previous->delivered_ids;
+      record.is_delivery_partial = previous->is_delivery_partial;
       if (!previous->was_delivered(previous->identity.id)) record.abandoned_id = previous->identity.id;
     }
     state.begin_transfer(std::move(record));

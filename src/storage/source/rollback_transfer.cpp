@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "crypto/sha256.h"
+#include "protocol/empty_log.h"
 #include "storage/log/header_file.h"
 #include "storage/source/notice_journal.h"
 #include "storage/source/source_history.h"
@@ -12,16 +13,16 @@ namespace treecast {
 namespace {
 
 /// True if `signer` signed the frame headers that the sender has stored for a dataset.
-bool is_dataset_signed_by(const SenderStore& state, TransferId transfer_id, const Signer& signer) {
+bool is_dataset_signed_by(const SenderStore& state, TransferId transfer_id, const PublicKey& key) {
   const Path path = get_transfer_directory(state.get_directory(), transfer_id) / "headers";
   if (!state.get_file_system().get_status(path)) return false;
   const Bytes bytes = read_header_bytes(*state.get_file_system().open_file(path, OpenMode::kRead), 0);
   const std::optional<FrameHeader> header = decode_frame_header(bytes);
-  return header && verify_frame_header(bytes, transfer_id, header->log_offset, Verifier({signer.get_public_key()}));
+  return header && verify_frame_header(bytes, transfer_id, header->log_offset, Verifier({key}));
 }
 
 /// A log that is complete and released, so that the sender transmits none of it and members look elsewhere.
-class RollbackSource final : public DatasetSource {
+class RollbackSource final : public EmptyLog<DatasetSource> {
  public:
   explicit RollbackSource(LogSummary summary)
       : summary_(std::move(summary)),
@@ -30,12 +31,6 @@ class RollbackSource final : public DatasetSource {
                 .release_offset = summary_.log_size,
                 .final_digest = summary_.trailer.checksum} {}
 
-  const RangeSet& get_available() const override { return no_ranges_; }
-  const RangeSet& get_reusable() const override { return no_ranges_; }
-  bool prefetch(Range) override { return true; }
-  void read(Offset, MutableByteView) override {}
-  void set_cache_begin(Offset) override {}
-  void release(Offset) override {}
   const SourceStatus& get_status() const override { return status_; }
   void set_read_ahead_end(Offset) override {}
   uint64_t get_content_offset(Offset log_offset) const override {
@@ -47,7 +42,6 @@ class RollbackSource final : public DatasetSource {
  private:
   const LogSummary summary_;
   const Manifest manifest_;
-  const RangeSet no_ranges_{};
   const SourceStatus status_;
 };
 
@@ -68,22 +62,33 @@ LogSummary find_delivered_log(const SenderStore& state, const std::string& versi
       version, state.get_directory().string(), fmt::join(labels, ", ")));
 }
 
+PublicKey find_signing_key(const SenderStore& state, const TransferRequest& request, const LogSummary& summary) {
+  if (summary.signing_key) return *summary.signing_key;
+  std::vector<PublicKey> keys = request.earlier_keys;
+  keys.push_back(request.signer.get_public_key());
+  for (const PublicKey& key : keys) {
+    if (is_dataset_signed_by(state, summary.identity.id, key)) return key;
+  }
+  if (summary.configuration_digest == request.build_record(state).configuration_digest) return keys.back();
+  throw UsageError(fmt::format(
+      "cannot roll back to version {:?}: it was sent with another --key; append that key's line to the file",
+      summary.identity.version));
+}
+
 }  // namespace
 
 SenderTransfer<DatasetSource> open_rollback_transfer(SenderStore& state, const TransferRequest& request,
                                                      const std::string& version,
                                                      std::optional<TransferId> imported_id) {
+  check_label_is_not_revoked(state, version);
   const std::vector<TransferId> delivered_ids = state.get_transfer().value_or(TransferRecord{}).delivered_ids;
   std::vector<TransferId> candidate_ids = delivered_ids;
   if (imported_id) candidate_ids.insert(candidate_ids.begin(), *imported_id);
   LogSummary summary = find_delivered_log(state, version, candidate_ids);
-  const Digest configuration_digest = request.build_record(state).configuration_digest;
-  if (summary.configuration_digest != configuration_digest &&
-      !is_dataset_signed_by(state, summary.identity.id, request.signer)) {
-    throw UsageError(fmt::format(
-        "cannot roll back to version {:?}: it was sent with another --key; use that key, or send its files again",
-        version));
-  }
+  std::optional<PublicKey> log_key = find_signing_key(state, request, summary);
+  if (log_key == request.signer.get_public_key()) log_key.reset();
+  // A `send` of this version can resume only a log that has today's key.
+  const Digest configuration_digest = log_key ? Digest{} : request.build_record(state).configuration_digest;
   // As a delivered transfer, it readmits its ejected members, and no `send` without --version resumes it.
   state.begin_transfer({.identity = summary.identity,
                         .configuration_digest = configuration_digest,
@@ -93,7 +98,9 @@ SenderTransfer<DatasetSource> open_rollback_transfer(SenderStore& state, const T
   return {.identity = summary.identity,
           .is_resumed = true,
           .source = std::make_unique<RollbackSource>(std::move(summary)),
-          .journal = std::make_unique<NoticeJournal>(state, request.executors.sync)};
+          .journal = std::make_unique<NoticeJournal>(state, request.executors.sync),
+          .known_binding = load_conflicting_binding(state.get_file_system(), state.get_directory(), version),
+          .log_key = log_key};
 }
 
 }  // namespace treecast

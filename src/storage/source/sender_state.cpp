@@ -66,10 +66,11 @@ void SenderStore::begin_transfer(TransferRecord record) {
   transfer_ = std::move(record);
 }
 
-void SenderStore::record_outcome(TransferOutcome outcome) {
+void SenderStore::record_outcome(TransferOutcome outcome, bool is_partial) {
   TREECAST_CHECK(transfer_.has_value());
   transfer_->outcome = outcome;
-  if (outcome == TransferOutcome::kDelivered && kind_ == TransferKind::kDataset) {
+  if (outcome == TransferOutcome::kDelivered && kind_ == TransferKind::kDataset && !transfer_->is_retired()) {
+    transfer_->is_delivery_partial = is_partial;
     std::vector<TransferId>& ids = transfer_->delivered_ids;
     std::erase(ids, transfer_->identity.id);
     ids.insert(ids.begin(), transfer_->identity.id);

@@ -27,6 +27,7 @@ struct TransferRecord {
   /// The dataset transfers that were delivered last, the latest first. That one's chunks are reusable.
   std::vector<TransferId> delivered_ids;
   std::optional<TransferId> abandoned_id;  ///< The preceding dataset transfer if it was not delivered.
+  bool is_delivery_partial = false;        ///< The latest delivery was to a part of the roster.
 
   /// The transfers whose chunks the members probably hold.
   std::vector<TransferId> list_base_ids() const {
@@ -35,10 +36,11 @@ struct TransferRecord {
     if (abandoned_id) ids.push_back(*abandoned_id);
     return ids;
   }
+  bool is_retired() const { return identity.directive == Directive::kRetire && outcome == TransferOutcome::kDelivered; }
   bool was_delivered(TransferId id) const { return std::ranges::count(delivered_ids, id) > 0; }
   bool decode_version1(ByteView body);
   void visit_fields(auto& visit) {
-    visit(identity, configuration_digest, outcome, source, delivered_ids, abandoned_id);
+    visit(identity, configuration_digest, outcome, source, delivered_ids, abandoned_id, is_delivery_partial);
   }
 };
 
@@ -61,7 +63,7 @@ class SenderStore {
   uint64_t advance_generation(uint64_t floor);
   /// Records the verdict of the transfer that open_dataset_transfer() or open_stream_transfer() returned.
   /// A failed send records nothing, and stays resumable.
-  void record_outcome(TransferOutcome outcome);
+  void record_outcome(TransferOutcome outcome, bool is_partial = false);
   /// Stores the report of the run with this generation.
   void save_report(uint64_t generation, std::string_view text);
 

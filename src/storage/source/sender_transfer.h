@@ -20,6 +20,7 @@ struct TransferRequest {
   /// Random for each run. The transfer's id unless a stored one is resumed, and the run id of new stream frames.
   TransferId new_transfer_id = 0;
   FrameParameters frame_parameters;
+  std::vector<PublicKey> earlier_keys;  ///< A rollback accepts logs that these have signed.
 
   /// Returns the record that a new transfer for this request starts with.
   TransferRecord build_record(const SenderStore& state) const;
@@ -39,6 +40,7 @@ struct SenderTransfer {
   std::unique_ptr<Source> source;
   std::unique_ptr<MembershipJournal> journal;
   std::optional<Signed<LabelBinding>> known_binding;  ///< See SenderSession::Inputs.
+  std::optional<PublicKey> log_key;                   ///< See Announcement.
 };
 
 }  // namespace treecast

@@ -1,5 +1,7 @@
 #include "storage/source/source_history.h"
 
+#include <fmt/format.h>
+
 #include "storage/fs/file_operations.h"
 
 namespace treecast {
@@ -32,13 +34,23 @@ bool bind_label(FileSystem& file_system, const Path& directory, const std::strin
 }
 
 void record_label_conflict(SenderStore& state, const Signed<LabelBinding>& binding) {
-  FileSystem& file_system = state.get_file_system();
   const std::string& label = state.get_transfer().value().identity.version;
-  const Path path = get_conflict_path(state.get_directory(), label);
-  create_directories(file_system, path.parent_path());
-  save_record(file_system, path, binding);
-  file_system.remove(get_binding_path(state.get_directory(), label));
+  save_conflicting_binding(state, label, binding);
+  state.get_file_system().remove(get_binding_path(state.get_directory(), label));
   state.record_outcome(TransferOutcome::kCancelled);
+}
+
+void save_conflicting_binding(const SenderStore& state, const std::string& label, const Signed<LabelBinding>& binding) {
+  const Path path = get_conflict_path(state.get_directory(), label);
+  create_directories(state.get_file_system(), path.parent_path());
+  save_record(state.get_file_system(), path, binding);
+}
+
+void check_label_is_not_revoked(const SenderStore& state, const std::string& label) {
+  const auto binding = load_conflicting_binding(state.get_file_system(), state.get_directory(), label);
+  if (!binding || binding->value.state != BindingState::kRevoked) return;
+  throw UsageError(
+      fmt::format("version {:?} of dataset {:?} was revoked, and cannot be used again", label, state.get_name()));
 }
 
 std::optional<Signed<LabelBinding>> load_conflicting_binding(FileSystem& file_system, const Path& directory,

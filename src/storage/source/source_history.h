@@ -26,6 +26,9 @@ std::optional<SentLabel> load_sent_label(FileSystem& file_system, const Path& di
 
 /// Cancels the current transfer because the members hold `binding`, whose contents may then be sent under the label.
 void record_label_conflict(SenderStore& state, const Signed<LabelBinding>& binding);
+void save_conflicting_binding(const SenderStore& state, const std::string& label, const Signed<LabelBinding>& binding);
+/// Throws UsageError if the label's conflicting binding is a revocation.
+void check_label_is_not_revoked(const SenderStore& state, const std::string& label);
 std::optional<Signed<LabelBinding>> load_conflicting_binding(FileSystem& file_system, const Path& directory,
                                                              const std::string& label);
 
@@ -38,10 +41,11 @@ struct LogSummary {
   LogPosition content_begin;
   LogPosition content_end;
   Offset log_size = 0;
+  std::optional<PublicKey> signing_key;  ///< Unset if this sender did not sign the log, or did so as release 0.1.0.
 
   bool decode_version1(ByteView body);
   void visit_fields(auto& visit) {
-    visit(identity, configuration_digest, encoded_manifest, trailer, content_begin, content_end, log_size);
+    visit(identity, configuration_digest, encoded_manifest, trailer, content_begin, content_end, log_size, signing_key);
   }
 };
 
