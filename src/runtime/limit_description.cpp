@@ -15,6 +15,7 @@ std::string describe_limit_cause(const std::string& cause) {
       {"buffer_full", "the full --buffer"},
       {"spool_window", "--stream-spool, full of data not yet confirmed"},
       {"majority", "waiting for a majority of the roster"},
+      {"local_network", "this host's network"},
       {"no_feedback", "missing feedback"}};
   return kDescriptions.contains(cause) ? kDescriptions.at(cause) : cause;
 }

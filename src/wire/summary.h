@@ -55,7 +55,8 @@ enum class RateLimitCause : uint8_t {
   kNoFeedback,
   kSpoolWindow,  ///< Stream spools are full of unreleased data. Also arises at a receiver.
   kMajority,     ///< Publication waits for a majority of the roster to accept the label.
-  kUnknown,      ///< A cause that only a later release knows.
+  kLocalNetwork,
+  kUnknown,  ///< A cause that only a later release knows.
   kMaxValue = kUnknown
 };
 

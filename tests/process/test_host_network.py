@@ -7,7 +7,7 @@ import pytest
 
 from operations_support import read_roster, run_doctor, write_roster
 from support import DATASET, build_preload_wrapper, check_delivery, generate_source, push_dataset, start_slow_push
-from test_doctor import get_findings
+from test_doctor import get_findings, write_binary_of_other_version
 from tools.testbed.polling import wait_until
 from tools.testbed.spec import DataPath
 
@@ -58,12 +58,9 @@ def test_doctor_blames_the_senders_route_firewall_or_link(cluster):
 
 
 def add_dead_members(cluster, count):
-    """Adds addresses of the sender's subnet that no host has, before and after the real members."""
-    rows = [
-        {"name": f"dead{index}", "address": f"10.201.{100 + index // 250}.{index % 250 + 1}", "site": "site0"}
-        | {"rack": "az"[index % 2]}
-        for index in range(count)
-    ]
+    """Adds addresses of the sender's subnet that no host has, in a rack that sorts before the real members."""
+    addresses = [f"10.201.{100 + index // 250}.{index % 250 + 1}" for index in range(count)]
+    rows = [{"name": f"dead{index}", "address": ip, "site": "site0", "rack": "a"} for index, ip in enumerate(addresses)]
     write_roster(cluster, [*read_roster(cluster), *rows])
 
 
@@ -80,6 +77,34 @@ def test_doctor_is_right_with_2000_dead_neighbours_on_a_default_kernel(cluster, 
     expected_findings = {(f"dead{index}", "unreachable") for index in range(2000)}
     assert set(get_findings(json.loads(doctor.read_output()))) == expected_findings
     assert "gc_thresh3" in doctor.read_log()
+
+
+@pytest.mark.parametrize("cause", ["has no carrier", "is down"])
+def test_sender_pauses_and_blames_nobody_while_its_link_is_down(cluster, cause):
+    host = cluster.get_network()["sender"]
+
+    def set_link_up(is_up):
+        if cause == "is down":
+            host.run_script(f"ip link set eth0 {'up' if is_up else 'down'}")
+        else:
+            host.set_link_up(is_up)
+
+    sender, source = start_slow_push(cluster, 5)
+    set_link_up(False)
+    wait_until(lambda: sender.get_status()["limit"]["cause"] == "local_network", "the sender names the cause")
+    sent_offset = sender.get_status()["sent_offset"]
+    time.sleep(3)
+    status = sender.get_status()
+    assert (status["sent_offset"], status["limit"]["member"]) == (sent_offset, None)
+    assert f"local network failure: interface eth0 {cause}" in sender.read_log()
+    set_link_up(True)
+    check_delivery(cluster, sender, source)
+
+
+def test_push_fails_with_the_local_cause(cluster):
+    cluster.get_network()["sender"].set_link_up(False)
+    report = cluster.start_send(generate_source(cluster), DATASET, "--eject-after", "3s").wait_for_report(1)
+    assert "interface eth0 has no carrier" in report["error"] and report["ejected"] == []
 
 
 def test_receiver_names_its_own_network_failures(create_cluster):
@@ -110,3 +135,16 @@ def test_receiver_follows_its_address_to_a_new_interface(cluster):
     )
     push_dataset(cluster, generate_source(cluster), "--max-rate", "8mbit")
     assert receiver.get_counter("group_bytes_received") > 0
+
+
+def test_member_of_another_wire_version_is_named(create_cluster, monkeypatch):
+    """A filter stands in for the other release: it drops the datagrams whose first byte is this wire version."""
+    cluster = create_cluster(1, data_path=DataPath.MULTICAST)
+    receiver, (_, host) = cluster.receivers[0], cluster.get_network().hosts
+    binary_path, other_version = write_binary_of_other_version(cluster.directory)
+    with monkeypatch.context() as patch:
+        patch.setenv("TREECAST_BINARY", str(binary_path))
+        cluster.start_receivers([cluster.create_impostor(receiver, receiver.name)])
+    add_filter_rule(host, "filter hook input", "meta l4proto udp @th,64,8 2 drop")
+    findings = get_findings(run_doctor(cluster, "--json", expected_exit_code=1))
+    assert list(findings) == [(receiver.name, "wrong_version")] and other_version in str(findings)

@@ -112,7 +112,7 @@ TimePoint SenderSession::poll(TimePoint now) {
     poll_after_verdict(timer);
   } else {
     start_when_joined(timer);
-    transmitter_.poll(governor_.get_decision().rate, statistics_.min_packet_size, timer);
+    if (!is_disconnected()) transmitter_.poll(governor_.get_decision().rate, statistics_.min_packet_size, timer);
     context_.sender.sent_end = transmitter_.get_served_log().end;
     parent_role_.poll(transmitter_.get_served_log(), timer);
   }
@@ -130,7 +130,13 @@ bool SenderSession::eject_member(MemberIndex member) {
          membership_.eject({member, EjectionReason::kOperator, "ejected by an operator"});
 }
 
+// A host with several interfaces may still be reachable through another.
+bool SenderSession::is_disconnected() const {
+  return context_.environment.network_failure && ejection_policy_.get_feedback_silence() > 2 * kHeartbeatInterval;
+}
+
 RateGovernor::Decision SenderSession::find_rate_limit() const {
+  if (is_disconnected()) return {{}, RateLimitCause::kLocalNetwork};
   const RateGovernor::Decision& decision = governor_.get_decision();
   const SourceStatus& source = source_.get_status();
   if (election_.is_waiting_for_majority()) return {decision.rate, RateLimitCause::kMajority};
@@ -333,6 +339,7 @@ std::optional<std::string> SenderSession::find_failure(TimePoint now) const {
     return fmt::format("--deadline of {:g} s passed before every member had confirmed", to_seconds(*policy_.deadline));
   }
   if (context_.is_stream() || ejection_policy_.get_feedback_silence() < policy_.eject_after) return std::nullopt;
+  if (is_disconnected()) return "local network failure: " + *context_.environment.network_failure;
   const bool has_joined = ledger_.get_joined_count() > 0;
   return fmt::format(
       "no feedback from any receiver for {:g} s while {}. Check that the receivers are running{}, and that they can "

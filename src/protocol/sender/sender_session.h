@@ -65,6 +65,7 @@ class SenderSession {
   void poll_fork_detector(PollTimer& timer);
   void poll_election(PollTimer& timer);
   RateGovernor::Decision find_rate_limit() const;
+  bool is_disconnected() const;
   void process_reports(TimePoint now);
   void advance_tick(TimePoint now);
   void apply_policy(TimePoint now);
