@@ -36,17 +36,34 @@ class VirtualExecutor final : public Executor {
   TimePoint completion_time_;
 };
 
+/// Gives each job to a random one of several queues.
+class VirtualPool final : public Executor {
+ public:
+  VirtualPool(Node& node, const Duration& max_latency) : node_(node), executors_(3, {node, max_latency}) {}
+
+  void submit(std::function<void()> work, std::function<void()> completion) override {
+    executors_[node_.get_random().draw_integer(0, executors_.size() - 1)].submit(std::move(work),
+                                                                                 std::move(completion));
+  }
+
+ private:
+  Node& node_;
+  std::vector<VirtualExecutor> executors_;
+};
+
 /// The worker queues of one process.
 class VirtualExecutors {
  public:
-  VirtualExecutors(Node& node, const Duration& max_latency) : executors_(6, {node, max_latency}) {}
+  VirtualExecutors(Node& node, const Duration& max_latency)
+      : executors_(6, {node, max_latency}), pool_(node, max_latency) {}
 
   Executors get_executors() {
-    return {executors_[0], executors_[1], executors_[2], executors_[3], executors_[4], executors_[5]};
+    return {executors_[0], executors_[1], executors_[2], executors_[3], executors_[4], executors_[5], pool_};
   }
 
  private:
   std::vector<VirtualExecutor> executors_;
+  VirtualPool pool_;
 };
 
 }  // namespace treecast::sim

@@ -4,7 +4,7 @@
 
 namespace treecast {
 
-/// A serial queue for blocking work: a worker thread in production, virtual time in the simulator.
+/// A queue for blocking work: worker threads in production, virtual time in the simulator.
 class Executor {
  public:
   virtual ~Executor() = default;
@@ -23,6 +23,8 @@ struct Executors {
   Executor& read;        ///< Reads for sending.
   Executor& background;  ///< Re-verification, clean-up and status files.
   Executor& stream;      ///< Stream verification and writes, which must not queue behind a dataset's.
+  /// Unlike the others, runs jobs concurrently and completes them in any order. Adds threads only while jobs wait.
+  Executor& pool;
 };
 
 }  // namespace treecast

@@ -3,15 +3,31 @@
 #include <pthread.h>
 
 namespace treecast {
+namespace {
+
+/// Longer than a job, so that a burst which the running threads absorb starts no other.
+constexpr Duration kMaxBacklogAge = 10ms;
+
+}  // namespace
 
 void WorkerThread::submit(std::function<void()> work, std::function<void()> completion) {
   if (!self_) return;
   {
     const std::lock_guard lock(mutex_);
+    if (pending_jobs_.empty()) backlog_time_ = TimePoint::clock::now();
     pending_jobs_.push_back({std::move(work), std::move(completion)});
   }
-  if (!thread_.joinable()) thread_ = std::thread([this] { run_jobs(); });
+  start_thread_if_needed();
   condition_.notify_one();
+}
+
+void WorkerThread::start_thread_if_needed() {
+  if (threads_.size() == max_thread_count_) return;
+  const std::lock_guard lock(mutex_);
+  const TimePoint now = TimePoint::clock::now();
+  if (pending_jobs_.empty() || (!threads_.empty() && now - backlog_time_ < kMaxBacklogAge)) return;
+  backlog_time_ = now;
+  threads_.emplace_back([this] { run_jobs(); });
 }
 
 void WorkerThread::stop() {
@@ -19,8 +35,9 @@ void WorkerThread::stop() {
     const std::lock_guard lock(mutex_);
     is_stopped_ = true;
   }
-  condition_.notify_one();
-  if (thread_.joinable()) thread_.join();
+  condition_.notify_all();
+  for (std::thread& thread : threads_) thread.join();
+  threads_.clear();
   self_.reset();
   pending_jobs_.clear();
   finished_jobs_.clear();
@@ -51,6 +68,7 @@ void WorkerThread::run_jobs() {
 }
 
 void WorkerThread::run_completions() {
+  start_thread_if_needed();
   std::vector<Job> jobs;
   {
     const std::lock_guard lock(mutex_);

@@ -12,16 +12,18 @@
 namespace treecast {
 
 /// An Executor with one thread, which starts at the first submit(). Both functions of a job are destroyed on the
-/// event loop's thread.
+/// event loop's thread. With a `max_thread_count` above 1, a lasting backlog starts more threads, and jobs lose their
+/// order.
 class WorkerThread final : public Executor {
  public:
   /// `loop` must outlive this object. `name`, at most 15 characters, appears in `top` and in debuggers.
-  WorkerThread(EventLoop& loop, std::string name) : loop_(loop), name_(std::move(name)) {}
+  WorkerThread(EventLoop& loop, std::string name, size_t max_thread_count = 1)
+      : loop_(loop), name_(std::move(name)), max_thread_count_(max_thread_count) {}
   ~WorkerThread() override { stop(); }
 
   /// `completion` may be empty.
   void submit(std::function<void()> work, std::function<void()> completion) override;
-  /// Waits for the running job, and discards all other work and all pending completions. Later jobs never run.
+  /// Waits for the running jobs, and discards all other work and all pending completions. Later jobs never run.
   void stop();
 
  private:
@@ -30,11 +32,13 @@ class WorkerThread final : public Executor {
     std::function<void()> completion;
   };
 
+  void start_thread_if_needed();
   void run_jobs();
   void run_completions();
 
   EventLoop& loop_;
   std::string name_;
+  size_t max_thread_count_;
   /// Functions posted to the loop hold a weak reference, which stop() invalidates.
   std::shared_ptr<WorkerThread*> self_ = std::make_shared<WorkerThread*>(this);
   std::mutex mutex_;
@@ -42,7 +46,8 @@ class WorkerThread final : public Executor {
   std::deque<Job> pending_jobs_;
   std::vector<Job> finished_jobs_;
   bool is_stopped_ = false;
-  std::thread thread_;
+  TimePoint backlog_time_;  ///< Since when pending_jobs_ is not empty and no thread was started.
+  std::vector<std::thread> threads_;
 };
 
 }  // namespace treecast

@@ -1,10 +1,14 @@
 #pragma once
 
+#include <sched.h>
+
+#include <algorithm>
+
 #include "net/worker_thread.h"
 
 namespace treecast {
 
-/// One thread for each of the Executors. A thread starts with its first job.
+/// The threads of the Executors. A thread starts with its first job.
 class WorkerPool {
  public:
   explicit WorkerPool(EventLoop& loop)
@@ -13,22 +17,29 @@ class WorkerPool {
         sync_(loop, "sync"),
         read_(loop, "read"),
         background_(loop, "background"),
-        stream_(loop, "stream") {}
+        stream_(loop, "stream"),
+        pool_(loop, "pool", std::clamp(count_usable_cores(), 2, 16)) {}
   ~WorkerPool() { stop(); }
 
-  Executors get_executors() { return {hash_, write_, sync_, read_, background_, stream_}; }
+  Executors get_executors() { return {hash_, write_, sync_, read_, background_, stream_, pool_}; }
   /// Waits for the running jobs and discards the others.
   void stop() {
-    for (WorkerThread* worker : {&hash_, &write_, &sync_, &read_, &background_, &stream_}) worker->stop();
+    for (WorkerThread* worker : {&hash_, &write_, &sync_, &read_, &background_, &stream_, &pool_}) worker->stop();
   }
 
  private:
+  static int count_usable_cores() {
+    cpu_set_t cores{};
+    return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
+  }
+
   WorkerThread hash_;
   WorkerThread write_;
   WorkerThread sync_;
   WorkerThread read_;
   WorkerThread background_;
   WorkerThread stream_;
+  WorkerThread pool_;
 };
 
 }  // namespace treecast

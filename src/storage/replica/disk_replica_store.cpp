@@ -16,7 +16,8 @@ Executors select_executors(const Executors& all, TransferKind kind) {
           .sync = all.sync,
           .read = all.read,
           .background = all.background,
-          .stream = all.stream};
+          .stream = all.stream,
+          .pool = all.pool};
 }
 
 }  // namespace

@@ -54,7 +54,7 @@ class ShuffledExecutors {
  public:
   explicit ShuffledExecutors(uint64_t seed) : random_(seed) {}
 
-  Executors get_executors() { return {queues_[0], queues_[1], queues_[2], queues_[3], queues_[4], queues_[5]}; }
+  Executors get_executors() { return {queues_[0], queues_[1], queues_[2], queues_[3], queues_[4], queues_[5], pool_}; }
   /// Runs one work function or completion. Returns false if there is none.
   bool run_step();
 
@@ -66,8 +66,19 @@ class ShuffledExecutors {
     std::deque<std::function<void()>> pending_completions;
   };
 
+  /// Gives each job to a random one of the last three queues.
+  struct Pool : Executor {
+    explicit Pool(ShuffledExecutors& executors) : owner(executors) {}
+    void submit(std::function<void()> work, std::function<void()> completion) override {
+      owner.queues_[6 + owner.random_() % 3].submit(std::move(work), std::move(completion));
+    }
+
+    ShuffledExecutors& owner;
+  };
+
   std::mt19937_64 random_;
-  std::array<Queue, 6> queues_;
+  std::array<Queue, 9> queues_;
+  Pool pool_{*this};
 };
 
 /// A receiver's storage and a stand-in for the protocol. Destroying it kills the process.
