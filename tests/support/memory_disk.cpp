@@ -78,7 +78,8 @@ FileStatus MemoryDisk::get_status(InodeNumber number) const {
           .modification_time_ns = inode.visible.modification_time_ns,
           .change_time_ns = inode.change_time_ns,
           .inode = number,
-          .group_id = inode.visible.group_id};
+          .group_id = inode.visible.group_id,
+          .link_count = inode.link_count};
 }
 
 uint64_t MemoryDisk::get_free_space() const {
@@ -88,7 +89,7 @@ uint64_t MemoryDisk::get_free_space() const {
 
 uint64_t MemoryDisk::count_used_bytes(InodeNumber number) const {
   const MemoryInode::Version& version = inodes.at(number).visible;
-  uint64_t byte_count = version.contents.size();
+  uint64_t byte_count = version.contents.size() / std::max(inodes.at(number).link_count, 1U);
   for (const auto& entry : version.entries) byte_count += count_used_bytes(entry.second);
   return byte_count;
 }
@@ -103,6 +104,12 @@ void MemoryDisk::inject_fault(FileOperation operation, const Path& path) const {
 void MemoryDisk::apply_operation(DirectoryOperation operation) {
   for (const EntryChange& change : operation) {
     MemoryInode& directory = inodes.at(change.directory);
+    const auto add_links = [&](InodeNumber number, int count) {
+      inodes.at(number).link_count += count;
+      inodes.at(number).change_time_ns = ++clock_ns;
+    };
+    if (directory.visible.entries.contains(change.name)) add_links(directory.visible.entries.at(change.name), -1);
+    if (change.inode != kNoInode) add_links(change.inode, 1);
     apply_change(change, directory.visible);
     directory.change_time_ns = directory.visible.modification_time_ns = ++clock_ns;
   }
@@ -116,6 +123,7 @@ void MemoryDisk::sync_contents(InodeNumber number, const Path& path) {
   } catch (const Error&) {
     // The kernel marks the failed pages clean. Size changes are metadata, which a later sync still commits.
     std::erase_if(inode.unsynced_writes, [](const MemoryInode::Write& write) { return !write.bytes.empty(); });
+    inode.has_lost_writes = true;
     throw;
   }
   for (const MemoryInode::Write& write : std::exchange(inode.unsynced_writes, {})) {
@@ -176,6 +184,15 @@ void MemoryDisk::discard_unsynced_state() {
   for (auto& [number, inode] : inodes) {
     inode.visible = inode.durable;
     inode.unsynced_writes.clear();
+    inode.has_lost_writes = false;
+    inode.link_count = 0;
+  }
+  count_links(kRootInode);
+}
+
+void MemoryDisk::count_links(InodeNumber directory) {
+  for (const auto& entry : inodes.at(directory).visible.entries) {
+    if (++inodes.at(entry.second).link_count == 1) count_links(entry.second);
   }
 }
 

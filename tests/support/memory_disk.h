@@ -34,6 +34,8 @@ struct MemoryInode {
   Version durable;
   std::vector<Write> unsynced_writes;
   int64_t change_time_ns = 0;
+  uint32_t link_count = 0;       ///< The visible entries that name it.
+  bool has_lost_writes = false;  ///< A failed sync left visible bytes that are not on the disk.
 };
 
 /// Points one directory entry to `inode`, or removes it if that is kNoInode.
@@ -70,11 +72,14 @@ struct MemoryDisk {
   std::vector<DirectoryOperation> unsynced_operations;
   int64_t clock_ns = 0;  ///< Advances with every change.
   std::optional<uint64_t> capacity;
+  StorageSharing sharing = StorageSharing::kHardLinks;
   MemoryFileSystem::FaultInjector fault_injector;
   LockTable locks;
   LockTable record_locks;
 
  private:
+  /// Adds the entries at and below `directory` to the link counts.
+  void count_links(InodeNumber directory);
   uint64_t count_used_bytes(InodeNumber number) const;
   /// Makes the selected operations durable, with the earlier ones that changed the same entries.
   void sync_operations(const std::function<bool(const EntryChange&)>& is_selected);

@@ -14,6 +14,8 @@ MemoryInode::Version& change_attributes(MemoryDisk& disk, InodeNumber number, co
   return inode.visible;
 }
 
+bool is_write_mode(OpenMode mode) { return mode == OpenMode::kWrite || mode == OpenMode::kWritePrivate; }
+
 class MemoryFile final : public File {
  public:
   MemoryFile(std::shared_ptr<MemoryDisk> disk, InodeNumber number, Path path, OpenMode mode)
@@ -32,7 +34,9 @@ class MemoryFile final : public File {
   size_t read(uint64_t offset, MutableByteView output) override {
     disk_->inject_fault(FileOperation::kRead, path_);
     if (inode_.type != FileType::kRegular) throw_io_error("read", path_, EISDIR);
-    const Bytes& contents = inode_.visible.contents;
+    const bool bypasses_cache = mode_ == OpenMode::kReadUncached && inode_.has_lost_writes;
+    const Bytes disk_contents = bypasses_cache ? build_disk_contents() : Bytes();
+    const Bytes& contents = bypasses_cache ? disk_contents : inode_.visible.contents;
     if (offset >= contents.size()) return 0;
     const size_t size = std::min<uint64_t>(output.size(), contents.size() - offset);
     std::copy_n(contents.begin() + offset, size, output.begin());
@@ -63,6 +67,13 @@ class MemoryFile final : public File {
   bool has_record_lock() override { return has_conflict(disk_->record_locks, LockMode::kExclusive); }
 
  private:
+  /// What the disk would hold after the write-back of the dirty pages.
+  Bytes build_disk_contents() const {
+    Bytes contents = inode_.durable.contents;
+    for (const MemoryInode::Write& change : inode_.unsynced_writes) change.apply_to(contents);
+    return contents;
+  }
+
   bool has_conflict(const LockTable& locks, LockMode mode) const {
     return std::ranges::any_of(locks, [&](const auto& entry) {
       const auto& [number, other_mode] = entry.second;
@@ -78,7 +89,7 @@ class MemoryFile final : public File {
   }
 
   void apply_write(MemoryInode::Write change) {
-    if (mode_ == OpenMode::kRead) throw_io_error("write", path_, EBADF);
+    if (!is_write_mode(mode_)) throw_io_error("write", path_, EBADF);
     disk_->inject_fault(FileOperation::kWrite, path_);
     const Range extension{inode_.visible.contents.size(), change.offset + change.bytes.size()};
     if (extension.size() > disk_->get_free_space()) throw_io_error("write", path_, ENOSPC);
@@ -167,6 +178,8 @@ void MemoryFileSystem::set_fault_injector(FaultInjector injector) { disk_->fault
 
 void MemoryFileSystem::set_capacity(uint64_t byte_count) { disk_->capacity = byte_count; }
 
+void MemoryFileSystem::set_storage_sharing(StorageSharing sharing) { disk_->sharing = sharing; }
+
 void MemoryFileSystem::corrupt_byte(const Path& path, uint64_t offset) {
   MemoryInode& inode = disk_->inodes.at(find_inode(*disk_, path));
   inode.visible.contents.at(offset) ^= 0xff;
@@ -185,11 +198,10 @@ std::vector<Path> MemoryFileSystem::list_files_recursively(const Path& directory
 }
 
 std::unique_ptr<File> MemoryFileSystem::open_file(const Path& path, OpenMode mode) {
-  if (mode == OpenMode::kReadUncached) mode = OpenMode::kRead;
-  if (mode != OpenMode::kRead) create_entry(*disk_, path, FileType::kRegular);
-  const InodeNumber number = find_inode(*disk_, path, mode == OpenMode::kRead);
+  if (is_write_mode(mode)) create_entry(*disk_, path, FileType::kRegular);
+  const InodeNumber number = find_inode(*disk_, path, !is_write_mode(mode) && mode != OpenMode::kStatus);
   const FileType type = disk_->inodes.at(number).type;
-  if (mode != OpenMode::kRead && type != FileType::kRegular) {
+  if (is_write_mode(mode) && type != FileType::kRegular) {
     throw_io_error("open", path, type == FileType::kSymlink ? ELOOP : EISDIR);
   }
   return std::make_unique<MemoryFile>(disk_, number, path, mode);
@@ -222,6 +234,21 @@ bool MemoryFileSystem::create_directory(const Path& path) { return create_entry(
 
 void MemoryFileSystem::create_symlink(const std::string& target, const Path& path) {
   if (!create_entry(*disk_, path, FileType::kSymlink, as_bytes(target))) throw_io_error("create", path, EEXIST);
+}
+
+bool MemoryFileSystem::try_create_hard_link(const Path& from, const Path& to) {
+  if (disk_->sharing == StorageSharing::kNone) return false;
+  if (get_status(to)) throw_io_error("create", to, EEXIST);
+  disk_->apply_operation({make_change(*disk_, to, find_inode(*disk_, from, false))});
+  return true;
+}
+
+bool MemoryFileSystem::try_clone_file(const Path& from, const Path& to) {
+  if (disk_->sharing != StorageSharing::kReflinks) return false;
+  if (get_status(to)) throw_io_error("create", to, EEXIST);
+  const Bytes& contents = disk_->inodes.at(find_inode(*disk_, from)).visible.contents;
+  open_file(to, OpenMode::kWritePrivate)->write(0, contents);
+  return true;
 }
 
 void MemoryFileSystem::rename(const Path& from, const Path& to) {

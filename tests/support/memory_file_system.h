@@ -12,6 +12,9 @@ enum class FileOperation : uint8_t {
   kSync,
 };
 
+/// The best that a file system offers. A reflink counts towards the capacity like a copy.
+enum class StorageSharing : uint8_t { kNone, kHardLinks, kReflinks };
+
 struct MemoryDisk;
 
 /// A file system in RAM that injects faults, for tests and the simulator. Not thread-safe. Relative paths start at
@@ -36,6 +39,7 @@ class MemoryFileSystem : public FileSystem {
   void set_fault_injector(FaultInjector injector);
   /// An operation that would raise the total size of all files above `byte_count` fails with ENOSPC.
   void set_capacity(uint64_t byte_count);
+  void set_storage_sharing(StorageSharing sharing);
   /// Inverts one stored byte without changing the file's times. `offset` is below the file's size.
   void corrupt_byte(const Path& path, uint64_t offset);
   /// The paths of all regular files below `directory`, sorted.
@@ -48,6 +52,8 @@ class MemoryFileSystem : public FileSystem {
   uint64_t get_free_space(const Path& path) override;
   bool create_directory(const Path& path) override;
   void create_symlink(const std::string& target, const Path& path) override;
+  bool try_create_hard_link(const Path& from, const Path& to) override;
+  bool try_clone_file(const Path& from, const Path& to) override;
   void rename(const Path& from, const Path& to) override;
   void exchange(const Path& first, const Path& second) override;
   void remove(const Path& path) override;

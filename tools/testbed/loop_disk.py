@@ -21,9 +21,9 @@ def mount_loop_disk(directory: Path, image_path: Path, file_system: str, size_by
         subprocess.run([f"mkfs.{file_system}", "-q", *_FORMAT_OPTIONS.get(file_system, []), image_path], check=True)
         attach_command = ["losetup", "--find", "--show", "--direct-io=on", str(image_path)]
         device = subprocess.run(attach_command, check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
-        resources.callback(subprocess.run, ["losetup", "--detach", device], check=True)
+        resources.callback(subprocess.check_call, ["losetup", "--detach", device])
         subprocess.run(["mount", device, directory], check=True)
-        resources.callback(subprocess.run, ["umount", "--lazy", directory], check=True)
+        resources.callback(subprocess.check_call, ["umount", "--lazy", directory])
         yield Path(device)
 
 

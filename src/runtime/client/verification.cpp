@@ -48,6 +48,17 @@ void require_read_access(const DatasetQuery& query, TransferId transfer_id) {
   throw Error(fmt::format("this user may not read all of {}; verify it as the receiver's user", describe_query(query)));
 }
 
+/// Other versions may share the damaged storage.
+void mark_damaged_versions(const Catalog& catalog, const DatasetQuery& query) {
+  for (const PublishedVersion& version : catalog.list_versions(query.name)) {
+    const std::string& label = version.record.transfer.version;
+    const std::optional<VersionHold> hold = catalog.hold_version(query.name, label, version.record.checksum);
+    if (hold && !find_damage(VersionChecker(get_posix_file_system(), query.data_directory, hold->version)).empty()) {
+      catalog.mark_damaged(query.name, label);
+    }
+  }
+}
+
 }  // namespace
 
 VerificationResult verify_dataset(const DatasetQuery& query) {
@@ -63,6 +74,7 @@ VerificationResult verify_dataset(const DatasetQuery& query) {
   if (result.damage.empty()) return result;
   try {
     catalog.mark_damaged(query.name, result.version);
+    mark_damaged_versions(catalog, query);
   } catch (const Error& error) {
     result.gate_error = error.what();
     return result;

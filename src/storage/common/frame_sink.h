@@ -1,7 +1,7 @@
 #pragma once
 
 #include "protocol/log_store.h"
-#include "storage/log/frame.h"
+#include "storage/common/local_content.h"
 #include "treecast/error.h"
 #include "wire/stream_messages.h"
 
@@ -22,19 +22,6 @@ struct StoredLog {
   bool is_current = false;            ///< The log is that of the dataset's current version.
 };
 
-/// The chunks that a receiver holds in other versions of a dataset. Immutable and thread-safe.
-class ChunkBase {
- public:
-  using Location = uint64_t;
-
-  virtual ~ChunkBase() = default;
-
-  /// Returns where a chunk's bytes probably are; the caller verifies them. Byte N of the chunk is at location + N.
-  virtual std::optional<Location> find_chunk(const Digest& digest) const = 0;
-  /// Bytes that cannot be read leave `output` unchanged.
-  virtual void read(Location location, MutableByteView output) const = 0;
-};
-
 /// Thrown by a FrameSink if the version label already names different contents.
 class VersionConflictError : public Error {
  public:
@@ -51,7 +38,8 @@ class StoredDataChangedError : public Error {
 ///
 /// Functions run on executors, may block, and throw Error, which fails the replica. They form three groups. Calls
 /// within the first or the second group never overlap, but the groups run concurrently:
-///   1. write, flush, commit, get_content_size, get_spool_window, mark_damaged
+///   1. write, write_unseeded, flush, commit, get_content_size, get_seeded_content, locate_committed_chunks,
+///      get_spool_window, mark_damaged
 ///   2. sync, publish
 ///   3. all others, which may also overlap each other
 /// open() overlaps only group 3, of this sink or of an earlier sink of the same name.
@@ -72,6 +60,9 @@ class FrameSink {
   /// order, but during re-verification, rewrites of damaged frames interleave with appends of new content frames.
   /// To make room, a stream may trim frames that end at or below `release_offset`.
   virtual WriteResult write(const FrameHeader& header, std::span<const ByteView> pieces, Offset release_offset) = 0;
+  /// Like write(), for a content frame of which the disk lacks only the header and the log ranges `unseeded`. The
+  /// other bytes of `pieces` are undefined, and absent if `unseeded` is empty.
+  virtual void write_unseeded(const FrameHeader&, std::span<const ByteView> /*pieces*/, const RangeSet& /*unseeded*/) {}
   /// Completes the preceding writes, whose `pieces` stay valid until then. Called before they are committed.
   virtual void flush() {}
   /// Called once for each untrimmed frame, strictly in log order, after it was written or re-verified: the log is now
@@ -79,6 +70,12 @@ class FrameSink {
   virtual void commit(const FrameHeader& header, ByteView section) = 0;
   /// The size of the whole content, or 0 while it is unknown.
   virtual uint64_t get_content_size() const { return 0; }
+  /// Null for a stream, and until the manifest is committed.
+  virtual std::shared_ptr<const SeededContent> get_seeded_content() const { return nullptr; }
+  /// Finds the chunks of `header` in the committed content of this log.
+  virtual ChunkLocations locate_committed_chunks(const FrameHeader& header) {
+    return ChunkLocations(header.chunks.size());
+  }
   /// See ReplicaStatus::spool_window.
   virtual std::optional<uint64_t> get_spool_window() const { return std::nullopt; }
   /// Stored bytes failed re-verification.
@@ -95,6 +92,8 @@ class FrameSink {
   virtual RangeSet read(Offset offset, MutableByteView output) = 0;
   /// Like read(), but returns what the disk holds, whatever the page cache has.
   virtual RangeSet read_uncached(Offset offset, MutableByteView output) { return read(offset, output); }
+  /// Like read_uncached(), for a dataset's content, stored or seeded. The result counts from the start of `output`.
+  virtual RangeSet read_content(uint64_t /*content_offset*/, MutableByteView output) { return {{0, output.size()}}; }
   /// See LabelRegister::apply_binding(). Needs no open(), and belongs to group 2. A stream has no label.
   virtual std::optional<LabelState> apply_binding(const std::optional<Signed<LabelBinding>>& /*binding*/) {
     return std::nullopt;

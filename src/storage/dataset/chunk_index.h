@@ -1,38 +1,44 @@
 #pragma once
 
-#include "storage/common/frame_sink.h"
+#include "storage/common/local_content.h"
 #include "storage/dataset/content_tree.h"
 
 namespace treecast {
 
 /// A kept version or an abandoned transfer.
 struct BaseVersion {
-  Path frame_file;
+  Path log_directory;
   Path content_directory;
 };
 
-/// Finds chunks by digest in other versions of a dataset, with 16 bytes of RAM for each distinct chunk.
+/// Finds chunks by digest in other versions of a dataset.
 class ChunkIndex final : public ChunkBase {
  public:
   /// Reads the versions' frame files, and skips what is damaged. Earlier versions are preferred.
   ChunkIndex(FileSystem& file_system, const std::vector<BaseVersion>& versions);
 
-  std::optional<Location> find_chunk(const Digest& digest) const override;
-  void read(Location location, MutableByteView output) const override;
+  ChunkLocations locate_chunks(const FrameHeader& header) const override { return locator_.locate_chunks(header); }
+  void read(ChunkLocation location, MutableByteView output) const override;
 
  private:
-  struct Entry {
-    uint64_t key = 0;  ///< The digest's first bytes. After a collision, the chunk fails verification and is fetched.
-    Location location = 0;  ///< The tree's index times kMaxContentSize, plus the content offset.
-
-    auto operator<=>(const Entry&) const = default;
-  };
-
-  static std::optional<Location> find_key(std::span<const Entry> entries, uint64_t key);
   void add_version(FileSystem& file_system, const BaseVersion& version);
 
-  std::vector<ContentTree> trees_;
-  std::vector<Entry> entries_;  ///< Sorted.
+  ChunkLocator locator_;
+  std::vector<std::optional<ContentTree>> trees_;  ///< By log index. Unset if the manifest is damaged.
+};
+
+/// Finds chunks by digest in the beginning of a growing frame file. Indexes nothing until it is asked.
+class OwnChunkIndex {
+ public:
+  explicit OwnChunkIndex(std::shared_ptr<File> frame_file);
+
+  /// Searches the frames below `end_position` of the frame file, which is a frame boundary and never decreases.
+  ChunkLocations locate_chunks(const FrameHeader& header, uint64_t end_position);
+
+ private:
+  std::shared_ptr<File> frame_file_;
+  ChunkLocator locator_;
+  uint64_t indexed_size_ = 0;
 };
 
 }  // namespace treecast

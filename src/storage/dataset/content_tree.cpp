@@ -3,6 +3,7 @@
 #include <set>
 #include <unordered_set>
 
+#include "storage/dataset/hard_link_breaker.h"
 #include "storage/fs/file_operations.h"
 #include "storage/fs/io_error.h"
 
@@ -16,8 +17,12 @@ FileType get_file_type(EntryType type) {
 
 }  // namespace
 
-ContentTree::ContentTree(FileSystem& file_system, Path root, std::shared_ptr<const Manifest> manifest)
-    : file_system_(&file_system), root_(std::move(root)), manifest_(std::move(manifest)) {}
+ContentTree::ContentTree(FileSystem& file_system, Path root, std::shared_ptr<const Manifest> manifest,
+                         std::shared_ptr<LinkJournal> link_journal)
+    : file_system_(&file_system),
+      root_(std::move(root)),
+      manifest_(std::move(manifest)),
+      link_journal_(std::move(link_journal)) {}
 
 std::vector<FileExtent> ContentTree::find_extents(Range content_range) const {
   std::vector<FileExtent> extents;
@@ -127,11 +132,14 @@ void ContentTree::restore_read_access() const {
   }
 }
 
-uint64_t ContentTree::remove_differences(const std::vector<TreeDifference>& differences) const {
+void ContentTree::remove_differences(const std::vector<TreeDifference>& differences) const {
   using Kind = TreeDifference::Kind;
   for (const TreeDifference& difference : differences) {
     const Path path = root_ / difference.path;
     add_permissions(*file_system_, path.parent_path(), 0700);
+    if (difference.kind == Kind::kTooLong || difference.kind == Kind::kTooShort) {
+      break_hard_link(*this, *manifest_->find_entry(difference.path), /*verified_size=*/0);
+    }
     if (difference.kind == Kind::kTooLong) {
       add_permissions(*file_system_, path, 0600);
       file_system_->open_file(path, OpenMode::kWrite)->resize(difference.expected_size);
@@ -139,13 +147,6 @@ uint64_t ContentTree::remove_differences(const std::vector<TreeDifference>& diff
       remove_recursively(*file_system_, path);
     }
   }
-  uint64_t missing_size = manifest_->get_content_size();
-  for (const ManifestEntry& entry : manifest_->entries) {
-    if (entry.size == 0) continue;
-    if (const auto status = file_system_->get_status(root_ / entry.path))
-      missing_size -= std::min(entry.size, status->size);
-  }
-  return missing_size;
 }
 
 void ContentTree::create_entries() const {

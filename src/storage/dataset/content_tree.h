@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/range_set.h"
-#include "storage/fs/file_system.h"
+#include "storage/dataset/link_journal.h"
 #include "storage/log/manifest.h"
 
 namespace treecast {
@@ -30,11 +30,14 @@ struct FileExtent {
 /// The functions that apply or compare attributes need a manifest with the published permissions.
 class ContentTree {
  public:
-  ContentTree(FileSystem& file_system, Path root, std::shared_ptr<const Manifest> manifest);
+  /// A tree that is changed or has a TreeSnapshot needs `link_journal`, and those uses are not thread-safe.
+  ContentTree(FileSystem& file_system, Path root, std::shared_ptr<const Manifest> manifest,
+              std::shared_ptr<LinkJournal> link_journal = nullptr);
 
   FileSystem& get_file_system() const { return *file_system_; }
   const Manifest& get_manifest() const { return *manifest_; }
   const std::shared_ptr<const Manifest>& share_manifest() const { return manifest_; }
+  LinkJournal& get_link_journal() const { return *link_journal_; }
   const Path& get_root() const { return root_; }
   Path get_path(size_t entry_index) const { return root_ / manifest_->entries[entry_index].path; }
   std::optional<FileStatus> get_status(size_t entry_index) const {
@@ -60,12 +63,11 @@ class ContentTree {
   /// Gives the owner read access to each entry again, as find_differences() and verification require.
   void restore_read_access() const;
   /// Removes extra and mismatched entries and the excess of long files, and makes their directories writable.
-  /// Returns the number of content bytes for which the tree has no space yet.
-  uint64_t remove_differences(const std::vector<TreeDifference>& differences) const;
+  void remove_differences(const std::vector<TreeDifference>& differences) const;
   /// Creates the missing directories, links and empty files, and allocates the large files. Small files are created
   /// when they are written.
   void create_entries() const;
-  /// Creates the file if it is missing, and makes it writable if it is not.
+  /// Creates the file if it is missing, and makes it writable if it is not. It must have no other hard link.
   std::unique_ptr<File> open_for_writing(size_t entry_index) const;
   /// Sets the entry's group, mode and modification time. `path` and `status` are the entry's.
   void apply_attributes(const ManifestEntry& entry, const Path& path, const FileStatus& status) const;
@@ -78,6 +80,7 @@ class ContentTree {
   FileSystem* file_system_;
   Path root_;
   std::shared_ptr<const Manifest> manifest_;
+  std::shared_ptr<LinkJournal> link_journal_;
 };
 
 }  // namespace treecast

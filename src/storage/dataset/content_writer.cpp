@@ -41,6 +41,7 @@ void ContentWriter::write_file_range(uint64_t file_offset, const Pieces& pieces)
   const ContentTree& tree = snapshot_.get_tree();
   const uint64_t file_size = tree.get_manifest().entries[entry_index_].size;
   const Path path = tree.get_path(entry_index_);
+  if (!file_) snapshot_.unshare_entry(entry_index_, file_offset);
   const auto write_pieces = [&] {
     snapshot_.require_unchanged_entry(entry_index_);
     if (!file_) file_ = tree.open_for_writing(entry_index_);

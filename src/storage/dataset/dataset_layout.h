@@ -18,6 +18,7 @@ class DatasetLayout {
   static Path get_datasets_directory(const Path& data_directory) { return data_directory / "datasets"; }
   const Path& get_root() const { return root_; }
   Path get_current_link() const { return root_ / "current"; }
+  Path get_link_journal_path() const { return root_ / "links"; }
   Path get_trash_directory() const { return root_ / "trash"; }
 
   Path get_versions_directory() const { return root_ / "versions"; }
@@ -38,7 +39,8 @@ class DatasetLayout {
 
   Path get_logs_directory() const { return root_ / "logs"; }
   Path get_log_directory(TransferId id) const { return get_logs_directory() / fmt::format("{:016x}", id); }
-  Path get_snapshot_path(TransferId id) const { return get_log_directory(id) / "snapshot"; }
+  Path get_snapshot_path(TransferId id) const { return get_snapshot_path(get_log_directory(id)); }
+  static Path get_snapshot_path(const Path& log_directory) { return log_directory / "snapshot"; }
   static Path get_frame_file_path(const Path& log_directory) { return log_directory / "frames"; }
   static Path get_staging_directory(const Path& log_directory) { return log_directory / "staging"; }
 

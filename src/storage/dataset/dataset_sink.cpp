@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "storage/dataset/entry_access.h"
+#include "storage/dataset/tree_seeder.h"
 #include "storage/dataset/version_checker.h"
 #include "storage/fs/file_operations.h"
 #include "storage/fs/io_error.h"
@@ -103,18 +104,23 @@ Path DatasetSink::get_content_directory() const {
 }
 
 FrameSink::WriteResult DatasetSink::write(const FrameHeader& header, std::span<const ByteView> pieces, Offset) {
+  write_unseeded(header, pieces, {FrameLocation(header).get_content_range()});
+  return {};
+}
+
+void DatasetSink::write_unseeded(const FrameHeader& header, std::span<const ByteView> pieces,
+                                 const RangeSet& unseeded) {
   mark_damaged();
-  const FrameLocation location(header);
-  const uint64_t metadata_size = location.get_metadata_range().size();
-  if (header.kind == FrameKind::kContent) {
+  for (const Range range : unseeded.get_ranges()) {
     if (!write_state_.content_writer) {
       write_state_.content_writer = std::make_unique<ContentWriter>(get_snapshot(), *sync_group_);
     }
-    write_state_.content_writer->write(header.content_offset, slice_pieces(pieces, {metadata_size, kMaxFrameSize}));
+    write_state_.content_writer->write(
+        convert_to_content_range(header, range).begin,
+        slice_pieces(pieces, {range.begin - header.log_offset, range.end - header.log_offset}));
   }
-  write_state_.unflushed_frames.push_back({location});
-  append_pieces(slice_pieces(pieces, {0, metadata_size}), write_state_.unflushed_frames.back().metadata);
-  return {};
+  UnflushedFrame& frame = write_state_.unflushed_frames.emplace_back(UnflushedFrame{FrameLocation(header)});
+  append_pieces(slice_pieces(pieces, {0, frame.location.get_metadata_range().size()}), frame.metadata);
 }
 
 // Content comes first, so that the sync which takes a frame's first_written_position also covers its content.
@@ -143,7 +149,16 @@ void DatasetSink::rewrite_frame(const FrameHeader& header) {
                          verify_frame_header(frame, transfer_.id, header.log_offset, verifier_) &&
                          verify_frame_payload(header, ByteView(frame).subspan(header.get_header_size()));
   if (!is_intact) throw Error(fmt::format("the frame at log offset {} changed after a failed sync", header.log_offset));
-  write(header, std::array{ByteView(frame)}, 0);
+  // No transfer writes to a hard-linked file, so none of its pages can be unsynced.
+  const Range content_range = FrameLocation(header).get_content_range();
+  RangeSet unlinked;
+  const uint64_t distance = content_range.begin - header.content_offset;
+  for (Range rest{header.content_offset, header.get_content_end()}; !rest.empty();) {
+    const Range gap = write_state_.seeded_content->hard_linked.find_first_gap(rest);
+    unlinked.insert({gap.begin + distance, gap.end + distance});
+    rest.begin = gap.empty() ? rest.end : gap.end;
+  }
+  write_unseeded(header, std::array{ByteView(frame)}, unlinked);
   flush();
 }
 
@@ -173,26 +188,36 @@ void DatasetSink::commit_manifest(ByteView section) {
     manifest_ = cached_manifest_ = tree.share_manifest();
   }
   write_state_.snapshot.emplace(tree);
-  const bool is_empty = !is_installed_ && file_system_.list_directory(tree.get_root()).empty();
-  if (!is_empty) tree.restore_read_access();
-  if (is_empty) {
-    require_free_space(manifest_->get_content_size());
-  } else if (const std::vector<TreeDifference> differences = tree.find_differences(); !differences.empty()) {
-    mark_damaged();
-    require_free_space(tree.remove_differences(differences));
-  }
+  const bool may_have_files = prepare_tree(tree);
+  const auto content = std::make_shared<SeededContent>(may_have_files ? survey_tree(tree) : SeededContent{});
+  write_state_.seeded_content = content;
+  // How much of a changed file stays shared is not known yet.
+  require_free_space(get_content_size() - content->all.count_values(),
+                     get_content_size() - content->unchanged.count_values());
   tree.create_entries();
-  // Stored content is re-verified only after this commit.
-  if (!is_empty) get_snapshot().record_all_entries();
+  // Stored and seeded content is verified only after this commit.
+  if (may_have_files) get_snapshot().record_all_entries();
   mark_directories_dirty();
 }
 
-void DatasetSink::require_free_space(uint64_t byte_count) {
-  const auto is_short = [&] { return file_system_.get_free_space(layout_.get_root()) < byte_count; };
-  if (kept_version_count_ && is_short()) cleaner_.retire_logs(0);
-  for (bool has_trash = true; is_short(); has_trash = cleaner_.empty_trash()) {
-    if (!has_trash) throw_io_error(fmt::format("reserve {} bytes in", byte_count), layout_.get_root(), ENOSPC);
+bool DatasetSink::prepare_tree(const ContentTree& tree) {
+  if (!is_installed_ && file_system_.list_directory(tree.get_root()).empty()) return seed_tree(tree, bases_);
+  tree.restore_read_access();
+  if (const std::vector<TreeDifference> differences = tree.find_differences(); !differences.empty()) {
+    mark_damaged();
+    tree.remove_differences(differences);
+    seed_tree(tree, bases_);
   }
+  return true;
+}
+
+void DatasetSink::require_free_space(uint64_t required_size, uint64_t possible_size) {
+  const auto lacks_space = [&](uint64_t size) { return file_system_.get_free_space(layout_.get_root()) < size; };
+  if (!lacks_space(possible_size)) return;
+  if (kept_version_count_) cleaner_.retire_logs(0);
+  while (lacks_space(possible_size) && trash_collector_.delete_batch()) continue;
+  if (lacks_space(required_size))
+    throw_io_error(fmt::format("reserve {} bytes in", required_size), layout_.get_root(), ENOSPC);
 }
 
 void DatasetSink::finish_entries(uint64_t content_end) {
@@ -218,6 +243,7 @@ void DatasetSink::commit_trailer(ByteView section) {
   }
   record.file_count = manifest_->count_files();
   write_state_.content_writer.reset();
+  write_state_.own_index.reset();
   finish_entries(record.content_size);
   for (size_t index = 0; index < manifest_->entries.size(); ++index) {
     if (manifest_->entries[index].type == EntryType::kDirectory) get_snapshot().finish_entry(index);
@@ -290,6 +316,9 @@ void DatasetSink::publish() {
   const std::lock_guard lock(location_mutex_);
   manifest_.reset();
   write_state_.snapshot.reset();
+  write_state_.seeded_content.reset();
+  frame_file_.reset();
+  sync_group_.reset();
 }
 
 bool DatasetSink::has_changed_files() {
@@ -320,12 +349,14 @@ RangeSet DatasetSink::read_log(Offset offset, MutableByteView output, OpenMode c
   const std::shared_ptr<const Manifest> manifest = cached_manifest_;
   state_lock.unlock();
 
+  const std::shared_ptr<File> frame_file =
+      frame_file_ ? frame_file_ : file_system_.open_file(frame_file_path_, OpenMode::kRead);
   RangeSet unreadable{range};
   const auto get_output = [&](Range part) { return output.subspan(part.begin - offset, part.size()); };
   for (const FrameLocation& frame : frames) {
     if (const Range part = range.intersect(frame.get_metadata_range()); !part.empty()) {
       unreadable.erase(
-          {part.begin, part.begin + frame_file_->read(part.begin - frame.content_offset, get_output(part))});
+          {part.begin, part.begin + frame_file->read(part.begin - frame.content_offset, get_output(part))});
     }
     if (const Range part = range.intersect(frame.get_content_range()); !part.empty() && manifest) {
       const RangeSet failed =
@@ -336,6 +367,18 @@ RangeSet DatasetSink::read_log(Offset offset, MutableByteView output, OpenMode c
     }
   }
   return unreadable;
+}
+
+RangeSet DatasetSink::read_content(uint64_t content_offset, MutableByteView output) {
+  const std::shared_lock lock(location_mutex_);
+  if (!manifest_) return {{0, output.size()}};
+  return ContentTree(file_system_, get_content_directory(), manifest_)
+      .read(content_offset, output, OpenMode::kReadUncached);
+}
+
+ChunkLocations DatasetSink::locate_committed_chunks(const FrameHeader& header) {
+  if (!write_state_.own_index) write_state_.own_index.emplace(frame_file_);
+  return write_state_.own_index->locate_chunks(header, write_state_.record.log_size - write_state_.record.content_size);
 }
 
 std::shared_ptr<const ChunkBase> DatasetSink::load_base() {

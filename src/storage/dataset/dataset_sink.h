@@ -2,9 +2,11 @@
 
 #include <shared_mutex>
 
+#include "storage/common/frame_sink.h"
 #include "storage/dataset/content_writer.h"
 #include "storage/dataset/frame_file.h"
 #include "storage/dataset/label_register.h"
+#include "storage/dataset/trash_collector.h"
 #include "storage/dataset/version_cleaner.h"
 #include "storage/dataset/version_publisher.h"
 
@@ -20,9 +22,12 @@ class DatasetSink final : public FrameSink {
 
   StoredLog open() override;
   WriteResult write(const FrameHeader& header, std::span<const ByteView> pieces, Offset release_offset) override;
+  void write_unseeded(const FrameHeader& header, std::span<const ByteView> pieces, const RangeSet& unseeded) override;
   void flush() override;
   void commit(const FrameHeader& header, ByteView section) override;
   uint64_t get_content_size() const override { return manifest_ ? manifest_->get_content_size() : 0; }
+  std::shared_ptr<const SeededContent> get_seeded_content() const override { return write_state_.seeded_content; }
+  ChunkLocations locate_committed_chunks(const FrameHeader& header) override;
   void mark_damaged() override;
   void sync(Offset end, uint64_t content_size) override;
   void publish() override;
@@ -30,6 +35,7 @@ class DatasetSink final : public FrameSink {
   RangeSet read_uncached(Offset offset, MutableByteView output) override {
     return read_log(offset, output, OpenMode::kReadUncached);
   }
+  RangeSet read_content(uint64_t content_offset, MutableByteView output) override;
   bool has_damage_mark() override { return publisher_.get_damage_mark_size().has_value(); }
   bool has_changed_files() override;
   std::optional<LabelState> apply_binding(const std::optional<Signed<LabelBinding>>& binding) override {
@@ -37,7 +43,7 @@ class DatasetSink final : public FrameSink {
   }
   std::shared_ptr<const ChunkBase> load_base() override;
   void release_memory() override;
-  bool collect_garbage() override { return cleaner_.empty_trash(); }
+  bool collect_garbage() override { return trash_collector_.delete_batch(); }
 
  private:
   /// What the next sync must cover, apart from the frame file.
@@ -56,6 +62,8 @@ class DatasetSink final : public FrameSink {
     RangeSet possibly_unsynced;  ///< Frames that were stored before a failed sync.
     size_t finished_entry_count = 0;
     std::optional<TreeSnapshot> snapshot;  ///< Set from the commit of the manifest until publish().
+    std::shared_ptr<const SeededContent> seeded_content;
+    std::optional<OwnChunkIndex> own_index;
     std::unique_ptr<ContentWriter> content_writer;
     std::vector<UnflushedFrame> unflushed_frames;
     std::optional<uint64_t> repaired_mark_size;
@@ -74,7 +82,10 @@ class DatasetSink final : public FrameSink {
   const ContentTree& get_tree() { return get_snapshot().get_tree(); }
   Path get_content_directory() const;
   void commit_manifest(ByteView section);
-  void require_free_space(uint64_t byte_count);
+  /// Removes what does not belong in the tree, and seeds it. Returns false if it is certain to have no file.
+  bool prepare_tree(const ContentTree& tree);
+  /// Tries to free `possible_size` bytes, and throws Error unless `required_size` are free.
+  void require_free_space(uint64_t required_size, uint64_t possible_size);
   /// Applies the attributes of the files and links that end at or below `content_end`.
   void finish_entries(uint64_t content_end);
   void commit_trailer(ByteView section);
@@ -93,13 +104,14 @@ class DatasetSink final : public FrameSink {
   LabelRegister label_register_;
   VersionPublisher publisher_;
   VersionCleaner cleaner_;
-  std::unique_ptr<SyncGroup> sync_group_;  ///< Set by the first open().
+  TrashCollector trash_collector_{file_system_, layout_};
+  std::unique_ptr<SyncGroup> sync_group_;  ///< Set from open() until publish().
   WriteState write_state_;
 
   /// Held exclusively to change the members below, and shared by read() and load_base(). The other
   /// functions need no lock to read them, because the pipeline orders them with every change.
   std::shared_mutex location_mutex_;
-  std::unique_ptr<File> frame_file_;
+  std::shared_ptr<File> frame_file_;  ///< Null after publish(), so that an idle dataset has no descriptor.
   Bytes encoded_manifest_;
   std::shared_ptr<const Manifest> manifest_;  ///< Null before it is committed and after publish().
   bool is_installed_ = false;

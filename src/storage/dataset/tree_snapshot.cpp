@@ -2,6 +2,7 @@
 
 #include "storage/common/frame_sink.h"
 #include "storage/dataset/entry_access.h"
+#include "storage/dataset/hard_link_breaker.h"
 #include "storage/dataset/snapshot_file.h"
 #include "storage/fs/io_error.h"
 
@@ -42,6 +43,17 @@ void TreeSnapshot::require_unchanged_entry(size_t entry_index) const {
   throw StoredDataChangedError(tree_.get_path(entry_index));
 }
 
+void TreeSnapshot::unshare_entry(size_t entry_index, uint64_t verified_size) {
+  const std::optional<FileStatus> status =
+      change_times_ns_[entry_index] != 0 ? tree_.get_status(entry_index) : std::nullopt;
+  if (!status || status->link_count == 1) return;
+  require_unchanged_entry(entry_index);
+  const bool is_complete = break_hard_link(tree_, tree_.get_manifest().entries[entry_index], verified_size);
+  const std::optional<FileStatus> copy_status = tree_.get_status(entry_index);
+  if (!is_complete || !copy_status) throw StoredDataChangedError(tree_.get_path(entry_index));
+  record_entry(entry_index, *copy_status);
+}
+
 void TreeSnapshot::finish_entry(size_t entry_index) {
   if (is_finished_[entry_index]) return;
   const Path path = tree_.get_path(entry_index);
@@ -77,11 +89,14 @@ void TreeSnapshot::save(const Path& path) const {
 std::optional<Path> TreeSnapshot::find_changed_path(FileSystem& file_system, const Path& data_directory,
                                                     const PublishedVersion& version) {
   const TransferIdentity& transfer = version.record.transfer;
-  const Path path = DatasetLayout(data_directory, transfer.name).get_snapshot_path(transfer.id);
+  const DatasetLayout layout(data_directory, transfer.name);
+  const Path path = layout.get_snapshot_path(transfer.id);
+  const auto journal = std::make_shared<LinkJournal>(file_system, layout.get_link_journal_path());
   std::vector<StoredSnapshot> stored_snapshots = load_readable_snapshots(file_system, path);
   if (stored_snapshots.empty()) return path;
   for (StoredSnapshot& stored : stored_snapshots) {
-    TreeSnapshot snapshot({file_system, version.directory, std::make_shared<Manifest>(std::move(stored.manifest))});
+    TreeSnapshot snapshot(
+        {file_system, version.directory, std::make_shared<Manifest>(std::move(stored.manifest)), journal});
     snapshot.change_times_ns_ = std::move(stored.change_times_ns);
     if (auto changed_path = snapshot.find_change(stored.is_partial, stored.has_root_mode)) return changed_path;
   }
@@ -125,7 +140,10 @@ std::optional<Path> TreeSnapshot::find_extra_child(const std::string& prefix) co
 }
 
 bool TreeSnapshot::has_recorded_time(size_t entry_index, const std::optional<FileStatus>& status) const {
-  return status && static_cast<uint64_t>(status->change_time_ns) == change_times_ns_[entry_index];
+  if (!status) return false;
+  if (static_cast<uint64_t>(status->change_time_ns) == change_times_ns_[entry_index]) return true;
+  return status->modification_time_ns == tree_.get_manifest().entries[entry_index].modification_time_ns &&
+         tree_.get_link_journal().is_unchanged_since(change_times_ns_[entry_index], *status);
 }
 
 bool TreeSnapshot::is_entry_changed(size_t entry_index) const {
@@ -147,7 +165,8 @@ ContentTree create_published_tree(FileSystem& file_system, const DatasetLayout& 
   } else {
     resolve_published_access(file_system, DatasetLayout::get_frame_file_path(log_directory), manifest);
   }
-  return {file_system, root, std::make_shared<Manifest>(std::move(manifest))};
+  return {file_system, root, std::make_shared<Manifest>(std::move(manifest)),
+          std::make_shared<LinkJournal>(file_system, layout.get_link_journal_path())};
 }
 
 }  // namespace treecast

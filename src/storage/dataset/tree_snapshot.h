@@ -19,6 +19,8 @@ class TreeSnapshot {
   void record_all_entries();
   /// Throws StoredDataChangedError if the file changed or disappeared after it was recorded.
   void require_unchanged_entry(size_t entry_index) const;
+  /// Calls break_hard_link() for a recorded file. Throws StoredDataChangedError if the copy needs re-verification.
+  void unshare_entry(size_t entry_index, uint64_t verified_size);
   /// Applies the attributes of a complete entry, and records it. Throws like require_unchanged_entry().
   void finish_entry(size_t entry_index);
   /// The same without path look-ups, for a `file` that was just written whole. finish_entry() then skips the entry.

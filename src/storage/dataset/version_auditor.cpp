@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "storage/dataset/dataset_layout.h"
+#include "storage/dataset/tree_seeder.h"
 #include "storage/dataset/tree_snapshot.h"
 #include "storage/dataset/version_checker.h"
 
@@ -73,7 +74,8 @@ class VersionAuditor::Audit {
     const ContentTree tree = create_published_tree(file_system_, get_layout(), get_transfer().id, version_.directory,
                                                    checker_->get_tree()->get_manifest());
     tree.restore_read_access();
-    if (tree.remove_differences(tree.find_differences()) > 0) return false;
+    tree.remove_differences(tree.find_differences());
+    if (survey_tree(tree).all.count_values() < tree.get_manifest().get_content_size()) return false;
     tree.create_entries();
     // Recorded before the files are read, so that a change during the audit closes the gate.
     snapshot_.emplace(tree);
@@ -119,6 +121,11 @@ void VersionAuditor::request_pass(Scope scope) {
   if (!is_job_pending_) start_next_job();
 }
 
+void VersionAuditor::request_dataset_audit(const std::string& name) {
+  suspect_datasets_.insert(name);
+  request_pass(Scope::kChangedVersions);
+}
+
 void VersionAuditor::start_next_job() {
   while (!audits_.empty() && has_replica_(audits_.back()->get_transfer())) audits_.pop_back();
   if (audits_.empty() && !requested_scope_) return;
@@ -134,12 +141,15 @@ void VersionAuditor::start_next_job() {
 }
 
 void VersionAuditor::start_pass(Scope scope) {
-  const auto list_audits = [&file_system = file_system_, data_directory = data_directory_, scope] {
+  const auto list_audits = [&file_system = file_system_, data_directory = data_directory_, scope,
+                            suspect_datasets = std::exchange(suspect_datasets_, {})] {
     const Catalog catalog(file_system, data_directory);
     std::vector<std::shared_ptr<Audit>> audits;
     for (const std::string& name : catalog.list_datasets()) {
+      const Scope dataset_scope = suspect_datasets.contains(name) ? Scope::kAllVersions : scope;
       for (const PublishedVersion& version : catalog.list_versions(name)) {
-        if (!version.is_damaged) audits.push_back(std::make_shared<Audit>(file_system, data_directory, version, scope));
+        if (!version.is_damaged)
+          audits.push_back(std::make_shared<Audit>(file_system, data_directory, version, dataset_scope));
       }
     }
     return audits;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "storage/common/job_scope.h"
 #include "storage/dataset/catalog.h"
 
@@ -19,6 +21,8 @@ class VersionAuditor {
 
   /// Requests that arrive during a pass are merged into one further pass.
   void request_pass(Scope scope);
+  /// Re-hashes all versions of a dataset, because they may share damaged storage.
+  void request_dataset_audit(const std::string& name);
 
  private:
   class Audit;
@@ -31,6 +35,7 @@ class VersionAuditor {
   Executors executors_;
   ReplicaPredicate has_replica_;
   std::optional<Scope> requested_scope_;
+  std::set<std::string> suspect_datasets_;      ///< For the next pass.
   std::vector<std::shared_ptr<Audit>> audits_;  ///< The rest of the pass. The last one is in progress.
   bool is_job_pending_ = false;
   JobScope jobs_;

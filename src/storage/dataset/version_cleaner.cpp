@@ -9,7 +9,6 @@ namespace treecast {
 namespace {
 
 constexpr size_t kMaxBaseVersionCount = 4;
-constexpr size_t kDeletionBatchSize = 256;
 
 /// Returns false if `action` threw Error.
 bool try_action(const auto& action) {
@@ -77,12 +76,11 @@ std::vector<BaseVersion> VersionCleaner::list_bases() const {
   for (auto version = versions.rbegin(); version != versions.rend() && bases.size() < kMaxBaseVersionCount; ++version) {
     const TransferId id = version->record.transfer.id;
     if (id == transfer_.id || version->record.content_size == 0) continue;
-    bases.push_back({DatasetLayout::get_frame_file_path(layout_.get_log_directory(id)), version->directory});
+    bases.push_back({layout_.get_log_directory(id), version->directory});
   }
   for (const Path& log : list_abandoned_logs()) {
     const Path staging = DatasetLayout::get_staging_directory(log);
-    if (!file_system_.list_directory(staging).empty())
-      bases.push_back({DatasetLayout::get_frame_file_path(log), staging});
+    if (!file_system_.list_directory(staging).empty()) bases.push_back({log, staging});
   }
   return bases;
 }
@@ -112,35 +110,6 @@ void VersionCleaner::retire_unless_held(const Path& path, const Path& lock_path)
   file_system_.create_directory(layout_.get_trash_directory());
   add_permissions(file_system_, path, 0200);  // Moving a directory changes its ".." entry.
   file_system_.rename(path, layout_.get_trash_directory() / std::to_string(status->inode));
-}
-
-bool VersionCleaner::empty_trash() {
-  const std::lock_guard lock(trash_mutex_);
-  size_t step_count = 0;
-  const bool has_succeeded = try_action([&] {
-    if (deletion_stack_.empty()) {
-      const Path trash = layout_.get_trash_directory();
-      for (const std::string& name : file_system_.list_directory(trash)) deletion_stack_.push_back(trash / name);
-      // Otherwise a power loss could bring a version back with some of its files deleted.
-      if (!deletion_stack_.empty())
-        file_system_.sync_paths(std::array{layout_.get_versions_directory(), layout_.get_root()});
-    }
-    for (; step_count < kDeletionBatchSize && !deletion_stack_.empty(); ++step_count) delete_next_path();
-  });
-  if (!has_succeeded) deletion_stack_.clear();
-  return has_succeeded && step_count > 0;
-}
-
-void VersionCleaner::delete_next_path() {
-  const Path path = deletion_stack_.back();
-  const size_t stack_size = deletion_stack_.size();
-  if (const auto status = file_system_.get_status(path); status && status->type == FileType::kDirectory) {
-    file_system_.set_mode(path, 0700);
-    for (const std::string& name : file_system_.list_directory(path)) deletion_stack_.push_back(path / name);
-  }
-  if (deletion_stack_.size() > stack_size) return;
-  file_system_.remove(path);
-  deletion_stack_.pop_back();
 }
 
 }  // namespace treecast

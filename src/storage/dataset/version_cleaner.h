@@ -1,15 +1,13 @@
 #pragma once
 
-#include <mutex>
-
 #include "storage/dataset/catalog.h"
 #include "storage/dataset/chunk_index.h"
 #include "storage/dataset/dataset_layout.h"
 
 namespace treecast {
 
-/// Removes a dataset's old versions and abandoned transfers: first, atomically, into the trash directory, and from
-/// there in small steps. Clean-up never fails a transfer: what cannot be removed now is tried again next time.
+/// Moves a dataset's old versions and abandoned transfers atomically into the trash directory, for the TrashCollector.
+/// Clean-up never fails a transfer: what cannot be removed now is tried again next time.
 class VersionCleaner {
  public:
   /// `transfer` is the current transfer, whose log is always kept.
@@ -21,22 +19,17 @@ class VersionCleaner {
   void retire_logs(size_t kept_count);
   /// The newest versions and the abandoned transfers, without the current transfer. Throws Error.
   std::vector<BaseVersion> list_bases() const;
-  /// Deletes a bounded number of retired files, and returns true if more may remain. Thread-safe.
-  bool empty_trash();
 
  private:
   /// The log directories that belong neither to a version nor to the current transfer, the largest first.
   std::vector<Path> list_abandoned_logs() const;
   /// Moves `path` to the trash, unless a job holds `lock_path`.
   void retire_unless_held(const Path& path, const Path& lock_path);
-  void delete_next_path();
 
   FileSystem& file_system_;
   Catalog catalog_;
   DatasetLayout layout_;
   TransferIdentity transfer_;
-  std::mutex trash_mutex_;
-  std::vector<Path> deletion_stack_;  ///< A directory is below its entries.
 };
 
 }  // namespace treecast

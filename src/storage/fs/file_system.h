@@ -30,6 +30,7 @@ struct FileStatus {
   int64_t change_time_ns = 0;        ///< Advances with every write, and cannot be set.
   uint64_t inode = 0;
   uint32_t group_id = 0;
+  uint32_t link_count = 1;
 
   bool operator==(const FileStatus&) const = default;
 };
@@ -37,6 +38,7 @@ struct FileStatus {
 enum class OpenMode : uint8_t {
   kRead,          ///< An existing regular file, or a directory to lock. Follows a symbolic link.
   kReadUncached,  ///< Like kRead for a file, but reads return what the disk holds, and leave the page cache alone.
+  kStatus,        ///< An existing entry, for get_status() only. Does not follow a symbolic link.
   kWrite,         ///< Reads and writes. Creates a missing file, never truncates, and refuses a symbolic link.
   kWritePrivate,  ///< Like kWrite, but a new file has the mode 0600.
 };
@@ -55,7 +57,7 @@ class File {
   /// Writes the concatenation of `pieces`, which will not be read soon. Large writes bypass the page cache where the
   /// file system has direct I/O; they are copied through `aligned_buffer`, which consists of whole pages.
   virtual void write_uncached(uint64_t offset, std::span<const ByteView> pieces, MutableByteView aligned_buffer) = 0;
-  /// Allocates disk space for the first `size` bytes, extending a shorter file with zeros.
+  /// Extends a file that is shorter than `size` with zeros, and allocates disk space for them.
   virtual void allocate(uint64_t size) = 0;
   virtual void resize(uint64_t size) = 0;
   virtual void set_mode(uint32_t mode) = 0;
@@ -123,6 +125,11 @@ class FileSystem {
   /// Returns false if `path` exists. The parent must exist.
   virtual bool create_directory(const Path& path) = 0;
   virtual void create_symlink(const std::string& target, const Path& path) = 0;
+  /// Creates `to` as a hard link of `from`. Returns false if the file system does not allow that.
+  [[nodiscard]] virtual bool try_create_hard_link(const Path& from, const Path& to) = 0;
+  /// Creates `to`, with mode 0600, as a reflink of `from`: a separate file that shares its blocks until they are
+  /// written. Returns false if the file system has no reflinks.
+  [[nodiscard]] virtual bool try_clone_file(const Path& from, const Path& to) = 0;
   /// Atomically replaces `to`, which must not be a non-empty directory.
   virtual void rename(const Path& from, const Path& to) = 0;
   /// Atomically swaps two existing entries.

@@ -50,7 +50,8 @@ FileStatus convert_status(const struct stat& status) {
           .modification_time_ns = convert_to_nanoseconds(status.st_mtim),
           .change_time_ns = convert_to_nanoseconds(status.st_ctim),
           .inode = status.st_ino,
-          .group_id = status.st_gid};
+          .group_id = status.st_gid,
+          .link_count = static_cast<uint32_t>(status.st_nlink)};
 }
 
 std::array<timespec, 2> build_file_times(int64_t modification_time_ns) {
@@ -155,14 +156,17 @@ void PosixFile::write_uncached(uint64_t offset, std::span<const ByteView> pieces
 }
 
 void PosixFile::allocate(uint64_t size) {
+  // XFS requires free space for the whole range, even for blocks that the file has already.
+  const Range extension{get_status().size, size};
+  if (extension.empty()) return;
   // On tmpfs, fallocate() takes time in proportion to the size, during which nothing could be written.
-  if (size > 0 && !is_memory_backed()) {
-    if (TEMP_FAILURE_RETRY(fallocate(descriptor_, 0, 0, size)) == 0) return;
+  if (!is_memory_backed()) {
+    if (TEMP_FAILURE_RETRY(fallocate(descriptor_, 0, extension.begin, extension.size())) == 0) return;
     if (const int error_number = errno; error_number != EOPNOTSUPP) {
       throw_io_error(fmt::format("allocate {} bytes for", size), path_, error_number);
     }
   }
-  if (get_status().size < size) resize(size);
+  resize(size);
 }
 
 void PosixFile::resize(uint64_t size) {

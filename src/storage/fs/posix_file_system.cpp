@@ -1,7 +1,9 @@
 #include "storage/fs/posix_file_system.h"
 
 #include <fcntl.h>
+#include <linux/fs.h>
 #include <sys/inotify.h>
+#include <sys/ioctl.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
 
@@ -18,6 +20,11 @@ namespace treecast {
 namespace {
 
 bool is_missing_error(int error_number) { return error_number == ENOENT || error_number == ENOTDIR; }
+
+bool is_unsupported_error(int error_number) {
+  return std::ranges::count(std::array{EOPNOTSUPP, ENOSYS, ENOTTY, EINVAL, EXDEV, EPERM, EMLINK, EAGAIN},
+                            error_number) > 0;
+}
 
 /// An inotify watch for IN_CLOSE_WRITE on a file. Reports nothing if the user's inotify limits are reached.
 class CloseWatch {
@@ -51,6 +58,7 @@ class CloseWatch {
 class PosixFileSystem final : public FileSystem {
  public:
   std::unique_ptr<File> open_file(const Path& path, OpenMode mode) override {
+    if (mode == OpenMode::kStatus) return std::make_unique<PosixFile>(path, O_PATH | O_NOFOLLOW);
     if (mode == OpenMode::kRead || mode == OpenMode::kReadUncached) {
       auto file = std::make_unique<PosixFile>(path, O_RDONLY);
       if (mode == OpenMode::kReadUncached) file->bypass_cache_for_reads();
@@ -110,6 +118,22 @@ class PosixFileSystem final : public FileSystem {
 
   void create_symlink(const std::string& target, const Path& path) override {
     check_io_result(symlink(target.c_str(), path.c_str()), "create the link", path);
+  }
+
+  bool try_create_hard_link(const Path& from, const Path& to) override {
+    if (link(from.c_str(), to.c_str()) == 0) return true;
+    if (!is_unsupported_error(errno)) throw_io_error("create the hard link", to, errno);
+    return false;
+  }
+
+  bool try_clone_file(const Path& from, const Path& to) override {
+    const PosixFile source(from, O_RDONLY);
+    const PosixFile target(to, O_WRONLY | O_CREAT | O_EXCL);
+    if (TEMP_FAILURE_RETRY(ioctl(target.get_descriptor(), FICLONE, source.get_descriptor())) == 0) return true;
+    const int error_number = errno;
+    remove(to);
+    if (!is_unsupported_error(error_number)) throw_io_error("create the reflink", to, error_number);
+    return false;
   }
 
   void rename(const Path& from, const Path& to) override {

@@ -33,7 +33,9 @@ DirectiveReplica::DirectiveReplica(FileSystem& file_system, const Path& data_dir
       data_directory_(data_directory),
       executors_(executors),
       records_(std::move(records)),
-      cleaner_(std::make_shared<VersionCleaner>(file_system, data_directory, announcement.value.transfer)) {
+      cleaner_(std::make_shared<VersionCleaner>(file_system, data_directory, announcement.value.transfer)),
+      trash_collector_(std::make_shared<TrashCollector>(
+          file_system, DatasetLayout(data_directory, announcement.value.transfer.name))) {
   save_announcement(announcement);
   // The jobs of the replica that this one replaces must finish first.
   if (announcement.value.transfer.directive == Directive::kRetire) {
@@ -101,7 +103,7 @@ void DirectiveReplica::empty_trash() {
         });
   };
   jobs_.submit(
-      executors_.background, [cleaner = cleaner_] { return cleaner->empty_trash(); },
+      executors_.background, [collector = trash_collector_] { return collector->delete_batch(); },
       [this, finish_removal](bool has_more) { has_more ? empty_trash() : finish_removal(); });
 }
 

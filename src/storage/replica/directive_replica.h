@@ -3,6 +3,7 @@
 #include "base/time.h"
 #include "protocol/empty_log.h"
 #include "storage/common/job_scope.h"
+#include "storage/dataset/trash_collector.h"
 #include "storage/dataset/version_cleaner.h"
 #include "storage/records/transfer_records.h"
 
@@ -37,6 +38,7 @@ class DirectiveReplica final : public EmptyLog<Replica> {
   const Executors executors_;
   const TransferRecords records_;
   const std::shared_ptr<VersionCleaner> cleaner_;
+  const std::shared_ptr<TrashCollector> trash_collector_;
   Signed<Announcement> announcement_;
   ReplicaStatus status_{.is_open = true, .stored_end = 0};
   bool is_removal_due_ = false;

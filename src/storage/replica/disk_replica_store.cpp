@@ -62,7 +62,7 @@ std::unique_ptr<Replica> DiskReplicaStore::create_replica(const Signed<Announcem
                                                           const std::optional<TransferRecords>& records) {
   const TransferIdentity& transfer = announcement.value.transfer;
   PipelineContext context{transfer, get_frame_verifier(announcement.value), select_executors(executors_, transfer.kind),
-                          std::move(sink)};
+                          std::move(sink), [this, name = transfer.name] { auditor_.request_dataset_audit(name); }};
   auto replica = std::make_unique<DiskReplica>(std::move(context), announcement, records, verifier_);
   std::erase_if(replicas_, [](const std::weak_ptr<DiskReplica>& other) { return other.expired(); });
   replicas_.push_back(replica->get_weak_pointer());

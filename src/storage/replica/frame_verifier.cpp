@@ -95,9 +95,11 @@ std::vector<FrameVerifier::HeaderCandidate> FrameVerifier::collect_header_candid
 void FrameVerifier::add_payload_check(PendingFrame& frame, Job& job) {
   if (frame.state != PendingFrame::State::kIncomplete || job.payload_size >= kMaxPayloadBatchSize) return;
   const Range range = frame.get_payload_range();
-  if (!context_.window.get_resident().contains(range)) return;
+  LogWindow& window = context_.window;
+  if (window.get_resident().count_values(range) + frame.seeded.count_values() != range.size()) return;
   frame.state = PendingFrame::State::kHashing;
-  job.payloads.push_back({range, frame.header.chunks, context_.window.pin_range(range)});
+  job.payloads.push_back({range, frame.header.chunks,
+                          frame.seeded.empty() ? window.pin_range(range) : window.allocate_range(range), frame.seeded});
   job.payload_size += range.size();
 }
 
@@ -123,9 +125,10 @@ void FrameVerifier::hash_payloads(std::vector<PayloadCheck>& checks) {
     uint64_t offset = 0;
     for (const Chunk& chunk : check.chunks) {
       const Pieces pieces = slice_pieces(payload, {offset, offset + chunk.size});
+      offset += chunk.size;
+      if (check.seeded.contains_value(check.range.begin + offset - 1)) continue;
       if (pieces.size() > 1) append_pieces(pieces, joined_chunks.emplace_back());
       inputs.push_back(pieces.size() > 1 ? joined_chunks.back() : pieces.front());
-      offset += chunk.size;
     }
   }
   const std::vector<Digest> digests = compute_sha256_batch(inputs);
@@ -133,7 +136,8 @@ void FrameVerifier::hash_payloads(std::vector<PayloadCheck>& checks) {
   for (PayloadCheck& check : checks) {
     Offset offset = check.range.begin;
     for (const Chunk& chunk : check.chunks) {
-      if (*digest++ != chunk.digest) check.failed.insert({offset, offset + chunk.size});
+      if (!check.seeded.contains_value(offset) && *digest++ != chunk.digest)
+        check.failed.insert({offset, offset + chunk.size});
       offset += chunk.size;
     }
   }

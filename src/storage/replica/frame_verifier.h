@@ -9,12 +9,20 @@ namespace treecast {
 /// A frame whose header is verified.
 struct PendingFrame {
   enum class State : uint8_t { kIncomplete, kHashing, kVerified };
+  enum class Step : uint8_t { kNotStarted, kRunning, kFinished };
 
   FrameHeader header;
   Range range;  ///< Header and payload.
   State state = State::kIncomplete;
+  Step seed_check = Step::kNotStarted;
+  RangeSet seeded;  ///< The chunks that the SeedVerifier found on the disk.
 
   Range get_payload_range() const { return {header.get_payload_offset(), range.end}; }
+  RangeSet get_unseeded_ranges() const {
+    RangeSet ranges{get_payload_range()};
+    ranges.erase_all(seeded);
+    return ranges;
+  }
 };
 
 /// Finds and verifies the frames in one range of the log, as their bytes become resident. Headers are verified in
@@ -48,6 +56,7 @@ class FrameVerifier {
     Range range;
     std::vector<Chunk> chunks;
     PinnedRange memory;
+    RangeSet seeded;
     RangeSet failed;
   };
   /// A payload is hashed together with its header if both are resident, which saves a hand-over between threads.

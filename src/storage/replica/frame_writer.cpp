@@ -13,7 +13,9 @@ FrameWriter::Result FrameWriter::write_batch(const std::vector<Frame>& frames, b
   if (std::exchange(has_incomplete_batch_, true)) throw Error("an earlier batch of frames could not be written");
   Result result;
   for (const Frame& frame : frames) {
-    if (!frame.is_stored) {
+    if (frame.unseeded) {
+      sink_->write_unseeded(frame.header, frame.memory.get_pieces(), *frame.unseeded);
+    } else if (!frame.is_stored) {
       const FrameSink::WriteResult written = sink_->write(frame.header, frame.memory.get_pieces(), release_offset);
       if (!written.trimmed.empty()) result.trimmed = written.trimmed;
       if (!written.is_written) {
@@ -26,6 +28,7 @@ FrameWriter::Result FrameWriter::write_batch(const std::vector<Frame>& frames, b
   sink_->flush();
   for (size_t index = 0; is_in_order && index < result.frame_count; ++index) commit_frame(frames[index], result);
   result.content_size = sink_->get_content_size();
+  result.seeded_content = sink_->get_seeded_content();
   result.spool_window = sink_->get_spool_window();
   has_incomplete_batch_ = false;
   return result;

@@ -10,15 +10,17 @@ class FrameWriter {
  public:
   struct Frame {
     FrameHeader header;
-    PinnedRange memory;      ///< Header and payload. Empty for a stored content frame.
-    bool is_stored = false;  ///< The sink already holds the frame.
+    PinnedRange memory;                ///< Header and payload. Empty for a stored content frame.
+    bool is_stored = false;            ///< The sink already holds the frame.
+    std::optional<RangeSet> unseeded;  ///< Set if the sink holds a part; see FrameSink::write_unseeded().
   };
   struct Result {
     size_t frame_count = 0;  ///< Less than the batch's size if the spool is full.
     bool is_spool_unread = false;
     std::optional<uint64_t> spool_window;
     Range trimmed;
-    uint64_t content_size = 0;       ///< See FrameSink::get_content_size().
+    uint64_t content_size = 0;  ///< See FrameSink::get_content_size().
+    std::shared_ptr<const SeededContent> seeded_content;
     std::optional<Digest> checksum;  ///< Set if the batch completed the log.
   };
 

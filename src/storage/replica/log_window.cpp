@@ -43,6 +43,10 @@ void LogWindow::skip(Range range) {
   }
 }
 
+void LogWindow::mark_seeded(Range range) {
+  for (RangeSet* set : {&unresolved_, &resident_, &available_}) set->erase(range);
+}
+
 void LogWindow::mark_verified(Range range) {
   reused_byte_count_ += skipped_.count_values(range);
   for (RangeSet* set : {&verified_, &stored_, &available_}) set->insert(range);

@@ -12,6 +12,7 @@ enum class ByteSource : uint8_t { kNetwork, kDisk, kBase };
 ///
 ///   missing --write--------------------------------------> resident --mark_verified--> verified
 ///   missing --skip--> unresolved --mark_resolved--> ... --mark_resident--> resident
+///   unresolved or resident --mark_seeded--> ... --mark_verified--> verified
 ///   reset ----------> unloaded ----mark_loading---> ... --mark_resident--> resident
 ///   any unverified state --discard--> missing
 class LogWindow {
@@ -48,6 +49,8 @@ class LogWindow {
   void mark_resolved(Range range) { unresolved_.erase(range); }
   /// A job has filled the pinned memory of `range`.
   void mark_resident(Range range) { resident_.insert(range); }
+  /// The disk holds the right bytes for the received `range`, so those in RAM will not be verified.
+  void mark_seeded(Range range);
   /// `range` is verified and the sink holds it.
   void mark_verified(Range range);
   void mark_trimmed(Range range);

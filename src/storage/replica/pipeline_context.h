@@ -13,6 +13,8 @@ struct PipelineContext {
   /// For a stream, `hash` and `write` both refer to the stream executor.
   Executors executors;
   std::shared_ptr<FrameSink> sink;
+  /// Called if content that other versions may hold or share fails verification.
+  std::function<void()> request_audit;
   LogWindow window;
   ReplicaStatus status;
 };

@@ -21,7 +21,8 @@ ReplicaPipeline::ReplicaPipeline(PipelineContext& context, const StoredLog& log,
     : context_(context),
       error_handler_(std::move(error_handler)),
       loader_(context, create_observer(), create_failure_handler()),
-      reuser_(context, create_observer()),
+      seed_verifier_(context, create_observer(), [this] { request_audit(); }),
+      reuser_(context, seed_verifier_, create_observer()),
       writer_(std::make_shared<FrameWriter>(context.sink)),
       sync_scheduler_(context, create_observer()),
       is_content_accessible_(context.transfer.kind == TransferKind::kStream),
@@ -83,16 +84,21 @@ FrameVerifier::FailureHandler ReplicaPipeline::create_failure_handler() {
 
 void ReplicaPipeline::handle_verification_failure(ByteSource source) {
   if (source == ByteSource::kNetwork) ++context_.status.corrupt_frame_count;
+  if (source == ByteSource::kBase) request_audit();
   if (source == ByteSource::kDisk && !std::exchange(is_damage_marked_, true)) {
     const auto mark_damaged = [sink = context_.sink] { sink->mark_damaged(); };
     jobs_.submit(context_.executors.write, mark_damaged, [] {});
   }
 }
 
+void ReplicaPipeline::request_audit() {
+  if (!std::exchange(is_audit_requested_, true)) context_.request_audit();
+}
+
 void ReplicaPipeline::update_state() {
   if (ahead_verifier_ && write_job_count_ == 0) merge_verifiers();
-  reuser_.resolve_skips(*main_verifier_);
-  if (ahead_verifier_) reuser_.resolve_skips(*ahead_verifier_);
+  reuser_.discard_skipped_metadata(*main_verifier_);
+  if (ahead_verifier_) reuser_.discard_skipped_metadata(*ahead_verifier_);
 
   const LogWindow& window = context_.window;
   ReplicaStatus& status = context_.status;
@@ -119,8 +125,20 @@ void ReplicaPipeline::start_jobs(Offset release_offset) {
   for (FrameVerifier* verifier : {main_verifier_.get(), ahead_verifier_.get()}) {
     if (!verifier) continue;
     verifier->start_job();
-    reuser_.start_jobs(verifier->get_begin());
+    if (!is_content_accessible_) continue;
+    seed_verifier_.start_jobs(*verifier);
+    reuser_.start_jobs(*verifier);
   }
+}
+
+FrameWriter::Frame ReplicaPipeline::prepare_write(const PendingFrame& frame, bool is_stored) const {
+  FrameWriter::Frame result{.header = frame.header, .is_stored = is_stored};
+  if (is_stored && frame.header.kind == FrameKind::kContent) return result;
+  if (!frame.seeded.empty()) result.unseeded = frame.get_unseeded_ranges();
+  const bool needs_payload = !result.unseeded || !result.unseeded->empty();
+  result.memory = context_.window.pin_range(
+      {frame.range.begin, needs_payload ? frame.range.end : frame.header.get_payload_offset()});
+  return result;
 }
 
 std::vector<FrameWriter::Frame> ReplicaPipeline::collect_write_batch(FrameVerifier& verifier) {
@@ -132,10 +150,10 @@ std::vector<FrameWriter::Frame> ReplicaPipeline::collect_write_batch(FrameVerifi
     if (frame.state != PendingFrame::State::kVerified) break;
     const bool is_content = frame.header.kind == FrameKind::kContent;
     const bool is_stored = context_.window.get_stored().contains(frame.range);
-    if (&verifier == ahead_verifier_.get() && !(is_content && is_content_accessible_)) break;
+    if (is_content ? !is_content_accessible_ || seed_verifier_.is_pending(frame) : &verifier == ahead_verifier_.get())
+      break;
     if (is_write_refused_ && !is_stored) break;
-    batch.push_back(
-        {frame.header, context_.window.pin_range(is_content && is_stored ? Range{} : frame.range), is_stored});
+    batch.push_back(prepare_write(frame, is_stored));
     batch_size += frame.range.size();
     chunk_count += frame.header.chunks.size();
     // Committing a manifest can take long, and must precede the writes of content.
@@ -185,6 +203,7 @@ void ReplicaPipeline::finish_write(FrameVerifier& verifier, size_t batch_size, c
   }
   context_.window.mark_trimmed(result.trimmed);
   content_size_ = result.content_size;
+  seed_verifier_.set_content(result.seeded_content);
   context_.status.spool_window = result.spool_window;
   if (result.checksum) sync_scheduler_.set_checksum(*result.checksum);
   if (result.frame_count < batch_size) {
@@ -195,6 +214,7 @@ void ReplicaPipeline::finish_write(FrameVerifier& verifier, size_t batch_size, c
 
 void ReplicaPipeline::handle_commit(const FrameHeader& header) {
   if (header.kind == FrameKind::kManifest && header.is_section_end) is_content_accessible_ = true;
+  reuser_.handle_commit(header.get_content_end());
   sync_scheduler_.handle_commit(header.get_log_end(), header.get_content_end(), header.run_id);
 }
 

@@ -11,7 +11,7 @@ namespace treecast {
 ///
 ///   network ---------+
 ///   StoredLogLoader -+-> LogWindow -> FrameVerifier -> FrameWriter -> SyncScheduler
-///   ChunkReuser -----+
+///   ChunkReuser -----+                  SeedVerifier ------^
 ///
 /// While the main verifier works through stored frames, a second one verifies the new frames that follow them. These
 /// are written at once, and committed when the main verifier reaches them.
@@ -36,11 +36,13 @@ class ReplicaPipeline {
   JobScope::Observer create_observer();
   FrameVerifier::FailureHandler create_failure_handler();
   void handle_verification_failure(ByteSource source);
+  void request_audit();
   /// Applies the consequences of a job's completion or of a skip to the window and the status.
   void update_state();
   void merge_verifiers();
 
   void start_jobs(Offset release_offset);
+  FrameWriter::Frame prepare_write(const PendingFrame& frame, bool is_stored) const;
   std::vector<FrameWriter::Frame> collect_write_batch(FrameVerifier& verifier);
   void start_writes(Offset release_offset);
   void finish_write(FrameVerifier& verifier, size_t batch_size, const FrameWriter::Result& result);
@@ -52,6 +54,7 @@ class ReplicaPipeline {
   std::unique_ptr<FrameVerifier> ahead_verifier_;  ///< Null unless stored frames are being re-verified.
   std::vector<PendingFrame> uncommitted_frames_;   ///< Written for ahead_verifier_.
   StoredLogLoader loader_;
+  SeedVerifier seed_verifier_;
   ChunkReuser reuser_;
   std::shared_ptr<FrameWriter> writer_;
   SyncScheduler sync_scheduler_;
@@ -60,6 +63,7 @@ class ReplicaPipeline {
   bool is_content_accessible_;     ///< The sink can read and write content frames.
   bool is_write_refused_ = false;  ///< The spool was full; writing resumes at write_retry_time_.
   bool is_damage_marked_ = false;
+  bool is_audit_requested_ = false;
   bool should_evict_ = false;
   size_t write_job_count_ = 0;
   Offset submitted_end_ = 0;    ///< The end of the latest write job's frames.

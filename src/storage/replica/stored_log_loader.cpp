@@ -3,7 +3,7 @@
 namespace treecast {
 namespace {
 
-constexpr size_t kMaxJobCount = 4;
+constexpr size_t kMaxJobCount = 6;
 constexpr uint64_t kReadAheadSize = 12 * kMiB;
 /// While a damaged range is being fetched, reading further finds the next ones, so that their fetches overlap.
 constexpr uint64_t kDamagedReadAheadSize = 64 * kMiB;
@@ -41,7 +41,7 @@ void StoredLogLoader::start_load(Range range) {
   context_.window.mark_loading(range);
   ++job_count_;
   jobs_.submit(
-      context_.executors.background,
+      context_.executors.pool,
       [sink = context_.sink, range, memory = context_.window.allocate_range(range)] {
         try {
           return sink->read_uncached(range.begin, memory.pieces.front());

@@ -67,14 +67,16 @@ Dataset& Dataset::add_entry(ManifestEntry entry) {
 }
 
 Dataset build_sample_dataset(uint64_t seed) {
-  return Dataset()
-      .add_file("empty", {})
+  Dataset dataset;
+  dataset.add_file("empty", {})
       .add_file("genome.fa", generate_bytes(10'000, seed), 0444)
       .add_directory("index", 0555)
       .add_file("index/a b.idx", generate_bytes(1, seed + 100))
       .add_file("index/build.sh", generate_bytes(1'700, seed + 200), 0755)
       .add_symlink("index/link", "../genome.fa")
       .add_directory("unused");
+  for (ManifestEntry& entry : dataset.manifest.entries) entry.modification_time_ns += static_cast<int64_t>(1000 * seed);
+  return dataset;
 }
 
 Transfer::Transfer(Dataset source, TransferId id, const std::string& version, uint32_t chunk_size)

@@ -1,4 +1,5 @@
 #include "replica_fixture.h"
+#include "storage/fs/file_operations.h"
 
 namespace treecast::replica_test {
 namespace {
@@ -54,7 +55,7 @@ TEST_F(ReplicaReuseTest, FetchesTheCorruptChunkOfTheBase) {
 TEST_F(ReplicaReuseTest, FetchesEverythingWithoutAUsableBase) {
   Process process(file_system_);
   process.receive(transfer_);
-  file_system_.remove(kFrameFile);
+  remove_recursively(file_system_, kFrameFile.parent_path());
   EXPECT_EQ(process.receive(next_, next_.content_ranges), next_.log.size());
   expect_published(file_system_, next_);
 }
@@ -65,6 +66,17 @@ TEST_F(ReplicaReuseTest, FetchesSkippedHeaders) {
   process.receive(next_, {next_.get_range()});
   EXPECT_EQ(process.get_status().reused_byte_count, 10'000U);
   expect_published(file_system_, next_);
+}
+
+TEST_F(ReplicaReuseTest, CopiesRepeatedContentFromEarlierFrames) {
+  Dataset dataset;
+  for (const char* name : {"a", "b", "c", "d", "e"}) dataset.add_file(name, generate_bytes(5'100, 1));
+  const Transfer transfer(dataset);
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    MemoryFileSystem disk;
+    EXPECT_EQ(Process(disk, seed).receive(transfer, transfer.content_ranges), transfer.log.size() - 20'400);
+    expect_published(disk, transfer);
+  }
 }
 
 TEST_F(ReplicaReuseTest, ReusesAndThenRemovesAnAbandonedTransfer) {

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "storage/dataset/content_tree.h"
+
+namespace treecast {
+
+/// If the file of `entry` has other hard links, durably replaces it with a copy of the entry's size, so that no write
+/// reaches another version. Returns false if bytes were unreadable, which are zeros in the copy. Throws Error, also
+/// if that concerns one of the first `verified_size` bytes.
+bool break_hard_link(const ContentTree& tree, const ManifestEntry& entry, uint64_t verified_size);
+
+}  // namespace treecast

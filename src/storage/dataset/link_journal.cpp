@@ -1,0 +1,136 @@
+#include "storage/dataset/link_journal.h"
+
+#include <mutex>
+
+#include "storage/fs/file_operations.h"
+
+namespace treecast {
+namespace {
+
+/// The next change time is unknown, so an interval is first announced to end this long after the announcement.
+constexpr uint64_t kAnnouncedDurationNs = 5'000'000'000;
+
+struct LinkInterval {
+  uint64_t inode = 0;
+  uint64_t begin_ns = 0;
+  uint64_t end_ns = 0;
+
+  void visit_fields(auto& visit) { visit(inode, begin_ns, end_ns); }
+};
+
+struct LinkRecord {
+  std::vector<LinkInterval> intervals;
+
+  void visit_fields(auto& visit) { visit(intervals); }
+};
+
+/// Only the receiver appends, but from several threads.
+std::mutex append_mutex;
+
+}  // namespace
+
+bool LinkJournal::is_unchanged_since(uint64_t time_ns, const FileStatus& status) {
+  if (static_cast<uint64_t>(status.change_time_ns) == time_ns) return true;
+  load_new_records();
+  const auto entry = intervals_.find(status.inode);
+  return entry != intervals_.end() && entry->second.contains(time_ns) && entry->second.contains(status.change_time_ns);
+}
+
+void LinkJournal::change_links(std::span<const Path> paths, const std::function<void(size_t)>& change_link) {
+  const std::lock_guard lock(append_mutex);
+  const std::unique_ptr<File> journal = open_for_appending();
+  Intervals confirmed;
+  std::vector<size_t> indexes;
+  for (size_t index = 0; index < paths.size(); ++index) {
+    const std::optional<FileStatus> status = file_system_.get_status(paths[index]);
+    if (!status) continue;
+    const uint64_t time_ns = status->change_time_ns;
+    // After any other change a new interval begins, which leaves the earlier snapshots invalid.
+    const auto previous = intervals_.find(status->inode);
+    const bool is_continued = previous != intervals_.end() && previous->second.contains(time_ns);
+    confirmed[status->inode] = {is_continued ? previous->second.begin : time_ns, time_ns + 1};
+    indexes.push_back(index);
+  }
+
+  journal->set_mode(journal->get_status().mode);  // Reads the file system's clock.
+  const uint64_t deadline_ns = journal->get_status().change_time_ns + kAnnouncedDurationNs;
+  Intervals announced = confirmed;
+  for (auto& [inode, interval] : announced) interval.end = std::max(interval.end, deadline_ns);
+  append_record(*journal, announced);
+  journal->sync();
+
+  try {
+    for (const size_t index : indexes) {
+      const std::unique_ptr<File> file = file_system_.open_file(paths[index], OpenMode::kStatus);
+      const FileStatus status = file->get_status();
+      change_link(index);
+      Range& interval = confirmed[status.inode];
+      const FileStatus new_status = file->get_status();
+      if (interval.contains(status.change_time_ns)) interval.end = new_status.change_time_ns + 1;
+      if (new_status.link_count == 0) interval = {};
+    }
+  } catch (const Error&) {
+    append_record(*journal, confirmed);
+    throw;
+  }
+  append_record(*journal, confirmed);
+}
+
+void LinkJournal::forget_inodes(std::span<const uint64_t> inodes) {
+  const std::lock_guard lock(append_mutex);
+  load_new_records();
+  Intervals deleted;
+  for (const uint64_t inode : inodes) {
+    if (intervals_.contains(inode)) deleted[inode] = {};
+  }
+  if (!deleted.empty()) append_record(*open_for_appending(), deleted);
+}
+
+void LinkJournal::load_new_records() {
+  const std::optional<FileStatus> status = file_system_.get_status(path_);
+  if (status == loaded_status_) return;
+  if (!status || !loaded_file_ || loaded_file_->get_status().inode != status->inode || status->size < loaded_size_) {
+    loaded_file_ = status ? file_system_.open_file(path_, OpenMode::kRead) : nullptr;
+    loaded_status_.reset();
+    loaded_size_ = loaded_interval_count_ = 0;
+    intervals_.clear();
+  }
+  if (!status) return;
+  Bytes bytes(Range{loaded_size_, loaded_file_->get_status().size}.size());
+  bytes.resize(loaded_file_->read(loaded_size_, bytes));
+  for (ByteView rest = bytes; const std::optional<RecordBody> body = unwrap_record(rest, path_);) {
+    for (const LinkInterval& interval : decode_record<LinkRecord>(*body, path_).value_or(LinkRecord{}).intervals) {
+      intervals_[interval.inode] = {interval.begin_ns, interval.end_ns};
+      if (interval.end_ns == 0) intervals_.erase(interval.inode);
+      ++loaded_interval_count_;
+    }
+    const size_t record_size = body->bytes.data() + body->bytes.size() - rest.data();
+    loaded_size_ += record_size;
+    rest = rest.subspan(record_size);
+  }
+  loaded_status_ = status;
+}
+
+std::unique_ptr<File> LinkJournal::open_for_appending() {
+  load_new_records();
+  // A new file also drops a torn record.
+  if (!loaded_file_ || loaded_file_->get_status().size != loaded_size_ ||
+      loaded_interval_count_ > 3 * intervals_.size() + kMaxBatchSize) {
+    replace_file(file_system_, path_, encode_intervals(intervals_));
+    load_new_records();
+  }
+  return file_system_.open_file(path_, OpenMode::kWrite);
+}
+
+void LinkJournal::append_record(File& file, const Intervals& intervals) {
+  file.write(loaded_size_, encode_intervals(intervals));
+  load_new_records();
+}
+
+Bytes LinkJournal::encode_intervals(const Intervals& intervals) {
+  LinkRecord record;
+  for (const auto& [inode, interval] : intervals) record.intervals.push_back({inode, interval.begin, interval.end});
+  return encode_record(record);
+}
+
+}  // namespace treecast

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "base/range_set.h"
+#include "storage/fs/file_system.h"
+
+namespace treecast {
+
+/// Adding or removing a hard link advances the file's change time, which would close the gate of every version that
+/// shares the file. One journal for each dataset lists the intervals in which only the links of an inode changed.
+/// See journal/shared-storage.md. Each thread uses its own object. Functions throw Error.
+class LinkJournal {
+ public:
+  /// A batch of this many changes takes far less time than an announced interval lasts.
+  static constexpr size_t kMaxBatchSize = 512;
+
+  LinkJournal(FileSystem& file_system, Path path) : file_system_(file_system), path_(std::move(path)) {}
+
+  /// True if nothing but the link count changed between the change time `time_ns` and `status`. Needs no write access.
+  bool is_unchanged_since(uint64_t time_ns, const FileStatus& status);
+  /// Calls `change_link(index)`, which adds or removes one link of the file `paths[index]`, for at most kMaxBatchSize
+  /// paths. Skips those that are missing.
+  void change_links(std::span<const Path> paths, const std::function<void(size_t index)>& change_link);
+  /// Drops the intervals of deleted inodes.
+  void forget_inodes(std::span<const uint64_t> inodes);
+
+ private:
+  using Intervals = std::unordered_map<uint64_t, Range>;  ///< Change times by inode. An empty range deletes one.
+
+  /// Reads the records that were appended since the last call.
+  void load_new_records();
+  /// Returns the file, from which a torn record is removed.
+  std::unique_ptr<File> open_for_appending();
+  void append_record(File& file, const Intervals& intervals);
+  static Bytes encode_intervals(const Intervals& intervals);
+
+  FileSystem& file_system_;
+  Path path_;
+  std::unique_ptr<File> loaded_file_;  ///< Stays open, so that no replacement gets its inode number.
+  std::optional<FileStatus> loaded_status_;
+  uint64_t loaded_size_ = 0;          ///< The end of the last intact record.
+  size_t loaded_interval_count_ = 0;  ///< Includes the superseded ones.
+  Intervals intervals_;
+};
+
+}  // namespace treecast

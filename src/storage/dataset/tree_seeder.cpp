@@ -1,0 +1,134 @@
+#include "storage/dataset/tree_seeder.h"
+
+#include <numeric>
+
+#include "storage/dataset/dataset_layout.h"
+#include "storage/dataset/snapshot_file.h"
+#include "storage/fs/io_error.h"
+
+namespace treecast {
+namespace {
+
+std::pair<uint64_t, int64_t> get_size_and_time(const auto& file) { return {file.size, file.modification_time_ns}; }
+
+class TreeSeeder {
+ public:
+  TreeSeeder(const ContentTree& tree, Path base_root, Manifest base)
+      : tree_(tree),
+        file_system_(tree.get_file_system()),
+        base_root_(std::move(base_root)),
+        base_(std::move(base)),
+        sorted_indexes_(base_.entries.size()),
+        is_linked_(base_.entries.size()) {
+    std::iota(sorted_indexes_.begin(), sorted_indexes_.end(), 0);
+    std::ranges::sort(sorted_indexes_, {}, [this](size_t index) { return get_key(index); });
+  }
+
+  void seed_entries() {
+    for (const ManifestEntry& entry : tree_.get_manifest().entries) {
+      if (entry.type == EntryType::kDirectory) file_system_.create_directory(tree_.get_root() / entry.path);
+      if (entry.size == 0 || !(can_clone_ || can_link_)) continue;
+      if (const ManifestEntry* predecessor = find_predecessor(entry)) seed_file(entry, *predecessor);
+    }
+    create_pending_links();
+  }
+
+ private:
+  std::pair<uint64_t, int64_t> get_key(size_t base_index) const { return get_size_and_time(base_.entries[base_index]); }
+
+  /// An unchanged file at the same path, a moved one, or else a large changed one at the same path.
+  const ManifestEntry* find_predecessor(const ManifestEntry& entry) const {
+    const ManifestEntry* same_path = base_.find_entry(entry.path);
+    const auto key = get_size_and_time(entry);
+    if (same_path && get_size_and_time(*same_path) == key) return same_path;
+    const auto match =
+        std::ranges::lower_bound(sorted_indexes_, key, {}, [this](size_t index) { return get_key(index); });
+    const auto is_match = [&](auto index) { return index != sorted_indexes_.end() && get_key(*index) == key; };
+    if (is_match(match) && !is_match(match + 1)) return &base_.entries[*match];
+    return same_path && std::min(same_path->size, entry.size) >= kMinAllocatedFileSize ? same_path : nullptr;
+  }
+
+  void seed_file(const ManifestEntry& entry, const ManifestEntry& predecessor) {
+    Path source = base_root_ / predecessor.path;
+    Path target = tree_.get_root() / entry.path;
+    const std::optional<FileStatus> status = find_base_status(source);
+    if (!status || status->type != FileType::kRegular || file_system_.get_status(target)) return;
+    const bool is_unchanged = get_size_and_time(*status) == get_size_and_time(entry);
+    can_clone_ = can_clone_ && file_system_.try_clone_file(source, target);
+    if (can_clone_) {
+      if (is_unchanged) file_system_.set_modification_time(target, entry.modification_time_ns);
+      if (status->size > entry.size) file_system_.open_file(target, OpenMode::kWrite)->resize(entry.size);
+      return;
+    }
+    // Within one version, no two entries share an inode.
+    const size_t base_index = &predecessor - base_.entries.data();
+    if (!is_unchanged || !tree_.has_published_access(entry, *status) || is_linked_[base_index]) return;
+    is_linked_[base_index] = true;
+    link_sources_.push_back(std::move(source));
+    link_targets_.push_back(std::move(target));
+    if (link_sources_.size() == LinkJournal::kMaxBatchSize) create_pending_links();
+  }
+
+  /// A base that is inaccessible only costs time.
+  std::optional<FileStatus> find_base_status(const Path& path) const try {
+    const std::optional<FileStatus> status = file_system_.get_status(path);
+    return status && (status->mode & 0400) != 0 ? status : std::nullopt;
+  } catch (const IoError&) {
+    return std::nullopt;
+  }
+
+  void create_pending_links() {
+    if (link_sources_.empty()) return;
+    tree_.get_link_journal().change_links(link_sources_, [this](size_t index) {
+      can_link_ = can_link_ && file_system_.try_create_hard_link(link_sources_[index], link_targets_[index]);
+    });
+    link_sources_.clear();
+    link_targets_.clear();
+  }
+
+  const ContentTree& tree_;
+  FileSystem& file_system_;
+  const Path base_root_;
+  const Manifest base_;
+  std::vector<uint32_t> sorted_indexes_;  ///< Into base_.entries, by size and time.
+  std::vector<bool> is_linked_;           ///< One per entry of base_.
+  bool can_clone_ = true;
+  bool can_link_ = true;
+  std::vector<Path> link_sources_;
+  std::vector<Path> link_targets_;
+};
+
+std::optional<StoredSnapshot> find_base_snapshot(FileSystem& file_system, const BaseVersion& base) try {
+  return load_snapshot(file_system, DatasetLayout::get_snapshot_path(base.log_directory));
+} catch (const IoError&) {
+  return std::nullopt;
+}
+
+}  // namespace
+
+bool seed_tree(const ContentTree& tree, const std::vector<BaseVersion>& bases) {
+  for (const BaseVersion& base : bases) {
+    if (std::optional<StoredSnapshot> snapshot = find_base_snapshot(tree.get_file_system(), base)) {
+      TreeSeeder(tree, base.content_directory, std::move(snapshot->manifest)).seed_entries();
+      return true;
+    }
+  }
+  return false;
+}
+
+SeededContent survey_tree(const ContentTree& tree) {
+  SeededContent content;
+  for (size_t index = 0; index < tree.get_manifest().entries.size(); ++index) {
+    const ManifestEntry& entry = tree.get_manifest().entries[index];
+    const std::optional<FileStatus> status = entry.size > 0 ? tree.get_status(index) : std::nullopt;
+    if (!status) continue;
+    const Range range{entry.content_offset, entry.content_offset + std::min(entry.size, status->size)};
+    const bool is_hard_linked = status->link_count > 1;
+    content.all.insert(range);
+    if (is_hard_linked) content.hard_linked.insert(range);
+    if (is_hard_linked || get_size_and_time(*status) == get_size_and_time(entry)) content.unchanged.insert(range);
+  }
+  return content;
+}
+
+}  // namespace treecast

@@ -1,0 +1,18 @@
+#pragma once
+
+// A new version starts as reflinks or hard links of the previous one's files. Names, sizes and times only select the
+// candidates: their bytes are verified afterwards, and rewritten where they differ. See journal/shared-storage.md.
+
+#include "storage/common/local_content.h"
+#include "storage/dataset/chunk_index.h"
+
+namespace treecast {
+
+/// Creates the directories of `tree`, and those of its missing files that can share storage with the first of `bases`
+/// that has a snapshot. `tree` has no entry of a wrong type. Returns false if it did nothing. Throws Error.
+bool seed_tree(const ContentTree& tree, const std::vector<BaseVersion>& bases);
+
+/// Describes the files that `tree` has now. Throws Error.
+SeededContent survey_tree(const ContentTree& tree);
+
+}  // namespace treecast

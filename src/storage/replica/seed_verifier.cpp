@@ -1,0 +1,120 @@
+#include "storage/replica/seed_verifier.h"
+
+namespace treecast {
+namespace {
+
+/// One frame each. Enough to keep the pool's threads and the disk's queue busy between turns of the event loop.
+constexpr size_t kMaxJobCount = 48;
+constexpr uint64_t kMinSampledSize = 256 * kKiB;
+
+/// Consecutive chunks of a frame.
+struct ChunkRun {
+  Range chunk_indexes;
+  Range log_range;
+  bool is_unchanged = false;  ///< See SeededContent.
+};
+
+/// Returns the log ranges of the chunks that the disk holds.
+RangeSet find_matches(FrameSink& sink, const FrameHeader& header, const ChunkRun& run) {
+  thread_local const MappedMemory buffer(kMaxFramePayloadSize);
+  const MutableByteView content = buffer.get_bytes().first(run.log_range.size());
+  const RangeSet unreadable = sink.read_content(convert_to_content_range(header, run.log_range).begin, content);
+  const auto expected = std::span(header.chunks).subspan(run.chunk_indexes.begin, run.chunk_indexes.size());
+  std::vector<Chunk> actual(expected.begin(), expected.end());
+  hash_chunks(content, actual);
+  RangeSet matches;
+  Range range;
+  for (size_t index = 0; index < actual.size(); ++index) {
+    range = {range.end, range.end + actual[index].size};
+    if (actual[index] != expected[index] || !unreadable.find_first_overlap(range).empty()) continue;
+    matches.insert({run.log_range.begin + range.begin, run.log_range.begin + range.end});
+  }
+  return matches;
+}
+
+/// After an insertion, nothing in the rest of a changed file is at its old offset. Two samples spare reading it twice.
+bool is_worth_reading(FrameSink& sink, const FrameHeader& header, const ChunkRun& run) {
+  if (run.is_unchanged || run.log_range.size() < kMinSampledSize) return true;
+  const auto [begin, end] = run.log_range;
+  const size_t first = run.chunk_indexes.begin;
+  const size_t last = run.chunk_indexes.end - 1;
+  return !find_matches(sink, header, {Range::from_value(first), {begin, begin + header.chunks[first].size}}).empty() ||
+         !find_matches(sink, header, {Range::from_value(last), {end - header.chunks[last].size, end}}).empty();
+}
+
+}  // namespace
+
+SeedVerifier::SeedVerifier(PipelineContext& context, JobScope::Observer observer,
+                           std::function<void()> mismatch_handler)
+    : context_(context), mismatch_handler_(std::move(mismatch_handler)), jobs_(std::move(observer)) {}
+
+// An unchanged file is checked even if its bytes came from the network, because a write would end the sharing.
+bool SeedVerifier::is_pending(const PendingFrame& frame) const {
+  if (frame.seed_check != PendingFrame::Step::kNotStarted) return frame.seed_check == PendingFrame::Step::kRunning;
+  if (!content_ || frame.header.kind != FrameKind::kContent) return false;
+  const bool has_skips = !context_.window.get_unresolved().find_first_overlap(frame.range).empty();
+  const RangeSet& candidates = has_skips ? content_->all : content_->unchanged;
+  return !candidates.find_first_overlap(convert_to_content_range(frame.header, frame.get_payload_range())).empty() &&
+         !context_.window.get_stored().contains(frame.range);
+}
+
+void SeedVerifier::start_jobs(FrameVerifier& verifier) {
+  if (!content_ || content_->all.empty()) return;
+  const LogWindow& window = context_.window;
+  for (PendingFrame& frame : verifier.get_frames()) {
+    if (job_count_ == kMaxJobCount) return;
+    if (frame.seed_check != PendingFrame::Step::kNotStarted || frame.state == PendingFrame::State::kHashing) continue;
+    const Range range = frame.get_payload_range();
+    if (is_pending(frame) &&
+        window.get_resident().count_values(range) + window.get_unresolved().count_values(range) == range.size()) {
+      start_job(frame);
+    }
+  }
+}
+
+void SeedVerifier::start_job(PendingFrame& frame) {
+  std::vector<ChunkRun> runs;
+  Range range{0, frame.header.get_payload_offset()};
+  for (size_t index = 0; index < frame.header.chunks.size(); ++index) {
+    range = {range.end, range.end + frame.header.chunks[index].size};
+    const Range content_range = convert_to_content_range(frame.header, range);
+    const bool is_unchanged = content_->unchanged.contains(content_range);
+    const bool is_skipped = !context_.window.get_unresolved().find_first_overlap(range).empty();
+    if (!is_unchanged && !(is_skipped && content_->all.contains(content_range))) continue;
+    if (runs.empty() || runs.back().chunk_indexes.end != index) runs.push_back({{index, index}, range});
+    runs.back().chunk_indexes.end = index + 1;
+    runs.back().log_range.end = range.end;
+    runs.back().is_unchanged |= is_unchanged;
+  }
+  ++job_count_;
+  frame.seed_check = PendingFrame::Step::kRunning;
+  // The FrameVerifier must not discard bytes of the frame meanwhile.
+  if (frame.state == PendingFrame::State::kIncomplete) frame.state = PendingFrame::State::kHashing;
+  jobs_.submit(
+      context_.executors.pool,
+      [sink = context_.sink, header = frame.header, chunk_runs = std::move(runs)] {
+        RangeSet matches;
+        for (const ChunkRun& run : chunk_runs) {
+          if (is_worth_reading(*sink, header, run)) matches.insert_all(find_matches(*sink, header, run));
+        }
+        return matches;
+      },
+      [this, &frame](RangeSet matches) { finish_job(frame, std::move(matches)); });
+}
+
+void SeedVerifier::finish_job(PendingFrame& frame, RangeSet matches) {
+  --job_count_;
+  frame.seed_check = PendingFrame::Step::kFinished;
+  frame.seeded = std::move(matches);
+  const RangeSet unseeded = frame.get_unseeded_ranges();
+  if (frame.state != PendingFrame::State::kVerified) {
+    for (const Range range : frame.seeded.get_ranges()) context_.window.mark_seeded(range);
+    frame.state = unseeded.empty() ? PendingFrame::State::kVerified : PendingFrame::State::kIncomplete;
+  }
+  const auto is_unexpected = [&](Range range) {
+    return !content_->unchanged.find_first_overlap(convert_to_content_range(frame.header, range)).empty();
+  };
+  if (std::ranges::any_of(unseeded.get_ranges(), is_unexpected)) mismatch_handler_();
+}
+
+}  // namespace treecast
