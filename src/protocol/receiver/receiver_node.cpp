@@ -60,6 +60,8 @@ void ReceiverNode::handle_message(const Message& message, const Address& source_
   if (offer != nullptr) {
     transfer->roster_fetcher->handle_offer(*offer, source_address);
     transfer->is_invited_by_sender |= message.origin == kSenderIndex;
+  } else {
+    transfer->poll_limiter.record_activity(now);
   }
   if (!transfer->session) return;
   const auto* notice = std::get_if<Signed<Notice>>(&message.body);
@@ -82,8 +84,13 @@ void ReceiverNode::handle_data(const DataHeader& header, uint64_t size, ByteView
 
 TimePoint ReceiverNode::poll(TimePoint now) {
   PollTimer timer(now);
+  is_idle_ = true;
   for (Transfer& transfer : transfers_) {
-    poll_transfer(transfer, timer);
+    const bool is_finished = transfer.session && transfer.announcement.value.phase != TransferPhase::kActive &&
+                             transfer.replica->get_status().published_digest;
+    transfer.poll_limiter.poll(is_finished, transfers_.size(), timer,
+                               [&](PollTimer& own_timer) { poll_transfer(transfer, own_timer); });
+    is_idle_ = is_idle_ && transfer.poll_limiter.is_idle(now);
     const std::shared_ptr<const Signed<Announcement>>& announcement = transfer.replica->get_status().predecessor;
     if (announcement && !transfer.predecessor) {
       transfer.predecessor = std::make_unique<Transfer>();
@@ -168,6 +175,7 @@ bool ReceiverNode::accept_offer(const Offer& offer, MemberIndex origin, const Ad
     return false;
   }
 
+  if (transfer != nullptr) transfer->poll_limiter.record_activity(now);
   if (is_same_transfer) transfer->replica->save_announcement(offer.announcement);
   if (is_same_transfer && held->generation == offered.generation) {
     transfer->announcement = offer.announcement;

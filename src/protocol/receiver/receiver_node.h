@@ -3,6 +3,7 @@
 #include <list>
 
 #include "protocol/receiver/catch_up_watchdog.h"
+#include "protocol/receiver/idle_poll_limiter.h"
 #include "protocol/receiver/member_session.h"
 #include "protocol/receiver/receiver_name.h"
 #include "protocol/receiver/replica_recovery.h"
@@ -34,6 +35,8 @@ class ReceiverNode {
   TimePoint poll(TimePoint now);
 
   std::vector<TransferSnapshot> get_snapshots(TimePoint now) const;
+  /// True if every transfer is finished and serves nobody.
+  bool is_idle() const { return is_idle_; }
 
  private:
   /// The current transfer of one slot name, or its predecessor.
@@ -49,6 +52,7 @@ class ReceiverNode {
     TimePoint reopen_time = kInfiniteFuture;  ///< When to retry after a storage error.
     ReplicaRecovery recovery;
     CatchUpWatchdog watchdog;
+    IdlePollLimiter poll_limiter;
     bool is_predecessor = false;
     std::unique_ptr<Transfer> predecessor;  ///< See ReplicaStatus::predecessor.
 
@@ -75,6 +79,7 @@ class ReceiverNode {
   Inputs inputs_;
   ReceiverName name_{inputs_.name, inputs_.is_host_name};
   std::list<Transfer> transfers_;
+  bool is_idle_ = false;  ///< At the latest poll.
 };
 
 }  // namespace treecast

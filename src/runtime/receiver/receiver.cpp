@@ -31,6 +31,8 @@ namespace treecast {
 namespace {
 
 constexpr Duration kRefreshInterval = 100ms;
+/// While the transfers are idle, only the result of a hook can change the status.
+constexpr Duration kIdleRefreshInterval = 5s;
 /// `verify` requests a check through the control socket; the timer covers a request that was lost.
 constexpr Duration kDamageCheckInterval = 30s;
 /// Jobs of every user run `wait`. No request changes stored data.
@@ -164,9 +166,10 @@ class Receiver::Implementation final : private PacketSink {
                      watchdog_timer_.get_deadline()});
   }
 
-  /// Follows every loop turn within kRefreshInterval, and causes no further turn if nothing changed.
+  /// Follows every loop turn within the refresh interval, and causes no further turn if nothing changed.
   TimePoint refresh_status(TimePoint now) {
-    if (!refresh_timer_.restart_if_due(now)) return refresh_timer_.get_deadline();
+    IntervalTimer& timer = node_.is_idle() ? idle_refresh_timer_ : refresh_timer_;
+    if (!timer.restart_if_due(now)) return timer.get_deadline();
     const ReceiverStatus status = get_transfer_statuses(now);
     status_file_.save_in_background(status, executors_.background);
     std::vector<std::array<std::string, 3>> states;
@@ -255,6 +258,7 @@ class Receiver::Implementation final : private PacketSink {
   KeptLogServer kept_log_server_{runtime_.get_environment().transport, executors_.read, options_.data_directory};
   ReceiverNode node_;  ///< Constructed last, because it submits the first jobs.
   IntervalTimer refresh_timer_{kRefreshInterval};
+  IntervalTimer idle_refresh_timer_{kIdleRefreshInterval};
   IntervalTimer damage_check_timer_{kDamageCheckInterval};
   IntervalTimer watchdog_timer_{options_.watchdog_interval};
   std::vector<std::array<std::string, 3>> transfer_states_;  ///< Name, version and state at the latest refresh.
