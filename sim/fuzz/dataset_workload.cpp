@@ -2,6 +2,7 @@
 
 #include "sim/fuzz/violation.h"
 #include "storage/dataset/dataset_sink.h"
+#include "storage/dataset/tree_snapshot.h"
 #include "storage/fs/file_operations.h"
 #include "storage/source/dataset_transfer.h"
 
@@ -45,11 +46,19 @@ DatasetWorkload::DatasetWorkload(const WorkloadContext& context)
     : Workload(context, TransferKind::kDataset, "dataset", 0) {
   FileSystem& file_system = get_sender_machine().file_system;
   Files files = generate_files(context.random, context.options.dataset_size);
+  for (Machine& machine : context.receivers) {
+    machine.file_system.set_storage_sharing(context.random.draw_element(
+        {StorageSharing::kNone, StorageSharing::kHardLinks, StorageSharing::kHardLinks, StorageSharing::kReflinks}));
+  }
+  // With constant times, a receiver also links files whose contents have changed.
+  const bool has_constant_times = context.random.draw_boolean(0.3);
   for (size_t index = 0; index < context.options.version_count; ++index) {
     for (const auto& [relative_path, bytes] : versions_.emplace_back(files)) {
       const Path path = get_source_directory(index) / relative_path;
       create_directories(file_system, path.parent_path());
       replace_file(file_system, path, bytes);
+      file_system.set_modification_time(
+          path, has_constant_times ? 1 : static_cast<uint32_t>(std::hash<std::string_view>()(as_text(bytes))));
       file_system.sync_paths({&path, 1});  // A lost modification time would count as a changed source.
     }
     for (uint64_t count = context.random.draw_integer(0, 4); count > 0; --count)
@@ -65,6 +74,9 @@ std::string DatasetWorkload::describe_pending_work() {
   for (MemberIndex member = 0; member < context_.receivers.size(); ++member) {
     const std::optional<TransferSnapshot> snapshot = find_snapshot(member);
     Machine& machine = context_.receivers[member];
+    if (machine.get_data_loss_count() > 0 && has_open_gate_with_wrong_contents(machine.file_system)) {
+      return "the gate of a damaged version is open at " + describe_receiver(member);
+    }
     const bool is_complete = snapshot && snapshot->replica.published_digest &&
                              snapshot->announcement.transfer.version == label &&
                              check_current_version(machine.file_system) == label;
@@ -103,7 +115,7 @@ void DatasetWorkload::run_applications() {
   // A job starts on a random receiver. Damage to a published copy stays visible until the receiver has re-verified it.
   Machine& machine = context_.receivers[context_.random.draw_integer(0, context_.receivers.size() - 1)];
   if (context_.random.draw_boolean(0.05) && machine.can_run_applications() && machine.get_data_loss_count() == 0) {
-    check_current_version(machine.file_system);
+    check_kept_versions(machine.file_system);
   }
 }
 
@@ -111,14 +123,37 @@ std::optional<std::string> DatasetWorkload::check_current_version(MemoryFileSyst
   const std::optional<PublishedVersion> version =
       Catalog(disk, kDataDirectory).find_usable_version(name_, std::nullopt);
   if (!version) return std::nullopt;
-  Files files;
-  for (const Path& path : disk.list_files_recursively(version->directory)) {
-    files[path.lexically_relative(version->directory)] = read_file(disk, path).value();
-  }
   const std::string& label = version->record.transfer.version;
-  if (files != versions_.at(std::stoul(label)))
+  if (!has_source_contents(disk, *version))
     throw Violation("copy: published version {} differs from its source", label);
   return label;
+}
+
+bool DatasetWorkload::has_source_contents(MemoryFileSystem& disk, const PublishedVersion& version) const {
+  Files files;
+  for (const Path& path : disk.list_files_recursively(version.directory)) {
+    files[path.lexically_relative(version.directory)] = read_file(disk, path).value();
+  }
+  return files == versions_.at(std::stoul(version.record.transfer.version));
+}
+
+void DatasetWorkload::check_kept_versions(MemoryFileSystem& disk) const {
+  for (const PublishedVersion& version : Catalog(disk, kDataDirectory).list_versions(name_)) {
+    if (version.is_damaged) continue;
+    const std::string& label = version.record.transfer.version;
+    if (!has_source_contents(disk, version))
+      throw Violation("copy: published version {} differs from its source", label);
+    // A version's own directory is writable while it is being installed or retired.
+    const std::optional<Path> path = TreeSnapshot::find_changed_path(disk, kDataDirectory, version);
+    if (path && path != version.directory) throw Violation("gate: {} closes version {}", path->string(), label);
+  }
+}
+
+bool DatasetWorkload::has_open_gate_with_wrong_contents(MemoryFileSystem& disk) const {
+  return std::ranges::any_of(Catalog(disk, kDataDirectory).list_versions(name_), [&](const PublishedVersion& version) {
+    return !version.is_damaged && !TreeSnapshot::find_changed_path(disk, kDataDirectory, version) &&
+           !has_source_contents(disk, version);
+  });
 }
 
 }  // namespace treecast::sim

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "sim/fuzz/workload.h"
+#include "storage/dataset/catalog.h"
 
 namespace treecast::sim {
 
@@ -24,6 +25,10 @@ class DatasetWorkload final : public Workload {
   size_t get_version_index() const { return get_deliveries().size() + (is_first_version_abandoned_ ? 1 : 0); }
   /// Returns the label of the current version if the job gate is open, after comparing the copy with its source.
   std::optional<std::string> check_current_version(MemoryFileSystem& disk) const;
+  bool has_source_contents(MemoryFileSystem& disk, const PublishedVersion& version) const;
+  /// For a disk that no fault has damaged: no version has changed, whatever was done to those that share its files.
+  void check_kept_versions(MemoryFileSystem& disk) const;
+  bool has_open_gate_with_wrong_contents(MemoryFileSystem& disk) const;
 
   std::vector<Files> versions_;
   bool is_first_version_abandoned_ = false;

@@ -19,6 +19,7 @@ class DiskStorage {
   ReplicaStore& get_store() { return store_; }
   TimePoint poll(TimePoint now) {
     if (now >= damage_check_time_) {
+      if (damage_check_time_ == kInfinitePast) store_.audit_versions();
       store_.check_damage_marks();
       damage_check_time_ = now + 1s;
     }
@@ -28,7 +29,7 @@ class DiskStorage {
  private:
   VirtualExecutors executors_;
   DiskReplicaStore store_;
-  TimePoint damage_check_time_;
+  TimePoint damage_check_time_ = kInfinitePast;
 };
 
 using DiskReceiver = ReceiverProcess<DiskStorage>;

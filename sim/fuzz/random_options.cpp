@@ -40,9 +40,9 @@ void draw_workloads(Random& random, Duration duration, WorldOptions& options) {
   const uint64_t size = random.draw_integer(20'000, 120'000);
   const Rate rate = Rate::from_bytes(size, duration);
   const bool has_stream = random.draw_boolean(0.4);
-  options.version_count = has_stream ? random.draw_element({0, 0, 1}) : random.draw_element({1, 2});
+  options.version_count = has_stream ? random.draw_element({0, 0, 1}) : random.draw_element({1, 2, 2, 3});
   options.dataset_size = random.draw_boolean(0.05) ? random.draw_element({0, 1, 1000}) : size;
-  if (options.version_count == 2 && random.draw_boolean(0.2)) {
+  if (options.version_count >= 2 && random.draw_boolean(0.2)) {
     options.abandonment_time = TimePoint(random.draw_duration(duration / 4, 2 * duration));
   }
   options.announcement.max_rate = random.draw_boolean(has_stream ? 0.5 : 0.1) ? kUnlimitedRate : rate;
