@@ -1,11 +1,11 @@
 """What the nodes of one transfer reported and stored over time. Times are time.monotonic()."""
 
 import math
+import os
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-# Relative path to (size, inode change time). Equal fingerprints imply that no file was written in between.
-Fingerprint = dict[str, tuple[int, int]]
+Fingerprint = dict[str, os.stat_result]  # By relative path.
 
 
 class ReceiverSample(NamedTuple):

@@ -3,6 +3,7 @@
 import dataclasses
 import functools
 import json
+import os
 import threading
 import time
 from collections.abc import Callable
@@ -23,7 +24,17 @@ def take_fingerprint(directory: Path) -> Fingerprint:
         files = {path: path.stat() for path in directory.rglob("*") if path.is_file()}
     except FileNotFoundError:
         return {}
-    return {str(path.relative_to(directory)): (stat.st_size, stat.st_ctime_ns) for path, stat in files.items()}
+    return {str(path.relative_to(directory)): stat for path, stat in files.items()}
+
+
+def was_any_file_written(before: Fingerprint, after: Fingerprint) -> bool:
+    def was_written(old: os.stat_result, new: os.stat_result) -> bool:
+        # Deleting an older version removes hard links, which advances the change time.
+        has_unexplained_change = old.st_ctime_ns != new.st_ctime_ns and new.st_nlink >= old.st_nlink
+        fields = ("st_ino", "st_size", "st_mode", "st_mtime_ns")
+        return has_unexplained_change or any(getattr(old, name) != getattr(new, name) for name in fields)
+
+    return before.keys() != after.keys() or any(was_written(before[name], after[name]) for name in before)
 
 
 class Recorder:
