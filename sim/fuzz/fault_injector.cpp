@@ -44,6 +44,33 @@ void FaultInjector::run_faults(uint32_t fault_count, Duration period) {
   }
 }
 
+void FaultInjector::schedule_host_losses(uint32_t loss_count, Duration period) {
+  for (uint32_t index = 0; index < loss_count; ++index) {
+    actions_.emplace(TimePoint(from_seconds(to_seconds(period) * random_.draw_fraction())), [this] {
+      if (random_.draw_boolean(0.2)) return start_fork();
+      if (random_.draw_boolean(0.5)) return draw_workload().destroy_sender();
+      Machine& machine = world_.get_receiver(draw_member());
+      log_fault(machine, "reimaged");
+      machine.replace_disk({});
+      machine.start();
+    });
+  }
+}
+
+void FaultInjector::start_fork() {
+  const Range all_members{0, cluster_.get_receiver_count()};
+  Machine& machine = world_.get_receiver(draw_member());
+  log_fault(machine, "the only running receiver");
+  apply_to_receivers(all_members, &Machine::kill);
+  machine.start();
+  actions_.emplace(world_.get_time() + 3s, [this, all_members, &machine] {
+    draw_workload().destroy_sender();
+    apply_to_receivers(all_members, &Machine::start);
+    machine.kill();
+    actions_.emplace(world_.get_time() + random_.draw_duration(3s, 15s), [&machine] { machine.start(); });
+  });
+}
+
 void FaultInjector::run_permanent_fault(Duration period) {
   world_.run_for(random_.draw_duration(1ms, period));
   Machine& machine = world_.get_receiver(draw_member());

@@ -14,6 +14,8 @@ class FaultInjector {
   void run_faults(uint32_t fault_count, Duration period);
   /// Cuts off one receiver, or one path to it, within `period` and until every workload has a delivery.
   void run_permanent_fault(Duration period);
+  /// Adds to the next run_faults(): each of these times a receiver is reimaged, or a stream's sender destroyed.
+  void schedule_host_losses(uint32_t loss_count, Duration period);
 
  private:
   // Each of these starts a fault that lasts until end_time_, and returns the function that ends it.
@@ -29,6 +31,8 @@ class FaultInjector {
   Callback degrade_link();
   Callback replay_transmissions();
 
+  /// Lets one member get ahead of all others, and then destroys the sender while that member is down.
+  void start_fork();
   void start_random_fault();
   Callback isolate_nodes(Range nodes);
   Domain& draw_domain();

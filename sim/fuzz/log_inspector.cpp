@@ -32,7 +32,7 @@ Offset LogInspector::find_correct_end(FrameSink& sink, Offset known_end) {
 const LogInspector::Frame* LogInspector::find_correct_frame(FrameSink& sink, Offset offset) {
   if (const auto known = verified_frames_.find(offset); known != verified_frames_.end()) {
     const Frame& frame = known->second;
-    return read_bytes(sink, offset, frame.bytes.size()) == frame.bytes ? &frame : nullptr;
+    if (read_bytes(sink, offset, frame.bytes.size()) == frame.bytes) return &frame;
   }
   std::optional<Frame> frame = read_verified_frame(sink, offset);
   return frame ? &(verified_frames_[offset] = std::move(*frame)) : nullptr;

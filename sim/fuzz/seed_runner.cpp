@@ -35,6 +35,20 @@ void run_rival_senders(WorldOptions options, Random& random) {
   world.run_to_completion();
 }
 
+/// The stream outlasts its spools and several take-overs.
+void run_stream_with_host_losses(WorldOptions options, Random& random) {
+  constexpr Duration kDuration = 15s;
+  options.version_count = 0;
+  options.stream_size *= 2;
+  options.stream_rate = Rate::from_bytes(options.stream_size, kDuration);
+  options.announcement.min_rate = {};
+  World world(options);
+  FaultInjector injector(world, random, false);
+  injector.schedule_host_losses(random.draw_integer(1, 5), kDuration);
+  injector.run_faults(random.draw_integer(0, 8), kDuration);
+  world.run_to_completion();
+}
+
 void check_no_send_failed(World& world) {
   for (const auto& workload : world.get_workloads()) {
     if (!workload->get_failures().empty())
@@ -80,6 +94,7 @@ void run_seed(uint64_t seed, const SeedOutput& output) {
   if (fails_heads_only) check_survivor_stalls(world);
   if (fault_count == 0) check_no_send_failed(world);
   if (seed % kRivalSeedInterval == 0) run_rival_senders(options, random);
+  if (seed % 2 == 1 && options.stream_size > 0) run_stream_with_host_losses(options, random);
 }
 
 uint64_t run_seeds(Range seeds, uint32_t job_count) {

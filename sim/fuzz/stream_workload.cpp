@@ -21,8 +21,8 @@ class StreamWorkload::TakeOverProcess final : public Process {
         importer_(state_, {executors_.get_executors(), cluster_.get_signer(), 0, owner.context_.options.frames},
                   {owner.context_.options.stream_buffer_size}),
         session_(node.get_environment(),
-                 {owner.name_, cluster_.get_topology()->roster, cluster_.get_signer(), importer_,
-                  cluster_.complete_announcement({}, node).sender_address, owner.context_.options.policy.eject_after},
+                 {owner.name_, cluster_.get_topology()->roster, cluster_.get_signer(), importer_, node.get_address(),
+                  owner.context_.options.policy.eject_after},
                  node.get_local_time()) {}
 
   void handle_message(const Message& message, const Address&, TimePoint now) override {
@@ -191,7 +191,6 @@ void StreamWorkload::start_sender() {
 
 void StreamWorkload::finish_take_over(uint64_t offset) {
   lost_disk_.reset();
-  reset_checkers();
   spooled_offset_ = offset;
   Bytes& input = branches_.emplace_back(Bytes(branches_.back()));
   for (size_t index = offset; index < input.size(); ++index) ++input[index];

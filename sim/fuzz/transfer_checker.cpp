@@ -36,6 +36,12 @@ void TransferChecker::check_message(const Message& message) {
 void TransferChecker::check_sender_start(const SenderSession& session) {
   // A dataset's source files are its buffer, so its release point starts again with each run.
   if (transfer_.kind == TransferKind::kDataset) release_offset_ = confirmed_end_ = 0;
+  if (std::exchange(take_overs_, session.get_announcement().take_overs) != session.get_announcement().take_overs) {
+    // This sender has no journal, and may start at any offset that an earlier one has released.
+    release_offset_ = 0;
+    confirmed_end_ = max_confirmed_end_;
+    for (MemberState& state : members_) state.notice_number = 0;
+  }
   confirmed_end_ = std::min(confirmed_end_, get_released_end(session));  // A crash discards a pending release.
   for (MemberIndex member = 0; member < members_.size(); ++member) {
     MemberState& state = update_member(member);
@@ -112,6 +118,7 @@ void TransferChecker::check_release(const SenderSession& session) {
   const Offset released_end = get_released_end(session);
   if (released_end <= confirmed_end_) return;
   confirmed_end_ = released_end;
+  max_confirmed_end_ = std::max(max_confirmed_end_, released_end);
   for (MemberIndex member = 0; member < members_.size(); ++member) {
     const MemberRecord& record = session.get_members()[member];
     const bool is_counted = !record.is_ejected() || members_[member].is_readmission_pending;

@@ -68,6 +68,8 @@ class TransferChecker {
   const DiskReader& disk_reader_;
   LogInspector inspector_;
   std::vector<MemberState> members_;
+  std::vector<TakeOver> take_overs_;
+  Offset max_confirmed_end_ = 0;
   Offset release_offset_ = 0;
   Offset confirmed_end_ = 0;  ///< The running sender's release point, announced or pending.
 };

@@ -24,14 +24,17 @@ StreamSink::StreamSink(FileSystem& file_system, const Path& data_directory, cons
       take_overs_(std::move(take_overs)),
       capacity_(capacity),
       is_public_(is_public),
+      verifier_(verifier),
       spool_({file_system, get_spool_directory(data_directory, transfer.name), transfer.id}, transfer.log_begin,
-             verifier, capacity) {}
+             verifier, capacity),
+      ahead_frames_(file_system, spool_.get_files().get_directory() / "ahead", capacity) {}
 
 StoredLog StreamSink::open() {
   create_directories(file_system_, spool_.get_files().get_directory());
   set_directory_permissions(file_system_, spool_.get_files().get_directory(), is_public_ ? 0755 : 0750);
   spool_.get_files().create_mark_directory();
   record_history();
+  ahead_frames_.erase_below(kMaxOffset);
   spool_.recover();
   std::unique_lock skip_lock(mutex_);
   const std::optional<FrameHeader> skip = std::exchange(requested_skip_, std::nullopt);
@@ -103,7 +106,17 @@ RangeSet StreamSink::read(Offset offset, MutableByteView output) {
     unverified_.erase(verified);
   }
   lock.unlock();
-  return spool_.read(offset, output);
+  return read_stored(offset, output, OpenMode::kRead);
+}
+
+// In this order, because commit() erases an ahead frame only after it is in the spool.
+RangeSet StreamSink::read_stored(Offset offset, MutableByteView output, OpenMode mode) const {
+  const RangeSet not_ahead = ahead_frames_.read(offset, output);
+  RangeSet missing;
+  for (const Range range : not_ahead.get_ranges()) {
+    missing.insert_all(spool_.read(range.begin, output.subspan(range.begin - offset, range.size()), mode));
+  }
+  return missing;
 }
 
 // Older segments are reported as trimmed: read() verifies each when a neighbour first requests it.
@@ -121,18 +134,46 @@ LogPosition StreamSink::select_verification_begin() {
 FrameSink::WriteResult StreamSink::write(const FrameHeader& header, std::span<const ByteView> pieces,
                                          Offset release_offset) {
   spool_.raise_release_offset(release_offset);
+  if (header.log_offset > spool_.get_end()) return write_ahead(header, pieces, release_offset);
   WriteResult result;
-  if (header.log_offset >= spool_.get_end()) {
+  if (header.log_offset == spool_.get_end()) {
     spool_.prepare_segment(get_begin_position(header));
     result = trim_to_capacity(header.get_log_end(), release_offset);
   }
-  if (!result.is_written) return result;
+  if (result.is_written) write_to_spool(header, pieces);
+  return result;
+}
+
+// The missing bytes count toward the capacity, so that they and the frame always fit the spool later.
+FrameSink::WriteResult StreamSink::write_ahead(const FrameHeader& header, std::span<const ByteView> pieces,
+                                               Offset release_offset) {
+  if (header.get_log_end() - spool_.get_end() > get_spool_window()) return {.is_written = false};
+  const WriteResult result = trim_to_capacity(header.get_log_end(), release_offset);
+  if (result.is_written) ahead_frames_.write(header.log_offset, pieces);
+  return result;
+}
+
+void StreamSink::commit(const FrameHeader& header, ByteView /*section*/) {
+  if (header.log_offset == spool_.get_end()) {
+    // The file was never synced, so a failed write-back would have gone unnoticed.
+    Bytes frame(header.get_log_end() - header.log_offset);
+    if (!ahead_frames_.read(header.log_offset, frame).empty() ||
+        verify_frame_header(frame, transfer_.id, header.log_offset, verifier_) != header ||
+        !verify_frame_payload(header, ByteView(frame).subspan(header.get_header_size()))) {
+      throw Error(fmt::format("cannot read back the frame at log offset {}", header.log_offset));
+    }
+    write_to_spool(header, std::array{ByteView(frame)});
+  }
+  ahead_frames_.erase_below(header.get_log_end());
+  commit_chain_.verify_frame(spool_, header);
+}
+
+void StreamSink::write_to_spool(const FrameHeader& header, std::span<const ByteView> pieces) {
   write_chain_.verify_frame(spool_, header);
   spool_.evict_cache();
   spool_.write(get_begin_position(header), pieces);
   const std::lock_guard lock(mutex_);
   if (header.log_offset >= last_frame_.begin) last_frame_ = {header.log_offset, header.get_log_end()};
-  return result;
 }
 
 FrameSink::WriteResult StreamSink::trim_to_capacity(Offset end, Offset release_offset) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "storage/common/frame_sink.h"
+#include "storage/stream/ahead_frames.h"
 #include "storage/stream/chain_verifier.h"
 #include "storage/stream/replaced_spools.h"
 #include "storage/stream/spool.h"
@@ -17,20 +18,23 @@ class StreamSink final : public FrameSink {
 
   StoredLog open() override;
   WriteResult write(const FrameHeader& header, std::span<const ByteView> pieces, Offset release_offset) override;
-  void commit(const FrameHeader& header, ByteView) override { commit_chain_.verify_frame(spool_, header); }
+  void commit(const FrameHeader& header, ByteView section) override;
   std::optional<uint64_t> get_spool_window() const override;
   void sync(Offset end, uint64_t content_size) override { spool_.sync({end, content_size}); }
   /// The synced trailer frame is the stream's end.
   void publish() override {}
   RangeSet read(Offset offset, MutableByteView output) override;
   RangeSet read_uncached(Offset offset, MutableByteView output) override {
-    return spool_.read(offset, output, OpenMode::kReadUncached);
+    return read_stored(offset, output, OpenMode::kReadUncached);
   }
   LogExtent get_extent(uint64_t entry_margin) const override;
   void request_skip(const FrameHeader& header) override;
   bool has_damage_mark() override;
 
  private:
+  WriteResult write_ahead(const FrameHeader& header, std::span<const ByteView> pieces, Offset release_offset);
+  void write_to_spool(const FrameHeader& header, std::span<const ByteView> pieces);
+  RangeSet read_stored(Offset offset, MutableByteView output, OpenMode mode) const;
   /// Trims until the log up to `end` fits, or reports why it does not.
   WriteResult trim_to_capacity(Offset end, Offset release_offset);
   LogPosition select_verification_begin();
@@ -43,7 +47,9 @@ class StreamSink final : public FrameSink {
   const std::vector<TakeOver> take_overs_;
   const uint64_t capacity_;
   const bool is_public_;
+  const Verifier verifier_;
   Spool spool_;
+  AheadFrames ahead_frames_;
   ChainVerifier write_chain_;   ///< Readers see a frame as soon as it is written, before its commit.
   ChainVerifier commit_chain_;  ///< Also covers the stored frames that follow a repaired one.
   std::mutex verification_mutex_;

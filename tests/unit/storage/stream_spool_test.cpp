@@ -327,6 +327,85 @@ TEST_F(StreamSpoolTest, OffsetsPass32Bits) {
   EXPECT_EQ(as_text(reader.read().data), as_text(content_));
 }
 
+TEST_F(StreamSpoolTest, FramesAfterAHoleAreServedAtOnceAndReadOnlyAfterIt) {
+  restart_receiver();
+  sender_->feed(content_);
+  const std::vector<FrameHeader> headers = verify_log(sender_->read_log(), sender_->identity.id);
+  StreamSink sink(file_system_, "/data", sender_->identity, Verifier({get_signer().get_public_key()}), 20'000);
+  sink.open();
+  const auto write_frame = [&](const FrameHeader& header) {
+    const Bytes frame = sender_->read({header.log_offset, header.get_log_end()});
+    return sink.write(header, std::array{ByteView(frame)}, 0).is_written;
+  };
+  for (const size_t index : {3, 4, 0}) ASSERT_TRUE(write_frame(headers[index]));
+  EXPECT_FALSE(write_frame(headers.back())) << "it would take the space of the hole";
+  const Range ahead{headers[3].log_offset, headers[5].log_offset};
+  Bytes served(ahead.size());
+  EXPECT_TRUE(sink.read(ahead.begin, served).empty());
+  EXPECT_EQ(served, sender_->read(ahead));
+  EXPECT_EQ(drain_reader(reader_), SpoolReadState::kNoData);
+  EXPECT_EQ(reader_.get_offset(), headers[1].content_offset);
+
+  for (const size_t index : {1, 2, 5}) ASSERT_TRUE(write_frame(headers[index]));
+  for (size_t index = 0; index < 6; ++index) sink.commit(headers[index], {});
+  EXPECT_EQ(drain_reader(reader_), SpoolReadState::kNoData);
+  EXPECT_EQ(reader_.get_offset(), headers[6].content_offset);
+}
+
+class LateJoinTest : public StreamSpoolTest {
+ protected:
+  LateJoinTest() {
+    restart_receiver();
+    send_content(15'000);
+    sender_->feed(ByteView(content_).subspan(15'000));
+    headers_ = verify_log(sender_->read_log(), sender_->identity.id);
+  }
+  /// Joins at the first frame from `content_offset` on, and returns its content offset.
+  uint64_t join_stream(uint64_t content_offset) {
+    const FrameHeader& header = *std::ranges::lower_bound(headers_, content_offset, {}, &FrameHeader::content_offset);
+    Bytes bytes = sender_->read({header.log_offset, header.get_payload_offset()});
+    bytes.back() ^= 1;
+    EXPECT_FALSE(receiver_->replica->skip_to_frame(header.log_offset, bytes));
+    bytes.back() ^= 1;
+    EXPECT_EQ(receiver_->replica->skip_to_frame(header.log_offset, bytes), header.content_offset);
+    receiver_->run_until_idle();
+    return header.content_offset;
+  }
+
+  std::vector<FrameHeader> headers_;
+};
+
+TEST_F(LateJoinTest, UnreadDataSurvivesTheJoinAndAPowerLossAndIsTrimmedOnceRead) {
+  const uint64_t first_offset = join_stream(20'000);
+  file_system_.crash(1);
+  restart_receiver(20'000);
+  EXPECT_EQ(get_status().first_offset, first_offset);
+  send_content(0);
+  receiver_->run_until_idle();
+  EXPECT_EQ(get_status().spool_state, SpoolState::kUnread);
+
+  SpoolReader old_reader(file_system_, "/data", "genome", {.start = SpoolStart::kEarliest});
+  EXPECT_EQ(drain_reader(old_reader), SpoolReadState::kTrimmed);
+  EXPECT_EQ(old_reader.get_offset(), 15'000u);
+  EXPECT_EQ(old_reader.read().resume_offset, first_offset);
+  end_stream();
+  SpoolReader new_reader(file_system_, "/data", "genome", {.start = SpoolStart::kEarliest});
+  const size_t size = new_reader.read().data.size();
+  EXPECT_EQ(new_reader.get_offset() - size, first_offset);
+  EXPECT_EQ(drain_reader(new_reader), SpoolReadState::kEnded);
+}
+
+TEST_F(LateJoinTest, MemberJoinsWithinItsOwnDataAfterUnrepairableDamage) {
+  file_system_.corrupt_byte(get_segment_path(0), 300);
+  restart_receiver();
+  const uint64_t first_offset = join_stream(8000);
+  end_stream();
+  EXPECT_EQ(get_status().published_digest, source_->get_status().final_digest);
+  EXPECT_EQ(drain_reader(reader_), SpoolReadState::kTrimmed);
+  SpoolReader reader = create_reader(first_offset);
+  EXPECT_EQ(drain_reader(reader), SpoolReadState::kEnded);
+}
+
 class ForkedStreamTest : public StreamSpoolTest {
  protected:
   /// Returns one frame of a log that has the sender's transfer id and frame sizes, but other contents.
