@@ -58,6 +58,8 @@ class LogSource : public LogReader {
   virtual const SourceStatus& get_status() const = 0;
   /// A dataset source produces frames until produced_end reaches `offset`. Never decreases.
   virtual void set_read_ahead_end(Offset offset) = 0;
+  /// Unless most members hold an earlier version, only chunks that repeat within the log are reusable.
+  virtual void set_has_base(bool /*has_base*/) {}
   /// Compares a replica's durable_end and durable_run_id with a stream's unreleased frames.
   virtual BranchMatch match_branch(Offset /*offset*/, uint64_t /*run_id*/) const { return BranchMatch::kSame; }
   /// True if `header` is signed for `offset` of this stream, and its frame is neither in this log nor abandoned.

@@ -21,7 +21,7 @@ std::array<uint64_t, 256> generate_gear_table() {
 size_t find_chunk_size(ByteView data, size_t average_size) {
   static const std::array<uint64_t, 256> gear_table = generate_gear_table();
   const size_t min_size = average_size / 2;
-  const size_t max_size = average_size * 4;
+  const size_t max_size = compute_max_chunk_size(average_size);
   if (data.size() <= min_size) return 0;
   const uint64_t threshold = std::numeric_limits<uint64_t>::max() / (average_size - min_size);
   const size_t end = std::min(data.size(), max_size);

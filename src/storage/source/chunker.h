@@ -4,6 +4,8 @@
 
 namespace treecast {
 
+constexpr size_t compute_max_chunk_size(size_t average_size) { return 4 * average_size; }
+
 /// Content-defined chunking with a gear hash: a boundary depends on the 64 bytes before it, so an insertion or an
 /// overwrite changes only the chunks around it. journal/chunking.md compares the alternatives.
 ///

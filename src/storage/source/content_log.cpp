@@ -3,21 +3,27 @@
 #include <fmt/format.h>
 
 #include "storage/log/header_file.h"
+#include "storage/source/reuse_index.h"
 #include "storage/source/source_cache.h"
 
 namespace treecast {
 
 ContentLog::ContentLog(FileSystem& file_system, const SourceTree& tree, const Path& header_path,
                        const FrameBuilder& builder, Offset begin)
-    : tree_(tree),
+    : file_system_(file_system),
+      tree_(tree),
       builder_(builder),
       begin_(begin),
       header_path_(header_path),
       header_file_(file_system.open_file(header_path, OpenMode::kWrite)),
-      reader_(file_system, tree),
       boundaries_{{begin, 0}} {
   // Headers whose write-back failed stay in the page cache, where append_header() would take them for stored.
   if (header_file_->get_status().size > 0) file_system.evict_cached_files(header_path);
+  locator_.add_log(header_file_);
+}
+
+RangeSet ContentLog::find_repeated_ranges(const FrameHeader& header) const {
+  return find_reusable_ranges(locator_, header);
 }
 
 Bytes ContentLog::append_header(const FrameHeader& header) {
@@ -31,12 +37,14 @@ Bytes ContentLog::append_header(const FrameHeader& header) {
     if (stored) check_chunks(header.content_offset, header.chunks, stored->chunks);
   }
   if (stored_bytes != bytes) header_file_->write(file_offset, bytes);
+  locator_.add_frame(0, file_offset, header);
   const std::lock_guard lock(boundaries_mutex_);
   boundaries_.push_back(get_end_position(header));
   return bytes;
 }
 
 void ContentLog::read(Offset offset, MutableByteView output) {
+  ContentReader reader(file_system_, tree_);
   for (Offset next_offset = offset; next_offset < offset + output.size();) {
     const auto [frame_begin, frame_end] = find_frame(next_offset);
     const Bytes header_bytes = read_header_bytes(*header_file_, get_header_file_offset(frame_begin));
@@ -45,7 +53,7 @@ void ContentLog::read(Offset offset, MutableByteView output) {
       throw Error(fmt::format("{:?} is damaged at log offset {}", header_path_.string(), frame_begin.log_offset));
     }
     copy_overlap(header->log_offset, header_bytes, offset, output);
-    read_payload(*header, offset, output);
+    read_payload(reader, *header, offset, output);
     next_offset = frame_end.log_offset;
   }
 }
@@ -56,7 +64,7 @@ void ContentLog::check_content(Range content) {
   read(begin, bytes);
 }
 
-void ContentLog::read_payload(const FrameHeader& header, Offset offset, MutableByteView output) {
+void ContentLog::read_payload(ContentReader& reader, const FrameHeader& header, Offset offset, MutableByteView output) {
   std::vector<Chunk> expected;
   Range covered{header.get_payload_offset(), header.get_payload_offset()};
   for (const Chunk& chunk : header.chunks) {
@@ -70,7 +78,7 @@ void ContentLog::read_payload(const FrameHeader& header, Offset offset, MutableB
   }
   const uint64_t content_offset = header.content_offset + (covered.begin - header.get_payload_offset());
   Bytes content(covered.size());
-  reader_.read(content_offset, content);
+  reader.read(content_offset, content);
   std::vector<Chunk> actual = expected;
   hash_chunks(content, actual);
   check_chunks(content_offset, actual, expected);

@@ -2,19 +2,22 @@
 
 #include <mutex>
 
+#include "storage/log/chunk_locator.h"
 #include "storage/log/frame_builder.h"
 #include "storage/source/content_reader.h"
 
 namespace treecast {
 
 /// The content frames of a dataset's log on disk: the headers in one file of the state directory, and the payloads in
-/// the source files. One thread may append while another reads.
+/// the source files. One thread may append while others read.
 class ContentLog {
  public:
   /// The first content frame starts at log offset `begin`. The file at `header_path` may hold an earlier run's headers.
   ContentLog(FileSystem& file_system, const SourceTree& tree, const Path& header_path, const FrameBuilder& builder,
              Offset begin);
 
+  /// Returns the log ranges of the next frame's chunks that an appended frame has too. Call it on the appending thread.
+  RangeSet find_repeated_ranges(const FrameHeader& header) const;
   /// Signs, stores and returns the next frame's header. Throws SourceChangedError if an earlier run signed another.
   Bytes append_header(const FrameHeader& header);
   void sync() { header_file_->sync(); }
@@ -32,17 +35,18 @@ class ContentLog {
   Offset find_log_offset(uint64_t content_offset) const;
   uint64_t get_header_file_offset(LogPosition frame) const { return frame.log_offset - begin_ - frame.content_offset; }
   /// Reads the part of `output` that lies in the frame's payload.
-  void read_payload(const FrameHeader& header, Offset offset, MutableByteView output);
+  void read_payload(ContentReader& reader, const FrameHeader& header, Offset offset, MutableByteView output);
   /// Throws SourceChangedError, naming the file, unless the chunks that start at `content_offset` are equal.
   void check_chunks(uint64_t content_offset, const std::vector<Chunk>& actual,
                     const std::vector<Chunk>& expected) const;
 
+  FileSystem& file_system_;
   const SourceTree& tree_;
   const FrameBuilder& builder_;
   const Offset begin_;
   const Path header_path_;
-  const std::unique_ptr<File> header_file_;
-  ContentReader reader_;
+  const std::shared_ptr<File> header_file_;
+  ChunkLocator locator_;
   mutable std::mutex boundaries_mutex_;
   std::vector<LogPosition> boundaries_;
 };

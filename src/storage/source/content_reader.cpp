@@ -1,7 +1,5 @@
 #include "storage/source/content_reader.h"
 
-#include "storage/source/chunker.h"
-
 namespace treecast {
 
 void ContentReader::read(uint64_t content_offset, MutableByteView output) {
@@ -20,29 +18,6 @@ void ContentReader::read(uint64_t content_offset, MutableByteView output) {
     content_offset += size;
     output = output.subspan(size);
   }
-}
-
-std::vector<Chunk> ContentReader::read_chunks(uint64_t content_offset, size_t average_chunk_size,
-                                              MutableByteView buffer) {
-  const Manifest& manifest = tree_.manifest;
-  std::vector<Chunk> chunks;
-  size_t pending_size = 0;  // Bytes of one file at the start of `buffer` that are read and not yet in a chunk.
-  while (!buffer.empty() && content_offset < manifest.get_content_size() && chunks.size() < kMaxFrameChunkCount) {
-    const uint64_t remaining_file_size =
-        manifest.entries[manifest.find_entry_index(content_offset)].get_content_end() - content_offset;
-    if (pending_size == 0) {
-      pending_size = std::min<uint64_t>(buffer.size(), remaining_file_size);
-      read(content_offset, buffer.first(pending_size));
-    }
-    size_t chunk_size = find_chunk_size(buffer.first(pending_size), average_chunk_size);
-    if (chunk_size == 0 && pending_size < remaining_file_size) break;
-    if (chunk_size == 0) chunk_size = pending_size;
-    chunks.push_back({static_cast<uint32_t>(chunk_size)});
-    content_offset += chunk_size;
-    pending_size -= chunk_size;
-    buffer = buffer.subspan(chunk_size);
-  }
-  return chunks;
 }
 
 }  // namespace treecast

@@ -13,10 +13,6 @@ class ContentReader {
   /// Fills `output`, which may span files.
   void read(uint64_t content_offset, MutableByteView output);
 
-  /// Reads the payload of the frame that starts at `content_offset` into a prefix of `buffer`, and returns its
-  /// chunks without digests. The frame ends at the last chunk boundary within `buffer`.
-  std::vector<Chunk> read_chunks(uint64_t content_offset, size_t average_chunk_size, MutableByteView buffer);
-
  private:
   FileSystem& file_system_;
   const SourceTree& tree_;

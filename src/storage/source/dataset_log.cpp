@@ -1,5 +1,7 @@
 #include "storage/source/dataset_log.h"
 
+#include <utility>
+
 #include "base/check.h"
 #include "storage/source/source_cache.h"
 #include "storage/source/source_history.h"
@@ -26,12 +28,10 @@ DatasetLog::DatasetLog(const SenderStore& state, const TransferRequest& request,
       tree_(std::move(tree)),
       builder_{record_.identity.id, request.signer, parameters_.max_payload_size},
       leading_frames_(build_leading_frames(builder_, record_.identity.log_begin, tree_.manifest)),
-      reuse_index_(file_system_, {}),
       content_(file_system_, tree_, get_header_path(state_directory_, record_.identity.id), builder_,
                get_content_begin()),
-      reader_(file_system_, tree_),
-      read_position_{get_content_begin(), 0},
-      file_hasher_(tree_.manifest) {
+      next_header_{.log_offset = get_content_begin()},
+      chunk_list_hasher_(tree_.manifest, parameters_.max_payload_size) {
   TREECAST_CHECK(parameters_.average_chunk_size >= 4 &&
                  parameters_.average_chunk_size <= parameters_.max_payload_size / 4);
   for (Offset offset = record_.identity.log_begin; offset < leading_frames_.size();) {
@@ -41,30 +41,38 @@ DatasetLog::DatasetLog(const SenderStore& state, const TransferRequest& request,
   }
 }
 
-void DatasetLog::index_bases(const std::vector<TransferId>& base_ids) {
-  std::vector<Path> paths;
+KnownFiles DatasetLog::index_bases(const std::vector<TransferId>& base_ids) {
+  KnownFiles known_files;
   for (const TransferId id : base_ids) {
-    if (id != record_.identity.id) paths.push_back(get_header_path(state_directory_, id));
+    if (id == record_.identity.id) continue;
+    index_stored_transfer(file_system_, state_directory_, id, parameters_.max_payload_size, base_locator_, known_files);
   }
-  reuse_index_ = ReuseIndex(file_system_, paths);
+  return known_files;
 }
 
-void DatasetLog::read_next_frame(ContentFrame& frame) {
-  if (read_position_.content_offset == tree_.manifest.get_content_size()) return;
-  frame.payload.resize(parameters_.max_payload_size);
-  frame.header = {
-      .log_offset = read_position_.log_offset,
-      .content_offset = read_position_.content_offset,
-      .chunks = reader_.read_chunks(read_position_.content_offset, parameters_.average_chunk_size, frame.payload)};
-  frame.payload.resize(frame.header.get_payload_size());
-  read_position_ = get_end_position(frame.header);
+FramedBlock DatasetLog::frame_block(ContentBlock& block) {
+  block.align_chunks(chunked_size_);
+  FramedBlock result{.chunk_lists = chunk_list_hasher_.add_chunks(block.get_chunks())};
+  for (const Chunk& chunk : block.get_chunks()) {
+    const bool is_frame_full = next_header_.chunks.size() == kMaxFrameChunkCount ||
+                               chunked_size_ + chunk.size > next_header_.content_offset + parameters_.max_payload_size;
+    if (is_frame_full) result.frames.push_back(sign_next_frame());
+    next_header_.chunks.push_back(chunk);
+    chunked_size_ += chunk.size;
+    if (chunked_size_ == tree_.manifest.get_content_size()) result.frames.push_back(sign_next_frame());
+  }
+  return result;
 }
 
-void DatasetLog::sign_frame(ContentFrame& frame) {
-  hash_chunks(frame.payload, frame.header.chunks);
-  record_source_change([&] { frame.encoded_header = content_.append_header(frame.header); });
-  trailer_.checksum = extend_checksum(trailer_.checksum, frame.header);
-  frame.reusable = reuse_index_.find_reusable(frame.header);
+ContentFrame DatasetLog::sign_next_frame() {
+  const FrameHeader header =
+      std::exchange(next_header_, {.log_offset = next_header_.get_log_end(), .content_offset = chunked_size_});
+  ContentFrame frame{.content = {header.content_offset, chunked_size_},
+                     .base_ranges = find_reusable_ranges(base_locator_, header),
+                     .repeated_ranges = content_.find_repeated_ranges(header)};
+  record_source_change([&] { frame.encoded_header = content_.append_header(header); });
+  trailer_.checksum = extend_checksum(trailer_.checksum, header);
+  return frame;
 }
 
 RangeSet DatasetLog::check_entries() const { return rescan_source(file_system_, tree_); }
@@ -82,15 +90,16 @@ void DatasetLog::record_source_change(const std::function<void()>& comparison) c
   }
 }
 
-void DatasetLog::finish() {
+void DatasetLog::finish(std::vector<Digest> file_digests) {
   content_.sync();
   const SentLabel binding{record_.source.manifest_digest, trailer_.checksum};
   if (!bind_label(file_system_, state_directory_, record_.identity.version, binding)) {
     mark_source_changed(file_system_, state_directory_, record_.identity.id);
     throw SourceChangedError(tree_.root);
   }
-  trailer_.file_digests = file_hasher_.take_digests();
-  LogPosition position = read_position_;
+  trailer_.file_digests = std::move(file_digests);
+  const LogPosition content_end = get_begin_position(next_header_);
+  LogPosition position = content_end;
   trailer_frames_ = builder_.build_frames(FrameKind::kTrailer, encode(trailer_), position);
   save_log_summary(file_system_, state_directory_,
                    {record_.identity,
@@ -98,10 +107,10 @@ void DatasetLog::finish() {
                     encode_manifest(tree_.manifest),
                     trailer_,
                     {get_content_begin(), 0},
-                    read_position_,
+                    content_end,
                     position.log_offset,
                     builder_.signer.get_public_key()});
-  trailer_offset_ = read_position_.log_offset;
+  trailer_offset_ = content_end.log_offset;
 }
 
 void DatasetLog::read(Offset offset, MutableByteView output) {

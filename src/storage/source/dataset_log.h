@@ -3,45 +3,48 @@
 #include <atomic>
 
 #include "storage/log/trailer.h"
+#include "storage/source/chunk_list_hasher.h"
 #include "storage/source/content_log.h"
-#include "storage/source/file_hasher.h"
 #include "storage/source/reuse_index.h"
 #include "storage/source/sender_transfer.h"
 
 namespace treecast {
 
-/// A content frame on its way through the stages of DatasetLog.
+/// A signed content frame, without its payload.
 struct ContentFrame {
-  FrameHeader header;
   Bytes encoded_header;
-  Bytes payload;
-  RangeSet reusable;
+  Range content;
+  RangeSet base_ranges;      ///< The log ranges of the chunks that an earlier transfer has.
+  RangeSet repeated_ranges;  ///< Those of the chunks that an earlier frame has.
 };
 
-/// The blocking work of producing and re-reading the log of the state's current transfer. Each frame passes through
-/// read_next_frame(), hash_files() and sign_frame(). Each stage takes the frames in order, and the stages and read()
-/// may run on different threads. All throw Error.
+struct FramedBlock {
+  std::vector<ContentFrame> frames;      ///< Those that the block completes.
+  std::vector<EntryDigest> chunk_lists;  ///< See ChunkListHasher.
+};
+
+/// The blocking work of producing and re-reading the log of the state's current transfer. index_bases(), frame_block()
+/// and finish() are called one at a time, and the other functions from any thread. All throw Error.
 class DatasetLog {
  public:
   DatasetLog(const SenderStore& state, const TransferRequest& request, SourceTree tree);
 
-  void index_bases(const std::vector<TransferId>& base_ids);
-  /// Reads and chunks the next frame. After the last one, leaves `frame` without chunks.
-  void read_next_frame(ContentFrame& frame);
-  void hash_files(const ContentFrame& frame) { file_hasher_.update(frame.payload); }
-  /// Hashes the chunks, and completes and stores the header.
-  void sign_frame(ContentFrame& frame);
+  /// Indexes the chunks of the transfers that the receivers are expected to hold, and returns their files.
+  KnownFiles index_bases(const std::vector<TransferId>& base_ids);
+  void read_block(ContentBlock& block) const { block.read_chunks(ContentReader(file_system_, tree_)); }
+  /// Aligns the next block, and signs and stores the headers of the frames that it completes.
+  FramedBlock frame_block(ContentBlock& block);
   /// Checks that the source is unchanged since the scan. Returns the ranges that also need check_content().
   RangeSet check_entries() const;
-  /// Checks that produced content is unchanged, by reading it again. Must not overlap with read().
+  /// Checks that produced content is unchanged, by reading it again.
   void check_content(Range content);
-  /// Durably binds the version label to the checksum, and builds the trailer. Call it after the last sign_frame().
-  void finish();
+  /// Durably binds the version label to the checksum, and builds the trailer. Call it after the last frame_block().
+  void finish(std::vector<Digest> file_digests);
 
   /// Reads produced bytes.
   void read(Offset offset, MutableByteView output);
 
-  const Manifest& get_manifest() const { return tree_.manifest; }
+  const SourceTree& get_tree() const { return tree_; }
   /// The end of the manifest frames.
   Offset get_content_begin() const { return leading_frames_.size(); }
   uint64_t get_content_offset(Offset log_offset) const { return content_.get_content_offset(log_offset); }
@@ -50,6 +53,7 @@ class DatasetLog {
   const Bytes& get_trailer_frames() const { return trailer_frames_; }
 
  private:
+  ContentFrame sign_next_frame();
   /// Runs `comparison`. If it throws SourceChangedError, keeps later runs from resuming this transfer.
   void record_source_change(const std::function<void()>& comparison) const;
 
@@ -60,11 +64,11 @@ class DatasetLog {
   const SourceTree tree_;
   const FrameBuilder builder_;
   const Bytes leading_frames_;
-  ReuseIndex reuse_index_;
+  ChunkLocator base_locator_;
   ContentLog content_;
-  ContentReader reader_;
-  LogPosition read_position_;
-  FileHasher file_hasher_;
+  FrameHeader next_header_;    ///< Has the chunks that are not yet in a frame.
+  uint64_t chunked_size_ = 0;  ///< The content offset at which they end.
+  ChunkListHasher chunk_list_hasher_;
   Trailer trailer_;
   Bytes trailer_frames_;
   std::atomic<Offset> trailer_offset_ = kMaxOffset;  ///< Set after trailer_frames_.

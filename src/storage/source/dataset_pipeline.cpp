@@ -1,12 +1,14 @@
 #include "storage/source/dataset_pipeline.h"
 
+#include <utility>
+
 namespace treecast {
 namespace {
 
-/// Keeps the three stages busy although each hand-over waits for a turn of the event loop.
-constexpr uint64_t kMaxPendingFrameCount = 12;
-/// A few milliseconds of reading and hashing.
-constexpr uint64_t kContentCheckSize = 4 * kMiB;
+/// The chunks at the start of a block are hashed twice, which costs 1% at this size.
+constexpr uint64_t kFramesPerBlock = 4;
+/// For blocks and for content checks. Keeps all threads of the pool busy.
+constexpr size_t kMaxPendingJobCount = 16;
 
 uint64_t compute_layout_hash(Manifest manifest) {
   for (ManifestEntry& entry : manifest.entries) entry.modification_time_ns = 0;
@@ -17,24 +19,27 @@ uint64_t compute_layout_hash(Manifest manifest) {
 
 DatasetPipeline::DatasetPipeline(const SenderStore& state, const TransferRequest& request, SourceTree tree)
     : executors_(request.executors),
-      max_payload_size_(request.frame_parameters.max_payload_size),
+      block_size_(kFramesPerBlock * request.frame_parameters.max_payload_size),
+      average_chunk_size_(request.frame_parameters.average_chunk_size),
       status_{.content_hashes = {.layout = compute_layout_hash(tree.manifest)}},
       log_(std::make_shared<DatasetLog>(state, request, std::move(tree))),
       cache_(
-          executors_.read, max_payload_size_,
+          executors_.read, request.frame_parameters.max_payload_size,
           [log = log_](Offset offset, MutableByteView output) { log->read(offset, output); },
           [this](Range, const std::string& message) { status_.error = message; }),
-      is_content_read_(log_->get_manifest().get_content_size() == 0) {
+      digester_(state.get_file_system(), log_->get_tree(), block_size_, executors_.pool, status_.error,
+                [this] { start_final_check(); }) {
   status_.produced_end = log_->get_content_begin();
   cache_.get_available().insert({0, status_.produced_end});
 }
 
 void DatasetPipeline::start_production(const std::vector<TransferId>& base_ids) {
-  is_started_ = true;
-  jobs_.submit(
-      executors_.hash, [this, base_ids] { log_->index_bases(base_ids); }, [] {});
+  unread_content_ = {0, get_manifest().get_content_size()};
   start_reads();
-  if (is_content_read_) start_final_check();
+  jobs_.submit(
+      executors_.hash, [this, base_ids] { return log_->index_bases(base_ids); },
+      [this](KnownFiles known_files) { digester_.set_known_files(std::move(known_files)); });
+  start_final_check();
 }
 
 void DatasetPipeline::set_read_ahead_end(Offset offset) {
@@ -47,56 +52,108 @@ const std::vector<Digest>& DatasetPipeline::get_file_digests() const {
   return status_.final_digest ? log_->get_trailer().file_digests : no_digests;
 }
 
+DatasetPipeline::BlockPointer DatasetPipeline::create_block(Range content) {
+  Bytes buffer;
+  if (!spare_buffers_->empty()) {
+    buffer = std::move(spare_buffers_->back());
+    spare_buffers_->pop_back();
+  }
+  // Executors destroy a job's functions on the event loop, so the deleter runs there.
+  return {new ContentBlock(get_manifest(), content, average_chunk_size_, std::move(buffer)),
+          [spare_buffers = spare_buffers_](ContentBlock* block) {
+            if (spare_buffers->size() < kMaxPendingJobCount) spare_buffers->push_back(block->release_buffer());
+            delete block;
+          }};
+}
+
 void DatasetPipeline::start_reads() {
-  while (is_started_ && !is_content_read_ && !status_.error && pending_frame_count_ < kMaxPendingFrameCount &&
-         status_.produced_end + pending_frame_count_ * max_payload_size_ < read_ahead_end_) {
-    ++pending_frame_count_;
-    const auto frame = std::make_shared<ContentFrame>(ContentFrame{.payload = cache_.take_spare_buffer()});
+  while (!unread_content_.empty() && !status_.error && pending_block_count_ < kMaxPendingJobCount &&
+         status_.produced_end + pending_block_count_ * block_size_ < read_ahead_end_) {
+    ++pending_block_count_;
+    const Range content = unread_content_.intersect({0, unread_content_.begin + block_size_});
+    unread_content_.begin = content.end;
+    PendingBlock& pending = reading_blocks_.emplace_back(PendingBlock{create_block(content)});
     jobs_.submit(
-        executors_.read, [this, frame] { log_->read_next_frame(*frame); }, [this, frame] { start_hashing(frame); });
+        executors_.pool, [this, block = pending.block] { log_->read_block(*block); },
+        [this, &pending] {
+          pending.is_read = true;
+          start_framing();
+        });
   }
 }
 
-void DatasetPipeline::start_hashing(const FramePointer& frame) {
-  if (frame->header.chunks.empty()) {
-    is_content_read_ = true;
-    return;
-  }
-  const auto start_signing = [this, frame] {
+void DatasetPipeline::start_framing() {
+  for (; !reading_blocks_.empty() && reading_blocks_.front().is_read; reading_blocks_.pop_front()) {
+    const BlockPointer& block = reading_blocks_.front().block;
     jobs_.submit(
-        executors_.hash, [this, frame] { log_->sign_frame(*frame); }, [this, frame] { publish_frame(*frame); });
-  };
-  jobs_.submit(
-      executors_.write, [this, frame] { log_->hash_files(*frame); }, start_signing);
+        executors_.hash, [this, block] { return log_->frame_block(*block); },
+        [this, block](FramedBlock framed) { publish_block(block, framed); });
+  }
 }
 
-void DatasetPipeline::publish_frame(ContentFrame& frame) {
-  --pending_frame_count_;
-  for (const Chunk& chunk : frame.header.chunks) data_hasher_.update(chunk.digest);
-  for (const Range range : frame.reusable.get_ranges()) reusable_.insert(range);
-  publish_bytes(std::move(frame.encoded_header));
-  publish_bytes(std::move(frame.payload));
-  if (frame.header.get_content_end() == get_manifest().get_content_size()) start_final_check();
+void DatasetPipeline::publish_block(const BlockPointer& block, FramedBlock& framed) {
+  --pending_block_count_;
+  for (const Chunk& chunk : block->get_chunks()) data_hasher_.update(chunk.digest);
+  framed_blocks_.push_back(block);
+  for (const ContentFrame& frame : framed.frames) {
+    repeated_.insert_all(frame.repeated_ranges);
+    reusable_.insert_all(frame.repeated_ranges);
+    reusable_.insert_all(frame.base_ranges);
+  }
+  const bool has_skips = get_reusable().get_upper_bound() > status_.produced_end;
+  for (ContentFrame& frame : framed.frames) {
+    publish_bytes(std::move(frame.encoded_header));
+    for (const BlockPointer& holder : std::exchange(framed_blocks_, {block})) {
+      const ByteView bytes = holder->get_bytes(frame.content);
+      if (has_skips) {
+        cache_unskipped_bytes(bytes);
+      } else {
+        cache_.append(status_.produced_end, bytes, holder);
+      }
+      status_.produced_end += bytes.size();
+    }
+  }
+  digester_.add_block(block, framed.chunk_lists);
   start_reads();
+  start_final_check();
+}
+
+// Skipped bytes take no memory, so the source can be read far ahead while the link carries the changed ones.
+void DatasetPipeline::cache_unskipped_bytes(ByteView bytes) {
+  const Range range{status_.produced_end, status_.produced_end + bytes.size()};
+  cache_.get_available().insert(range);
+  for (Range gap{0, range.begin}; !(gap = get_reusable().find_first_gap({gap.end, range.end})).empty();) {
+    const ByteView part = bytes.subspan(gap.begin - range.begin, gap.size());
+    cache_.append(gap.begin, Bytes(part.begin(), part.end()));
+  }
 }
 
 void DatasetPipeline::start_final_check() {
+  if (!unread_content_.empty() || pending_block_count_ > 0 || !digester_.is_idle()) return;
   jobs_.submit(
       executors_.background, [this] { return log_->check_entries(); },
-      [this](RangeSet content) { start_content_check(std::move(content)); });
+      [this](RangeSet content) {
+        unchecked_content_ = std::move(content);
+        start_content_checks();
+      });
 }
 
-void DatasetPipeline::start_content_check(RangeSet content) {
-  if (content.empty()) {
-    return jobs_.submit(
-        executors_.sync, [this] { log_->finish(); }, [this] { publish_trailer(); });
+void DatasetPipeline::start_content_checks() {
+  for (; !unchecked_content_.empty() && pending_check_count_ < kMaxPendingJobCount; ++pending_check_count_) {
+    Range batch = unchecked_content_.get_ranges().front();
+    batch.end = std::min(batch.end, batch.begin + block_size_);
+    unchecked_content_.erase(batch);
+    jobs_.submit(
+        executors_.pool, [this, batch] { log_->check_content(batch); },
+        [this] {
+          --pending_check_count_;
+          start_content_checks();
+        });
   }
-  Range batch = content.get_ranges().front();
-  batch.end = std::min(batch.end, batch.begin + kContentCheckSize);
-  content.erase(batch);
+  if (pending_check_count_ > 0) return;
   jobs_.submit(
-      executors_.read, [this, batch] { log_->check_content(batch); },
-      [this, rest = std::move(content)]() mutable { start_content_check(std::move(rest)); });
+      executors_.sync, [this, digests = digester_.collect_digests()]() mutable { log_->finish(std::move(digests)); },
+      [this] { publish_trailer(); });
 }
 
 void DatasetPipeline::publish_trailer() {

@@ -1,35 +1,43 @@
 #include "storage/source/reuse_index.h"
 
 #include "storage/log/header_file.h"
+#include "storage/source/chunk_list_hasher.h"
+#include "storage/source/source_history.h"
 
 namespace treecast {
-namespace {
 
-uint64_t get_digest_prefix(const Chunk& chunk) { return load_little_endian<uint64_t>(chunk.digest.data()); }
+void index_stored_transfer(FileSystem& file_system, const Path& directory, TransferId transfer_id,
+                           uint64_t min_file_size, ChunkLocator& locator, KnownFiles& known_files) {
+  const Path path = get_header_path(directory, transfer_id);
+  if (!file_system.get_status(path)) return;
+  const LogSummary summary = load_log_summary(file_system, directory, transfer_id).value_or(LogSummary{});
+  const Manifest manifest = decode_manifest(summary.encoded_manifest).value_or(Manifest{});
+  ChunkListHasher hasher(manifest, min_file_size);
+  size_t entry_index = 0;
+  size_t file_index = 0;  // The number of files before entry_index.
 
-}  // namespace
-
-ReuseIndex::ReuseIndex(FileSystem& file_system, const std::vector<Path>& header_paths) {
-  for (const Path& path : header_paths) {
-    if (!file_system.get_status(path)) continue;
-    const std::unique_ptr<File> file = file_system.open_file(path, OpenMode::kRead);
-    uint64_t file_offset = 0;
-    while (const std::optional<FrameHeader> header = decode_frame_header(read_header_bytes(*file, file_offset))) {
-      for (const Chunk& chunk : header->chunks) digest_prefixes_.push_back(get_digest_prefix(chunk));
-      file_offset += header->get_header_size();
+  const std::shared_ptr<File> file = file_system.open_file(path, OpenMode::kRead);
+  const size_t log_index = locator.add_log(file);
+  uint64_t file_offset = 0;
+  while (const std::optional<FrameHeader> header = decode_frame_header(read_header_bytes(*file, file_offset))) {
+    locator.add_frame(log_index, file_offset, *header);
+    file_offset += header->get_header_size();
+    for (const EntryDigest& chunk_list : hasher.add_chunks(header->chunks)) {
+      while (entry_index < chunk_list.entry_index)
+        file_index += manifest.entries[entry_index++].type == EntryType::kFile;
+      const ManifestEntry& entry = manifest.entries[entry_index];
+      known_files.digests.emplace(chunk_list.digest, summary.trailer.file_digests.at(file_index));
+      known_files.stamps.emplace(entry.size, entry.modification_time_ns);
     }
   }
-  std::sort(digest_prefixes_.begin(), digest_prefixes_.end());
 }
 
-RangeSet ReuseIndex::find_reusable(const FrameHeader& header) const {
+RangeSet find_reusable_ranges(const ChunkLocator& locator, const FrameHeader& header) {
+  const std::vector<std::optional<ChunkLocation>> locations = locator.locate_chunks(header);
   RangeSet ranges;
   Offset offset = header.get_payload_offset();
-  for (const Chunk& chunk : header.chunks) {
-    if (std::binary_search(digest_prefixes_.begin(), digest_prefixes_.end(), get_digest_prefix(chunk))) {
-      ranges.insert({offset, offset + chunk.size});
-    }
-    offset += chunk.size;
+  for (size_t index = 0; index < locations.size(); offset += header.chunks[index++].size) {
+    if (locations[index]) ranges.insert({offset, offset + header.chunks[index].size});
   }
   return ranges;
 }

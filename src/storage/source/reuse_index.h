@@ -1,22 +1,16 @@
 #pragma once
 
-#include "storage/fs/file_system.h"
-#include "storage/log/frame.h"
+#include "storage/log/chunk_locator.h"
+#include "storage/source/file_digester.h"
 
 namespace treecast {
 
-/// The chunks of earlier transfers, at 8 bytes each. A match is a hint: receivers compare whole digests, and fetch a
-/// chunk that they do not find.
-class ReuseIndex {
- public:
-  /// Each of `header_paths` holds consecutive frame headers, and may be missing or damaged. Blocks.
-  ReuseIndex(FileSystem& file_system, const std::vector<Path>& header_paths);
+/// Adds the chunks of a stored transfer to `locator`, and its files of `min_file_size` or more to `known_files`.
+/// `directory` is SenderStore::get_directory(). The transfer's files may be missing or damaged. Blocks.
+void index_stored_transfer(FileSystem& file_system, const Path& directory, TransferId transfer_id,
+                           uint64_t min_file_size, ChunkLocator& locator, KnownFiles& known_files);
 
-  /// Returns the log ranges of the frame's chunks that are in the index.
-  RangeSet find_reusable(const FrameHeader& header) const;
-
- private:
-  std::vector<uint64_t> digest_prefixes_;  ///< Sorted.
-};
+/// Returns the log ranges of the frame's chunks that `locator` finds. Blocks.
+RangeSet find_reusable_ranges(const ChunkLocator& locator, const FrameHeader& header);
 
 }  // namespace treecast

@@ -12,7 +12,6 @@ constexpr uint64_t kLatestCapacity = 96;
 constexpr uint64_t kReadCacheCapacity = 32;
 constexpr uint64_t kReadAheadSize = 2;
 
-constexpr size_t kMaxSpareBufferCount = 24;
 /// Holds many runs even if frames are smaller than a run.
 constexpr uint64_t kMinReadCacheCapacity = 4 * kMiB;
 
@@ -32,12 +31,20 @@ SourceCache::SourceCache(Executor& read_executor, uint32_t max_payload_size, Rea
                   std::move(loader), std::move(error_handler)) {}
 
 void SourceCache::append(Offset offset, Bytes bytes) {
+  // The capacity limit counts log bytes, so a small frame must not occupy a larger buffer.
+  if (bytes.size() < bytes.capacity() / 4 * 3) bytes.shrink_to_fit();
+  const auto buffer = std::make_shared<const Bytes>(std::move(bytes));
+  append(offset, *buffer, buffer);
+}
+
+void SourceCache::append(Offset offset, ByteView bytes, std::shared_ptr<const void> buffer) {
   const Offset end = offset + bytes.size();
   available_.insert({offset, end});
-  // The capacity limit counts log bytes, so a frame of small files must not occupy a buffer of the maximum size.
-  if (bytes.size() < bytes.capacity() / 4 * 3) recycle_buffer(std::exchange(bytes, Bytes(bytes)));
-  latest_buffers_.push_back({offset, std::move(bytes)});
-  set_cache_begin(end - std::min(end, kLatestCapacity * max_payload_size_));
+  latest_buffers_.push_back({offset, bytes, std::move(buffer)});
+  latest_size_ += latest_ranges_.insert({offset, end});
+  while (latest_size_ - latest_buffers_.front().bytes.size() >= kLatestCapacity * max_payload_size_) {
+    set_cache_begin(latest_buffers_.front().get_end());
+  }
 }
 
 bool SourceCache::prefetch(Range range) {
@@ -66,25 +73,16 @@ void SourceCache::read(Offset offset, MutableByteView output) const {
 
 void SourceCache::set_cache_begin(Offset offset) {
   while (!latest_buffers_.empty() && latest_buffers_.front().get_end() <= offset) {
-    recycle_buffer(std::move(latest_buffers_.front().bytes));
+    latest_size_ -= latest_buffers_.front().bytes.size();
     latest_buffers_.pop_front();
   }
-}
-
-void SourceCache::recycle_buffer(Bytes buffer) {
-  if (buffer.capacity() < max_payload_size_ || spare_buffers_.size() == kMaxSpareBufferCount) return;
-  spare_buffers_.push_back(std::move(buffer));
-}
-
-Bytes SourceCache::take_spare_buffer() {
-  if (spare_buffers_.empty()) return {};
-  Bytes buffer = std::move(spare_buffers_.back());
-  spare_buffers_.pop_back();
-  return buffer;
+  latest_ranges_.erase({0, latest_buffers_.empty() ? kMaxOffset : latest_buffers_.front().offset});
 }
 
 Range SourceCache::get_old_part(Range range) const {
-  return latest_buffers_.empty() ? range : range.intersect({0, latest_buffers_.front().offset});
+  Range old_part{range.begin, range.begin};
+  for (Range gap; !(gap = latest_ranges_.find_first_gap({old_part.end, range.end})).empty();) old_part.end = gap.end;
+  return old_part;
 }
 
 }  // namespace treecast

@@ -16,8 +16,10 @@ class SourceCache {
   SourceCache(Executor& read_executor, uint32_t max_payload_size, ReadCache::Loader loader,
               ReadCache::ErrorHandler error_handler);
 
-  /// Makes the log bytes at `offset`, which follow those appended before, available. `loader` can read them too.
+  /// Makes the log bytes at `offset`, which lie above those appended before, available. `loader` can read them too.
   void append(Offset offset, Bytes bytes);
+  /// The same for `bytes` that stay valid as long as `buffer` exists.
+  void append(Offset offset, ByteView bytes, std::shared_ptr<const void> buffer);
   /// The owner also inserts stored bytes and erases trimmed ones.
   RangeSet& get_available() { return available_; }
   const RangeSet& get_available() const { return available_; }
@@ -27,25 +29,23 @@ class SourceCache {
   void read(Offset offset, MutableByteView output) const;
   void set_cache_begin(Offset offset);
 
-  /// Returns an evicted buffer for reuse, which avoids its page faults, or an empty one.
-  Bytes take_spare_buffer();
-
  private:
   struct Buffer {
     Offset offset = 0;
-    Bytes bytes;
+    ByteView bytes;
+    std::shared_ptr<const void> memory;
 
     Offset get_end() const { return offset + bytes.size(); }
   };
 
-  void recycle_buffer(Bytes buffer);
-  /// The part of `range` that precedes the latest frames.
+  /// The shortest prefix of `range` after which all bytes are in latest_buffers_.
   Range get_old_part(Range range) const;
 
   const uint64_t max_payload_size_;
   RangeSet available_;
   std::deque<Buffer> latest_buffers_;
-  std::vector<Bytes> spare_buffers_;
+  RangeSet latest_ranges_;  ///< Of latest_buffers_, which omit the bytes that a sender skips.
+  uint64_t latest_size_ = 0;
   ReadCache read_cache_;
 };
 

@@ -75,7 +75,7 @@ TEST_F(DatasetSourceTest, ProducesOnlyUpToTheReadAheadEnd) {
   sender_->open_dataset();
   produce_until(10'000);
   EXPECT_GE(sender_->get_status().produced_end, 10'000u);
-  EXPECT_LT(sender_->get_status().produced_end, 15'000u);
+  EXPECT_LT(sender_->get_status().produced_end, 17'000u);  // One more block of 4,096 bytes, with headers.
 }
 
 TEST_F(DatasetSourceTest, SingleFileKeepsTheNameOfTheLinkToIt) {
