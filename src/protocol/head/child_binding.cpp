@@ -57,7 +57,7 @@ std::optional<ChildBinding::Transmission> ChildBinding::find_transmission(const 
   const StripeLayout& layout = context_->layout;
   const RangeSet& available = log.reader.get_available();
   const RangeSet& reusable = log.reader.get_reusable();
-  const Range skippable{request_.literal_end, log.allows_skip ? std::min(log.end, reusable.get_upper_bound()) : 0};
+  const Range skippable{request_.literal_end, std::min(log.end, reusable.get_upper_bound())};
   const Offset end = std::min(log.end, std::max(available.get_upper_bound(), skippable.empty() ? 0 : skippable.end));
   while (true) {
     const Range positions = queue_.get_pending().find_first_overlap({from_position, kMaxOffset / kMaxStripeCount});

@@ -10,7 +10,6 @@ namespace treecast {
 struct ServedLog {
   LogReader& reader;
   Offset end = kMaxOffset;  ///< The sender serves nothing that it has not yet paced out.
-  bool allows_skip = true;
 };
 
 /// A parent's end of the binding with one child in one stripe: paces out what the child requests.

@@ -64,7 +64,7 @@ void Fetcher::handle_beacon(const Beacon& beacon, MemberIndex origin, TimePoint 
 
 void Fetcher::handle_skip(const Skip& skip) {
   const ReplicaStatus& status = replica_.get_status();
-  if (!needs_data() || !status.is_open || !status.has_base) return;
+  if (!needs_data() || !status.is_open) return;
   for (const Range range : skip.ranges.get_ranges()) {
     const Range usable{std::max(range.begin, status.literal_end), range.end};
     const uint64_t new_size = usable.size() - replica_.get_received().count_values(usable);
@@ -94,7 +94,7 @@ void Fetcher::poll(bool is_background, bool is_dormant, PollTimer& timer) {
   }
 
   StripeDemand demand{.window_end = is_fetching && status.is_open ? flow_.get_window_end() : 0,
-                      .literal_end = status.has_base ? status.literal_end : kMaxOffset,
+                      .literal_end = status.literal_end,
                       .window_size = flow_.get_window_span(),
                       .path_limit = flow_.get_path_limit(),
                       .is_in_step = flow_.is_in_step(),

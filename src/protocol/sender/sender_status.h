@@ -44,7 +44,6 @@ struct SessionProgress {
   std::optional<MemberIndex> limiting_member;
   SubtreeStatistics statistics;  ///< Of the whole tree.
   std::vector<ConditionSet> conditions;
-  bool uses_skips = false;  ///< The source's reusable ranges are not transmitted.
 };
 
 /// The members that were ever in each condition.

@@ -26,9 +26,9 @@ Transmitter::Transmitter(const TransferContext& context, const RepairHead& head,
       fallback_(context),
       resume_offset_(std::max(context.get_announcement().transfer.log_begin, source.get_status().release_offset)) {}
 
-void Transmitter::start(bool uses_skips) {
+void Transmitter::start(bool has_base) {
   is_started_ = true;
-  uses_skips_ = uses_skips;
+  source_.set_has_base(has_base);
   for (const ChildBinding& binding : head_.get_bindings()) {
     if (binding.is_confirmed())
       resume_offset_ = std::clamp(binding.get_request().received_end, resume_offset_, kMaxOffset);
@@ -52,9 +52,11 @@ void Transmitter::poll(Rate rate, uint32_t min_packet_size, PollTimer& timer) {
   group_.advance_sent_end(sent_end_);
   group_.poll(is_started_ && is_idle_, timer);
 
-  const uint64_t read_ahead_size =
-      uses_skips_ ? kMaxReadAheadSize : std::clamp(rate.get_byte_count(250ms), kMinReadAheadSize, kMaxReadAheadSize);
-  read_ahead_end_ = std::max(read_ahead_end_, sent_end_ + read_ahead_size);
+  const uint64_t read_ahead_size = !source_.get_reusable().empty()
+                                       ? kMaxReadAheadSize
+                                       : std::clamp(rate.get_byte_count(250ms), kMinReadAheadSize, kMaxReadAheadSize);
+  const uint64_t skipped_size = source_.get_reusable().count_values({sent_end_, kMaxOffset});
+  read_ahead_end_ = std::max(read_ahead_end_, sent_end_ + skipped_size + read_ahead_size);
   source_.set_read_ahead_end(read_ahead_end_);
 }
 
@@ -76,7 +78,7 @@ bool Transmitter::send_next(Rate rate, uint32_t min_packet_size, PollTimer& time
   const Range unsent{sent_end_, get_sendable_end()};
   if (!unsent.empty() && sent_end_ >= flow_limit_) update_flow_limit(timer.now);
   if (unsent.empty() || sent_end_ >= flow_limit_) return false;
-  const Range skipped = uses_skips_ ? source_.get_reusable().find_first_overlap(unsent) : Range{};
+  const Range skipped = source_.get_reusable().find_first_overlap(unsent);
   if (!skipped.empty() && skipped.begin == sent_end_) {
     if (group_.has_active_stripes()) context_.send_to_group(Skip{{skipped}});
     context_.environment.counters.reused_bytes += skipped.size();

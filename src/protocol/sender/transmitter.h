@@ -14,7 +14,7 @@ class Transmitter {
               LogSource& source);
 
   /// Until this call only a log of a few runs is released. Continues from what the children hold.
-  void start(bool uses_skips);
+  void start(bool has_base);
   void poll(Rate rate, uint32_t min_packet_size, PollTimer& timer);
   /// Call periodically, with the rate at which the log was sent during `interval`.
   void update_fallback(const RateGovernor::Decision& decision, Rate sent_rate, Duration interval, TimePoint now);
@@ -26,7 +26,7 @@ class Transmitter {
   /// True if the source or the spool window, and not the rate, held back the last poll.
   bool is_idle() const { return is_idle_; }
   bool is_spool_window_full() const { return get_sendable_end() < source_.get_status().produced_end; }
-  ServedLog get_served_log() const { return {source_, sent_end_, uses_skips_}; }
+  ServedLog get_served_log() const { return {source_, sent_end_}; }
   /// Log bytes transmitted, not counting skipped ones.
   uint64_t get_sent_byte_count() const { return sent_byte_count_; }
 
@@ -47,7 +47,6 @@ class Transmitter {
   bool is_send_blocked_ = false;  ///< Since the last update_fallback().
   bool is_started_ = false;
   bool is_idle_ = false;
-  bool uses_skips_ = false;
   Offset resume_offset_;  ///< Bytes below it are served on request only.
   Offset sent_end_ = 0;
   Offset flow_limit_ = 0;

@@ -185,7 +185,7 @@ std::optional<double> SendRun::estimate_remaining_time(const SessionProgress& pr
   const SenderSource& source = *input_->get_transfer().source;
   const Range pending{progress.sent_end, source.get_status().produced_end};
   if (announcement_.transfer.kind == TransferKind::kStream) return std::nullopt;
-  const uint64_t reusable_size = progress.uses_skips ? source.get_reusable().count_values(pending) : 0;
+  const uint64_t reusable_size = source.get_reusable().count_values(pending);
   const uint64_t unread_size = input_->get_content_size() - source.get_content_offset(pending.end);
   return progress_meter_.estimate_remaining_time({pending.size() - reusable_size, reusable_size, unread_size},
                                                  progress.cause == RateLimitCause::kSource ? progress.rate : Rate{});
