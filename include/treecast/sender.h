@@ -43,6 +43,9 @@ struct SenderOptions {
   std::optional<uint64_t> min_rate;
   std::chrono::nanoseconds rate_window = std::chrono::seconds(10);
   std::chrono::nanoseconds eject_after = std::chrono::seconds(60);
+  /// A member that the dataset's previous push could not reach, and that is still silent, is ejected once all others
+  /// are done, at the earliest after 5 s. Applies only while `eject_after` has its default value.
+  bool ejects_absent_members_early = true;
   double max_ejected_fraction = 0.5;
   uint32_t max_ejected_floor = 0;             ///< `max_ejected_fraction` allows at least this many ejections.
   std::optional<uint32_t> max_ejected_count;  ///< Overrides `max_ejected_fraction`.

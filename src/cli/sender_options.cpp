@@ -53,8 +53,10 @@ void add_policy_options(CLI::App& command, SenderOptions& options) {
                   "Cap for each receiver after the verdict (default: 200mbit)");
   add_rate_option(command, "--min-rate", options.min_rate, "Eject members that stay slower for --rate-window");
   add_duration_option(command, "--rate-window", options.rate_window, "Period of the rate floor (default: 10s)");
-  add_duration_option(command, "--eject-after", options.eject_after,
-                      "Eject members that stay unreachable this long (default: 60s)");
+  add_duration_option(
+      command, "--eject-after", options.eject_after,
+      "Eject members that stay unreachable this long (default: 60s; 5s if absent from the last push too)")
+      ->each([&options](const std::string&) { options.ejects_absent_members_early = false; });
   add_parsed_option(command, "--max-ejected", std::bind_front(assign_max_ejected, std::ref(options)),
                     "Rather than eject more, a send fails and a stream waits (default: 50%)")
       ->type_name("N|P%[,N]");

@@ -11,6 +11,8 @@ constexpr Duration kMaxEvaluationGap = 3 * kHeartbeatInterval;
 /// occasional lost reports prevent every ejection.
 constexpr int kOutageRewindFactor = 3;
 constexpr Duration kFaultLifetime = 2s;
+/// The least that a member gets to report after its absence from the previous push.
+constexpr Duration kAbsentMemberTimeout = 5s;
 /// How long the other members get to find a dataset at a member that reports again after a silence.
 constexpr Duration kHolderSearchTimeout = 10s;
 /// How long a member may block a full stream buffer. Both exceed a failover, so that orphans are not ejected.
@@ -79,6 +81,7 @@ EjectionPolicy::Decisions EjectionPolicy::evaluate(SourceStatus source, TimePoin
     }
   }
   evaluate_faults(decisions, now);
+  if (decisions.ejections.empty()) evaluate_absent_members(decisions);
   if (context_.is_stream()) {
     limit_buffer(source, spool_window_);
     const Offset majority_end = find_majority_end();
@@ -102,6 +105,23 @@ void EjectionPolicy::evaluate_faults(Decisions& decisions, TimePoint now) {
                              record.notice->reason != EjectionReason::kBelowRateFloor;
     if (!record.is_ejected() || has_expired) decisions.ejections.push_back(reported.fault);
   }
+}
+
+void EjectionPolicy::evaluate_absent_members(Decisions& decisions) const {
+  std::vector<MemberIndex> absent_members;
+  size_t ejected_count = 0;
+  for (MemberIndex member = 0; member < members_.size(); ++member) {
+    ejected_count += members_[member].is_ejected();
+    if (!is_awaited(member)) continue;
+    if (members_[member].last_seen_time || timers_[member].silence < kAbsentMemberTimeout ||
+        !policy_.absent_member_names.contains(context_.get_name(member))) {
+      return;
+    }
+    absent_members.push_back(member);
+  }
+  // Members whose ejection would fail the push get the full timeout.
+  if (ejected_count + absent_members.size() > policy_.max_ejected_count) return;
+  for (const MemberIndex member : absent_members) decisions.ejections.push_back(describe_absence(member));
 }
 
 Offset EjectionPolicy::find_majority_end() const {

@@ -42,6 +42,7 @@ class EjectionPolicy {
   };
 
   void evaluate_faults(Decisions& decisions, TimePoint now);
+  void evaluate_absent_members(Decisions& decisions) const;
   /// The offset that all remaining members but a slow minority have confirmed.
   Offset find_majority_end() const;
   void evaluate_stream_buffer(const SourceStatus& source, Offset majority_end, Duration elapsed, Decisions& decisions);

@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
+#include <string>
 
 #include "base/time.h"
 
@@ -14,6 +16,9 @@ struct SenderPolicy {
   std::optional<Duration> deadline;
   /// Streams: eject a small minority that falls a whole buffer behind. True unless --min-rate is given.
   bool ejects_lagging_members = true;
+  /// Datasets: the members that the previous push could not reach. If they stay silent, they are ejected as soon as all
+  /// others are done.
+  std::set<std::string, std::less<>> absent_member_names;
 };
 
 }  // namespace treecast

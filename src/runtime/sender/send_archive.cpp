@@ -15,6 +15,7 @@ namespace treecast {
 namespace {
 
 constexpr char kStatusFileName[] = "status.json";
+constexpr char kAbsentMembersFileName[] = "absent-members";
 
 }  // namespace
 
@@ -46,11 +47,36 @@ void SendArchive::end_run(const SendReport& report, const Announcement& announce
     } else if (is_cancelled) {
       store_.record_outcome(TransferOutcome::kCancelled);
     }
+    if (store_.get_kind() == TransferKind::kDataset) update_absent_members(report);
     store_.save_report(generation_, report_text);
     replace_file(get_posix_file_system(), get_directory() / kStatusFileName, as_bytes(format_json(status)));
   } catch (const Error& error) {
     write_log(LogSeverity::kWarning, std::string("cannot store the result in the state directory: ") + error.what());
   }
+}
+
+std::set<std::string, std::less<>> SendArchive::load_absent_member_names() const {
+  const auto record =
+      load_record<AbsentMembersRecord>(get_posix_file_system(), get_directory() / kAbsentMembersFileName)
+          .value_or(AbsentMembersRecord{});
+  return {record.names.begin(), record.names.end()};
+}
+
+// A member that a run neither delivered to nor ejected keeps its entry, as after an interruption.
+void SendArchive::update_absent_members(const SendReport& report) const {
+  const auto previous_names = load_absent_member_names();
+  auto names = previous_names;
+  for (const std::string& name : report.delivered) names.erase(name);
+  for (const ReportedEjection& ejection : report.ejected) {
+    names.erase(ejection.name);
+    if (ejection.reason == to_string(EjectionReason::kUnreachable) ||
+        ejection.reason == to_string(EjectionReason::kNeverSeen)) {
+      names.insert(ejection.name);
+    }
+  }
+  if (names == previous_names) return;
+  save_record(get_posix_file_system(), get_directory() / kAbsentMembersFileName,
+              AbsentMembersRecord{{names.begin(), names.end()}});
 }
 
 SendStatus load_final_status(const SenderStateSummary& summary) {

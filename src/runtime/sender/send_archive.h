@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "storage/source/sender_transfer.h"
 #include "treecast/report.h"
 
@@ -19,8 +21,12 @@ class SendArchive {
   void end_run(const SendReport& report, const Announcement& announcement, bool is_cancelled,
                const std::optional<Signed<LabelBinding>>& conflicting_binding, const std::string& report_text,
                SendStatus status);
+  /// See SenderPolicy::absent_member_names.
+  std::set<std::string, std::less<>> load_absent_member_names() const;
 
  private:
+  void update_absent_members(const SendReport& report) const;
+
   SenderStore store_;
   uint64_t generation_ = 0;
 };

@@ -148,6 +148,8 @@ SendConfiguration resolve_send_configuration(const SenderOptions& options) {
       .metrics_address = resolve_address_option("--metrics", options.metrics_address),
       .announcement = announcement,
       .policy = build_policy(options, selected->roster.members.size()),
+      .ejects_absent_members_early =
+          options.ejects_absent_members_early && options.eject_after == SenderOptions{}.eject_after,
       .state_directory = options.state_directory.empty() ? get_default_state_directory() : options.state_directory,
       .report_file = resolve_report_file(options.report_file)};
 }

@@ -17,7 +17,8 @@ struct SendConfiguration {
   EndpointOptions endpoint;
   std::optional<Address> metrics_address;
   Announcement announcement;  ///< Lacks the transfer, the generation and the port of sender_address.
-  SenderPolicy policy;
+  SenderPolicy policy;        ///< Lacks absent_member_names.
+  bool ejects_absent_members_early = false;
   std::filesystem::path state_directory;
   std::filesystem::path report_file;  ///< Empty for none.
 };

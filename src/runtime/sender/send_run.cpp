@@ -108,8 +108,10 @@ void SendRun::handle_message(const Message& message, const Address& source_addre
 
 void SendRun::start_session(uint64_t generation_floor) {
   announcement_.generation = archive_.begin_run(announcement_.transfer, generation_floor);
+  SenderPolicy policy = configuration_.policy;
+  if (configuration_.ejects_absent_members_early) policy.absent_member_names = archive_.load_absent_member_names();
   session_.emplace(runtime_.get_environment(),
-                   SenderSession::Inputs{announcement_, configuration_.policy, configuration_.topology, signer_,
+                   SenderSession::Inputs{announcement_, policy, configuration_.topology, signer_,
                                          *input_->get_transfer().source, *input_->get_transfer().journal,
                                          input_->get_transfer().known_binding, configuration_.voter_topology},
                    TimePoint::clock::now());

@@ -51,6 +51,13 @@ struct GenerationRecord {
   void visit_fields(auto& visit) { visit(generation); }
 };
 
+/// The members that the latest push to them ejected as unreachable or never seen.
+struct AbsentMembersRecord {
+  std::vector<std::string> names;
+
+  void visit_fields(auto& visit) { visit(names); }
+};
+
 /// The state of one dataset or stream, locked for the lifetime of this object.
 class SenderStore {
  public:

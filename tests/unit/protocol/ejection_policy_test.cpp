@@ -54,6 +54,19 @@ TEST_F(EjectionPolicyTest, SilentMembersAreEjectedAfterTheTimeoutUnlessTheyPubli
   EXPECT_THAT(run_for(1s, 1).ejections, ElementsAre(match_fault(2, EjectionReason::kNeverSeen)));
 }
 
+TEST_F(EjectionPolicyTest, PreviouslyAbsentMemberIsEjectedOnceTheOthersAreDone) {
+  options = {.max_ejected_count = 2, .absent_member_names = {"b", "c"}};
+  members[0].published_time = members[1].published_time = now;
+  EXPECT_THAT(run_for(4900ms, 2).ejections, IsEmpty());
+  EXPECT_THAT(run_for(100ms, 2).ejections, ElementsAre(match_fault(2, EjectionReason::kNeverSeen)));
+
+  members[1].published_time.reset();  // It has reported in this push, so it gets the full timeout.
+  EXPECT_THAT(run_for(10s, 1).ejections, IsEmpty());
+  members[1].published_time = now;
+  options.max_ejected_count = 0;
+  EXPECT_THAT(run_for(1s, 1).ejections, IsEmpty());
+}
+
 TEST_F(EjectionPolicyTest, DatasetDoesNotExpireWhileAPossibleHolderIsSilent) {
   run_for(4s, 2);
   policy.record_faults({{0, EjectionReason::kDataExpired}}, now);

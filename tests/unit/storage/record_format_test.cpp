@@ -15,7 +15,8 @@ namespace {
 TEST(RecordFormatTest, EveryRecordSkipsUnknownFields) {
   std::apply([](auto... records) { (expect_unknown_fields_skipped(records), ...); },
              std::tuple<ReceiverTransferRecord, VersionRecord, SnapshotRecord, SpoolCheckpoint, SyncedEndRecord,
-                        GenerationRecord, TransferRecord, NoticeBatch, SentLabel, Signed<LabelBinding>, LogSummary>());
+                        GenerationRecord, AbsentMembersRecord, TransferRecord, NoticeBatch, SentLabel,
+                        Signed<LabelBinding>, LogSummary>());
 }
 
 TEST(RecordFormatTest, MissingDamagedAndUnknownAreThreeResults) {
