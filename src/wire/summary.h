@@ -98,12 +98,12 @@ struct SubtreeStatistics {
   std::vector<RateBucket> rates;                 ///< Ascending.
   std::vector<SpoolWindowBucket> spool_windows;  ///< Ascending.
   uint32_t min_packet_size = kMaxPacketSize;
-  uint32_t base_holder_count = 0;  ///< Members that hold reusable chunks.
+  uint32_t baseless_member_count = 0;  ///< Members that hold no chunks of another version.
   uint64_t repair_bytes_sent = 0;
   uint64_t relay_bytes_sent = 0;
 
   void visit_fields(auto& visit) {
-    visit(rates, spool_windows, min_packet_size, base_holder_count, repair_bytes_sent, relay_bytes_sent);
+    visit(rates, spool_windows, min_packet_size, baseless_member_count, repair_bytes_sent, relay_bytes_sent);
   }
 };
 

@@ -203,9 +203,8 @@ Summary MemberSession::collect_child_summaries(const ParentBinding& binding, Tim
 
 Summary MemberSession::build_own_summary(TimePoint now) const {
   const TransferCounters& counters = context_.counters;
-  // The sender may start before a replica is open, and sends every byte if most members have no base.
-  const bool may_have_base = replica_.get_status().has_base || !replica_.get_status().is_open;
-  Summary summary{SubtreeStatistics{.base_holder_count = may_have_base ? 1U : 0U,
+  const bool lacks_base = replica_.get_status().is_open && !replica_.get_status().has_base;
+  Summary summary{SubtreeStatistics{.baseless_member_count = lacks_base ? 1U : 0U,
                                     .repair_bytes_sent = counters.repair_bytes_sent,
                                     .relay_bytes_sent = counters.relay_bytes_sent}};
   claimant_.add_to_summary(summary);

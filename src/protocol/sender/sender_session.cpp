@@ -156,8 +156,7 @@ SessionProgress SenderSession::get_progress() const {
           decision.cause,
           decision.limiting_member,
           statistics_,
-          conditions_,
-          transmitter_.get_served_log().allows_skip};
+          conditions_};
 }
 
 std::vector<MemberEvent> SenderSession::take_events() { return std::exchange(events_, {}); }
@@ -248,6 +247,7 @@ void SenderSession::process_reports(TimePoint now) {
   fork_detector_.defer_conflicts(summary.faults, now);
   ejection_policy_.record_faults(summary.faults, now);
   statistics_ = std::move(*summary.statistics);
+  source_.set_has_base(2 * statistics_.baseless_member_count < ledger_.get_joined_count());
   conditions_ = std::move(summary.conditions);
   for (const ConditionSet& set : conditions_) condition_history_[set.condition].insert_all(set.members);
   ejection_policy_.record_conditions(conditions_);
@@ -294,7 +294,7 @@ void SenderSession::start_when_joined(PollTimer& timer) {
       kJoinTimeout + kJoinRosterCount * compute_roster_transmission_time(context_.get_announcement());
   const bool have_all_joined = ledger_.get_joined_count() == members_.size();
   if (!transmitter_.is_started() && (have_all_joined || timer.is_due(join_time_ + timeout))) {
-    transmitter_.start(statistics_.base_holder_count * 2 > ledger_.get_joined_count());
+    transmitter_.start();
   }
 }
 

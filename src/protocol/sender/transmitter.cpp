@@ -26,9 +26,8 @@ Transmitter::Transmitter(const TransferContext& context, const RepairHead& head,
       fallback_(context),
       resume_offset_(std::max(context.get_announcement().transfer.log_begin, source.get_status().release_offset)) {}
 
-void Transmitter::start(bool has_base) {
+void Transmitter::start() {
   is_started_ = true;
-  source_.set_has_base(has_base);
   for (const ChildBinding& binding : head_.get_bindings()) {
     if (binding.is_confirmed())
       resume_offset_ = std::clamp(binding.get_request().received_end, resume_offset_, kMaxOffset);

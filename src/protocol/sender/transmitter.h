@@ -14,7 +14,7 @@ class Transmitter {
               LogSource& source);
 
   /// Until this call only a log of a few runs is released. Continues from what the children hold.
-  void start(bool has_base);
+  void start();
   void poll(Rate rate, uint32_t min_packet_size, PollTimer& timer);
   /// Call periodically, with the rate at which the log was sent during `interval`.
   void update_fallback(const RateGovernor::Decision& decision, Rate sent_rate, Duration interval, TimePoint now);
