@@ -60,6 +60,8 @@ class LogSource : public LogReader {
   virtual void set_read_ahead_end(Offset offset) = 0;
   /// Unless most members hold an earlier version, only chunks that repeat within the log are reusable.
   virtual void set_has_base(bool /*has_base*/) {}
+  /// Returns the start of a content frame at or shortly before `offset` <= produced_end, or 0 if none is known.
+  virtual Offset find_frame_begin(Offset /*offset*/) const { return 0; }
   /// Compares a replica's durable_end and durable_run_id with a stream's unreleased frames.
   virtual BranchMatch match_branch(Offset /*offset*/, uint64_t /*run_id*/) const { return BranchMatch::kSame; }
   /// True if `header` is signed for `offset` of this stream, and its frame is neither in this log nor abandoned.
@@ -102,6 +104,9 @@ struct ReplicaStatus {
   Offset retained_begin = 0;  ///< A stream's trim point.
   uint64_t first_offset = 0;  ///< See Registration.
   Offset consumed_end = 0;    ///< Bytes below this are written and need no RAM. The receive window starts here.
+  /// From the live cursor's start to the end of what it has written; initially empty. Unset if the cursor was refused
+  /// or closed, if its offset proved false, and once consumed_end reaches its begin, whereupon consumed_end jumps.
+  std::optional<Range> live_range;
   /// Bytes below this were verified by this process, or trimmed, and would survive a power loss. A frame boundary.
   /// Decreases if damage is found.
   Offset durable_end = 0;
@@ -131,8 +136,8 @@ struct ReplicaStatus {
   }
 };
 
-/// A receiver's copy of a log. Bytes arrive in any order, and are verified and stored in log order.
-/// May be destroyed at any time, with work pending.
+/// A receiver's copy of a log. Bytes arrive in any order, and are verified and stored in log order from
+/// consumed_end and from the live cursor. May be destroyed at any time, with work pending.
 class Replica : public LogReader {
  public:
   virtual const ReplicaStatus& get_status() const = 0;
@@ -140,7 +145,7 @@ class Replica : public LogReader {
   /// range that fails verification or is not found locally, and the protocol then fetches it again.
   virtual const RangeSet& get_received() const = 0;
   /// Buffers the bytes of `range` that are not yet received, and returns their count. The protocol bounds the
-  /// distance from consumed_end. `payload` is empty only with the simulator's virtual payloads.
+  /// distance from consumed_end or live_range's end. `payload` is empty only with the simulator's virtual payloads.
   virtual uint64_t write(Range range, ByteView payload) = 0;
   /// Marks the missing bytes of `range` as received, to be filled from local chunks that have the signed digest.
   virtual void skip(Range range) = 0;
@@ -149,6 +154,10 @@ class Replica : public LogReader {
   /// Gives up a stream's missing bytes below `offset`, and returns the new first_offset. Returns nullopt, and does
   /// nothing, unless `header` is signed for `offset`.
   virtual std::optional<uint64_t> skip_to_frame(Offset /*offset*/, ByteView /*header*/) { return std::nullopt; }
+  /// Verifies and stores the frames from `frame_begin` on, without waiting for earlier ones. Moving the cursor, or
+  /// closing it with nullopt, soon erases the unstored bytes that it leaves behind from get_received(). The call is
+  /// refused until a dataset's manifest is stored. A `frame_begin` that is no frame boundary costs only time.
+  virtual void set_live_cursor(std::optional<Offset> /*frame_begin*/) {}
   /// Stores a later announcement of the same transfer, and applies its binding. See ReplicaStatus::is_aborted().
   virtual void save_announcement(const Signed<Announcement>& announcement) = 0;
   /// Stores this receiver's latest notice.

@@ -83,7 +83,7 @@ void DatasetSink::load_frame_index() {
   scan_frame_file(*frame_file_,
                   [&](const FrameHeader& header, ByteView) { frame_index_.insert(FrameLocation(header)); });
   // The end of the last frame must be a true frame boundary.
-  while (!frame_index_.find_frames().empty() && !has_valid_signature(frame_index_.find_frames().back())) {
+  while (frame_index_.find_last() && !has_valid_signature(*frame_index_.find_last())) {
     frame_index_.remove_last();
   }
 }
@@ -138,6 +138,12 @@ void DatasetSink::write_frame_metadata() {
     dirty_.first_written_position = std::min(dirty_.first_written_position, position);
     frame_file_->write(position, frame.metadata);
     frame_index_.insert(frame.location);
+    // Frames beyond a gap are synced long before their commit.
+    if (const uint64_t size = frame.location.get_content_range().size(); size > 0) {
+      const uint64_t begin = frame.location.content_offset;
+      dirty_.entry_indexes.insert(
+          {manifest_->find_entry_index(begin), manifest_->find_entry_index(begin + size - 1) + 1});
+    }
   }
 }
 
@@ -341,8 +347,7 @@ RangeSet DatasetSink::read_log(Offset offset, MutableByteView output, OpenMode c
   const Range range{offset, offset + output.size()};
   const std::shared_lock location_lock(location_mutex_);
   std::unique_lock state_lock(state_mutex_);
-  const std::span<const FrameLocation> indexed_frames = frame_index_.find_frames(range);
-  const std::vector<FrameLocation> frames(indexed_frames.begin(), indexed_frames.end());
+  const std::vector<FrameLocation> frames = frame_index_.find_frames(range);
   if (!cached_manifest_ && !encoded_manifest_.empty()) {
     cached_manifest_ = std::make_shared<Manifest>(decode_manifest(encoded_manifest_).value());
   }

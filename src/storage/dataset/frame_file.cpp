@@ -37,18 +37,17 @@ FrameLocation::FrameLocation(const FrameHeader& header)
       content_offset(header.content_offset) {}
 
 void FrameIndex::insert(const FrameLocation& location) {
-  const std::span<const FrameLocation> overlapping = find_frames(location.log_range);
-  const auto first = locations_.begin() + (overlapping.data() - locations_.data());
-  locations_.insert(locations_.erase(first, first + overlapping.size()), location);
+  for (const FrameLocation& overlapping : find_frames(location.log_range)) locations_.erase(overlapping.log_range.end);
+  locations_.emplace(location.log_range.end, location);
 }
 
-std::span<const FrameLocation> FrameIndex::find_frames(Range range) const {
-  const auto first = std::partition_point(locations_.begin(), locations_.end(), [&](const FrameLocation& frame) {
-    return frame.log_range.end <= range.begin;
-  });
-  const auto last = std::partition_point(first, locations_.end(),
-                                         [&](const FrameLocation& frame) { return frame.log_range.begin < range.end; });
-  return {first, last};
+std::vector<FrameLocation> FrameIndex::find_frames(Range range) const {
+  std::vector<FrameLocation> frames;
+  for (auto next = locations_.upper_bound(range.begin);
+       next != locations_.end() && next->second.log_range.begin < range.end; ++next) {
+    frames.push_back(next->second);
+  }
+  return frames;
 }
 
 void scan_frame_file(File& file, const FrameVisitor& visit, Range file_range) {

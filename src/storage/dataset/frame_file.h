@@ -4,6 +4,7 @@
 // at position log_offset - content_offset, so frames can be written in any order, and a header proves its position.
 
 #include <functional>
+#include <map>
 
 #include "storage/fs/file_system.h"
 #include "storage/log/frame.h"
@@ -28,12 +29,14 @@ class FrameIndex {
  public:
   /// Replaces the frames that overlap `location`, whose headers must have been damaged.
   void insert(const FrameLocation& location);
-  void remove_last() { locations_.pop_back(); }
-  /// The frames that overlap `range`, in log order. Valid until the index changes.
-  std::span<const FrameLocation> find_frames(Range range = {0, kMaxOffset}) const;
+  void remove_last() { locations_.erase(std::prev(locations_.end())); }
+  /// The frames that overlap `range`, in log order.
+  std::vector<FrameLocation> find_frames(Range range = {0, kMaxOffset}) const;
+  /// Null if the index is empty.
+  const FrameLocation* find_last() const { return locations_.empty() ? nullptr : &locations_.rbegin()->second; }
 
  private:
-  std::vector<FrameLocation> locations_;
+  std::map<Offset, FrameLocation> locations_;  ///< By the end of their log range.
 };
 
 /// `bytes` is what the frame file holds of the frame: the header and, unless it is content, the payload.

@@ -41,6 +41,11 @@ Lookup prepare_lookup(const FrameHeader& header, const RangeSet& unresolved) {
 /// After a collision, the chunk fails verification and is fetched.
 uint64_t get_digest_prefix(const Chunk& chunk) { return load_little_endian<uint64_t>(chunk.digest.data()); }
 
+/// Requires a pending frame.
+uint64_t get_written_content_end(const FrameVerifier& verifier) {
+  return verifier.get_frames().front().header.content_offset;
+}
+
 }  // namespace
 
 bool ChunkReuser::Copy::try_extend(const Copy& next) {
@@ -52,8 +57,9 @@ bool ChunkReuser::Copy::try_extend(const Copy& next) {
   return true;
 }
 
-ChunkReuser::ChunkReuser(PipelineContext& context, const SeedVerifier& seed_verifier, JobScope::Observer observer)
-    : context_(context), seed_verifier_(seed_verifier), jobs_(std::move(observer)) {}
+ChunkReuser::ChunkReuser(PipelineContext& context, const SeedVerifier& seed_verifier, LazyChunkBase base,
+                         JobScope::Observer observer)
+    : context_(context), seed_verifier_(seed_verifier), lazy_base_(std::move(base)), jobs_(std::move(observer)) {}
 
 void ChunkReuser::discard_skipped_metadata(FrameVerifier& verifier) {
   const RangeSet& unresolved = context_.window.get_unresolved();
@@ -71,7 +77,7 @@ void ChunkReuser::discard_skipped_metadata(FrameVerifier& verifier) {
 void ChunkReuser::start_jobs(FrameVerifier& verifier) {
   if (!is_lookup_pending_ && !context_.window.get_unresolved().empty()) start_lookup(verifier);
   while (load_count_ < kMaxLoadCount) {
-    const std::vector<Copy> batch = take_batch({verifier.get_begin(), verifier.get_begin() + kReadAheadSize});
+    const std::vector<Copy> batch = take_batch(verifier);
     if (batch.empty()) return;
     start_load(batch);
   }
@@ -80,7 +86,7 @@ void ChunkReuser::start_jobs(FrameVerifier& verifier) {
 void ChunkReuser::load_base() {
   is_lookup_pending_ = true;
   jobs_.submit(
-      context_.executors.background, [sink = context_.sink] { return sink->load_base(); },
+      context_.executors.background, [base = lazy_base_] { return base.get(); },
       [this](std::shared_ptr<const ChunkBase> base) {
         is_lookup_pending_ = false;
         base_ = std::move(base);
@@ -136,7 +142,8 @@ std::optional<ChunkLocation> ChunkReuser::find_pending_chunk(FrameVerifier& veri
                                                              const Chunk& chunk) {
   if (pending_index_end_ < header.log_offset) {
     if (pending_index_.size() > kPendingIndexPruningSize) {
-      std::erase_if(pending_index_, [this](const auto& entry) { return entry.second < committed_content_end_; });
+      std::erase_if(pending_index_,
+                    [&](const auto& entry) { return entry.second < get_written_content_end(verifier); });
     }
     for (const PendingFrame& frame : verifier.get_frames()) {
       if (frame.range.end <= pending_index_end_ || frame.header.kind != FrameKind::kContent) continue;
@@ -158,13 +165,17 @@ void ChunkReuser::add_copy(const Copy& copy) {
   if (next == copies_.begin() || !std::prev(next)->second.try_extend(copy)) copies_.emplace(copy.range.begin, copy);
 }
 
-std::vector<ChunkReuser::Copy> ChunkReuser::take_batch(Range bounds) {
+std::vector<ChunkReuser::Copy> ChunkReuser::take_batch(const FrameVerifier& verifier) {
+  const Range bounds{verifier.get_begin(), verifier.get_begin() + kReadAheadSize};
   std::vector<Copy> batch;
   uint64_t batch_size = 0;
   for (auto next = copies_.lower_bound(bounds.begin);
        next != copies_.end() && next->first < bounds.end && batch_size < kBatchSize; next = copies_.erase(next)) {
     const auto& [range, location] = next->second;
-    if (location.log_index == kOwnLogIndex && location.content_offset + range.size() > committed_content_end_) break;
+    if (location.log_index == kOwnLogIndex &&
+        location.content_offset + range.size() > get_written_content_end(verifier)) {
+      break;
+    }
     batch.push_back(next->second);
     batch_size += range.size();
   }

@@ -148,6 +148,10 @@ std::optional<uint64_t> DiskReplica::skip_to_frame(Offset offset, ByteView heade
   return verified->content_offset;
 }
 
+void DiskReplica::set_live_cursor(std::optional<Offset> frame_begin) {
+  if (pipeline_) pipeline_->set_live_cursor(frame_begin);
+}
+
 void DiskReplica::save_announcement(const Signed<Announcement>& announcement) {
   // A new run of the sender reports what the disk holds now, so the publication is claimed only after a check.
   if (context_.transfer.kind == TransferKind::kDataset &&

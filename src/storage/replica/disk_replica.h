@@ -38,6 +38,7 @@ class DiskReplica final : public Replica {
   void skip(Range range) override;
   LogExtent get_extent(uint64_t entry_margin) const override { return context_.sink->get_extent(entry_margin); }
   std::optional<uint64_t> skip_to_frame(Offset offset, ByteView header) override;
+  void set_live_cursor(std::optional<Offset> frame_begin) override;
   void save_announcement(const Signed<Announcement>& announcement) override;
   void save_notice(const Signed<Notice>& notice) override;
 

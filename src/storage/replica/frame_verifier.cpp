@@ -28,24 +28,23 @@ bool is_plausible_partial_header(ByteView bytes, TransferKind kind) {
 
 }  // namespace
 
-FrameVerifier::FrameVerifier(PipelineContext& context, Range bounds, JobScope::Observer observer,
+FrameVerifier::FrameVerifier(PipelineContext& context, Offset begin, JobScope::Observer observer,
                              FailureHandler failure_handler)
     : context_(context),
-      bounds_(bounds),
       failure_handler_(std::move(failure_handler)),
-      next_header_offset_(skip_trimmed(bounds.begin)),
+      next_header_offset_(begin),
       jobs_(std::move(observer)) {}
 
 void FrameVerifier::start_job() {
-  if (job_count_ == kMaxJobCount) return;
+  if (job_count_ == kMaxJobCount || boundary_ == Boundary::kRejected) return;
   Job job;
-  if (!has_pending_headers_ && frames_.size() < kMaxPendingFrameCount) job.headers = collect_header_candidates();
+  if (pending_headers_end_ == 0 && frames_.size() < kMaxPendingFrameCount) job.headers = collect_header_candidates();
   for (PendingFrame& frame : frames_) add_payload_check(frame, job);
   for (HeaderCandidate& candidate : job.headers) {
-    if (candidate.frame && candidate.frame->range.end <= bounds_.end) add_payload_check(*candidate.frame, job);
+    pending_headers_end_ = candidate.frame ? candidate.frame->range.end : candidate.offset + candidate.bytes.size();
+    if (candidate.frame && candidate.frame->range.end <= get_end()) add_payload_check(*candidate.frame, job);
   }
   if (job.headers.empty() && job.payloads.empty()) return;
-  has_pending_headers_ = has_pending_headers_ || !job.headers.empty();
   ++job_count_;
   jobs_.submit(
       context_.executors.hash,
@@ -63,21 +62,16 @@ void FrameVerifier::start_job() {
       });
 }
 
-Offset FrameVerifier::skip_trimmed(Offset offset) const {
-  const Range trimmed = context_.window.get_trimmed();
-  return trimmed.contains(offset) ? trimmed.end : offset;
-}
-
 Range FrameVerifier::find_header_range(Offset offset) const {
-  if (offset >= bounds_.end) return {offset, offset};
+  if (offset >= get_end()) return {offset, offset};
   std::array<uint8_t, kFramePrefixSize> prefix{};
   if (context_.window.get_resident().contains({offset, offset + prefix.size()})) context_.window.read(offset, prefix);
-  return bounds_.intersect({offset, offset + decode_header_size(prefix).value_or(prefix.size())});
+  return {offset, offset + decode_header_size(prefix).value_or(prefix.size())};
 }
 
 std::vector<FrameVerifier::HeaderCandidate> FrameVerifier::collect_header_candidates() const {
   std::vector<HeaderCandidate> candidates;
-  for (Offset offset = next_header_offset_; offset < bounds_.end && candidates.size() < kMaxHeaderBatchCount;) {
+  for (Offset offset = next_header_offset_; offset < get_end() && candidates.size() < kMaxHeaderBatchCount;) {
     const Range range = find_header_range(offset);
     Bytes bytes(range.intersect({offset, context_.window.get_resident().get_contiguous_end(offset)}).size());
     context_.window.read(offset, bytes);
@@ -87,7 +81,7 @@ std::vector<FrameVerifier::HeaderCandidate> FrameVerifier::collect_header_candid
     if (!header || header->log_offset != offset) break;
     const Range frame_range{offset, header->get_log_end()};
     candidates.back().frame = PendingFrame{std::move(*header), frame_range};
-    offset = skip_trimmed(frame_range.end);
+    offset = frame_range.end;
   }
   return candidates;
 }
@@ -104,16 +98,18 @@ void FrameVerifier::add_payload_check(PendingFrame& frame, Job& job) {
 }
 
 void FrameVerifier::finish_header_checks(std::vector<HeaderCandidate> candidates) {
-  has_pending_headers_ = false;
+  pending_headers_end_ = 0;
   for (HeaderCandidate& candidate : candidates) {
-    if (candidate.offset >= bounds_.end) return;
+    if (candidate.offset >= get_end()) return;
+    if (boundary_ == Boundary::kUnconfirmed) boundary_ = candidate.frame ? Boundary::kConfirmed : Boundary::kRejected;
+    if (boundary_ == Boundary::kRejected) return;
     if (!candidate.frame) {
       const Range range{candidate.offset, candidate.offset + candidate.bytes.size()};
-      return failure_handler_(context_.window.discard_suspect_bytes(range));
+      return failure_handler_(context_.window.discard_suspect_bytes(range.intersect({0, limit_})));
     }
     const PendingFrame& frame = frames_.emplace_back(std::move(*candidate.frame));
-    if (frame.header.kind == FrameKind::kTrailer && frame.header.is_section_end) bounds_.end = frame.range.end;
-    next_header_offset_ = skip_trimmed(frame.range.end);
+    if (frame.header.kind == FrameKind::kTrailer && frame.header.is_section_end) log_end_ = frame.range.end;
+    next_header_offset_ = frame.range.end;
   }
 }
 

@@ -25,26 +25,37 @@ struct PendingFrame {
   }
 };
 
-/// Finds and verifies the frames in one range of the log, as their bytes become resident. Headers are verified in
+/// Finds and verifies the frames from one offset of the log on, as their bytes become resident. Headers are verified in
 /// order, without waiting for payloads; payloads are verified in any order. Bytes that fail are discarded.
 class FrameVerifier {
  public:
   /// Called for each frame that failed verification.
   using FailureHandler = std::function<void(ByteSource source)>;
 
-  /// `bounds.begin` is a frame boundary.
-  FrameVerifier(PipelineContext& context, Range bounds, JobScope::Observer observer, FailureHandler failure_handler);
+  /// Whether get_begin() is a frame boundary. The first header's signature confirms or rejects it.
+  enum class Boundary : uint8_t { kUnconfirmed, kConfirmed, kRejected };
+
+  FrameVerifier(PipelineContext& context, Offset begin, JobScope::Observer observer, FailureHandler failure_handler);
 
   /// Starts to verify the headers and payloads that are resident. Discards nothing.
   void start_job();
+  bool has_pending_jobs() const { return job_count_ > 0; }
 
-  /// Consecutive frames, apart from a trimmed range. The owner removes verified frames from the front.
+  Boundary get_boundary() const { return boundary_; }
+  void confirm_boundary() { boundary_ = Boundary::kConfirmed; }
+  /// Frames that start at or above the limit are left to another verifier.
+  Offset get_limit() const { return limit_; }
+  void set_limit(Offset limit) { limit_ = limit; }
+
+  /// Consecutive frames. The owner removes verified frames from the front.
   std::deque<PendingFrame>& get_frames() { return frames_; }
-  Range get_bounds() const { return bounds_; }
+  const std::deque<PendingFrame>& get_frames() const { return frames_; }
   /// The offset of the first frame that was not removed.
   Offset get_begin() const { return frames_.empty() ? next_header_offset_ : frames_.front().range.begin; }
+  /// The frames, and those whose headers are being checked.
+  Range get_used_range() const { return {get_begin(), std::max(next_header_offset_, pending_headers_end_)}; }
   /// The bytes that are known to belong to the first unverified header. Empty after the last header.
-  Range get_next_header_range() const { return find_header_range(next_header_offset_); }
+  Range get_next_header_range() const { return find_header_range(next_header_offset_).intersect({0, limit_}); }
 
  private:
   struct HeaderCandidate {
@@ -66,7 +77,7 @@ class FrameVerifier {
     uint64_t payload_size = 0;
   };
 
-  Offset skip_trimmed(Offset offset) const;
+  Offset get_end() const { return std::min(limit_, log_end_); }
   Range find_header_range(Offset offset) const;
   /// Follows the chain of resident headers, trusting their sizes before their signatures are checked.
   std::vector<HeaderCandidate> collect_header_candidates() const;
@@ -76,11 +87,13 @@ class FrameVerifier {
   void finish_payload_check(const PayloadCheck& check);
 
   PipelineContext& context_;
-  Range bounds_;
   FailureHandler failure_handler_;
   std::deque<PendingFrame> frames_;
   Offset next_header_offset_;
-  bool has_pending_headers_ = false;
+  Offset pending_headers_end_ = 0;  ///< The end of the frames whose headers a job is checking, or 0.
+  Offset limit_ = kMaxOffset;
+  Offset log_end_ = kMaxOffset;
+  Boundary boundary_ = Boundary::kUnconfirmed;
   size_t job_count_ = 0;
   JobScope jobs_;
 };

@@ -8,8 +8,7 @@
 
 namespace treecast {
 
-FrameWriter::Result FrameWriter::write_batch(const std::vector<Frame>& frames, bool is_in_order,
-                                             Offset release_offset) {
+FrameWriter::Result FrameWriter::write_batch(const std::vector<Frame>& frames, Offset release_offset) {
   if (std::exchange(has_incomplete_batch_, true)) throw Error("an earlier batch of frames could not be written");
   Result result;
   for (const Frame& frame : frames) {
@@ -26,7 +25,15 @@ FrameWriter::Result FrameWriter::write_batch(const std::vector<Frame>& frames, b
     ++result.frame_count;
   }
   sink_->flush();
-  for (size_t index = 0; is_in_order && index < result.frame_count; ++index) commit_frame(frames[index], result);
+  for (const Frame& frame : std::span(frames).first(result.frame_count)) {
+    const Pieces pieces = frame.memory.get_pieces();
+    if (frame.header.log_offset == committed_end_) {
+      commit_frame(frame.header, pieces, result);
+    } else {
+      uncommitted_.add_frame(frame.header, slice_pieces(pieces, {0, frame.header.get_header_size()}));
+    }
+  }
+  for (const FrameHeader& header : uncommitted_.take_span(committed_end_, *sink_)) commit_frame(header, {}, result);
   result.content_size = sink_->get_content_size();
   result.seeded_content = sink_->get_seeded_content();
   result.spool_window = sink_->get_spool_window();
@@ -34,10 +41,11 @@ FrameWriter::Result FrameWriter::write_batch(const std::vector<Frame>& frames, b
   return result;
 }
 
-void FrameWriter::commit_frame(const Frame& frame, Result& result) {
-  const FrameHeader& header = frame.header;
+void FrameWriter::commit_frame(const FrameHeader& header, const Pieces& pieces, Result& result) {
+  committed_end_ = header.get_log_end();
+  result.last_committed = header;
   if (header.kind != FrameKind::kContent) {
-    append_pieces(slice_pieces(frame.memory.get_pieces(), {header.get_header_size(), kMaxFrameSize}), section_);
+    append_pieces(slice_pieces(pieces, {header.get_header_size(), kMaxFrameSize}), section_);
   }
   if (!header.is_section_end) return sink_->commit(header, {});
 

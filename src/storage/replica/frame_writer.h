@@ -1,7 +1,7 @@
 #pragma once
 
-#include "storage/common/frame_sink.h"
 #include "storage/replica/block_buffer.h"
+#include "storage/replica/uncommitted_frames.h"
 
 namespace treecast {
 
@@ -10,7 +10,7 @@ class FrameWriter {
  public:
   struct Frame {
     FrameHeader header;
-    PinnedRange memory;                ///< Header and payload. Empty for a stored content frame.
+    PinnedRange memory;                ///< The header, and the payload unless it is content that the sink holds.
     bool is_stored = false;            ///< The sink already holds the frame.
     std::optional<RangeSet> unseeded;  ///< Set if the sink holds a part; see FrameSink::write_unseeded().
   };
@@ -21,19 +21,23 @@ class FrameWriter {
     Range trimmed;
     uint64_t content_size = 0;  ///< See FrameSink::get_content_size().
     std::shared_ptr<const SeededContent> seeded_content;
+    std::optional<FrameHeader> last_committed;
     std::optional<Digest> checksum;  ///< Set if the batch completed the log.
   };
 
-  explicit FrameWriter(std::shared_ptr<FrameSink> sink) : sink_(std::move(sink)) {}
+  FrameWriter(std::shared_ptr<FrameSink> sink, Offset begin) : sink_(std::move(sink)), committed_end_(begin) {}
 
-  /// Writes the frames that are not stored. If `is_in_order`, the batch follows the last committed frame, and is
-  /// committed too. Throws Error; after that, later calls throw without using the sink.
-  Result write_batch(const std::vector<Frame>& frames, bool is_in_order, Offset release_offset);
+  /// Writes the consecutive `frames` that are not stored, and commits them if they follow the last committed frame;
+  /// otherwise they must be content. Then commits some earlier batches' frames that no gap precedes any longer.
+  /// Throws Error; after that, later calls throw without using the sink.
+  Result write_batch(const std::vector<Frame>& frames, Offset release_offset);
 
  private:
-  void commit_frame(const Frame& frame, Result& result);
+  void commit_frame(const FrameHeader& header, const Pieces& pieces, Result& result);
 
   std::shared_ptr<FrameSink> sink_;
+  Offset committed_end_;
+  UncommittedFrames uncommitted_;
   Bytes section_;  ///< The payloads of the current section's committed frames.
   bool has_incomplete_batch_ = false;
 };

@@ -43,6 +43,13 @@ void LogWindow::skip(Range range) {
   }
 }
 
+void LogWindow::mark_unresolved(Range range) {
+  for (Range overlap; !(overlap = skipped_.find_first_overlap(range)).empty(); range.begin = overlap.end) {
+    unresolved_.insert(overlap);
+  }
+  unresolved_.erase_all(resident_);
+}
+
 void LogWindow::mark_seeded(Range range) {
   for (RangeSet* set : {&unresolved_, &resident_, &available_}) set->erase(range);
 }
@@ -80,7 +87,11 @@ void LogWindow::discard(Range range) {
     rejected_.insert(overlap);
     literal_end_ = std::max(literal_end_, overlap.end);
   }
-  for (RangeSet* set : {&received_, &resident_, &stored_, &unloaded_, &unresolved_}) set->erase(range);
+  drop(range);
+}
+
+void LogWindow::drop(Range range) {
+  for (RangeSet* set : {&received_, &resident_, &stored_, &unloaded_, &skipped_, &unresolved_}) set->erase(range);
   mark_unavailable(range);
 }
 

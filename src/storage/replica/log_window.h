@@ -14,7 +14,7 @@ enum class ByteSource : uint8_t { kNetwork, kDisk, kBase };
 ///   missing --skip--> unresolved --mark_resolved--> ... --mark_resident--> resident
 ///   unresolved or resident --mark_seeded--> ... --mark_verified--> verified
 ///   reset ----------> unloaded ----mark_loading---> ... --mark_resident--> resident
-///   any unverified state --discard--> missing
+///   any unverified state --drop or discard--> missing
 class LogWindow {
  public:
   /// Forgets everything, and starts again from what a sink holds.
@@ -28,6 +28,8 @@ class LogWindow {
   const RangeSet& get_resident() const { return resident_; }
   /// Bytes that the sink holds, re-verified or not, and trimmed bytes.
   const RangeSet& get_stored() const { return stored_; }
+  /// Stored bytes that this process has verified, and trimmed bytes.
+  const RangeSet& get_verified() const { return verified_; }
   /// Stored bytes that nobody has started to load for re-verification.
   const RangeSet& get_unloaded() const { return unloaded_; }
   /// Skipped bytes that nobody has looked up in the base.
@@ -47,6 +49,8 @@ class LogWindow {
 
   void mark_loading(Range range) { unloaded_.erase(range); }
   void mark_resolved(Range range) { unresolved_.erase(range); }
+  /// Reverts mark_resolved() for the bytes of `range` that are not resident.
+  void mark_unresolved(Range range);
   /// A job has filled the pinned memory of `range`.
   void mark_resident(Range range) { resident_.insert(range); }
   /// The disk holds the right bytes for the received `range`, so those in RAM will not be verified.
@@ -59,6 +63,8 @@ class LogWindow {
   void mark_unreadable(Range range);
   void restore_unreadable();
   /// Makes `range` missing, so that the protocol fetches it. No job may be using its memory.
+  void drop(Range range);
+  /// Like drop(), and ignores further skips of the bytes that were skipped.
   void discard(Range range);
   /// Discards the bytes that probably made `range` fail verification: the local ones if there are any, else all.
   ByteSource discard_suspect_bytes(Range range);
@@ -81,8 +87,8 @@ class LogWindow {
   RangeSet resident_;
   RangeSet stored_;
   RangeSet unloaded_;
-  RangeSet verified_;  ///< Includes trimmed bytes.
-  RangeSet skipped_;   ///< Unverified bytes that come from the base.
+  RangeSet verified_;
+  RangeSet skipped_;  ///< Unverified bytes that come from the base.
   RangeSet unresolved_;
   RangeSet rejected_;  ///< Unverified bytes that the base could not supply. Further skips of them are ignored.
   Range trimmed_;

@@ -22,19 +22,13 @@ ReplicaPipeline::ReplicaPipeline(PipelineContext& context, const StoredLog& log,
       error_handler_(std::move(error_handler)),
       loader_(context, create_observer(), create_failure_handler()),
       seed_verifier_(context, create_observer(), [this] { request_audit(); }),
-      reuser_(context, seed_verifier_, create_observer()),
-      writer_(std::make_shared<FrameWriter>(context.sink)),
+      cursors_(context, seed_verifier_, create_observer(), create_failure_handler()),
+      writer_(std::make_shared<FrameWriter>(context.sink, log.trimmed.end)),
       sync_scheduler_(context, create_observer()),
       is_content_accessible_(context.transfer.kind == TransferKind::kStream),
       jobs_(create_observer()) {
   context_.window.reset(log);
   sync_scheduler_.handle_commit(log.trimmed.end, log.trimmed_content_size, /*run_id=*/0);
-  const auto create_verifier = [&](Range bounds) {
-    return std::make_unique<FrameVerifier>(context_, bounds, create_observer(), create_failure_handler());
-  };
-  const Offset stored_end = context_.window.get_stored().get_upper_bound();
-  main_verifier_ = create_verifier({0, stored_end});
-  ahead_verifier_ = create_verifier({stored_end, kMaxOffset});
   update_state();
 }
 
@@ -47,9 +41,10 @@ uint64_t ReplicaPipeline::write(Range range, ByteView payload) {
   const bool may_defer = deferrable.contains(context_.window.get_received().get_upper_bound()) && unresolved.empty();
   if (!may_defer || deferred_size_ >= kMaxDeferredSize) has_changed_ = true;
   // The new bytes may reveal that the rest of their header was skipped.
-  if (!unresolved.empty() && !unresolved.find_first_overlap(main_verifier_->get_next_header_range()).empty()) {
-    update_state();
-  }
+  const auto has_skipped_header = [&](const Cursor& cursor) {
+    return !unresolved.find_first_overlap(cursor.verifier.get_next_header_range()).empty();
+  };
+  if (!unresolved.empty() && std::ranges::any_of(cursors_.get_cursors(), has_skipped_header)) update_state();
   return new_byte_count;
 }
 
@@ -58,11 +53,19 @@ void ReplicaPipeline::skip(Range range) {
   update_state();
 }
 
+void ReplicaPipeline::set_live_cursor(std::optional<Offset> frame_begin) {
+  if (!is_content_accessible_ || frame_begin >= kMaxOffset) return;
+  cursors_.set_live_begin(frame_begin);
+  update_state();
+}
+
 TimePoint ReplicaPipeline::poll(TimePoint now, Offset release_offset, bool may_publish) {
-  if (is_write_refused_) write_retry_time_ = std::min(write_retry_time_, now + kWriteRetryDelay);
+  if (std::ranges::any_of(cursors_.get_cursors(), &Cursor::is_write_refused)) {
+    write_retry_time_ = std::min(write_retry_time_, now + kWriteRetryDelay);
+  }
   if (now >= write_retry_time_) {
     write_retry_time_ = kInfiniteFuture;
-    is_write_refused_ = false;
+    for (Cursor& cursor : cursors_.get_cursors()) cursor.is_write_refused = false;
     has_changed_ = true;
   }
   if (std::exchange(should_evict_, false)) context_.window.evict_cache(now);
@@ -96,24 +99,19 @@ void ReplicaPipeline::request_audit() {
 }
 
 void ReplicaPipeline::update_state() {
-  if (ahead_verifier_ && write_job_count_ == 0) merge_verifiers();
-  reuser_.discard_skipped_metadata(*main_verifier_);
-  if (ahead_verifier_) reuser_.discard_skipped_metadata(*ahead_verifier_);
+  should_evict_ |= cursors_.place_cursors();
+  for (Cursor& cursor : cursors_.get_cursors()) {
+    if (cursor.is_active) cursor.reuser.discard_skipped_metadata(cursor.verifier);
+  }
 
   const LogWindow& window = context_.window;
   ReplicaStatus& status = context_.status;
   status.retained_begin = window.get_trimmed().end;
   status.consumed_end = window.get_stored().get_contiguous_end(0);
+  status.live_range = cursors_.get_live_range();
   status.literal_end = window.get_literal_end();
   status.reused_byte_count = window.get_reused_byte_count();
   has_changed_ = true;
-}
-
-void ReplicaPipeline::merge_verifiers() {
-  if (main_verifier_->get_begin() != ahead_verifier_->get_bounds().begin) return;
-  main_verifier_ = std::move(ahead_verifier_);
-  std::vector<PendingFrame> written = std::exchange(uncommitted_frames_, {});
-  std::move(written.rbegin(), written.rend(), std::front_inserter(main_verifier_->get_frames()));
 }
 
 void ReplicaPipeline::start_jobs(Offset release_offset) {
@@ -121,38 +119,40 @@ void ReplicaPipeline::start_jobs(Offset release_offset) {
   deferred_size_ = 0;
   deferral_deadline_ = kInfiniteFuture;
   start_writes(release_offset);
-  loader_.start_jobs(*main_verifier_, is_content_accessible_);
-  for (FrameVerifier* verifier : {main_verifier_.get(), ahead_verifier_.get()}) {
-    if (!verifier) continue;
-    verifier->start_job();
+  for (Cursor& cursor : cursors_.get_cursors()) {
+    if (!cursor.is_active) continue;
+    cursor.verifier.start_job();
+    if (is_content_accessible_ || &cursor == &cursors_.get_cursors().front()) {
+      loader_.start_jobs(cursor.verifier, is_content_accessible_);
+    }
     if (!is_content_accessible_) continue;
-    seed_verifier_.start_jobs(*verifier);
-    reuser_.start_jobs(*verifier);
+    seed_verifier_.start_jobs(cursor.verifier);
+    cursor.reuser.start_jobs(cursor.verifier);
   }
 }
 
 FrameWriter::Frame ReplicaPipeline::prepare_write(const PendingFrame& frame, bool is_stored) const {
   FrameWriter::Frame result{.header = frame.header, .is_stored = is_stored};
-  if (is_stored && frame.header.kind == FrameKind::kContent) return result;
   if (!frame.seeded.empty()) result.unseeded = frame.get_unseeded_ranges();
-  const bool needs_payload = !result.unseeded || !result.unseeded->empty();
+  const bool needs_payload =
+      is_stored ? frame.header.kind != FrameKind::kContent : !result.unseeded || !result.unseeded->empty();
   result.memory = context_.window.pin_range(
       {frame.range.begin, needs_payload ? frame.range.end : frame.header.get_payload_offset()});
   return result;
 }
 
-std::vector<FrameWriter::Frame> ReplicaPipeline::collect_write_batch(FrameVerifier& verifier) {
+std::vector<FrameWriter::Frame> ReplicaPipeline::collect_write_batch(const Cursor& cursor) const {
+  const bool is_in_order = cursor.verifier.get_begin() == sync_scheduler_.get_committed_end();
   std::vector<FrameWriter::Frame> batch;
   uint64_t batch_size = 0;
   size_t chunk_count = 0;
-  for (const PendingFrame& frame : verifier.get_frames()) {
-    if (write_job_count_ > 0 && frame.range.end <= submitted_end_) continue;
+  for (const PendingFrame& frame : cursor.verifier.get_frames()) {
+    if (cursor.write_job_count > 0 && frame.range.end <= cursor.submitted_end) continue;
     if (frame.state != PendingFrame::State::kVerified) break;
     const bool is_content = frame.header.kind == FrameKind::kContent;
     const bool is_stored = context_.window.get_stored().contains(frame.range);
-    if (is_content ? !is_content_accessible_ || seed_verifier_.is_pending(frame) : &verifier == ahead_verifier_.get())
-      break;
-    if (is_write_refused_ && !is_stored) break;
+    if (is_content ? !is_content_accessible_ || seed_verifier_.is_pending(frame) : !is_in_order) break;
+    if (cursor.is_write_refused && !is_stored) break;
     batch.push_back(prepare_write(frame, is_stored));
     batch_size += frame.range.size();
     chunk_count += frame.header.chunks.size();
@@ -160,62 +160,67 @@ std::vector<FrameWriter::Frame> ReplicaPipeline::collect_write_batch(FrameVerifi
     if (frame.header.is_section_end) break;
     if (batch_size >= kMaxWriteBatchSize || chunk_count >= kMaxWriteBatchChunkCount) return batch;
   }
-  if (write_job_count_ > 0) batch.clear();  // A partial batch can grow until the pending job is finished.
+  if (cursor.write_job_count > 0) batch.clear();  // A partial batch can grow until the pending job is finished.
   return batch;
 }
 
 void ReplicaPipeline::start_writes(Offset release_offset) {
   if (sync_scheduler_.is_backlogged()) return;
   // A second job keeps the write thread busy while the event loop completes the first. It must be certain to follow
-  // the first in the log, which rules out a stream, whose spool may refuse frames, and a second verifier.
-  const size_t max_job_count = context_.transfer.kind == TransferKind::kDataset && !ahead_verifier_ ? 2 : 1;
-  for (FrameVerifier* verifier : {main_verifier_.get(), ahead_verifier_.get()}) {
-    while (verifier && write_job_count_ < max_job_count) {
-      std::vector<FrameWriter::Frame> batch = collect_write_batch(*verifier);
+  // the first in the log, which rules out a stream, whose spool may refuse frames.
+  const size_t max_job_count = context_.transfer.kind == TransferKind::kDataset ? 2 : 1;
+  for (Cursor& cursor : cursors_.get_cursors()) {
+    while (cursor.is_active && cursor.write_job_count < max_job_count) {
+      std::vector<FrameWriter::Frame> batch = collect_write_batch(cursor);
       const size_t batch_size = batch.size();
       if (batch_size == 0) break;
-      ++write_job_count_;
-      submitted_end_ = batch.back().header.get_log_end();
+      ++cursor.write_job_count;
+      cursor.submitted_end = batch.back().header.get_log_end();
       jobs_.submit(
           context_.executors.write,
-          [writer = writer_, frames = std::move(batch), is_in_order = verifier == main_verifier_.get(),
-           release_offset] { return writer->write_batch(frames, is_in_order, release_offset); },
-          [this, verifier, batch_size](const FrameWriter::Result& result) {
-            finish_write(*verifier, batch_size, result);
-          });
+          [writer = writer_, frames = std::move(batch), release_offset] {
+            return writer->write_batch(frames, release_offset);
+          },
+          [this, &cursor, batch_size](const FrameWriter::Result& result) { finish_write(cursor, batch_size, result); });
     }
   }
+  if (is_commit_pending_ || !context_.window.get_verified().contains_value(sync_scheduler_.get_committed_end())) return;
+  is_commit_pending_ = true;
+  jobs_.submit(
+      context_.executors.write, [writer = writer_, release_offset] { return writer->write_batch({}, release_offset); },
+      [this](const FrameWriter::Result& result) {
+        is_commit_pending_ = false;
+        finish_commit(result);
+      });
 }
 
-void ReplicaPipeline::finish_write(FrameVerifier& verifier, size_t batch_size, const FrameWriter::Result& result) {
-  --write_job_count_;
+void ReplicaPipeline::finish_write(Cursor& cursor, size_t batch_size, const FrameWriter::Result& result) {
+  --cursor.write_job_count;
+  cursor.is_write_refused = cursor.is_write_refused || result.frame_count < batch_size;
   should_evict_ = true;
-  std::deque<PendingFrame>& frames = verifier.get_frames();
+  ReplicaStatus& status = context_.status;
+  std::deque<PendingFrame>& frames = cursor.verifier.get_frames();
   for (size_t index = 0; index < result.frame_count; ++index, frames.pop_front()) {
-    if (!context_.window.get_stored().contains(frames.front().range))
-      context_.status.spool_state = SpoolState::kWritable;
+    if (frames.front().range.contains(status.consumed_end)) status.spool_state = SpoolState::kWritable;
     context_.window.mark_verified(frames.front().range);
-    if (&verifier == main_verifier_.get()) {
-      handle_commit(frames.front().header);
-    } else {
-      uncommitted_frames_.push_back(std::move(frames.front()));
-    }
+    sync_scheduler_.handle_write(frames.front().range.size());
+  }
+  if (result.frame_count < batch_size && context_.window.get_stored().contains({0, cursor.verifier.get_begin()})) {
+    status.spool_state = result.is_spool_unread ? SpoolState::kUnread : SpoolState::kUnreleased;
   }
   context_.window.mark_trimmed(result.trimmed);
   content_size_ = result.content_size;
   seed_verifier_.set_content(result.seeded_content);
-  context_.status.spool_window = result.spool_window;
-  if (result.checksum) sync_scheduler_.set_checksum(*result.checksum);
-  if (result.frame_count < batch_size) {
-    is_write_refused_ = true;
-    context_.status.spool_state = result.is_spool_unread ? SpoolState::kUnread : SpoolState::kUnreleased;
-  }
+  status.spool_window = result.spool_window;
+  finish_commit(result);
 }
 
-void ReplicaPipeline::handle_commit(const FrameHeader& header) {
-  if (header.kind == FrameKind::kManifest && header.is_section_end) is_content_accessible_ = true;
-  reuser_.handle_commit(header.get_content_end());
+void ReplicaPipeline::finish_commit(const FrameWriter::Result& result) {
+  if (!result.last_committed) return;
+  const FrameHeader& header = *result.last_committed;
+  if (header.kind != FrameKind::kManifest || header.is_section_end) is_content_accessible_ = true;
   sync_scheduler_.handle_commit(header.get_log_end(), header.get_content_end(), header.run_id);
+  if (result.checksum) sync_scheduler_.set_checksum(*result.checksum);
 }
 
 }  // namespace treecast

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "storage/replica/chunk_reuser.h"
+#include "storage/replica/cursor_list.h"
 #include "storage/replica/frame_writer.h"
 #include "storage/replica/stored_log_loader.h"
 #include "storage/replica/sync_scheduler.h"
@@ -13,8 +13,7 @@ namespace treecast {
 ///   StoredLogLoader -+-> LogWindow -> FrameVerifier -> FrameWriter -> SyncScheduler
 ///   ChunkReuser -----+                  SeedVerifier ------^
 ///
-/// While the main verifier works through stored frames, a second one verifies the new frames that follow them. These
-/// are written at once, and committed when the main verifier reaches them.
+/// Each Cursor has a verifier and a reuser. Its frames are written at once, and committed when all earlier ones are.
 class ReplicaPipeline {
  public:
   /// Called with what a job threw. Must destroy the pipeline.
@@ -22,10 +21,12 @@ class ReplicaPipeline {
 
   /// Resets the context's window to `log`.
   ReplicaPipeline(PipelineContext& context, const StoredLog& log, ErrorHandler error_handler);
+  ~ReplicaPipeline() { context_.status.live_range.reset(); }
 
   /// See Replica.
   uint64_t write(Range range, ByteView payload);
   void skip(Range range);
+  void set_live_cursor(std::optional<Offset> frame_begin);
 
   /// Starts the jobs that are ready, and returns the time at which to call again.
   TimePoint poll(TimePoint now, Offset release_offset, bool may_publish);
@@ -39,34 +40,28 @@ class ReplicaPipeline {
   void request_audit();
   /// Applies the consequences of a job's completion or of a skip to the window and the status.
   void update_state();
-  void merge_verifiers();
 
   void start_jobs(Offset release_offset);
   FrameWriter::Frame prepare_write(const PendingFrame& frame, bool is_stored) const;
-  std::vector<FrameWriter::Frame> collect_write_batch(FrameVerifier& verifier);
+  std::vector<FrameWriter::Frame> collect_write_batch(const Cursor& cursor) const;
   void start_writes(Offset release_offset);
-  void finish_write(FrameVerifier& verifier, size_t batch_size, const FrameWriter::Result& result);
-  void handle_commit(const FrameHeader& header);
+  void finish_write(Cursor& cursor, size_t batch_size, const FrameWriter::Result& result);
+  void finish_commit(const FrameWriter::Result& result);
 
   PipelineContext& context_;
   ErrorHandler error_handler_;
-  std::unique_ptr<FrameVerifier> main_verifier_;
-  std::unique_ptr<FrameVerifier> ahead_verifier_;  ///< Null unless stored frames are being re-verified.
-  std::vector<PendingFrame> uncommitted_frames_;   ///< Written for ahead_verifier_.
   StoredLogLoader loader_;
   SeedVerifier seed_verifier_;
-  ChunkReuser reuser_;
+  CursorList cursors_;
   std::shared_ptr<FrameWriter> writer_;
   SyncScheduler sync_scheduler_;
 
-  bool has_changed_ = true;        ///< Since the last poll.
-  bool is_content_accessible_;     ///< The sink can read and write content frames.
-  bool is_write_refused_ = false;  ///< The spool was full; writing resumes at write_retry_time_.
+  bool has_changed_ = true;     ///< Since the last poll.
+  bool is_content_accessible_;  ///< The sink can read and write content frames.
   bool is_damage_marked_ = false;
   bool is_audit_requested_ = false;
   bool should_evict_ = false;
-  size_t write_job_count_ = 0;
-  Offset submitted_end_ = 0;    ///< The end of the latest write job's frames.
+  bool is_commit_pending_ = false;
   uint64_t content_size_ = 0;   ///< See FrameSink::get_content_size().
   uint64_t deferred_size_ = 0;  ///< The bytes received since the last start_jobs().
   TimePoint deferral_deadline_ = kInfiniteFuture;

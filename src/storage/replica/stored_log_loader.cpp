@@ -25,14 +25,18 @@ StoredLogLoader::StoredLogLoader(PipelineContext& context, JobScope::Observer ob
 void StoredLogLoader::start_jobs(FrameVerifier& verifier, bool is_content_readable) {
   const RangeSet& unloaded = context_.window.get_unloaded();
   if (unloaded.empty()) return;
-  const Offset end = is_content_readable ? find_read_ahead_end(verifier.get_begin()) : find_metadata_end(verifier);
-  for (Range range; job_count_ < kMaxJobCount && !(range = unloaded.find_first_overlap({0, end})).empty();) {
+  const Offset begin = verifier.get_begin();
+  const Offset end = is_content_readable ? find_read_ahead_end(begin) : find_metadata_end(verifier);
+  for (Range range; job_count_ < kMaxJobCount && !(range = unloaded.find_first_overlap({begin, end})).empty();) {
     const Offset block_end = (range.begin / BlockBuffer::kBlockSize + 1) * BlockBuffer::kBlockSize;
     start_load(range.intersect({0, block_end}));
   }
 }
 
 Offset StoredLogLoader::find_read_ahead_end(Offset begin) const {
+  if (!context_.window.get_verified().contains({0, begin})) {
+    return std::min(begin + kReadAheadSize, context_.window.get_stored().get_contiguous_end(begin));
+  }
   const bool is_fetching = !context_.window.get_received().contains({begin, begin + kReadAheadSize});
   return begin + (is_fetching ? kDamagedReadAheadSize : kReadAheadSize);
 }

@@ -1,5 +1,7 @@
 #include "storage/replica/sync_scheduler.h"
 
+#include <utility>
+
 #include "base/check.h"
 
 namespace treecast {
@@ -23,13 +25,13 @@ void SyncScheduler::handle_commit(Offset end, uint64_t content_size, uint64_t ru
   committed_run_id_ = run_id;
 }
 
-bool SyncScheduler::is_backlogged() const { return committed_end_ - context_.status.durable_end > kMaxUnsyncedSize; }
+bool SyncScheduler::is_backlogged() const { return unsynced_size_ + syncing_size_ > kMaxUnsyncedSize; }
 
 TimePoint SyncScheduler::start_jobs(TimePoint now, bool may_publish) {
-  const bool has_unsynced_frames = committed_end_ > requested_end_;
+  const bool has_unsynced_frames = committed_end_ > requested_end_ || unsynced_size_ > 0;
   if (has_unsynced_frames) {
     const Duration delay = context_.transfer.kind == TransferKind::kStream ? kStreamSyncDelay : kDatasetSyncDelay;
-    const bool is_urgent = checksum_ || committed_end_ - requested_end_ >= kSyncSize;
+    const bool is_urgent = checksum_ || unsynced_size_ >= kSyncSize;
     sync_deadline_ = std::min(sync_deadline_, is_urgent ? now : now + delay);
   }
   if (is_job_pending_) return kInfiniteFuture;
@@ -44,12 +46,14 @@ TimePoint SyncScheduler::start_jobs(TimePoint now, bool may_publish) {
 void SyncScheduler::start_sync() {
   is_job_pending_ = true;
   requested_end_ = committed_end_;
+  syncing_size_ = std::exchange(unsynced_size_, 0);
   sync_deadline_ = kInfiniteFuture;
   jobs_.submit(
       context_.executors.sync,
       [sink = context_.sink, end = requested_end_, size = committed_content_size_] { sink->sync(end, size); },
       [this, size = committed_content_size_, run_id = committed_run_id_] {
         is_job_pending_ = false;
+        syncing_size_ = 0;
         context_.status.durable_end = requested_end_;
         context_.status.durable_content_size = size;
         context_.status.durable_run_id = run_id;

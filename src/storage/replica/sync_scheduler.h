@@ -10,9 +10,12 @@ class SyncScheduler {
  public:
   SyncScheduler(PipelineContext& context, JobScope::Observer observer);
 
+  /// The sink has written or re-verified `size` more bytes, committed or not.
+  void handle_write(uint64_t size) { unsynced_size_ += size; }
   /// The sink has committed the frames below `end`, which hold `content_size` bytes of content.
   /// See ReplicaStatus::durable_run_id for `run_id`.
   void handle_commit(Offset end, uint64_t content_size, uint64_t run_id);
+  Offset get_committed_end() const { return committed_end_; }
   /// The sink has committed the whole log.
   void set_checksum(const Digest& checksum) { checksum_ = checksum; }
   const std::optional<Digest>& get_checksum() const { return checksum_; }
@@ -31,7 +34,9 @@ class SyncScheduler {
   uint64_t committed_content_size_ = 0;
   uint64_t committed_run_id_ = 0;
   std::optional<Digest> checksum_;
-  Offset requested_end_ = 0;  ///< The end of the latest sync, finished or not.
+  Offset requested_end_ = 0;    ///< The end of the latest sync, finished or not.
+  uint64_t unsynced_size_ = 0;  ///< Written since the latest sync began.
+  uint64_t syncing_size_ = 0;
   TimePoint sync_deadline_ = kInfiniteFuture;
   bool is_job_pending_ = false;
   JobScope jobs_;

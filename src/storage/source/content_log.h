@@ -27,6 +27,8 @@ class ContentLog {
   void check_content(Range content);
   /// The number of appended content bytes below `log_offset`. Does not block.
   uint64_t get_content_offset(Offset log_offset) const;
+  /// See LogSource. Does not block.
+  Offset find_frame_begin(Offset offset) const { return offset < begin_ ? 0 : find_frame(offset).first.log_offset; }
 
  private:
   /// The boundaries around `log_offset`. Beyond the last frame, both are its end.

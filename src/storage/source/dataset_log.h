@@ -48,6 +48,7 @@ class DatasetLog {
   /// The end of the manifest frames.
   Offset get_content_begin() const { return leading_frames_.size(); }
   uint64_t get_content_offset(Offset log_offset) const { return content_.get_content_offset(log_offset); }
+  Offset find_frame_begin(Offset offset) const { return content_.find_frame_begin(offset); }
   // Valid after finish():
   const Trailer& get_trailer() const { return trailer_; }
   const Bytes& get_trailer_frames() const { return trailer_frames_; }

@@ -26,6 +26,7 @@ class DatasetPipeline final : public DatasetSource {
   const SourceStatus& get_status() const override { return status_; }
   void set_read_ahead_end(Offset offset) override;
   void set_has_base(bool has_base) override { has_base_ = has_base; }
+  Offset find_frame_begin(Offset offset) const override { return log_->find_frame_begin(offset); }
   void start_production(const std::vector<TransferId>& base_ids) override;
   uint64_t get_content_offset(Offset log_offset) const override { return log_->get_content_offset(log_offset); }
   const Manifest& get_manifest() const override { return log_->get_tree().manifest; }

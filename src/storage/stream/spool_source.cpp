@@ -87,6 +87,11 @@ void SpoolSource::load_frame_boundaries() {
   }
 }
 
+Offset SpoolSource::find_frame_begin(Offset offset) const {
+  const auto next = std::ranges::upper_bound(frame_boundaries_, offset, {}, &FrameBoundary::offset);
+  return next == frame_boundaries_.begin() ? 0 : std::prev(next)->offset;
+}
+
 BranchMatch SpoolSource::match_branch(Offset offset, uint64_t run_id) const {
   if (offset <= frame_boundaries_.front().offset) return BranchMatch::kSame;
   const auto boundary = std::partition_point(frame_boundaries_.begin(), frame_boundaries_.end(),

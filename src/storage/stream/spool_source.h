@@ -24,6 +24,7 @@ class SpoolSource final : public StreamSource {
   void release(Offset offset) override;
   const SourceStatus& get_status() const override { return status_; }
   void set_read_ahead_end(Offset) override {}
+  Offset find_frame_begin(Offset offset) const override;
   BranchMatch match_branch(Offset offset, uint64_t run_id) const override;
   bool is_fork_evidence(Offset offset, ByteView header) const override;
   std::vector<TakeOver> get_take_overs() const override { return spool_->get_checkpoint().take_overs; }

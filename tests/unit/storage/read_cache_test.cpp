@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "replica_fixture.h"
+#include "storage/source/source_cache.h"
 
 namespace treecast::replica_test {
 namespace {
@@ -53,6 +54,25 @@ TEST_F(ReadCacheTest, ReportsErrorsOnlyWhileItExists) {
   cache_.reset();
   run_jobs();
   EXPECT_EQ(failed_ranges_, (std::vector<Range>{{200, 210}}));
+}
+
+TEST_F(ReadCacheTest, SourceLoadsRunsForOneStripeAndBlocksForAll) {
+  constexpr uint64_t kRunSize = 60;
+  constexpr uint64_t kLogSize = 4'000 * kRunSize;
+  for (const uint64_t stride : {8 * kRunSize, kRunSize}) {
+    uint64_t load_count = loaded_size_ = 0;
+    const auto count_load = [&](Offset, MutableByteView output) {
+      ++load_count;
+      loaded_size_ += output.size();
+    };
+    SourceCache cache(executors_.get_executors().read, 1'000, count_load, nullptr);
+    cache.get_available().insert({0, kLogSize});
+    for (Offset offset = 0; offset < kLogSize; offset += stride) {
+      while (!cache.prefetch({offset, offset + kRunSize})) run_jobs();
+    }
+    EXPECT_EQ(loaded_size_, kLogSize / stride * kRunSize);
+    EXPECT_LE(load_count, 500U);
+  }
 }
 
 }  // namespace

@@ -207,6 +207,14 @@ uint64_t Process::receive(const Transfer& transfer, const RangeSet& skipped) {
   return fetch_missing(skipped);
 }
 
+void Process::receive_live_range(Range range, const RangeSet& skipped) {
+  deliver({0, transfer_->get_frame_begin(1)});
+  run_until_idle();
+  replica_->set_live_cursor(range.begin);
+  deliver_packets(range, skipped);
+  run_until_idle();
+}
+
 Bytes Process::read(Range range) {
   EXPECT_TRUE(replica_->get_available().contains(range));
   while (!replica_->prefetch(range) && replica_->get_available().contains(range)) run_step();

@@ -36,6 +36,8 @@ struct Transfer {
   explicit Transfer(Dataset source, TransferId id = 1, const std::string& version = "v1", uint32_t chunk_size = 250);
 
   Range get_range() const { return {0, log.size()}; }
+  /// The start of the content frame with `index` > 0.
+  Offset get_frame_begin(size_t index) const { return content_ranges.get_ranges().at(index - 1).end; }
   Signed<Announcement> sign_announcement(TransferPhase phase = TransferPhase::kActive) const;
 
   Dataset dataset;
@@ -104,6 +106,8 @@ class Process {
   uint64_t fetch_missing(const RangeSet& skipped = {});
   /// open_transfer() and fetch_missing().
   uint64_t receive(const Transfer& transfer, const RangeSet& skipped = {});
+  /// Delivers the manifest and the first content frame, and then `range` at a live cursor.
+  void receive_live_range(Range range, const RangeSet& skipped = {});
   /// Reads an available range as a repair head does.
   Bytes read(Range range);
 

@@ -24,7 +24,9 @@ class ReplicaRecoveryTest : public ReplicaFixture {
       if (operation != FileOperation::kRead) record_point();
       return false;
     });
-    process.receive(transfer, skipped);
+    process.open_transfer(transfer);
+    for (const Range range : live_ranges_) process.receive_live_range(range, skipped);
+    process.fetch_missing(skipped);
     file_system_.set_fault_injector(nullptr);
     record_point();
     EXPECT_TRUE(points.back().is_published);
@@ -80,7 +82,15 @@ class ReplicaRecoveryTest : public ReplicaFixture {
     EXPECT_TRUE(Catalog(disk, "/data").find_usable_version("genome", std::nullopt));
     expect_intact_versions(disk);
   }
+
+  std::vector<Range> live_ranges_;  ///< Received before the rest of the log.
 };
+
+TEST_F(ReplicaRecoveryTest, CrashAtEveryStepOfBackFilling) {
+  live_ranges_ = {{transfer_.get_frame_begin(3), transfer_.get_frame_begin(6) + 500},
+                  {transfer_.get_frame_begin(8), transfer_.log.size()}};
+  check_every_crash(transfer_, expect_intact_versions);
+}
 
 TEST_F(ReplicaRecoveryTest, CrashAtEveryStepOfTheFirstVersion) { check_every_crash(transfer_, expect_intact_versions); }
 

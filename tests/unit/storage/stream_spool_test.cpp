@@ -352,6 +352,27 @@ TEST_F(StreamSpoolTest, FramesAfterAHoleAreServedAtOnceAndReadOnlyAfterIt) {
   EXPECT_EQ(reader_.get_offset(), headers[6].content_offset);
 }
 
+TEST_F(StreamSpoolTest, LiveCursorStopsAtAFullSpoolWithoutBlockingTheBackFill) {
+  restart_receiver(20'000);
+  sender_->feed(content_);
+  const Range live{source_->find_frame_begin(9'000), source_->get_status().produced_end};
+  receiver_->replica->set_live_cursor(live.begin);
+  receiver_->replica->write(live, sender_->read(live));
+  receiver_->run_until_idle();
+  ASSERT_TRUE(get_status().live_range);
+  const Offset live_end = get_status().live_range->end;
+  EXPECT_TRUE(Range({15'000, 20'001}).contains(live_end)) << live_end;
+  EXPECT_EQ(get_status().spool_state, SpoolState::kWritable);
+  EXPECT_EQ(get_status().durable_end, 0U);
+
+  receiver_->replica->write({0, live.begin}, sender_->read({0, live.begin}));
+  receiver_->run_until_idle();
+  EXPECT_FALSE(get_status().live_range);
+  EXPECT_GE(get_status().durable_end, live_end);
+  EXPECT_EQ(drain_reader(reader_), SpoolReadState::kNoData);
+  EXPECT_EQ(reader_.get_offset(), get_status().durable_content_size);
+}
+
 class LateJoinTest : public StreamSpoolTest {
  protected:
   LateJoinTest() {
