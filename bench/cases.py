@@ -30,6 +30,7 @@ class Case:
     site_round_trip_seconds: float = 0.0
     slow_receiver_rate: int | None = None  # Applies to the last receiver, which is then neither awaited nor checked.
     offloads: Offloads = Offloads.TRANSMIT
+    mtu: int = 1500
     stores_on_disk: bool = False  # The source is always on a tmpfs.
     cpu_count: int = 4  # CPUs that bench.suite reserves.
 
@@ -54,6 +55,7 @@ class Case:
 
 _SLOW_LINKS = Case(32, 100 * MBIT, 250 * MB, cpu_count=8)
 _FAST_LINKS = Case(8, GBIT, 2500 * MB, cpu_count=10)
+_UNSHAPED = Case(4, None, 2 * GB, offloads=Offloads.ON, cpu_count=16)
 _HEAD_KILL_TOOLS = tuple(f"{tool}:kill-head-at=0.4" for tool in TREECAST)
 
 CASES: dict[str, Case] = {
@@ -63,7 +65,10 @@ CASES: dict[str, Case] = {
         12, 100 * MBIT, 250 * MB, 0.01, site_count=3, site_round_trip_seconds=0.04, slow_receiver_rate=25 * MBIT
     ),
     "disk-40gb": Case(1, GBIT, 40 * GB, 0, TREECAST[:1], run_count=1, file_count=64, stores_on_disk=True, cpu_count=3),
-    "unshaped": Case(4, None, 2 * GB, offloads=Offloads.ON, cpu_count=16),
+    "unshaped": _UNSHAPED,
+    "unshaped-8gb": replace(_UNSHAPED, size_bytes=8 * GB, tools=(*TREECAST, "libtorrent"), cpu_count=24),
+    "unshaped-jumbo": replace(_UNSHAPED, size_bytes=8 * GB, tools=TREECAST[:1], file_count=16, mtu=9000, cpu_count=24),
+    "cpu-per-byte": replace(_UNSHAPED, rate=GBIT, tools=TREECAST, stores_on_disk=True, cpu_count=8),
     "change-2-percent": Case(
         3, GBIT, 4 * GB, 0, (TREECAST[0], "uftp", "rsync"), file_count=64, changed_fraction=0.02, cpu_count=7
     ),

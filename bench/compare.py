@@ -57,6 +57,7 @@ def parse_arguments() -> argparse.Namespace:
     overrides.add_argument("--receivers", dest="receiver_count", type=int)
     overrides.add_argument("--rate", type=lambda text: parse_rate(text) or None, help="such as 100mbit; 0 is unshaped")
     overrides.add_argument("--loss", type=parse_fraction, help="such as 1%%")
+    overrides.add_argument("--mtu", type=int)
     overrides.add_argument("--offloads", type=Offloads, help="off, transmit or on")
     arguments = parser.parse_args()
     if reason := get_unavailable_reason():
@@ -70,6 +71,7 @@ def describe_case(case: Case) -> str:
         f"{case.receiver_count} receiver(s)",
         f"{case.rate / 1e6:g} Mbit/s (T1 = {case.t1_seconds:g} s)" if case.rate else "no rate limit",
         f"{case.loss * 100:g}% loss",
+        f"MTU {case.mtu}",
         f"offloads: {case.offloads.value}",
         f"copies on {'disk' if case.stores_on_disk else 'tmpfs'}",
     ]

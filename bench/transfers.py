@@ -21,10 +21,10 @@ from tools.testbed.tmpfs import mount_tmpfs
 
 def create_network(case: Case) -> Network:
     placements = place_receivers(case.receiver_count, case.site_count)
-    specs = [HostSpec(SENDER_NAME, case.rate, site=placements[0].site)]
+    specs = [HostSpec(SENDER_NAME, case.rate, mtu=case.mtu, site=placements[0].site)]
     for index, placement in enumerate(placements):
         rate = case.rate if index < case.healthy_receiver_count else case.slow_receiver_rate
-        specs.append(HostSpec(placement.name, rate, case.loss, site=placement.site))
+        specs.append(HostSpec(placement.name, rate, case.loss, mtu=case.mtu, site=placement.site))
     return Network(specs, case.offloads, site_round_trip_seconds=case.site_round_trip_seconds, coalescing=True)
 
 

@@ -61,6 +61,7 @@ class TreecastDriver(Driver):
             receiver_count=self.case.receiver_count,
             data_path=data_path,
             site_count=self.case.site_count,
+            mtu=self.case.mtu,
             loss=self.case.loss,
             link_rate=self.case.rate,
             site_round_trip_s=self.case.site_round_trip_seconds,
