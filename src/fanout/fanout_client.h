@@ -1,31 +1,26 @@
 #pragma once
 
 #include "fanout/envelope.h"
-#include "net/datagram_reader.h"
-#include "net/send_queue.h"
-#include "protocol/transport.h"
+#include "net/overlay_client.h"
 
 namespace treecast {
 
 /// An endpoint's side of the exchange with its fan-out daemon. It shares the unicast socket, whose address
 /// identifies the endpoint.
-class FanoutClient {
+class FanoutClient final : public OverlayClient {
  public:
   /// Throws UsageError unless the daemon is on this machine and reachable from `local_address`.
   FanoutClient(const Address& daemon_address, const Address& local_address, SendQueue& send_queue);
 
-  void join_group(TransferId group);
-  void leave_group(TransferId group);
-  /// Queues the periodic hello if it is due, and returns the time of the next.
-  TimePoint poll(TimePoint now);
-  /// Whether unicast must go through the daemon; nullopt until it replies or has failed to for 5 s.
-  std::optional<bool> carries_unicast() const { return carries_unicast_; }
-
-  /// As in SendQueue. Group data is also refused while a live daemon is 1 MB behind.
-  MutableByteView allocate_data(const Destination& destination, uint32_t size, uint32_t segment_size);
-  MutableByteView allocate_message(const Destination& destination, uint32_t size);
-  /// Passes `handler` the packets in a datagram from the daemon, and any other datagram unchanged.
-  void handle_datagram(const Address& source, MutableByteView datagram, const DatagramHandler& handler);
+  void join_group(TransferId group) override;
+  void leave_group(TransferId group) override;
+  TimePoint poll(TimePoint now) override;
+  /// Unset until the daemon replies or has failed to for 5 s.
+  std::optional<bool> carries_unicast() const override { return carries_unicast_; }
+  /// Group data is also refused while a live daemon is 1 MB behind.
+  MutableByteView allocate_data(const Destination& destination, uint32_t size, uint32_t segment_size) override;
+  MutableByteView allocate_message(const Destination& destination, uint32_t size) override;
+  void handle_datagram(const Address& source, MutableByteView datagram, const DatagramHandler& handler) override;
 
  private:
   void send_hello();
@@ -43,5 +38,11 @@ class FanoutClient {
   TimePoint next_hello_time_ = kInfinitePast;
   Bytes header_;
 };
+
+/// An OverlayFactory.
+inline std::unique_ptr<OverlayClient> create_fanout_client(const Address& daemon_address, const Address& local_address,
+                                                           SendQueue& send_queue) {
+  return std::make_unique<FanoutClient>(daemon_address, local_address, send_queue);
+}
 
 }  // namespace treecast

@@ -11,7 +11,8 @@
 
 #include "base/check.h"
 #include "fanout/daemon/service.h"
-#include "fanout/endpoint.h"
+#include "fanout/fanout_client.h"
+#include "net/endpoint.h"
 
 namespace treecast {
 namespace {
@@ -64,7 +65,7 @@ double sum_cpu_seconds(const std::vector<pid_t>& processes) {
 [[noreturn]] void run_receiver(const Address& address, ReceiverResult& result) {
   EventLoop loop;
   uint64_t byte_count = 0;
-  Endpoint endpoint(loop, {address, "", Address{address.ip, kDaemonPort}},
+  Endpoint endpoint(loop, {address, "", Address{address.ip, kDaemonPort}}, create_fanout_client,
                     [&](const Address&, ByteView datagram) { byte_count += datagram.size(); });
   endpoint.join_group(kChannel);
   while (true) {
@@ -80,7 +81,8 @@ double run_sender(const Workload& workload) {
   const uint32_t batch_size = std::min(kMaxPacketSize / segment_size, kMaxSegmentCount) * segment_size;
   const Destination group{.scope = Destination::Scope::kGroup, .channel = kChannel};
   EventLoop loop;
-  Endpoint endpoint(loop, {Address{daemon_address.ip}, "", daemon_address}, [](const Address&, ByteView) {});
+  Endpoint endpoint(loop, {Address{daemon_address.ip}, "", daemon_address}, create_fanout_client,
+                    [](const Address&, ByteView) {});
   const TimePoint start_time = Clock::now();
   uint64_t sent_size = 0;
   while (sent_size < workload.size_mb * 1e6) {

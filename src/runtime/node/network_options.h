@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/host_port.h"
-#include "fanout/endpoint.h"
+#include "net/endpoint.h"
 
 namespace treecast {
 

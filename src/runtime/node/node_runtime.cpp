@@ -7,6 +7,7 @@
 
 #include "base/units.h"
 #include "crypto/random.h"
+#include "fanout/fanout_client.h"
 #include "runtime/log.h"
 
 namespace treecast {
@@ -28,7 +29,7 @@ void write_protocol_log(LogLevel level, const std::string& text) {
 NodeRuntime::NodeRuntime(const EndpointOptions& options, const std::vector<ReceiverKey>& keys, PacketSink& sink)
     : key_ring_(keys),
       dispatcher_(key_ring_, counters_, sink),
-      endpoint_(loop_, options, std::bind_front(&NodeRuntime::handle_datagram, this),
+      endpoint_(loop_, options, create_fanout_client, std::bind_front(&NodeRuntime::handle_datagram, this),
                 std::bind_front(&NodeRuntime::handle_send_error, this, std::ref(sink))),
       transport_(endpoint_, options, key_ring_, counters_),
       environment_{transport_, generate_random<uint64_t>, write_protocol_log} {

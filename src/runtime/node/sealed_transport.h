@@ -1,6 +1,6 @@
 #pragma once
 
-#include "fanout/endpoint.h"
+#include "net/endpoint.h"
 #include "protocol/transport.h"
 #include "runtime/node/counter_table.h"
 #include "runtime/node/key_ring.h"

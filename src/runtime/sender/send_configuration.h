@@ -1,7 +1,7 @@
 #pragma once
 
 #include "crypto/keys.h"
-#include "fanout/endpoint.h"
+#include "net/endpoint.h"
 #include "protocol/sender/sender_policy.h"
 #include "treecast/sender.h"
 

@@ -6,8 +6,9 @@
 #include <utility>
 
 #include "fanout/daemon/daemon.h"
-#include "fanout/endpoint.h"
+#include "fanout/fanout_client.h"
 #include "fixtures.h"
+#include "net/endpoint.h"
 
 namespace treecast {
 
@@ -16,7 +17,7 @@ struct TestEndpoint {
   static constexpr uint32_t kPacketSize = 1000;
 
   TestEndpoint(EventLoop& loop, const EndpointOptions& options)
-      : endpoint(loop, options, [this](const Address& source, ByteView datagram) {
+      : endpoint(loop, options, create_fanout_client, [this](const Address& source, ByteView datagram) {
           last_source = source;
           received.push_back(read_packet_number(datagram));
         }) {}

@@ -1,8 +1,7 @@
-#include "fanout/endpoint.h"
+#include "net/endpoint.h"
 
 #include <utility>
 
-#include "fanout/fanout_client.h"
 #include "net/route.h"
 #include "treecast/error.h"
 
@@ -20,8 +19,8 @@ void fill_buffer(MutableByteView buffer, ByteView datagram) {
 
 }  // namespace
 
-Endpoint::Endpoint(EventLoop& loop, const EndpointOptions& options, DatagramHandler handler,
-                   SendErrorHandler on_send_error)
+Endpoint::Endpoint(EventLoop& loop, const EndpointOptions& options, OverlayFactory create_overlay,
+                   DatagramHandler handler, SendErrorHandler on_send_error)
     : loop_(loop),
       handler_(std::move(handler)),
       interface_name_(options.interface_name),
@@ -31,7 +30,7 @@ Endpoint::Endpoint(EventLoop& loop, const EndpointOptions& options, DatagramHand
       memberships_(loop, counters_, [this](UdpSocket& socket) { reader_.read_datagrams(socket, handler_); }) {
   if (!interface_name_.empty()) get_interface_index(interface_name_);
   if (options.fanout_address) {
-    fanout_ = std::make_unique<FanoutClient>(*options.fanout_address, socket_.get_local_address(), send_queue_);
+    fanout_ = create_overlay(*options.fanout_address, socket_.get_local_address(), send_queue_);
   }
   loop_.watch_descriptor(socket_.get_descriptor(), [this] { read_unicast_socket(); });
 }

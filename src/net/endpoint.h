@@ -8,13 +8,10 @@
 #include "net/event_loop.h"
 #include "net/multicast_memberships.h"
 #include "net/network_monitor.h"
-#include "net/send_queue.h"
+#include "net/overlay_client.h"
 #include "net/silent_peer_sender.h"
-#include "protocol/transport.h"
 
 namespace treecast {
-
-class FanoutClient;
 
 struct EndpointOptions {
   Address listen_address;      ///< Port 0 selects a free port.
@@ -36,7 +33,8 @@ class Endpoint {
  public:
   /// `handler` runs inside loop.run_once() for every datagram, with its original source address, and may call any
   /// method. Throws UsageError for an unknown interface or a remote fan-out address, and Error if binding fails.
-  Endpoint(EventLoop& loop, const EndpointOptions& options, DatagramHandler handler,
+  /// `create_overlay` is called only if `options` has a fan-out address.
+  Endpoint(EventLoop& loop, const EndpointOptions& options, OverlayFactory create_overlay, DatagramHandler handler,
            SendErrorHandler on_send_error = {});
   ~Endpoint();
 
@@ -93,7 +91,7 @@ class Endpoint {
   SilentPeerSender silent_peer_sender_{socket_};
   DatagramReader reader_;
   MulticastMemberships memberships_;
-  std::unique_ptr<FanoutClient> fanout_;
+  std::unique_ptr<OverlayClient> fanout_;
   std::optional<Address> multicast_route_target_;   ///< The sender address that selected the outgoing interface.
   std::vector<DeferredMessage> deferred_messages_;  ///< Held until the daemon says whether it carries unicast.
   Bytes discard_buffer_;
