@@ -24,6 +24,8 @@ struct DataHeader {
   uint32_t transfer_tag = 0;  ///< See Announcement::get_data_tag().
   Timestamp timestamp = 0;
   Offset offset = 0;
+
+  bool operator==(const DataHeader&) const = default;
 };
 
 void encode_data_header(const DataHeader& header, std::span<uint8_t, kDataHeaderSize> output);

@@ -3,6 +3,14 @@
 #include <fmt/format.h>
 
 namespace treecast {
+namespace {
+
+/// A batch stays in the CPU's cache.
+constexpr size_t kMaxBatchPayloadSize = 64 * kKiB;
+/// Copying a larger payload costs more than the sink's work per call.
+constexpr size_t kMaxCollectedPayloadSize = 8 * kKiB;
+
+}  // namespace
 
 void DatagramDispatcher::dispatch_datagram(const Address& source_address, MutableByteView datagram, TimePoint now) {
   ++counters_.packets_received;
@@ -27,10 +35,29 @@ void DatagramDispatcher::dispatch_datagram(const Address& source_address, Mutabl
     if (message) return sink_.handle_inventory_message(*message, source_address, opened.key_index, now);
     ++counters_.malformed_packets;
   } else if (const std::optional<DataHeader> header = decode_data_header(opened.plaintext)) {
-    sink_.handle_data(*header, opened.plaintext.subspan(kDataHeaderSize), now);
+    collect_data(*header, opened.plaintext.subspan(kDataHeaderSize), now);
   } else {
+    flush_data();
     dispatch_message(source_address, opened.plaintext, now);
   }
+}
+
+void DatagramDispatcher::collect_data(const DataHeader& header, ByteView payload, TimePoint now) {
+  DataHeader continuation = batch_header_;
+  continuation.offset += batch_payload_.size();
+  ++continuation.timestamp;
+  const bool is_large = payload.size() > kMaxCollectedPayloadSize;
+  if (is_large || header != continuation || batch_payload_.size() + payload.size() > kMaxBatchPayloadSize) flush_data();
+  if (is_large) return sink_.handle_data(header, payload, now);
+  if (batch_payload_.empty()) batch_header_ = header;
+  batch_header_.timestamp = header.timestamp;
+  batch_time_ = now;
+  batch_payload_.insert(batch_payload_.end(), payload.begin(), payload.end());
+}
+
+void DatagramDispatcher::flush_data() {
+  if (!batch_payload_.empty()) sink_.handle_data(batch_header_, batch_payload_, batch_time_);
+  batch_payload_.clear();
 }
 
 void DatagramDispatcher::dispatch_message(const Address& source_address, ByteView plaintext, TimePoint now) {

@@ -16,6 +16,7 @@ class PacketSink {
   virtual ~PacketSink() = default;
 
   virtual void handle_message(const Message&, const Address& /*source_address*/, TimePoint) {}
+  /// Takes one packet, or consecutive packets with the timestamp and the arrival time of the last.
   virtual void handle_data(const DataHeader&, ByteView /*payload*/, TimePoint) {}
   virtual void handle_inventory_message(const InventoryMessage&, const Address& /*source_address*/,
                                         size_t /*key_index*/, TimePoint) {}
@@ -29,17 +30,22 @@ class DatagramDispatcher {
   DatagramDispatcher(KeyRing& key_ring, RuntimeCounters& counters, PacketSink& sink)
       : key_ring_(key_ring), counters_(counters), sink_(sink) {}
 
-  /// Decrypts `datagram` in place.
+  /// Decrypts `datagram` in place. A data packet waits for those that continue it, at most until flush_data().
   void dispatch_datagram(const Address& source_address, MutableByteView datagram, TimePoint now);
+  void flush_data();
   /// Describes the datagrams of the last ten minutes that had an unknown key or another wire version.
   std::vector<std::string> get_warnings(TimePoint now) const;
 
  private:
+  void collect_data(const DataHeader& header, ByteView payload, TimePoint now);
   void dispatch_message(const Address& source_address, ByteView plaintext, TimePoint now);
 
   KeyRing& key_ring_;
   RuntimeCounters& counters_;
   PacketSink& sink_;
+  DataHeader batch_header_;
+  Bytes batch_payload_;
+  TimePoint batch_time_;
   RecentWarning wrong_key_warning_;
   RecentWarning wrong_version_warning_;
 };

@@ -56,7 +56,7 @@ void NodeRuntime::run_until(const StopEvent& stop_event,
     const TimePoint deadline = std::min(*poll_deadline, flush_deadline);
     std::this_thread::sleep_until(std::min(
         deadline, coalescer_.compute_wake_time(counters_.packets_received, endpoint_.take_unread_flag(), now)));
-    loop_.run_once(deadline);
+    handle_events(deadline);
     if (TimePoint::clock::now() - std::max(deadline, now) > kPauseThreshold) drain_sockets();
   }
   loop_.unwatch_descriptor(stop_event.get_descriptor());
@@ -116,6 +116,11 @@ std::optional<std::string> NodeRuntime::get_socket_buffer_warning() const {
       format_size(granted_size), SocketOptions{}.receive_buffer_size, SocketOptions{}.send_buffer_size);
 }
 
+void NodeRuntime::handle_events(TimePoint deadline) {
+  loop_.run_once(deadline);
+  dispatcher_.flush_data();
+}
+
 void NodeRuntime::handle_datagram(const Address& source_address, MutableByteView datagram) {
   // The datagrams of a GRO batch are adjacent in memory. They arrived together, so they share one clock reading.
   if (datagram.data() != datagram_end_) arrival_time_ = TimePoint::clock::now();
@@ -129,7 +134,7 @@ void NodeRuntime::handle_datagram(const Address& source_address, MutableByteView
 // arrive faster than they are handled.
 void NodeRuntime::drain_sockets() {
   for (const TimePoint end_time = TimePoint::clock::now() + kMaxDrainTime; TimePoint::clock::now() < end_time;) {
-    loop_.run_once(kInfinitePast);
+    handle_events(kInfinitePast);
     if (!endpoint_.take_unread_flag()) return;
   }
 }

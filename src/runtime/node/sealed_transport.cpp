@@ -21,45 +21,45 @@ void SealedTransport::send_message(const Destination& destination, const Message
 
 bool SealedTransport::send_data(const Destination& destination, const DataHeader& header, uint64_t size,
                                 uint32_t payload_size, LogReader& log) {
-  const TransferId transfer_id = destination.channel.id;
   const uint32_t segment_size = payload_size + kDataPacketOverhead;
-  const uint32_t max_batch_size = std::clamp(kMaxPacketSize / segment_size, 1U, kMaxSegmentCount) * segment_size;
-  const uint64_t packet_count = (size + payload_size - 1) / payload_size;
-  auto remaining_size = static_cast<uint32_t>(size + packet_count * kDataPacketOverhead);
-  DataHeader next_header = header;
-  MutableByteView batch;
-  while (remaining_size > 0) {
-    // A run needs several batches on a path whose packets are smaller than the transfer's.
-    if (batch.empty()) {
-      batch = endpoint_.allocate_data(destination, std::min(remaining_size, max_batch_size), segment_size);
-    }
-    const uint32_t datagram_size = std::min(remaining_size, segment_size);
-    if (!batch.empty()) {
-      write_data_packet(transfer_id, next_header, log, batch.first(datagram_size));
-      batch = batch.subspan(datagram_size);
-    } else if (next_header.offset == header.offset) {
+  const uint32_t max_packet_count = std::clamp(kMaxPacketSize / segment_size, 1U, kMaxSegmentCount);
+  // A run needs several batches on a path whose packets are smaller than the transfer's.
+  for (DataHeader next = header; next.offset < header.offset + size;) {
+    const uint64_t remaining_size = header.offset + size - next.offset;
+    const auto batch_size = static_cast<uint32_t>(
+        std::min<uint64_t>(remaining_size + (remaining_size + payload_size - 1) / payload_size * kDataPacketOverhead,
+                           uint64_t{max_packet_count} * segment_size));
+    if (const MutableByteView batch = endpoint_.allocate_data(destination, batch_size, segment_size); !batch.empty()) {
+      write_data_packets(destination.channel.id, next, log, batch, segment_size);
+    } else if (next.offset == header.offset) {
       return false;
     } else {
       // A run is sent completely or not at all, so its remainder uses the queue's reserve for control messages.
-      datagram_.resize(datagram_size);
-      write_data_packet(transfer_id, next_header, log, datagram_);
+      datagram_.resize(std::min(batch_size, segment_size));
+      write_data_packets(destination.channel.id, next, log, datagram_, segment_size);
       endpoint_.send_message(destination, datagram_);
     }
-    remaining_size -= datagram_size;
   }
-  counters_.packets_sent += packet_count;
   return true;
 }
 
-void SealedTransport::write_data_packet(TransferId transfer_id, DataHeader& header, LogReader& log,
-                                        MutableByteView datagram) {
-  const MutableByteView plaintext =
-      datagram.subspan(kShortDatagramHeaderSize, datagram.size() - kShortDatagramOverhead);
-  encode_data_header(header, plaintext.first<kDataHeaderSize>());
-  log.read(header.offset, plaintext.subspan(kDataHeaderSize));
-  key_ring_.seal_datagram(transfer_id, datagram, HeaderForm::kShort);
-  header.offset += plaintext.size() - kDataHeaderSize;
-  ++header.timestamp;
+// One read puts all payloads at the end of the batch. Moving each down within the cache is cheaper than a look-up.
+void SealedTransport::write_data_packets(TransferId transfer_id, DataHeader& header, LogReader& log,
+                                         MutableByteView batch, size_t segment_size) {
+  const size_t packet_count = (batch.size() + segment_size - 1) / segment_size;
+  MutableByteView payloads = batch.subspan(packet_count * kDataPacketOverhead);
+  log.read(header.offset, payloads);
+  for (MutableByteView datagram; !batch.empty(); batch = batch.subspan(datagram.size())) {
+    datagram = batch.first(std::min(batch.size(), segment_size));
+    const size_t payload_size = datagram.size() - kDataPacketOverhead;
+    std::memmove(&datagram[kShortDatagramHeaderSize + kDataHeaderSize], payloads.data(), payload_size);
+    encode_data_header(header, datagram.subspan<kShortDatagramHeaderSize, kDataHeaderSize>());
+    key_ring_.seal_datagram(transfer_id, datagram, HeaderForm::kShort);
+    payloads = payloads.subspan(payload_size);
+    header.offset += payload_size;
+    ++header.timestamp;
+  }
+  counters_.packets_sent += packet_count;
 }
 
 void SealedTransport::join_group(const Channel& channel) {

@@ -21,8 +21,9 @@ class SealedTransport final : public Transport {
   void leave_group(const Channel& channel) override { endpoint_.leave_group(channel); }
 
  private:
-  /// Fills `datagram` with the sealed packet that `header` describes, and advances `header` to the next packet.
-  void write_data_packet(TransferId transfer_id, DataHeader& header, LogReader& log, MutableByteView datagram);
+  /// Fills `batch` with sealed packets, of which `header` describes the first, and advances `header` past the last.
+  void write_data_packets(TransferId transfer_id, DataHeader& header, LogReader& log, MutableByteView batch,
+                          size_t segment_size);
 
   Endpoint& endpoint_;
   EndpointOptions endpoint_options_;

@@ -4,8 +4,6 @@
 #include <mutex>
 #include <utility>
 
-#include "base/prefetch.h"
-
 namespace treecast {
 
 /// Thread-safe, because a worker thread may drop the last reference to a block.
@@ -57,7 +55,6 @@ void BlockBuffer::write(Offset offset, ByteView bytes, bool is_sparse) {
     if (is_block_sparse) block.sparse_ranges.insert({begin, begin + piece.size()});
     std::memcpy(piece.data(), &bytes[copied_size], piece.size());
     copied_size += piece.size();
-    prefetch_next_packet({piece.data() + piece.size(), -(offset + copied_size) % kBlockSize});
   }
 }
 
@@ -66,7 +63,6 @@ void BlockBuffer::read(Offset offset, MutableByteView output) const {
     const ByteView piece = get_first_piece({offset, offset + output.size()});
     std::memcpy(output.data(), piece.data(), piece.size());
     offset += piece.size();
-    prefetch_next_packet({piece.data() + piece.size(), -offset % kBlockSize});
     output = output.subspan(piece.size());
   }
 }

@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "base/prefetch.h"
-
 namespace treecast {
 namespace {
 
@@ -78,7 +76,6 @@ void SourceCache::read(Offset offset, MutableByteView output) const {
                                      [&](const Buffer& candidate) { return candidate.get_end() <= offset; });
   for (; buffer != latest_buffers_.end() && buffer->offset < offset + output.size(); ++buffer) {
     copy_overlap(buffer->offset, buffer->bytes, offset, output);
-    prefetch_next_packet(ByteView(buffer->bytes).last(Range{offset + output.size(), buffer->get_end()}.size()));
   }
 }
 

@@ -82,10 +82,31 @@ TEST(NodeRuntime, SplitsRunOfSmallPacketsIntoSeveralBatches) {
   receiver.receive_packets(1 + kPacketCount);
 
   EXPECT_EQ(receiver.bytes, expected);
-  ASSERT_EQ(receiver.headers.size(), kPacketCount);
+  ASSERT_LE(receiver.headers.size(), 3);
   EXPECT_EQ(receiver.headers.back().timestamp, 7 + kPacketCount - 1);
-  EXPECT_EQ(receiver.headers.back().offset, 1000 + expected.size() - 1);
+  EXPECT_EQ(receiver.headers.front().offset, 1000);
   EXPECT_EQ(sender.runtime.get_counters().at("packets_sent"), 1 + kPacketCount);
+}
+
+TEST(NodeRuntime, JoinsOnlyPacketsThatContinueEachOther) {
+  const ReceiverKey key = generate_receiver_key();
+  RecordingNode sender({key});
+  RecordingNode receiver({key});
+  PatternLog log;
+  const std::vector<DataHeader> headers{{.timestamp = 1, .offset = 0},
+                                        {.timestamp = 2, .offset = 10},
+                                        {.timestamp = 3, .offset = 30},
+                                        {.timestamp = 5, .offset = 40},
+                                        {.path_tag = 1, .timestamp = 6, .offset = 50}};
+  sender.send_message(receiver, 0);
+  for (const DataHeader& header : headers) {
+    ASSERT_TRUE(sender.runtime.get_environment().transport.send_data({.address = receiver.runtime.get_local_address()},
+                                                                     header, 10, 10, log));
+  }
+  sender.receive_packets(0);
+  receiver.receive_packets(1 + headers.size());
+  EXPECT_THAT(receiver.headers, testing::ElementsAre(DataHeader{.timestamp = 2}, headers[2], headers[3], headers[4]));
+  EXPECT_EQ(receiver.bytes.size(), 50);
 }
 
 /// Returns how many of kBacklogSize waiting messages, each taking `delay`, are handled between a pause and a poll.
