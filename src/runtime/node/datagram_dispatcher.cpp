@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "wire/message_bundle.h"
+
 namespace treecast {
 namespace {
 
@@ -38,7 +40,10 @@ void DatagramDispatcher::dispatch_datagram(const Address& source_address, Mutabl
     collect_data(*header, opened.plaintext.subspan(kDataHeaderSize), now);
   } else {
     flush_data();
-    dispatch_message(source_address, opened.plaintext, now);
+    if (!is_bundle(opened.plaintext)) return dispatch_message(source_address, opened.plaintext, now);
+    const std::vector<ByteView> messages = split_bundle(opened.plaintext);
+    if (messages.empty()) ++counters_.malformed_packets;
+    for (const ByteView message : messages) dispatch_message(source_address, message, now);
   }
 }
 

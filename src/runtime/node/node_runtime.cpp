@@ -43,6 +43,7 @@ void NodeRuntime::run_until(const StopEvent& stop_event,
   while (!stop_event.is_set()) {
     const TimePoint now = TimePoint::clock::now();
     const std::optional<TimePoint> poll_deadline = poll(now);
+    transport_.flush_messages();
     const TimePoint flush_deadline = endpoint_.flush(now);
     report_network_change();
     if (!poll_deadline) break;
@@ -127,6 +128,7 @@ void NodeRuntime::handle_datagram(const Address& source_address, MutableByteView
   datagram_end_ = datagram.data() + datagram.size();
   turn_start_time_ = std::min(turn_start_time_, arrival_time_);
   dispatcher_.dispatch_datagram(source_address, datagram, arrival_time_);
+  transport_.flush_messages();  // The next datagram can change the key of a reply.
 }
 
 // After a pause, the heartbeats and reports that prove the peers alive wait in the socket, behind data. They must be

@@ -11,16 +11,22 @@
 namespace treecast {
 
 void SealedTransport::send_message(const Destination& destination, const Message& message) {
-  datagram_.resize(kDatagramHeaderSize);
-  append_tagged(message, datagram_);
-  datagram_.resize(datagram_.size() - kDatagramHeaderSize + kDatagramOverhead);
-  key_ring_.seal_datagram(message.transfer_id, datagram_, HeaderForm::kLong);
+  message_.clear();
+  append_tagged(message, message_);
+  bundler_.add_message(destination, message.transfer_id, message_);
+}
+
+void SealedTransport::send_plaintext(const Destination& destination, TransferId transfer_id, ByteView plaintext) {
+  datagram_.resize(plaintext.size() + kDatagramOverhead);
+  std::ranges::copy(plaintext, &datagram_[kDatagramHeaderSize]);
+  key_ring_.seal_datagram(transfer_id, datagram_, HeaderForm::kLong);
   endpoint_.send_message(destination, datagram_);
   ++counters_.packets_sent;
 }
 
 bool SealedTransport::send_data(const Destination& destination, const DataHeader& header, uint64_t size,
                                 uint32_t payload_size, LogReader& log) {
+  bundler_.flush_peer(destination.address, destination.channel.id);
   const uint32_t segment_size = payload_size + kDataPacketOverhead;
   const uint32_t max_packet_count = std::clamp(kMaxPacketSize / segment_size, 1U, kMaxSegmentCount);
   // A run needs several batches on a path whose packets are smaller than the transfer's.

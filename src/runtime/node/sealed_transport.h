@@ -4,6 +4,7 @@
 #include "protocol/transport.h"
 #include "runtime/node/counter_table.h"
 #include "runtime/node/key_ring.h"
+#include "runtime/node/message_bundler.h"
 
 namespace treecast {
 
@@ -19,8 +20,11 @@ class SealedTransport final : public Transport {
                  LogReader& log) override;
   void join_group(const Channel& channel) override;
   void leave_group(const Channel& channel) override { endpoint_.leave_group(channel); }
+  /// Queues the messages that wait for others to the same peer. Call it before Endpoint::flush().
+  void flush_messages() { bundler_.flush_all(); }
 
  private:
+  void send_plaintext(const Destination& destination, TransferId transfer_id, ByteView plaintext);
   /// Fills `batch` with sealed packets, of which `header` describes the first, and advances `header` past the last.
   void write_data_packets(TransferId transfer_id, DataHeader& header, LogReader& log, MutableByteView batch,
                           size_t segment_size);
@@ -29,6 +33,8 @@ class SealedTransport final : public Transport {
   EndpointOptions endpoint_options_;
   KeyRing& key_ring_;
   RuntimeCounters& counters_;
+  MessageBundler bundler_{std::bind_front(&SealedTransport::send_plaintext, this)};
+  Bytes message_;                 ///< Reused for each encoding.
   Bytes datagram_;                ///< Reused for each datagram that is not part of a batch.
   std::string latest_join_text_;  ///< A rejoin with the same result is not logged.
 };
