@@ -8,6 +8,7 @@
 
 #include <chrono>
 
+#include "base/non_temporal_copy.h"
 #include "storage/fs/io_error.h"
 #include "storage/fs/mapped_memory.h"
 #include "storage/fs/pieces.h"
@@ -147,8 +148,11 @@ void PosixFile::write_uncached(uint64_t offset, std::span<const ByteView> pieces
   for (uint64_t begin = aligned.begin; begin < aligned.end; begin += aligned_buffer.size()) {
     const Range range = aligned.intersect({begin, begin + aligned_buffer.size()});
     const MutableByteView buffer = aligned_buffer.first(range.size());
-    auto output = buffer.begin();
-    for (const ByteView piece : slice_pieces(pieces, range)) output = std::copy(piece.begin(), piece.end(), output);
+    uint8_t* output = buffer.data();
+    for (const ByteView piece : slice_pieces(pieces, range)) {
+      copy_non_temporal(piece, output);
+      output += piece.size();
+    }
     write_direct(offset + begin, buffer);
   }
   write_buffered({0, aligned.begin});

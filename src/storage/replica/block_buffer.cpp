@@ -4,6 +4,8 @@
 #include <mutex>
 #include <utility>
 
+#include "base/non_temporal_copy.h"
+
 namespace treecast {
 
 /// Thread-safe, because a worker thread may drop the last reference to a block.
@@ -53,7 +55,7 @@ void BlockBuffer::write(Offset offset, ByteView bytes, bool is_sparse) {
     if (!block.memory) make_dense(block);
     const MutableByteView piece = get_first_piece({begin, offset + bytes.size()});
     if (is_block_sparse) block.sparse_ranges.insert({begin, begin + piece.size()});
-    std::memcpy(piece.data(), &bytes[copied_size], piece.size());
+    copy_non_temporal(bytes.subspan(copied_size, piece.size()), piece.data());
     copied_size += piece.size();
   }
 }
