@@ -8,8 +8,6 @@
 namespace treecast {
 namespace {
 
-// A timer instead of EPOLLOUT, because no event announces the end of ENOBUFS.
-constexpr Duration kBlockedRetryInterval = 250us;
 constexpr size_t kMaxDeferredMessageCount = 256;
 
 /// `buffer` is empty if the queue was full.
@@ -17,15 +15,23 @@ void fill_buffer(MutableByteView buffer, ByteView datagram) {
   std::copy_n(datagram.begin(), buffer.size(), buffer.begin());
 }
 
+/// The socket may report an error on the SendThread.
+SendErrorHandler post_to_loop(EventLoop& loop, const SendErrorHandler& handler) {
+  if (!handler) return nullptr;
+  return [&loop, handler](const Address& destination, int error) {
+    loop.post(std::bind_front(handler, destination, error));
+  };
+}
+
 }  // namespace
 
 Endpoint::Endpoint(EventLoop& loop, const EndpointOptions& options, OverlayFactory create_overlay,
-                   DatagramHandler handler, SendErrorHandler on_send_error)
+                   DatagramHandler handler, const SendErrorHandler& on_send_error)
     : loop_(loop),
       handler_(std::move(handler)),
       interface_name_(options.interface_name),
       monitor_(loop, [this] { handle_network_change(); }),
-      socket_({.address = options.listen_address, .on_send_error = std::move(on_send_error)}, counters_),
+      socket_({.address = options.listen_address, .on_send_error = post_to_loop(loop, on_send_error)}, counters_),
       send_queue_(socket_),
       memberships_(loop, counters_, [this](UdpSocket& socket) { reader_.read_datagrams(socket, handler_); }) {
   if (!interface_name_.empty()) get_interface_index(interface_name_);
@@ -36,7 +42,7 @@ Endpoint::Endpoint(EventLoop& loop, const EndpointOptions& options, OverlayFacto
 }
 
 Endpoint::~Endpoint() {
-  send_queue_.flush();
+  send_queue_.flush_and_wait();
   loop_.unwatch_descriptor(socket_.get_descriptor());
 }
 
@@ -135,7 +141,7 @@ SendOptions Endpoint::prepare_direct_send(const Destination& destination) {
     return {destination.address, channel.dscp};
   }
   if (multicast_route_target_ != channel.sender_address) {
-    send_queue_.flush();  // Queued datagrams must leave through the previous interface.
+    send_queue_.flush_and_wait();  // Queued datagrams must leave through the previous interface.
     try {
       socket_.set_multicast_interface(select_interface(channel));
       multicast_route_target_ = channel.sender_address;

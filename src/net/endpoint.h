@@ -35,7 +35,7 @@ class Endpoint {
   /// method. Throws UsageError for an unknown interface or a remote fan-out address, and Error if binding fails.
   /// `create_overlay` is called only if `options` has a fan-out address.
   Endpoint(EventLoop& loop, const EndpointOptions& options, OverlayFactory create_overlay, DatagramHandler handler,
-           SendErrorHandler on_send_error = {});
+           const SendErrorHandler& on_send_error = {});
   ~Endpoint();
 
   /// Queues a copy of a control message or MTU probe. It is accepted even while data is refused.

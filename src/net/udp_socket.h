@@ -25,6 +25,8 @@ struct SendOptions {
   Address destination;
   uint8_t dscp = 0;
   uint8_t ttl = 0;  ///< 0 selects the system's default.
+
+  bool operator==(const SendOptions&) const = default;
 };
 
 /// Datagrams for one destination: the concatenation of `buffers`, cut into segments of `segment_size` bytes. The last

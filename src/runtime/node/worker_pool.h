@@ -1,9 +1,8 @@
 #pragma once
 
-#include <sched.h>
-
 #include <algorithm>
 
+#include "net/usable_cores.h"
 #include "net/worker_thread.h"
 
 namespace treecast {
@@ -28,11 +27,6 @@ class WorkerPool {
   }
 
  private:
-  static int count_usable_cores() {
-    cpu_set_t cores{};
-    return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
-  }
-
   WorkerThread hash_;
   WorkerThread write_;
   WorkerThread sync_;

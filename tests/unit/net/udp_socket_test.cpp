@@ -87,6 +87,26 @@ TEST_P(UdpSocketPair, BatchArrivesAsSeparateDatagrams) {
   EXPECT_EQ(receiver_->last_source, sender_->address);
 }
 
+TEST_P(UdpSocketPair, ExtendedBatchKeepsTheDatagramBoundaries) {
+  for (const uint32_t size : {2, 3, 2}) ASSERT_TRUE(sender_->queue_data({receiver_->address}, size, 2));
+  sender_->send_data({receiver_->address}, 3, 3);
+  EXPECT_THAT(receiver_->receive_datagrams(5),
+              ElementsAre(Bytes{0, 1}, Bytes{0, 1}, Bytes{2}, Bytes{0, 1}, Bytes{0, 1, 2}));
+}
+
+TEST_P(UdpSocketPair, SendThreadKeepsTheOrderOfItsBuffers) {
+  SendThread thread(sender_->socket);
+  auto buffer = std::make_unique<SendBuffer>();
+  std::vector<Bytes> expected;
+  for (uint8_t index = 0; index < 100; ++index) {
+    expected.push_back({index});
+    buffer->append_batch({receiver_->address}, 1, 1, false)[0] = index;
+    while (!thread.try_submit(buffer)) thread.wait_until_idle();
+    ASSERT_TRUE(buffer->empty());
+  }
+  EXPECT_EQ(receiver_->receive_datagrams(expected.size()), expected);
+}
+
 TEST_P(UdpSocketPair, LargestBatchNeedsNoFallback) {
   sender_->send_data({receiver_->address}, kMaxBatchSize, kMaxBatchSize / kMaxSegmentCount + 1);
   EXPECT_THAT(receiver_->receive_datagrams(kMaxSegmentCount), SizeIs(kMaxSegmentCount));

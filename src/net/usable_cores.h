@@ -1,0 +1,12 @@
+#pragma once
+
+#include <sched.h>
+
+namespace treecast {
+
+inline int count_usable_cores() {
+  cpu_set_t cores{};
+  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
+}
+
+}  // namespace treecast
