@@ -9,7 +9,7 @@ constexpr size_t kMaxPendingFrameCount = 1024;
 constexpr size_t kMaxHeaderBatchCount = 32;
 /// Hashing several frames together keeps the SIMD lanes occupied although chunk sizes differ.
 constexpr uint64_t kMaxPayloadBatchSize = 4 * kMiB;
-constexpr size_t kMaxJobCount = 2;
+constexpr size_t kMaxJobCount = 6;
 
 /// Checks the chunk sizes of an incomplete header. With a corrupt chunk count near the end of the log, the rest of
 /// the header would never arrive; the signature then appears as a chunk of an impossible size. A corrupt chained flag
@@ -35,8 +35,15 @@ FrameVerifier::FrameVerifier(PipelineContext& context, Offset begin, JobScope::O
       next_header_offset_(begin),
       jobs_(std::move(observer)) {}
 
-void FrameVerifier::start_job() {
-  if (job_count_ == kMaxJobCount || boundary_ == Boundary::kRejected) return;
+void FrameVerifier::start_jobs() {
+  // More threads join only if more than one batch is waiting. A stream must not queue behind a dataset's jobs.
+  const Executors& executors = context_.executors;
+  Executor& overflow = context_.transfer.kind == TransferKind::kDataset ? executors.pool : executors.hash;
+  for (Executor* executor = &executors.hash; start_job(*executor);) executor = &overflow;
+}
+
+bool FrameVerifier::start_job(Executor& executor) {
+  if (job_count_ == kMaxJobCount || boundary_ == Boundary::kRejected) return false;
   Job job;
   if (pending_headers_end_ == 0 && frames_.size() < kMaxPendingFrameCount) job.headers = collect_header_candidates();
   for (PendingFrame& frame : frames_) add_payload_check(frame, job);
@@ -44,10 +51,11 @@ void FrameVerifier::start_job() {
     pending_headers_end_ = candidate.frame ? candidate.frame->range.end : candidate.offset + candidate.bytes.size();
     if (candidate.frame && candidate.frame->range.end <= get_end()) add_payload_check(*candidate.frame, job);
   }
-  if (job.headers.empty() && job.payloads.empty()) return;
+  if (job.headers.empty() && job.payloads.empty()) return false;
+  const bool is_full = job.payload_size >= kMaxPayloadBatchSize;
   ++job_count_;
   jobs_.submit(
-      context_.executors.hash,
+      executor,
       [batch = std::move(job), id = context_.transfer.id, verifier = context_.verifier]() mutable {
         for (HeaderCandidate& candidate : batch.headers) {
           if (!verify_frame_header(candidate.bytes, id, candidate.offset, verifier)) candidate.frame.reset();
@@ -60,6 +68,7 @@ void FrameVerifier::start_job() {
         if (!batch.headers.empty()) finish_header_checks(std::move(batch.headers));
         for (const PayloadCheck& check : batch.payloads) finish_payload_check(check);
       });
+  return is_full;
 }
 
 Range FrameVerifier::find_header_range(Offset offset) const {

@@ -38,7 +38,7 @@ class FrameVerifier {
   FrameVerifier(PipelineContext& context, Offset begin, JobScope::Observer observer, FailureHandler failure_handler);
 
   /// Starts to verify the headers and payloads that are resident. Discards nothing.
-  void start_job();
+  void start_jobs();
   bool has_pending_jobs() const { return job_count_ > 0; }
 
   Boundary get_boundary() const { return boundary_; }
@@ -77,6 +77,8 @@ class FrameVerifier {
     uint64_t payload_size = 0;
   };
 
+  /// Returns true if it started a full batch.
+  bool start_job(Executor& executor);
   Offset get_end() const { return std::min(limit_, log_end_); }
   Range find_header_range(Offset offset) const;
   /// Follows the chain of resident headers, trusting their sizes before their signatures are checked.

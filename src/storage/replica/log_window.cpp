@@ -10,6 +10,8 @@ constexpr uint64_t kMaxCacheSize = 48 * kMiB;
 constexpr uint64_t kMaxBufferSize = 168 * kMiB;
 /// Repairs are requested within a few round trips. The limit makes the cache's size proportional to the rate.
 constexpr Duration kMaxCacheAge = 600ms;
+/// On a fast link, the limits above cover less than a round trip.
+constexpr Duration kMinCacheAge = 150ms;
 
 }  // namespace
 
@@ -115,7 +117,7 @@ void LogWindow::evict_cache(TimePoint now) {
     buffer_size += block.size();
     if (received_.count_values(block) > verified_.count_values(block)) return false;
     cache_size += block.size();
-    const bool has_capacity = cache_size <= kMaxCacheSize && buffer_size <= kMaxBufferSize;
+    const bool has_capacity = age < kMinCacheAge || (cache_size <= kMaxCacheSize && buffer_size <= kMaxBufferSize);
     if (has_capacity && block.end > cache_begin_ && age < kMaxCacheAge) return false;
     resident_.erase(block);
     return true;

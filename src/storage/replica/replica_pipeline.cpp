@@ -121,7 +121,7 @@ void ReplicaPipeline::start_jobs(Offset release_offset) {
   start_writes(release_offset);
   for (Cursor& cursor : cursors_.get_cursors()) {
     if (!cursor.is_active) continue;
-    cursor.verifier.start_job();
+    cursor.verifier.start_jobs();
     if (is_content_accessible_ || &cursor == &cursors_.get_cursors().front()) {
       loader_.start_jobs(cursor.verifier, is_content_accessible_);
     }
