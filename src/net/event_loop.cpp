@@ -5,6 +5,7 @@
 #include <sys/timerfd.h>
 
 #include <array>
+#include <thread>
 
 namespace treecast {
 
@@ -35,13 +36,13 @@ void EventLoop::post(std::function<void()> function) {
   if (posted_functions_.size() == 1) eventfd_write(wake_event_.get(), 1);
 }
 
-void EventLoop::run_once(TimePoint deadline) {
+bool EventLoop::run_once(TimePoint deadline) {
   const bool may_sleep = deadline > std::chrono::steady_clock::now();
   if (may_sleep) arm_timer(deadline);
 
   std::array<epoll_event, 32> events;
   const int event_count = epoll_wait(epoll_.get(), events.data(), events.size(), may_sleep ? -1 : 0);
-  if (event_count < 0 && errno == EINTR) return;
+  if (event_count < 0 && errno == EINTR) return true;
   check_system_call(event_count, "epoll_wait");
 
   for (int index = 0; index < event_count; ++index) {
@@ -50,6 +51,17 @@ void EventLoop::run_once(TimePoint deadline) {
     const std::function<void()> callback = entry->second;  // A copy, because it may unwatch its own descriptor.
     callback();
   }
+  return event_count > 1 || (event_count == 1 && events[0].data.fd != timer_.get());
+}
+
+void EventLoop::run_once_after(TimePoint earliest_time, TimePoint deadline) {
+  const TimePoint wake_time = std::min(earliest_time, deadline);
+  if (wake_time > std::chrono::steady_clock::now()) {
+    std::this_thread::sleep_until(wake_time);
+    // Arming the timer costs more than this call, which usually finds an event.
+    if (run_once(kInfinitePast) || wake_time == deadline) return;
+  }
+  run_once(deadline);
 }
 
 void EventLoop::arm_timer(TimePoint deadline) {

@@ -23,8 +23,10 @@ class EventLoop {
   /// Wakes the loop, which runs the posted functions in order.
   void post(std::function<void()> function);
   /// Sleeps until a descriptor is readable, a function is posted, a signal arrives or `deadline` passes (to about
-  /// 50 us), and then runs the callbacks that are ready.
-  void run_once(TimePoint deadline);
+  /// 50 us), and then runs the callbacks that are ready. Returns false if only the deadline ended the wait.
+  bool run_once(TimePoint deadline);
+  /// Like run_once(), but lets events accumulate until `earliest_time` or `deadline`, whichever comes first.
+  void run_once_after(TimePoint earliest_time, TimePoint deadline);
 
  private:
   void arm_timer(TimePoint deadline);

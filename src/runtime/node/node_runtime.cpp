@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <system_error>
-#include <thread>
 
 #include "base/units.h"
 #include "crypto/random.h"
@@ -55,9 +54,8 @@ void NodeRuntime::run_until(const StopEvent& stop_event,
     datagram_end_ = nullptr;
 
     const TimePoint deadline = std::min(*poll_deadline, flush_deadline);
-    std::this_thread::sleep_until(std::min(
-        deadline, coalescer_.compute_wake_time(counters_.packets_received, endpoint_.take_unread_flag(), now)));
-    handle_events(deadline);
+    wait_for_events(coalescer_.compute_wake_time(counters_.packets_received, endpoint_.take_unread_flag(), now),
+                    deadline);
     if (TimePoint::clock::now() - std::max(deadline, now) > kPauseThreshold) drain_sockets();
   }
   loop_.unwatch_descriptor(stop_event.get_descriptor());
@@ -117,8 +115,8 @@ std::optional<std::string> NodeRuntime::get_socket_buffer_warning() const {
       format_size(granted_size), SocketOptions{}.receive_buffer_size, SocketOptions{}.send_buffer_size);
 }
 
-void NodeRuntime::handle_events(TimePoint deadline) {
-  loop_.run_once(deadline);
+void NodeRuntime::wait_for_events(TimePoint earliest_time, TimePoint deadline) {
+  loop_.run_once_after(earliest_time, deadline);
   dispatcher_.flush_data();
 }
 
@@ -136,7 +134,7 @@ void NodeRuntime::handle_datagram(const Address& source_address, MutableByteView
 // arrive faster than they are handled.
 void NodeRuntime::drain_sockets() {
   for (const TimePoint end_time = TimePoint::clock::now() + kMaxDrainTime; TimePoint::clock::now() < end_time;) {
-    handle_events(kInfinitePast);
+    wait_for_events(kInfinitePast, kInfinitePast);
     if (!endpoint_.take_unread_flag()) return;
   }
 }

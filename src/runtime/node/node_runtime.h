@@ -36,7 +36,7 @@ class NodeRuntime {
 
  private:
   std::optional<std::string> get_socket_buffer_warning() const;
-  void handle_events(TimePoint deadline);
+  void wait_for_events(TimePoint earliest_time, TimePoint deadline);
   void handle_datagram(const Address& source_address, MutableByteView datagram);
   void drain_sockets();
   void handle_send_error(PacketSink& sink, const Address& destination, int error);
