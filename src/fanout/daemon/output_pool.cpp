@@ -11,6 +11,8 @@ namespace treecast {
 namespace {
 
 constexpr size_t kOutputsPerCall = 32;
+/// Sending this many costs no more than waking the threads.
+constexpr size_t kMaxInlineOutputCount = 16;
 /// Per thread: a few hundred milliseconds of work.
 constexpr size_t kMaxQueueLength = 32'768;
 
@@ -73,15 +75,16 @@ class OutputPool::Shard {
 
   void add_output(Output output) {
     staged_outputs_.push_back(std::move(output));
-    if (staged_outputs_.size() == kOutputsPerCall) flush();
+    if (staged_outputs_.size() == kOutputsPerCall) flush(/*prefers_thread=*/true);
   }
 
-  void flush() {
+  void flush(bool prefers_thread) {
     if (staged_outputs_.empty()) return;
-    if (has_thread_) {
+    if (has_thread_ && (prefers_thread || backlog_size_ > 0)) {
       enqueue_staged_outputs();
       condition_.notify_one();
     } else {
+      backlog_size_ += estimate_size(staged_outputs_);
       send_outputs(staged_outputs_);
     }
     staged_outputs_.clear();
@@ -121,7 +124,7 @@ class OutputPool::Shard {
       for (size_t index = 0; index < count; ++index) batches_[index] = frame_output(outputs[index], storage_[index]);
       const size_t sent_count = socket_.send_batches({batches_.data(), count});
       if (sent_count < count) counters_.overload_drops += count - sent_count;
-      if (has_thread_) backlog_size_ -= estimate_size(outputs.first(count));
+      backlog_size_ -= estimate_size(outputs.first(count));
       outputs = outputs.subspan(count);
     }
   }
@@ -151,10 +154,12 @@ OutputPool::~OutputPool() = default;
 void OutputPool::add_output(Output output) {
   Shard& shard = *shards_[AddressHash()(output.destination) % shards_.size()];
   shard.add_output(std::move(output));
+  ++unflushed_count_;
 }
 
 void OutputPool::flush() {
-  for (const auto& shard : shards_) shard->flush();
+  for (const auto& shard : shards_) shard->flush(unflushed_count_ > kMaxInlineOutputCount);
+  unflushed_count_ = 0;
 }
 
 bool OutputPool::is_congested() const {

@@ -30,7 +30,7 @@ Output make_control_output(const Address& destination, const Envelope& envelope)
 /// its packets in order.
 class OutputPool {
  public:
-  /// With a `thread_count` of 0, the calling thread sends.
+  /// With a `thread_count` of 0, or few outputs between two flush() calls, the calling thread sends.
   OutputPool(UdpSocket& socket, uint32_t thread_count, FanoutCounters& counters);
   ~OutputPool();
 
@@ -43,6 +43,7 @@ class OutputPool {
  private:
   class Shard;
   std::vector<std::unique_ptr<Shard>> shards_;
+  size_t unflushed_count_ = 0;
 };
 
 }  // namespace treecast
