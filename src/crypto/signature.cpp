@@ -1,7 +1,8 @@
 #include "crypto/signature.h"
 
-#include <openssl/err.h>
-#include <openssl/evp.h>
+#include <sodium.h>
+
+#include <algorithm>
 
 #include "base/check.h"
 #include "base/codec.h"
@@ -9,9 +10,8 @@
 namespace treecast {
 namespace {
 
-auto create_context() {
-  return std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)>(EVP_MD_CTX_new(), EVP_MD_CTX_free);
-}
+static_assert(sizeof(Signature) == crypto_sign_BYTES && sizeof(PublicKey) == crypto_sign_PUBLICKEYBYTES &&
+              sizeof(SigningSeed) == crypto_sign_SEEDBYTES);
 
 // The length prefix of the context makes the concatenation unambiguous.
 Bytes build_signed_bytes(std::string_view context, ByteView message) {
@@ -22,46 +22,28 @@ Bytes build_signed_bytes(std::string_view context, ByteView message) {
 
 }  // namespace
 
-Signer::Signer(const SigningSeed& seed)
-    : key_(EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr, seed.data(), seed.size()), EVP_PKEY_free) {
-  TREECAST_CHECK(key_ != nullptr);
+Signer::Signer(const SigningSeed& seed) {
+  static_assert(sizeof(secret_key_) == crypto_sign_SECRETKEYBYTES);
+  TREECAST_CHECK(sodium_init() >= 0);
+  TREECAST_CHECK(crypto_sign_seed_keypair(public_key_.data(), secret_key_.data(), seed.data()) == 0);
 }
 
 Signature Signer::sign(std::string_view context, ByteView message) const {
   const Bytes bytes = build_signed_bytes(context, message);
-  const auto operation = create_context();
   Signature signature{};
-  size_t size = signature.size();
-  TREECAST_CHECK(EVP_DigestSignInit(operation.get(), nullptr, nullptr, nullptr, key_.get()) == 1);
-  TREECAST_CHECK(EVP_DigestSign(operation.get(), signature.data(), &size, bytes.data(), bytes.size()) == 1);
+  TREECAST_CHECK(crypto_sign_detached(signature.data(), nullptr, bytes.data(), bytes.size(), secret_key_.data()) == 0);
   return signature;
 }
 
-PublicKey Signer::get_public_key() const {
-  PublicKey public_key{};
-  size_t size = public_key.size();
-  TREECAST_CHECK(EVP_PKEY_get_raw_public_key(key_.get(), public_key.data(), &size) == 1);
-  return public_key;
-}
-
-Verifier::Verifier(const std::vector<PublicKey>& public_keys) {
-  for (const PublicKey& key : public_keys) {
-    keys_.emplace_back(EVP_PKEY_new_raw_public_key(EVP_PKEY_ED25519, nullptr, key.data(), key.size()), EVP_PKEY_free);
-    TREECAST_CHECK(keys_.back() != nullptr);
-  }
+Verifier::Verifier(const std::vector<PublicKey>& public_keys) : keys_(public_keys) {
+  TREECAST_CHECK(sodium_init() >= 0);
 }
 
 bool Verifier::verify(std::string_view context, ByteView message, const Signature& signature) const {
   const Bytes bytes = build_signed_bytes(context, message);
-  for (const auto& key : keys_) {
-    const auto operation = create_context();
-    TREECAST_CHECK(EVP_DigestVerifyInit(operation.get(), nullptr, nullptr, nullptr, key.get()) == 1);
-    if (EVP_DigestVerify(operation.get(), signature.data(), signature.size(), bytes.data(), bytes.size()) == 1) {
-      return true;
-    }
-    ERR_clear_error();
-  }
-  return false;
+  return std::ranges::any_of(keys_, [&](const PublicKey& key) {
+    return crypto_sign_verify_detached(signature.data(), bytes.data(), bytes.size(), key.data()) == 0;
+  });
 }
 
 }  // namespace treecast

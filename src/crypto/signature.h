@@ -1,11 +1,8 @@
 #pragma once
 
-#include <memory>
 #include <string_view>
 
 #include "base/bytes.h"
-
-struct evp_pkey_st;
 
 namespace treecast {
 
@@ -23,10 +20,11 @@ class Signer {
 
   /// `context` names the kind of record, so that a signature is never valid for another kind.
   Signature sign(std::string_view context, ByteView message) const;
-  PublicKey get_public_key() const;
+  PublicKey get_public_key() const { return public_key_; }
 
  private:
-  std::shared_ptr<evp_pkey_st> key_;
+  PublicKey public_key_{};
+  std::array<uint8_t, 64> secret_key_{};
 };
 
 /// The sender keys that a receiver trusts: several during a key rotation. Copyable and thread-safe.
@@ -37,7 +35,7 @@ class Verifier {
   [[nodiscard]] bool verify(std::string_view context, ByteView message, const Signature& signature) const;
 
  private:
-  std::vector<std::shared_ptr<evp_pkey_st>> keys_;
+  std::vector<PublicKey> keys_;
 };
 
 }  // namespace treecast
