@@ -1,4 +1,6 @@
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <cstdio>
 
@@ -37,6 +39,8 @@ int run_tail(const TailArguments& arguments) {
   StreamReader reader(arguments.data_directory, arguments.name, arguments.offset, arguments.options);
   // A buffered stdout would split each write in two, and wake the consumer twice.
   std::setvbuf(stdout, nullptr, _IONBF, 0);
+  // Lets the consumer drain one frame while the next is verified. Fails harmlessly unless stdout is a pipe.
+  fcntl(STDOUT_FILENO, F_SETPIPE_SZ, static_cast<int>(kMiB));
   try {
     auto bytes = reader.read();
     if (arguments.options.start != StreamStart::kOffset) {

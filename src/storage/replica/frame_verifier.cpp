@@ -1,6 +1,7 @@
 #include "storage/replica/frame_verifier.h"
 
 #include "crypto/sha256.h"
+#include "storage/replica/damage_scanner.h"
 
 namespace treecast {
 namespace {
@@ -113,6 +114,10 @@ void FrameVerifier::finish_header_checks(std::vector<HeaderCandidate> candidates
     if (boundary_ == Boundary::kUnconfirmed) boundary_ = candidate.frame ? Boundary::kConfirmed : Boundary::kRejected;
     if (boundary_ == Boundary::kRejected) return;
     if (!candidate.frame) {
+      if (context_.transfer.kind == TransferKind::kStream &&
+          discard_frames_without_headers(context_.window, {candidate.offset, limit_})) {
+        return failure_handler_(ByteSource::kDisk);
+      }
       const Range range{candidate.offset, candidate.offset + candidate.bytes.size()};
       return failure_handler_(context_.window.discard_suspect_bytes(range.intersect({0, limit_})));
     }

@@ -255,6 +255,22 @@ TEST_F(StreamSpoolTest, RestartRefetchesDamagedTruncatedAndMissingSegments) {
   EXPECT_EQ(reader_.get_offset(), 30'000u);
 }
 
+TEST_F(StreamSpoolTest, AllZeroedFramesAreRequestedAtOnceAndNoOthers) {
+  restart_receiver();
+  send_content(30'000);
+  RangeSet expected{{0, source_->get_status().produced_end}};
+  for (const size_t index : {0, 1, 3}) {
+    const LogPosition begin = get_files().list_segments().at(index);
+    const Range segment{begin.log_offset, get_files().find_segment_end(begin)};
+    file_system_.open_file(get_segment_path(index), OpenMode::kWrite)->write(0, Bytes(segment.size()));
+    expected.erase(segment);
+  }
+  restart_receiver();
+  EXPECT_EQ(receiver_->replica->get_received(), expected);
+  end_stream();
+  EXPECT_EQ(drain_reader(reader_), SpoolReadState::kEnded);
+}
+
 TEST_F(StreamSpoolTest, CrashesAndIoErrorsLoseNoDurableByteAndBlockNoTrim) {
   sender_->feed(content_);
   for (uint64_t seed = 0; seed < 30; ++seed) {
