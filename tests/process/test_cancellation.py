@@ -1,6 +1,5 @@
 """Cancelled pushes, and the repair of the current version after them."""
 
-import shutil
 import time
 
 import pytest
@@ -10,6 +9,7 @@ from tools.testbed.datasets import invert_bytes, list_files_by_size
 from tools.testbed.nodes import run_treecast
 from tools.testbed.polling import wait_until
 from tools.testbed.processes import get_binary_path
+from tools.testbed.removal import remove_path
 
 
 def test_label_conflict_after_the_loss_of_the_senders_state_cancels_the_push(cluster):
@@ -18,7 +18,7 @@ def test_label_conflict_after_the_loss_of_the_senders_state_cancels_the_push(clu
     sender.wait_for_report()
     new_receiver.kill()
     for directory in (sender.state_directory, new_receiver.data_directory):
-        shutil.rmtree(directory)
+        remove_path(directory)
     cluster.start_receivers([new_receiver])
 
     sender = cluster.start_send(
@@ -37,7 +37,7 @@ def test_label_conflict_at_an_ejected_member_cancels_the_push(start_cluster):
     for receiver in cluster.receivers:
         receiver.kill()
     for directory in (sender.state_directory, other_receiver.data_directory):
-        shutil.rmtree(directory)
+        remove_path(directory)
     cluster.start_receivers([other_receiver])
     sender, _ = start_slow_push(cluster, 20, "--version", "v1", seed=2)
     run_treecast("eject", DATASET, holder.name, "--state-dir", sender.state_directory).check_returncode()
@@ -96,7 +96,7 @@ def test_current_version_that_is_lost_after_a_cancelled_push_is_restored(cluster
     push_dataset(cluster, source, "--version", "v1")
     cancel_push(cluster, 2)
     receiver.kill()
-    shutil.rmtree(receiver.data_directory / "datasets" / DATASET / lost_directory)
+    remove_path(receiver.data_directory / "datasets" / DATASET / lost_directory)
     cluster.start_receivers([receiver])
     wait_for_version(receiver, "v1")
     assert cluster.find_wrong_copies(source, DATASET) == {}
@@ -138,7 +138,7 @@ def test_neighbours_repair_a_version_that_was_published_before_its_push_was_canc
     check_repair()
     for holder in holders:
         holder.kill()
-    shutil.rmtree(receiver.get_current_directory(DATASET).resolve())
+    remove_path(receiver.get_current_directory(DATASET).resolve())
     cluster.start_receivers(holders)
     wait_for_version(receiver, "v1")
     check_repair()
@@ -151,7 +151,7 @@ def test_current_version_stays_usable_after_a_cancelled_push_and_the_retirement_
     receiver = cluster.receivers[0]
     push_dataset(cluster, generate_source(cluster), "--version", "v1")
     receiver.kill()
-    shutil.rmtree(cluster.key_directory)
+    remove_path(cluster.key_directory)
     run_treecast("keygen", "--output-dir", cluster.key_directory).check_returncode()
     cluster.start_receivers()
     cancel_push(cluster, 2)

@@ -1,6 +1,5 @@
 """Stored files that another process changes, and the permissions that prevent it."""
 
-import shutil
 import stat
 
 from support import (
@@ -14,6 +13,7 @@ from support import (
 )
 
 from tools.testbed.datasets import invert_bytes, list_files_by_size
+from tools.testbed.removal import remove_path
 
 
 def get_dataset_directory(receiver):
@@ -31,9 +31,9 @@ def get_mode(path):
 def test_repeated_send_restores_changed_and_deleted_copies(cluster):
     source = generate_source(cluster)
     push_dataset(cluster, source, "--version", "v1")
-    get_largest_file(cluster.receivers[0], "v1").unlink()
+    remove_path(get_largest_file(cluster.receivers[0], "v1"))
     invert_bytes(get_largest_file(cluster.receivers[1], "v1"), 5)
-    shutil.rmtree(get_dataset_directory(cluster.receivers[2]))
+    remove_path(get_dataset_directory(cluster.receivers[2]))
 
     push_dataset(cluster, source, "--version", "v1")
 
@@ -45,7 +45,7 @@ def test_gate_finds_changes_while_the_receiver_is_stopped(cluster):
     receiver.kill()
     assert [probe_gate(receiver, version) for version in ("v1", "v2")] == [0, 0]
 
-    get_largest_file(receiver, "v1").unlink()
+    remove_path(get_largest_file(receiver, "v1"))
     invert_bytes(get_largest_file(receiver, "v2"), 5)
 
     assert [probe_gate(receiver, version) for version in ("v1", "v2")] == [1, 1]

@@ -1,7 +1,6 @@
 """One content per version label, and gates on a checksum."""
 
 import os
-import shutil
 import struct
 import subprocess
 import time
@@ -27,6 +26,7 @@ from tools.testbed.datasets import invert_bytes, list_files_by_size
 from tools.testbed.nodes import run_treecast
 from tools.testbed.polling import wait_until
 from tools.testbed.processes import get_binary_path
+from tools.testbed.removal import remove_path
 from tools.testbed.spec import DataPath
 from tools.testbed.tmpfs import mount_tmpfs
 
@@ -166,11 +166,11 @@ def prepare_label_reuse(cluster, size):
     source.write_bytes(os.urandom(size))
     sender = cluster.start_send(source, DATASET, "--version", "v1")
     sender.wait_for_report()
-    shutil.rmtree(sender.state_directory)
+    remove_path(sender.state_directory)
     for receiver in cluster.receivers:
         receiver.kill()
     for receiver in cluster.receivers[:-1]:
-        shutil.rmtree(receiver.data_directory)
+        remove_path(receiver.data_directory)
     invert_bytes(source, source.stat().st_size - 1)
     return source
 

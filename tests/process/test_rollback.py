@@ -1,9 +1,9 @@
-import shutil
 
 import pytest
 from support import DATASET, MB, check_delivery, generate_source, get_ejections, push_dataset, wait_for_version
 
 from tools.testbed.polling import wait_until
+from tools.testbed.removal import remove_path
 from tools.testbed.spec import DataPath
 
 
@@ -25,7 +25,9 @@ def get_version_directory(receiver, version):
 
 def corrupt_version(receiver, version):
     files = (path for path in get_version_directory(receiver, version).rglob("*") if path.is_file())
-    with max(files, key=lambda path: path.stat().st_size).open("r+b") as file:
+    path = max(files, key=lambda path: path.stat().st_size)
+    path.chmod(0o644)
+    with path.open("r+b") as file:
         file.write(b"corrupt bytes")
 
 
@@ -57,10 +59,10 @@ def test_missing_and_damaged_copies_are_fetched_from_the_only_holder(start_clust
     cluster = start_cluster(8, data_path=data_path)
     first, _, _ = push_two_versions(cluster)
     for receiver in cluster.receivers[:6]:
-        shutil.rmtree(get_version_directory(receiver, "v1"))
+        remove_path(get_version_directory(receiver, "v1"))
     corrupt_version(cluster.receivers[6], "v1")
     cluster.receivers[0].kill()
-    shutil.rmtree(cluster.receivers[0].data_directory)
+    remove_path(cluster.receivers[0].data_directory)
     cluster.receivers[0].start()
     check_delivery(cluster, start_rollback(cluster, "v1"), first)
 

@@ -21,6 +21,7 @@ from tools.testbed.datasets import hash_files, invert_bytes, list_files_by_size
 from tools.testbed.nodes import run_treecast
 from tools.testbed.polling import wait_until
 from tools.testbed.processes import get_binary_path
+from tools.testbed.removal import remove_path
 
 
 def test_status_names_the_rate_cap_that_slows_a_push(cluster):
@@ -103,7 +104,7 @@ def test_clean_up_leaves_the_version_that_a_job_holds(cluster):
 
 
 @pytest.mark.parametrize(
-    "damage_file", [lambda path: invert_bytes(path, 100), lambda path: path.unlink()], ids=["rot", "deletion"]
+    "damage_file", [lambda path: invert_bytes(path, 100), remove_path], ids=["rot", "deletion"]
 )
 def test_verify_finds_damage_and_closes_the_gate_until_neighbours_repair_it(cluster, damage_file):
     receiver, source = cluster.receivers[0], generate_source(cluster, 4 * MB)

@@ -1,7 +1,5 @@
 """Canaries, revocation, retirement, and rollback after changes of the fleet."""
 
-import shutil
-
 import pytest
 from support import (
     DATASET,
@@ -18,6 +16,7 @@ from tools.testbed.datasets import invert_bytes, list_files_by_size
 from tools.testbed.nodes import run_treecast
 from tools.testbed.polling import wait_until
 from tools.testbed.processes import get_binary_path
+from tools.testbed.removal import remove_path
 from tools.testbed.spec import DataPath
 
 
@@ -43,7 +42,7 @@ def list_change_times(receiver):
 
 def wipe_receiver(receiver, *options):
     receiver.kill()
-    shutil.rmtree(receiver.data_directory)
+    remove_path(receiver.data_directory)
     receiver.start(*options)
 
 

@@ -1,6 +1,5 @@
 """A recorded dataset push."""
 
-import shutil
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
@@ -14,6 +13,7 @@ from tools.testbed.hashing import hash_files
 from tools.testbed.nodes import JsonObject, Receiver
 from tools.testbed.polling import wait_until
 from tools.testbed.processes import Argument
+from tools.testbed.removal import remove_path
 
 
 class Push(RecordedTransfer):
@@ -47,7 +47,7 @@ class Push(RecordedTransfer):
     def erase_disk(self, receiver: Receiver) -> None:
         """`receiver` must be stopped."""
         self.recorder.record_disk_fault(receiver)
-        shutil.rmtree(receiver.data_directory)
+        remove_path(receiver.data_directory)
 
     def damage_disk(self, receiver: Receiver) -> int:
         """Inverts the first byte of each generated file on the disk of the stopped `receiver`. Returns their number."""

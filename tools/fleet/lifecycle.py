@@ -2,7 +2,6 @@
 
 import argparse
 import functools
-import shutil
 import time
 from collections.abc import Callable
 
@@ -13,6 +12,7 @@ from tools.fleet.values import FleetError
 from tools.testbed.nodes import query_status
 from tools.testbed.polling import wait_until
 from tools.testbed.processes import Argument
+from tools.testbed.removal import remove_path
 
 _LOSS_OPTIONS = ("loss_percent", "lossy_links", "lossy_link_percent", "seed")
 
@@ -63,4 +63,4 @@ def clean_host(settings: Settings, _: argparse.Namespace) -> None:
     stop_daemons(list_daemons(settings), force=True)
     for directory in (settings.receivers_directory, settings.run_directory):
         if directory.exists():
-            shutil.rmtree(directory)
+            remove_path(directory)
