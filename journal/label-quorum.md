@@ -49,3 +49,10 @@ two commits. The slowest runs coincided with other load on the host. On a disk, 
 | `1kb-to-300` | 9 | 0.293 s (0.263 to 0.910) | 0.287 s (0.271 to 0.776) |
 
 In `1kb-to-300`, members send 19% more bytes, for the two further rounds of offers.
+
+## Checking the fault finder
+
+| Defect put into the production code | Result |
+| --- | --- |
+| A quarter of the roster counts as a majority | `commit` fails in 98 of 600 seeds |
+| Members overwrite their vote, and the sender ignores other bindings | `label` fails in 70 of 400 seeds, of which 100 have rival senders |

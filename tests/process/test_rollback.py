@@ -106,8 +106,8 @@ def test_unknown_version_is_refused(cluster):
 
 
 def test_ejections_do_not_prolong_a_rollback_that_nobody_can_serve(start_cluster):
-    cluster = start_cluster(12, receiver_options=("--keep-versions", "1"))
+    cluster = start_cluster(12, site_count=3, rack_size=2, receiver_options=("--keep-versions", "1"))
     push_two_versions(cluster)
-    report = start_rollback(cluster, "v1", "--eject-after", "6s").wait_for_report(1)
+    report = start_rollback(cluster, "v1", "--eject-after", "6s", "--max-ejected", "100%").wait_for_report(1)
     assert "no receiver has confirmed an intact copy" in report["error"]
     assert report["duration_s"] < 24  # The timeout is 16 s.

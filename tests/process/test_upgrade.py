@@ -90,6 +90,15 @@ def test_new_version_reuses_stored_chunks_and_stored_labels_stay_bound(cluster):
     assert cluster.receivers[0].get_transfer("reference")["reused_bytes"] > 0.8 * len(genome)
 
 
+def test_stored_label_is_kept_against_a_sender_without_state(cluster):
+    cluster.start_receivers()
+    arguments = ["send", cluster.get_source("v2"), "--dataset", "reference", "--version", "v1"]
+    sender = cluster.start_sender("reference", arguments, state_directory=cluster.directory / "empty-state")
+    assert "version_conflict" in sender.wait_for_report(1)["error"]
+    for receiver in cluster.receivers:
+        assert receiver.run_command("wait", "reference", "--version", "v1", "--timeout", "0s").returncode == 0
+
+
 def test_repeated_send_reaches_the_member_that_was_down(cluster):
     cluster.start_receivers()
     source = cluster.get_source("v2")

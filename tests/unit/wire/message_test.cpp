@@ -70,8 +70,8 @@ size_t compute_largest_offer_size(size_t label_size, size_t member_name_size) {
 
 // Only an IPv4 path can be this small: every IPv6 path carries 1,280 bytes.
 TEST(MessageTest, OfferFitsSmallPackets) {
-  EXPECT_LE(compute_largest_offer_size(24, 24), kMinPacketSize);
-  EXPECT_LE(compute_largest_offer_size(kMaxLabelSize, kMaxMemberNameSize), 1000);
+  EXPECT_LE(compute_largest_offer_size(48, kMaxMemberNameSize), kMinPacketSize);
+  EXPECT_LE(compute_largest_offer_size(kMaxLabelSize, kMaxMemberNameSize), 640);
 }
 
 TEST(AnnouncementTest, LabelsAreSafeFileNames) {
