@@ -9,6 +9,7 @@ import contextlib
 import secrets
 import shutil
 import subprocess
+import tempfile
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
@@ -19,12 +20,14 @@ import psutil
 
 from bench import nightly_data
 from bench.arguments import parse_size
-from bench.cases import GB, GBIT, MB
-from bench.drivers.treecast import DATASET_NAME
+from bench.cases import GB, GBIT, MB, Case
+from bench.drivers.treecast import DATASET_NAME, SharedNetworkCluster
+from bench.transfers import create_network
 from tools.testbed.cluster import Cluster
 from tools.testbed.datasets import generate_dataset, write_seeded_file
 from tools.testbed.layout import SENDER_NAME
 from tools.testbed.loop_disk import mount_loop_disk
+from tools.testbed.namespaces import Network
 from tools.testbed.polling import wait_until
 from tools.testbed.spec import ClusterSpec, DataPath
 from tools.testbed.tmpfs import mount_tmpfs
@@ -36,6 +39,7 @@ TIMEOUT_SECONDS = 600
 @dataclass
 class Testbed:
     cluster: Cluster
+    network: Network
     source: Path
     device: Path
     read_seconds: float | None = None
@@ -46,7 +50,7 @@ class Testbed:
         return self.cluster.receivers[0].get_current_directory(dataset)
 
     def limit_links(self, rate: int | None) -> None:
-        for host in self.cluster.get_network().hosts:
+        for host in self.network.hosts:
             host.set_rate(rate)
 
     def wait_until_idle(self) -> None:
@@ -69,7 +73,7 @@ class Testbed:
         counters = nightly_data.read_device_counters(self.device)
         read_mb, written_mb = ((end - start) / MB for start, end in zip(start_counters, counters))
         cpu_seconds = sum(process.cpu_times()[:2]) - start_cpu_seconds
-        subprocess.run(["diff", "--recursive", "--brief", self.source, copy], check=True)
+        nightly_data.check_copy(self.source, copy)
         ratio = f" = {seconds / self.read_seconds:.2f} R" if self.read_seconds else ""
         usage = f"read {read_mb:.0f} MB, wrote {written_mb:.1f} MB, CPU {cpu_seconds:.1f} s"
         print(f"{label}: {seconds:.2f} s{ratio}, {usage}", flush=True)
@@ -96,20 +100,24 @@ class Testbed:
 
 
 @contextlib.contextmanager
-def create_testbed(file_system: str, size_bytes: int, work_directory: Path | None) -> Iterator[Testbed]:
-    with Cluster(ClusterSpec(1, DataPath.MULTICAST), work_directory) as cluster:
+def create_testbed(file_system: str, size_bytes: int, work_directory: Path) -> Iterator[Testbed]:
+    with (
+        create_network(Case(1, GBIT, size_bytes)) as network,
+        SharedNetworkCluster(ClusterSpec(1, DataPath.MULTICAST), network, work_directory, None) as cluster,
+    ):
         mounts = cluster.resources
         memory = mounts.enter_context(mount_tmpfs(cluster.directory / "memory", 2 * size_bytes))
         data_directory, image_path = cluster.receivers[0].data_directory, cluster.directory / "image"
         device = mounts.enter_context(mount_loop_disk(data_directory, image_path, file_system, 4 * size_bytes + GB))
         cluster.start_receivers()
-        yield Testbed(cluster, memory / "source", device)
+        yield Testbed(cluster, network, memory / "source", device)
 
 
-def measure_changes(file_system: str, size_bytes: int, work_directory: Path | None) -> None:
+def measure_changes(file_system: str, size_bytes: int, work_directory: Path) -> None:
     changed_bytes = int(CHANGED_FRACTION * size_bytes)
     with create_testbed(file_system, size_bytes, work_directory) as testbed:
-        generate_dataset(testbed.source, size_bytes, seed=1, file_count=1000)
+        nightly_data.generate_large_dataset(testbed.source, size_bytes, secrets.randbits(48))
+        testbed.limit_links(None)
         copy = testbed.push_source()
         testbed.wait_until_idle()
         testbed.read_seconds = nightly_data.time_direct_read(copy)
@@ -126,10 +134,9 @@ def measure_changes(file_system: str, size_bytes: int, work_directory: Path | No
             testbed.measure_copy(f"{file_system} inside a file", testbed.push_source)
 
 
-def measure_new_data(file_system: str, size_bytes: int, work_directory: Path | None) -> None:
+def measure_new_data(file_system: str, size_bytes: int, work_directory: Path) -> None:
     """The link limits these pushes, so one copy has a 32nd of `size_bytes`."""
     with create_testbed(file_system, size_bytes, work_directory) as testbed:
-        testbed.limit_links(GBIT)
         path = write_seeded_file(testbed.source / "copy0", size_bytes // 32, secrets.randbits(48))
         testbed.measure_copy(f"{file_system} one file", testbed.push_source)
         write_seeded_file(path, size_bytes // 32, secrets.randbits(48))
@@ -139,7 +146,7 @@ def measure_new_data(file_system: str, size_bytes: int, work_directory: Path | N
         testbed.measure_copy(f"{file_system} five copies", partial(testbed.push_source, "copies"))
 
 
-def measure_dead_members(size_bytes: int, work_directory: Path | None) -> None:
+def measure_dead_members(size_bytes: int, work_directory: Path) -> None:
     """300 receivers on loopback get a 4,000th of `size_bytes`."""
     size_bytes //= 4000
     with Cluster(ClusterSpec(300, DataPath.LOOPBACK, tmpfs_bytes=1200 * size_bytes + GB), work_directory) as cluster:
@@ -164,7 +171,7 @@ def measure_dead_members(size_bytes: int, work_directory: Path | None) -> None:
         print(f"300 members, 3 dead since the previous push: {time_push():.2f} s", flush=True)
 
 
-CASES: dict[str, Callable[[int, Path | None], None]] = {
+CASES: dict[str, Callable[[int, Path], None]] = {
     "changes-ext4": partial(measure_changes, "ext4"),
     "changes-xfs": partial(measure_changes, "xfs"),
     "new-ext4": partial(measure_new_data, "ext4"),
@@ -177,7 +184,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(prog="python3 -m bench.nightly", description=__doc__)
     parser.add_argument("--case", action="append", choices=CASES, help="may be repeated (default: all)")
     parser.add_argument("--size", type=parse_size, default=16 * GB, help="of the dataset (default: 16GB)")
-    parser.add_argument("--work-dir", type=Path, help="holds the disk images, of up to 3.1 times --size")
+    parser.add_argument("--work-dir", type=Path, default=tempfile.gettempdir(), help="needs 3.1 times --size")
     arguments = parser.parse_args()
     for name in arguments.case or CASES:
         CASES[name](arguments.size, arguments.work_dir)

@@ -1,4 +1,4 @@
-"""The changes between two nights, and measurements of the disk that holds a copy."""
+"""A large dataset, its changes between two nights, and measurements of the disk that holds a copy."""
 
 import mmap
 import os
@@ -7,11 +7,53 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from tools.testbed.datasets import list_files_by_size, write_seeded_file
+from tools.testbed.datasets import draw_file_sizes, list_files_by_size, write_seeded_file
+from tools.testbed.seeded_bytes import SeededBytes
 
-_READ_BYTES = 4 << 20
-_READ_THREAD_COUNT = 16
+_BLOCK_BYTES = 4 << 20
+_THREAD_COUNT = 16
 _EDIT_COUNT = 64
+
+
+def _list_blocks(directory: Path) -> list[tuple[Path, int]]:
+    files = list_files_by_size(directory)
+    return [(path, offset) for path in files for offset in range(0, path.stat().st_size, _BLOCK_BYTES)]
+
+
+def generate_large_dataset(source: Path, size_bytes: int, seed: int) -> None:
+    """Writes 1,000 files, whose heavy-tailed sizes are the same for each seed. Threads share the largest ones."""
+
+    def write_block(block: tuple[Path, int]) -> None:
+        path, offset = block
+        content = SeededBytes(f"{seed}/{path.name}", offset).read(min(_BLOCK_BYTES, path.stat().st_size - offset))
+        with path.open("r+b") as file:
+            os.pwrite(file.fileno(), content, offset)
+
+    source.mkdir()
+    for index, size in enumerate(draw_file_sizes(size_bytes, 1000, seed=1)):
+        with (source / f"part{index % 5}-file{index:06}.bin").open("wb") as file:
+            file.truncate(size)
+    with ThreadPoolExecutor(_THREAD_COUNT) as pool:
+        list(pool.map(write_block, _list_blocks(source)))
+
+
+def check_copy(source: Path, copy: Path) -> None:
+    """Raises RuntimeError unless `copy` has the names, sizes and bytes of `source`."""
+
+    def read_block(path: Path, offset: int) -> bytes:
+        with path.open("rb") as file:
+            content = os.pread(file.fileno(), _BLOCK_BYTES, offset)
+            os.posix_fadvise(file.fileno(), offset, _BLOCK_BYTES, os.POSIX_FADV_DONTNEED)
+            return content
+
+    def is_equal(block: tuple[Path, int]) -> bool:
+        path, offset = block
+        return read_block(path, offset) == read_block(copy / path.name, offset)
+
+    sizes = [{path.name: path.stat().st_size for path in directory.iterdir()} for directory in (source, copy)]
+    with ThreadPoolExecutor(_THREAD_COUNT) as pool:
+        if sizes[0] != sizes[1] or not all(pool.map(is_equal, _list_blocks(source))):
+            raise RuntimeError(f"{copy} differs from {source}")
 
 
 def replace_whole_files(source: Path, changed_bytes: int, seed: int) -> None:
@@ -41,11 +83,10 @@ def evict_cached_files(directory: Path) -> None:
 
 def time_direct_read(directory: Path) -> float:
     """Returns the seconds that parallel direct reads take for all files in `directory`."""
-    files = list_files_by_size(directory)
-    blocks = iter([(path, offset) for path in files for offset in range(0, path.stat().st_size, _READ_BYTES)])
+    blocks = iter(_list_blocks(directory))
 
     def read_blocks(_: int) -> None:
-        buffer = mmap.mmap(-1, _READ_BYTES, mmap.MAP_PRIVATE)
+        buffer = mmap.mmap(-1, _BLOCK_BYTES, mmap.MAP_PRIVATE)
         buffer.madvise(mmap.MADV_HUGEPAGE)
         for path, offset in blocks:
             descriptor = os.open(path, os.O_RDONLY | os.O_DIRECT)
@@ -53,8 +94,8 @@ def time_direct_read(directory: Path) -> float:
             os.close(descriptor)
 
     start_time = time.monotonic()
-    with ThreadPoolExecutor(_READ_THREAD_COUNT) as pool:
-        list(pool.map(read_blocks, range(_READ_THREAD_COUNT)))
+    with ThreadPoolExecutor(_THREAD_COUNT) as pool:
+        list(pool.map(read_blocks, range(_THREAD_COUNT)))
     return time.monotonic() - start_time
 
 
