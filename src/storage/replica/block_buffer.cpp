@@ -50,11 +50,13 @@ void BlockBuffer::write(Offset offset, ByteView bytes, bool is_sparse) {
   for (size_t copied_size = 0; copied_size < bytes.size();) {
     const Offset begin = offset + copied_size;
     Block& block = blocks_[begin / kBlockSize];
-    const bool is_block_sparse = block.memory ? !block.sparse_ranges.empty() : is_sparse;
-    if (!block.memory && is_sparse) block.memory = std::make_shared<MappedMemory>(kBlockSize);
-    if (!block.memory) make_dense(block);
+    if (!block.memory && (block.pages.empty() ? is_sparse : block.pages.size() * kPageSize < kBlockSize / 2)) {
+      std::shared_ptr<Page>& page = block.pages[begin / kPageSize];
+      if (!page) page = std::make_shared<Page>();
+    } else {
+      make_dense(block);
+    }
     const MutableByteView piece = get_first_piece({begin, offset + bytes.size()});
-    if (is_block_sparse) block.sparse_ranges.insert({begin, begin + piece.size()});
     copy_non_temporal(bytes.subspan(copied_size, piece.size()), piece.data());
     copied_size += piece.size();
   }
@@ -73,7 +75,9 @@ PinnedRange BlockBuffer::pin_range(Range range) const {
   PinnedRange pinned;
   for (; !range.empty(); range.begin += pinned.pieces.back().size()) {
     pinned.pieces.push_back(get_first_piece(range));
-    pinned.owners.push_back(blocks_.at(range.begin / kBlockSize).memory);
+    const Block& block = blocks_.at(range.begin / kBlockSize);
+    pinned.owners.push_back(block.memory ? std::shared_ptr<void>(block.memory)
+                                         : block.pages.at(range.begin / kPageSize));
   }
   return pinned;
 }
@@ -97,18 +101,18 @@ void BlockBuffer::shrink_pool() { pool_->free_unused_blocks(blocks_.empty()); }
 uint64_t BlockBuffer::get_allocated_size() const { return (blocks_.size() + pool_->get_block_count()) * kBlockSize; }
 
 void BlockBuffer::make_dense(Block& block) {
-  if (block.memory && block.sparse_ranges.empty()) return;
-  const auto sparse_memory = std::exchange(block.memory, pool_->acquire_block());
-  for (const Range range : block.sparse_ranges.get_ranges()) {
-    const size_t position = range.begin % kBlockSize;
-    std::memcpy(&block.memory->get_bytes()[position], &sparse_memory->get_bytes()[position], range.size());
+  if (block.memory) return;
+  block.memory = pool_->acquire_block();
+  for (const auto& [index, page] : std::exchange(block.pages, {})) {
+    std::memcpy(&block.memory->get_bytes()[index * kPageSize % kBlockSize], page->data(), kPageSize);
   }
-  block.sparse_ranges.clear();
 }
 
 MutableByteView BlockBuffer::get_first_piece(Range range) const {
+  const Block& block = blocks_.at(range.begin / kBlockSize);
   const MutableByteView rest =
-      blocks_.at(range.begin / kBlockSize).memory->get_bytes().subspan(range.begin % kBlockSize);
+      block.memory ? block.memory->get_bytes().subspan(range.begin % kBlockSize)
+                   : MutableByteView(*block.pages.at(range.begin / kPageSize)).subspan(range.begin % kPageSize);
   return rest.first(std::min<uint64_t>(rest.size(), range.size()));
 }
 

@@ -13,7 +13,7 @@ namespace treecast {
 /// The memory that holds a range of the log. It stays valid, on any thread, whatever happens to the buffer.
 struct PinnedRange {
   std::vector<MutableByteView> pieces;
-  std::vector<std::shared_ptr<MappedMemory>> owners;
+  std::vector<std::shared_ptr<void>> owners;
 
   Pieces get_pieces() const { return {pieces.begin(), pieces.end()}; }
 };
@@ -46,13 +46,17 @@ class BlockBuffer {
 
  private:
   class Pool;
+  static constexpr uint64_t kPageSize = 8 * kKiB;
+  using Page = std::array<uint8_t, kPageSize>;
+  /// A sparse block takes its pages from the heap. A mapping of its own would cost page faults, and its removal would
+  /// interrupt every thread that is verifying content.
   struct Block {
-    std::shared_ptr<MappedMemory> memory;
-    RangeSet sparse_ranges;  ///< The bytes written to a sparse block. Empty if `memory` is from the pool.
+    std::shared_ptr<MappedMemory> memory;             ///< Null for a sparse block.
+    std::map<uint64_t, std::shared_ptr<Page>> pages;  ///< Of a sparse block, by offset / kPageSize.
     TimePoint first_visit_time = kInfiniteFuture;
   };
 
-  /// The memory for the longest prefix of `range` that lies in one block.
+  /// The memory for the longest prefix of `range` that lies in one block, or one page of a sparse block.
   MutableByteView get_first_piece(Range range) const;
   /// Gives a new or sparse block memory from the pool.
   void make_dense(Block& block);
