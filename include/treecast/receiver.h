@@ -48,6 +48,8 @@ class Receiver {
   void run();
   /// Thread-safe and async-signal-safe.
   void stop();
+  /// Makes run() read `key_file` again. A bad file is logged, and changes nothing. Thread-safe and async-signal-safe.
+  void reload_keys();
 
  private:
   class Implementation;

@@ -58,6 +58,7 @@ struct SendReport {
   std::map<std::string, std::vector<std::string>> conditions;  ///< The members that were ever in each condition.
   RepairOrigins repair_origins;
   CounterValues counters;
+  std::vector<std::string> removed;       ///< The members that left the roster during the transfer.
   std::string operation = "send";         ///< Or "rollback", "revoke" or "retire".
   std::vector<std::string> not_selected;  ///< See SenderOptions::selectors.
   std::vector<ReportedLateJoin> joined_late;

@@ -58,6 +58,9 @@ struct SenderOptions {
 
   /// Limits a push or rollback to the members that match any of these: "site=GLOB", "rack=SITE/GLOB" or "name=GLOB".
   std::vector<std::string> selectors;
+  /// Keeps remote sites from relaying to each other. Off because the sender's site then limits a push without a group;
+  /// turn it on if the paths between remote sites are slow or costly (journal/tree-planner.md).
+  bool has_independent_sites = false;
 };
 
 struct DatasetInput {
@@ -104,6 +107,8 @@ class Sender {
 
   /// Makes the running send, and every later one, return a failed report. Thread-safe and async-signal-safe.
   void stop();
+  /// Makes the running send read `roster_file` again. A bad file is logged, and changes nothing. Safe like stop().
+  void reload_roster();
 
  private:
   struct Implementation;

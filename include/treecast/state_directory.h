@@ -30,6 +30,10 @@ void cancel_send(const SendReference& send);
 /// Ejects a member with the reason "operator". Throws Error if the send is not running or refuses.
 void eject_member(const SendReference& send, const std::string& member_name);
 
+/// Makes the sender read its roster file again, and returns a one-line summary of the changes once they are in force.
+/// Throws UsageError for a bad file, which changes nothing, and Error if the send is not running or has its verdict.
+std::string reload_roster(const SendReference& send);
+
 /// An empty field matches every report.
 struct ReportFilter {
   std::string name;

@@ -66,6 +66,8 @@ class Workload::SenderProcess final : public Process, private MembershipJournal 
     transfer.journal->append(notice);
   }
   const std::vector<Notice>& get_durable_notices() const override { return transfer.journal->get_durable_notices(); }
+  void record_roster(const Bytes& encoded_roster) override { transfer.journal->record_roster(encoded_roster); }
+  const Bytes& get_recorded_roster() const override { return transfer.journal->get_recorded_roster(); }
   const std::optional<std::string>& get_error() const override { return transfer.journal->get_error(); }
 
   Announcement create_announcement(const Node& node) {

@@ -92,11 +92,11 @@ std::vector<StoredTransfer> VirtualStorage::load_transfers() {
   return disk_.transfer ? std::vector{*disk_.transfer} : std::vector<StoredTransfer>();
 }
 
-std::shared_ptr<const TopologyLoad> VirtualStorage::load_topology(const Announcement& announcement,
+std::shared_ptr<const TopologyLoad> VirtualStorage::load_topology(const Signed<Announcement>& announcement,
                                                                   std::optional<Bytes> fetched_roster) {
-  if (fetched_roster) disk_.cached_roster = announcement.roster;
+  if (fetched_roster) disk_.cached_roster = announcement.value.roster;
   return std::make_shared<TopologyLoad>(
-      TopologyLoad{false, disk_.cached_roster == announcement.roster ? log_.topology : nullptr});
+      TopologyLoad{false, disk_.cached_roster == announcement.value.roster ? log_.topology : nullptr});
 }
 
 std::unique_ptr<Replica> VirtualStorage::open_replica(const Signed<Announcement>& announcement) {

@@ -23,7 +23,7 @@ class VirtualStorage final : public ReplicaStore {
   VirtualStorage(Node& node, const VirtualLog& log, VirtualDisk& disk) : node_(node), log_(log), disk_(disk) {}
 
   std::vector<StoredTransfer> load_transfers() override;
-  std::shared_ptr<const TopologyLoad> load_topology(const Announcement& announcement,
+  std::shared_ptr<const TopologyLoad> load_topology(const Signed<Announcement>& announcement,
                                                     std::optional<Bytes> fetched_roster) override;
   std::unique_ptr<Replica> open_replica(const Signed<Announcement>& announcement) override;
   std::unique_ptr<Replica> open_predecessor(const Signed<Announcement>&) override { return nullptr; }

@@ -18,6 +18,7 @@ struct VirtualSenderDisk {
   uint64_t generation = 0;
   SourceStatus source_status;
   std::vector<Notice> notices;
+  Bytes recorded_roster;
 };
 
 /// A dataset that can be read at any rate, or a stream whose producer writes one frame at a time.
@@ -58,6 +59,8 @@ class VirtualSender final : public Process, private MembershipJournal {
  private:
   void append(const Notice& notice) override;
   const std::vector<Notice>& get_durable_notices() const override { return disk_.notices; }
+  void record_roster(const Bytes& encoded_roster) override { disk_.recorded_roster = encoded_roster; }
+  const Bytes& get_recorded_roster() const override { return disk_.recorded_roster; }
   const std::optional<std::string>& get_error() const override { return disk_.source_status.error; }
 
   Node& node_;

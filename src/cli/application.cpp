@@ -32,6 +32,7 @@ void add_commands(CLI::App& application) {
   add_monitor_command(application);
   add_cancel_command(application);
   add_eject_command(application);
+  add_reload_command(application);
   add_reports_command(application);
   add_fanout_command(application);
 }

@@ -41,6 +41,7 @@ void add_fanout_command(CLI::App& application);
 void add_monitor_command(CLI::App& application);
 void add_cancel_command(CLI::App& application);
 void add_eject_command(CLI::App& application);
+void add_reload_command(CLI::App& application);
 void add_reports_command(CLI::App& application);
 
 }  // namespace treecast

@@ -20,7 +20,9 @@ int run_receiver(ReceiverOptions options) {
     options.watchdog_interval = std::chrono::microseconds(timeout_us) / 3;
   }
   Receiver receiver(std::move(options));
-  const ScopedSignalHandler signal_handler([&receiver](int) { receiver.stop(); });
+  const ScopedSignalHandler signal_handler(
+      [&receiver](int signal_number) { signal_number == SIGHUP ? receiver.reload_keys() : receiver.stop(); },
+      {SIGINT, SIGTERM, SIGHUP});
   sd_notify(0, "READY=1");
   receiver.run();
   sd_notify(0, "STOPPING=1");

@@ -27,7 +27,9 @@ SendReport send_with_progress(SenderOptions options, const SendFunction& send) {
   ProgressDisplay display;
   options.on_progress = std::bind_front(&ProgressDisplay::update, &display);
   Sender sender(std::move(options));
-  const ScopedSignalHandler signal_handler([&sender](int) { sender.stop(); });
+  const ScopedSignalHandler signal_handler(
+      [&sender](int signal_number) { signal_number == SIGHUP ? sender.reload_roster() : sender.stop(); },
+      {SIGINT, SIGTERM, SIGHUP});
   return send(sender);
 }
 

@@ -40,7 +40,10 @@ void add_network_options(CLI::App& command, SenderOptions& options) {
   command.add_option("--mtu", options.mtu, "Largest IP packet (default: the route's MTU)")->type_name("BYTES");
   command.add_option("--site", options.site, "The sender's site in the roster (default: by address)")
       ->type_name("NAME");
-  command.add_flag("--chain-sites", options.chains_sites, "Let remote sites relay to each other");
+  command.add_flag("--chain-sites", options.chains_sites, "Let remote sites relay to each other, also with a group");
+  command
+      .add_flag("--no-chain-sites", options.has_independent_sites, "Feed each remote site from the sender's site only")
+      ->excludes("--chain-sites");
   command.add_option("--stripes", options.stripe_count, "Number of acknowledgment trees (default: 8)")->type_name("N");
   command.add_option("--max-children", options.max_children, "Children per head and stripe (default: automatic)")
       ->type_name("N");

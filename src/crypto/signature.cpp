@@ -35,13 +35,24 @@ Signature Signer::sign(std::string_view context, ByteView message) const {
   return signature;
 }
 
-Verifier::Verifier(const std::vector<PublicKey>& public_keys) : keys_(public_keys) {
+Verifier::Verifier(const std::vector<PublicKey>& public_keys) {
   TREECAST_CHECK(sodium_init() >= 0);
+  replace_keys(public_keys);
+}
+
+void Verifier::replace_keys(const std::vector<PublicKey>& public_keys) {
+  const std::lock_guard lock(shared_->mutex);
+  shared_->keys = public_keys;
+}
+
+std::vector<PublicKey> Verifier::copy_keys() const {
+  const std::lock_guard lock(shared_->mutex);
+  return shared_->keys;
 }
 
 bool Verifier::verify(std::string_view context, ByteView message, const Signature& signature) const {
   const Bytes bytes = build_signed_bytes(context, message);
-  return std::ranges::any_of(keys_, [&](const PublicKey& key) {
+  return std::ranges::any_of(copy_keys(), [&](const PublicKey& key) {
     return crypto_sign_verify_detached(signature.data(), bytes.data(), bytes.size(), key.data()) == 0;
   });
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+#include <mutex>
 #include <string_view>
 
 #include "base/bytes.h"
@@ -33,9 +35,18 @@ class Verifier {
   explicit Verifier(const std::vector<PublicKey>& public_keys);
 
   [[nodiscard]] bool verify(std::string_view context, ByteView message, const Signature& signature) const;
+  /// Also applies to all copies of this object.
+  void replace_keys(const std::vector<PublicKey>& public_keys);
 
  private:
-  std::vector<PublicKey> keys_;
+  struct SharedKeys {
+    std::mutex mutex;
+    std::vector<PublicKey> keys;
+  };
+
+  std::vector<PublicKey> copy_keys() const;
+
+  std::shared_ptr<SharedKeys> shared_ = std::make_shared<SharedKeys>();
 };
 
 }  // namespace treecast

@@ -77,6 +77,10 @@ class MembershipJournal {
   virtual void append(const Notice& notice) = 0;
   /// The notices that would survive a power loss, in order, those of the transfer's earlier runs included.
   virtual const std::vector<Notice>& get_durable_notices() const = 0;
+  /// Stores the encoded roster, after the notices that were appended so far.
+  virtual void record_roster(const Bytes& encoded_roster) = 0;
+  /// The latest one, durable or not. Empty at the start of a transfer, and after its delivery.
+  virtual const Bytes& get_recorded_roster() const = 0;
   /// Set after a failed write or sync. Fails the send.
   virtual const std::optional<std::string>& get_error() const = 0;
 };
@@ -183,7 +187,7 @@ class ReplicaStore {
   virtual std::vector<StoredTransfer> load_transfers() = 0;
   /// Starts to build the announcement's topology from the cached roster, or from `fetched_roster`, which is then
   /// cached.
-  virtual std::shared_ptr<const TopologyLoad> load_topology(const Announcement& announcement,
+  virtual std::shared_ptr<const TopologyLoad> load_topology(const Signed<Announcement>& announcement,
                                                             std::optional<Bytes> fetched_roster) = 0;
   /// Resumes the transfer if it is the current one of its name, and otherwise makes it the current one.
   /// Any earlier Replica of that kind and name has been destroyed.

@@ -24,6 +24,13 @@ std::string read_input_file(const std::filesystem::path& path) {
   throw_io_error("read", path, errno);
 }
 
+void require_regular_file(std::string_view description, const std::filesystem::path& path) {
+  std::error_code error;
+  if (is_regular_file(path, error)) return;
+  throw UsageError(
+      fmt::format("{} {}: {}", description, path.string(), error ? error.message() : "not a regular file"));
+}
+
 void warn_if_world_readable(const std::filesystem::path& path) {
   using std::filesystem::perms;
   std::error_code error;

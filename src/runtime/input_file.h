@@ -20,6 +20,9 @@ auto parse_input_file(std::string_view description, const std::filesystem::path&
   }
 }
 
+/// Throws UsageError unless `path` can be read a second time, which a pipe cannot.
+void require_regular_file(std::string_view description, const std::filesystem::path& path);
+
 /// Logs a warning if the mode of the regular file `path` lets all users read it.
 void warn_if_world_readable(const std::filesystem::path& path);
 

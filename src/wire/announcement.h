@@ -197,6 +197,7 @@ enum class EjectionReason : uint8_t {
   kVersionConflict,  ///< The receiver holds different contents under the same version label.
   kWrongName,        ///< The roster address answers with another name.
   kOperator,
+  kRemoved,  ///< The roster no longer lists the member.
   kUnknown,  ///< A reason that only a later release knows.
   kMaxValue = kUnknown
 };
@@ -215,10 +216,12 @@ struct Notice {
   std::optional<EjectionReason> reason;  ///< nullopt readmits the member.
   Offset durable_offset = 0;             ///< The member's confirmed log offset at the decision.
   std::string detail;
+  uint64_t generation = 0;         ///< For kRemoved: the first one without the member.
+  std::optional<Address> address;  ///< For kRemoved: the member's last one.
 
   bool decode_version1(ByteView bytes);
   void visit_fields(auto& visit) {
-    visit(Fixed{transfer_id}, member_name, sequence_number, reason, durable_offset, detail);
+    visit(Fixed{transfer_id}, member_name, sequence_number, reason, durable_offset, detail, generation, address);
   }
 };
 

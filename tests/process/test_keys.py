@@ -1,5 +1,6 @@
 """Without the cluster key nobody reads, injects or confirms data. Without the sender key nobody publishes."""
 
+import signal
 import stat
 import sys
 from pathlib import Path
@@ -50,6 +51,27 @@ def test_sender_with_a_wrong_key_publishes_nothing(cluster):
         sender = cluster.start_send(other_source, DATASET, "--key", key_path, "--eject-after", "3s")
         assert sender.wait_for_exit(60) == expected_code
     assert cluster.find_wrong_copies(source, DATASET) == {}
+
+
+def test_sighup_reloads_the_keys_during_a_push(cluster):
+    key_path, new_keys = cluster.key_directory / "receiver.key", generate_foreign_keys(cluster)
+    old_line, new_line = key_path.read_text(), (new_keys / "receiver.key").read_text()
+
+    def reload_keys(text, expected_log_text):
+        key_path.write_text(text)
+        for process in (receiver.process for receiver in cluster.receivers):
+            process.send_signal(signal.SIGHUP)
+            wait_until(lambda: process.check_running() or expected_log_text in process.read_log(), "keys are reloaded")
+
+    sender, source = start_slow_push(cluster, 3)
+    reload_keys("no key", "keeping the previous keys")
+    reload_keys(new_line + old_line, "reloaded 2 key")
+    check_delivery(cluster, sender, source)
+    reload_keys(new_line, "reloaded 1 key")
+    new_source = generate_source(cluster, seed=2)
+    assert cluster.start_send(new_source, DATASET, "--eject-after", "2s").wait_for_exit(60) == 1
+    assert cluster.receivers[0].run_command("wait", DATASET, "--any-version", "--timeout", "0s").returncode == 0
+    push_dataset(cluster, new_source, "--key", new_keys / "sender.key")
 
 
 def test_group_traffic_is_encrypted_and_replayed_or_malformed_datagrams_change_nothing(start_cluster):

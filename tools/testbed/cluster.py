@@ -121,6 +121,13 @@ class Cluster:
         """Returns a receiver, not started, that uses the address of `receiver` with another `name` or key."""
         return self._create_receiver(dataclasses.replace(receiver.placement, name=name), receiver.address, key_path)
 
+    def write_roster(self, receivers: Sequence[Receiver]) -> None:
+        with self.roster_path.open("w") as roster:
+            writer = csv.writer(roster, lineterminator="\n")
+            writer.writerow(["name", "address", "site", "rack"])
+            for receiver in receivers:
+                writer.writerow([receiver.name, receiver.address, receiver.placement.site, receiver.placement.rack])
+
     def get_receiver(self, name: str) -> Receiver:
         return next(receiver for receiver in self.receivers if receiver.name == name)
 
@@ -157,11 +164,7 @@ class Cluster:
         for index, placement in enumerate(placements):
             address = f"{self.fabric.get_ip_address(placement.host)}:{ports[index % len(ports)]}"
             self.receivers.append(self._create_receiver(placement, address))
-        with self.roster_path.open("w") as roster:
-            writer = csv.writer(roster, lineterminator="\n")
-            writer.writerow(["name", "address", "site", "rack"])
-            for receiver in self.receivers:
-                writer.writerow([receiver.name, receiver.address, receiver.placement.site, receiver.placement.rack])
+        self.write_roster(self.receivers)
         if isinstance(self.fabric, FanoutFabric):
             self._processes.append(self.fabric.start_daemon(self.roster_path, self._get_log_path("fanout")))
 

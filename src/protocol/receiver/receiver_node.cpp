@@ -63,8 +63,10 @@ void ReceiverNode::handle_message(const Message& message, const Address& source_
   } else {
     transfer->poll_limiter.record_activity(now);
   }
-  if (!transfer->session) return;
   const auto* notice = std::get_if<Signed<Notice>>(&message.body);
+  if (notice != nullptr && notice->value.reason == EjectionReason::kRemoved)
+    return handle_removal(*transfer, *notice, source_address, now);
+  if (!transfer->session) return;
   if (notice != nullptr && !handle_notice(*transfer, *notice, message.origin)) return;
   transfer->session->handle_message(message, source_address, now);
 }
@@ -120,11 +122,24 @@ void ReceiverNode::poll_transfer(Transfer& transfer, PollTimer& timer) {
   if (needs_reopening) {
     restart_transfer(transfer, transfer.announcement, true, timer.now);
   }
-  if (!transfer.session && !transfer.is_absent_from_roster) {
+  if (!transfer.session && !transfer.is_absent_from_roster && !transfer.is_removed()) {
     transfer.roster_fetcher->poll(timer);
     if (transfer.roster_fetcher->get_topology()) start_session(transfer, timer.now);
   }
   if (transfer.session) transfer.session->poll(timer);
+}
+
+void ReceiverNode::stop_untrusted_transfers(TimePoint now) {
+  const auto is_untrusted = [&](const Transfer& transfer) { return !transfer.announcement.verify(inputs_.verifier); };
+  for (Transfer& transfer : transfers_) {
+    if (is_untrusted(transfer)) {
+      if (transfer.predecessor) transfer.predecessor->stop_session(now);
+      transfer.stop_session(now);
+    } else if (transfer.predecessor && is_untrusted(*transfer.predecessor)) {
+      restart_transfer(transfer, transfer.announcement, true, now);
+    }
+  }
+  transfers_.remove_if(is_untrusted);
 }
 
 std::vector<TransferSnapshot> ReceiverNode::get_snapshots(TimePoint now) const {
@@ -225,6 +240,23 @@ void ReceiverNode::answer_extent_query(const ExtentQuery& query, const Message& 
        transfer && transfer->session ? transfer->session->get_context().self : MemberIndex{kMaxMemberCount}});
 }
 
+void ReceiverNode::handle_removal(Transfer& transfer, const Signed<Notice>& notice, const Address& source_address,
+                                  TimePoint now) {
+  const Announcement& held = transfer.announcement.value;
+  if (notice.value.transfer_id != held.transfer.id || notice.value.generation <= held.generation ||
+      !name_.may_match(NameHash::compute(notice.value.member_name)) || !notice.verify(inputs_.verifier)) {
+    return;
+  }
+  if (!transfer.is_removed()) {
+    transfer.notice = notice.value;
+    transfer.replica->save_notice(notice);
+    transfer.stop_session(now);
+    write_log(transfer, LogLevel::kWarning, notice.value.detail);
+  }
+  environment_.transport.send_message({.address = source_address},
+                                      {NoticeAcknowledgment{notice.value.sequence_number}, held.transfer.id});
+}
+
 bool ReceiverNode::handle_notice(Transfer& transfer, const Signed<Notice>& notice, MemberIndex origin) {
   const TransferContext& context = transfer.session->get_context();
   if (notice.value.sequence_number <= transfer.announcement.value.get_notice_floor()) return false;
@@ -268,7 +300,7 @@ void ReceiverNode::restart_transfer(Transfer& transfer, const Signed<Announcemen
                                                : inputs_.store.open_replica(announcement);
     transfer.reopen_time = kInfiniteFuture;
   }
-  transfer.roster_fetcher = std::make_unique<RosterFetcher>(environment_, inputs_.store, transfer.announcement.value);
+  transfer.roster_fetcher = std::make_unique<RosterFetcher>(environment_, inputs_.store, transfer.announcement);
 }
 
 void ReceiverNode::start_session(Transfer& transfer, TimePoint now) {

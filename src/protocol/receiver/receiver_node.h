@@ -34,6 +34,9 @@ class ReceiverNode {
   /// Sends what is due and returns the next deadline. Also call after each batch of datagrams or completions.
   TimePoint poll(TimePoint now);
 
+  /// Stops the transfers whose key the verifier no longer accepts. Their stored data remains.
+  void stop_untrusted_transfers(TimePoint now);
+
   std::vector<TransferSnapshot> get_snapshots(TimePoint now) const;
   /// True if every transfer is finished and serves nobody.
   bool is_idle() const { return is_idle_; }
@@ -57,6 +60,7 @@ class ReceiverNode {
     std::unique_ptr<Transfer> predecessor;  ///< See ReplicaStatus::predecessor.
 
     void stop_session(TimePoint now);
+    bool is_removed() const { return notice && notice->generation > announcement.value.generation; }
   };
 
   /// Returns false if the offer is not for this receiver, is invalid, or is older than its current transfer.
@@ -65,6 +69,7 @@ class ReceiverNode {
                     const Address& source_address) const;
   void answer_extent_query(const ExtentQuery& query, const Message& message, const Address& source_address,
                            TimePoint now);
+  void handle_removal(Transfer& transfer, const Signed<Notice>& notice, const Address& source_address, TimePoint now);
   /// Returns true if the notice is valid and concerns another member.
   bool handle_notice(Transfer& transfer, const Signed<Notice>& notice, MemberIndex origin);
   void start_session(Transfer& transfer, TimePoint now);

@@ -18,7 +18,7 @@ constexpr size_t kMaxRangeCount = 32;
 
 }  // namespace
 
-RosterFetcher::RosterFetcher(Environment& environment, ReplicaStore& store, const Announcement& announcement)
+RosterFetcher::RosterFetcher(Environment& environment, ReplicaStore& store, const Signed<Announcement>& announcement)
     : environment_(environment),
       store_(store),
       announcement_(announcement),
@@ -26,21 +26,22 @@ RosterFetcher::RosterFetcher(Environment& environment, ReplicaStore& store, cons
 
 void RosterFetcher::handle_offer(const Offer& offer, const Address& source_address) {
   const std::pair supplier(source_address, offer.recipient);
-  if (get_topology() || announcement_.roster.size == 0 || suppliers_.size() == kMaxSupplierCount) return;
+  if (get_topology() || announcement_.value.roster.size == 0 || suppliers_.size() == kMaxSupplierCount) return;
   if (std::ranges::count(suppliers_, supplier) == 0) suppliers_.push_back(supplier);
 }
 
 bool RosterFetcher::handle_data(const DataHeader& header, uint64_t size, ByteView payload, TimePoint now) {
   const Range range{header.offset, header.offset + size};
-  if (!exchange_ || header.transfer_tag != exchange_->request.transfer_tag || range.end > announcement_.roster.size) {
+  if (!exchange_ || header.transfer_tag != exchange_->request.transfer_tag ||
+      range.end > announcement_.value.roster.size) {
     return false;
   }
   received_.insert(range);
   if (!payload.empty()) {
-    bytes_.resize(announcement_.roster.size);
+    bytes_.resize(announcement_.value.roster.size);
     std::ranges::copy(payload, &bytes_[range.begin]);
   }
-  if (received_.contains({0, announcement_.roster.size})) {
+  if (received_.contains({0, announcement_.value.roster.size})) {
     load_ = store_.load_topology(announcement_, std::exchange(bytes_, {}));
     // If the digest differs, the fetch starts again with the next supplier.
     received_.clear();
@@ -64,9 +65,10 @@ void RosterFetcher::poll(PollTimer& timer) {
   if (exchange_ && exchange_->unanswered_count == kMaxUnansweredCount) remove_supplier();
   if (suppliers_.empty()) return;
   if (!exchange_) {
-    exchange_ = Exchange{.request = {announcement_.generation, static_cast<uint32_t>(environment_.generate_random())},
-                         .packet_count = kInitialPacketCount / 2,
-                         .timeout = kMinTimeout};
+    exchange_ =
+        Exchange{.request = {announcement_.value.generation, static_cast<uint32_t>(environment_.generate_random())},
+                 .packet_count = kInitialPacketCount / 2,
+                 .timeout = kMinTimeout};
   }
   send_request(*exchange_, timer.now);
   timer.schedule(exchange_->deadline);
@@ -85,18 +87,18 @@ void RosterFetcher::send_request(Exchange& exchange, TimePoint now) {
   if (request.payload_size == 0 || exchange.unanswered_count == kMaxUnansweredLargeCount) {
     const uint32_t packet_size = request.payload_size == 0 ? kStandardPacketSize : kMinPacketSize;
     request.payload_size =
-        compute_payload_size(std::min(packet_size, announcement_.max_packet_size), address.get_header_size());
+        compute_payload_size(std::min(packet_size, announcement_.value.max_packet_size), address.get_header_size());
   }
   request.timestamp = to_timestamp(now);
   request.missing.clear();
   uint64_t remaining_size = uint64_t{exchange.packet_count} * request.payload_size;
   while (remaining_size > 0 && request.missing.get_ranges().size() < kMaxRangeCount) {
-    const Range gap = received_.find_first_gap({request.missing.get_upper_bound(), announcement_.roster.size});
+    const Range gap = received_.find_first_gap({request.missing.get_upper_bound(), announcement_.value.roster.size});
     if (gap.empty()) break;
     remaining_size -= request.missing.insert(gap.intersect({0, gap.begin + remaining_size}));
   }
-  environment_.transport.send_message({.address = address, .channel = announcement_.get_channel()},
-                                      {request, announcement_.transfer.id, self});
+  environment_.transport.send_message({.address = address, .channel = announcement_.value.get_channel()},
+                                      {request, announcement_.value.transfer.id, self});
   exchange.deadline = now + std::min<Duration>(exchange.timeout * (1 << exchange.unanswered_count++), kMaxTimeout);
 }
 

@@ -12,7 +12,7 @@ namespace treecast {
 class RosterFetcher {
  public:
   /// `announcement` outlives this object.
-  RosterFetcher(Environment& environment, ReplicaStore& store, const Announcement& announcement);
+  RosterFetcher(Environment& environment, ReplicaStore& store, const Signed<Announcement>& announcement);
 
   void handle_offer(const Offer& offer, const Address& source_address);
   /// Returns false if the packet is not a reply to this object. See ReceiverNode::handle_data().
@@ -37,7 +37,7 @@ class RosterFetcher {
 
   Environment& environment_;
   ReplicaStore& store_;
-  const Announcement& announcement_;
+  const Signed<Announcement>& announcement_;
   std::shared_ptr<const TopologyLoad> load_;
   std::vector<std::pair<Address, MemberIndex>> suppliers_;  ///< Each with this receiver's index in its offer.
   std::optional<Exchange> exchange_;

@@ -35,6 +35,32 @@ void Membership::readmit(MemberIndex member) {
   append_notice(member, std::nullopt, "");
 }
 
+void Membership::record_roster_change() {
+  for (MemberIndex member = 0; member < members_.size(); ++member) {
+    if (members_[member].is_ejected() && members_[member].notice->reason == EjectionReason::kRemoved) readmit(member);
+  }
+  const Topology& topology = *context_.topology;
+  if (journal_.get_recorded_roster() == topology.encoded_roster) return;
+  const Roster previous_roster = decode_roster(journal_.get_recorded_roster()).value_or(Roster());
+  for (const Member& previous : previous_roster.members) {
+    const std::optional<MemberIndex> member = topology.roster.find_member(previous.name);
+    if (!member) {
+      ++notice_count_;
+      journal_.append({.transfer_id = context_.get_announcement().transfer.id,
+                       .member_name = previous.name,
+                       .sequence_number = ++sequence_number_,
+                       .reason = EjectionReason::kRemoved,
+                       .detail = "the roster no longer lists this receiver",
+                       .generation = context_.sender.generation,
+                       .address = previous.address});
+    } else if (!context_.is_stream() && context_.get_address(*member) != previous.address &&
+               members_[*member].is_ejected() && members_[*member].notice->reason != EjectionReason::kOperator) {
+      readmit(*member);
+    }
+  }
+  journal_.record_roster(topology.encoded_roster);
+}
+
 std::vector<MemberIndex> Membership::apply_durable_notices() {
   std::vector<MemberIndex> changed_members;
   const std::vector<Notice>& notices = journal_.get_durable_notices();
@@ -61,6 +87,7 @@ std::vector<MemberIndex> Membership::apply_durable_notices() {
 
 void Membership::append_notice(MemberIndex member, std::optional<EjectionReason> reason, std::string detail) {
   pending_members_.insert_value(member);
+  ++notice_count_;
   journal_.append({context_.get_announcement().transfer.id, std::string(context_.get_name(member)), ++sequence_number_,
                    reason, members_[member].confirmed_end, std::move(detail)});
 }

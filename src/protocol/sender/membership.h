@@ -16,11 +16,14 @@ class Membership {
   bool eject(const Fault& fault);
   bool can_eject(const std::vector<Fault>& faults) const;
   void readmit(MemberIndex member);
+  /// Journals the removal of each member that only the previous roster lists. Readmits those that return to the
+  /// roster, and a push's members that were absent at another address. Call once, after apply_durable_notices().
+  void record_roster_change();
   /// Applies the decisions that have become durable, and returns the members concerned.
   std::vector<MemberIndex> apply_durable_notices();
 
   bool is_pending(MemberIndex member) const { return pending_members_.contains_value(member); }
-  bool has_pending_decisions() const { return !pending_members_.empty(); }
+  bool has_pending_decisions() const { return applied_count_ < notice_count_; }
   /// True for a member that is not ejected, or whose readmission is pending: one that release must wait for.
   bool is_counted(MemberIndex member) const { return !members_[member].is_ejected() || is_pending(member); }
 
@@ -34,6 +37,7 @@ class Membership {
   uint32_t max_ejected_count_;
   RangeSet ejected_members_;  ///< Pending decisions included.
   RangeSet pending_members_;
+  size_t notice_count_ = journal_.get_durable_notices().size();  ///< Pending decisions included.
   size_t applied_count_ = 0;
   uint64_t sequence_number_ = context_.get_announcement().get_notice_floor();
 };

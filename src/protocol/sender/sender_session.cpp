@@ -28,7 +28,8 @@ Signed<Announcement> sign_announcement(const SenderSession::Inputs& inputs) {
 
 }  // namespace
 
-SenderSession::SenderSession(Environment& environment, const Inputs& inputs, TimePoint now)
+SenderSession::SenderSession(Environment& environment, const Inputs& inputs, TimePoint now,
+                             const std::optional<Handover>& handover)
     : context_{environment, sign_announcement(inputs), kSenderIndex, inputs.topology},
       policy_(inputs.policy),
       signer_(inputs.signer),
@@ -51,8 +52,8 @@ SenderSession::SenderSession(Environment& environment, const Inputs& inputs, Tim
                           ? std::make_unique<VoteCollector>(context_, inputs.voter_topology, signer_)
                           : nullptr),
       election_(vote_collector_ ? vote_collector_->get_context() : context_, signer_, source_.get_status()),
-      confirmed_end_(source_.get_status().release_offset),
-      start_time_(now),
+      confirmed_end_(handover && context_.is_stream() ? handover->confirmed_end : source_.get_status().release_offset),
+      start_time_(handover ? handover->start_time : now),
       tick_time_(now) {
   parent_role_.head.reserve_adoptions_for([this](MemberIndex member, TimePoint time) {
     return members_[member].last_seen_time && inviter_.is_unreported(member, time);
@@ -65,14 +66,18 @@ SenderSession::SenderSession(Environment& environment, const Inputs& inputs, Tim
   context_.sender.release_offset = confirmed_end_;
   governor_.update(statistics_, 0s, now);
   for (const MemberIndex member : membership_.apply_durable_notices()) notice_sender_.enqueue(member);
+  membership_.record_roster_change();
 }
 
 void SenderSession::handle_message(const Message& message, const Address& source_address, TimePoint now) {
   if (vote_collector_) handle_voter_message(message, source_address, now);
-  if (message.transfer_id != context_.get_announcement().transfer.id || message.origin >= members_.size()) return;
+  if (message.transfer_id != context_.get_announcement().transfer.id) return;
+  const auto* acknowledgment = std::get_if<NoticeAcknowledgment>(&message.body);
+  if (acknowledgment != nullptr) removal_notifier_.handle_acknowledgment(*acknowledgment);
+  if (message.origin >= members_.size()) return;
   if (const auto* report = std::get_if<Report>(&message.body)) {
     handle_report(*report, now);
-  } else if (const auto* acknowledgment = std::get_if<NoticeAcknowledgment>(&message.body)) {
+  } else if (acknowledgment != nullptr) {
     notice_sender_.handle_acknowledgment(*acknowledgment, message.origin);
   } else if (const auto* query = std::get_if<ExtentQuery>(&message.body)) {
     answer_extent_query(*query, message.origin);
@@ -108,6 +113,7 @@ TimePoint SenderSession::poll(TimePoint now) {
   if (!verdict_) poll_fork_detector(timer);
   if (vote_collector_) vote_collector_->poll(context_.sender.tick, timer);
   notice_sender_.poll(timer);
+  removal_notifier_.poll(timer);
   if (verdict_) {
     poll_after_verdict(timer);
   } else {
@@ -157,6 +163,11 @@ SessionProgress SenderSession::get_progress() const {
           decision.limiting_member,
           statistics_,
           conditions_};
+}
+
+std::optional<SenderSession::Handover> SenderSession::prepare_handover() const {
+  if (verdict_ || membership_.has_pending_decisions()) return std::nullopt;
+  return Handover{start_time_, confirmed_end_};
 }
 
 std::vector<MemberEvent> SenderSession::take_events() { return std::exchange(events_, {}); }
@@ -383,7 +394,8 @@ void SenderSession::poll_after_verdict(PollTimer& timer) {
                               request.revision < context_.get_announcement().get_revision();
                      });
   }
-  is_finished_ = (is_phase_known && notice_sender_.are_notices_delivered(timer.now)) ||
+  is_finished_ = (is_phase_known && notice_sender_.are_notices_delivered(timer.now) &&
+                  removal_notifier_.are_notices_delivered()) ||
                  timer.is_due(verdict_->time + kMaxLingerTime);
 }
 

@@ -8,6 +8,7 @@
 #include "protocol/sender/membership.h"
 #include "protocol/sender/notice_sender.h"
 #include "protocol/sender/rate_governor.h"
+#include "protocol/sender/removal_notifier.h"
 #include "protocol/sender/transmitter.h"
 #include "protocol/sender/vote_collector.h"
 #include "protocol/stream/fork_detector.h"
@@ -19,6 +20,12 @@ namespace treecast {
 ///   announcing --members have joined--> sending --all remaining members have published--> verdict --> finished
 class SenderSession {
  public:
+  /// What a session passes to the one that continues on the same source and journal with another roster.
+  struct Handover {
+    TimePoint start_time;
+    Offset confirmed_end = 0;
+  };
+
   struct Inputs {
     Announcement announcement;  ///< Its generation is already durable.
     SenderPolicy policy;
@@ -30,7 +37,8 @@ class SenderSession {
     std::shared_ptr<const Topology> voter_topology;     ///< The whole roster, if `topology` is a part of it.
   };
 
-  SenderSession(Environment& environment, const Inputs& inputs, TimePoint now);
+  SenderSession(Environment& environment, const Inputs& inputs, TimePoint now,
+                const std::optional<Handover>& handover = std::nullopt);
   SenderSession(const SenderSession&) = delete;
   SenderSession& operator=(const SenderSession&) = delete;
 
@@ -54,6 +62,9 @@ class SenderSession {
   const ConditionHistory& get_condition_history() const { return condition_history_; }
   /// Indexed by MemberIndex.
   const std::vector<MemberRecord>& get_members() const { return members_; }
+  std::vector<std::string> list_removed_names() const { return removal_notifier_.list_removed_names(); }
+  /// Returns nullopt after the verdict, and while a decision is on its way to the journal.
+  std::optional<Handover> prepare_handover() const;
   /// Returns the events since the last call.
   std::vector<MemberEvent> take_events();
 
@@ -90,6 +101,7 @@ class SenderSession {
   Membership membership_;
   EjectionPolicy ejection_policy_;
   NoticeSender notice_sender_;
+  RemovalNotifier removal_notifier_{context_, signer_, journal_};
   AbsentMemberInviter inviter_;
   RateGovernor governor_;
   Transmitter transmitter_;

@@ -4,6 +4,8 @@
 #include <pwd.h>
 #include <unistd.h>
 
+#include <nlohmann/json.hpp>
+
 #include "runtime/client/sender_query.h"
 #include "runtime/control/control_client.h"
 #include "runtime/naming.h"
@@ -23,11 +25,15 @@ std::vector<SenderStateSummary> list_states(const Path& state_directory) {
   return list_sender_states(get_posix_file_system(), resolve_state_directory(state_directory));
 }
 
-void send_control_request(const SendReference& send, const ControlRequest& request) {
+std::string send_control_request(const SendReference& send, const ControlRequest& request,
+                                 timeval timeout = {.tv_sec = 2}) {
   const TransferKind kind = send.is_stream ? TransferKind::kStream : TransferKind::kDataset;
   for (const SenderStateSummary& summary : list_states(send.state_directory)) {
     if (summary.record.identity.kind != kind || summary.record.identity.name != send.name) continue;
-    if (const auto reply = query_control_socket(summary.directory, request)) return check_control_reply(*reply);
+    if (const auto reply = query_control_socket(summary.directory, request, timeout)) {
+      check_control_reply(*reply);
+      return *reply;
+    }
   }
   throw Error(fmt::format("no sender of {} {} answers in {}", get_kind_name(kind), send.name,
                           resolve_state_directory(send.state_directory).string()));
@@ -78,7 +84,15 @@ void eject_member(const SendReference& send, const std::string& member_name) {
   send_control_request(send, {"eject", member_name});
 }
 
+std::string reload_roster(const SendReference& send) {
+  constexpr timeval kResolutionTimeout{.tv_sec = 600};
+  const auto reply = nlohmann::json::parse(send_control_request(send, {"reload"}, kResolutionTimeout));
+  if (reply.contains("roster_error")) throw UsageError(reply.at("roster_error").get<std::string>());
+  return reply.at("summary");
+}
+
 std::optional<std::string> find_member_outcome(const SendReport& report, const std::string& member_name) {
+  if (std::ranges::count(report.removed, member_name) > 0) return "removed";
   if (std::ranges::count(report.delivered, member_name) > 0) return "delivered";
   if (std::ranges::count(report.joined_late, member_name, &ReportedLateJoin::name) > 0) return "joined_late";
   if (std::ranges::count(report.unconfirmed, member_name) > 0) return "unconfirmed";

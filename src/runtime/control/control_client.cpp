@@ -11,13 +11,11 @@
 namespace treecast {
 namespace {
 
-constexpr timeval kTimeout{.tv_sec = 2};
-
 /// Returns 0 or the errno value of the call that failed.
-int exchange_messages(const ControlAddress& address, const std::string& request, std::string& reply) {
+int exchange_messages(const ControlAddress& address, const std::string& request, timeval timeout, std::string& reply) {
   const Descriptor connection(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket");
   for (const int option : {SO_SNDTIMEO, SO_RCVTIMEO}) {
-    check_system_call(setsockopt(connection.get(), SOL_SOCKET, option, &kTimeout, sizeof kTimeout), "setsockopt");
+    check_system_call(setsockopt(connection.get(), SOL_SOCKET, option, &timeout, sizeof timeout), "setsockopt");
   }
   if (TEMP_FAILURE_RETRY(connect(connection.get(), address.get_socket_address(), sizeof(sockaddr_un))) < 0 ||
       TEMP_FAILURE_RETRY(send(connection.get(), request.data(), request.size(), MSG_NOSIGNAL)) < 0) {
@@ -33,15 +31,16 @@ int exchange_messages(const ControlAddress& address, const std::string& request,
 
 }  // namespace
 
-std::optional<std::string> query_control_socket(const std::filesystem::path& directory, const ControlRequest& request) {
+std::optional<std::string> query_control_socket(const std::filesystem::path& directory, const ControlRequest& request,
+                                                timeval timeout) {
   if (access(directory.c_str(), F_OK) < 0 && errno == ENOENT) return std::nullopt;
   std::string reply;
-  switch (const int error = exchange_messages(ControlAddress(directory), format_json(request) + "\n", reply)) {
+  switch (const int error = exchange_messages(ControlAddress(directory), format_json(request) + "\n", timeout, reply)) {
     case 0:
       return reply;
     case EAGAIN:
-      write_log(LogSeverity::kWarning, fmt::format("the process that uses {} did not answer within {} s",
-                                                   directory.string(), kTimeout.tv_sec));
+      write_log(LogSeverity::kWarning,
+                fmt::format("the process that uses {} did not answer within {} s", directory.string(), timeout.tv_sec));
       return std::nullopt;
     case ENOENT:
     case ECONNREFUSED:

@@ -108,8 +108,12 @@ void ControlServer::read_request(const std::shared_ptr<Connection>& connection) 
 
 void ControlServer::dispatch_request(const std::shared_ptr<Connection>& connection) {
   const ControlResponder respond = [reference = std::weak_ptr(connection)](std::string reply) {
-    if (const std::shared_ptr<Connection> target = reference.lock()) target->reply = std::move(reply) + "\n";
+    const std::shared_ptr<Connection> target = reference.lock();
+    if (!target) return;
+    target->reply = std::move(reply) + "\n";
+    target->close_time = TimePoint::clock::now() + kConnectionTimeout;
   };
+  connection->close_time = kInfiniteFuture;  // The timeout is for a slow client, not for a slow handler.
   try {
     const ControlRequest request = parse_control_request(connection->request);
     const auto handler = handlers_.find(request.command);

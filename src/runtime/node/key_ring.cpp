@@ -20,6 +20,18 @@ KeyRing::KeyRing(const std::vector<ReceiverKey>& keys)
   for (const ReceiverKey& key : keys) sealers_.emplace_back(key.cluster_key);
 }
 
+void KeyRing::replace_keys(const std::vector<ReceiverKey>& keys) {
+  KeyRing next(keys);
+  for (const Assignment& assignment : assignments_) {
+    const size_t key_index =
+        std::ranges::find(next.public_keys_, public_keys_[assignment.key_index]) - next.public_keys_.begin();
+    if (key_index < keys.size()) next.assignments_.push_back({assignment.transfer, key_index});
+  }
+  verifier_.replace_keys(next.public_keys_);
+  next.verifier_ = verifier_;
+  *this = std::move(next);
+}
+
 OpenResult KeyRing::open_datagram(MutableByteView datagram) {
   const OpenResult result = opener_.open(datagram);
   if (result.status == OpenStatus::kOk) latest_key_index_ = result.key_index;

@@ -12,6 +12,9 @@ class KeyRing {
   /// Requires at least one key.
   explicit KeyRing(const std::vector<ReceiverKey>& keys);
 
+  /// Keeps the assignments to the remaining keys. Also changes all copies of get_verifier().
+  void replace_keys(const std::vector<ReceiverKey>& keys);
+
   /// Decrypts in place.
   [[nodiscard]] OpenResult open_datagram(MutableByteView datagram);
   /// Encrypts in place. A transfer without an assigned key uses that of the latest opened datagram, so that a refusal

@@ -16,8 +16,9 @@ class KeyedReplicaStore final : public ReplicaStore {
     return transfers;
   }
 
-  std::shared_ptr<const TopologyLoad> load_topology(const Announcement& announcement,
+  std::shared_ptr<const TopologyLoad> load_topology(const Signed<Announcement>& announcement,
                                                     std::optional<Bytes> fetched_roster) override {
+    key_ring_.assign_key(announcement);  // A new generation may have another key.
     return store_.load_topology(announcement, std::move(fetched_roster));
   }
 

@@ -18,6 +18,7 @@
 #include "runtime/naming.h"
 #include "runtime/node/network_options.h"
 #include "runtime/node/node_runtime.h"
+#include "runtime/node/reload_event.h"
 #include "runtime/receiver/hook_runner.h"
 #include "runtime/receiver/kept_log_server.h"
 #include "runtime/receiver/keyed_replica_store.h"
@@ -120,6 +121,7 @@ class Receiver::Implementation final : private PacketSink {
                is_named_after_host_},
               TimePoint::clock::now()) {
     disk_store_.audit_versions();
+    reload_event_.watch(runtime_.get_loop(), [this] { reload_keys(); });
     write_log(LogSeverity::kInfo,
               fmt::format("receiver {} is listening on {}, with data directory {}", options_.name,
                           runtime_.get_local_address().to_string(), options_.data_directory.string()));
@@ -132,8 +134,21 @@ class Receiver::Implementation final : private PacketSink {
 
   void run() { runtime_.run_until(stop_event_, std::bind_front(&Implementation::poll, this)); }
   void stop() { stop_event_.set(); }
+  void request_reload() const { reload_event_.trigger(); }
 
  private:
+  void reload_keys() {
+    try {
+      require_regular_file("--key", options_.key_file);
+      const std::vector<ReceiverKey> keys = parse_key_file(options_.key_file, parse_receiver_keys);
+      runtime_.get_key_ring().replace_keys(keys);
+      node_.stop_untrusted_transfers(TimePoint::clock::now());
+      write_log(LogSeverity::kInfo, fmt::format("reloaded {} key(s) from {}", keys.size(), options_.key_file.string()));
+    } catch (const UsageError& error) {
+      write_log(LogSeverity::kError, fmt::format("keeping the previous keys: {}", error.what()));
+    }
+  }
+
   void handle_message(const Message& message, const Address& source_address, TimePoint now) override {
     doctor_responder_.handle_message(message, source_address, now);
     kept_log_server_.handle_message(message, source_address);
@@ -244,6 +259,7 @@ class Receiver::Implementation final : private PacketSink {
   const ReceiverOptions options_;
   const std::vector<ReceiverKey> keys_;
   StopEvent stop_event_;
+  ReloadEvent reload_event_;
   StatusFile status_file_;
   NodeRuntime runtime_;
   Executors executors_;
@@ -268,5 +284,6 @@ Receiver::Receiver(ReceiverOptions options) : implementation_(std::make_unique<I
 Receiver::~Receiver() = default;
 void Receiver::run() { implementation_->run(); }
 void Receiver::stop() { implementation_->stop(); }
+void Receiver::reload_keys() { implementation_->request_reload(); }
 
 }  // namespace treecast

@@ -8,6 +8,7 @@
 #include "runtime/input_file.h"
 #include "runtime/node/network_options.h"
 #include "topology/member_selector.h"
+#include "topology/roster_change.h"
 #include "topology/roster_csv.h"
 #include "treecast/state_directory.h"
 
@@ -107,6 +108,24 @@ SenderPolicy build_policy(const SenderOptions& options, size_t member_count) {
           .ejects_lagging_members = !options.min_rate};
 }
 
+Roster read_roster_file(const SenderOptions& options) {
+  return parse_input_file("--roster", options.roster_file,
+                          [](std::string_view text) { return parse_roster_csv(text); });
+}
+
+/// Sets the topologies and the policy. Requires configuration.announcement.
+void apply_roster(const SenderOptions& options, Roster roster, SendConfiguration& configuration) {
+  const Announcement& announcement = configuration.announcement;
+  const PlanParameters plan{
+      options.stripe_count, options.max_children, resolve_sender_site(options, roster, announcement.sender_address),
+      options.chains_sites || (announcement.group.kind == GroupKind::kNone && !options.has_independent_sites)};
+  const std::shared_ptr<const Topology> whole = build_topology(std::move(roster), plan);
+  configuration.topology =
+      options.selectors.empty() ? whole : restrict_topology(*whole, select_members(whole->roster, options.selectors));
+  configuration.voter_topology = options.selectors.empty() ? nullptr : whole;
+  configuration.policy = build_policy(options, configuration.topology->roster.members.size());
+}
+
 /// Finds an unusable path before the send, and not after it.
 std::filesystem::path resolve_report_file(const std::filesystem::path& report_file) {
   if (report_file.empty()) return {};
@@ -127,31 +146,36 @@ SendConfiguration resolve_send_configuration(const SenderOptions& options) {
   const std::vector<SenderKey> keys = parse_key_file(options.key_file, parse_sender_keys);
   std::vector<PublicKey> earlier_keys;
   for (const SenderKey& key : std::span(keys).subspan(1)) earlier_keys.push_back(derive_receiver_key(key).public_key);
-  Roster roster =
-      parse_input_file("--roster", options.roster_file, [](std::string_view text) { return parse_roster_csv(text); });
+  Roster roster = read_roster_file(options);
   const Route route = find_roster_route(roster);
   const Address listen_address =
       resolve_address_option("--listen", options.listen_address, 0).value_or(route.local_address);
   const Announcement announcement = build_announcement(options, listen_address, route);
-  const PlanParameters plan{options.stripe_count, options.max_children,
-                            resolve_sender_site(options, roster, announcement.sender_address), options.chains_sites};
-  const std::shared_ptr<const Topology> whole = build_topology(std::move(roster), plan);
-  const std::shared_ptr<const Topology> selected =
-      options.selectors.empty() ? whole : restrict_topology(*whole, select_members(whole->roster, options.selectors));
-  return {
+  SendConfiguration configuration{
       .key = keys.front(),
       .earlier_keys = earlier_keys,
-      .topology = selected,
-      .voter_topology = selected == whole ? nullptr : whole,
-      .plan = plan,
       .endpoint = {listen_address, options.interface_name, resolve_address_option("--fanout", options.fanout_address)},
       .metrics_address = resolve_address_option("--metrics", options.metrics_address),
       .announcement = announcement,
-      .policy = build_policy(options, selected->roster.members.size()),
       .ejects_absent_members_early =
           options.ejects_absent_members_early && options.eject_after == SenderOptions{}.eject_after,
       .state_directory = options.state_directory.empty() ? get_default_state_directory() : options.state_directory,
       .report_file = resolve_report_file(options.report_file)};
+  apply_roster(options, std::move(roster), configuration);
+  return configuration;
+}
+
+SendConfiguration reload_send_roster(const SenderOptions& options, SendConfiguration configuration) {
+  require_regular_file("--roster", options.roster_file);
+  Roster roster = continue_roster(configuration.get_whole_topology().roster, read_roster_file(options));
+  const Address& sender_address = configuration.announcement.sender_address;
+  for (const Member& member : roster.members) {
+    if (!member.has_address() || member.address.is_ipv4() == sender_address.is_ipv4()) continue;
+    throw UsageError(fmt::format("the address {} in --roster and the sender's {} are of different IP versions",
+                                 member.address.format_ip(), sender_address.format_ip()));
+  }
+  apply_roster(options, std::move(roster), configuration);
+  return configuration;
 }
 
 }  // namespace treecast

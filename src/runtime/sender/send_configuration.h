@@ -13,7 +13,6 @@ struct SendConfiguration {
   std::vector<PublicKey> earlier_keys;             ///< Those of the key file's other lines.
   std::shared_ptr<const Topology> topology;        ///< Of the selected members.
   std::shared_ptr<const Topology> voter_topology;  ///< Of the whole roster. Null without --only.
-  PlanParameters plan;
   EndpointOptions endpoint;
   std::optional<Address> metrics_address;
   Announcement announcement;  ///< Lacks the transfer, the generation and the port of sender_address.
@@ -21,9 +20,13 @@ struct SendConfiguration {
   bool ejects_absent_members_early = false;
   std::filesystem::path state_directory;
   std::filesystem::path report_file;  ///< Empty for none.
+
+  const Topology& get_whole_topology() const { return voter_topology ? *voter_topology : *topology; }
 };
 
 /// Blocks, and changes nothing. Throws UsageError, or Error if there is no route to the roster.
 SendConfiguration resolve_send_configuration(const SenderOptions& options);
+/// Returns `configuration` with the topologies and the policy for today's roster file. Blocks, and throws UsageError.
+SendConfiguration reload_send_roster(const SenderOptions& options, SendConfiguration configuration);
 
 }  // namespace treecast

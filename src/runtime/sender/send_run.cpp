@@ -35,7 +35,7 @@ std::vector<std::string> list_unselected_members(const SendConfiguration& config
 }  // namespace
 
 SendRun::SendRun(const SenderOptions& options, TransferKind kind, const std::string& name,
-                 const InputFactory& open_input, const StopEvent& stop_event)
+                 const InputFactory& open_input, const StopEvent& stop_event, const ReloadEvent& reload_event)
     : configuration_(resolve_send_configuration(options)),
       signer_(configuration_.key.signing_seed),
       archive_(configuration_.state_directory, kind, name),
@@ -48,10 +48,13 @@ SendRun::SendRun(const SenderOptions& options, TransferKind kind, const std::str
       control_server_(runtime_.get_loop(), archive_.get_directory(), kControlSocketMode,
                       {{"status", std::bind_front(&SendRun::handle_status_request, this)},
                        {"trees", std::bind_front(&SendRun::handle_trees_request, this)},
+                       {"reload", [this](const ControlRequest&,
+                                         const ControlResponder& respond) { reloader_.request_reload(respond); }},
                        {"cancel", std::bind_front(&SendRun::handle_cancel_request, this)},
                        {"eject", std::bind_front(&SendRun::handle_eject_request, this)}}),
       status_worker_(runtime_.get_loop(), "status"),
       observer_(runtime_.get_loop(), options),
+      reloader_(runtime_.get_loop(), reload_event, options, configuration_),
       announcement_(configuration_.announcement) {
   announcement_.transfer = input_->get_transfer().identity;
   announcement_.log_key = input_->get_transfer().log_key;
@@ -90,6 +93,7 @@ SendReport SendRun::run(const StopEvent& stop_event) {
   report.operation = input_->get_operation();
   report.not_selected = list_unselected_members(configuration_);
   report.files = input_->list_files();
+  report.removed = session_->list_removed_names();
   const std::string report_text = format_json(report) + "\n";
   archive_.end_run(report, session_->get_announcement(), is_cancelled_ || verdict.is_state_stale,
                    verdict.conflicting_binding, report_text, final_status);
@@ -108,13 +112,29 @@ void SendRun::handle_message(const Message& message, const Address& source_addre
 
 void SendRun::start_session(uint64_t generation_floor) {
   announcement_.generation = archive_.begin_run(announcement_.transfer, generation_floor);
+  create_session(std::nullopt);
+}
+
+bool SendRun::switch_configuration(const SendConfiguration& next) {
+  if (session_->get_verdict()) throw Error("the send has already reached its verdict");
+  const std::optional<SenderSession::Handover> handover = session_->prepare_handover();
+  if (!handover) return false;
+  announcement_.generation = archive_.begin_run(announcement_.transfer, 0);
+  configuration_.topology = next.topology;
+  configuration_.voter_topology = next.voter_topology;
+  configuration_.policy = next.policy;
+  create_session(handover);
+  return true;
+}
+
+void SendRun::create_session(const std::optional<SenderSession::Handover>& handover) {
   SenderPolicy policy = configuration_.policy;
   if (configuration_.ejects_absent_members_early) policy.absent_member_names = archive_.load_absent_member_names();
   session_.emplace(runtime_.get_environment(),
                    SenderSession::Inputs{announcement_, policy, configuration_.topology, signer_,
                                          *input_->get_transfer().source, *input_->get_transfer().journal,
                                          input_->get_transfer().known_binding, configuration_.voter_topology},
-                   TimePoint::clock::now());
+                   TimePoint::clock::now(), handover);
 }
 
 Verdict SendRun::run_sessions(const StopEvent& stop_event) {
@@ -135,6 +155,8 @@ Verdict SendRun::run_sessions(const StopEvent& stop_event) {
 }
 
 std::optional<TimePoint> SendRun::poll(TimePoint now) {
+  report_events(now);  // Their member indexes belong to the present roster.
+  reloader_.poll(std::bind_front(&SendRun::switch_configuration, this));
   // The input follows the session, whose release of data makes room in a stream's buffer.
   const TimePoint deadline = std::min({session_->poll(now), input_->poll(now), control_server_.poll(now)});
   if (progress_timer_.restart_if_due(now)) {

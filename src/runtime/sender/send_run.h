@@ -4,6 +4,7 @@
 #include "runtime/control/control_server.h"
 #include "runtime/node/node_runtime.h"
 #include "runtime/sender/progress_meter.h"
+#include "runtime/sender/roster_reloader.h"
 #include "runtime/sender/send_archive.h"
 #include "runtime/sender/send_configuration.h"
 #include "runtime/sender/send_input.h"
@@ -19,7 +20,7 @@ class SendRun final : private PacketSink {
 
   /// Locks the state and opens the input. `options` must outlive this object. Throws UsageError or Error.
   SendRun(const SenderOptions& options, TransferKind kind, const std::string& name, const InputFactory& open_input,
-          const StopEvent& stop_event);
+          const StopEvent& stop_event, const ReloadEvent& reload_event);
   ~SendRun() override { runtime_.get_workers().stop(); }
 
   /// Sends until the verdict or `stop_event`, and stores the report. Call once.
@@ -31,6 +32,9 @@ class SendRun final : private PacketSink {
 
   std::unique_ptr<SendInput> create_input(const InputFactory& open_input);
   void start_session(uint64_t generation_floor);
+  void create_session(const std::optional<SenderSession::Handover>& handover);
+  /// Continues the transfer in a new generation. See RosterReloader::Applier.
+  bool switch_configuration(const SendConfiguration& next);
   Verdict run_sessions(const StopEvent& stop_event);
   std::optional<TimePoint> poll(TimePoint now);
   void report_events(TimePoint now);
@@ -45,7 +49,7 @@ class SendRun final : private PacketSink {
 
   const TimePoint start_time_ = TimePoint::clock::now();
   const std::chrono::system_clock::time_point start_wall_time_ = std::chrono::system_clock::now();
-  const SendConfiguration configuration_;
+  SendConfiguration configuration_;
   const Signer signer_;
   SendArchive archive_;
   NodeRuntime runtime_;
@@ -57,6 +61,7 @@ class SendRun final : private PacketSink {
   ControlServer control_server_;
   WorkerThread status_worker_;  ///< Formats status replies, whose size grows with the roster.
   SendObserver observer_;
+  RosterReloader reloader_;
   Announcement announcement_;
   std::optional<SenderSession> session_;
   ProgressMeter progress_meter_;

@@ -7,9 +7,10 @@ namespace treecast {
 struct Sender::Implementation {
   SenderOptions options;
   StopEvent stop_event;
+  ReloadEvent reload_event;
 
   SendReport send(TransferKind kind, const std::string& name, const SendRun::InputFactory& open_input) const {
-    return SendRun(options, kind, name, open_input, stop_event).run(stop_event);
+    return SendRun(options, kind, name, open_input, stop_event, reload_event).run(stop_event);
   }
   SendReport send_to_whole_roster(TransferKind kind, const std::string& name,
                                   const SendRun::InputFactory& open_input) const {
@@ -44,5 +45,6 @@ SendReport Sender::send_stream(const StreamInput& input) {
 }
 
 void Sender::stop() { implementation_->stop_event.set(); }
+void Sender::reload_roster() { implementation_->reload_event.trigger(); }
 
 }  // namespace treecast

@@ -40,11 +40,13 @@ std::optional<Roster> find_sender_roster(const SenderStore& state, const Transfe
     if (!stored.empty()) return decode_roster(stored);
   }
   const PlanParameters& plan = topology.parameters;
-  Bytes configuration;
-  Encoder{configuration}(topology.encoded_roster, plan.stripe_count, plan.max_children, plan.sender_site,
-                         plan.chain_sites, public_key, request.frame_parameters);
-  if (compute_sha256(configuration) != state.get_transfer()->configuration_digest) return std::nullopt;
-  return topology.roster;
+  for (const bool chain_sites : {false, true}) {
+    Bytes configuration;
+    Encoder{configuration}(topology.encoded_roster, plan.stripe_count, plan.max_children, plan.sender_site, chain_sites,
+                           public_key, request.frame_parameters);
+    if (compute_sha256(configuration) == state.get_transfer()->configuration_digest) return topology.roster;
+  }
+  return std::nullopt;
 }
 
 }  // namespace

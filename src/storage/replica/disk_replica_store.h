@@ -29,9 +29,9 @@ class DiskReplicaStore final : public ReplicaStore {
   DiskReplicaStore(FileSystem& file_system, const Executors& executors, Verifier verifier, ReplicaStoreOptions options);
 
   std::vector<StoredTransfer> load_transfers() override;
-  std::shared_ptr<const TopologyLoad> load_topology(const Announcement& announcement,
+  std::shared_ptr<const TopologyLoad> load_topology(const Signed<Announcement>& announcement,
                                                     std::optional<Bytes> fetched_roster) override {
-    return rosters_.load_topology(announcement, std::move(fetched_roster));
+    return rosters_.load_topology(announcement.value, std::move(fetched_roster));
   }
   std::unique_ptr<Replica> open_replica(const Signed<Announcement>& announcement) override;
   std::unique_ptr<Replica> open_predecessor(const Signed<Announcement>& announcement) override;

@@ -20,10 +20,13 @@ class VolatileJournal final : public MembershipJournal {
  public:
   void append(const Notice& notice) override { notices_.push_back(notice); }
   const std::vector<Notice>& get_durable_notices() const override { return notices_; }
+  void record_roster(const Bytes& encoded_roster) override { recorded_roster_ = encoded_roster; }
+  const Bytes& get_recorded_roster() const override { return recorded_roster_; }
   const std::optional<std::string>& get_error() const override { return error_; }
 
  private:
   std::vector<Notice> notices_;
+  Bytes recorded_roster_;
   const std::optional<std::string> error_{};
 };
 

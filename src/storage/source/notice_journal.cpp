@@ -1,6 +1,7 @@
 #include "storage/source/notice_journal.h"
 
 #include <map>
+#include <utility>
 
 #include "storage/fs/file_operations.h"
 
@@ -11,18 +12,19 @@ Path get_journal_path(const SenderStore& state) {
   return get_transfer_directory(state.get_directory(), state.get_transfer()->identity.id) / "notices";
 }
 
-/// The file is a sequence of NoticeBatch records.
-std::vector<Notice> load_notices(FileSystem& file_system, const Path& path) {
+/// The file is a sequence of NoticeBatch records. Returns their concatenation.
+NoticeBatch load_journal(FileSystem& file_system, const Path& path) {
   const Bytes contents = read_file(file_system, path).value_or(Bytes());
   ByteView bytes = contents;
-  std::vector<Notice> notices;
+  NoticeBatch journal;
   while (const std::optional<RecordBody> body = unwrap_record(bytes, path)) {
     const auto batch = decode_record<NoticeBatch>(*body, path);
     if (!batch) break;
-    notices.insert(notices.end(), batch->notices.begin(), batch->notices.end());
+    if (!batch->encoded_roster.empty()) journal.encoded_roster = batch->encoded_roster;
+    journal.notices.insert(journal.notices.end(), batch->notices.begin(), batch->notices.end());
     bytes = bytes.subspan(body->bytes.data() + body->bytes.size() - bytes.data());
   }
-  return notices;
+  return journal;
 }
 
 void append_readmissions(std::vector<Notice>& notices) {
@@ -43,40 +45,51 @@ NoticeJournal::NoticeJournal(const SenderStore& state, Executor& sync_executor) 
   FileSystem& file_system = state.get_file_system();
   const TransferRecord& transfer = state.get_transfer().value();
   const Path path = get_journal_path(state);
-  durable_notices_ = load_notices(file_system, path);
-  if (transfer.outcome == TransferOutcome::kDelivered) append_readmissions(durable_notices_);
+  NoticeBatch journal = load_journal(file_system, path);
+  if (transfer.outcome == TransferOutcome::kDelivered) {
+    append_readmissions(journal.notices);
+    journal.encoded_roster.clear();
+  }
   // Rewriting also makes durable the notices that a killed process wrote without a successful sync.
-  const Bytes contents = encode_record(NoticeBatch{durable_notices_});
+  const Bytes contents = encode_record(journal);
   replace_file(file_system, path, contents);
   file_ = file_system.open_file(path, OpenMode::kWrite);
   file_size_ = contents.size();
+  durable_notices_ = std::move(journal.notices);
+  recorded_roster_ = std::move(journal.encoded_roster);
 }
 
 void NoticeJournal::append(const Notice& notice) {
-  queued_notices_.push_back(notice);
+  queued_batch_.notices.push_back(notice);
+  start_commit();
+}
+
+void NoticeJournal::record_roster(const Bytes& encoded_roster) {
+  queued_batch_.encoded_roster = recorded_roster_ = encoded_roster;
   start_commit();
 }
 
 void NoticeJournal::start_commit() {
-  if (!committing_notices_.empty() || queued_notices_.empty()) return;
-  committing_notices_.swap(queued_notices_);
+  if (committing_batch_ || (queued_batch_.notices.empty() && queued_batch_.encoded_roster.empty())) return;
+  committing_batch_ = std::exchange(queued_batch_, {});
   jobs_.submit(
       sync_executor_,
       [this] {
-        const Bytes record = encode_record(NoticeBatch{committing_notices_});
+        const Bytes record = encode_record(*committing_batch_);
         file_->write(file_size_, record);
         file_->sync();
         file_size_ += record.size();
       },
       [this] {
-        durable_notices_.insert(durable_notices_.end(), committing_notices_.begin(), committing_notices_.end());
-        committing_notices_.clear();
+        durable_notices_.insert(durable_notices_.end(), committing_batch_->notices.begin(),
+                                committing_batch_->notices.end());
+        committing_batch_.reset();
         start_commit();
       });
 }
 
 void rename_journal_members(const SenderStore& state, const std::map<std::string, std::string>& new_names) {
-  NoticeBatch batch{load_notices(state.get_file_system(), get_journal_path(state))};
+  NoticeBatch batch = load_journal(state.get_file_system(), get_journal_path(state));
   for (Notice& notice : batch.notices) {
     if (new_names.contains(notice.member_name)) notice.member_name = new_names.at(notice.member_name);
   }

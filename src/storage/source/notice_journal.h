@@ -9,9 +9,10 @@ namespace treecast {
 /// The notices of one commit.
 struct NoticeBatch {
   std::vector<Notice> notices;
+  Bytes encoded_roster;  ///< Empty if it is unchanged.
 
   bool decode_version1(ByteView body);
-  void visit_fields(auto& visit) { visit(notices); }
+  void visit_fields(auto& visit) { visit(notices, encoded_roster); }
 };
 
 /// The current transfer's notices in an append-only file. Notices appended during a sync share the next one.
@@ -23,6 +24,8 @@ class NoticeJournal final : public MembershipJournal {
 
   void append(const Notice& notice) override;
   const std::vector<Notice>& get_durable_notices() const override { return durable_notices_; }
+  void record_roster(const Bytes& encoded_roster) override;
+  const Bytes& get_recorded_roster() const override { return recorded_roster_; }
   const std::optional<std::string>& get_error() const override { return error_; }
 
  private:
@@ -32,8 +35,9 @@ class NoticeJournal final : public MembershipJournal {
   std::unique_ptr<File> file_;
   uint64_t file_size_ = 0;
   std::vector<Notice> durable_notices_;
-  std::vector<Notice> committing_notices_;
-  std::vector<Notice> queued_notices_;
+  Bytes recorded_roster_;
+  std::optional<NoticeBatch> committing_batch_;
+  NoticeBatch queued_batch_;
   std::optional<std::string> error_;
   JobScope jobs_{error_};
 };

@@ -20,7 +20,7 @@ class ControlSocketTest : public TemporaryDirectoryTest {
   }
 
   std::optional<std::string> run_query(const ControlRequest& request) {
-    auto result = std::async(std::launch::async, query_control_socket, socket_directory, request);
+    auto result = std::async(std::launch::async, query_control_socket, socket_directory, request, timeval{.tv_sec = 2});
     while (result.wait_for(0s) != std::future_status::ready) {
       const TimePoint now = TimePoint::clock::now();
       loop.run_once(std::min(server->poll(now), now + 1ms));

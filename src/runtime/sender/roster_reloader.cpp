@@ -1,0 +1,60 @@
+#include "runtime/sender/roster_reloader.h"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+#include <utility>
+
+#include "runtime/log.h"
+#include "topology/roster_change.h"
+
+namespace treecast {
+
+RosterReloader::RosterReloader(EventLoop& loop, const ReloadEvent& event, const SenderOptions& options,
+                               const SendConfiguration& configuration)
+    : loop_(loop), event_(event), options_(options), configuration_(configuration) {
+  event_.watch(loop_, [this] { request_reload([](const std::string&) {}); });
+}
+
+void RosterReloader::request_reload(const ControlResponder& respond) { waiting_responders_.push_back(respond); }
+
+void RosterReloader::poll(const Applier& apply) {
+  if (reload_) {
+    const std::optional<std::string> reply = reload_->is_loaded ? finish_reload(apply) : std::nullopt;
+    if (!reply) return;
+    for (const ControlResponder& respond : reload_->responders) respond(*reply);
+    reload_.reset();
+  }
+  if (waiting_responders_.empty()) return;
+  reload_ = Reload{std::exchange(waiting_responders_, {}), configuration_};
+  const auto load_roster = [this] {
+    try {
+      reload_->configuration = reload_send_roster(options_, reload_->configuration);
+    } catch (const Error& error) {
+      reload_->error = error.what();
+    }
+  };
+  worker_.submit(load_roster, [this] { reload_->is_loaded = true; });
+}
+
+std::optional<std::string> RosterReloader::finish_reload(const Applier& apply) const {
+  const auto refuse_reload = [](const char* key, const std::string& cause) {
+    write_log(LogSeverity::kError, "keeping the previous roster: " + cause);
+    return nlohmann::json{{key, cause}}.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  };
+  if (reload_->error) return refuse_reload("roster_error", *reload_->error);
+  const Topology& previous = configuration_.get_whole_topology();
+  const Topology& next = reload_->configuration.get_whole_topology();
+  const RosterChange change = compare_rosters(previous.roster, next.roster);
+  try {
+    if (next.encoded_roster != previous.encoded_roster && !apply(reload_->configuration)) return std::nullopt;
+  } catch (const Error& error) {
+    return refuse_reload("error", error.what());
+  }
+  const std::string summary = fmt::format("{} members: {} added, {} removed, {} moved", next.roster.members.size(),
+                                          change.added_count, change.removed_count, change.moved_count);
+  write_log(LogSeverity::kInfo, "reloaded the roster with " + summary);
+  return nlohmann::json{{"summary", summary}}.dump();
+}
+
+}  // namespace treecast
