@@ -72,6 +72,7 @@ std::string DatasetWorkload::describe_pending_work() {
   std::optional<MemberIndex> incomplete_member;
   bool has_intact_copy = false;
   for (MemberIndex member = 0; member < context_.receivers.size(); ++member) {
+    if (is_omitted(get_deliveries().back()[member])) continue;
     const std::optional<TransferSnapshot> snapshot = find_snapshot(member);
     Machine& machine = context_.receivers[member];
     if (machine.get_data_loss_count() > 0 && has_open_gate_with_wrong_contents(machine.file_system)) {

@@ -71,6 +71,27 @@ void FaultInjector::start_fork() {
   });
 }
 
+void FaultInjector::schedule_roster_changes(uint32_t change_count, Duration period) {
+  const auto change_roster = [this](double omission_probability) {
+    RangeSet omitted_nodes;
+    for (NodeIndex node = 0; node < cluster_.get_receiver_count(); ++node) {
+      if (random_.draw_boolean(omission_probability)) omitted_nodes.insert_value(node);
+    }
+    for (const Range nodes : omitted_nodes.get_ranges()) {
+      end_time_ = world_.get_time();
+      log_fault(nodes, "omitted from the roster");
+      mark_unhealthy(nodes);
+    }
+    for (const auto& workload : world_.get_workloads()) workload->change_roster(omitted_nodes);
+  };
+  for (uint32_t index = 0; index < change_count; ++index) {
+    const double omission_probability = random_.draw_element({0.1, 0.3, 0.6});
+    actions_.emplace(TimePoint(random_.draw_duration(1ms, period)),
+                     std::bind_front(change_roster, omission_probability));
+  }
+  actions_.emplace(TimePoint(period), std::bind_front(change_roster, 0));
+}
+
 void FaultInjector::run_permanent_fault(Duration period) {
   world_.run_for(random_.draw_duration(1ms, period));
   Machine& machine = world_.get_receiver(draw_member());

@@ -12,6 +12,8 @@ class FaultInjector {
 
   /// Starts `fault_count` faults, most within `period`, and returns when all have ended.
   void run_faults(uint32_t fault_count, Duration period);
+  /// Makes run_faults() also reload rosters that omit random members, and finally the whole one.
+  void schedule_roster_changes(uint32_t change_count, Duration period);
   /// Cuts off one receiver, or one path to it, within `period` and until every workload has a delivery.
   void run_permanent_fault(Duration period);
   /// Adds to the next run_faults(): each of these times a receiver is reimaged, or a stream's sender destroyed.

@@ -16,6 +16,8 @@ namespace {
 constexpr Duration kMaxStall = 10s;
 /// The multiples of this number run a second world, with rival senders.
 constexpr uint64_t kRivalSeedInterval = 4;
+/// The seeds with this remainder run a second world, with roster changes.
+constexpr uint64_t kRosterChangeRemainder = 1;
 constexpr unsigned kSeedTimeoutSeconds = 300;
 
 void check_survivor_stalls(World& world) {
@@ -46,6 +48,15 @@ void run_stream_with_host_losses(WorldOptions options, Random& random) {
   FaultInjector injector(world, random, false);
   injector.schedule_host_losses(random.draw_integer(1, 5), kDuration);
   injector.run_faults(random.draw_integer(0, 8), kDuration);
+  world.run_to_completion();
+}
+
+void run_roster_changes(WorldOptions options, Random& random, Duration period) {
+  options.has_rival_senders = random.draw_boolean(0.2);
+  World world(options);
+  FaultInjector injector(world, random, false);
+  injector.schedule_roster_changes(random.draw_integer(1, 6), period);
+  injector.run_faults(random.draw_integer(0, 6), period);
   world.run_to_completion();
 }
 
@@ -94,6 +105,7 @@ void run_seed(uint64_t seed, const SeedOutput& output) {
   if (fails_heads_only) check_survivor_stalls(world);
   if (fault_count == 0) check_no_send_failed(world);
   if (seed % kRivalSeedInterval == 0) run_rival_senders(options, random);
+  if (seed % kRivalSeedInterval == kRosterChangeRemainder) run_roster_changes(options, random, 2 * transfer_duration);
   if (seed % 2 == 1 && options.stream_size > 0) run_stream_with_host_losses(options, random);
 }
 

@@ -85,6 +85,7 @@ std::string StreamWorkload::describe_pending_work() {
   }
   for (MemberIndex member = 0; is_end_retained && member < consumers_.size(); ++member) {
     const StreamConsumer& consumer = consumers_[member];
+    if (is_omitted(get_deliveries().back()[member])) continue;
     if (consumer.has_finished()) continue;
     return fmt::format("the stream is delivered, but the reader is in state {} at offset {} on {}",
                        static_cast<int>(consumer.get_state()), consumer.get_offset(), describe_receiver(member));
@@ -97,7 +98,7 @@ bool StreamWorkload::is_blocked_by_ejection_limit() const {
   if (!session) return false;
   uint32_t expired_count = 0;
   for (MemberIndex member = 0; member < consumers_.size(); ++member) {
-    const MemberRecord& record = session->get_members()[member];
+    const MemberRecord& record = get_record(member);
     expired_count += record.confirmed_end < session->get_progress().release_offset &&
                      (record.is_ejected() || context_.receivers[member].get_data_loss_count() > 0);
   }

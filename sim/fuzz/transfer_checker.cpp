@@ -24,16 +24,19 @@ TransferChecker::TransferChecker(const TransferIdentity& transfer, std::deque<Ma
       members_(receivers.size()) {}
 
 void TransferChecker::check_message(const Message& message) {
-  if (const auto* report = std::get_if<Report>(&message.body)) check_report(message.origin, report->summary);
+  if (const auto* report = std::get_if<Report>(&message.body); report && node_maps_.contains(report->generation)) {
+    check_report(node_maps_.at(report->generation).get_node(message.origin), message.origin, report->summary);
+  }
   const auto* admission = std::get_if<Admission>(&message.body);
-  if (!admission || message.origin != kSenderIndex) return;
+  if (!admission || message.origin != kSenderIndex || !node_maps_.contains(admission->generation)) return;
   for (const Registration& registration : admission->registrations) {
-    MemberState& state = update_member(registration.member);
+    MemberState& state = update_member(node_maps_.at(admission->generation).get_node(registration.member));
     if (!state.incarnations_before_loss.contains(registration.incarnation)) state.excused = {};
   }
 }
 
-void TransferChecker::check_sender_start(const SenderSession& session) {
+void TransferChecker::check_sender_start(const SenderSession& session, const NodeMap& nodes) {
+  node_maps_.insert_or_assign(session.get_announcement().generation, nodes);
   // A dataset's source files are its buffer, so its release point starts again with each run.
   if (transfer_.kind == TransferKind::kDataset) release_offset_ = confirmed_end_ = 0;
   if (std::exchange(take_overs_, session.get_announcement().take_overs) != session.get_announcement().take_overs) {
@@ -47,7 +50,8 @@ void TransferChecker::check_sender_start(const SenderSession& session) {
     MemberState& state = update_member(member);
     state.excused = {};
     state.is_readmission_pending = false;
-    const uint64_t journalled_number = session.get_members()[member].notice.value_or(Notice{}).sequence_number;
+    if (is_omitted(get_record(session, member))) continue;
+    const uint64_t journalled_number = get_record(session, member).notice.value_or(Notice{}).sequence_number;
     if (journalled_number < state.notice_number) {
       throw Violation("journal: the restarted sender lost notice {} for member {}", state.notice_number, member);
     }
@@ -57,7 +61,7 @@ void TransferChecker::check_sender_start(const SenderSession& session) {
 
 void TransferChecker::check_sender(const SenderSession& session) {
   for (MemberIndex member = 0; member < members_.size(); ++member) {
-    const MemberRecord& record = session.get_members()[member];
+    const MemberRecord& record = get_record(session, member);
     MemberState& state = update_member(member);
     const Holding confirmed{record.confirmed_end, record.published_time.has_value()};
     if (!state.excused.covers(confirmed) && !is_durable(member, confirmed)) {
@@ -94,16 +98,16 @@ bool TransferChecker::is_durable(MemberIndex member, Holding holding) {
   return proven.covers(holding);
 }
 
-void TransferChecker::check_report(MemberIndex member, const Summary& summary) {
-  MemberState& state = update_member(member);
+void TransferChecker::check_report(NodeIndex node, MemberIndex member, const Summary& summary) {
+  MemberState& state = update_member(node);
   for (const Registration& registration : summary.registrations) {
     if (registration.member == member) state.incarnations.insert(registration.incarnation);
   }
   for (const Claim& claim : summary.claims) {
     if (!claim.members.contains_value(member)) continue;
     const Holding claimed{claim.durable_end, claim.published_digest.has_value()};
-    if (!is_durable(member, claimed)) {
-      throw Violation("claim: member {} claims offset {}, but its disk holds {}", member, claimed.to_string(),
+    if (!is_durable(node, claimed)) {
+      throw Violation("claim: member {} claims offset {}, but its disk holds {}", node, claimed.to_string(),
                       state.proven.to_string());
     }
     state.claimed.extend(claimed);
@@ -120,7 +124,7 @@ void TransferChecker::check_release(const SenderSession& session) {
   confirmed_end_ = released_end;
   max_confirmed_end_ = std::max(max_confirmed_end_, released_end);
   for (MemberIndex member = 0; member < members_.size(); ++member) {
-    const MemberRecord& record = session.get_members()[member];
+    const MemberRecord& record = get_record(session, member);
     const bool is_counted = !record.is_ejected() || members_[member].is_readmission_pending;
     if (!is_counted || record.confirmed_end >= released_end) continue;
     throw Violation("release: the release point {} passed offset {} of member {}", released_end, record.confirmed_end,
@@ -141,7 +145,7 @@ void TransferChecker::check_ejection(MemberIndex member, const Notice& notice, D
 
 void TransferChecker::check_readmission(MemberIndex member, const SenderSession& session) {
   check_release(session);
-  const Offset member_end = session.get_members()[member].confirmed_end;
+  const Offset member_end = get_record(session, member).confirmed_end;
   if (member_end < confirmed_end_) {
     throw Violation("readmission: offset {} of member {} is below the release point {}", member_end, member,
                     confirmed_end_);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/sender/sender_session.h"
+#include "sim/core/roster_subset.h"
 #include "sim/fuzz/log_inspector.h"
 #include "sim/fuzz/machine.h"
 
@@ -25,8 +25,8 @@ class TransferChecker {
 
   /// Call for each message of the transfer, when it is sent.
   void check_message(const Message& message);
-  /// Call when a run of the sender starts.
-  void check_sender_start(const SenderSession& session);
+  /// Call when a generation starts.
+  void check_sender_start(const SenderSession& session, const NodeMap& nodes);
   /// Call after each poll of the sender.
   void check_sender(const SenderSession& session);
   /// Call when the sender decides on an ejection.
@@ -58,8 +58,11 @@ class TransferChecker {
 
   /// Returns the member's state, updated for its machine's faults.
   MemberState& update_member(MemberIndex member);
+  const MemberRecord& get_record(const SenderSession& session, NodeIndex node) const {
+    return node_maps_.at(session.get_announcement().generation).get_record(session, node);
+  }
   bool is_durable(MemberIndex member, Holding holding);
-  void check_report(MemberIndex member, const Summary& summary);
+  void check_report(NodeIndex node, MemberIndex member, const Summary& summary);
   void check_release(const SenderSession& session);
   static void check_delivery(const SenderSession& session);
 
@@ -67,7 +70,8 @@ class TransferChecker {
   std::deque<Machine>& receivers_;
   const DiskReader& disk_reader_;
   LogInspector inspector_;
-  std::vector<MemberState> members_;
+  std::vector<MemberState> members_;       ///< By node index.
+  std::map<uint64_t, NodeMap> node_maps_;  ///< By generation.
   std::vector<TakeOver> take_overs_;
   Offset max_confirmed_end_ = 0;
   Offset release_offset_ = 0;

@@ -19,28 +19,25 @@ class Workload::SenderProcess final : public Process, private MembershipJournal 
         state(owner.sender_.file_system, kStateDirectory, owner.kind_, owner.name_),
         transfer(owner.open_transfer(
             state, {executors.get_executors(), cluster.get_signer(), node.get_random().draw_bits(), options.frames})),
-        session(node.get_environment(),
-                {create_announcement(node), options.policy, topologies.members, cluster.get_signer(), *transfer.source,
-                 owner.is_sole_sender() ? *this : *transfer.journal, transfer.known_binding, topologies.voters},
-                node.get_local_time()),
         checker(owner.checkers_
                     .try_emplace(transfer.identity.id, transfer.identity, owner.context_.receivers, owner,
                                  cluster.get_verifier())
                     .first->second) {
-    if (owner.is_sole_sender()) checker.check_sender_start(session);
+    start_session(std::nullopt);
   }
 
   void handle_message(const Message& message, const Address& source_address, TimePoint now) override {
-    if (!session.is_finished()) session.handle_message(message, source_address, now);
+    if (!session->is_finished()) session->handle_message(message, source_address, now);
   }
 
   TimePoint poll(TimePoint now) override {
-    if (session.is_finished()) return kInfiniteFuture;
-    const TimePoint session_deadline = session.poll(now);
-    session.take_events();
-    if (workload.is_sole_sender()) checker.check_sender(session);
+    if (session->is_finished()) return kInfiniteFuture;
+    if (const auto handover = reloaded_topology ? session->prepare_handover() : std::nullopt) reload_roster(*handover);
+    const TimePoint session_deadline = session->poll(now);
+    session->take_events();
+    if (workload.is_sole_sender()) checker.check_sender(*session);
     workload.context_.label_checker.check_announcement(
-        session.get_announcement(), (topologies.voters ? topologies.voters : topologies.members)->roster);
+        session->get_announcement(), (topologies.voters ? topologies.voters : topologies.members)->roster);
     return std::min(session_deadline, workload.poll_source(*transfer.source, now));
   }
 
@@ -51,24 +48,44 @@ class Workload::SenderProcess final : public Process, private MembershipJournal 
   RunTopologies topologies;
   SenderStore state;
   SenderTransfer<SenderSource> transfer;
-  SenderSession session;
+  NodeMap nodes{cluster, *topologies.members};
+  std::shared_ptr<const Topology> reloaded_topology;
+  std::optional<SenderSession> session;
   TransferChecker& checker;
   bool is_cancelled = false;
 
  private:
   void append(const Notice& notice) override {
-    const MemberIndex member = topologies.members->roster.find_member(notice.member_name).value();
-    if (notice.reason) {
-      checker.check_ejection(member, notice, options.policy.eject_after);
-    } else {
-      checker.check_readmission(member, session);
-    }
+    // The decisions that follow from a roster change are made while the session is constructed.
+    const NodeIndex node = cluster.get_topology()->roster.find_member(notice.member_name).value();
+    if (session && notice.reason) checker.check_ejection(node, notice, options.policy.eject_after);
+    if (session && !notice.reason) checker.check_readmission(node, *session);
     transfer.journal->append(notice);
   }
   const std::vector<Notice>& get_durable_notices() const override { return transfer.journal->get_durable_notices(); }
   void record_roster(const Bytes& encoded_roster) override { transfer.journal->record_roster(encoded_roster); }
   const Bytes& get_recorded_roster() const override { return transfer.journal->get_recorded_roster(); }
   const std::optional<std::string>& get_error() const override { return transfer.journal->get_error(); }
+
+  void reload_roster(const SenderSession::Handover& handover) {
+    const RunTopologies previous = std::exchange(topologies, {std::exchange(reloaded_topology, nullptr)});
+    try {
+      start_session(handover);
+    } catch (const Error&) {
+      topologies = previous;  // The new generation could not be stored.
+    }
+  }
+
+  void start_session(const std::optional<SenderSession::Handover>& handover) {
+    Node& node = workload.sender_.get_node();
+    const SenderSession::Inputs inputs{create_announcement(node), options.policy,
+                                       topologies.members,        cluster.get_signer(),
+                                       *transfer.source,          workload.is_sole_sender() ? *this : *transfer.journal,
+                                       transfer.known_binding,    topologies.voters};
+    nodes = NodeMap(cluster, *topologies.members);
+    session.emplace(node.get_environment(), inputs, node.get_local_time(), handover);
+    if (workload.is_sole_sender()) checker.check_sender_start(*session, nodes);
+  }
 
   Announcement create_announcement(const Node& node) {
     Announcement announcement = options.announcement;
@@ -92,7 +109,7 @@ Workload::Workload(const WorkloadContext& context, TransferKind kind, std::strin
 void Workload::run_step() {
   if (sender_.prepare_step() && has_data_to_send() && context_.cluster.get_time() >= retry_time_) start_sender();
   auto* process = sender_.get_node().get_process<SenderProcess>();
-  if (process && process->session.is_finished()) finish_sender(*process);
+  if (process && process->session->is_finished()) finish_sender(*process);
   if (is_sole_sender()) measure_stalls();
   run_applications();
 }
@@ -107,17 +124,26 @@ void Workload::change_sender_address() {
   sender_.move_to_node(context_.cluster.get_sender(first_sender_node_ + ++address_change_count_ % 2));
 }
 
+void Workload::change_roster(const RangeSet& omitted_nodes) {
+  topology_ = build_subset_topology(context_.cluster, omitted_nodes);
+  if (auto* process = sender_.get_node().get_process<SenderProcess>()) process->reloaded_topology = topology_;
+}
+
+const MemberRecord& Workload::get_record(NodeIndex node) const {
+  return sender_.get_node().get_process<SenderProcess>()->nodes.get_record(*get_session(), node);
+}
+
 const SenderSession* Workload::get_session() const {
   const auto* process = sender_.get_node().get_process<SenderProcess>();
-  return process ? &process->session : nullptr;
+  return process ? &*process->session : nullptr;
 }
 
 bool Workload::cancel_send() {
   Node& node = sender_.get_node();
   auto* process = node.get_process<SenderProcess>();
-  if (!process || node.is_paused() || process->session.get_verdict()) return false;
+  if (!process || node.is_paused() || process->session->get_verdict()) return false;
   node.write_log(LogLevel::kInfo, "cancelled");
-  process->session.cancel(node.get_local_time());
+  process->session->cancel(node.get_local_time());
   process->is_cancelled = true;
   return true;
 }
@@ -128,15 +154,17 @@ void Workload::start_sender() {
 
 void Workload::finish_sender(SenderProcess& process) {
   Node& node = sender_.get_node();
-  const Verdict& verdict = *process.session.get_verdict();
-  generation_floor_ = process.session.get_blocking_generation().value_or(0) + 1;
+  const Verdict& verdict = *process.session->get_verdict();
+  generation_floor_ = process.session->get_blocking_generation().value_or(0) + 1;
   try {
     if (process.is_cancelled) {
       if (verdict.is_delivered) throw Violation("verdict: delivered, although the {} was cancelled", name_);
       process.state.record_outcome(TransferOutcome::kCancelled);
     } else {
       if (!verdict.is_delivered) throw Error(verdict.failure);
-      deliveries_.push_back(process.session.get_members());
+      deliveries_.emplace_back();
+      for (NodeIndex index = 0; index < context_.receivers.size(); ++index)
+        deliveries_.back().push_back(get_record(index));
       process.state.record_outcome(TransferOutcome::kDelivered);
       node.write_log(LogLevel::kInfo, "delivered");
     }
@@ -149,9 +177,9 @@ void Workload::finish_sender(SenderProcess& process) {
 
 void Workload::measure_stalls() {
   const auto* process = sender_.get_node().get_process<SenderProcess>();
-  const bool lacks_majority = process && process->session.get_progress().cause == RateLimitCause::kMajority;
+  const bool lacks_majority = process && process->session->get_progress().cause == RateLimitCause::kMajority;
   for (MemberIndex member = 0; member < stall_meters_.size(); ++member) {
-    const MemberRecord* record = process ? &process->session.get_members()[member] : nullptr;
+    const MemberRecord* record = process ? &get_record(member) : nullptr;
     const bool awaits_majority =
         lacks_majority && record->confirmed_end == process->transfer.source->get_status().produced_end;
     const Duration stall =
@@ -166,8 +194,8 @@ std::string Workload::describe_sender() const {
   std::string text = fmt::format("the {} has no verdict after {} failed runs", name_, failures_.size());
   if (!failures_.empty()) text += fmt::format(" ({})", failures_.back());
   if (!session) return text + "; its sender is down";
-  for (MemberIndex member = 0; member < session->get_members().size(); ++member) {
-    const MemberRecord& record = session->get_members()[member];
+  for (MemberIndex member = 0; member < context_.receivers.size(); ++member) {
+    const MemberRecord& record = get_record(member);
     if (record.is_ejected() || record.published_time) continue;
     return fmt::format("{}; sent {}, confirmed {} for {}", text, session->get_progress().sent_end, record.confirmed_end,
                        describe_receiver(member));

@@ -42,11 +42,15 @@ class Workload : public DiskReader {
   virtual void destroy_sender() {}
   /// Kills the sender; its next run has another address.
   void change_sender_address();
+  /// Edits the roster file, and reloads it if the sender is running.
+  void change_roster(const RangeSet& omitted_nodes);
+  /// Requires a running sender.
+  const MemberRecord& get_record(NodeIndex node) const;
   /// Returns nullptr while the sender is down.
   const SenderSession* get_session() const;
   /// The runs that ended with a failed verdict.
   const std::vector<std::string>& get_failures() const { return failures_; }
-  /// The member records of each run that ended with the verdict "delivered".
+  /// The member records, by node index, of each run that ended with the verdict "delivered".
   const std::vector<std::vector<MemberRecord>>& get_deliveries() const { return deliveries_; }
   /// The longest time for which the sender's confirmed offset for `member` did not advance with data outstanding.
   Duration get_longest_stall(MemberIndex member) const { return longest_stalls_[member]; }
@@ -55,7 +59,7 @@ class Workload : public DiskReader {
   virtual bool has_data_to_send() const = 0;
   virtual SenderTransfer<SenderSource> open_transfer(SenderStore& state, const TransferRequest& request) = 0;
   /// Called before the sender opens its state.
-  virtual RunTopologies prepare_run() { return {context_.cluster.get_topology()}; }
+  virtual RunTopologies prepare_run() { return {topology_}; }
   /// False if another sender may replace this one's transfers, which a TransferChecker would take for data loss.
   virtual bool is_sole_sender() const { return true; }
   /// Called after each poll of the sender. Returns the next deadline.
@@ -86,6 +90,7 @@ class Workload : public DiskReader {
   TransferKind kind_;
   uint32_t first_sender_node_;
   Machine sender_;
+  std::shared_ptr<const Topology> topology_ = context_.cluster.get_topology();
   uint64_t generation_floor_ = 1;  ///< For the next run.
   uint32_t address_change_count_ = 0;
   TimePoint retry_time_;
