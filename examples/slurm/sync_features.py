@@ -27,12 +27,14 @@ class Inventory:
         self._versions: dict[str, dict[str, list[str]]] = defaultdict(dict)  # By member and dataset, oldest first.
 
     def apply_event(self, event: Event) -> None:
-        if event["event"] not in ("published", "restarted", "ejected"):
+        if event["event"] not in ("published", "restarted", "ejected", "revoked", "retired"):
             return
         datasets = self._versions[event["member"]]
         versions = [version for version in datasets.get(event["dataset"], []) if version != event["version"]]
         if event["event"] == "published":
             versions.append(event["version"])
+        elif event["event"] == "retired":
+            versions.clear()
         datasets[event["dataset"]] = versions[-self._kept_version_count:]
 
     def get_features(self, member: str) -> set[str]:

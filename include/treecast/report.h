@@ -72,7 +72,7 @@ std::optional<std::string> find_member_outcome(const SendReport& report, const s
 /// A change of one member's state during a send.
 struct SendEvent {
   std::string time;   ///< RFC 3339, UTC.
-  std::string event;  ///< "joined", "restarted", "published", "ejected" or "readmitted".
+  std::string event;  ///< "joined", "restarted", "published", "revoked", "retired", "ejected" or "readmitted".
   std::string dataset;
   std::string version;
   std::string member;

@@ -102,6 +102,7 @@ struct SendStatus {
   std::optional<StreamBuffer> buffer;      ///< Streams only.
   std::optional<std::string> finished_at;  ///< The time of the verdict: RFC 3339, UTC.
   std::optional<std::string> error;        ///< Explains the state "failed".
+  std::string operation = "send";          ///< Or "rollback", "revoke" or "retire".
 };
 
 /// Returns the words that follow "limited by", such as "packet loss" for the cause "loss".

@@ -44,7 +44,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SendStatus, kind, name, version,
                                                 sent_offset, confirmed_offset, spooled_offset, rate_bps, limit,
                                                 member_count, joined_count, complete_count, ejected_count, slowest,
                                                 racks_in_relay, members, counters, sent_rate_bps, remaining_s, buffer,
-                                                finished_at, error)
+                                                finished_at, error, operation)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReportedFile, path, bytes, sha256)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReportedEjection, name, reason, detail, durable_offset, notice_acknowledged)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RepairOrigins, sender_repair_bytes, head_repair_bytes, head_relay_bytes)

@@ -85,6 +85,24 @@ def test_member_that_answers_without_the_latest_version_is_outdated(cluster):
     wait_for_metric(address, "inventory_outdated_members", 1, name=DATASET)
 
 
+def test_canary_rollback_revocation_and_retirement_outdate_nobody(cluster, browser):
+    push_dataset(cluster, generate_source(cluster), "--version", "v1")
+    only_first = ["--only", f"name={cluster.receivers[0].name}"]
+    for arguments, notice in [
+        (["send", generate_source(cluster, seed=2), "--version", "v2", *only_first], "Delivered to 1 of 1"),
+        (["rollback", "--version", "v1"], "Restored on 3 of 3"),
+        (["revoke", "--version", "v2"], "Restored on 3 of 3"),  # It leaves the latest transfer in place.
+        (["retire"], "Retired on 3 of 3"),
+    ]:
+        cluster.start_sender(DATASET, [*arguments, "--dataset", DATASET]).wait_for_report()
+        _, address = start_monitor(cluster)  # A new one has no inventory from before the operation.
+        browser.get(f"http://{address}/")
+        wait_for_text(browser, "#notices", notice)
+        wait_for_text(browser, "#holders", "3 of 3 up to date")
+    assert get_texts(browser, "#verdicts b") == ["retired", "revoked", "restored", "delivered", "delivered"]
+    assert read_metric(address, "send_last_delivery_timestamp_seconds") is None
+
+
 def test_page_lists_streams_and_keeps_names_as_text(create_cluster, browser):
     cluster = create_cluster(data_path=DataPath.LOOPBACK)
     start_receivers_with_hostile_name(cluster)

@@ -146,6 +146,17 @@ def test_features_follow_clean_up_and_return_after_reconfiguration(slurm):
     assert slurm.synchronizer.read_log().count("update NodeName") == update_count + 1
 
 
+def test_revocation_and_retirement_remove_features(slurm):
+    for seed in 1, 2:
+        slurm.push_version(generate_source(slurm.cluster, seed=seed), f"v{seed}")
+    slurm.wait_for_features("v1", "v2")
+    options = ["--dataset", DATASET, "--events", slurm.events_path]
+    slurm.cluster.start_sender(DATASET, ["revoke", "--version", "v1", *options]).wait_for_report()
+    slurm.wait_for_features("v2")
+    slurm.cluster.start_sender(DATASET, ["retire", *options]).wait_for_report()
+    slurm.wait_for_features()
+
+
 def test_job_array_is_released_and_other_held_jobs_stay_held(slurm):
     source = generate_source(slurm.cluster)
     other_job = slurm.run_client("sbatch", "--parsable", "--hold", "--comment", "two\nlines\t|", "--wrap", "true")

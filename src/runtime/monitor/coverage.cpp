@@ -33,6 +33,14 @@ std::vector<Holding> list_holdings(const FleetInventory& inventory, const auto& 
   return holdings;
 }
 
+Coverage compute_retirement_coverage(const FleetInventory& inventory, const std::string& name) {
+  return {std::nullopt, list_holdings(inventory, [&](const MemberInventory& member) {
+            const DatasetInventory* dataset = find_entry(member.datasets, name);
+            const bool is_retired = dataset == nullptr || !dataset->gate_open;
+            return create_holding(is_retired, is_retired ? "retired" : "not retired");
+          })};
+}
+
 }  // namespace
 
 size_t Coverage::count_members(Holding::State state) const {
@@ -41,16 +49,17 @@ size_t Coverage::count_members(Holding::State state) const {
 
 Coverage compute_dataset_coverage(const FleetInventory& inventory, const std::string& inventory_time,
                                   const std::string& name, const TransferHistory* history) {
+  if (history != nullptr && history->state.record.is_retired()) return compute_retirement_coverage(inventory, name);
   std::optional<std::string> version = find_most_common_version(inventory, name);
   std::set<std::string> later_versions;
   if (history != nullptr) {
     for (const VerdictSummary& verdict : history->verdicts) {
-      later_versions.insert(verdict.version);
+      if (publishes_version(verdict.operation)) later_versions.insert(verdict.version);
       if (!verdict.sets_fleet_version() || verdict.finished_at > inventory_time) continue;
       version = verdict.version;
       later_versions.clear();
     }
-    later_versions.insert(history->status.version);
+    if (publishes_version(history->status.operation)) later_versions.insert(history->status.version);
   }
   return {version, list_holdings(inventory, [&](const MemberInventory& member) {
             const DatasetInventory* dataset = find_entry(member.datasets, name);

@@ -16,9 +16,13 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Holding::State, {{Holding::State::kUpToDate, "up_to
                                               {Holding::State::kUnreachable, "unreachable"}})
 
 static void to_json(json& document, const VerdictSummary& verdict) {
-  document = {{"result", to_string(verdict.result)}, {"error", verdict.error},
-              {"version", verdict.version},          {"finished_at", verdict.finished_at},
-              {"duration_s", verdict.duration_s},    {"delivered_count", verdict.delivered_count},
+  document = {{"result", to_string(verdict.result)},
+              {"operation", verdict.operation},
+              {"error", verdict.error},
+              {"version", verdict.version},
+              {"finished_at", verdict.finished_at},
+              {"duration_s", verdict.duration_s},
+              {"delivered_count", verdict.delivered_count},
               {"member_count", verdict.member_count}};
 }
 
@@ -51,7 +55,7 @@ void add_history_metrics(const TransferHistory& history, const MetricLabels& lab
   add_send_metrics(history.status, metrics);
   const auto delivery = std::find_if(history.verdicts.rbegin(), history.verdicts.rend(),
                                      std::mem_fn(&VerdictSummary::sets_fleet_version));
-  if (delivery == history.verdicts.rend()) return;
+  if (delivery == history.verdicts.rend() || history.state.record.is_retired()) return;
   metrics.add_gauge("send_last_delivery_timestamp_seconds", "The time of the latest delivery to the whole roster",
                     labels, parse_timestamp(delivery->finished_at));
 }

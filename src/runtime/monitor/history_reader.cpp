@@ -9,15 +9,16 @@ namespace {
 std::optional<VerdictSummary> load_verdict(const Path& path) {
   const std::optional<SendReport> report = load_report(path);
   if (!report) return std::nullopt;
-  return VerdictSummary{
-      .result = report->result,
-      .error = report->error.value_or(""),
-      .version = report->version,
-      .finished_at = report->finished_at,
-      .duration_s = report->duration_s,
-      .delivered_count = report->delivered.size(),
-      .member_count = report->delivered.size() + report->ejected.size() + report->unconfirmed.size(),
-      .is_fleet_push = report->not_selected.empty() && report->operation != "revoke" && report->operation != "retire"};
+  return VerdictSummary{.result = report->result,
+                        .error = report->error.value_or(""),
+                        .version = report->version,
+                        .finished_at = report->finished_at,
+                        .duration_s = report->duration_s,
+                        .delivered_count = report->delivered.size(),
+                        .member_count = report->delivered.size() + report->ejected.size() + report->unconfirmed.size() +
+                                        report->joined_late.size(),
+                        .operation = report->operation,
+                        .is_partial = !report->not_selected.empty()};
 }
 
 }  // namespace
@@ -25,7 +26,6 @@ std::optional<VerdictSummary> load_verdict(const Path& path) {
 std::vector<TransferHistory> HistoryReader::read_histories() {
   std::vector<TransferHistory> histories;
   for (const SenderStateSummary& state : list_sender_states(get_posix_file_system(), state_directory_)) {
-    if (state.record.is_retired()) continue;
     TransferHistory history{state, read_status(state)};
     for (const Path& path : state.report_paths) {
       const auto [entry, is_new] = verdicts_.try_emplace(path);

@@ -5,6 +5,8 @@
 
 namespace treecast {
 
+inline bool publishes_version(const std::string& operation) { return operation == "send" || operation == "rollback"; }
+
 /// A report without its lists.
 struct VerdictSummary {
   SendResult result = SendResult::kFailed;
@@ -14,10 +16,13 @@ struct VerdictSummary {
   double duration_s = 0;
   size_t delivered_count = 0;
   size_t member_count = 0;
-  bool is_fleet_push = true;  ///< False for a revocation, a retirement and a run with --only.
+  std::string operation;
+  bool is_partial = false;  ///< --only left members out.
 
   /// True if every member of the roster should have `version` as its current one afterwards.
-  bool sets_fleet_version() const { return is_fleet_push && result != SendResult::kFailed; }
+  bool sets_fleet_version() const {
+    return result != SendResult::kFailed && !is_partial && publishes_version(operation);
+  }
 };
 
 /// The runs of one dataset or stream.

@@ -77,9 +77,7 @@ void HookQueue::reap_hook(TimePoint now) {
   if (!was_killed) get_posix_file_system().remove(lock_path_);
   if (exit_code == 0) {
     write_log(LogSeverity::kInfo, fmt::format("{} {}: the --on-complete hook exited with code 0", dataset_, version));
-    failure_.reset();
-    get_posix_file_system().remove(failure_path_);
-    return;
+    return clear_failure();
   }
   save_failure(version,
                was_killed ? fmt::format("was killed by signal {}", signal_number)
@@ -90,6 +88,7 @@ void HookQueue::reap_hook(TimePoint now) {
 
 TimePoint HookQueue::start_next_hook(TimePoint now) {
   const std::vector<PublishedVersion> versions = catalog_.list_versions(dataset_);
+  if (versions.empty() && failure_) clear_failure();  // The dataset was retired.
   // Only the versions after the latest one whose hook has started may run theirs.
   auto next =
       std::find_if_not(versions.rbegin(), versions.rend(), std::mem_fn(&PublishedVersion::is_hook_pending)).base();
@@ -140,6 +139,11 @@ bool HookQueue::try_start_hook(std::span<const PublishedVersion> versions) {
 void HookQueue::save_failure(const std::string& version, const std::string& detail, bool will_rerun) {
   failure_ = {dataset_, version, detail, will_rerun};
   replace_file(get_posix_file_system(), failure_path_, as_bytes(format_json(*failure_)));
+}
+
+void HookQueue::clear_failure() {
+  failure_.reset();
+  get_posix_file_system().remove(failure_path_);
 }
 
 }  // namespace treecast

@@ -27,6 +27,7 @@ class HookQueue {
   /// hook still runs.
   bool try_start_hook(std::span<const PublishedVersion> versions);
   void save_failure(const std::string& version, const std::string& detail, bool will_rerun);
+  void clear_failure();
 
   const ReceiverOptions& options_;
   const Catalog& catalog_;

@@ -32,6 +32,14 @@ std::vector<std::string> list_unselected_members(const SendConfiguration& config
   return names;
 }
 
+std::string get_event_name(MemberEvent::Kind kind, Directive directive) {
+  constexpr std::array kEventNames{"joined", "restarted", "published", "ejected", "readmitted"};
+  if (kind == MemberEvent::Kind::kPublished && directive != Directive::kNone) {
+    return directive == Directive::kRevoke ? "revoked" : "retired";
+  }
+  return kEventNames.at(static_cast<size_t>(kind));
+}
+
 }  // namespace
 
 SendRun::SendRun(const SenderOptions& options, TransferKind kind, const std::string& name,
@@ -90,7 +98,6 @@ SendReport SendRun::run(const StopEvent& stop_event) {
   const SendStatus final_status = build_send_status(snapshot);
   if (http_server_) http_server_->set_final_status(final_status);
   SendReport report = build_send_report(snapshot, session_->get_condition_history());
-  report.operation = input_->get_operation();
   report.not_selected = list_unselected_members(configuration_);
   report.files = input_->list_files();
   report.removed = session_->list_removed_names();
@@ -171,12 +178,11 @@ std::optional<TimePoint> SendRun::poll(TimePoint now) {
 }
 
 void SendRun::report_events(TimePoint now) {
-  constexpr std::array kEventNames{"joined", "restarted", "published", "ejected", "readmitted"};
   for (const MemberEvent& event : session_->take_events()) {
     const std::optional<Notice>& notice = session_->get_members()[event.member].notice;
     const bool has_reason = event.kind == MemberEvent::Kind::kEjected && notice;
     observer_.report_event({.time = format_timestamp(std::chrono::system_clock::now()),
-                            .event = kEventNames.at(static_cast<size_t>(event.kind)),
+                            .event = get_event_name(event.kind, announcement_.transfer.directive),
                             .dataset = announcement_.transfer.name,
                             .version = announcement_.transfer.version,
                             .member = get_member_name(configuration_.topology->roster, event.member),
@@ -199,7 +205,8 @@ SendSnapshot SendRun::take_snapshot() const {
                         .members = session_->get_members(),
                         .counters = runtime_.get_counters(),
                         .sent_rate = progress_meter_.get_sent_rate(),
-                        .buffer = input_->get_buffer()};
+                        .buffer = input_->get_buffer(),
+                        .operation = input_->get_operation()};
   snapshot.remaining_s = estimate_remaining_time(snapshot.progress);
   snapshot.convert_offsets(std::bind_front(&SenderSource::get_content_offset, &source));
   return snapshot;

@@ -125,7 +125,8 @@ SendStatus summarize_send(const SendSnapshot& snapshot) {
                     .slowest = find_slowest_members(snapshot),
                     .racks_in_relay = find_racks_in_relay(snapshot),
                     .counters = snapshot.counters,
-                    .buffer = snapshot.buffer};
+                    .buffer = snapshot.buffer,
+                    .operation = snapshot.operation};
   if (snapshot.verdict) {
     status.finished_at = format_verdict_time(snapshot);
     if (!snapshot.verdict->is_delivered) status.error = snapshot.verdict->failure;
@@ -175,7 +176,8 @@ SendReport build_send_report(const SendSnapshot& snapshot, const ConditionHistor
                     .duration_s = to_seconds(duration),
                     .repair_origins = {snapshot.counters.at("repair_bytes_sent"), statistics.repair_bytes_sent,
                                        statistics.relay_bytes_sent},
-                    .counters = snapshot.counters};
+                    .counters = snapshot.counters,
+                    .operation = snapshot.operation};
   if (!snapshot.verdict->is_delivered) report.error = snapshot.verdict->failure;
   if (!snapshot.transfer.base.empty()) report.base = snapshot.transfer.base;
   if (snapshot.checksum && snapshot.transfer.directive == Directive::kNone)

@@ -24,6 +24,7 @@ struct SendSnapshot {
   Rate sent_rate;
   std::optional<double> remaining_s;
   std::optional<StreamBuffer> buffer;
+  std::string operation;
 
   /// Replaces each log offset with get_content_offset(offset).
   void convert_offsets(const std::function<uint64_t(Offset)>& get_content_offset);

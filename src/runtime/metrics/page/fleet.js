@@ -1,7 +1,7 @@
 // The parts that only a monitor serves: all transfers, their verdicts and the inventory.
 
 import {createElement, setContent, setRows} from "./dom.js";
-import {formatCount, formatDuration, formatName, formatTime} from "./format.js";
+import {formatCount, formatDuration, formatName, formatRunState, formatTime} from "./format.js";
 
 export function renderTransfers(transfers, selectedKey) {
   setContent("transfers", ...transfers.map(({key, state, outdated_count: outdatedCount}) => {
@@ -20,7 +20,7 @@ export function renderTransfers(transfers, selectedKey) {
 export function renderVerdicts(verdicts) {
   setRows("verdicts", verdicts.toReversed(), Infinity, verdict => [
     verdict.version,
-    [createElement("b", {className: verdict.result}, formatName(verdict.result)),
+    [createElement("b", {className: verdict.result}, formatRunState(verdict.result, verdict.operation)),
      createElement("p", {}, verdict.error)],
     `${formatCount(verdict.delivered_count)} of ${formatCount(verdict.member_count)}`,
     formatDuration(verdict.duration_s),

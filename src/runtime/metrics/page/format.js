@@ -26,6 +26,19 @@ export function formatOffset(offset, status) {
 export const formatName = name => name.replaceAll("_", " ");
 export const formatTime = timestamp => `${timestamp.slice(0, 10)} ${timestamp.slice(11, 19)} UTC`;
 
+const OPERATION_WORDS = {
+  send: ["sending", "delivered"],
+  rollback: ["rolling back", "restored"],
+  revoke: ["revoking", "revoked"],
+  retire: ["retiring", "retired"],
+};
+
+/** Returns a run's state or result in the words of its operation. */
+export function formatRunState(state, operation = "send") {
+  const [activity, outcome] = OPERATION_WORDS[operation];
+  return formatName(state).replace("sending", activity).replace("delivered", outcome);
+}
+
 function formatProgress(member, status) {
   const offset = formatOffset(member.confirmed_offset, status);
   if (member.state === "receiving") return status.finished_at ? `unconfirmed at ${offset}` : offset;

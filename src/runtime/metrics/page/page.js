@@ -2,7 +2,7 @@
 
 import {setContent} from "./dom.js";
 import {renderHolders, renderTransfers, renderVerdicts} from "./fleet.js";
-import {formatName} from "./format.js";
+import {formatRunState} from "./format.js";
 import {
   listInventoryEntries, listRunEntries, renderOutdatedList, renderRunLists, renderSearch, renderSelection,
 } from "./members.js";
@@ -47,7 +47,7 @@ function renderHeader() {
   const state = isStale() ? "no_reply" : status?.state ?? "unknown";
   document.body.classList.toggle("stale", isStale());
   document.getElementById("state").className = state;
-  setContent("state", state === "unknown" ? "no sender state" : formatName(state));
+  setContent("state", state === "unknown" ? "no sender state" : formatRunState(state, status?.operation));
   const notice = isStale() ? createStaleNotice() : status && createRunNotice(status);
   setContent("notices", ...(notice ? [notice] : []), ...errors.map(error => createNotice("failed", error)));
 }

@@ -45,7 +45,8 @@ function describeVerdict(status) {
   const members = `${formatCount(status.complete_count)} of ${formatCount(status.member_count)} members`;
   if (status.state === "failed") return `Failed${status.error ? `: ${status.error}` : ""}.`;
   const ejections = status.ejected_count ? `; ${formatCount(status.ejected_count)} ejected` : "";
-  return `Delivered to ${members}${ejections}.`;
+  const outcomes = {send: "Delivered to", rollback: "Restored on", revoke: "Revoked on", retire: "Retired on"};
+  return `${outcomes[status.operation]} ${members}${ejections}.`;
 }
 
 function createBufferNotice(status) {
