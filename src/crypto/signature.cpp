@@ -57,4 +57,17 @@ bool Verifier::verify(std::string_view context, ByteView message, const Signatur
   });
 }
 
+bool Verifier::verify_at_offset(uint64_t offset, std::string_view context, ByteView message,
+                                const Signature& signature) const {
+  return verify(context, message, signature) || std::ranges::any_of(retired_keys_, [&](const RetiredKey& key) {
+           return offset < key.end_offset && Verifier({key.public_key}).verify(context, message, signature);
+         });
+}
+
+Verifier Verifier::with_retired_keys(std::vector<RetiredKey> retired_keys) const {
+  Verifier verifier = *this;
+  verifier.retired_keys_ = std::move(retired_keys);
+  return verifier;
+}
+
 }  // namespace treecast

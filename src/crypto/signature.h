@@ -29,12 +29,25 @@ class Signer {
   std::array<uint8_t, 64> secret_key_{};
 };
 
+/// A sender key that has signed a stream's frames below a log offset, and is valid for nothing else.
+struct RetiredKey {
+  PublicKey public_key{};
+  uint64_t end_offset = 0;
+
+  bool operator==(const RetiredKey&) const = default;
+  void visit_fields(auto& visit) { visit(public_key, end_offset); }
+};
+
 /// The sender keys that a receiver trusts: several during a key rotation. Copyable and thread-safe.
 class Verifier {
  public:
   explicit Verifier(const std::vector<PublicKey>& public_keys);
 
   [[nodiscard]] bool verify(std::string_view context, ByteView message, const Signature& signature) const;
+  /// Also accepts the retired keys that are valid at `offset`.
+  [[nodiscard]] bool verify_at_offset(uint64_t offset, std::string_view context, ByteView message,
+                                      const Signature& signature) const;
+  Verifier with_retired_keys(std::vector<RetiredKey> retired_keys) const;
   /// Also applies to all copies of this object.
   void replace_keys(const std::vector<PublicKey>& public_keys);
 
@@ -47,6 +60,7 @@ class Verifier {
   std::vector<PublicKey> copy_keys() const;
 
   std::shared_ptr<SharedKeys> shared_ = std::make_shared<SharedKeys>();
+  std::vector<RetiredKey> retired_keys_;
 };
 
 }  // namespace treecast

@@ -66,7 +66,8 @@ class LogSource : public LogReader {
   virtual BranchMatch match_branch(Offset /*offset*/, uint64_t /*run_id*/) const { return BranchMatch::kSame; }
   /// True if `header` is signed for `offset` of this stream, and its frame is neither in this log nor abandoned.
   virtual bool is_fork_evidence(Offset /*offset*/, ByteView /*header*/) const { return false; }
-  virtual std::vector<TakeOver> get_take_overs() const { return {}; }
+  /// Sets a stream's take_overs and retired_keys.
+  virtual void complete_announcement(Announcement& /*announcement*/) const {}
 };
 
 /// The sender's durable record of membership decisions.

@@ -159,6 +159,7 @@ struct Announcement {
   PlanParameters plan;
   std::vector<TakeOver> take_overs;  ///< Of a stream, the latest last.
   bool is_fenced = false;            ///< A take-over has begun. Members accept no data until it announces its offset.
+  std::vector<RetiredKey> retired_keys;  ///< Of a stream that was resumed under another key.
   /// The earlier sender key that signed a dataset's frames. Only a commit then authenticates their checksum.
   std::optional<PublicKey> log_key;
 
@@ -183,7 +184,7 @@ struct Announcement {
   bool decode_version1(ByteView bytes);
   void visit_fields(auto& visit) {
     visit(transfer, generation, phase, sender_address, group, dscp, max_packet_size, run_size, max_rate, max_site_rate,
-          catch_up_rate, min_rate, rate_window_ms, binding, roster, plan, take_overs, is_fenced, log_key);
+          catch_up_rate, min_rate, rate_window_ms, binding, roster, plan, take_overs, is_fenced, retired_keys, log_key);
   }
 };
 

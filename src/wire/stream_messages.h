@@ -12,8 +12,9 @@ struct LogExtent {
   Offset last_frame_offset = 0;
   Offset release_offset = 0;
   Offset entry_offset = 0;  ///< Where a late member can join; see ExtentQuery::entry_margin.
+  bool is_damaged = false;  ///< The node may be unable to serve all of `retained`.
 
-  void visit_fields(auto& visit) { visit(retained, last_frame_offset, release_offset, entry_offset); }
+  void visit_fields(auto& visit) { visit(retained, last_frame_offset, release_offset, entry_offset, is_damaged); }
 };
 
 /// "The sender no longer keeps the log below `offset`." A member skips bytes only on this evidence, or on a verdict.
@@ -39,8 +40,8 @@ struct ExtentQuery {
 
 struct ExtentReply {
   uint64_t token = 0;
-  std::optional<LogExtent> extent;                    ///< Unset while the member opens its copy.
-  std::optional<Signed<Announcement>> announcement;   ///< For a query by name.
+  std::optional<LogExtent> extent;                   ///< Unset while the member opens or, if fenced, verifies its copy.
+  std::optional<Signed<Announcement>> announcement;  ///< For a query by name.
   std::optional<Signed<ReleasePoint>> release_point;  ///< From the sender.
 
   void visit_fields(auto& visit) { visit(Fixed{token}, extent, announcement, release_point); }

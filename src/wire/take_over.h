@@ -29,7 +29,7 @@ struct TakeOver {
 
 /// Keeps the offsets ascending, and only as many entries as fit an announcement.
 inline std::vector<TakeOver> append_take_over(std::vector<TakeOver> take_overs, TakeOver latest) {
-  constexpr size_t kMaxCount = 6;
+  constexpr size_t kMaxCount = 4;
   std::erase_if(take_overs, [&](const TakeOver& earlier) { return earlier.offset >= latest.offset; });
   if (take_overs.size() >= kMaxCount) take_overs.erase(take_overs.begin());
   take_overs.push_back(latest);

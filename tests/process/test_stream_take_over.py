@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from stream_support import STREAM_NAME, run_tail, send_stream, wait_for_offset
+from stream_support import STREAM_NAME, run_tail, send_stream, wait_for_offset, wipe_receiver
 from support import MB, get_ejections
 from tools.testbed.nodes import find_transfer, run_treecast
 from tools.testbed.polling import wait_until
@@ -124,6 +124,35 @@ def test_take_over_without_a_majority_leaves_the_running_sender_alone(cluster):
     cluster.start_receivers(cluster.receivers[1:])
     sender_input.close()
     old_sender.wait_for_report(timeout_s=60)
+
+
+def test_stream_continues_across_a_key_rotation_and_a_later_take_over(cluster):
+    new_keys, key_ring = cluster.directory / "new", cluster.key_directory / "receiver.key"
+    run_treecast("keygen", "--output-dir", new_keys).check_returncode()
+    new_key_option = ["--key", new_keys / "sender.key"]
+
+    def restart_receivers(retained_keys):
+        key_ring.write_text(retained_keys + (new_keys / "receiver.key").read_text())
+        for receiver in cluster.receivers:
+            receiver.kill()
+        cluster.start_receivers()
+
+    tail = cluster.start_tail(cluster.receivers[0], STREAM_NAME)
+    sender, sender_input = cluster.start_stream(STREAM_NAME)
+    write_and_wait(sender_input, b"ab", cluster.receivers, 2)
+    restart_receivers(key_ring.read_text())
+    sender.kill()
+    sender, sender_input = cluster.start_stream(STREAM_NAME, "--input-offset", 2, *new_key_option)
+    write_and_wait(sender_input, b"cd", cluster.receivers, 4)
+    restart_receivers("")
+    wipe_receiver(cluster, cluster.receivers[1])
+    write_and_wait(sender_input, b"ef", cluster.receivers, 6)
+    sender.kill()
+    sender, sender_input = start_take_over(cluster, "--input-offset", 6, *new_key_option)
+    sender_input.close()
+    sender.wait_for_report(timeout_s=60)
+    assert (tail.stdout_pipe.read(), tail.wait_for_exit(30)) == (b"abcdef", 0)
+    assert run_tail(cluster, cluster.receivers[1])[:2] == (0, b"abcdef")
 
 
 def test_take_over_needs_an_unfinished_stream(cluster):

@@ -42,7 +42,7 @@ def find_lost_durable_data(record: MemberRecord) -> Iterator[str]:
 def find_report_errors(report: JsonObject, exit_code: int, roster_names: Iterable[str]) -> Iterator[str]:
     """P3: the report lists each roster name once, and its result and the exit code follow from those lists."""
     ejected_names = [entry["name"] for entry in report["ejected"]]
-    late_names = [entry["name"] for entry in report["joined_late"]]
+    late_names = [entry["name"] for entry in report.get("joined_late", [])]
     if sorted(report["delivered"] + report["unconfirmed"] + ejected_names + late_names) != sorted(roster_names):
         yield "P3: delivered, joined_late, ejected and unconfirmed are not a partition of the roster"
     if exit_code != _EXIT_CODES[report["result"]]:

@@ -1,28 +1,13 @@
 #include "protocol/receiver/receiver_node.h"
 
+#include "protocol/stream/extent_reply.h"
+
 namespace treecast {
 namespace {
 
 /// Indexed by Directive.
 constexpr std::array kActivityNames{"receiving", "voting on", "revoking", "retiring"};
 constexpr char kAbsentFromRoster[] = "this receiver's name matches no member of the roster, or several; set --name";
-
-ExtentReply build_extent_reply(const ExtentQuery& query, const Signed<Announcement>& announcement,
-                               const Replica& replica) {
-  ExtentReply reply{query.token};
-  if (replica.get_status().is_open) {
-    reply.extent = replica.get_extent(query.entry_margin);
-  } else if (replica.get_status().failure) {
-    reply.extent.emplace();
-  }
-  if (!query.stream_name.empty()) {
-    reply.announcement = announcement;
-  } else if (reply.extent) {
-    // A parent serves nothing beyond a damaged range.
-    reply.extent->retained.end = std::min(reply.extent->retained.end, replica.get_received().get_contiguous_end(0));
-  }
-  return reply;
-}
 
 }  // namespace
 
@@ -203,7 +188,9 @@ bool ReceiverNode::accept_offer(const Offer& offer, MemberIndex origin, const Ad
   if (!is_same_branch) transfer->notice.reset();
   transfer->watchdog = {};
   restart_transfer(*transfer, offer.announcement,
-                   !is_same_branch || offered.is_fenced || transfer->replica->get_status().failure, now);
+                   !is_same_branch || held->retired_keys != offered.retired_keys || offered.is_fenced ||
+                       transfer->replica->get_status().failure,
+                   now);
   write_log(
       *transfer, LogLevel::kInfo,
       fmt::format("{} version \"{}\" from {}",

@@ -22,7 +22,7 @@ constexpr double kSpoolWindowQuantile = 0.25;
 
 Signed<Announcement> sign_announcement(const SenderSession::Inputs& inputs) {
   Announcement announcement = inputs.announcement.with_topology(*inputs.topology);
-  announcement.take_overs = inputs.source.get_take_overs();
+  inputs.source.complete_announcement(announcement);
   return Signed<Announcement>::create(std::move(announcement), inputs.signer);
 }
 

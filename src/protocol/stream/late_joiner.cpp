@@ -40,7 +40,7 @@ void LateJoiner::poll(PollTimer& timer) {
   const bool is_released = is_concluded() || needed_offset < context_.sender.release_offset;
   if (!is_released && needed_offset > status.retained_begin) entry_margin_ = 0;
   const bool is_waiting = is_released && status.is_open && !status.failure && !status.published_digest &&
-                          status.spool_state == SpoolState::kWritable;
+                          status.spool_state != SpoolState::kUnread;
   if (std::exchange(needed_offset_, needed_offset) != needed_offset || !is_waiting) {
     search_.reset();
     search_time_ = kInfiniteFuture;

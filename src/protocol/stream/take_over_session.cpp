@@ -5,8 +5,7 @@
 namespace treecast {
 namespace {
 
-/// Covers a member's re-verification of its stored frames.
-constexpr Duration kSupplierTimeout = 15s;
+constexpr Duration kSupplierTimeout = 5s;
 /// Exceeds any frame.
 constexpr uint64_t kFetchSize = 8 * kMiB;
 
@@ -52,8 +51,7 @@ bool TakeOverSession::poll_survey(PollTimer& timer) {
   }
   const bool has_ended = survey_->poll(timer);
   // The fence awaits every member, because one that is ahead and misses it ends up on another branch.
-  if ((has_ended || (!fence_ && latest && latest->phase == TransferPhase::kActive)) && has_majority(kMaxOffset))
-    return true;
+  if ((has_ended || (!fence_ && has_found_stream())) && has_majority(kMaxOffset)) return true;
   if (!has_ended) return false;
   if (timer.now < survey_deadline_) {
     start_survey();
@@ -66,10 +64,18 @@ bool TakeOverSession::poll_survey(PollTimer& timer) {
                   inputs_.roster.members.size(), inputs_.stream_name, to_seconds(inputs_.timeout)));
 }
 
+// Without a frame, an empty stream looks like one whose members have all lost their disks.
+bool TakeOverSession::has_found_stream() const {
+  const std::optional<Announcement>& latest = survey_->get_announcement();
+  return latest && latest->phase == TransferPhase::kActive &&
+         std::ranges::any_of(survey_->get_respondents(), holds_frames);
+}
+
 bool TakeOverSession::start_fence(TimePoint now) {
   const std::optional<Announcement> latest = survey_->get_announcement();
-  if (!latest || latest->phase != TransferPhase::kActive) {
-    throw UsageError(fmt::format("--take-over: the members hold no unfinished stream {}", inputs_.stream_name));
+  if (!has_found_stream()) {
+    throw UsageError(
+        fmt::format("--take-over: the members hold no unfinished stream {} that has data", inputs_.stream_name));
   }
   const uint64_t term_begin = get_term_begin(latest->generation) + kTermSize;
   if (term_begin > kMaxTakeOverCount * kTermSize) {
@@ -90,6 +96,9 @@ bool TakeOverSession::poll_import(PollTimer& timer) {
     if (!fetcher_->poll(timer)) return false;
     if (const uint64_t size = inputs_.store.append_frames(fetcher_->get_begin(), fetcher_->get_bytes())) {
       imported_end_ = fetcher_->get_begin() + size;
+    } else if (LogExtent& extent = *holders_[supplier_index_].extent;
+               fetcher_->get_begin() < extent.last_frame_offset && extent.retained.contains(extent.last_frame_offset)) {
+      extent.retained.begin = extent.last_frame_offset;
     } else {
       holders_.erase(holders_.begin() + static_cast<ptrdiff_t>(supplier_index_));
     }
@@ -98,6 +107,7 @@ bool TakeOverSession::poll_import(PollTimer& timer) {
   if (!has_majority(imported_end_.value_or(0))) {
     throw Error("--take-over could not fetch the last frames that a majority of the members holds; repeat it");
   }
+  if (!imported_end_) throw UsageError("--take-over: no member holds an intact frame; start a new stream");
   inputs_.store.commit_import(*fence_);
   return true;
 }
@@ -136,7 +146,8 @@ bool TakeOverSession::has_majority(Offset max_end) const {
       std::ranges::all_of(members, [](const auto& member) { return member.extent.has_value(); }) ||
       std::ranges::none_of(members, holds_frames);
   const auto count = std::ranges::count_if(members, [&](const StreamSurvey::Respondent& member) {
-    return holds_frames(member) ? member.extent->retained.end <= max_end : member.extent && counts_empty_logs;
+    return holds_frames(member) ? member.extent->retained.end <= max_end || member.extent->is_damaged
+                                : member.extent && counts_empty_logs;
   });
   return 2 * static_cast<size_t>(count) > members.size();
 }

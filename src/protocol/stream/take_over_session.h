@@ -15,7 +15,7 @@ class TakeOverStore {
   virtual bool begin_import(const Announcement& latest) = 0;
   /// Stores the whole, valid frames at the start of `bytes` that continue the log, and returns their size.
   virtual uint64_t append_frames(Offset offset, ByteView bytes) = 0;
-  /// Durably makes the imported log the state's unfinished stream.
+  /// Durably makes the imported log, which is not empty, the state's unfinished stream.
   virtual void commit_import(const Announcement& fence) = 0;
 };
 
@@ -45,12 +45,13 @@ class TakeOverSession {
   void start_survey();
   /// Returns true once the survey has a majority and awaits no other member.
   bool poll_survey(PollTimer& timer);
+  bool has_found_stream() const;
   /// Returns false if the store needs no import.
   bool start_fence(TimePoint now);
   bool poll_import(PollTimer& timer);
   bool start_fetch(TimePoint now);
   Offset select_import_begin() const;
-  /// True if most of the roster has reported a log that ends at or below `max_end`.
+  /// True if most of the roster has reported a log that is damaged or ends at or below `max_end`.
   bool has_majority(Offset max_end) const;
 
   Environment& environment_;

@@ -66,7 +66,7 @@ std::optional<FrameHeader> verify_frame_header(ByteView bytes, TransferId transf
   Signature signature;
   std::copy_n(&bytes[unsigned_size], signature.size(), signature.begin());
   const Bytes message = build_signed_message(transfer_id, bytes.first(unsigned_size));
-  if (!verifier.verify(kSignatureContext, message, signature)) return std::nullopt;
+  if (!verifier.verify_at_offset(log_offset, kSignatureContext, message, signature)) return std::nullopt;
   return header;
 }
 

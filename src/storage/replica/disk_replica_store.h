@@ -54,7 +54,8 @@ class DiskReplicaStore final : public ReplicaStore {
   bool has_publishing_replica(const TransferIdentity& transfer) const;
   std::shared_ptr<FrameSink> create_sink(const Announcement& announcement) const;
   Verifier get_frame_verifier(const Announcement& announcement) const {
-    return announcement.log_key ? Verifier({*announcement.log_key}) : verifier_;
+    return announcement.log_key ? Verifier({*announcement.log_key})
+                                : verifier_.with_retired_keys(announcement.retired_keys);
   }
 
   FileSystem& file_system_;

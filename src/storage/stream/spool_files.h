@@ -12,13 +12,17 @@ struct SpoolCheckpoint {
   std::optional<Digest> trimmed_checksum;  ///< Of the frames below retained_begin. Unset if the last was damaged.
   /// Segments that begin in this range precede a late join, and stay below retained_begin until they are read.
   Range detached;
-  uint64_t first_offset = 0;         ///< The content offset of the latest late join.
-  std::vector<TakeOver> take_overs;  ///< At the sender.
+  uint64_t first_offset = 0;  ///< The content offset of the latest late join.
+  /// These three are set only at the sender.
+  std::vector<TakeOver> take_overs;
+  std::vector<RetiredKey> retired_keys;
+  std::optional<PublicKey> signing_key;
 
   bool retains(LogPosition segment) const { return segment >= retained_begin || detached.contains(segment.log_offset); }
   bool decode_version1(ByteView body);
   void visit_fields(auto& visit) {
-    visit(retained_begin, synced_end, release_offset, trimmed_checksum, detached, first_offset, take_overs);
+    visit(retained_begin, synced_end, release_offset, trimmed_checksum, detached, first_offset, take_overs,
+          retired_keys, signing_key);
   }
 };
 

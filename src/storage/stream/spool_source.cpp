@@ -105,7 +105,12 @@ bool SpoolSource::is_fork_evidence(Offset offset, ByteView header) const {
   const auto frame =
       verify_frame_header(header, builder_.transfer_id, offset, Verifier({builder_.signer.get_public_key()}));
   return frame && match_branch(frame->get_log_end(), frame->run_id) == BranchMatch::kForked &&
-         !find_replacing_take_over(get_take_overs(), frame->get_log_end(), frame->run_id);
+         !find_replacing_take_over(spool_->get_checkpoint().take_overs, frame->get_log_end(), frame->run_id);
+}
+
+void SpoolSource::complete_announcement(Announcement& announcement) const {
+  announcement.take_overs = spool_->get_checkpoint().take_overs;
+  announcement.retired_keys = spool_->get_checkpoint().retired_keys;
 }
 
 size_t SpoolSource::append_overlap(ByteView input) {

@@ -27,7 +27,7 @@ class SpoolSource final : public StreamSource {
   Offset find_frame_begin(Offset offset) const override;
   BranchMatch match_branch(Offset offset, uint64_t run_id) const override;
   bool is_fork_evidence(Offset offset, ByteView header) const override;
-  std::vector<TakeOver> get_take_overs() const override { return spool_->get_checkpoint().take_overs; }
+  void complete_announcement(Announcement& announcement) const override;
   uint64_t get_content_offset(Offset log_offset) const override;
   size_t append(ByteView input) override;
   void finish() override;

@@ -12,6 +12,7 @@ static_assert(compute_header_size(kMaxStreamChunkCount, /*is_chained=*/true) <= 
 
 bool StreamImporter::begin_import(const Announcement& latest) {
   transfer_ = latest.transfer;
+  verifier_ = verifier_.with_retired_keys(latest.retired_keys);
   stream_.check_base_of(transfer_);
   if (const auto& stored = state_.get_transfer(); stored && stored->outcome == TransferOutcome::kUnfinished) {
     if (stored->identity.id != transfer_.id) {
@@ -44,9 +45,9 @@ uint64_t StreamImporter::append_frames(Offset offset, ByteView bytes) {
 
 // Until the generation is stored, the members refuse a resume from this state, and another take-over imports again.
 void StreamImporter::commit_import(const Announcement& fence) {
-  if (!spool_) open_spool({transfer_.log_begin}, Digest{});
   spool_->sync(end_);
   SpoolCheckpoint checkpoint = spool_->get_checkpoint();
+  checkpoint.retired_keys = fence.retired_keys;
   checkpoint.take_overs = append_take_over(fence.take_overs, {fence.generation, end_.log_offset, end_.content_offset});
   get_files().save_checkpoint(checkpoint);
 

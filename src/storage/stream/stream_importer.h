@@ -22,7 +22,7 @@ class StreamImporter final : public TakeOverStore {
 
   SenderStore& state_;
   const TransferRequest request_;
-  const Verifier verifier_;
+  Verifier verifier_;
   const StreamRequest stream_;
   TransferIdentity transfer_;
   std::optional<Spool> spool_;

@@ -38,6 +38,24 @@ LogPosition find_last_segment(const SpoolFiles& files) {
   return segments.empty() ? LogPosition{} : segments.back();
 }
 
+/// Retires the previous key at the spool's end.
+void save_signing_key(const Spool& spool, const PublicKey& key) {
+  constexpr size_t kMaxRetiredKeyCount = 3;
+  SpoolCheckpoint checkpoint = spool.get_checkpoint();
+  std::vector<RetiredKey>& retired_keys = checkpoint.retired_keys;
+  const bool has_signed_frames = spool.get_end() > (retired_keys.empty() ? 0 : retired_keys.back().end_offset);
+  if (checkpoint.signing_key && has_signed_frames) retired_keys.push_back({*checkpoint.signing_key, spool.get_end()});
+  if (retired_keys.size() > kMaxRetiredKeyCount) {
+    if (retired_keys.front().end_offset > checkpoint.retained_begin.log_offset) {
+      throw UsageError(fmt::format("the spool holds frames of {} keys; resume the stream with its previous --key",
+                                   retired_keys.size()));
+    }
+    retired_keys.erase(retired_keys.begin());
+  }
+  checkpoint.signing_key = key;
+  spool.get_files().save_checkpoint(checkpoint);
+}
+
 /// Opens the current transfer's spool and verifies its unreleased frames. A frame that is lost or damaged after its
 /// sync is an error: it may have been sent, so that writing another in its place would contradict it.
 RecoveredSpool recover_spool(const SenderStore& state, const TransferRequest& request, uint64_t buffer_size) {
@@ -46,8 +64,10 @@ RecoveredSpool recover_spool(const SenderStore& state, const TransferRequest& re
   const bool is_checkpoint_lost =
       find_last_segment(files).content_offset > 0 && files.load_checkpoint().synced_end.log_offset == 0;
   if (is_checkpoint_lost) report_damage(state, 0);
-  const auto spool =
-      std::make_shared<Spool>(files, identity.log_begin, Verifier({request.signer.get_public_key()}), buffer_size);
+  const SpoolCheckpoint stored = files.load_checkpoint();
+  const PublicKey signing_key = stored.signing_key.value_or(request.signer.get_public_key());
+  const auto spool = std::make_shared<Spool>(
+      files, identity.log_begin, Verifier({signing_key}).with_retired_keys(stored.retired_keys), buffer_size);
   spool->recover();
 
   bool has_ended = false;
@@ -57,7 +77,9 @@ RecoveredSpool recover_spool(const SenderStore& state, const TransferRequest& re
   const LogPosition end = spool->verify_frames(spool->get_checkpoint().retained_begin, detect_trailer);
   const std::optional<Digest> checksum = spool->load_checksum(end.log_offset);
   if (end.log_offset != spool->get_end() || !checksum) report_damage(state, end.content_offset);
-  return {spool, end.content_offset, has_ended, *checksum};
+  if (stored.signing_key == request.signer.get_public_key()) return {spool, end.content_offset, has_ended, *checksum};
+  save_signing_key(*spool, request.signer.get_public_key());
+  return recover_spool(state, request, buffer_size);
 }
 
 /// Returns nullopt if the request starts a new transfer.
@@ -65,8 +87,9 @@ std::optional<RecoveredSpool> resume_spool(const SenderStore& state, const Trans
                                            const TransferRecord& requested, const StreamRequest& stream) {
   const std::optional<TransferRecord>& stored = state.get_transfer();
   if (!stored || stored->outcome != TransferOutcome::kUnfinished) return std::nullopt;
-  if (stored->configuration_digest != requested.configuration_digest) {
-    const SpoolFiles files = get_spool_files(state.get_file_system(), state.get_directory(), stored->identity.id);
+  const SpoolFiles files = get_spool_files(state.get_file_system(), state.get_directory(), stored->identity.id);
+  // Release 0.1.0 stored only a digest of the key.
+  if (!files.load_checkpoint().signing_key && stored->configuration_digest != requested.configuration_digest) {
     if (files.list_segments().empty() || find_last_segment(files).log_offset < stored->identity.log_begin)
       return std::nullopt;
     refuse_resume(state, files.load_checkpoint().synced_end.content_offset, "its original --key");

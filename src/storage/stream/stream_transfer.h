@@ -34,7 +34,7 @@ struct StreamRequest {
 void record_stream(const SenderStore& state, const TransferIdentity& transfer);
 
 /// Resumes the stored stream or durably records a new one; docs/state-format.md has the rules. Blocks; call it on the
-/// event loop's thread. Throws UsageError if a resume lacks input_offset or changes the key, and if
+/// event loop's thread. Throws UsageError if a resume lacks input_offset or changes the base, and if
 /// input_offset leaves a gap.
 SenderTransfer<StreamSource> open_stream_transfer(SenderStore& state, const TransferRequest& request,
                                                   const StreamRequest& stream);

@@ -36,5 +36,15 @@ TEST(Signature, AcceptsExactlyTheTrustedKeys) {
   EXPECT_FALSE(verifier.verify("", {}, Signer(SigningSeed{3}).sign("", {})));
 }
 
+TEST(Signature, RetiredKeyIsValidOnlyBelowItsEndOffset) {
+  const Signer old_signer(SigningSeed{1});
+  const Verifier verifier =
+      Verifier({Signer(SigningSeed{2}).get_public_key()}).with_retired_keys({{old_signer.get_public_key(), 100}});
+  const Signature signature = old_signer.sign("context", as_bytes("message"));
+  EXPECT_TRUE(verifier.verify_at_offset(99, "context", as_bytes("message"), signature));
+  EXPECT_FALSE(verifier.verify_at_offset(100, "context", as_bytes("message"), signature));
+  EXPECT_FALSE(verifier.verify("context", as_bytes("message"), signature));
+}
+
 }  // namespace
 }  // namespace treecast

@@ -7,6 +7,7 @@
 #include "storage/source/notice_journal.h"
 #include "storage/source/source_history.h"
 #include "storage/stream/spool_files.h"
+#include "storage/stream/stream_history.h"
 #include "support/memory_file_system.h"
 
 namespace treecast {
@@ -14,8 +15,8 @@ namespace {
 
 TEST(RecordFormatTest, EveryRecordSkipsUnknownFields) {
   std::apply([](auto... records) { (expect_unknown_fields_skipped(records), ...); },
-             std::tuple<ReceiverTransferRecord, VersionRecord, SnapshotRecord, SpoolCheckpoint, SyncedEndRecord,
-                        GenerationRecord, AbsentMembersRecord, TransferRecord, NoticeBatch, SentLabel,
+             std::tuple<ReceiverTransferRecord, VersionRecord, SnapshotRecord, SpoolCheckpoint, StreamHistory,
+                        SyncedEndRecord, GenerationRecord, AbsentMembersRecord, TransferRecord, NoticeBatch, SentLabel,
                         Signed<LabelBinding>, LogSummary>());
 }
 
