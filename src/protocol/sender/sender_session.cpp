@@ -63,7 +63,7 @@ SenderSession::SenderSession(Environment& environment, const Inputs& inputs, Tim
     announce(TransferPhase::kActive, election_.sign_binding(BindingState::kRevoked));
   }
   context_.sender.tick = 1;
-  context_.sender.release_offset = confirmed_end_;
+  context_.sender.release_offset = source_.get_status().release_offset;
   governor_.update(statistics_, 0s, now);
   for (const MemberIndex member : membership_.apply_durable_notices()) notice_sender_.enqueue(member);
   membership_.record_roster_change();
