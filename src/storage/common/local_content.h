@@ -6,12 +6,22 @@
 
 namespace treecast {
 
+/// Consecutive chunks of a dataset's content, of at most kMaxFramePayloadSize bytes.
+struct ChunkSequence {
+  Range content_range;
+  std::vector<Chunk> chunks;
+};
+
+/// Each call blocks and returns the next chunks, without digests, or none at the end. Calls must not overlap.
+using ChunkPredictor = std::function<std::vector<ChunkSequence>()>;
+
 /// The content offsets for which a dataset's files had bytes before the transfer wrote any, usually because they share
 /// storage with the previous version. Nothing in them is trusted.
 struct SeededContent {
   RangeSet all;
   RangeSet unchanged;    ///< In files that already have their final size and time. A mismatch there suggests damage.
   RangeSet hard_linked;  ///< A part of `unchanged`.
+  ChunkPredictor predict_chunks;  ///< Guesses how the sender cuts `unchanged`. May be empty.
 };
 
 /// One element for each chunk of a frame: where its bytes probably are. The caller verifies them.

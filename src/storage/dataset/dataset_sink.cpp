@@ -194,27 +194,32 @@ void DatasetSink::commit_manifest(ByteView section) {
     manifest_ = cached_manifest_ = tree.share_manifest();
   }
   write_state_.snapshot.emplace(tree);
-  const bool may_have_files = prepare_tree(tree);
-  const auto content = std::make_shared<SeededContent>(may_have_files ? survey_tree(tree) : SeededContent{});
+  const auto content = std::make_shared<SeededContent>(prepare_tree(tree));
   write_state_.seeded_content = content;
   // How much of a changed file stays shared is not known yet.
   require_free_space(get_content_size() - content->all.count_values(),
                      get_content_size() - content->unchanged.count_values());
   tree.create_entries();
   // Stored and seeded content is verified only after this commit.
-  if (may_have_files) get_snapshot().record_all_entries();
+  if (!content->all.empty()) get_snapshot().record_all_entries();
   mark_directories_dirty();
 }
 
-bool DatasetSink::prepare_tree(const ContentTree& tree) {
-  if (!is_installed_ && file_system_.list_directory(tree.get_root()).empty()) return seed_tree(tree, bases_);
+SeededContent DatasetSink::prepare_tree(const ContentTree& tree) {
+  if (!is_installed_ && file_system_.list_directory(tree.get_root()).empty()) {
+    std::optional<ChunkPredictor> predictor = seed_tree(tree, bases_);
+    if (!predictor) return {};
+    SeededContent content = survey_tree(tree);
+    content.predict_chunks = std::move(*predictor);
+    return content;
+  }
   tree.restore_read_access();
   if (const std::vector<TreeDifference> differences = tree.find_differences(); !differences.empty()) {
     mark_damaged();
     tree.remove_differences(differences);
     seed_tree(tree, bases_);
   }
-  return true;
+  return survey_tree(tree);
 }
 
 void DatasetSink::require_free_space(uint64_t required_size, uint64_t possible_size) {

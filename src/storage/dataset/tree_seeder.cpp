@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "storage/dataset/dataset_layout.h"
+#include "storage/dataset/inherited_chunks.h"
 #include "storage/dataset/snapshot_file.h"
 #include "storage/fs/io_error.h"
 
@@ -24,13 +25,14 @@ class TreeSeeder {
     std::ranges::sort(sorted_indexes_, {}, [this](size_t index) { return get_key(index); });
   }
 
-  void seed_entries() {
+  std::vector<InheritedFile> seed_entries() {
     for (const ManifestEntry& entry : tree_.get_manifest().entries) {
       if (entry.type == EntryType::kDirectory) file_system_.create_directory(tree_.get_root() / entry.path);
       if (entry.size == 0 || !(can_clone_ || can_link_)) continue;
       if (const ManifestEntry* predecessor = find_predecessor(entry)) seed_file(entry, *predecessor);
     }
     create_pending_links();
+    return std::move(inherited_files_);
   }
 
  private:
@@ -54,9 +56,13 @@ class TreeSeeder {
     const std::optional<FileStatus> status = find_base_status(source);
     if (!status || status->type != FileType::kRegular || file_system_.get_status(target)) return;
     const bool is_unchanged = get_size_and_time(*status) == get_size_and_time(entry);
+    const InheritedFile inherited{{predecessor.content_offset, predecessor.get_content_end()}, entry.content_offset};
     can_clone_ = can_clone_ && file_system_.try_clone_file(source, target);
     if (can_clone_) {
-      if (is_unchanged) file_system_.set_modification_time(target, entry.modification_time_ns);
+      if (is_unchanged) {
+        file_system_.set_modification_time(target, entry.modification_time_ns);
+        inherited_files_.push_back(inherited);
+      }
       if (status->size > entry.size) file_system_.open_file(target, OpenMode::kWrite)->resize(entry.size);
       return;
     }
@@ -64,6 +70,7 @@ class TreeSeeder {
     const size_t base_index = &predecessor - base_.entries.data();
     if (!is_unchanged || !tree_.has_published_access(entry, *status) || is_linked_[base_index]) return;
     is_linked_[base_index] = true;
+    inherited_files_.push_back(inherited);
     link_sources_.push_back(std::move(source));
     link_targets_.push_back(std::move(target));
     if (link_sources_.size() == LinkJournal::kMaxBatchSize) create_pending_links();
@@ -96,6 +103,7 @@ class TreeSeeder {
   bool can_link_ = true;
   std::vector<Path> link_sources_;
   std::vector<Path> link_targets_;
+  std::vector<InheritedFile> inherited_files_;
 };
 
 std::optional<StoredSnapshot> find_base_snapshot(FileSystem& file_system, const BaseVersion& base) try {
@@ -106,14 +114,16 @@ std::optional<StoredSnapshot> find_base_snapshot(FileSystem& file_system, const 
 
 }  // namespace
 
-bool seed_tree(const ContentTree& tree, const std::vector<BaseVersion>& bases) {
+std::optional<ChunkPredictor> seed_tree(const ContentTree& tree, const std::vector<BaseVersion>& bases) {
   for (const BaseVersion& base : bases) {
     if (std::optional<StoredSnapshot> snapshot = find_base_snapshot(tree.get_file_system(), base)) {
-      TreeSeeder(tree, base.content_directory, std::move(snapshot->manifest)).seed_entries();
-      return true;
+      std::vector<InheritedFile> files =
+          TreeSeeder(tree, base.content_directory, std::move(snapshot->manifest)).seed_entries();
+      return create_chunk_predictor(tree.get_file_system(), DatasetLayout::get_frame_file_path(base.log_directory),
+                                    std::move(files));
     }
   }
-  return false;
+  return std::nullopt;
 }
 
 SeededContent survey_tree(const ContentTree& tree) {

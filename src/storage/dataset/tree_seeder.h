@@ -9,8 +9,9 @@
 namespace treecast {
 
 /// Creates the directories of `tree`, and those of its missing files that can share storage with the first of `bases`
-/// that has a snapshot. `tree` has no entry of a wrong type. Returns false if it did nothing. Throws Error.
-bool seed_tree(const ContentTree& tree, const std::vector<BaseVersion>& bases);
+/// that has a snapshot. `tree` has no entry of a wrong type. Returns nullopt if it did nothing, and otherwise a
+/// SeededContent::predict_chunks. Throws Error.
+std::optional<ChunkPredictor> seed_tree(const ContentTree& tree, const std::vector<BaseVersion>& bases);
 
 /// Describes the files that `tree` has now. Throws Error.
 SeededContent survey_tree(const ContentTree& tree);

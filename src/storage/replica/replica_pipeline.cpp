@@ -118,17 +118,17 @@ void ReplicaPipeline::start_jobs(Offset release_offset) {
   has_changed_ = false;
   deferred_size_ = 0;
   deferral_deadline_ = kInfiniteFuture;
-  start_writes(release_offset);
   for (Cursor& cursor : cursors_.get_cursors()) {
     if (!cursor.is_active) continue;
+    seed_verifier_.start_jobs(cursor.verifier);
     cursor.verifier.start_jobs();
     if (is_content_accessible_ || &cursor == &cursors_.get_cursors().front()) {
       loader_.start_jobs(cursor.verifier, is_content_accessible_);
     }
     if (!is_content_accessible_) continue;
-    seed_verifier_.start_jobs(cursor.verifier);
     cursor.reuser.start_jobs(cursor.verifier);
   }
+  start_writes(release_offset);
 }
 
 FrameWriter::Frame ReplicaPipeline::prepare_write(const PendingFrame& frame, bool is_stored) const {
@@ -219,6 +219,7 @@ void ReplicaPipeline::finish_commit(const FrameWriter::Result& result) {
   if (!result.last_committed) return;
   const FrameHeader& header = *result.last_committed;
   if (header.kind != FrameKind::kManifest || header.is_section_end) is_content_accessible_ = true;
+  seed_verifier_.handle_commit(header.get_content_end());
   sync_scheduler_.handle_commit(header.get_log_end(), header.get_content_end(), header.run_id);
   if (result.checksum) sync_scheduler_.set_checksum(*result.checksum);
 }

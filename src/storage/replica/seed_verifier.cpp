@@ -16,18 +16,14 @@ struct ChunkRun {
 
 /// Returns the log ranges of the chunks that the disk holds.
 RangeSet find_matches(FrameSink& sink, const FrameHeader& header, const ChunkRun& run) {
-  thread_local const MappedMemory buffer(kMaxFramePayloadSize);
-  const MutableByteView content = buffer.get_bytes().first(run.log_range.size());
-  const RangeSet unreadable = sink.read_content(convert_to_content_range(header, run.log_range).begin, content);
   const auto expected = std::span(header.chunks).subspan(run.chunk_indexes.begin, run.chunk_indexes.size());
-  std::vector<Chunk> actual(expected.begin(), expected.end());
-  hash_chunks(content, actual);
+  ChunkSequence actual{convert_to_content_range(header, run.log_range), {expected.begin(), expected.end()}};
+  hash_stored_chunks(sink, actual);
   RangeSet matches;
-  Range range;
-  for (size_t index = 0; index < actual.size(); ++index) {
-    range = {range.end, range.end + actual[index].size};
-    if (actual[index] != expected[index] || !unreadable.find_first_overlap(range).empty()) continue;
-    matches.insert({run.log_range.begin + range.begin, run.log_range.begin + range.end});
+  Range range{0, run.log_range.begin};
+  for (size_t index = 0; index < expected.size(); ++index) {
+    range = {range.end, range.end + expected[index].size};
+    if (actual.chunks[index] == expected[index]) matches.insert(range);
   }
   return matches;
 }
@@ -46,7 +42,10 @@ bool is_worth_reading(FrameSink& sink, const FrameHeader& header, const ChunkRun
 
 SeedVerifier::SeedVerifier(PipelineContext& context, JobScope::Observer observer,
                            std::function<void()> mismatch_handler)
-    : context_(context), mismatch_handler_(std::move(mismatch_handler)), jobs_(std::move(observer)) {}
+    : context_(context),
+      mismatch_handler_(std::move(mismatch_handler)),
+      prefetcher_(context, observer),
+      jobs_(std::move(observer)) {}
 
 // An unchanged file is checked even if its bytes came from the network, because a write would end the sharing.
 bool SeedVerifier::is_pending(const PendingFrame& frame) const {
@@ -62,22 +61,29 @@ void SeedVerifier::start_jobs(FrameVerifier& verifier) {
   if (!content_ || content_->all.empty()) return;
   const LogWindow& window = context_.window;
   for (PendingFrame& frame : verifier.get_frames()) {
-    if (job_count_ == kMaxJobCount) return;
+    if (job_count_ + prefetcher_.get_job_count() == kMaxJobCount) break;
     if (frame.seed_check != PendingFrame::Step::kNotStarted || frame.state == PendingFrame::State::kHashing) continue;
     const Range range = frame.get_payload_range();
-    if (is_pending(frame) &&
+    if (!prefetcher_.is_hashing({frame.header.content_offset, frame.header.get_content_end()}) && is_pending(frame) &&
         window.get_resident().count_values(range) + window.get_unresolved().count_values(range) == range.size()) {
       start_job(frame);
     }
   }
+  prefetcher_.start_jobs(content_->predict_chunks, started_content_end_, kMaxJobCount - job_count_);
 }
 
 void SeedVerifier::start_job(PendingFrame& frame) {
   std::vector<ChunkRun> runs;
+  RangeSet prefetched;
+  Range content_range{0, frame.header.content_offset};
   Range range{0, frame.header.get_payload_offset()};
   for (size_t index = 0; index < frame.header.chunks.size(); ++index) {
     range = {range.end, range.end + frame.header.chunks[index].size};
-    const Range content_range = convert_to_content_range(frame.header, range);
+    content_range = {content_range.end, content_range.end + range.size()};
+    if (prefetcher_.has_chunk(content_range.begin, frame.header.chunks[index])) {
+      prefetched.insert(range);
+      continue;
+    }
     const bool is_unchanged = content_->unchanged.contains(content_range);
     const bool is_skipped = !context_.window.get_unresolved().find_first_overlap(range).empty();
     if (!is_unchanged && !(is_skipped && content_->all.contains(content_range))) continue;
@@ -86,24 +92,28 @@ void SeedVerifier::start_job(PendingFrame& frame) {
     runs.back().log_range.end = range.end;
     runs.back().is_unchanged |= is_unchanged;
   }
+  started_content_end_ = std::max(started_content_end_, content_range.end);
+  if (runs.empty()) return finish_job(frame, std::move(prefetched));
   ++job_count_;
   frame.seed_check = PendingFrame::Step::kRunning;
   // The FrameVerifier must not discard bytes of the frame meanwhile.
   if (frame.state == PendingFrame::State::kIncomplete) frame.state = PendingFrame::State::kHashing;
   jobs_.submit(
       context_.executors.pool,
-      [sink = context_.sink, header = frame.header, chunk_runs = std::move(runs)] {
-        RangeSet matches;
+      [sink = context_.sink, header = frame.header, chunk_runs = std::move(runs),
+       matches = std::move(prefetched)]() mutable {
         for (const ChunkRun& run : chunk_runs) {
           if (is_worth_reading(*sink, header, run)) matches.insert_all(find_matches(*sink, header, run));
         }
         return matches;
       },
-      [this, &frame](RangeSet matches) { finish_job(frame, std::move(matches)); });
+      [this, &frame](RangeSet matches) {
+        --job_count_;
+        finish_job(frame, std::move(matches));
+      });
 }
 
 void SeedVerifier::finish_job(PendingFrame& frame, RangeSet matches) {
-  --job_count_;
   frame.seed_check = PendingFrame::Step::kFinished;
   frame.seeded = std::move(matches);
   const RangeSet unseeded = frame.get_unseeded_ranges();

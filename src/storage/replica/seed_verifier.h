@@ -1,6 +1,7 @@
 #pragma once
 
 #include "storage/replica/frame_verifier.h"
+#include "storage/replica/seed_prefetcher.h"
 
 namespace treecast {
 
@@ -15,8 +16,10 @@ class SeedVerifier {
   void set_content(std::shared_ptr<const SeededContent> content) { content_ = std::move(content); }
   /// True while `frame` must be neither filled from the base nor written.
   bool is_pending(const PendingFrame& frame) const;
-  /// `verifier` keeps its frames until they are no longer pending.
+  /// `verifier` keeps its frames until they are no longer pending, which prefetched ones are on return.
   void start_jobs(FrameVerifier& verifier);
+  /// The sink has committed the content below `content_end`.
+  void handle_commit(uint64_t content_end) { prefetcher_.forget_chunks(content_end); }
 
  private:
   void start_job(PendingFrame& frame);
@@ -26,6 +29,8 @@ class SeedVerifier {
   std::function<void()> mismatch_handler_;
   std::shared_ptr<const SeededContent> content_;
   size_t job_count_ = 0;
+  uint64_t started_content_end_ = 0;  ///< Of the highest frame whose check has started.
+  SeedPrefetcher prefetcher_;
   JobScope jobs_;
 };
 

@@ -58,6 +58,22 @@ TEST_F(SharedStorageTest, UnchangedFileIsLinkedEvenIfItsBytesAreSent) {
   expect_published(file_system_, second_);
 }
 
+TEST_F(SharedStorageTest, UnchangedFilesAreReadBeforeTheirHeadersArriveAndNotAgain) {
+  process_.receive(transfer_);
+  size_t read_count = 0;
+  file_system_.set_fault_injector([&](FileOperation operation, const Path& path) {
+    read_count += operation == FileOperation::kRead && path.filename() == "genome.fa" ? 1 : 0;
+    return false;
+  });
+  process_.open_transfer(second_);
+  process_.deliver({0, second_.content_ranges.get_ranges().front().begin - 1});
+  process_.run_until_idle();
+  EXPECT_EQ(read_count, 10U);
+  process_.fetch_missing(second_.content_ranges);
+  EXPECT_EQ(read_count, 10U);
+  EXPECT_TRUE(passes_gate(file_system_, "v2"));
+}
+
 TEST_F(SharedStorageTest, OnlyChangedChunksAreFetchedWithEachKindOfSharing) {
   process_.receive(transfer_);
   for (const StorageSharing sharing : {StorageSharing::kNone, StorageSharing::kHardLinks, StorageSharing::kReflinks}) {
