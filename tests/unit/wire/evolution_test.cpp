@@ -33,6 +33,7 @@ TEST(EvolutionTest, EveryMessageSkipsUnknownFields) {
 TEST(EvolutionTest, ForwardedSignatureCoversUnknownFields) {
   expect_signature_survives_forwarding<Announcement>();
   expect_signature_survives_forwarding<Notice>();
+  expect_signature_survives_forwarding<LabelBinding>();
 }
 
 TEST(EvolutionTest, ForwardedVersion1SignatureVerifies) {
