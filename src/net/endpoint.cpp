@@ -112,6 +112,15 @@ void Endpoint::leave_group(const Channel& channel) {
   joined_groups_.erase(channel.id);
 }
 
+void Endpoint::change_address(const Address& address) {
+  if (is_wildcard_address(socket_.get_local_address())) return;
+  send_queue_.flush_and_wait();
+  loop_.unwatch_descriptor(socket_.get_descriptor());
+  socket_.rebind(address);
+  loop_.watch_descriptor(socket_.get_descriptor(), [this] { read_unicast_socket(); });
+  handle_network_change();
+}
+
 void Endpoint::handle_network_change() {
   multicast_route_target_.reset();
   if (!interface_name_.empty()) group_failure_ = monitor_.find_interface_failure(interface_name_);

@@ -57,6 +57,8 @@ class Endpoint {
   /// Does nothing unless the transfer's group was joined.
   void leave_group(const Channel& channel);
 
+  /// Moves the unicast socket to `address`, unless it has a wildcard address. Throws Error.
+  void change_address(const Address& address);
   /// Says why this host cannot reach its peers, while that is so.
   const std::optional<std::string>& get_failure() const { return failure_; }
   /// The same for EndpointOptions::interface_name.

@@ -30,7 +30,8 @@ bool SilentPeerSender::is_silent(const Address& peer) const {
 bool SilentPeerSender::send_datagram(const SendOptions& options, ByteView datagram) {
   const iovec buffer{const_cast<uint8_t*>(datagram.data()), datagram.size()};
   const OutgoingBatch batch{options, {&buffer, 1}, static_cast<uint32_t>(datagram.size())};
-  if (socket_ && socket_->send_batches({&batch, 1}) == 1) return true;
+  const bool has_socket = socket_ && socket_->get_local_address() == main_socket_.get_local_address();
+  if (has_socket && socket_->send_batches({&batch, 1}) == 1) return true;
   try {
     socket_ = main_socket_.open_send_only_socket();
   } catch (const Error&) {

@@ -1,8 +1,10 @@
 #include "net/udp_socket.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/filter.h>
 #include <netinet/udp.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstring>
@@ -206,6 +208,13 @@ void UdpSocket::join_group(uint32_t interface_index, const std::optional<Address
 // Another unicast socket still cannot bind the port, because it binds without SO_REUSEPORT. SO_REUSEADDR would let
 // any user bind the port and take its traffic.
 void UdpSocket::share_port_with_groups() { set_option(get_descriptor(), SOL_SOCKET, SO_REUSEPORT, 1, "SO_REUSEPORT"); }
+
+void UdpSocket::rebind(const Address& address) {
+  const UdpSocket replacement({address}, counters_);
+  check_system_call(dup3(replacement.get_descriptor(), get_descriptor(), O_CLOEXEC), "dup3");
+  local_address_ = replacement.local_address_;
+  last_overflow_count_ = 0;
+}
 
 // A second receiver still cannot bind the port, because it binds without SO_REUSEPORT.
 std::unique_ptr<UdpSocket> UdpSocket::open_send_only_socket() {

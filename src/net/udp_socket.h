@@ -79,6 +79,8 @@ class UdpSocket {
   void join_group(uint32_t interface_index, const std::optional<Address>& source);
   /// Lets group sockets bind the port of this socket, which a wildcard address otherwise prevents.
   void share_port_with_groups();
+  /// Replaces the kernel's socket with one at `address`, under the same descriptor number. Throws Error.
+  void rebind(const Address& address);
   /// Returns another socket with this one's address and its own send buffer. It receives nothing. Throws Error.
   std::unique_ptr<UdpSocket> open_send_only_socket();
   /// Selects the interface for datagrams sent to groups. Throws Error.

@@ -137,6 +137,15 @@ def test_receiver_follows_its_address_to_a_new_interface(cluster):
     assert receiver.get_counter("group_bytes_received") > 0
 
 
+@pytest.mark.parametrize("options", [[], ["--listen", "0.0.0.0:7399"]])
+def test_sender_follows_its_new_address(cluster, options):
+    host = cluster.get_network()["sender"]
+    sender, source = start_slow_push(cluster, 5, *options)
+    host.run_script(f"ip address delete {host.address}/16 dev eth0", "ip address add 10.201.9.9/16 dev eth0")
+    check_delivery(cluster, sender, source)
+    assert "new address 10.201.9.9" in sender.read_log()
+
+
 def test_member_of_another_wire_version_is_named(create_cluster, monkeypatch):
     """A filter stands in for the other release: it drops the datagrams whose first byte is this wire version."""
     cluster = create_cluster(1, data_path=DataPath.MULTICAST)

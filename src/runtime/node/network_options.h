@@ -11,8 +11,5 @@ std::optional<Address> resolve_address_option(std::string_view option_name, cons
 
 /// Says how the transfer's data travels, and for IP multicast through which of this host's interfaces.
 std::string describe_data_path(const Channel& channel, const EndpointOptions& options);
-inline std::string describe_data_path(const Announcement& announcement, const EndpointOptions& options) {
-  return describe_data_path(announcement.get_channel(), options);
-}
 
 }  // namespace treecast

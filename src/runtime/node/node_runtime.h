@@ -23,6 +23,7 @@ class NodeRuntime {
 
   /// `key_index` is a position in the constructor's `keys`.
   void send_inventory_message(const InventoryMessage& message, const Address& destination, size_t key_index);
+  void change_address(const Address& address) { endpoint_.change_address(address); }
 
   EventLoop& get_loop() { return loop_; }
   WorkerPool& get_workers() { return workers_; }

@@ -33,7 +33,7 @@ Rate resolve_rate_cap(std::string_view option_name, std::optional<uint64_t> bits
 }
 
 /// Prefers a route that leaves the machine, because every member must be able to reach its source address.
-Route find_roster_route(const Roster& roster) {
+std::optional<Route> find_roster_route(const Roster& roster) {
   std::optional<Route> selected;
   for (const Member& member : roster.members) {
     if (!member.has_address() || (selected && is_loopback_address(member.address))) continue;
@@ -42,8 +42,7 @@ Route find_roster_route(const Roster& roster) {
     selected = route;
     if (!is_loopback_address(member.address) && route->local_address.ip != member.address.ip) break;
   }
-  if (!selected) throw Error("this host has no route to any address in the roster");
-  return *selected;
+  return selected;
 }
 
 uint32_t resolve_sender_site(const SenderOptions& options, const Roster& roster, const Address& sender_address) {
@@ -147,10 +146,11 @@ SendConfiguration resolve_send_configuration(const SenderOptions& options) {
   std::vector<PublicKey> earlier_keys;
   for (const SenderKey& key : std::span(keys).subspan(1)) earlier_keys.push_back(derive_receiver_key(key).public_key);
   Roster roster = read_roster_file(options);
-  const Route route = find_roster_route(roster);
+  const std::optional<Route> route = find_roster_route(roster);
+  if (!route) throw Error("this host has no route to any address in the roster");
   const Address listen_address =
-      resolve_address_option("--listen", options.listen_address, 0).value_or(route.local_address);
-  const Announcement announcement = build_announcement(options, listen_address, route);
+      resolve_address_option("--listen", options.listen_address, 0).value_or(route->local_address);
+  const Announcement announcement = build_announcement(options, listen_address, *route);
   SendConfiguration configuration{
       .key = keys.front(),
       .earlier_keys = earlier_keys,
@@ -159,6 +159,7 @@ SendConfiguration resolve_send_configuration(const SenderOptions& options) {
       .announcement = announcement,
       .ejects_absent_members_early =
           options.ejects_absent_members_early && options.eject_after == SenderOptions{}.eject_after,
+      .is_address_from_route = options.listen_address.empty() || is_wildcard_address(listen_address),
       .state_directory = options.state_directory.empty() ? get_default_state_directory() : options.state_directory,
       .report_file = resolve_report_file(options.report_file)};
   apply_roster(options, std::move(roster), configuration);
@@ -176,6 +177,14 @@ SendConfiguration reload_send_roster(const SenderOptions& options, SendConfigura
   }
   apply_roster(options, std::move(roster), configuration);
   return configuration;
+}
+
+std::optional<Address> find_new_sender_address(const SendConfiguration& configuration, const Address& address) {
+  if (!configuration.is_address_from_route || is_local_address(address)) return std::nullopt;
+  const std::optional<Route> route = find_roster_route(configuration.topology->roster);
+  if (!route || is_loopback_address(route->local_address) || !is_local_address(route->local_address))
+    return std::nullopt;
+  return Address{route->local_address.ip, address.port};
 }
 
 }  // namespace treecast

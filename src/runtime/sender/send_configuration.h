@@ -18,6 +18,7 @@ struct SendConfiguration {
   Announcement announcement;  ///< Lacks the transfer, the generation and the port of sender_address.
   SenderPolicy policy;        ///< Lacks absent_member_names.
   bool ejects_absent_members_early = false;
+  bool is_address_from_route = false;  ///< --listen does not fix the IP address.
   std::filesystem::path state_directory;
   std::filesystem::path report_file;  ///< Empty for none.
 
@@ -28,5 +29,8 @@ struct SendConfiguration {
 SendConfiguration resolve_send_configuration(const SenderOptions& options);
 /// Returns `configuration` with the topologies and the policy for today's roster file. Blocks, and throws UsageError.
 SendConfiguration reload_send_roster(const SenderOptions& options, SendConfiguration configuration);
+
+/// Returns the address that replaces `address`, with the same port, once this host has lost it and has another.
+std::optional<Address> find_new_sender_address(const SendConfiguration& configuration, const Address& address);
 
 }  // namespace treecast

@@ -87,7 +87,8 @@ SendReport SendRun::run(const StopEvent& stop_event) {
                         describe_activity(input_->get_transfer()), get_kind_name(transfer.kind), transfer.name,
                         transfer.version.empty() ? "" : " version " + transfer.version,
                         announcement_.sender_address.to_string(), configuration_.topology->roster.members.size(),
-                        describe_data_path(announcement_, configuration_.endpoint), announcement_.max_packet_size));
+                        describe_data_path(announcement_.get_channel(), configuration_.endpoint),
+                        announcement_.max_packet_size));
   Verdict verdict = run_sessions(stop_event);
   if (!verdict.is_delivered) verdict.failure = input_->describe_failure(verdict.failure);
   runtime_.get_workers().stop();
@@ -134,6 +135,18 @@ bool SendRun::switch_configuration(const SendConfiguration& next) {
   return true;
 }
 
+void SendRun::follow_address_change() {
+  const std::optional<Address> address = find_new_sender_address(configuration_, announcement_.sender_address);
+  if (!address) return;
+  const std::optional<SenderSession::Handover> handover = session_->prepare_handover();
+  if (!handover) return;
+  write_log(LogSeverity::kInfo, "continuing from this host's new address " + address->to_string());
+  runtime_.change_address(*address);
+  announcement_.sender_address = *address;
+  announcement_.generation = archive_.begin_run(announcement_.transfer, 0);
+  create_session(handover);
+}
+
 void SendRun::create_session(const std::optional<SenderSession::Handover>& handover) {
   SenderPolicy policy = configuration_.policy;
   if (configuration_.ejects_absent_members_early) policy.absent_member_names = archive_.load_absent_member_names();
@@ -164,6 +177,7 @@ Verdict SendRun::run_sessions(const StopEvent& stop_event) {
 std::optional<TimePoint> SendRun::poll(TimePoint now) {
   report_events(now);  // Their member indexes belong to the present roster.
   reloader_.poll(std::bind_front(&SendRun::switch_configuration, this));
+  if (address_timer_.restart_if_due(now)) follow_address_change();
   // The input follows the session, whose release of data makes room in a stream's buffer.
   const TimePoint deadline = std::min({session_->poll(now), input_->poll(now), control_server_.poll(now)});
   if (progress_timer_.restart_if_due(now)) {

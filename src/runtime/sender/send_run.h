@@ -32,6 +32,7 @@ class SendRun final : private PacketSink {
 
   std::unique_ptr<SendInput> create_input(const InputFactory& open_input);
   void start_session(uint64_t generation_floor);
+  void follow_address_change();
   void create_session(const std::optional<SenderSession::Handover>& handover);
   /// Continues the transfer in a new generation. See RosterReloader::Applier.
   bool switch_configuration(const SendConfiguration& next);
@@ -65,6 +66,7 @@ class SendRun final : private PacketSink {
   Announcement announcement_;
   std::optional<SenderSession> session_;
   ProgressMeter progress_meter_;
+  IntervalTimer address_timer_{1s};
   IntervalTimer progress_timer_{200ms};
   bool is_cancelled_ = false;
 };
