@@ -28,9 +28,6 @@ struct ReceiverOptions {
   /// Lets every local user read the streams, not only this process's user and group. Off because a reader can also have
   /// unread data deleted; turn it on if the host's users are trusted (journal/design-review.md).
   bool has_public_streams = false;
-  /// Replaces the delivery-rate controller. Off because it treats random loss as congestion; turn it on only to compare
-  /// the controllers (journal/rate-control.md).
-  bool uses_loss_driven_rate_control = false;
 
   /// If set, called on the network thread every `watchdog_interval`, which proves that the thread is not blocked.
   std::function<void()> on_watchdog;

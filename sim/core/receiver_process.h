@@ -11,10 +11,8 @@ class ReceiverProcess final : public Process {
  public:
   ReceiverProcess(Node& node, Cluster& cluster, auto&... arguments)
       : storage_(node, arguments...),
-        receiver_(
-            node.get_environment(),
-            {node.get_name(), cluster.get_verifier(), storage_.get_store(), cluster.get_options().rate_controller},
-            node.get_local_time()) {}
+        receiver_(node.get_environment(), {node.get_name(), cluster.get_verifier(), storage_.get_store()},
+                  node.get_local_time()) {}
 
   void handle_message(const Message& message, const Address& source_address, TimePoint now) override {
     receiver_.handle_message(message, source_address, now);

@@ -141,10 +141,6 @@ void add_transfer_options(CLI::App& command, VirtualTransferOptions& options) {
       command, "--rate-window", announcement.rate_window_ms,
       [](const std::string& text) { return parse_duration(text) / 1ms; }, "As for treecast send (10s)");
   add_parsed(command, "--eject-after", options.sender.policy.eject_after, parse_duration, "As for treecast send (60s)");
-  add_choice<RateControllerKind>(
-      command, "--rate-controller", options.cluster.rate_controller,
-      {{"delivery-rate", RateControllerKind::kDeliveryRate}, {"loss-driven", RateControllerKind::kLossDriven}},
-      "The receivers' rate controller (delivery-rate)");
 }
 
 void add_execution_options(CLI::App& command, Scenario& scenario) {

@@ -11,8 +11,7 @@ class VirtualReplica final : public VirtualLogReader<Replica> {
   VirtualReplica(Node& node, const VirtualLog& log, VirtualDisk& disk) : node_(node), log_(log), disk_(disk) {
     schedule(disk.sync_latency, [this] {
       status_.is_open = true;
-      available_.insert({0, disk_.durable_end});
-      finish_write(disk_.durable_end);
+      finish_write({0, disk_.durable_end});
       finish_sync(disk_.durable_end);
     });
   }
@@ -26,6 +25,13 @@ class VirtualReplica final : public VirtualLogReader<Replica> {
     return new_byte_count;
   }
   void skip(Range range) override { status_.literal_end = std::max(status_.literal_end, range.end); }
+  void set_live_cursor(std::optional<Offset> frame_begin) override {
+    if (status_.live_range) available_.erase({status_.live_range->end, frame_begin.value_or(kMaxOffset)});
+    available_.insert_all(written_);
+    status_.live_range.reset();
+    if (frame_begin) status_.live_range = Range{*frame_begin, *frame_begin};
+    start_write();
+  }
   void save_announcement(const Signed<Announcement>& announcement) override {
     disk_.transfer->announcement = announcement;
   }
@@ -44,20 +50,25 @@ class VirtualReplica final : public VirtualLogReader<Replica> {
   }
 
   void start_write() {
-    if (is_writing_) return;
-    const Offset begin = status_.consumed_end;
-    const Offset frame_end = std::min(begin + log_.frame_size, log_.end);
-    if (frame_end == begin || !available_.contains({begin, frame_end})) return;
-    is_writing_ = true;
-    node_.schedule_storage_job(frame_end - begin, disk_.write_rate.get_transmission_time(frame_end - begin),
-                               bind_to_lifetime([this, frame_end] { finish_write(frame_end); }));
+    for (const Offset begin : {status_.live_range ? status_.live_range->end : log_.end, status_.consumed_end}) {
+      const Range frame{begin, std::min(begin + log_.frame_size, log_.end)};
+      if (is_writing_ || frame.empty() || !available_.contains(frame)) continue;
+      is_writing_ = true;
+      node_.schedule_storage_job(frame.size(), disk_.write_rate.get_transmission_time(frame.size()),
+                                 bind_to_lifetime([this, frame] { finish_write(frame); }));
+    }
   }
 
-  void finish_write(Offset end) {
+  void finish_write(Range frames) {
     is_writing_ = false;
-    status_.consumed_end = end;
+    written_.insert(frames);
+    available_.insert(frames);
+    status_.consumed_end = written_.get_contiguous_end(0);
+    std::optional<Range>& live = status_.live_range;
+    if (live) live->end = written_.get_contiguous_end(live->end);
+    if (live && status_.consumed_end >= live->begin) live.reset();
     start_write();
-    if (end == log_.end) return start_sync();
+    if (status_.consumed_end == log_.end) return start_sync();
     if (std::exchange(is_sync_scheduled_, true)) return;
     schedule(std::max(last_sync_time_ + disk_.sync_interval - node_.get_virtual_time(), 0ns), [this] { start_sync(); });
   }
@@ -80,6 +91,7 @@ class VirtualReplica final : public VirtualLogReader<Replica> {
   const VirtualLog& log_;
   VirtualDisk& disk_;
   ReplicaStatus status_;
+  RangeSet written_;
   bool is_writing_ = false;
   bool is_sync_scheduled_ = false;
   TimePoint last_sync_time_ = kInfinitePast;

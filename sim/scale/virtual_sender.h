@@ -28,6 +28,9 @@ class VirtualSource final : public VirtualLogReader<LogSource> {
 
   const SourceStatus& get_status() const override { return status_; }
   void set_read_ahead_end(Offset offset) override;
+  Offset find_frame_begin(Offset offset) const override {
+    return log_.round_down_to_frame(std::min(offset, log_.end - 1));
+  }
   void release(Offset offset) override;
 
  private:

@@ -53,12 +53,6 @@ void add_receive_command(CLI::App& application) {
   add_size_option(command, "--stream-spool", options->stream_spool_size, "Disk space per stream (default: 16GB)");
   command.add_flag("--public-streams", options->has_public_streams,
                    "Let all local users read streams, not only the receiver's group");
-  const auto select_controller = [options](const std::string& name) {
-    options->uses_loss_driven_rate_control = name == "loss-driven";
-  };
-  add_parsed_option(command, "--rate-controller", select_controller, "")
-      ->check(CLI::IsMember({"delivery-rate", "loss-driven"}))
-      ->group("");
   set_command_action(command, [options] { return run_receiver(*options); });
 }
 

@@ -22,13 +22,6 @@ class ProbeLimiter {
     return true;
   }
 
-  /// Returns true, and records the search, if one may start although the present parent answers.
-  bool allow_optional_search(TimePoint now) {
-    if (search_credit_time_ > now) return false;
-    search_credit_time_ = std::max(search_credit_time_, now - kSearchBurstCount * kSearchInterval) + kSearchInterval;
-    return true;
-  }
-
   void record_reply(MemberIndex node, TimePoint now) {
     const auto peer = peers_.find(node);
     if (peer == peers_.end()) return;
@@ -39,8 +32,6 @@ class ProbeLimiter {
  private:
   static constexpr Duration kPromptReplyTime = 250ms;
   static constexpr Duration kMemoryTime = 5s;
-  static constexpr Duration kSearchInterval = 700ms;
-  static constexpr int kSearchBurstCount = 3;
 
   struct Peer {
     uint32_t unanswered_count = 0;
@@ -50,7 +41,6 @@ class ProbeLimiter {
   };
 
   std::map<MemberIndex, Peer> peers_;
-  TimePoint search_credit_time_ = kInfinitePast;
 };
 
 }  // namespace treecast

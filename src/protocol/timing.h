@@ -9,7 +9,9 @@ namespace treecast {
 
 /// Interval of requests, heartbeats, reports and beacons when nothing is urgent.
 constexpr Duration kHeartbeatInterval = 100ms;
-/// The same while a node has heard nothing of the sender for kDormancyTimeout.
+/// A child that needs data renews its request at least this often.
+constexpr Duration kMaxRenewalInterval = 4 * kHeartbeatInterval;
+/// kHeartbeatInterval while a node has heard nothing of the sender for kDormancyTimeout.
 constexpr Duration kDormantInterval = 800ms;
 constexpr Duration kDormancyTimeout = 10s;
 /// A parent answers the requests of one binding at most this often.

@@ -16,6 +16,7 @@ void encode_data_header(const DataHeader& header, std::span<uint8_t, kDataHeader
   store_little_endian(header.transfer_tag, &output[1]);
   store_little_endian(header.timestamp, &output[5]);
   store_little_endian(header.offset, &output[9]);
+  store_little_endian(header.path_count, &output[17]);
 }
 
 std::optional<DataHeader> decode_data_header(ByteView plaintext) {
@@ -24,7 +25,8 @@ std::optional<DataHeader> decode_data_header(ByteView plaintext) {
                           .path_tag = static_cast<uint8_t>(plaintext[0] % kPathTagCount),
                           .transfer_tag = load_little_endian<uint32_t>(&plaintext[1]),
                           .timestamp = load_little_endian<Timestamp>(&plaintext[5]),
-                          .offset = load_little_endian<Offset>(&plaintext[9])};
+                          .offset = load_little_endian<Offset>(&plaintext[9]),
+                          .path_count = load_little_endian<PathCount>(&plaintext[17])};
   if (header.offset >= kMaxOffset) return std::nullopt;
   return header;
 }

@@ -12,7 +12,15 @@ namespace treecast {
 /// is also the binding's sequence number.
 using Timestamp = uint32_t;
 
-constexpr uint32_t kDataHeaderSize = 17;
+/// The payload that a binding or group source sent before a batch, in units of kPathCountUnit, modulo 2^16.
+using PathCount = uint16_t;
+constexpr uint64_t kPathCountUnit = 256;
+constexpr PathCount to_path_count(uint64_t byte_count) { return static_cast<PathCount>(byte_count / kPathCountUnit); }
+constexpr uint64_t subtract_path_counts(PathCount later, PathCount earlier) {
+  return static_cast<PathCount>(later - earlier) * kPathCountUnit;
+}
+
+constexpr uint32_t kDataHeaderSize = 19;
 /// Data packets have a short header: a heartbeat or beacon has made their session known.
 constexpr uint32_t kDataPacketOverhead = kShortDatagramOverhead + kDataHeaderSize;
 constexpr uint8_t kPathTagCount = 64;
@@ -24,6 +32,7 @@ struct DataHeader {
   uint32_t transfer_tag = 0;  ///< See Announcement::get_data_tag().
   Timestamp timestamp = 0;
   Offset offset = 0;
+  PathCount path_count = 0;
 
   bool operator==(const DataHeader&) const = default;
 };

@@ -53,12 +53,22 @@ struct RosterRequest {
   void visit_fields(auto& visit) { visit(generation, Fixed{transfer_tag}, Fixed{timestamp}, payload_size, missing); }
 };
 
+/// What a binding carries. A member has one binding for its reports, in the tree of stripe 0, and one per stripe for
+/// each of its cursors. Where a stripe enters a site, a peer in that site repairs the entry's own losses.
+enum class BindingRole : uint8_t { kLive, kBackfill, kPeer, kReport, kMaxValue = kReport };
+
+constexpr std::string_view to_string(BindingRole role) {
+  return std::array{"live", "back-fill", "peer", "report"}.at(static_cast<size_t>(role));
+}
+
 /// Asks a candidate parent for a heartbeat, without binding to it.
 struct Probe {
   StripeIndex stripe = 0;
   Token child_token = 0;
+  BindingRole role = BindingRole::kLive;
+  Offset needed_offset = 0;
 
-  void visit_fields(auto& visit) { visit(stripe, Fixed{child_token}); }
+  void visit_fields(auto& visit) { visit(stripe, Fixed{child_token}, role, needed_offset); }
 };
 
 /// What a child receives from the group, for one stripe.
@@ -82,15 +92,17 @@ struct Request {
   Offset received_end = 0;   ///< One past the highest log offset that the child holds.
   Offset literal_end = 0;    ///< Below this log offset the child needs bytes, and cannot use a Skip.
   bool is_relay = false;     ///< The child expects nothing of this stripe from the group.
+  BindingRole role = BindingRole::kLive;
   GroupReception reception = GroupReception::kUnknown;
-  bool is_group_policed = false;  ///< See PolicerDetector.
+  bool is_group_policed = false;  ///< The group loses far more packets than this binding does.
+  bool is_loss_limited = false;   ///< Loss has set `rate`, so the path may have a shallow queue.
   Range scope;
   RangeSet missing;
 
   void visit_fields(auto& visit) {
     visit(stripe, Fixed{child_token}, Fixed{parent_token}, revision, Fixed{timestamp}, Fixed{echoed_timestamp}, rate,
-          path_limit, packet_size, needed_offset, flow_limit, received_end, literal_end, is_relay, reception,
-          is_group_policed, scope, missing);
+          path_limit, packet_size, needed_offset, flow_limit, received_end, literal_end, is_relay, role, reception,
+          is_group_policed, is_loss_limited, scope, missing);
   }
 };
 
@@ -103,20 +115,23 @@ struct SenderState {
   Offset release_offset = 0;
   Rate rate;
   bool is_group_suspended = false;  ///< Members leave the group and receive by relay.
+  Offset frame_begin = 0;  ///< A frame boundary near sent_end, at which a late member can take up the live data.
 
-  void visit_fields(auto& visit) { visit(generation, tick, epoch, sent_end, release_offset, rate, is_group_suspended); }
+  void visit_fields(auto& visit) {
+    visit(generation, tick, epoch, sent_end, release_offset, rate, is_group_suspended, frame_begin);
+  }
 };
 
 /// What a node can do for a child, in one stripe.
 struct HeadState {
-  Range available;           ///< The node can serve all of the stripe in this log range.
-  Offset window_end = 0;     ///< The node is not yet fetching bytes above this offset.
-  bool is_attached = false;  ///< The node has a working path to the sender.
-  bool is_slow = false;      ///< The node's own link or storage cannot keep up with the data.
-  bool is_lagging = false;   ///< The node has fallen behind the sender, for whatever reason.
+  /// The node can serve all of the stripe in this log range: the one of its cursors that is nearest to the child's.
+  Range available;
+  Offset leading_end = 0;    ///< One past the highest offset that it holds at that cursor, in any stripe.
+  bool is_attached = false;  ///< The node's reports have a working path to the sender.
+  bool is_slow = false;      ///< The node is ejected, or its own link or storage cannot keep up with its parents.
   uint32_t relay_count = 0;  ///< Its bindings, over all stripes, on which it sends the whole stripe.
 
-  void visit_fields(auto& visit) { visit(available, window_end, is_attached, is_slow, is_lagging, relay_count); }
+  void visit_fields(auto& visit) { visit(available, leading_end, is_attached, is_slow, relay_count); }
 };
 
 /// Parent to child: answers a request or a probe, and marks the end of a burst.
@@ -128,15 +143,14 @@ struct Heartbeat {
   Timestamp timestamp = 0;
   /// The latest request's timestamp plus the time since its arrival: the child's clock, one round trip ago.
   Timestamp echoed_timestamp = 0;
-  bool is_reply = false;         ///< Proves that the path from the child to the parent works.
-  uint64_t sent_byte_count = 0;  ///< Payload sent on this binding, from which the child computes the path's loss.
-  Offset sent_end = 0;           ///< One past the highest log offset sent on this binding.
+  bool is_reply = false;  ///< Proves that the path from the child to the parent works.
+  Offset sent_end = 0;    ///< One past the highest log offset sent on this binding.
   HeadState head;
   SenderState sender;
 
   void visit_fields(auto& visit) {
     visit(stripe, Fixed{child_token}, Fixed{parent_token}, is_accepting, Fixed{timestamp}, Fixed{echoed_timestamp},
-          is_reply, sent_byte_count, sent_end, head, sender);
+          is_reply, sent_end, head, sender);
   }
 };
 
@@ -190,7 +204,7 @@ struct Beacon {
   uint32_t offered_stripes = 0;  ///< Bit mask of the stripes that the source could send to the group.
   uint32_t active_stripes = 0;   ///< Bit mask of the stripes that it does send.
   Offset sent_end = 0;
-  uint64_t sent_byte_count = 0;  ///< Payload sent to the group, from which members compute the path's loss.
+  uint64_t sent_byte_count = 0;  ///< Payload sent to the group, by which members notice that none arrives.
 
   void visit_fields(auto& visit) {
     visit(generation, path_tag, Fixed{timestamp}, offered_stripes, active_stripes, sent_end, sent_byte_count);

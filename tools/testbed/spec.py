@@ -3,7 +3,7 @@
 import enum
 from dataclasses import dataclass
 
-PACKET_PAYLOAD_BYTES = 1430  # The log bytes in a full data packet, with --mtu 1500 and IPv4 (docs/wire-format.md).
+PACKET_PAYLOAD_BYTES = 1428  # The log bytes in a full data packet, with --mtu 1500 and IPv4 (docs/wire-format.md).
 
 
 class DataPath(enum.StrEnum):

@@ -4,7 +4,9 @@ namespace treecast {
 namespace {
 
 /// A parent stops sending data to a child that has been silent this long.
-constexpr Duration kRequestLease = 900ms;
+constexpr Duration kRequestLease = kMaxRenewalInterval + 2 * kHeartbeatInterval;
+/// Bounds the unacknowledged bytes, at the requested rate, and with them the queue in front of a link that slows down.
+constexpr Duration kMaxInFlightTime = 2 * kMaxRenewalInterval;
 constexpr uint32_t kReadAheadRunCount = 8;
 
 }  // namespace
@@ -30,15 +32,20 @@ void ChildBinding::handle_request(const Request& request, TimePoint now) {
 }
 
 void ChildBinding::handle_arrival(Range offsets) {
-  if (queue_.has_deferred()) queue_.resume_deferred(context_->layout.to_positions(request_.stripe, offsets));
+  // What a peer lacked too arrives through the child that asked for it.
+  if (queue_.has_deferred() && request_.role != BindingRole::kPeer)
+    queue_.resume_deferred(context_->layout.to_positions(request_.stripe, offsets));
 }
 
 uint64_t ChildBinding::send_batch(const ServedLog& log, TimePoint head_ready_time, PollTimer& timer) {
+  if (queue_.get_pending().empty()) pacer_.record_idle();
   if (queue_.get_pending().empty() || get_silence(timer.now) > kRequestLease) return 0;
+  if (queue_.get_in_flight_size() > get_rate().get_byte_count(kMaxInFlightTime)) return 0;
   const TimePoint ready_time = std::max(pacer_.get_ready_time(), head_ready_time);
   // A search is needed only to decide whether to set the timer.
   if (ready_time > timer.now && timer.get_next_deadline() <= ready_time) return 0;
   const std::optional<Transmission> next = find_transmission(log, 0);
+  if (!next) pacer_.record_idle();
   if (!next || !timer.is_due(ready_time)) return 0;
   if (next->is_skip) return send_skip(next->offsets, timer.now);
   uint64_t size = 0;
@@ -87,8 +94,8 @@ uint64_t ChildBinding::send_skip(Range offsets, TimePoint now) {
   constexpr uint64_t kSkipCost = 100;
   context_->send(member_, Skip{{offsets}});
   const Range positions = context_->layout.to_positions(request_.stripe, offsets);
-  queue_.record_sent(positions, timestamps_.allocate(now), positions.size());
-  pacer_.record_transmission(kSkipCost, get_rate(), 10ms, now);
+  queue_.record_sent(positions, timestamps_.allocate(now), RepairQueue::kSkipPayloadSize);
+  pacer_.record_transmission(kSkipCost, get_rate(), now);
   sent_end_ = std::max(sent_end_, offsets.end);
   mark_burst(now);
   return kSkipCost;
@@ -99,14 +106,13 @@ uint64_t ChildBinding::send_bytes(LogReader& reader, Range offsets, TimePoint no
   const Announcement& announcement = context_->get_announcement();
   const Rate rate = get_rate();
   const uint32_t payload_size = get_payload_size();
-  // Batches from all of a child's parents can coincide on its link, so on a slow link they are smaller than a run.
-  const Rate link_rate = rate * layout.get_stripe_count();
-  const Rate batch_rate = std::clamp(Rate::from_mbit(10), link_rate * 0.15, link_rate);
-  const uint64_t size = std::min(offsets.size(), Pacer::compute_batch_size(batch_rate, payload_size));
+  const uint64_t size =
+      std::min(offsets.size(), Pacer::compute_batch_size(rate, payload_size, request_.is_loss_limited));
   const DataHeader header{.path_tag = get_path_tag(request_.child_token),
                           .transfer_tag = announcement.get_data_tag(),
                           .timestamp = timestamps_.allocate(now, (size + payload_size - 1) / payload_size),
-                          .offset = offsets.begin};
+                          .offset = offsets.begin,
+                          .path_count = to_path_count(sent_byte_count_)};
   const Destination destination{.address = context_->get_address(member_), .channel = announcement.get_channel()};
   if (!context_->environment.transport.send_data(destination, header, size, payload_size, reader)) {
     pacer_.back_off(now);
@@ -116,9 +122,7 @@ uint64_t ChildBinding::send_bytes(LogReader& reader, Range offsets, TimePoint no
   const uint64_t new_size = queue_.record_sent({position, position + size}, header.timestamp, payload_size);
   const uint64_t relayed_size = request_.is_relay ? new_size : 0;
   context_->count_sent_bytes(size - relayed_size, relayed_size);
-  // A stripe's runs arrive in bursts, and one whole run must pass without delay.
-  pacer_.record_transmission(size, rate,
-                             4ms + std::min<Duration>(rate.get_transmission_time(layout.get_run_size()), 100ms), now);
+  pacer_.record_transmission(size, rate, now);
   sent_byte_count_ += size;
   sent_end_ = std::max(sent_end_, offsets.begin + size);
   mark_burst(now);
@@ -133,7 +137,7 @@ void ChildBinding::mark_burst(TimePoint now) {
   const StripeLayout& layout = context_->layout;
   const Duration run_interval = sender_rate.get_transmission_time(layout.get_run_size() * layout.get_stripe_count());
   const bool is_latency_critical = context_->is_stream() || run_interval > kHeartbeatInterval;
-  burst_end_time_ = now + 5ms + (is_latency_critical ? 0s : run_interval * 5 / 4);
+  burst_end_time_ = std::max(now, pacer_.get_ready_time()) + 5ms + (is_latency_critical ? 0s : run_interval * 5 / 4);
 }
 
 void ChildBinding::send_heartbeat(const HeadState& head, TimePoint now) {
@@ -149,7 +153,6 @@ void ChildBinding::send_heartbeat(const HeadState& head, TimePoint now) {
                                     .timestamp = timestamps_.allocate(now),
                                     .echoed_timestamp = request_.timestamp + static_cast<Timestamp>(hold_time.count()),
                                     .is_reply = is_reply_due_,
-                                    .sent_byte_count = sent_byte_count_,
                                     .sent_end = sent_end_,
                                     .head = head,
                                     .sender = context_->sender});
@@ -158,8 +161,9 @@ void ChildBinding::send_heartbeat(const HeadState& head, TimePoint now) {
 }
 
 void ChildBinding::send_mtu_probes() {
-  if (mtu_probe_count_ == kMaxMtuProbeCount || (mtu_probe_count_ > 0 && !is_confirmed())) return;
-  ++mtu_probe_count_;
+  if (mtu_probe_count_ > 0 && !is_confirmed()) return;
+  // Congestion may have dropped all of the first probes, so they continue at doubling intervals.
+  if (++mtu_probe_count_ > kMaxMtuProbeCount && !std::has_single_bit(mtu_probe_count_)) return;
   const uint32_t max_packet_size = context_->get_announcement().max_packet_size;
   for (const uint32_t common_size : {1280U, 1400U, kStandardPacketSize, 8900U, kMaxPacketSize}) {
     const MtuProbe probe{request_.stripe, request_.child_token, std::min(common_size, max_packet_size)};

@@ -24,7 +24,8 @@ bool GroupSource::send_data(LogReader& reader, Range offsets, uint32_t payload_s
                           .path_tag = beacon_.path_tag,
                           .transfer_tag = context_.get_announcement().get_data_tag(),
                           .timestamp = timestamps_.allocate(now),
-                          .offset = offsets.begin};
+                          .offset = offsets.begin,
+                          .path_count = to_path_count(beacon_.sent_byte_count)};
   Transport& transport = context_.environment.transport;
   if (!transport.send_data(context_.get_group_destination(), header, offsets.size(), payload_size, reader))
     return false;
@@ -64,7 +65,8 @@ void GroupSource::update_active_stripes(TimePoint now) {
   std::array<uint32_t, static_cast<size_t>(GroupReception::kMaxValue) + 1> masks{};
   for (const ChildBinding& binding : head_.get_bindings()) {
     const Request& request = binding.get_request();
-    if (RepairHead::is_live(binding, now)) masks.at(static_cast<size_t>(request.reception)) |= 1U << request.stripe;
+    if (RepairHead::is_live(binding, now) && request.role == BindingRole::kLive)
+      masks.at(static_cast<size_t>(request.reception)) |= 1U << request.stripe;
   }
   const auto [unknown, silent, from_parent, from_other] = masks;
   // A stripe on which no child has an opinion keeps its state.

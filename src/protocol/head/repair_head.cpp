@@ -5,7 +5,6 @@ namespace {
 
 constexpr Duration kBindingTimeout = 3s;
 constexpr double kPacingHeadroom = 1.15;
-constexpr Duration kMaxPacingCredit = 1ms;
 /// Bounds one poll's work, so that a backlog cannot delay heartbeats.
 constexpr uint32_t kMaxBatchesPerPoll = 128;
 /// Bindings beyond the plan that a node accepts in one stripe.
@@ -13,12 +12,16 @@ constexpr size_t kMaxSenderAdoptionCount = 2;
 constexpr size_t kMaxHeadAdoptionCount = 8;
 constexpr size_t kReservedAdoptionCount = 2;
 
+Probe to_probe(const Request& request) {
+  return {request.stripe, request.child_token, request.role, request.needed_offset};
+}
+
 }  // namespace
 
 void RepairHead::handle_probe(const Probe& probe, MemberIndex origin, TimePoint now) const {
   if (probe.stripe >= context_.layout.get_stripe_count()) return;
-  const std::optional<HeadState> state = get_state(probe.stripe, now);
-  send_state(probe, origin, state, state && can_adopt(probe.stripe, origin, now));
+  const std::optional<HeadState> state = get_state(probe, now);
+  send_state(probe, origin, state, state && can_adopt(probe, origin, now));
 }
 
 void RepairHead::handle_request(const Request& request, MemberIndex origin, const Address& source_address,
@@ -39,14 +42,14 @@ void RepairHead::handle_request(const Request& request, MemberIndex origin, cons
       std::erase_if(bindings_, [&](const ChildBinding& other) {
         const Request& earlier = other.get_request();
         return other.get_member() == origin && other.is_confirmed() && earlier.stripe == request.stripe &&
-               earlier.child_token != request.child_token;
+               earlier.role == request.role && earlier.child_token != request.child_token;
       });
       return;
     }
   }
-  const std::optional<HeadState> state = get_state(request.stripe, now);
-  if (!state || !can_adopt(request.stripe, origin, now)) {
-    send_state({request.stripe, request.child_token}, origin, state, false);
+  const std::optional<HeadState> state = get_state(to_probe(request), now);
+  if (!state || !can_adopt(to_probe(request), origin, now)) {
+    send_state(to_probe(request), origin, state, false);
     return;
   }
   const ChildBinding& binding = bindings_.emplace_back(context_, origin, request, now);
@@ -74,7 +77,7 @@ void RepairHead::poll(const ServedLog& log, PollTimer& timer) {
   for (ChildBinding& binding : bindings_) {
     if (!binding.is_heartbeat_due(timer)) continue;
     const Request& request = binding.get_request();
-    if (const std::optional<HeadState> state = get_state(request.stripe, timer.now)) {
+    if (const std::optional<HeadState> state = get_state(to_probe(request), timer.now)) {
       binding.send_heartbeat(*state, timer.now);
     } else {
       bindings_.clear();  // The children's next requests are refused.
@@ -95,7 +98,7 @@ void RepairHead::send_batches(const ServedLog& log, PollTimer& timer) {
     next_child_index_ = index;
     Rate total_rate;
     for (const ChildBinding& binding : bindings_) total_rate = total_rate + binding.get_rate();
-    pacer_.record_transmission(size, total_rate * kPacingHeadroom, kMaxPacingCredit, timer.now);
+    pacer_.record_transmission(size, total_rate * kPacingHeadroom, timer.now);
     if (++batch_count == kMaxBatchesPerPoll) {
       timer.schedule(timer.now);
       return;
@@ -128,27 +131,29 @@ RangeSet RepairHead::find_duplicate_names(TimePoint now) const {
   return members;
 }
 
-std::optional<HeadState> RepairHead::get_state(StripeIndex stripe, TimePoint now) const {
-  std::optional<HeadState> state = get_state_(stripe, now);
+std::optional<HeadState> RepairHead::get_state(const Probe& probe, TimePoint now) const {
+  std::optional<HeadState> state = get_state_(probe, now);
   if (!state) return state;
   state->relay_count = std::count_if(bindings_.begin(), bindings_.end(), [&](const ChildBinding& binding) {
     const Request& request = binding.get_request();
-    return request.is_relay && request.flow_limit > 0 && binding.get_silence(now) < kLivenessTimeout;
+    const bool is_heavy = request.rate * (2.0 * context_.layout.get_stripe_count()) > context_.sender.rate;
+    return request.is_relay && is_heavy && request.flow_limit > 0 && binding.get_silence(now) < kLivenessTimeout;
   });
   return state;
 }
 
-bool RepairHead::can_adopt(StripeIndex stripe, MemberIndex member, TimePoint now) const {
+bool RepairHead::can_adopt(const Probe& probe, MemberIndex member, TimePoint now) const {
+  const StripeIndex stripe = probe.stripe;
   const Plan& plan = context_.topology->plan;
   if (plan.get_parent(stripe, member) == context_.self) return true;
   const size_t adoption_count = std::count_if(bindings_.begin(), bindings_.end(), [&](const ChildBinding& binding) {
     const Request& request = binding.get_request();
-    return request.stripe == stripe && binding.get_member() != member &&
+    return request.stripe == stripe && request.role == probe.role && binding.get_member() != member &&
            (is_live(binding, now) || binding.get_age(now) < 2 * kHeartbeatInterval) &&
            plan.get_parent(stripe, binding.get_member()) != context_.self;
   });
   const size_t max_count = context_.self == kSenderIndex ? kMaxSenderAdoptionCount : kMaxHeadAdoptionCount;
-  const bool has_reservation = stripe == 0 && has_reservation_ && has_reservation_(member, now);
+  const bool has_reservation = probe.role == BindingRole::kReport && has_reservation_ && has_reservation_(member, now);
   return adoption_count < max_count + (has_reservation ? kReservedAdoptionCount : 0);
 }
 

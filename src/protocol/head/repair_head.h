@@ -10,7 +10,7 @@ namespace treecast {
 class RepairHead {
  public:
   /// Returns nullopt if the node cannot serve children.
-  using StateProvider = std::function<std::optional<HeadState>(StripeIndex stripe, TimePoint now)>;
+  using StateProvider = std::function<std::optional<HeadState>(const Probe& probe, TimePoint now)>;
 
   using MemberPredicate = std::function<bool(MemberIndex member, TimePoint now)>;
 
@@ -41,8 +41,8 @@ class RepairHead {
  private:
   static constexpr Duration kLivenessTimeout = 1s;
 
-  std::optional<HeadState> get_state(StripeIndex stripe, TimePoint now) const;
-  bool can_adopt(StripeIndex stripe, MemberIndex member, TimePoint now) const;
+  std::optional<HeadState> get_state(const Probe& probe, TimePoint now) const;
+  bool can_adopt(const Probe& probe, MemberIndex member, TimePoint now) const;
   void send_state(const Probe& probe, MemberIndex member, const std::optional<HeadState>& state,
                   bool is_accepting) const;
   void send_batches(const ServedLog& log, PollTimer& timer);

@@ -56,7 +56,8 @@ void FleetPoller::schedule_request(MemberIndex member, TimePoint due_time) {
 }
 
 void FleetPoller::record_transmission(uint32_t packet_size, TimePoint now) {
-  pacer_.record_transmission(packet_size, rate_, 2ms, now);
+  pacer_.record_idle();  // A late poll must not cause a burst of replies.
+  pacer_.record_transmission(packet_size, rate_, now);
 }
 
 TimePoint FleetPoller::get_next_start_time() const {

@@ -14,26 +14,39 @@ constexpr Rate kLowestRate = Rate::from_mbit(0.25);
 /// Completes a frame every 4 s. Congestion signals do not take a path that has carried much more below this.
 constexpr Rate kProgressRate = Rate::from_mbit(2);
 
+constexpr Duration kBatchTime = 2ms;
+/// Where loss and not a queue limits the rate, the queue may be too short even for kBatchTime.
+constexpr Duration kShallowBatchTime = 300us;
+constexpr uint64_t kSmallBatchSize = 6000;
+/// How much of a late wake-up a busy host may make up for.
+constexpr Duration kMaxPacingCredit = 10ms;
+
 /// Spaces transmissions to a rate.
 class Pacer {
  public:
   TimePoint get_ready_time() const { return ready_time_; }
 
-  /// Idle time of up to `max_credit` counts towards the transmission. Requires a nonzero rate.
-  void record_transmission(uint64_t byte_count, Rate rate, Duration max_credit, TimePoint now) {
-    ready_time_ = std::max(ready_time_, now - max_credit) + rate.get_transmission_time(byte_count);
+  /// Requires a nonzero rate.
+  void record_transmission(uint64_t byte_count, Rate rate, TimePoint now) {
+    ready_time_ = std::max(ready_time_, now - (is_backlogged_ ? kMaxPacingCredit : kBatchTime)) +
+                  rate.get_transmission_time(byte_count);
+    is_backlogged_ = true;
   }
+  /// Call when there is nothing to send. Such time earns no burst.
+  void record_idle() { is_backlogged_ = false; }
   /// Call when the socket buffer is full.
   void back_off(TimePoint now) { ready_time_ = now + 300us; }
 
-  /// The bytes to send in one batch: whole packets, and few enough not to fill a queue on a link of `link_rate`.
-  /// Smaller batches would keep the wake-ups per second constant, so that a lower rate could not relieve a busy CPU.
-  static uint64_t compute_batch_size(Rate link_rate, uint32_t payload_size) {
-    return std::max<uint64_t>(std::max<uint64_t>(link_rate.get_byte_count(20ms), 6000) / payload_size, 1) *
-           payload_size;
+  /// The bytes to send in one batch: whole packets, and few enough for a shallow queue on a path of `rate`. At low
+  /// rates a batch covers more time, so that a lower rate also relieves a busy CPU of wake-ups.
+  static uint64_t compute_batch_size(Rate rate, uint32_t payload_size, bool is_loss_limited) {
+    const uint64_t size = std::max(rate.get_byte_count(is_loss_limited ? kShallowBatchTime : kBatchTime),
+                                   std::min(rate.get_byte_count(10 * kBatchTime), kSmallBatchSize));
+    return std::max<uint64_t>(size / payload_size, 1) * payload_size;
   }
 
  private:
+  bool is_backlogged_ = false;
   TimePoint ready_time_ = kInfinitePast;
 };
 

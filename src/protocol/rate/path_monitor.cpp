@@ -1,104 +1,106 @@
 #include "protocol/rate/path_monitor.h"
 
-#include <cmath>
 #include <utility>
 
 namespace treecast {
 namespace {
 
-constexpr Duration kBaseDelayPeriod = 15s;
+/// The base delay may rise by one part in this many of the elapsed time, which covers the drift between two clocks.
+constexpr int kClockDriftDivisor = 4000;
 constexpr Duration kMaxDelayChange = 3s;
 constexpr Duration kMaxReorderingExtent = 80ms;
-constexpr uint64_t kMinLossSamplePacketCount = 24;
+constexpr Duration kMinSampleInterval = 30ms;
+constexpr uint32_t kMinSampleBatchCount = 6;
+constexpr Duration kMinOutageTime = 200ms;
+constexpr int kAveragedBatchCount = 16;
 
 }  // namespace
 
-Duration PathMonitor::compute_delay(Timestamp timestamp, TimePoint now) const {
-  return subtract_timestamps(to_timestamp(now) - timestamp, clock_difference_);
+void PathMonitor::record_message(Timestamp timestamp, TimePoint now) {
+  if (!clock_difference_) {
+    clock_difference_ = to_timestamp(now) - timestamp;
+    latest_timestamp_ = timestamp;
+    drift_time_ = now;
+  }
+  record_delay(timestamp, now);
 }
 
-void PathMonitor::record_delay(Timestamp timestamp, Duration delay) {
+void PathMonitor::record_data(const DataHeader& header, uint64_t payload_size, TimePoint now) {
+  if (!clock_difference_ || std::chrono::abs(compute_delay(header.timestamp, now) - latest_delay_) > kMaxDelayChange) {
+    return;
+  }
+  if (record_delay(header.timestamp, now) && header.path_count != batch_.path_count) {
+    record_batch({header.timestamp, header.path_count, now});
+  }
+  sample_.received_size += payload_size;
+  batch_.received_size += payload_size;
+}
+
+std::optional<PathSample> PathMonitor::take_sample() { return std::exchange(complete_sample_, std::nullopt); }
+
+Duration PathMonitor::compute_delay(Timestamp timestamp, TimePoint now) const {
+  return subtract_timestamps(to_timestamp(now) - timestamp, clock_difference_.value_or(0));
+}
+
+bool PathMonitor::record_delay(Timestamp timestamp, TimePoint now) {
+  const Duration drift = std::chrono::floor<std::chrono::microseconds>((now - drift_time_) / kClockDriftDivisor);
+  drift_time_ += drift * kClockDriftDivisor;
+  const Duration base_change = std::min(compute_delay(timestamp, now), drift);
+  clock_difference_ = clock_difference_.value_or(0) + static_cast<Timestamp>(base_change / 1us);
+  latest_delay_ -= base_change;
+  const Duration delay = compute_delay(timestamp, now);
+  sample_.queueing_delay = std::min(sample_.queueing_delay, delay);
   if (is_after(latest_timestamp_, timestamp)) {
     reordering_extent_ = std::clamp(delay - latest_delay_, reordering_extent_, kMaxReorderingExtent);
-  } else {
-    latest_timestamp_ = timestamp;
-    latest_delay_ = delay;
+    return false;
   }
-  if (subtract_timestamps(timestamp, burst_timestamp_) >= 1ms) {
-    burst_timestamp_ = timestamp;
-    std::shift_right(burst_delays_.begin(), burst_delays_.end(), 1);
-    burst_delays_[0] = delay;
-  }
-  interval_min_delay_ = std::min(interval_min_delay_, delay);
-  base_delays_[0] = std::min(base_delays_[0], delay);
+  latest_timestamp_ = timestamp;
+  latest_delay_ = delay;
+  return true;
 }
 
-void PathMonitor::record_data(Timestamp timestamp, uint64_t payload_size, TimePoint now) {
-  const Duration delay = compute_delay(timestamp, now);
-  if (!source_byte_count_ || std::chrono::abs(delay - latest_delay_) > kMaxDelayChange) return;
-  record_delay(timestamp, delay);
-  received_byte_count_ += payload_size;
+void PathMonitor::record_batch(const Batch& batch) {
+  const Batch previous = std::exchange(batch_, batch);
+  const Duration send_interval = subtract_timestamps(batch.timestamp, previous.timestamp);
+  const Duration arrival_interval = batch.arrival_time - previous.arrival_time;
+  const uint64_t sent_size = subtract_path_counts(batch.path_count, previous.path_count);
+  // A congested link keeps delivering. An outage, or a pause of either end, shows nothing about its capacity.
+  const bool is_complete = previous.received_size + kPathCountUnit >= sent_size;
+  const Duration usual_interval =
+      std::max(sample_.arrival_interval / std::max(sample_batch_count_, 1U), is_complete ? send_interval : 0s);
+  if (previous.arrival_time == kInfinitePast || arrival_interval > kMaxDelayChange ||
+      (sample_batch_count_ > 0 && arrival_interval > kMinOutageTime + 4 * usual_interval)) {
+    return restart_sample();
+  }
+  jitter_ += (std::chrono::abs(arrival_interval - send_interval) - jitter_) / kAveragedBatchCount;
+  loss_sample_size_ = std::min(loss_sample_size_, kMiB) + sent_size;
+  loss_ += (static_cast<double>(sent_size) * (1 - loss_) - static_cast<double>(previous.received_size)) /
+           static_cast<double>(loss_sample_size_);
+  sample_.send_interval += send_interval;
+  sample_.arrival_interval += arrival_interval;
+  sample_.sent_size += sent_size;
+  const uint64_t gap_size = is_complete ? 0 : sent_size - previous.received_size;
+  largest_gap_size_ = std::max(largest_gap_size_, gap_size);
+  if (gap_size > 0) mean_gap_size_ = (mean_gap_size_ * (kAveragedBatchCount - 1) + gap_size) / kAveragedBatchCount;
+  if (++sample_batch_count_ < kMinSampleBatchCount ||
+      std::min(sample_.send_interval, sample_.arrival_interval) < kMinSampleInterval) {
+    return;
+  }
+  // Congestion drops packets all through a sample. One long gap is a burst of loss, or a full socket during a pause.
+  sample_.received_size =
+      std::min(sample_.received_size + Range{sample_.sent_size / sample_batch_count_, largest_gap_size_}.size(),
+               sample_.sent_size);
+  sample_.gap_size = mean_gap_size_;
+  sample_.jitter = jitter_;
+  complete_sample_ = sample_;
+  reordering_extent_ -= reordering_extent_ / 64;
+  restart_sample();
 }
 
-void PathMonitor::record_count(Timestamp timestamp, uint64_t sent_byte_count, TimePoint now) {
-  if (!source_byte_count_) {
-    source_byte_count_ = sent_byte_count;
-    clock_difference_ = to_timestamp(now) - timestamp;
-    latest_timestamp_ = burst_timestamp_ = timestamp;
-  }
-  record_delay(timestamp, compute_delay(timestamp, now));
-  if (sent_byte_count <= *source_byte_count_) return;
-  const uint64_t sent_count = sent_byte_count - *source_byte_count_;
-  // Packets that overtook this count, or that the previous count overtook, are matched in a later call.
-  const uint64_t matched_count = std::min(sent_count, received_byte_count_);
-  source_byte_count_ = sent_byte_count;
-  received_byte_count_ -= matched_count;
-  unsampled_sent_count_ += sent_count;
-  unsampled_lost_count_ += sent_count - matched_count;
-}
-
-void PathMonitor::take_signals(PathSignals& signals, uint32_t packet_size, TimePoint now) {
-  take_loss(signals, packet_size, now);
-  if (interval_min_delay_ != kNoDelay) {
-    const Duration min_delay =
-        std::min(interval_min_delay_, *std::min_element(burst_delays_.begin(), burst_delays_.end()));
-    const Duration queueing_delay = min_delay - std::min(base_delays_[0], base_delays_[1]);
-    signals.queueing_delay = std::max(signals.queueing_delay, queueing_delay);
-    congestion_level_ += (std::max(to_seconds(queueing_delay), 0.0) + std::max(loss_, 0.0) / 4 - congestion_level_) / 8;
-    interval_min_delay_ = kNoDelay;
-    reordering_extent_ -= reordering_extent_ / 64;
-  }
-  if (now >= base_period_end_) {
-    base_delays_ = {kNoDelay, base_delays_[0]};
-    base_period_end_ = now + kBaseDelayPeriod;
-    if (base_delays_[1] != kNoDelay) shift_delays(base_delays_[1]);
-  }
-}
-
-// Keeps the delays near zero, where months of clock drift cannot make them wrap.
-void PathMonitor::shift_delays(Duration shift) {
-  clock_difference_ += static_cast<Timestamp>(shift / 1us);
-  base_delays_[1] -= shift;
-  latest_delay_ -= shift;
-  for (Duration& delay : burst_delays_) delay -= shift;
-}
-
-void PathMonitor::take_loss(PathSignals& signals, uint32_t packet_size, TimePoint now) {
-  if (unsampled_sent_count_ >= kMinLossSamplePacketCount * packet_size) {
-    const auto sent_count = std::exchange(unsampled_sent_count_, 0);
-    const auto lost_count = std::exchange(unsampled_lost_count_, 0);
-    // A path that delivers nothing is broken, not congested. Failover or relay replaces it.
-    if (lost_count < sent_count) {
-      const double fraction = static_cast<double>(lost_count) / static_cast<double>(sent_count);
-      const double packet_count = static_cast<double>(sent_count) / packet_size;
-      loss_ = fraction - 3 * std::sqrt(fraction * (1 - fraction) / packet_count);
-      loss_expiry_ = now + kHeartbeatInterval * 3 / 2;
-      signals.sent_byte_count += sent_count;
-      signals.lost_byte_count += lost_count;
-    }
-  }
-  if (now >= loss_expiry_) loss_ = 0;
-  signals.loss = std::max(signals.loss, loss_);
+void PathMonitor::restart_sample() {
+  sample_ = {.queueing_delay = kNoDelay};
+  sample_batch_count_ = 0;
+  largest_gap_size_ = 0;
 }
 
 }  // namespace treecast

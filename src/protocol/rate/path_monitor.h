@@ -1,66 +1,71 @@
 #pragma once
 
-#include <array>
-
+#include "base/rate.h"
 #include "protocol/timing.h"
 
 namespace treecast {
 
-/// Congestion signals of the worst of a receiver's paths, over one sampling interval.
-struct PathSignals {
-  Duration queueing_delay{};     ///< The interval's minimum, so that only a standing queue counts.
-  double loss = 0;               ///< The measured loss fraction less three standard deviations.
-  uint64_t sent_byte_count = 0;  ///< Summed over the paths, as is lost_byte_count.
-  uint64_t lost_byte_count = 0;
-  /// The parent with the longest queue is the sender, and it sends no more than one copy.
-  bool is_queue_at_sender = false;
-
-  bool has_queue() const { return queueing_delay > 1ms; }
+/// What a path did with the batches between two points in its traffic.
+struct PathSample {
+  Duration send_interval{};     ///< By the source's clock. Positive.
+  Duration arrival_interval{};  ///< Positive.
+  uint64_t sent_size = 0;
+  uint64_t received_size = 0;  ///< At most sent_size.
+  uint64_t gap_size = 0;       ///< The mean size of a loss, which tells how much the lost fraction varies by chance.
+  Duration queueing_delay{};   ///< The sample's minimum, so that only a standing queue counts.
+  Duration jitter{};           ///< The mean change in delay from one batch to the next, as in RFC 3550.
 };
 
-/// Measures the queueing delay, loss and reordering of the packets from one parent or one group source.
+/// Measures the delivery, delay and reordering of the packets from one parent or one group source.
 /// Only differences between one-way delays are used, so the two clocks need not agree.
 class PathMonitor {
  public:
-  /// Takes a heartbeat or beacon, with the cumulative payload that the source sent before it.
-  void record_count(Timestamp timestamp, uint64_t sent_byte_count, TimePoint now);
-  /// Ignores a packet whose timestamp does not fit the counts' clock: a replay, or another source's with the same tag.
-  void record_data(Timestamp timestamp, uint64_t payload_size, TimePoint now);
-  /// Merges this path's signals into `signals` and starts the next interval.
-  void take_signals(PathSignals& signals, uint32_t packet_size, TimePoint now);
+  /// Takes a heartbeat or beacon.
+  void record_message(Timestamp timestamp, TimePoint now);
+  /// Ignores a packet whose timestamp does not fit the messages' clock: a replay, or another source's with the same
+  /// tag.
+  void record_data(const DataHeader& header, uint64_t payload_size, TimePoint now);
+  /// Returns the latest complete sample, once.
+  std::optional<PathSample> take_sample();
 
   Timestamp get_latest_timestamp() const { return latest_timestamp_; }
-  /// A moving average of queueing delay and loss on one scale, for comparing paths.
-  double get_congestion_level() const { return congestion_level_; }
+  /// The lost fraction of the last thousand or so packets.
+  double get_loss() const { return loss_; }
   /// How long to wait before a gap counts as loss.
   Duration get_reordering_delay() const { return 1ms + reordering_extent_ * 5 / 4; }
 
  private:
   static constexpr Duration kNoDelay = Duration::max();
 
-  Duration compute_delay(Timestamp timestamp, TimePoint now) const;
-  void record_delay(Timestamp timestamp, Duration delay);
-  void shift_delays(Duration shift);
-  void take_loss(PathSignals& signals, uint32_t packet_size, TimePoint now);
+  /// The first packet that arrived of a batch.
+  struct Batch {
+    Timestamp timestamp = 0;
+    PathCount path_count = 0;
+    TimePoint arrival_time = kInfinitePast;
+    uint64_t received_size = 0;
+  };
 
-  Timestamp clock_difference_ = 0;  ///< Arrival time less timestamp of the first packet; delays are relative to it.
+  Duration compute_delay(Timestamp timestamp, TimePoint now) const;
+  /// Returns false for a packet that a later one has overtaken.
+  bool record_delay(Timestamp timestamp, TimePoint now);
+  void record_batch(const Batch& batch);
+  void restart_sample();
+
+  std::optional<Timestamp> clock_difference_;  ///< Arrival time less timestamp, with empty queues.
   Timestamp latest_timestamp_ = 0;
   Duration latest_delay_{};
   Duration reordering_extent_{};
-  Duration interval_min_delay_ = kNoDelay;
-  /// Of the latest bursts' first packets. A slow path has too few bursts in one interval to show a standing queue.
-  std::array<Duration, 6> burst_delays_{};
-  Timestamp burst_timestamp_ = 0;
-  std::array<Duration, 2> base_delays_{kNoDelay, kNoDelay};  ///< Minima of two periods, so that clock drift ages out.
-  TimePoint base_period_end_ = kInfinitePast;
-
-  uint64_t received_byte_count_ = 0;  ///< Not yet matched with sent bytes.
-  std::optional<uint64_t> source_byte_count_;
-  uint64_t unsampled_sent_count_ = 0;
-  uint64_t unsampled_lost_count_ = 0;
-  double congestion_level_ = 0;
+  Duration jitter_{};
   double loss_ = 0;
-  TimePoint loss_expiry_ = kInfinitePast;
+  uint64_t loss_sample_size_ = 0;
+  TimePoint drift_time_;  ///< Up to which clock_difference_ has been raised for drift.
+
+  Batch batch_;
+  PathSample sample_;
+  uint64_t largest_gap_size_ = 0;
+  uint64_t mean_gap_size_ = 0;
+  uint32_t sample_batch_count_ = 0;
+  std::optional<PathSample> complete_sample_;
 };
 
 }  // namespace treecast

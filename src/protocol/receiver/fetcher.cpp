@@ -1,27 +1,42 @@
 #include "protocol/receiver/fetcher.h"
 
+#include <utility>
+
+#include "protocol/receiver/stripe_balancer.h"
+
 namespace treecast {
 namespace {
 
-/// Batches from several parents queue behind each other even below a link's capacity; a group source's do not.
-constexpr Duration kRelayDelayAllowance = 12ms;
-/// The sender sends each run once, where a head sends it to all its children.
-constexpr Duration kSenderDelayAllowance = 4ms;
-constexpr Duration kParentTrialTime = 2s;
+constexpr Duration kSampleInterval = 50ms;
+/// A member may exceed the sender's cap by this factor; otherwise it could never catch up.
+constexpr double kCatchUpHeadroom = 1.25;
+/// The share of the network limit that repairs may use although the group's data takes all of it.
+constexpr double kRepairShare = 0.3;
+/// All stripes need the same rate, but a congested one can take some from the others.
+constexpr double kMaxStripeImbalance = 1.3;
+/// Positions in the log that differ by less than this share of the window count as level.
+constexpr double kLevelWindowShare = 0.35;
 
 }  // namespace
 
-Fetcher::Fetcher(const TransferContext& context, Replica& replica, RateControllerKind rate_controller, TimePoint now)
+Fetcher::Fetcher(const TransferContext& context, Replica& replica, TimePoint now)
     : context_(context),
       replica_(replica),
       group_(context),
-      flow_(context, replica, rate_controller, now),
-      corrupt_frame_count_(replica.get_status().corrupt_frame_count) {
-  uplinks_.reserve(context_.layout.get_stripe_count());
+      window_(replica, context.layout.get_run_size()),
+      progress_(context.layout.get_run_size() * context.layout.get_stripe_count(),
+                context.get_announcement().group.kind != GroupKind::kNone),
+      sample_time_(now),
+      corrupt_frame_count_(replica.get_status().corrupt_frame_count) {}
+
+void Fetcher::visit_uplinks(const auto& visit) {
+  for (Uplink& uplink : live_uplinks_) visit(uplink);
+  for (Uplink& uplink : backfill_uplinks_) visit(uplink);
+  for (auto& [stripe, uplink] : peer_uplinks_) visit(uplink);
 }
 
 void Fetcher::handle_offer(MemberIndex origin) {
-  for (Uplink& uplink : uplinks_) uplink.handle_offer(origin);
+  visit_uplinks([&](Uplink& uplink) { uplink.handle_offer(origin); });
 }
 
 bool Fetcher::handle_data(const DataHeader& header, uint64_t size, ByteView payload, TimePoint now) {
@@ -31,34 +46,41 @@ bool Fetcher::handle_data(const DataHeader& header, uint64_t size, ByteView payl
     counters.group_bytes_received += size;
     group_.handle_data(header, size, now);
   }
-  if (const StripeIndex stripe = context_.layout.get_stripe(header.offset); stripe < uplinks_.size()) {
-    uplinks_[stripe].handle_data(header, size, now);
-  }
-  const Range offsets{header.offset, header.offset + size};
-  if (!needs_data() || !replica_.get_status().is_open || !flow_.is_acceptable(offsets)) {
-    counters.out_of_window_bytes += size;
-    flow_.record_arrival(size, offsets.end, header.is_from_group);
-    return false;
-  }
-  const uint64_t new_size = replica_.write(offsets, payload);
-  counters.duplicate_bytes_received += size - new_size;
+  const StripeIndex stripe = context_.layout.get_stripe(header.offset);
+  if (!live_uplinks_.empty()) live_uplinks_[stripe].handle_data(header, size, now);
+  if (!backfill_uplinks_.empty()) backfill_uplinks_[stripe].handle_data(header, size, now);
+  if (const auto peer = peer_uplinks_.find(stripe); peer != peer_uplinks_.end())
+    peer->second.handle_data(header, size, now);
+
+  const bool is_writable = needs_data() && replica_.get_status().is_open;
+  const Range offsets = is_writable ? window_.find_acceptable({header.offset, header.offset + size}) : Range{};
+  counters.out_of_window_bytes += size - offsets.size();
+  if (offsets.empty()) return false;
+  const uint64_t new_size = replica_.write(
+      offsets, payload.empty() ? payload : payload.subspan(offsets.begin - header.offset, offsets.size()));
+  counters.duplicate_bytes_received += offsets.size() - new_size;
   fetched_byte_count_ += new_size;
-  flow_.record_arrival(new_size, offsets.end, header.is_from_group);
+  arrived_size_ += new_size;
   return new_size > 0;
 }
 
 bool Fetcher::handle_heartbeat(const Heartbeat& heartbeat, MemberIndex origin, TimePoint now) {
-  return heartbeat.stripe < uplinks_.size() && uplinks_[heartbeat.stripe].handle_heartbeat(heartbeat, origin, now);
+  bool is_authentic = false;
+  visit_uplinks([&](Uplink& uplink) { is_authentic |= uplink.handle_heartbeat(heartbeat, origin, now); });
+  return is_authentic;
 }
 
 void Fetcher::handle_mtu_probe(const MtuProbe& probe) {
-  if (probe.stripe < uplinks_.size()) uplinks_[probe.stripe].handle_mtu_probe(probe);
+  visit_uplinks([&](Uplink& uplink) { uplink.handle_mtu_probe(probe); });
 }
 
 void Fetcher::handle_beacon(const Beacon& beacon, MemberIndex origin, TimePoint now) {
   const uint32_t stripes = group_.handle_beacon(beacon, origin, now);
-  for (StripeIndex stripe = 0; stripe < uplinks_.size(); ++stripe) {
-    if ((stripes >> stripe & 1) != 0) uplinks_[stripe].advance_expected_end(beacon.sent_end);
+  for (StripeIndex stripe = 0; stripe < live_uplinks_.size(); ++stripe) {
+    if ((stripes >> stripe & 1) != 0) live_uplinks_[stripe].advance_expected_end(beacon.sent_end);
+  }
+  for (auto& [stripe, uplink] : peer_uplinks_) {
+    if ((stripes >> stripe & 1) != 0) uplink.advance_expected_end(beacon.sent_end);
   }
 }
 
@@ -68,62 +90,32 @@ void Fetcher::handle_skip(const Skip& skip) {
   for (const Range range : skip.ranges.get_ranges()) {
     const Range usable{std::max(range.begin, status.literal_end), range.end};
     const uint64_t new_size = usable.size() - replica_.get_received().count_values(usable);
-    if (usable.empty() || new_size == 0 || !flow_.is_acceptable({usable.begin, usable.begin})) continue;
+    if (new_size == 0 || window_.find_acceptable(Range::from_value(usable.begin)).empty()) continue;
     replica_.skip(usable);
     fetched_byte_count_ += new_size;
-    flow_.record_skip(new_size);
   }
 }
 
 void Fetcher::poll(bool is_background, bool is_dormant, PollTimer& timer) {
-  const ReplicaStatus& status = replica_.get_status();
-  const bool is_fetching = needs_data();
-  if (!is_fetching) remove_uplinks(context_.is_active() ? 1 : 0);
-  const size_t uplink_count = is_fetching ? context_.layout.get_stripe_count() : size_t{context_.is_active()};
-  while (uplinks_.size() < uplink_count) {
-    uplinks_.emplace_back(context_, replica_.get_received(), static_cast<StripeIndex>(uplinks_.size()));
+  if (!needs_data()) return stop(timer.now);
+  set_uplinks_open(live_uplinks_, BindingRole::kLive, true);
+  if (timer.now >= sample_time_ + kSampleInterval) {
+    sample_progress(timer.now);
+    move_live_cursor();
+    select_peers();
   }
+  set_uplinks_open(backfill_uplinks_, BindingRole::kBackfill, replica_.get_status().live_range.has_value());
   detect_discards();
-
-  group_.set_joined(is_fetching && context_.is_active() && !flow_.is_lagging() && !context_.sender.is_group_suspended,
-                    timer.now);
+  group_.set_joined(context_.is_active() && !is_lagging() && !context_.sender.is_group_suspended, timer.now);
   group_.poll(timer.now);
-  if (is_fetching && flow_.is_sample_due(timer)) {
-    flow_.take_sample(take_signals(timer.now), is_background, timer.now);
-    bottleneck_.update(timer.now);
-  }
-
-  StripeDemand demand{.window_end = is_fetching && status.is_open ? flow_.get_window_end() : 0,
-                      .literal_end = status.literal_end,
-                      .window_size = flow_.get_window_span(),
-                      .path_limit = flow_.get_path_limit(),
-                      .is_in_step = flow_.is_in_step(),
-                      .is_dormant = is_dormant,
-                      .group_reordering_delay = group_.get_reordering_delay(),
-                      .min_request_interval = flow_.get_min_request_interval()};
-  demand.is_group_policed = group_.is_policed();
-  for (StripeIndex stripe = 0; stripe < uplinks_.size(); ++stripe) {
-    Uplink& uplink = uplinks_[stripe];
-    demand.is_relay = !group_.is_receiving(stripe);
-    demand.is_slow = bottleneck_.is_slow_with_any_parent(stripe);
-    demand.is_path_congested =
-        stripe == bottleneck_.get_congested_stripe() || timer.now - trial_time_ < kParentTrialTime;
-    demand.rate = flow_.get_request_rate(stripe, demand.is_relay);
-    demand.reception = group_.get_reception(stripe, uplink.get_binding().get_parent(), timer.now);
-    uplink.poll(demand, timer);
-  }
-}
-
-bool Fetcher::try_other_parent(TimePoint now) {
-  const Duration lifetime = 10 * kParentTrialTime + 2 * context_.get_announcement().get_rate_window();
-  if (context_.layout.get_stripe_count() > 1 || now - trial_time_ < lifetime) return false;
-  trial_time_ = now;
-  return true;
+  poll_uplinks(is_background, is_dormant, timer);
 }
 
 void Fetcher::stop(TimePoint now) {
   group_.set_joined(false, now);
-  remove_uplinks(0);
+  set_uplinks_open(live_uplinks_, BindingRole::kLive, false);
+  set_uplinks_open(backfill_uplinks_, BindingRole::kBackfill, false);
+  select_peers();
 }
 
 bool Fetcher::needs_data() const {
@@ -131,9 +123,24 @@ bool Fetcher::needs_data() const {
   return !status.published_digest && !status.failure && !status.is_aborted(context_.get_announcement().phase);
 }
 
+Offset Fetcher::find_leading_end(BindingRole role) const {
+  const std::vector<Range>& received = replica_.get_received().get_ranges();
+  const Offset limit = role == BindingRole::kBackfill ? window_.get_backfill_window().end : kMaxOffset;
+  const auto next = std::ranges::lower_bound(received, limit, {}, &Range::begin);
+  return next == received.begin() ? 0 : std::prev(next)->end;
+}
+
+RateEstimate Fetcher::get_estimate() const {
+  const RateEstimate network = estimate_network_limit();
+  const RateEstimate& backlog = progress_.get_backlog_limit();
+  if (network.rate <= backlog.rate) return network;
+  const bool is_own_path = backlog.cause == RateLimitCause::kUpstream && is_slow();
+  return {backlog.rate, is_own_path ? std::max(network.cause, RateLimitCause::kQueueing) : backlog.cause};
+}
+
 uint32_t Fetcher::get_packet_size() const {
   uint32_t packet_size = context_.get_announcement().max_packet_size;
-  for (const Uplink& uplink : uplinks_) {
+  for (const Uplink& uplink : live_uplinks_) {
     const ParentBinding& binding = uplink.get_binding();
     if (binding.get_state() == ParentBinding::State::kBound)
       packet_size = std::min(packet_size, binding.get_packet_size());
@@ -142,46 +149,23 @@ uint32_t Fetcher::get_packet_size() const {
 }
 
 bool Fetcher::has_small_path() const {
-  return std::any_of(uplinks_.begin(), uplinks_.end(), [&](const Uplink& uplink) {
+  return std::any_of(live_uplinks_.begin(), live_uplinks_.end(), [&](const Uplink& uplink) {
     const ParentBinding& binding = uplink.get_binding();
     return binding.is_packet_size_final() && binding.get_packet_size() < context_.get_announcement().max_packet_size;
   });
 }
 
-bool Fetcher::is_data_available(TimePoint now) const {
-  if (now - trial_time_ < kParentTrialTime) return false;
-  const Offset needed_offset = replica_.get_received().get_contiguous_end(0);
-  const StripeIndex stripe = context_.layout.get_stripe(needed_offset);
-  if (!needs_data() || bottleneck_.get_congested_stripe() || stripe >= uplinks_.size() ||
-      !uplinks_[stripe].has_live_parent(now))
-    return false;
-  const Range available = uplinks_[stripe].get_binding().get_head_state().available;
-  const uint64_t cycle_size = context_.layout.get_run_size() * context_.layout.get_stripe_count();
-  return available.contains(needed_offset) && available.contains(needed_offset + cycle_size);
+bool Fetcher::is_data_expired() const {
+  return std::ranges::any_of(backfill_uplinks_.empty() ? live_uplinks_ : backfill_uplinks_, &Uplink::is_data_expired);
 }
 
-void Fetcher::remove_uplinks(size_t kept_count) {
-  while (uplinks_.size() > kept_count) {
-    uplinks_.back().get_binding().unbind();
-    uplinks_.pop_back();
+void Fetcher::set_uplinks_open(std::vector<Uplink>& uplinks, BindingRole role, bool is_open) {
+  const uint32_t uplink_count = is_open ? context_.layout.get_stripe_count() : 0;
+  for (; uplinks.size() > uplink_count; uplinks.pop_back()) uplinks.back().get_binding().unbind();
+  uplinks.reserve(uplink_count);
+  while (uplinks.size() < uplink_count) {
+    uplinks.emplace_back(context_, replica_.get_received(), static_cast<StripeIndex>(uplinks.size()), role);
   }
-}
-
-PathSignals Fetcher::take_signals(TimePoint now) {
-  PathSignals signals;
-  const uint32_t packet_size = get_packet_size();
-  for (Uplink& uplink : uplinks_) {
-    ParentBinding& binding = uplink.get_binding();
-    const Duration longest_delay = signals.queueing_delay;
-    binding.get_monitor().take_signals(signals, packet_size, now);
-    if (signals.queueing_delay == longest_delay) continue;
-    signals.is_queue_at_sender = binding.get_parent() == kSenderIndex &&
-                                 binding.get_head_state().relay_count <= context_.layout.get_stripe_count();
-  }
-  const Duration allowance = signals.is_queue_at_sender ? kSenderDelayAllowance : kRelayDelayAllowance;
-  signals.queueing_delay -= std::min(signals.queueing_delay * 7 / 8, allowance);
-  group_.take_signals(signals, packet_size, now);
-  return signals;
 }
 
 void Fetcher::detect_discards() {
@@ -191,7 +175,143 @@ void Fetcher::detect_discards() {
   corrupt_frame_count_ = status.corrupt_frame_count;
   literal_end_ = status.literal_end;
   context_.environment.counters.corrupt_frames += corrupt_count;
-  for (Uplink& uplink : uplinks_) uplink.handle_discard(corrupt_count > 0);
+  visit_uplinks([&](Uplink& uplink) {
+    uplink.handle_discard();
+    if (corrupt_count > 0) uplink.distrust_parent();
+  });
+}
+
+void Fetcher::sample_progress(TimePoint now) {
+  const auto get_round_trip_time = [](const Uplink& uplink) { return uplink.get_binding().get_round_trip_time(); };
+  const auto [nearest, farthest] = std::ranges::minmax_element(live_uplinks_, {}, get_round_trip_time);
+  // The sender overshoots while it probes.
+  window_.resize(std::clamp(context_.sender.rate, get_goodput(), get_goodput() * 2), get_round_trip_time(*farthest));
+
+  const RangeSet& received = replica_.get_received();
+  const Range outstanding{get_live_window().begin, std::max(context_.sender.sent_end, received.get_upper_bound())};
+  const uint64_t partial_frame_size = std::min(kMiB, window_.get_size() / 4);
+  const bool was_lagging = is_lagging();
+  const ProgressSample sample{
+      .interval = now - std::exchange(sample_time_, now),
+      .sender_rate = context_.sender.rate,
+      .round_trip_time = get_round_trip_time(*nearest),
+      .window_size = window_.get_size(),
+      .arrived_size = std::exchange(arrived_size_, 0),
+      .distance = window_.compute_weighted_size(outstanding),
+      .missing_size = outstanding.size() - received.count_values(outstanding),
+      .transit_size = outstanding.intersect({received.get_upper_bound(), kMaxOffset}).size(),
+      .obtainable_size = compute_usual_backlog(live_uplinks_) * live_uplinks_.size(),
+      .unstored_size = window_.compute_weighted_size(
+          {outstanding.begin + partial_frame_size, received.get_contiguous_end(outstanding.begin)})};
+  progress_.add_sample(sample);
+  if (sample.arrived_size > 0 && now - log_time_ >= 5 * kSampleInterval) {
+    log_time_ = now;
+    context_.write_log(LogLevel::kDebug,
+                       "goodput {:.0f}, sender {:.0f}, path limit {:.0f}, estimate {:.0f} Mbit/s ({}); {} kB missing, "
+                       "{} kB obtainable, {} kB unstored, {} kB behind",
+                       get_goodput().to_mbit(), sample.sender_rate.to_mbit(), estimate_network_limit().rate.to_mbit(),
+                       get_estimate().rate.to_mbit(), to_string(get_estimate().cause), sample.missing_size / 1000,
+                       sample.obtainable_size / 1000, sample.unstored_size / 1000, sample.distance / 1000);
+  }
+  if (!is_lagging() || was_lagging) return;
+  ++context_.environment.counters.group_leaves;
+  context_.write_log(LogLevel::kInfo, "{} bytes behind the sender; catching up through the tree (limit: {})",
+                     sample.distance, to_string(get_estimate().cause));
+}
+
+void Fetcher::select_peers() {
+  const auto get_parent = [](const Uplink& uplink) { return uplink.get_binding().get_parent(); };
+  const auto is_in_site = [&](const Uplink& uplink) {
+    return compute_distance(context_, get_parent(uplink)) <= Distance::kSite;
+  };
+  // The parent of another stripe receives this one from the group too, and is watched there.
+  const auto near = std::ranges::find_if(live_uplinks_, is_in_site);
+  for (StripeIndex stripe = 0; stripe < context_.layout.get_stripe_count(); ++stripe) {
+    const bool needs_peer = near != live_uplinks_.end() && group_.is_receiving(stripe) &&
+                            context_.get_site(get_parent(live_uplinks_[stripe])) != context_.get_site(context_.self);
+    const auto peer = peer_uplinks_.find(stripe);
+    if (peer != peer_uplinks_.end() && (!needs_peer || get_parent(peer->second) != get_parent(*near))) {
+      peer->second.get_binding().unbind();
+      peer_uplinks_.erase(peer);
+    }
+    if (needs_peer)
+      peer_uplinks_.try_emplace(stripe, context_, replica_.get_received(), stripe, BindingRole::kPeer,
+                                get_parent(*near));
+  }
+}
+
+void Fetcher::move_live_cursor() {
+  const ReplicaStatus& status = replica_.get_status();
+  const Offset frame_begin = context_.sender.frame_begin;
+  if (is_lagging() || !context_.is_active()) {
+    if (status.live_range) replica_.set_live_cursor(std::nullopt);
+  } else if (progress_.is_late() && status.is_open && frame_begin > get_live_window().begin + window_.get_size() / 4) {
+    context_.write_log(LogLevel::kInfo, "continuing at log offset {}, and back-filling from {}", frame_begin,
+                       status.consumed_end);
+    replica_.set_live_cursor(frame_begin);
+  }
+}
+
+RateEstimate Fetcher::estimate_network_limit() const {
+  RateEstimate limit = group_.get_estimate();
+  Rate min_rate = kUnlimitedRate;
+  for (StripeIndex stripe = 0; stripe < live_uplinks_.size(); ++stripe) {
+    if (group_.is_receiving(stripe)) continue;
+    const RateEstimator& estimator = live_uplinks_[stripe].get_estimator();
+    limit = {limit.rate + estimator.get_goodput(), std::max(limit.cause, estimator.get_estimate().cause)};
+    if (estimator.get_estimate().cause != RateLimitCause::kProbing)
+      min_rate = std::min(min_rate, estimator.get_goodput() * context_.layout.get_stripe_count());
+  }
+  limit.rate = std::min(limit.rate, min_rate * kMaxStripeImbalance);
+  return limit;
+}
+
+void Fetcher::poll_uplinks(bool is_background, bool is_dormant, PollTimer& timer) {
+  const ReplicaStatus& status = replica_.get_status();
+  const Announcement& announcement = context_.get_announcement();
+  const double stripe_share = 1.0 / context_.layout.get_stripe_count();
+  const Rate network_limit = estimate_network_limit().rate;
+  const Rate cap =
+      std::min(announcement.max_rate * kCatchUpHeadroom, is_background ? announcement.catch_up_rate : kUnlimitedRate);
+  const Rate live_rate = std::min(context_.sender.rate, cap);
+  const Rate repair_limit = std::min(std::max(network_limit, progress_.get_peak_goodput()), cap);
+  const Rate repair_rate = std::max(repair_limit - live_rate, repair_limit * kRepairShare) * stripe_share;
+
+  StripeDemand demand{.window = status.is_open ? get_live_window() : Range{},
+                      .literal_end = status.literal_end,
+                      .leading_end = find_leading_end(BindingRole::kLive),
+                      .margin = static_cast<uint64_t>(static_cast<double>(window_.get_size()) * kLevelWindowShare),
+                      .path_limit = network_limit,
+                      .is_slow = is_slow(),
+                      .is_lagging = is_lagging(),
+                      .is_dormant = is_dormant};
+  const StripeBalancer live_balancer(live_uplinks_, context_.layout.get_run_size(), live_rate, cap - live_rate,
+                                     !is_lagging() && !live_rate.is_zero());
+  for (StripeIndex stripe = 0; stripe < live_uplinks_.size(); ++stripe) {
+    Uplink& uplink = live_uplinks_[stripe];
+    live_balancer.complete_demand(demand, uplink);
+    demand.is_relay = !group_.is_receiving(stripe);
+    if (!demand.is_relay) demand.max_rate = repair_rate;
+    demand.reception = group_.get_reception(stripe, uplink.get_binding().get_parent(), timer.now);
+    demand.group_loss = demand.is_relay ? 0 : group_.get_loss();
+    demand.repair_delay = group_.get_reordering_delay();
+    if (const auto peer = peer_uplinks_.find(stripe); peer != peer_uplinks_.end() && !demand.is_relay) {
+      peer->second.poll(demand, timer);
+      demand.repair_delay += std::min(peer->second.get_repair_time(), kHeartbeatInterval);
+    }
+    uplink.poll(demand, timer);
+  }
+  if (backfill_uplinks_.empty()) return;
+
+  demand.window = window_.get_backfill_window();
+  demand.leading_end = find_leading_end(BindingRole::kBackfill);
+  demand.is_relay = true;
+  demand.repair_delay = {};
+  const StripeBalancer backfill_balancer(backfill_uplinks_, context_.layout.get_run_size(), {}, cap - live_rate, false);
+  for (Uplink& uplink : backfill_uplinks_) {
+    backfill_balancer.complete_demand(demand, uplink);
+    uplink.poll(demand, timer);
+  }
 }
 
 }  // namespace treecast

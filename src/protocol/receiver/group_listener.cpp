@@ -36,18 +36,19 @@ void GroupListener::set_joined(bool is_joined, TimePoint now) {
 uint32_t GroupListener::handle_beacon(const Beacon& beacon, MemberIndex origin, TimePoint now) {
   if (!is_joined_ || beacon.generation != context_.sender.generation || origin == context_.self) return 0;
   if (origin != kSenderIndex) {
-    if (!context_.topology) return 0;
     // Where multicast spans sites that the sender does not reach, only the first of them has gateways.
     if (context_.get_site(origin) < context_.get_site(context_.self)) foreign_beacon_time_ = now;
     if (context_.get_site(origin) != context_.get_site(context_.self)) return 0;
   }
-  const auto [entry, is_new] = sources_.try_emplace(beacon.path_tag);
-  Source& source = entry->second;
-  if (is_new || origin < source.origin) {
-    source = {.origin = origin, .beacon = beacon};
-  } else if (origin != source.origin || !is_after(beacon.timestamp, source.beacon.timestamp)) {
+  auto entry = sources_.find(beacon.path_tag);
+  if (entry == sources_.end() || origin < entry->second.origin) {
+    const RateEstimator estimator(context_.is_stream() ? TrafficClass::kStream : TrafficClass::kSource,
+                                  origin == kSenderIndex ? 1 : 1.0 / context_.layout.get_stripe_count());
+    entry = sources_.insert_or_assign(beacon.path_tag, Source{origin, beacon, estimator}).first;
+  } else if (origin != entry->second.origin || !is_after(beacon.timestamp, entry->second.beacon.timestamp)) {
     return 0;
   }
+  Source& source = entry->second;
   if (!std::exchange(source.has_new_data, false)) {
     source.undelivered_byte_count += beacon.sent_byte_count - source.beacon.sent_byte_count;
   }
@@ -56,7 +57,7 @@ uint32_t GroupListener::handle_beacon(const Beacon& beacon, MemberIndex origin, 
       source.data_silence.update(source.undelivered_byte_count > min_blocked_size, now) >= kListeningTime;
   source.beacon = beacon;
   source.beacon_time = now;
-  source.monitor.record_count(beacon.timestamp, beacon.sent_byte_count, now);
+  source.monitor.record_message(beacon.timestamp, now);
   renewal_time_ = now + kSourceTimeout;
   update_stripes();
   return source.is_data_blocked ? 0 : beacon.active_stripes;
@@ -65,7 +66,9 @@ uint32_t GroupListener::handle_beacon(const Beacon& beacon, MemberIndex origin, 
 void GroupListener::handle_data(const DataHeader& header, uint64_t size, TimePoint now) {
   const auto source = sources_.find(header.path_tag);
   if (source == sources_.end()) return;
-  source->second.monitor.record_data(header.timestamp, size, now);
+  source->second.monitor.record_data(header, size, now);
+  if (const auto sample = source->second.monitor.take_sample())
+    source->second.estimator.add_sample(*sample, context_.get_announcement().max_packet_size);
   source->second.undelivered_byte_count = 0;
   source->second.has_new_data = true;
 }
@@ -83,14 +86,19 @@ void GroupListener::poll(TimePoint now) {
   }
 }
 
-void GroupListener::take_signals(PathSignals& signals, uint32_t packet_size, TimePoint now) {
-  PathSignals group;
-  for (auto& [path_tag, source] : sources_) source.monitor.take_signals(group, packet_size, now);
-  policer_detector_.update(group, signals, now);
-  signals.queueing_delay = std::max(signals.queueing_delay, group.queueing_delay);
-  signals.loss = std::max(signals.loss, group.loss);
-  signals.sent_byte_count += group.sent_byte_count;
-  signals.lost_byte_count += group.lost_byte_count;
+double GroupListener::get_loss() const {
+  const auto source = sources_.find(kSenderPathTag);
+  return source == sources_.end() ? 0 : source->second.monitor.get_loss();
+}
+
+RateEstimate GroupListener::get_estimate() const {
+  RateEstimate total{Rate{}};
+  for (const auto& [path_tag, source] : sources_) {
+    const RateEstimate& estimate = source.estimator.get_estimate();
+    if (source.is_data_blocked || source.beacon.active_stripes == 0) continue;
+    total = {total.rate + estimate.rate, std::max(total.cause, estimate.cause)};
+  }
+  return total;
 }
 
 GroupReception GroupListener::get_reception(StripeIndex stripe, MemberIndex parent, TimePoint now) const {

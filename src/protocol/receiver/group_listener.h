@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "protocol/rate/policer_detector.h"
+#include "protocol/rate/rate_estimator.h"
 #include "protocol/transfer_context.h"
 
 namespace treecast {
@@ -21,8 +21,6 @@ class GroupListener {
   void handle_data(const DataHeader& header, uint64_t size, TimePoint now);
   /// Expires silent sources, and renews the membership while the group is silent.
   void poll(TimePoint now);
-  /// Merges the group's signals into `signals`, which holds those of the parents.
-  void take_signals(PathSignals& signals, uint32_t packet_size, TimePoint now);
 
   bool is_receiving(StripeIndex stripe) const { return (received_stripes_ >> stripe & 1) != 0; }
   GroupReception get_reception(StripeIndex stripe, MemberIndex parent, TimePoint now) const;
@@ -32,12 +30,16 @@ class GroupListener {
   /// True if no beacon arrives from a source that takes precedence over this node as the gateway of `stripe`.
   bool needs_gateway(StripeIndex stripe, TimePoint now) const;
   Duration get_reordering_delay() const;
-  bool is_policed() const { return received_stripes_ != 0 && policer_detector_.is_group_policed(); }
+  /// Of the sender's packets.
+  double get_loss() const;
+  /// The sum over the sources whose data arrives.
+  RateEstimate get_estimate() const;
 
  private:
   struct Source {
     MemberIndex origin = 0;
     Beacon beacon;
+    RateEstimator estimator;
     TimePoint beacon_time;
     PathMonitor monitor;
     uint64_t undelivered_byte_count = 0;  ///< Sent since the last data packet that arrived.
@@ -56,7 +58,6 @@ class GroupListener {
   TimePoint silence_time_ = kInfinitePast;
   TimePoint foreign_beacon_time_ = kInfinitePast;
   std::map<uint8_t, Source> sources_;  ///< By path tag.
-  PolicerDetector policer_detector_;
   uint32_t offered_stripes_ = 0;
   uint32_t received_stripes_ = 0;
 };

@@ -15,7 +15,7 @@ class LossDetector {
   Offset get_expected_end() const { return expected_end_; }
 
   /// Returns true if a request is needed.
-  bool poll(const RangeSet& received, Offset window_end, Duration round_trip_time, PollTimer& timer);
+  bool poll(const RangeSet& received, Range window, Duration round_trip_time, PollTimer& timer);
 
  private:
   const StripeLayout& layout_;

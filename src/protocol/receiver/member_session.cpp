@@ -31,7 +31,7 @@ MemberSession::MemberSession(Environment& environment, const Inputs& inputs, Tim
     : context_{environment, inputs.announcement, inputs.self, inputs.topology},
       replica_(inputs.replica),
       notice_(inputs.notice),
-      fetcher_(context_, replica_, inputs.rate_controller, now),
+      fetcher_(context_, replica_, now),
       parent_role_(context_, std::bind_front(&MemberSession::get_head_state, this)),
       late_joiner_(context_, replica_, inputs.verifier),
       claimant_(context_),
@@ -59,11 +59,13 @@ void MemberSession::handle_message(const Message& message, const Address& source
     handle_skip(*skip, origin);
   } else if (const auto* probe = std::get_if<MtuProbe>(&message.body)) {
     fetcher_.handle_mtu_probe(*probe);
+    if (report_uplink_) report_uplink_->handle_mtu_probe(*probe);
   } else if (const auto* admission = std::get_if<Admission>(&message.body)) {
     handle_admission(*admission);
   } else if (const auto* offer = std::get_if<Offer>(&message.body)) {
     fetcher_.handle_offer(origin);
-    if (offer->is_unreported) fetcher_.handle_report_loss(now);
+    if (report_uplink_) report_uplink_->handle_offer(origin);
+    if (report_uplink_ && offer->is_unreported) report_uplink_->distrust_parent();
   } else if (const auto* report = std::get_if<Report>(&message.body)) {
     if (parent_role_.collector.handle_report(*report, now) && report->is_urgent) reporter_.set_urgent();
   } else if (const auto* notice = std::get_if<Signed<Notice>>(&message.body)) {
@@ -85,7 +87,7 @@ void MemberSession::handle_data(const DataHeader& header, uint64_t size, ByteVie
   }
   if (context_.get_announcement().is_fenced || !fetcher_.handle_data(header, size, payload, now)) return;
   parent_role_.head.handle_arrival({header.offset, header.offset + size});
-  if (header.is_from_group || gateways_.empty()) return;
+  if (header.is_from_group || gateways_.empty() || header.offset < fetcher_.get_live_window().begin) return;
   const auto gateway = gateways_.find(context_.layout.get_stripe(header.offset));
   if (gateway != gateways_.end()) gateway->second.forward_data({header.offset, header.offset + size});
 }
@@ -105,16 +107,26 @@ void MemberSession::poll(PollTimer& timer) {
   poll_reports(timer);
 }
 
+void MemberSession::stop(TimePoint now) {
+  fetcher_.stop(now);
+  close_report_uplink();
+}
+
+void MemberSession::close_report_uplink() {
+  if (report_uplink_) report_uplink_->get_binding().unbind();
+  report_uplink_.reset();
+}
+
 TransferSnapshot MemberSession::get_snapshot(TimePoint now) const {
-  const FlowController& flow = fetcher_.get_flow();
   TransferSnapshot snapshot =
       build_transfer_snapshot(context_.get_announcement(), replica_.get_status(), notice_, now - contact_time_);
   snapshot.topology = context_.topology;
-  snapshot.receive_rate = fetcher_.needs_data() ? flow.get_goodput() : Rate{};
-  snapshot.cause = is_awaiting_release() ? RateLimitCause::kSpoolWindow : flow.get_estimate().cause;
+  snapshot.receive_rate = fetcher_.needs_data() ? fetcher_.get_goodput() : Rate{};
+  snapshot.cause = is_awaiting_release() ? RateLimitCause::kSpoolWindow : fetcher_.get_estimate().cause;
   snapshot.is_lagging = fetcher_.is_lagging();
 
   std::set<MemberIndex> parents;
+  if (report_uplink_) parents.insert(report_uplink_->get_binding().get_parent());
   for (StripeIndex stripe = 0; stripe < fetcher_.get_uplinks().size(); ++stripe) {
     parents.insert(fetcher_.get_uplinks()[stripe].get_binding().get_parent());
     if (fetcher_.needs_data() && !fetcher_.get_group().is_receiving(stripe)) ++snapshot.relayed_stripe_count;
@@ -130,13 +142,16 @@ TransferSnapshot MemberSession::get_snapshot(TimePoint now) const {
 
 void MemberSession::handle_heartbeat(const Heartbeat& heartbeat, MemberIndex origin, TimePoint now) {
   SenderState& sender = context_.sender;
-  if (!fetcher_.handle_heartbeat(heartbeat, origin, now) || heartbeat.sender.generation != sender.generation) return;
+  const bool is_authentic = (report_uplink_ && report_uplink_->handle_heartbeat(heartbeat, origin, now)) ||
+                            fetcher_.handle_heartbeat(heartbeat, origin, now);
+  if (!is_authentic || heartbeat.sender.generation != sender.generation) return;
   if (!context_.is_active()) contact_time_ = now;
   if (heartbeat.sender.tick > sender.tick) {
     contact_time_ = now;
     sender.tick = heartbeat.sender.tick;
     sender.rate = context_.is_active() ? std::min(heartbeat.sender.rate, kUnlimitedRate) : Rate{};
     sender.release_offset = heartbeat.sender.release_offset;
+    sender.frame_begin = std::min(heartbeat.sender.frame_begin, kMaxOffset);
     sender.is_group_suspended = heartbeat.sender.is_group_suspended;
   }
   sender.epoch = std::max(sender.epoch, heartbeat.sender.epoch);
@@ -144,8 +159,7 @@ void MemberSession::handle_heartbeat(const Heartbeat& heartbeat, MemberIndex ori
 }
 
 void MemberSession::handle_admission(const Admission& admission) {
-  const std::vector<Uplink>& uplinks = fetcher_.get_uplinks();
-  if (uplinks.empty() || admission.child_token != uplinks[0].get_binding().get_child_token() ||
+  if (!report_uplink_ || admission.child_token != report_uplink_->get_binding().get_child_token() ||
       admission.generation != context_.sender.generation) {
     return;
   }
@@ -182,16 +196,17 @@ void MemberSession::poll_gateways(PollTimer& timer) {
 void MemberSession::poll_reports(PollTimer& timer) {
   const ReplicaStatus& status = replica_.get_status();
   if (claimant_.update(status)) reporter_.set_urgent();
-  if (!context_.is_active() || fetcher_.get_uplinks().empty()) return;
-  reporter_.update_rate(fetcher_.get_flow().get_estimate().rate);
-  const ParentBinding& binding = fetcher_.get_uplinks()[0].get_binding();
+  if (!context_.is_active()) return close_report_uplink();
+  if (!report_uplink_) report_uplink_.emplace(context_, replica_.get_received(), 0, BindingRole::kReport);
+  report_uplink_->poll({.is_dormant = is_dormant(timer.now)}, timer);
+  reporter_.update_rate(fetcher_.get_estimate().rate);
+  const ParentBinding& binding = report_uplink_->get_binding();
   if (!reporter_.is_due(binding, is_dormant(timer.now), timer)) return;
 
   spool_full_.update(status.spool_state == SpoolState::kUnread, timer.now);
   // durable_end starts from zero and rises as stored bytes are re-verified, which counts as progress.
   rate_floor_.update(std::max(status.durable_end, fetcher_.get_fetched_byte_count()),
-                     status.spool_state == SpoolState::kWritable && fetcher_.is_data_available(timer.now), timer.now);
-  if (rate_floor_.get_violation() && fetcher_.try_other_parent(timer.now)) rate_floor_.clear_violation();
+                     status.spool_state == SpoolState::kWritable && fetcher_.is_slow(), timer.now);
   Summary summary = build_own_summary(timer.now);
   merge_summary(summary, collect_child_summaries(binding, timer.now));
   reporter_.send(std::move(summary), binding, timer);
@@ -222,7 +237,7 @@ Summary MemberSession::build_own_summary(TimePoint now) const {
   }
   if (!fetcher_.needs_data()) return summary;
 
-  const RateEstimate& estimate = fetcher_.get_flow().get_estimate();
+  const RateEstimate estimate = fetcher_.get_estimate();
   const ReplicaStatus& status = replica_.get_status();
   if (!is_ejected() && status.spool_window) summary.statistics->spool_windows.push_back({*status.spool_window, 1});
   if (!is_ejected() && status.spool_state == SpoolState::kWritable) {
@@ -239,19 +254,19 @@ Summary MemberSession::build_own_summary(TimePoint now) const {
   return summary;
 }
 
-std::optional<HeadState> MemberSession::get_head_state(StripeIndex stripe, TimePoint now) const {
+std::optional<HeadState> MemberSession::get_head_state(const Probe& probe, TimePoint now) const {
   const ReplicaStatus& status = replica_.get_status();
   if (status.failure || status.is_aborted(context_.get_announcement().phase)) return std::nullopt;
   const RangeSet& available = replica_.get_available();
-  const Offset begin = find_served_begin(replica_);
-  const Offset available_end = std::min(context_.layout.find_first_missing(stripe, available, begin),
+  const bool is_live = status.live_range && probe.needed_offset >= status.live_range->begin;
+  const Offset begin = is_live ? status.live_range->begin : find_served_begin(replica_);
+  const Offset available_end = std::min(context_.layout.find_first_missing(probe.stripe, available, begin),
                                         std::max(available.get_upper_bound(), begin));
-  const std::vector<Uplink>& uplinks = fetcher_.get_uplinks();
   return HeadState{.available = {begin, available_end},
-                   .window_end = available_end + fetcher_.get_flow().get_window_span(),
-                   .is_attached = stripe < uplinks.size() ? uplinks[stripe].is_attached(now) : !fetcher_.needs_data(),
-                   .is_slow = fetcher_.is_slow(),
-                   .is_lagging = fetcher_.is_lagging()};
+                   .leading_end = fetcher_.find_leading_end(status.live_range && !is_live ? BindingRole::kBackfill
+                                                                                          : BindingRole::kLive),
+                   .is_attached = report_uplink_ && report_uplink_->is_attached(now),
+                   .is_slow = fetcher_.is_slow_head() || (is_ejected() && fetcher_.needs_data())};
 }
 
 std::optional<Fault> MemberSession::find_fault(TimePoint now) const {
@@ -260,8 +275,7 @@ std::optional<Fault> MemberSession::find_fault(TimePoint now) const {
     return Fault{context_.self, failure->reason, failure->detail};
   }
   if (!fetcher_.needs_data()) return std::nullopt;
-  const std::vector<Uplink>& uplinks = fetcher_.get_uplinks();
-  if (std::any_of(uplinks.begin(), uplinks.end(), [](const Uplink& uplink) { return uplink.is_data_expired(); })) {
+  if (fetcher_.is_data_expired()) {
     return Fault{
         context_.self, EjectionReason::kDataExpired,
         fmt::format("no reachable node retains content offset {}", replica_.get_status().durable_content_size)};
@@ -272,7 +286,7 @@ std::optional<Fault> MemberSession::find_fault(TimePoint now) const {
   if (const std::optional<Rate>& rate = rate_floor_.get_violation()) {
     return Fault{context_.self, EjectionReason::kBelowRateFloor,
                  fmt::format("{:.1f} Mbit/s is below --min-rate {:.1f} Mbit/s (limit: {})", rate->to_mbit(),
-                             announcement.min_rate.to_mbit(), to_string(fetcher_.get_flow().get_estimate().cause))};
+                             announcement.min_rate.to_mbit(), to_string(fetcher_.get_estimate().cause))};
   }
   return std::nullopt;
 }

@@ -21,8 +21,7 @@ class MemberSession {
     Replica& replica;
     const Verifier& verifier;
     const std::optional<Notice>& notice;  ///< This receiver's latest; kept up to date by the owner.
-    RateControllerKind rate_controller;
-    bool is_invited_by_sender;  ///< The sender itself has offered this generation, so it is running.
+    bool is_invited_by_sender;            ///< The sender itself has offered this generation, so it is running.
   };
 
   MemberSession(Environment& environment, const Inputs& inputs, TimePoint now);
@@ -34,7 +33,7 @@ class MemberSession {
   void handle_data(const DataHeader& header, uint64_t size, ByteView payload, TimePoint now);
   void poll(PollTimer& timer);
   /// Call before destroying a session that the process outlives.
-  void stop(TimePoint now) { fetcher_.stop(now); }
+  void stop(TimePoint now);
 
   const TransferContext& get_context() const { return context_; }
   TransferSnapshot get_snapshot(TimePoint now) const;
@@ -43,11 +42,12 @@ class MemberSession {
   void handle_heartbeat(const Heartbeat& heartbeat, MemberIndex origin, TimePoint now);
   void handle_admission(const Admission& admission);
   void handle_skip(const Skip& skip, MemberIndex origin);
+  void close_report_uplink();
   void poll_gateways(PollTimer& timer);
   void poll_reports(PollTimer& timer);
   Summary collect_child_summaries(const ParentBinding& binding, TimePoint now);
   Summary build_own_summary(TimePoint now) const;
-  std::optional<HeadState> get_head_state(StripeIndex stripe, TimePoint now) const;
+  std::optional<HeadState> get_head_state(const Probe& probe, TimePoint now) const;
   bool is_awaiting_release() const { return replica_.get_status().spool_state == SpoolState::kUnreleased; }
   std::optional<Fault> find_fault(TimePoint now) const;
   bool is_ejected() const { return notice_ && notice_->reason; }
@@ -57,6 +57,7 @@ class MemberSession {
   Replica& replica_;
   const std::optional<Notice>& notice_;
   Fetcher fetcher_;
+  std::optional<Uplink> report_uplink_;  ///< Present until the verdict.
   ParentRole parent_role_;
   std::map<StripeIndex, SiteGateway> gateways_;
   LateJoiner late_joiner_;

@@ -23,8 +23,9 @@ bool ParentBinding::handle_heartbeat(const Heartbeat& heartbeat, TimePoint now) 
   }
   heartbeat_timestamp_ = heartbeat.timestamp;
   head_state_ = heartbeat.head;
+  latest_round_trip_time_ = round_trip_time;
   round_trip_time_ = std::max((round_trip_time_ * 3 + round_trip_time) / 4, Duration::zero());
-  monitor_.record_count(heartbeat.timestamp, heartbeat.sent_byte_count, now);
+  monitor_.record_message(heartbeat.timestamp, now);
   if (heartbeat.is_reply) {
     silence_.update(false, now);
     reply_time_ = now;

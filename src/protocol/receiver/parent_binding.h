@@ -15,8 +15,8 @@ class ParentBinding {
     kForgotten,  ///< The parent restarted or expired the binding; a new binding with it may succeed.
   };
 
-  ParentBinding(const TransferContext& context, MemberIndex parent, const Address& address, Token child_token)
-      : context_(&context), parent_(parent), address_(address), child_token_(child_token) {}
+  ParentBinding(const TransferContext& context, MemberIndex parent, Token child_token)
+      : context_(&context), parent_(parent), child_token_(child_token) {}
 
   /// Returns false for a heartbeat that is stale or ends the binding.
   bool handle_heartbeat(const Heartbeat& heartbeat, TimePoint now);
@@ -24,14 +24,13 @@ class ParentBinding {
   bool handle_mtu_probe(const MtuProbe& probe);
   /// Fills in the binding's fields of `request` and sends it.
   void send_request(Request request, TimePoint now);
-  void send(MessageBody body) const { context_->send(address_, std::move(body)); }
+  void send(MessageBody body) const { context_->send(parent_, std::move(body)); }
   void unbind() const;
   /// Raises the round trip estimate, on evidence from an earlier binding.
   void assume_round_trip_time(Duration round_trip_time);
 
   State get_state() const { return state_; }
   MemberIndex get_parent() const { return parent_; }
-  const Address& get_address() const { return address_; }
   Token get_child_token() const { return child_token_; }
   Token get_parent_token() const { return parent_token_; }
   /// Valid in State::kBound.
@@ -40,6 +39,7 @@ class ParentBinding {
   /// False while the parent may still repeat lost probes of a larger size.
   bool is_packet_size_final() const { return reply_count_ >= kMaxMtuProbeCount; }
   Duration get_round_trip_time() const { return round_trip_time_; }
+  Duration get_latest_round_trip_time() const { return latest_round_trip_time_; }
   /// Time since the oldest request that no reply has followed.
   Duration get_silence(TimePoint now) const { return silence_.get_duration(now); }
   PathMonitor& get_monitor() { return monitor_; }
@@ -48,7 +48,6 @@ class ParentBinding {
  private:
   const TransferContext* context_;
   MemberIndex parent_;
-  Address address_;
   Token child_token_;
   Token parent_token_ = 0;
   State state_ = State::kRequested;
@@ -60,6 +59,7 @@ class ParentBinding {
   uint64_t reply_count_ = 0;
   TimePoint reply_time_ = kInfinitePast;
   Duration round_trip_time_{};
+  Duration latest_round_trip_time_{};
   ConditionTimer silence_;
 };
 

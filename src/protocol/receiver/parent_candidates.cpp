@@ -12,15 +12,21 @@ Distance compute_distance(const TransferContext& context, MemberIndex node) {
                                int{self.site != other.site});
 }
 
-bool ParentCandidate::solves_problem(ParentProblem problem, const ParentRequirement& requirement) const {
-  using enum ParentProblem;
-  if (!is_accepting || !requirement.is_supplied_by(state)) return false;
-  if (problem == kStalled || problem == kCorrupt) return requirement.is_held_by(state);
-  if (is_out_of_order && problem >= kSuspected) return requirement.is_independent(state);
-  if (is_out_of_order) return problem > kSlow && requirement.is_held_by(state);
-  if (problem <= kSlow && !state.is_attached) return false;
-  // An orphan takes the nearest parent, even a slow one; a later search, within the site, looks for a faster one.
-  return problem == kDetached || problem >= kSuspected || !requirement.is_too_slow(state);
+Fitness ParentRequirement::assess_head(const HeadState& head, Distance distance, bool is_out_of_order,
+                                       bool is_parent) const {
+  using enum Fitness;
+  // A predecessor cannot be waiting for the child, so it will find a source. Another node must have one already.
+  if (!needed_offset)
+    return head.is_attached ? (is_out_of_order ? kPoor : kGood) : (is_out_of_order ? kUnusable : kPoor);
+  const bool is_held = is_held_by(head);
+  if (*needed_offset < head.available.begin || (is_out_of_order && !is_held)) return kUnusable;
+  // A node must be clearly better to become the parent than to stay it.
+  const uint64_t tolerance = is_parent ? margin : margin / 2;
+  if (head.available.end > *needed_offset + (is_parent ? margin / 4 : margin / 2) || (is_held && is_slow)) return kGood;
+  const bool is_far_behind =
+      head.available.end + tolerance < *needed_offset || head.leading_end + tolerance < leading_end;
+  const bool is_limiting = head.is_slow && is_relay && (distance != Distance::kHost || !is_striped);
+  return is_limiting || is_far_behind || (is_out_of_order && !(is_parent && is_behind)) ? kPoor : kGood;
 }
 
 std::vector<ParentCandidate> list_parent_candidates(const TransferContext& context, StripeIndex stripe) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/receiver/parent_monitor.h"
+#include "protocol/transfer_context.h"
 
 namespace treecast {
 
@@ -9,23 +9,45 @@ enum class Distance : uint8_t { kHost, kRack, kSite, kRemote };
 
 Distance compute_distance(const TransferContext& context, MemberIndex node);
 
-/// A node that a member may bind to in one stripe, and its latest answer to a probe.
+/// How well a node would serve a child, best first.
+enum class Fitness : uint8_t { kGood, kPoor, kUnusable };
+
+/// What a child needs from the parent of one binding.
+struct ParentRequirement {
+  std::optional<Offset> needed_offset;  ///< nullopt for the binding that carries reports.
+  Offset leading_end = 0;               ///< See HeadState.
+  uint64_t margin = 0;                  ///< Positions that differ by less than this count as level.
+  Duration stall_time{};                ///< How long needed_offset has been sent and has not arrived.
+  bool is_relay = false;                ///< The child takes the whole stripe from its parent, at the sender's rate.
+  bool is_behind = false;               ///< needed_offset is more than a margin behind the sender.
+  bool is_slow = false;                 ///< The child is its own limit, so a faster parent would gain it nothing.
+  bool is_path_slow = false;  ///< The present parent holds much that the child lacks, unlike its other parents.
+  bool is_striped = false;    ///< There are other stripes to compare with.
+  bool is_dormant = false;
+
+  /// `is_out_of_order`: the node follows the child in the stripe's order, and so may be its descendant.
+  Fitness assess_head(const HeadState& head, Distance distance, bool is_out_of_order, bool is_parent) const;
+  bool is_held_by(const HeadState& head) const { return needed_offset && head.available.contains(*needed_offset); }
+};
+
+/// A node that a member may bind to in one stripe.
 struct ParentCandidate {
   MemberIndex node = 0;
   Distance distance = Distance::kRemote;
-  bool is_out_of_order = false;  ///< It follows the member in the stripe's order, and so may be a descendant.
-  bool is_accepting = false;
-  HeadState state;
-  TimePoint reply_time = kInfinitePast;
-  TimePoint slowness_time = kInfinitePast;  ///< When the member last left it because of its speed.
-  ConditionTimer health;
+  bool is_out_of_order = false;
 
-  /// True if, by its latest answer, binding to it would end `problem`.
-  bool solves_problem(ParentProblem problem, const ParentRequirement& requirement) const;
+  // The present search.
+  bool is_probed = false;
+  std::optional<HeadState> reply;
+  Fitness fitness = Fitness::kUnusable;
+
+  /// After the member has left it for a fault, the node is at best poor for a time that doubles with each fault.
+  TimePoint hold_down_end = kInfinitePast;
+  uint32_t fault_count = 0;
 };
 
 /// Returns the planned parent, then the nodes that precede context.self by ascending distance, then the sender, then
-/// the out-of-order neighbours. Requires context.topology.
+/// the out-of-order neighbours by ascending distance.
 std::vector<ParentCandidate> list_parent_candidates(const TransferContext& context, StripeIndex stripe);
 
 }  // namespace treecast

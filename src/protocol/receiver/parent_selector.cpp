@@ -2,256 +2,274 @@
 
 #include <utility>
 
+#include "protocol/backoff.h"
+
 namespace treecast {
 namespace {
 
-using enum ParentProblem;
+constexpr Duration kSilenceTimeout = 500ms;
+/// Longer than a failover further up the tree.
+constexpr Duration kStallTimeout = 1200ms;
+/// A stall or a lost path to the sender times out in a whole subtree at once. Its top gets this long to resolve it.
+constexpr Duration kSubtreeTimeout = 2500ms;
+/// A longer round trip is a queue. Also bounds the allowance of reports, which must fail over before an ejection.
+constexpr Duration kMaxRoundTripTime = 800ms;
 
 constexpr Duration kProbeInterval = 70ms;
-/// How long a more preferred candidate's reply is awaited.
-constexpr Duration kReplyTimeout = 200ms;
-constexpr Duration kSearchDuration = 600ms;
-constexpr Duration kImprovementInterval = 2300ms;
-/// How long load balancing avoids a parent that was too slow.
-constexpr Duration kSlownessMemory = 10min;
-constexpr size_t kFirstProbedCount = 5;
-constexpr uint32_t kSiteSearchCount = 3;
+/// A search probes the nearest candidates for this many rounds, and if none is good, all for as many again.
+constexpr uint32_t kProbeRoundCount = 2;
+constexpr size_t kNearCandidateCount = 6;
+constexpr Duration kMaxSearchInterval = 1600ms;
+constexpr Duration kHoldDownTime = 2000ms;
+constexpr Duration kMaxHoldDownTime = 30s;
 constexpr uint32_t kExpirySearchCount = 4;
-/// A slow parent's children leave together, so one candidate may get several. They spread out afterwards.
-constexpr uint32_t kMaxSiblingAdoptionCount = 3;
-/// When the whole tree is cut off or stalled, only the members next to the root, and a few others, ask the sender.
-constexpr size_t kSenderProberCount = 3;
-/// At start-up, thousands await a first reply from a parent that lacks the roster. Their share grows as searches fail.
-constexpr uint64_t kUnansweredProberCount = 128;
+/// The members that probe the sender at first, if the whole fleet finds all of its predecessors silent.
+constexpr uint64_t kOrphanedProberCount = 128;
+
+Duration compute_delay_allowance(const ParentBinding& binding, BindingRole role) {
+  const Duration allowance = 2 * binding.get_round_trip_time();
+  return role == BindingRole::kReport ? std::min(allowance, kMaxRoundTripTime) : allowance;
+}
 
 }  // namespace
 
-bool ParentSelector::handle_heartbeat(const Heartbeat& heartbeat, MemberIndex origin, TimePoint now) {
+bool ParentSelector::handle_reply(const Heartbeat& heartbeat, MemberIndex origin, const ParentRequirement& requirement,
+                                  TimePoint now) {
   if (heartbeat.child_token != probe_token_) return false;
   context_.probe_limiter.record_reply(origin, now);
-  for (ParentCandidate& candidate : candidates_) {
-    if (candidate.node != origin) continue;
-    candidate.is_accepting = heartbeat.is_accepting;
-    candidate.state = heartbeat.head;
-    candidate.reply_time = now;
-  }
+  const auto candidate = std::ranges::find(candidates_, origin, &ParentCandidate::node);
+  if (candidate == candidates_.end()) return true;
+  candidate->reply = heartbeat.head;
+  candidate->fitness = heartbeat.is_accepting ? requirement.assess_head(heartbeat.head, candidate->distance,
+                                                                        candidate->is_out_of_order, false)
+                                              : Fitness::kUnusable;
   return true;
 }
 
 std::optional<MemberIndex> ParentSelector::poll(const ParentBinding& binding, const ParentRequirement& requirement,
                                                 TimePoint now) {
-  const SearchInputs inputs{binding, requirement, is_out_of_order(binding.get_parent()), now};
-  const ParentProblem problem = monitor_.diagnose_parent(binding, requirement, inputs.is_parent_out_of_order, now);
+  const Inputs inputs{binding, requirement, now};
   if (std::exchange(needed_offset_, requirement.needed_offset) != requirement.needed_offset) trimmed_search_count_ = 0;
-  if (problem != problem_) {
-    const bool is_same_search = problem_ == kSuspected && problem == kDead;
-    if (!is_same_search) search_start_time_.reset();
-    problem_ = problem;
-    failed_search_count_ = declined_search_count_ = 0;
+  if (const Problem previous = std::exchange(problem_, diagnose_parent(inputs)); problem_ != previous) {
+    search_.reset();
+    failed_search_count_ = 0;
+    if (problem_ >= Problem::kUnfit && problem_ > previous) search_time_ = now;
   }
-  if (problem == kNone || (!search_start_time_ && !start_search(inputs))) return std::nullopt;
+  if (problem_ == Problem::kNone || (!search_ && !start_search(inputs))) return std::nullopt;
 
-  std::optional<MemberIndex> selected;
-  if (problem == kOverloaded) selected = select_less_loaded(inputs);
-  if (!is_optimization(problem)) selected = select_replacement(inputs);
-  if (!selected && now - probe_time_ >= kProbeInterval + std::max<Duration>(probe_time_ - *search_start_time_, 0s)) {
-    probe_time_ = now;
-    send_probes(inputs);
+  const bool is_answered =
+      std::ranges::all_of(candidates_, [](const auto& entry) { return !entry.is_probed || entry.reply; });
+  const Duration round_time = kProbeInterval + compute_delay_allowance(binding, role_) / 2;
+  if (!is_answered && now - search_->probe_time < round_time) return std::nullopt;
+  uint32_t& round_count = search_->round_count;
+  if (is_answered) round_count += (kProbeRoundCount - round_count % kProbeRoundCount) % kProbeRoundCount;
+  if (round_count > 0 && round_count % kProbeRoundCount == 0) {
+    const ParentCandidate& best = find_best_candidate(inputs);
+    if (round_count > kProbeRoundCount || problem_ == Problem::kImprovable ||
+        get_fitness(best, inputs) == Fitness::kGood) {
+      return finish_search(best, inputs);
+    }
   }
-  if (problem == kSuspected) return std::nullopt;
-  if (!selected) {
-    const Duration duration = is_optimization(problem) ? kReplyTimeout : kSearchDuration;
-    if (now - *search_start_time_ < duration + monitor_.get_delay_allowance(binding)) return std::nullopt;
-    ++failed_search_count_;
-    selected = is_optimization(problem) ? select_more_preferred(inputs) : select_last_resort(inputs);
-  }
-  search_start_time_.reset();
-  search_end_time_ = now;
-  monitor_.set_distrusted(false);
-  if (!selected) return std::nullopt;
-
-  context_.write_log(LogLevel::kInfo, "stripe {}: binding to {} because {} {}", stripe_, context_.get_name(*selected),
-                     context_.get_name(binding.get_parent()), to_string(problem));
-  monitor_.record_move(problem);
-  const bool avoids_parent = is_load_symptom(problem) && monitor_.is_backing_off();
-  for (ParentCandidate& candidate : candidates_) {
-    candidate.health = {};
-    if (avoids_parent && candidate.node == binding.get_parent()) candidate.slowness_time = now;
-  }
-  return selected;
-}
-
-bool ParentSelector::is_out_of_order(MemberIndex parent) const {
-  const auto candidate = std::ranges::find(candidates_, parent, &ParentCandidate::node);
-  return candidate != candidates_.end() && candidate->is_out_of_order;
+  send_probes(inputs);
+  return std::nullopt;
 }
 
 bool ParentSelector::is_data_expired() const { return trimmed_search_count_ >= kExpirySearchCount; }
 
-bool ParentSelector::start_search(const SearchInputs& inputs) {
-  const uint32_t max_doubling_count = inputs.requirement.is_dormant ? 6 : 4;
-  Duration interval = kHeartbeatInterval * (1 << std::min(failed_search_count_, max_doubling_count));
-  if (problem_ == kUnplanned && !inputs.is_parent_out_of_order) interval = kImprovementInterval;
-  if (inputs.now < search_end_time_ + interval) return false;
-  if (is_load_symptom(problem_) && !context_.probe_limiter.allow_optional_search(inputs.now)) return false;
+ParentSelector::Problem ParentSelector::diagnose_parent(const Inputs& inputs) {
+  using enum Problem;
+  const auto& [binding, requirement, now] = inputs;
+  const Duration allowance = compute_delay_allowance(binding, role_);
+  const Duration unfit_time = unfitness_.update(parent_fitness_ != Fitness::kGood, now);
+  if (binding.get_state() == ParentBinding::State::kRefused ||
+      binding.get_silence(now) >= kSilenceTimeout + allowance) {
+    return kSilent;
+  }
+  if (binding.get_state() != ParentBinding::State::kBound) return kNone;
+  if (is_distrusted_) return kDistrusted;
+  if (requirement.stall_time >= kStallTimeout + 2 * allowance) return kStalled;
+  const bool awaits_ancestors = role_ == BindingRole::kReport && !is_parent_out_of_order_;
+  if (unfit_time > (awaits_ancestors ? kSubtreeTimeout : 0s)) return kUnfit;
+  // What the parent says of itself is as old as the queue in front of it is long.
+  const bool is_own_queue = requirement.is_slow && requirement.is_striped;
+  if (binding.get_latest_round_trip_time() > kMaxRoundTripTime && !is_own_queue) return kUnfit;
+  if (now >= slow_path_end_ && requirement.is_path_slow) return kSlowPath;
+  return is_improvable(inputs) ? kImprovable : kNone;
+}
+
+bool ParentSelector::is_improvable(const Inputs& inputs) const {
+  const MemberIndex parent = inputs.binding.get_parent();
+  const MemberIndex self = context_.self;
+  if (parent != context_.topology->plan.get_parent(stripe_, self)) return true;
+  // Any nearer member may hold old bytes. The roster is sorted by location, so the nearest one is adjacent in it.
+  return inputs.requirement.is_behind && std::ranges::any_of(std::array{self - 1, self + 1}, [&](MemberIndex other) {
+           return other < context_.get_member_count() &&
+                  compute_distance(context_, other) < compute_distance(context_, parent);
+         });
+}
+
+bool ParentSelector::start_search(const Inputs& inputs) {
+  if (inputs.now < search_time_) return false;
+  // A parent's children see its overload together. About two leave at a time.
+  if (problem_ == Problem::kSlowPath && draw_fraction() * inputs.binding.get_head_state().relay_count > 2) {
+    schedule_search(kSilenceTimeout, inputs.now);
+    return false;
+  }
   if (candidates_.empty()) candidates_ = list_parent_candidates(context_, stripe_);
-  search_start_time_ = inputs.now;
+  for (ParentCandidate& candidate : candidates_) {
+    candidate.is_probed = false;
+    candidate.reply.reset();
+    candidate.fitness = Fitness::kUnusable;
+  }
+  search_.emplace(Search{});
   return true;
 }
 
-ParentSelector::SenderAccess ParentSelector::get_sender_access(const SearchInputs& inputs) const {
-  if (problem_ <= kStalled) {
-    // A member whose reports the sender lacks has no time to try a parent that works only now and then.
-    return {.prober_count = kSenderProberCount,
-            .is_preferred = problem_ == kDetached && monitor_.is_unreported(inputs.now) &&
-                            inputs.binding.get_parent() != kSenderIndex};
-  }
-  // A sender that has admitted nobody needs a first report soon, and few members can have its roster yet.
-  const bool is_first_report_due =
-      stripe_ == 0 && failed_search_count_ > 0 && context_.sender.tick > 0 && context_.sender.epoch == 0;
-  if (inputs.binding.get_state() != ParentBinding::State::kRequested || is_first_report_due) return {};
-  return {.prober_count = kUnansweredProberCount << std::min(failed_search_count_, 16U)};
-}
-
-void ParentSelector::send_probes(const SearchInputs& inputs) {
+void ParentSelector::send_probes(const Inputs& inputs) {
   const MemberIndex parent = inputs.binding.get_parent();
-  const bool is_widened =
-      is_optimization(problem_) || (inputs.now - *search_start_time_ >= kReplyTimeout && problem_ != kSlow);
-  const uint64_t prober_count = get_sender_access(inputs).prober_count;
-  bool is_after_parent = false;
-  for (size_t index = 0; index < candidates_.size(); ++index) {
-    const ParentCandidate& candidate = candidates_[index];
-    is_after_parent |= candidate.node == parent;
-    if (is_after_parent && problem_ == kUnplanned) return;
-    if (is_after_parent && problem_ == kOverloaded && candidate.distance > compute_distance(context_, parent)) return;
-    if (!is_widened && (candidate.is_out_of_order || index >= kFirstProbedCount)) return;
-    if (candidate.is_out_of_order && problem_ <= kSlow) return;
-    if (candidate.node == kSenderIndex && index > kSenderProberCount) {
-      const bool is_drawn = context_.environment.generate_random() % context_.get_member_count() < prober_count;
-      if (!is_widened || !is_drawn) continue;
-    }
-    if (!has_replied(candidate) && context_.probe_limiter.allow_probe(candidate.node, inputs.now)) {
-      context_.send(candidate.node, Probe{stripe_, probe_token_});
-    }
-  }
-}
-
-std::optional<MemberIndex> ParentSelector::select_replacement(const SearchInputs& inputs) const {
-  if (get_sender_access(inputs).is_preferred &&
-      is_solution(*std::ranges::find(candidates_, kSenderIndex, &ParentCandidate::node), inputs.requirement)) {
-    return kSenderIndex;
-  }
-  const std::vector<Member>& members = context_.topology->roster.members;
-  const MemberIndex parent = inputs.binding.get_parent();
-  Distance max_distance = get_max_distance(inputs);
-  for (const ParentCandidate& candidate : candidates_) {
-    if (candidate.node == parent) continue;
-    // While the site has another candidate, load is no reason to bring a second copy into it.
-    if (is_load_symptom(problem_) && candidate.distance <= Distance::kSite) {
-      max_distance = std::min(max_distance, Distance::kSite);
-    }
-    if (!has_replied(candidate)) {
-      if (inputs.now - *search_start_time_ < kReplyTimeout) return std::nullopt;
-      continue;
-    }
-    if (candidate.distance <= max_distance && is_solution(candidate, inputs.requirement) &&
-        has_capacity(candidate, inputs)) {
-      return candidate.node;
-    }
-    // Two slow hosts point to a shared link. A parent beyond it would add a second copy to that link.
-    if (problem_ == kSlow && candidate.state.is_slow && parent != kSenderIndex && candidate.node != kSenderIndex &&
-        members[candidate.node].host != members[parent].host) {
-      max_distance = std::min(max_distance, std::max(candidate.distance, compute_distance(context_, parent)));
-    }
-  }
-  return std::nullopt;
-}
-
-Distance ParentSelector::get_max_distance(const SearchInputs& inputs) const {
-  // A stall further up times out in the whole subtree at once. The site's entry gets time to resolve it for all.
-  // The same holds when other sites answer again after the whole site was cut off.
-  const bool is_ancestor_stalled =
-      problem_ == kStalled && !inputs.requirement.is_held_by(inputs.binding.get_head_state());
-  const bool was_site_cut_off = problem_ == kDetached && failed_search_count_ > 0;
-  // A member whose reports the sender lacks must not wait, or it could be ejected.
-  const bool awaits_ancestor = (is_ancestor_stalled || was_site_cut_off) && !monitor_.is_unreported(inputs.now) &&
-                               declined_search_count_ < kSiteSearchCount;
-  if (!awaits_ancestor) return Distance::kRemote;
-  return std::max(Distance::kSite, compute_distance(context_, inputs.binding.get_parent()));
-}
-
-// A relay tree at full rate congests every link. Moves that ignored the load would pile its members onto a few heads.
-bool ParentSelector::has_capacity(const ParentCandidate& candidate, const SearchInputs& inputs) const {
-  if (!is_load_symptom(problem_) || !inputs.requirement.is_relay) return true;
-  const uint32_t relay_count = candidate.state.relay_count;
-  return relay_count <= context_.layout.get_stripe_count() + (problem_ == kSlow ? kMaxSiblingAdoptionCount : 0) ||
-         relay_count + 1 < inputs.binding.get_head_state().relay_count;
-}
-
-// A move either evens out two loads, or swaps them in favour of an earlier head, which more orphans may use.
-// Neither can be undone by another such move, so the moves end unless two children make theirs at the same time.
-std::optional<MemberIndex> ParentSelector::select_less_loaded(const SearchInputs& inputs) const {
-  const auto parent = std::ranges::find(candidates_, inputs.binding.get_parent(), &ParentCandidate::node);
-  if (parent == candidates_.end() || !has_replied(*parent) || !inputs.requirement.is_overloaded(parent->state)) {
-    return std::nullopt;
-  }
-  const ParentCandidate* best = &*parent;
-  for (const ParentCandidate& candidate : candidates_) {
-    if (candidate.state.relay_count >= best->state.relay_count || candidate.distance > parent->distance ||
-        candidate.node == kSenderIndex || inputs.now - candidate.slowness_time < kSlownessMemory ||
-        !is_solution(candidate, inputs.requirement)) {
-      continue;
-    }
-    if (candidate.state.relay_count + 1 < parent->state.relay_count || parent->node == kSenderIndex ||
-        context_.topology->plan.precedes(stripe_, parent->node, candidate.node)) {
-      best = &candidate;
-    }
-  }
-  return best->node == parent->node ? std::nullopt : std::optional(best->node);
-}
-
-std::optional<MemberIndex> ParentSelector::select_more_preferred(const SearchInputs& inputs) {
-  const ParentRequirement& requirement = inputs.requirement;
-  const MemberIndex parent = inputs.binding.get_parent();
-  const Duration min_healthy_time = inputs.is_parent_out_of_order ? 0s : monitor_.get_min_healthy_time();
+  const Distance parent_distance = compute_distance(context_, parent);
+  const bool is_wide = search_->round_count++ >= kProbeRoundCount;
+  search_->probe_time = inputs.now;
+  const bool is_overloaded =
+      inputs.requirement.is_relay && compute_overload(inputs.binding.get_head_state().relay_count) > 0;
+  std::array<size_t, 2> near_counts{};  // Of predecessors, and of out-of-order nodes.
+  const auto should_probe = [&](const ParentCandidate& candidate) {
+    if (&candidate == &candidates_.front()) return true;
+    if (candidate.node == kSenderIndex) return is_wide && should_probe_sender(inputs);
+    if (is_wide) return true;
+    if (candidate.is_out_of_order && !inputs.requirement.is_behind) return false;
+    const bool may_be_better = problem_ != Problem::kImprovable || candidate.distance < parent_distance ||
+                               (candidate.distance == parent_distance && (is_overloaded || parent == kSenderIndex));
+    return may_be_better && near_counts.at(candidate.is_out_of_order ? 1 : 0)++ < kNearCandidateCount;
+  };
   for (ParentCandidate& candidate : candidates_) {
-    if (candidate.node == parent || candidate.is_out_of_order) break;
-    // Among equally near backups, the load decides and not the order.
-    const bool is_better = &candidate == &candidates_.front() || inputs.is_parent_out_of_order ||
-                           candidate.distance < compute_distance(context_, parent) ||
-                           candidate.state.relay_count < requirement.planned_relay_count;
-    const bool is_healthy =
-        is_better && is_solution(candidate, requirement) &&
-        candidate.state.available.end + requirement.lag_allowance >= requirement.needed_offset.value_or(0);
-    if (candidate.health.update(is_healthy, inputs.now) >= min_healthy_time && is_healthy) return candidate.node;
+    if (candidate.node != parent && (should_probe(candidate) || candidate.is_probed) && !candidate.reply) {
+      candidate.is_probed = true;
+      if (!context_.probe_limiter.allow_probe(candidate.node, inputs.now)) continue;
+      context_.send(candidate.node, Probe{stripe_, probe_token_, role_, inputs.requirement.needed_offset.value_or(0)});
+    }
   }
-  return std::nullopt;
 }
 
-std::optional<MemberIndex> ParentSelector::select_last_resort(const SearchInputs& inputs) {
-  const ParentRequirement& requirement = inputs.requirement;
-  bool has_declined = false;
-  bool is_trimmed = false;
-  bool is_retained = false;
-  for (const ParentCandidate& candidate : candidates_) {
-    if (!has_replied(candidate)) continue;
-    has_declined |= is_solution(candidate, requirement);
-    is_trimmed |= candidate.state.available.begin > requirement.needed_offset.value_or(kMaxOffset);
-    is_retained |= requirement.is_held_by(candidate.state);
-  }
-  declined_search_count_ += has_declined ? 1 : 0;
-  trimmed_search_count_ = is_trimmed && !is_retained ? trimmed_search_count_ + 1 : 0;
+// When the whole tree is cut off or stalled, only the members next to the root, and a few others, ask the sender.
+bool ParentSelector::should_probe_sender(const Inputs& inputs) const {
+  const auto sender = std::ranges::find(candidates_, kSenderIndex, &ParentCandidate::node);
+  if (sender - candidates_.begin() <= 3 || (role_ == BindingRole::kReport && is_distrusted_)) return true;
+  const bool has_predecessor = std::any_of(candidates_.begin(), sender, [&](const ParentCandidate& candidate) {
+    return role_ == BindingRole::kReport || problem_ == Problem::kStalled
+               ? candidate.fitness != Fitness::kUnusable
+               : get_fitness(candidate, inputs) == Fitness::kGood;
+  });
+  const uint64_t prober_count = has_predecessor ? 3 : kOrphanedProberCount << std::min(failed_search_count_, 16U);
+  return context_.environment.generate_random() % context_.get_member_count() < prober_count;
+}
 
-  // A new binding probes the packet size again, which recovers from a path whose MTU has shrunk.
-  const MemberIndex parent = inputs.binding.get_parent();
-  if (problem_ == kStalled && requirement.is_held_by(inputs.binding.get_head_state())) return parent;
-  if (problem_ != kDead && !inputs.is_parent_out_of_order) return std::nullopt;
-  // A parent that cannot supply data still carries reports.
-  for (const ParentCandidate& candidate : candidates_) {
-    if (has_replied(candidate) && candidate.is_accepting && !candidate.is_out_of_order) return candidate.node;
+Fitness ParentSelector::get_fitness(const ParentCandidate& candidate, const Inputs& inputs) const {
+  const auto& [binding, requirement, now] = inputs;
+  if (candidate.node == binding.get_parent()) {
+    const bool is_faulty = problem_ > Problem::kStalled ||
+                           (problem_ == Problem::kStalled && requirement.is_held_by(binding.get_head_state()));
+    if (is_faulty) return Fitness::kUnusable;
+    const bool is_overloaded =
+        problem_ == Problem::kSlowPath && compute_overload(binding.get_head_state().relay_count) > 0;
+    return problem_ == Problem::kImprovable || is_overloaded ? Fitness::kGood
+                                                             : std::max(parent_fitness_, Fitness::kPoor);
   }
-  const MemberIndex planned_parent = candidates_.front().node;
-  return parent == planned_parent ? std::nullopt : std::optional(planned_parent);
+  if (problem_ == Problem::kStalled && candidate.reply && candidate.fitness != Fitness::kUnusable) {
+    const bool leaves_site =
+        candidate.distance > std::max(Distance::kSite, compute_distance(context_, binding.get_parent()));
+    const bool is_too_early = leaves_site && requirement.stall_time < kStallTimeout + kSubtreeTimeout;
+    if (is_too_early || !requirement.is_held_by(*candidate.reply)) return Fitness::kUnusable;
+    return now < candidate.hold_down_end ? Fitness::kPoor : Fitness::kGood;
+  }
+  return now < candidate.hold_down_end ? std::max(candidate.fitness, Fitness::kPoor) : candidate.fitness;
+}
+
+uint32_t ParentSelector::compute_overload(uint32_t relay_count) const {
+  const PlanParameters& plan = context_.get_announcement().plan;
+  return relay_count - std::min(relay_count, std::max(plan.stripe_count, plan.max_children));
+}
+
+const ParentCandidate& ParentSelector::find_best_candidate(const Inputs& inputs) const {
+  const auto compute_cost = [&](const ParentCandidate& candidate) {
+    const bool is_parent = candidate.node == inputs.binding.get_parent();
+    const bool is_planned = &candidate == &candidates_.front();
+    const Fitness fitness = get_fitness(candidate, inputs);
+    const HeadState head = is_parent ? inputs.binding.get_head_state() : candidate.reply.value_or(HeadState{});
+    // Among poor nodes, one that can serve the child now is better, and no other difference is worth a move.
+    const bool is_idle = fitness != Fitness::kGood &&
+                         !(role_ == BindingRole::kReport ? head.is_attached : inputs.requirement.is_held_by(head));
+    const bool is_lateral = fitness != Fitness::kGood && !is_parent;
+    // A member whose reports the sender lacks has no time to try a parent that works only now and then.
+    const bool is_direct = role_ == BindingRole::kReport && is_distrusted_ && candidate.node == kSenderIndex;
+    const uint32_t overload =
+        inputs.requirement.is_relay && !is_planned ? compute_overload(head.relay_count + (is_parent ? 0 : 1)) : 0;
+    // Fewer members can use a later node, so passing an overload on to it frees a slot for the others.
+    const bool frees_parent = overload > 0 && !is_parent && candidate.node != kSenderIndex &&
+                              inputs.binding.get_parent() != kSenderIndex &&
+                              context_.topology->plan.precedes(stripe_, inputs.binding.get_parent(), candidate.node);
+    return std::tuple(fitness, is_idle, is_lateral, !is_direct, fitness == Fitness::kGood ? 0 : candidate.fault_count,
+                      candidate.distance, head.is_slow, candidate.node == kSenderIndex && !is_planned, overload,
+                      !is_planned, !frees_parent, !is_parent);
+  };
+  return *std::ranges::min_element(candidates_, {}, compute_cost);
+}
+
+std::optional<MemberIndex> ParentSelector::finish_search(const ParentCandidate& best, const Inputs& inputs) {
+  ParentCandidate& parent = *std::ranges::find(candidates_, inputs.binding.get_parent(), &ParentCandidate::node);
+  // Without any usable node, a member waits at its planned parent.
+  const bool has_option = get_fitness(best, inputs) != Fitness::kUnusable;
+  const ParentCandidate* selected =
+      has_option ? &best : (problem_ == Problem::kSilent || is_parent_out_of_order_ ? &candidates_.front() : &parent);
+  if (selected == &parent && inputs.binding.get_state() != ParentBinding::State::kRefused) selected = nullptr;
+  count_trimmed_search(inputs);
+  search_.reset();
+  is_distrusted_ = false;
+  const Duration max_interval = inputs.requirement.is_dormant ? 4 * kMaxSearchInterval : kMaxSearchInterval;
+  schedule_search(compute_backoff(2 * kHeartbeatInterval, max_interval, failed_search_count_++), inputs.now);
+  if (selected == nullptr) return std::nullopt;
+  if (problem_ == Problem::kSlowPath)
+    slow_path_end_ = inputs.now + compute_backoff(kHoldDownTime, kMaxHoldDownTime, slow_path_count_++);
+
+  constexpr std::array kPredicates{"",
+                                   "is not the nearest or least loaded",
+                                   "has a slow path",
+                                   "is slow, behind or cut off",
+                                   "does not deliver",
+                                   "may have corrupted data or lost reports",
+                                   "does not accept or answer requests"};
+  context_.write_log(LogLevel::kInfo, "{} stripe {}: binding to {} because {} {}", to_string(role_), stripe_,
+                     context_.get_name(selected->node), context_.get_name(parent.node),
+                     kPredicates.at(static_cast<size_t>(problem_)));
+  if (problem_ != Problem::kImprovable && problem_ != Problem::kUnfit) {
+    if (inputs.now - parent.hold_down_end > kMaxHoldDownTime) parent.fault_count = 0;
+    parent.hold_down_end = inputs.now + compute_backoff(kHoldDownTime, kMaxHoldDownTime, parent.fault_count++);
+  }
+  is_parent_out_of_order_ = selected->is_out_of_order;
+  parent_fitness_ = Fitness::kGood;
+  return selected->node;
+}
+
+void ParentSelector::count_trimmed_search(const Inputs& inputs) {
+  const ParentRequirement& requirement = inputs.requirement;
+  const HeadState parent = problem_ == Problem::kSilent ? HeadState{} : inputs.binding.get_head_state();
+  bool is_trimmed = parent.available.begin > requirement.needed_offset.value_or(kMaxOffset);
+  bool is_retained = requirement.is_held_by(parent);
+  for (const ParentCandidate& candidate : candidates_) {
+    if (!candidate.reply) continue;
+    is_trimmed |= candidate.reply->available.begin > requirement.needed_offset.value_or(kMaxOffset);
+    is_retained |= requirement.is_held_by(*candidate.reply);
+  }
+  trimmed_search_count_ = is_trimmed && !is_retained ? trimmed_search_count_ + 1 : 0;
+}
+
+// Siblings that searched together would all move to the same node.
+void ParentSelector::schedule_search(Duration interval, TimePoint now) {
+  search_time_ = now + from_seconds(to_seconds(interval) * (0.5 + draw_fraction()));
+}
+
+double ParentSelector::draw_fraction() const {
+  return static_cast<double>(context_.environment.generate_random() % 1024) / 1024;
 }
 
 }  // namespace treecast

@@ -295,11 +295,10 @@ void ReceiverNode::start_session(Transfer& transfer, TimePoint now) {
   const std::optional<MemberIndex> self = name_.find_member(topology->roster);
   transfer.is_absent_from_roster = !self;
   if (!self) return write_log(transfer, LogLevel::kWarning, kAbsentFromRoster);
-  transfer.session.emplace(
-      environment_,
-      MemberSession::Inputs{transfer.announcement, topology, *self, *transfer.replica, inputs_.verifier,
-                            transfer.notice, inputs_.rate_controller, transfer.is_invited_by_sender},
-      now);
+  transfer.session.emplace(environment_,
+                           MemberSession::Inputs{transfer.announcement, topology, *self, *transfer.replica,
+                                                 inputs_.verifier, transfer.notice, transfer.is_invited_by_sender},
+                           now);
 }
 
 void ReceiverNode::write_log(const Transfer& transfer, LogLevel level, const std::string& text) const {

@@ -18,7 +18,6 @@ class ReceiverNode {
     std::string name;
     const Verifier& verifier;
     ReplicaStore& store;
-    RateControllerKind rate_controller = RateControllerKind::kDeliveryRate;
     bool is_host_name = false;  ///< See ReceiverName.
   };
 

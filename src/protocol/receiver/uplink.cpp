@@ -1,38 +1,73 @@
 #include "protocol/receiver/uplink.h"
 
+#include <utility>
+
 namespace treecast {
 namespace {
 
 constexpr Duration kMinRequestInterval = 6ms;
 constexpr Duration kMinJoinInterval = 15ms;
 constexpr Duration kQuietInterval = 3 * kHeartbeatInterval;
-constexpr Duration kMaxRenewalInterval = 4 * kHeartbeatInterval;
+/// Keeps requests a small fraction of the data packets, so that a lower rate also lowers control traffic.
+constexpr uint64_t kPacketsPerRequest = 16;
 /// The sender's children together send it at most this many requests per second.
 constexpr uint32_t kSenderRequestRate = 300;
+/// One stripe's measured rate varies by about this much, because its runs arrive in turn with the others'.
+constexpr double kRateNoise = 0.1;
 constexpr uint32_t kMaxRequestDatagramCount = 4;
 /// Two varints, for a distance and a size below 2^35.
 constexpr size_t kMaxEncodedRangeSize = 10;
-constexpr Duration kGroupStallTimeout = 400ms;
-constexpr Duration kStallTimeout = 2500ms;
+constexpr Duration kDataTimeout = 400ms;
+constexpr Duration kMaxBacklogTime = 1500ms;
+constexpr Duration kParentCheckInterval = 35ms;
+
+/// The two lowest bits of the token's path tag are the role, which tells a stripe's bindings apart.
+Token generate_child_token(const TransferContext& context, BindingRole role) {
+  return (context.generate_token() & ~Token{0b110}) | static_cast<Token>(role) << 1;
+}
+
+bool is_rate_changed(Rate rate, Rate previous) { return rate < previous * 0.99 || rate > previous * 1.01; }
 
 }  // namespace
 
-Uplink::Uplink(const TransferContext& context, const RangeSet& received, StripeIndex stripe)
+Uplink::Uplink(const TransferContext& context, const RangeSet& received, StripeIndex stripe, BindingRole role,
+               std::optional<MemberIndex> peer)
     : context_(context),
       received_(received),
       stripe_(stripe),
-      binding_(context, context.topology->plan.get_parent(stripe, context.self),
-               context.get_address(context.topology->plan.get_parent(stripe, context.self)), context.generate_token()),
+      role_(role),
+      binding_(context, peer.value_or(context.topology->plan.get_parent(stripe, context.self)),
+               generate_child_token(context, role)),
+      estimator_(get_traffic_class(), 1.0 / context.layout.get_stripe_count()),
       loss_detector_(context.layout, stripe),
-      selector_(context, stripe) {}
+      selector_(context, stripe, role) {}
+
+void Uplink::visit_gaps(Offset end, const auto& visit) const {
+  const StripeLayout& layout = context_.layout;
+  end = std::min(end, demand_.window.end);
+  for (Range gap = received_.find_first_gap({find_needed_offset(), end}); !gap.empty();
+       gap = received_.find_first_gap({layout.to_offset(stripe_, layout.to_position(stripe_, gap.end)), end})) {
+    const Range positions = layout.to_positions(stripe_, gap);
+    if (!positions.empty() && !visit(positions)) return;
+  }
+}
 
 void Uplink::handle_data(const DataHeader& header, uint64_t size, TimePoint now) {
-  loss_detector_.advance_expected_end(header.offset + size);
-  if (header.is_from_group || binding_.get_state() != ParentBinding::State::kBound ||
-      header.path_tag != get_path_tag(binding_.get_child_token())) {
-    return;
-  }
-  binding_.get_monitor().record_data(header.timestamp, size, now);
+  const bool is_from_parent = !header.is_from_group && binding_.get_state() == ParentBinding::State::kBound &&
+                              header.path_tag == get_path_tag(binding_.get_child_token());
+  if (is_from_parent || (header.is_from_group && !demand_.is_relay)) advance_expected_end(header.offset + size);
+  if (!is_from_parent) return;
+  if (size * 2 > binding_.get_packet_size()) data_silence_ = {};
+  PathMonitor& monitor = binding_.get_monitor();
+  monitor.record_data(header, size, now);
+  const std::optional<PathSample> sample = monitor.take_sample();
+  if (!sample || !demand_.is_relay) return;
+  estimator_.add_sample(*sample, binding_.get_packet_size(), demand_.fair_rate);
+  const Rate measured_rate = estimator_.get_sent_rate() * context_.layout.get_stripe_count();
+  const Rate rate =
+      std::clamp(context_.sender.rate, measured_rate * (1 - kRateNoise), measured_rate * (1 + kRateNoise));
+  const bool is_probing = estimator_.get_estimate().cause == RateLimitCause::kProbing;
+  sender_limit_ = std::max(rate * estimator_.get_gain(), is_probing ? sender_limit_ : Rate{});
 }
 
 bool Uplink::handle_heartbeat(const Heartbeat& heartbeat, MemberIndex origin, TimePoint now) {
@@ -42,17 +77,18 @@ bool Uplink::handle_heartbeat(const Heartbeat& heartbeat, MemberIndex origin, Ti
     binding_.assume_round_trip_time(subtract_timestamps(to_timestamp(now), heartbeat.echoed_timestamp));
   }
   if (heartbeat.child_token != binding_.get_child_token()) {
-    if (!selector_.handle_heartbeat(heartbeat, origin, now)) return false;
+    if (!selector_.handle_reply(heartbeat, origin, build_requirement(now), now)) return false;
     check_time_ = kInfinitePast;
     return true;
   }
   const ParentBinding::State previous_state = binding_.get_state();
-  if (binding_.handle_heartbeat(heartbeat, now)) {
-    loss_detector_.advance_expected_end(heartbeat.sent_end);
-    is_request_needed_ |= requested_demand_.window_end > 0 && find_needed_offset() < heartbeat.sent_end;
-  }
-  if (binding_.get_state() == ParentBinding::State::kForgotten) {
-    rebind(binding_.get_parent(), binding_.get_address());
+  if (binding_.handle_heartbeat(heartbeat, now)) record_head_state(heartbeat, now);
+  // A new binding probes the packet size again, in case the path's MTU has shrunk.
+  const bool is_data_blocked = binding_.get_packet_size() > kMinPacketSize &&
+                               std::min(data_silence_.get_duration(now), stall_.get_duration(now)) >
+                                   kDataTimeout + 2 * binding_.get_round_trip_time();
+  if (binding_.get_state() == ParentBinding::State::kForgotten || is_data_blocked) {
+    rebind(binding_.get_parent());
   } else if (binding_.get_state() != previous_state) {
     expedite_request();
     check_time_ = kInfinitePast;
@@ -62,37 +98,30 @@ bool Uplink::handle_heartbeat(const Heartbeat& heartbeat, MemberIndex origin, Ti
 }
 
 void Uplink::handle_offer(MemberIndex origin) {
-  if (origin != binding_.get_parent() || binding_.get_state() != ParentBinding::State::kRequested) return;
   // The parent dropped the earlier request if it had no roster yet.
-  expedite_request();
-}
-
-void Uplink::handle_discard(bool is_corrupt) {
-  is_request_needed_ = true;
-  if (is_corrupt) selector_.distrust_parent();
+  if (origin == binding_.get_parent() && binding_.get_state() == ParentBinding::State::kRequested) expedite_request();
 }
 
 void Uplink::poll(const StripeDemand& demand, PollTimer& timer) {
+  demand_ = demand;
+  if (demand.is_relay && binding_.get_parent() == kSenderIndex && !sender_limit_.is_zero())
+    demand_.path_limit = std::min(demand.path_limit, sender_limit_);
   // Each request is a chance to check the parent, so only a search needs a timer of its own.
-  if (timer.now >= check_time_) check_parent(demand, timer.now);
+  if (timer.now >= check_time_ && role_ != BindingRole::kPeer) check_parent(timer.now);
   if (selector_.is_searching()) timer.schedule(check_time_);
 
-  is_request_needed_ |= loss_detector_.poll(received_, demand.window_end, binding_.get_round_trip_time(), timer);
-  if (!scheduled_request_) schedule_request(demand, timer);
+  is_request_needed_ |= loss_detector_.poll(received_, demand.window, binding_.get_round_trip_time(), timer);
+  if (!scheduled_request_) schedule_request(timer);
   if (!scheduled_request_ || !timer.is_due(scheduled_request_->send_time)) return;
 
-  const uint32_t datagram_count = send_request(demand, *scheduled_request_, timer.now);
-  const Duration interval = binding_.get_parent() == kSenderIndex
-                                ? Duration(1s) * std::max(context_.layout.get_stripe_count(), 2U) / kSenderRequestRate
-                                : kMinRequestInterval;
+  const uint32_t datagram_count = send_request(*scheduled_request_, timer.now);
   request_time_ = timer.now;
   first_request_time_ = std::min(first_request_time_, timer.now);
-  const Duration datagram_spacing = std::max(
-      {interval, demand.min_request_interval, binding_.get_round_trip_time() / 3, binding_.get_silence(timer.now) / 2});
-  request_spacing_ = std::min(datagram_spacing * datagram_count, kMaxRenewalInterval);
-  requested_demand_ = demand;
+  request_spacing_ = std::min(compute_request_spacing(timer.now) * datagram_count, kMaxRenewalInterval);
+  requested_demand_ = demand_;
+  requested_rate_ = get_rate();
   scheduled_request_.reset();
-  schedule_request(demand, timer);
+  schedule_request(timer);
 }
 
 bool Uplink::has_live_parent(TimePoint now) const {
@@ -101,45 +130,72 @@ bool Uplink::has_live_parent(TimePoint now) const {
 }
 
 bool Uplink::is_attached(TimePoint now) const {
-  return has_live_parent(now) && binding_.get_head_state().is_attached &&
-         !selector_.is_out_of_order(binding_.get_parent());
+  return has_live_parent(now) && binding_.get_head_state().is_attached && !selector_.is_parent_out_of_order();
 }
 
-void Uplink::check_parent(const StripeDemand& demand, TimePoint now) {
-  check_time_ = now + 35ms;
+TrafficClass Uplink::get_traffic_class() const {
+  if (context_.is_stream()) return TrafficClass::kStream;
+  if (role_ == BindingRole::kBackfill) return TrafficClass::kBackfill;
+  return binding_.get_parent() == kSenderIndex ? TrafficClass::kSource : TrafficClass::kRelay;
+}
+
+void Uplink::record_head_state(const Heartbeat& heartbeat, TimePoint now) {
+  advance_expected_end(heartbeat.sent_end);
+  is_request_needed_ |= find_needed_offset() < std::min(heartbeat.sent_end, demand_.window.end);
+  data_silence_.update(find_needed_offset() < std::min(heartbeat.sent_end, demand_.window.end) &&
+                           heartbeat.head.available.contains(find_needed_offset()),
+                       now);
+  selector_.assess_parent(binding_.get_parent(), heartbeat.head, build_requirement(now));
+  obtainable_size_ = 0;
+  if (heartbeat.head.available.contains(find_needed_offset())) {
+    visit_gaps(heartbeat.head.available.end,
+               [&](Range positions) { return (obtainable_size_ += positions.size()) > 0; });
+  }
+}
+
+bool Uplink::is_path_slow(Offset needed_offset) const {
+  const bool is_striped = context_.layout.get_stripe_count() > 1;
+  const bool is_trailing = needed_offset + demand_.margin < demand_.leading_end &&
+                           binding_.get_head_state().available.contains(needed_offset + demand_.margin / 2);
+  const bool is_backlogged = demand_.is_relay && obtainable_size_ > std::max(get_rate().get_byte_count(kMaxBacklogTime),
+                                                                             2 * context_.layout.get_run_size());
+  // With a single stripe, only another parent can show whether the member's own link is the slow one.
+  const bool is_own_path = !is_striped || (!demand_.is_slow && obtainable_size_ > 2 * demand_.usual_backlog);
+  return is_own_path && (is_trailing || is_backlogged);
+}
+
+ParentRequirement Uplink::build_requirement(TimePoint now) const {
+  if (role_ == BindingRole::kReport) return {.is_dormant = demand_.is_dormant};
   const Offset needed_offset = find_needed_offset();
-  const Offset sent_end = std::max(context_.sender.sent_end, received_.get_upper_bound());
-  const bool is_outstanding = needed_offset < demand.window_end && (needed_offset < sent_end || !context_.is_active());
-  const Duration stall_time = stall_.update(is_outstanding && needed_offset == checked_needed_offset_, now);
-  checked_needed_offset_ = needed_offset;
-  is_waiting_ = stall_time > 0s;
+  return {.needed_offset = needed_offset,
+          .leading_end = demand_.leading_end,
+          .margin = demand_.margin,
+          .stall_time = stall_.get_duration(now),
+          .is_relay = demand_.is_relay && !demand_.is_slow,
+          .is_behind = needed_offset + demand_.margin < context_.sender.sent_end || !context_.is_active() ||
+                       role_ == BindingRole::kBackfill,
+          .is_slow = demand_.is_slow,
+          .is_path_slow = is_path_slow(needed_offset),
+          .is_striped = context_.layout.get_stripe_count() > 1,
+          .is_dormant = demand_.is_dormant};
+}
+
+void Uplink::check_parent(TimePoint now) {
+  check_time_ = now + kParentCheckInterval;
+  const Offset needed_offset = find_needed_offset();
+  // After the verdict the whole log has been sent, wherever it ends.
+  const Offset sent_end =
+      std::max(context_.sender.sent_end, received_.get_upper_bound() + (context_.is_active() ? 0 : 1));
+  const bool is_outstanding = needed_offset < std::min(demand_.window.end, sent_end);
+  const Duration stall_time =
+      stall_.update(std::exchange(checked_needed_offset_, needed_offset) == needed_offset && is_outstanding, now);
   // The parent's progress reveals gaps that a group with beacons but without data does not.
-  if (stall_time >= kGroupStallTimeout && has_live_parent(now)) {
-    loss_detector_.advance_expected_end(binding_.get_head_state().available.end);
-  }
+  if (stall_time >= kDataTimeout && has_live_parent(now)) advance_expected_end(binding_.get_head_state().available.end);
 
-  if (binding_.get_state() == ParentBinding::State::kBound) {
-    lag_detector_.update({needed_offset, binding_.get_head_state().available.end, demand.window_end, now},
-                         binding_.get_round_trip_time());
-  }
-
-  const bool is_slowest_stripe = received_.get_upper_bound() > needed_offset + demand.window_size / 2;
-  ParentRequirement requirement{
-      .needed_offset = demand.window_end > 0 ? std::optional(needed_offset) : std::nullopt,
-      .lag_allowance = demand.window_size,
-      .is_relay = demand.is_relay,
-      .tolerates_slow_parent = demand.is_slow && !is_slowest_stripe,
-      .tolerates_lagging_parent = demand.is_relay || !demand.is_in_step || context_.sender.rate.is_zero(),
-      .is_path_congested = demand.is_path_congested,
-      .is_stalled = stall_time >= kStallTimeout + 4 * binding_.get_round_trip_time(),
-      .is_dormant = demand.is_dormant};
-  if (demand.is_relay && demand.window_end > 0) {
-    const PlanParameters& plan = context_.get_announcement().plan;
-    requirement.planned_relay_count = std::max(plan.stripe_count, plan.max_children);
-  }
-  if (const std::optional<MemberIndex> parent = selector_.poll(binding_, requirement, now)) {
+  if (const std::optional<MemberIndex> parent = selector_.poll(binding_, build_requirement(now), now)) {
     ++context_.environment.counters.parent_changes;
-    rebind(*parent, context_.get_address(*parent));
+    rebind(*parent);
+    stall_ = {};
   }
   // A silent parent may not know the transfer yet.
   if (binding_.get_silence(now) >= kHeartbeatInterval && binding_.get_parent() != kSenderIndex &&
@@ -149,17 +205,19 @@ void Uplink::check_parent(const StripeDemand& demand, TimePoint now) {
   }
 }
 
-void Uplink::rebind(MemberIndex parent, const Address& address) {
+void Uplink::rebind(MemberIndex parent) {
   binding_.unbind();
-  Token token = context_.generate_token();
-  while (get_path_tag(token) == get_path_tag(binding_.get_child_token())) token = context_.generate_token();
+  Token token = generate_child_token(context_, role_);
+  while (get_path_tag(token) == get_path_tag(binding_.get_child_token())) token = generate_child_token(context_, role_);
   previous_child_token_ = binding_.get_child_token();
   const Duration round_trip_time = binding_.get_round_trip_time();
-  binding_ = ParentBinding(context_, parent, address, token);
+  binding_ = ParentBinding(context_, parent, token);
   binding_.assume_round_trip_time(round_trip_time);
+  estimator_.change_path(get_traffic_class(), !demand_.is_slow);
+  sender_limit_ = {};
   expedite_request();
   scheduled_request_.reset();
-  stall_ = {};
+  data_silence_ = {};
 }
 
 void Uplink::expedite_request() {
@@ -167,89 +225,105 @@ void Uplink::expedite_request() {
   request_spacing_ = 0s;
 }
 
-void Uplink::schedule_request(const StripeDemand& demand, PollTimer& timer) {
+void Uplink::schedule_request(PollTimer& timer) {
   // Storage opens just after the first requests. Spacing this one too would delay the start at every level of the tree.
-  const bool has_window_opened = requested_demand_.window_end == 0 && demand.window_end > 0;
+  const bool has_window_opened = requested_demand_.window.empty() && !demand_.window.empty();
   if (has_window_opened && binding_.get_state() == ParentBinding::State::kBound) expedite_request();
-  Duration interval = get_renewal_interval(demand, timer.now);
-  if (is_request_needed_ || has_changed(demand)) interval = std::min(interval, request_spacing_);
+  Duration interval = get_renewal_interval(timer.now);
+  if (is_request_needed_ || has_demand_changed()) interval = std::min(interval, request_spacing_);
   if (!timer.is_due(request_time_ + interval)) return;
 
   const Offset expected_end = loss_detector_.get_expected_end();
   const PathMonitor& monitor = binding_.get_monitor();
-  const bool has_gap = find_needed_offset() < std::min(expected_end, demand.window_end);
-  const Duration delay = has_gap ? std::max(monitor.get_reordering_delay(), demand.group_reordering_delay) : 0s;
+  const bool has_gap = find_needed_offset() < std::min(expected_end, demand_.window.end);
+  const Duration delay = has_gap ? std::max(monitor.get_reordering_delay(), demand_.repair_delay) : 0s;
   scheduled_request_ = ScheduledRequest{timer.now + delay, expected_end, monitor.get_latest_timestamp()};
   is_request_needed_ = false;
   if (has_gap) timer.schedule(scheduled_request_->send_time);
 }
 
-Duration Uplink::get_renewal_interval(const StripeDemand& demand, TimePoint now) const {
+Duration Uplink::get_renewal_interval(TimePoint now) const {
   const Duration silence = binding_.get_silence(now);
   const Duration round_trip_time = binding_.get_round_trip_time();
-  // Stripe 0 carries reports. In another stripe, a parent's failure matters only once that stripe falls behind.
-  const bool is_quiet = stripe_ != 0 && silence == 0s && !is_waiting_;
+  // The failure of a parent that supplies data matters only once its stripe stalls. A lagging member's link is full.
+  const bool is_quiet =
+      role_ != BindingRole::kReport && (demand_.is_lagging || (silence == 0s && stall_.get_duration(now) == 0s));
   // Slowing down with the round trip keeps control traffic from sustaining the congestion that delays it.
+  // Quiet stripes renew at the same times, so that they share wake-ups and datagrams.
+  const Duration phase = request_time_.time_since_epoch() + kHeartbeatInterval + context_.self * 7ms;
+  const Duration quiet_interval = kMaxRenewalInterval - (phase % kQuietInterval + kQuietInterval) % kQuietInterval;
   Duration interval = std::clamp(std::max({round_trip_time, silence / 4, request_spacing_}),
-                                 is_quiet ? kQuietInterval : kHeartbeatInterval, kMaxRenewalInterval);
-  if (demand.is_dormant && (silence == 0s || silence > kDormantInterval)) interval = kDormantInterval;
+                                 is_quiet ? quiet_interval : kHeartbeatInterval, kMaxRenewalInterval);
+  if (demand_.is_dormant && (silence == 0s || silence > kDormantInterval)) interval = kDormantInterval;
 
   if (stripe_ != 0 || binding_.get_state() != ParentBinding::State::kRequested) return interval;
   // The sender waits until the last member has joined, so the interval starts short and doubles.
   return std::min(interval, std::max({kMinJoinInterval, 2 * round_trip_time, request_time_ - first_request_time_}));
 }
 
-bool Uplink::has_changed(const StripeDemand& demand) const {
-  const StripeDemand& requested = requested_demand_;
-  const bool has_new_limit =
-      binding_.get_parent() == kSenderIndex &&
-      (demand.path_limit < requested.path_limit * 0.98 || demand.path_limit > requested.path_limit * 1.01);
-  return binding_.get_state() == ParentBinding::State::kBound &&
-         (has_new_limit || demand.is_relay != requested.is_relay || demand.reception != requested.reception ||
-          demand.window_end > requested.window_end + demand.window_size / 6 ||
-          (demand.is_relay && demand.rate.bits_per_second > requested.rate.bits_per_second * 2));
+Duration Uplink::compute_request_spacing(TimePoint now) const {
+  const uint32_t stripe_count = context_.layout.get_stripe_count();
+  const Duration min_spacing = binding_.get_parent() == kSenderIndex
+                                   ? Duration(1s) * std::max(stripe_count, 2U) / kSenderRequestRate
+                                   : kMinRequestInterval;
+  const Duration data_time = std::max(demand_.path_limit, kLowestRate)
+                                 .get_transmission_time(kPacketsPerRequest * kStandardPacketSize * stripe_count);
+  return std::max({min_spacing, role_ == BindingRole::kReport ? 0s : std::min(data_time, kQuietInterval),
+                   binding_.get_round_trip_time() / 3, binding_.get_silence(now) / 2});
 }
 
-uint32_t Uplink::send_request(const StripeDemand& demand, const ScheduledRequest& scheduled, TimePoint now) {
-  const StripeLayout& layout = context_.layout;
+bool Uplink::has_demand_changed() const {
+  const StripeDemand& requested = requested_demand_;
+  return binding_.get_state() == ParentBinding::State::kBound &&
+         (demand_.is_relay != requested.is_relay || demand_.reception != requested.reception ||
+          demand_.window.end > requested.window.end + demand_.window.size() / 6 ||
+          demand_.window.begin < requested.window.begin ||
+          (demand_.is_relay && is_rate_changed(get_rate(), requested_rate_)) ||
+          (binding_.get_parent() == kSenderIndex && is_rate_changed(demand_.path_limit, requested.path_limit)));
+}
+
+Rate Uplink::get_rate() const {
+  return demand_.is_relay ? std::min(estimator_.get_estimate().rate, demand_.max_rate) : demand_.max_rate;
+}
+
+uint32_t Uplink::send_request(const ScheduledRequest& scheduled, TimePoint now) {
   Request request{.stripe = stripe_,
                   .echoed_timestamp = scheduled.echoed_timestamp,
-                  .rate = demand.rate,
-                  .path_limit = demand.path_limit,
+                  .rate = get_rate(),
+                  .path_limit = demand_.path_limit,
                   .needed_offset = find_needed_offset(),
-                  .flow_limit = Range{demand.window_size / 8, demand.window_end}.size(),
+                  .flow_limit = demand_.window.end - demand_.window.size() / 8,
                   .received_end = received_.get_upper_bound(),
-                  .literal_end = demand.literal_end,
-                  .is_relay = demand.is_relay,
-                  .reception = demand.reception,
-                  .is_group_policed = demand.is_group_policed};
+                  .literal_end = demand_.literal_end,
+                  .is_relay = demand_.is_relay,
+                  .role = role_,
+                  .reception = demand_.reception,
+                  .is_group_policed = demand_.group_loss > 2 * binding_.get_monitor().get_loss() + 0.01,
+                  .is_loss_limited = estimator_.get_estimate().cause == RateLimitCause::kLoss};
   if (context_.get_site(binding_.get_parent()) != context_.get_site(context_.self)) {
     request.rate =
-        std::min(request.rate, context_.get_announcement().max_site_rate * (1.0 / layout.get_stripe_count()));
+        std::min(request.rate, context_.get_announcement().max_site_rate * (1.0 / context_.layout.get_stripe_count()));
   }
   const size_t capacity = compute_list_capacity(binding_.get_packet_size());
   const bool is_bound = binding_.get_state() == ParentBinding::State::kBound;
-  const Offset end = std::min(is_bound ? demand.window_end : 0, demand.is_relay ? kMaxOffset : scheduled.expected_end);
   uint32_t datagram_count = 1;
   size_t list_size = 0;
-  for (Range gap = received_.find_first_gap({request.needed_offset, end}); !gap.empty();
-       gap = received_.find_first_gap({layout.to_offset(stripe_, layout.to_position(stripe_, gap.end)), end})) {
-    const Range positions = layout.to_positions(stripe_, gap);
-    if (positions.empty()) continue;
+  request.scope.end = kMaxOffset;
+  visit_gaps(is_bound ? (demand_.is_relay ? kMaxOffset : scheduled.expected_end) : 0, [&](Range positions) {
     if (list_size + kMaxEncodedRangeSize > capacity) {
       request.scope.end = positions.begin;
+      if (datagram_count == kMaxRequestDatagramCount) return false;
       binding_.send_request(request, now);
-      if (datagram_count == kMaxRequestDatagramCount) return datagram_count;
       ++datagram_count;
-      request.scope.begin = positions.begin;
+      request.scope = {positions.begin, kMaxOffset};
       request.missing.clear();
       list_size = 0;
     }
     list_size += compute_varint_size(positions.begin - request.missing.get_upper_bound()) +
                  compute_varint_size(positions.size());
     request.missing.insert(positions);
-  }
-  request.scope.end = kMaxOffset;
+    return true;
+  });
   binding_.send_request(std::move(request), now);
   return datagram_count;
 }

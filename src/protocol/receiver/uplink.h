@@ -1,34 +1,37 @@
 #pragma once
 
-#include "protocol/receiver/fetch_lag_detector.h"
+#include "protocol/rate/rate_estimator.h"
 #include "protocol/receiver/loss_detector.h"
 #include "protocol/receiver/parent_selector.h"
 
 namespace treecast {
 
-/// What the receiver currently asks of one stripe's parent.
+/// What a member currently asks of one parent.
 struct StripeDemand {
-  Offset window_end = 0;  ///< Zero if the receiver needs no data.
+  Range window;  ///< Empty if it needs no data.
   Offset literal_end = 0;
-  uint64_t window_size = 0;
-  Rate rate;
-  Rate path_limit;
-  bool is_relay = true;
+  Offset leading_end = 0;      ///< See HeadState.
+  uint64_t margin = 0;         ///< See ParentRequirement.
+  uint64_t usual_backlog = 0;  ///< See compute_usual_backlog().
+  Rate max_rate;
+  Rate fair_rate;   ///< See RateEstimator::add_sample().
+  Rate path_limit;  ///< See Request.
+  bool is_relay = false;
   bool is_slow = false;
-  bool is_in_step = false;
-  bool is_path_congested = false;
+  bool is_lagging = false;
   bool is_dormant = false;
   GroupReception reception = GroupReception::kUnknown;
-  bool is_group_policed = false;
-  Duration group_reordering_delay{};
-  Duration min_request_interval{};
+  double group_loss = 0;
+  Duration repair_delay{};  ///< How long a gap may still be filled from elsewhere.
 };
 
-/// The child's role in one stripe: times and builds requests, and replaces the binding when the selector says so.
+/// The child's role in one stripe of one role: times and builds requests, estimates the path's rate, and replaces
+/// the binding when the selector says so.
 class Uplink {
  public:
-  /// Binds to the planned parent.
-  Uplink(const TransferContext& context, const RangeSet& received, StripeIndex stripe);
+  /// Binds to the planned parent, or for good to `peer`.
+  Uplink(const TransferContext& context, const RangeSet& received, StripeIndex stripe, BindingRole role,
+         std::optional<MemberIndex> peer = std::nullopt);
 
   void handle_data(const DataHeader& header, uint64_t size, TimePoint now);
   /// Returns true if the heartbeat is authentic: it carries one of this uplink's tokens.
@@ -36,19 +39,23 @@ class Uplink {
   void handle_mtu_probe(const MtuProbe& probe) { is_request_needed_ |= binding_.handle_mtu_probe(probe); }
   /// An offer shows that `origin` has just become able to answer.
   void handle_offer(MemberIndex origin);
-  void handle_report_loss(TimePoint now) { selector_.handle_report_loss(now); }
   /// Storage has discarded received bytes.
-  void handle_discard(bool is_corrupt);
+  void handle_discard() { is_request_needed_ = true; }
+  void distrust_parent() { selector_.distrust_parent(); }
   void advance_expected_end(Offset offset) { loss_detector_.advance_expected_end(offset); }
   void poll(const StripeDemand& demand, PollTimer& timer);
 
-  ParentBinding& get_binding() { return binding_; }
   const ParentBinding& get_binding() const { return binding_; }
+  bool is_relay() const { return demand_.is_relay; }
+  /// How long a gap takes to be repaired, at most, if no further packet is lost.
+  Duration get_repair_time() const { return 2 * (request_spacing_ + binding_.get_round_trip_time()); }
   bool has_live_parent(TimePoint now) const;
-  const FetchLagDetector& get_lag() const { return lag_detector_; }
   /// True if the chain of parents reaches the sender.
   bool is_attached(TimePoint now) const;
   bool is_data_expired() const { return selector_.is_data_expired(); }
+  const RateEstimator& get_estimator() const { return estimator_; }
+  /// The requested bytes that the parent held at its latest heartbeat.
+  uint64_t get_obtainable_size() const { return obtainable_size_; }
 
  private:
   /// What had arrived when a request was scheduled. Gaps that remain below it after the reordering delay are losses.
@@ -58,39 +65,56 @@ class Uplink {
     Timestamp echoed_timestamp = 0;
   };
 
-  void check_parent(const StripeDemand& demand, TimePoint now);
-  void rebind(MemberIndex parent, const Address& address);
+  bool is_path_slow(Offset needed_offset) const;
+  ParentRequirement build_requirement(TimePoint now) const;
+  TrafficClass get_traffic_class() const;
+  void record_head_state(const Heartbeat& heartbeat, TimePoint now);
+  void check_parent(TimePoint now);
+  void rebind(MemberIndex parent);
   /// Makes the next request due at once.
   void expedite_request();
-  void schedule_request(const StripeDemand& demand, PollTimer& timer);
+  void schedule_request(PollTimer& timer);
   /// The time from one request to the next if nothing changes.
-  Duration get_renewal_interval(const StripeDemand& demand, TimePoint now) const;
-  bool has_changed(const StripeDemand& demand) const;
+  Duration get_renewal_interval(TimePoint now) const;
+  Duration compute_request_spacing(TimePoint now) const;
+  bool has_demand_changed() const;
+  Rate get_rate() const;
   /// Returns the number of datagrams sent.
-  uint32_t send_request(const StripeDemand& demand, const ScheduledRequest& scheduled, TimePoint now);
-  Offset find_needed_offset() const { return context_.layout.find_first_missing(stripe_, received_); }
+  uint32_t send_request(const ScheduledRequest& scheduled, TimePoint now);
+  /// Calls `visit` with each range of stripe positions that is missing in the window below `end`, while it returns
+  /// true.
+  void visit_gaps(Offset end, const auto& visit) const;
+  Offset find_needed_offset() const {
+    return context_.layout.find_first_missing(stripe_, received_, demand_.window.begin);
+  }
 
   const TransferContext& context_;
   const RangeSet& received_;
   StripeIndex stripe_;
+  BindingRole role_;
   ParentBinding binding_;
   Token previous_child_token_ = 0;
+  RateEstimator estimator_;
   LossDetector loss_detector_;
-  FetchLagDetector lag_detector_;
   ParentSelector selector_;
+  StripeDemand demand_;
 
   bool is_request_needed_ = true;
   std::optional<ScheduledRequest> scheduled_request_;
   StripeDemand requested_demand_;
+  Rate requested_rate_;
+  /// The sender's rate that this path allows. The sender's link carries all stripes, so the sender paces them together.
+  Rate sender_limit_;
   TimePoint first_request_time_ = kInfiniteFuture;
   TimePoint request_time_ = kInfinitePast;
   Duration request_spacing_{};  ///< From request_time_ to the next request, if a change calls for one.
 
+  uint64_t obtainable_size_ = 0;
   TimePoint check_time_ = kInfinitePast;
   TimePoint offer_time_ = kInfinitePast;
   Offset checked_needed_offset_ = 0;
-  bool is_waiting_ = false;
   ConditionTimer stall_;
+  ConditionTimer data_silence_;  ///< Heartbeats arrive, and the data that they announce does not.
 };
 
 }  // namespace treecast

@@ -8,6 +8,11 @@ namespace {
 /// Longer than the failover of the root that carries the reports.
 constexpr Duration kBreakerSilence = 2s;
 constexpr size_t kMinRootCount = 3;
+constexpr double kFollowedQuantile = 0.25;
+/// The sender slows by up to kMaxConcession for this quantile of the members that reach kMinMinorityShare of its rate.
+constexpr double kMinorityQuantile = 0.1;
+constexpr double kMinMinorityShare = 0.7;
+constexpr double kMaxConcession = 0.1;
 
 }  // namespace
 
@@ -15,7 +20,7 @@ const RateBucket& select_followed_bucket(const std::vector<RateBucket>& rates) {
   const Rate threshold = find_quantile(rates, 0.5).rate * (1.0 / 3);
   const auto first =
       std::find_if(rates.begin(), rates.end(), [&](const auto& bucket) { return bucket.rate >= threshold; });
-  return find_quantile(std::span(first, rates.end()), 0.25);
+  return find_quantile(std::span(first, rates.end()), kFollowedQuantile);
 }
 
 // Reports from a deep tree take a second, and longer through a congested root. The roots' own requests reveal a
@@ -24,17 +29,33 @@ void RateGovernor::apply_root_limits(TimePoint now) {
   std::vector<RootLimit> roots = list_root_limits(head_.get_bindings(), members_, now);
   if (roots.size() < kMinRootCount) return;
   std::ranges::stable_sort(roots, {}, &RootLimit::path_limit);
-  const RootLimit& root = roots[roots.size() * 2 / 3];
+  const RootLimit& root = roots[roots.size() / 2];
   const Rate limit = std::max(root.path_limit, kLowestRate);
-  if (limit < decision_.rate) decision_ = {limit, RateLimitCause::kQueueing, root.member};
+  if (limit < decision_.rate)
+    decision_ = {limit, decision_.cause == RateLimitCause::kLoss ? decision_.cause : RateLimitCause::kQueueing,
+                 root.member};
+}
+
+// A minority that is nearly as fast as the others would otherwise fall behind, and need a second copy of the data.
+void RateGovernor::apply_minority_limit(const std::vector<RateBucket>& rates) {
+  const auto first = std::ranges::lower_bound(rates, decision_.rate * kMinMinorityShare, {}, &RateBucket::rate);
+  if (first == rates.end()) return;
+  const RateBucket& bucket = find_quantile(std::span(first, rates.end()), kMinorityQuantile);
+  const Rate rate =
+      std::max({bucket.rate, decision_.rate * (1 - kMaxConcession), context_.get_announcement().min_rate});
+  if (rate < decision_.rate) decision_ = describe_bucket(bucket, rate);
+}
+
+RateGovernor::Decision RateGovernor::describe_bucket(const RateBucket& bucket, Rate rate) const {
+  const bool is_member = bucket.slowest_member < context_.get_member_count();
+  return {rate, bucket.cause, is_member ? std::optional(bucket.slowest_member) : std::nullopt};
 }
 
 void RateGovernor::update(const SubtreeStatistics& statistics, Duration feedback_silence, TimePoint now) {
   const Announcement& announcement = context_.get_announcement();
   if (!statistics.rates.empty()) {
     const RateBucket& bucket = select_followed_bucket(statistics.rates);
-    followed_ = {std::max(bucket.rate, kLowestRate), bucket.cause};
-    if (bucket.slowest_member < context_.get_member_count()) followed_.limiting_member = bucket.slowest_member;
+    followed_ = describe_bucket(bucket, std::max(bucket.rate, kLowestRate));
   }
   decision_ = followed_;
   apply_root_limits(now);
@@ -58,6 +79,7 @@ void RateGovernor::update(const SubtreeStatistics& statistics, Duration feedback
   const bool has_remote_site = context_.topology->roster.site_names.size() > 1;
   const Rate cap = std::min(announcement.max_rate, has_remote_site ? announcement.max_site_rate : kUnlimitedRate);
   if (decision_.rate > cap * payload_share) decision_ = {cap * payload_share + Rate{1}, RateLimitCause::kMaxRate};
+  apply_minority_limit(statistics.rates);
   if (lacks_feedback) decision_ = {std::min(decision_.rate * 0.1 + Rate{1}, kLowestRate), RateLimitCause::kNoFeedback};
 }
 

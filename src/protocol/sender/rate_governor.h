@@ -26,6 +26,8 @@ class RateGovernor {
 
  private:
   void apply_root_limits(TimePoint now);
+  void apply_minority_limit(const std::vector<RateBucket>& rates);
+  Decision describe_bucket(const RateBucket& bucket, Rate rate) const;
 
   const TransferContext& context_;
   const RepairHead& head_;

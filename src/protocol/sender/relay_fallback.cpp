@@ -1,6 +1,6 @@
 #include "protocol/sender/relay_fallback.h"
 
-#include "protocol/rate/rate_controller.h"
+#include "protocol/rate/rate_estimator.h"
 
 namespace treecast {
 namespace {
@@ -9,6 +9,8 @@ constexpr Duration kAveragePeriod = 500ms;
 /// A blocked socket counts as a limit if it takes less than this share of the pacing rate and of kInitialRate.
 /// At higher rates the cause is usually the link, which relay would only overflow.
 constexpr double kMaxBlockedShare = 0.5;
+/// A bottleneck this narrow is more likely a limit on multicast than a link.
+constexpr Rate kSuspectRate = Rate::from_mbit(5);
 constexpr Duration kMinLimitTime = 2s;
 constexpr Duration kTrialTime = 5s;
 constexpr Duration kDemandPeriod = 1s;
@@ -29,8 +31,10 @@ RelayFallback::RelayFallback(const TransferContext& context)
 void RelayFallback::update(const Sample& sample, TimePoint now) {
   average_rate_ = update_average(average_rate_, sample.sent_rate, sample.interval, kAveragePeriod);
   const Rate max_blocked_rate = std::min(sample.pacing_rate, kInitialRate) * kMaxBlockedShare;
-  const bool is_limited = (sample.is_group_policed && !sample.is_demand_met) ||
-                          (sample.is_send_blocked && average_rate_ < max_blocked_rate);
+  const bool is_congested = sample.cause == RateLimitCause::kQueueing || sample.cause == RateLimitCause::kLoss;
+  const bool is_suspect = sample.is_group_policed || (is_congested && sample.pacing_rate < kSuspectRate);
+  const bool is_limited =
+      (is_suspect && !sample.is_demand_met) || (sample.is_send_blocked && average_rate_ < max_blocked_rate);
   group_limit_.update(state_ == State::kGroup && is_limited, sample.interval);
   met_demand_.update(sample.is_demand_met, sample.interval);
   if (now < state_end_time_) return;

@@ -13,9 +13,10 @@ class RelayFallback {
     Duration interval{};
     Rate sent_rate;
     Rate pacing_rate;
-    bool is_send_blocked = false;   ///< The socket refused a batch for the group in this interval.
-    bool is_group_policed = false;  ///< According to most roots; see PolicerDetector.
-    bool is_demand_met = false;     ///< The source or --max-rate limits the rate.
+    bool is_send_blocked = false;                     ///< The socket refused a batch for the group in this interval.
+    RateLimitCause cause = RateLimitCause::kProbing;  ///< Of pacing_rate.
+    bool is_group_policed = false;                    ///< According to most roots; see Request.
+    bool is_demand_met = false;                       ///< The source or --max-rate limits the rate.
   };
 
   explicit RelayFallback(const TransferContext& context);

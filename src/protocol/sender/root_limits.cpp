@@ -10,7 +10,7 @@ std::vector<RootLimit> list_root_limits(const std::vector<ChildBinding>& binding
                                         const std::vector<MemberRecord>& members, TimePoint now) {
   std::map<MemberIndex, const ChildBinding*> limiting_bindings;
   for (const ChildBinding& binding : bindings) {
-    if (!RepairHead::is_live(binding, now)) continue;
+    if (!RepairHead::is_live(binding, now) || binding.get_request().role != BindingRole::kLive) continue;
     const ChildBinding*& latest = limiting_bindings[binding.get_member()];
     const bool is_limiting = binding.get_request().flow_limit > 0 && !members[binding.get_member()].is_ejected();
     if (is_limiting && (!latest || binding.get_silence(now) < latest->get_silence(now))) latest = &binding;
@@ -27,7 +27,8 @@ std::vector<RootLimit> list_root_limits(const std::vector<ChildBinding>& binding
 bool is_group_policed(const std::vector<ChildBinding>& bindings, TimePoint now) {
   int vote_margin = 0;
   for (const ChildBinding& binding : bindings) {
-    if (RepairHead::is_live(binding, now)) vote_margin += binding.get_request().is_group_policed ? 1 : -1;
+    if (RepairHead::is_live(binding, now) && binding.get_request().role == BindingRole::kLive)
+      vote_margin += binding.get_request().is_group_policed ? 1 : -1;
   }
   return vote_margin > 0;
 }

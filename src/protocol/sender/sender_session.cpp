@@ -38,7 +38,7 @@ SenderSession::SenderSession(Environment& environment, const Inputs& inputs, Tim
       members_(context_.get_member_count()),
       parent_role_(
           context_,
-          [this](StripeIndex /*stripe*/, TimePoint /*now*/) {
+          [this](const Probe& /*probe*/, TimePoint /*now*/) {
             return HeadState{{source_.get_status().release_offset, context_.sender.sent_end}, kMaxOffset, true};
           }),
       ledger_(members_, events_),
@@ -118,7 +118,7 @@ TimePoint SenderSession::poll(TimePoint now) {
     poll_after_verdict(timer);
   } else {
     start_when_joined(timer);
-    if (!is_disconnected()) transmitter_.poll(governor_.get_decision().rate, statistics_.min_packet_size, timer);
+    if (!is_disconnected()) transmitter_.poll(governor_.get_decision(), statistics_.min_packet_size, timer);
     context_.sender.sent_end = transmitter_.get_served_log().end;
     parent_role_.poll(transmitter_.get_served_log(), timer);
   }
@@ -277,9 +277,10 @@ void SenderSession::advance_tick(TimePoint now) {
   const Rate measured_rate = Rate::from_bytes(byte_count - std::exchange(tick_byte_count_, byte_count), interval);
   // The pacing rate is exact where the measured one is rounded to whole batches.
   const Rate pacing_rate = governor_.get_decision().rate;
-  context_.sender.rate = !transmitter_.is_idle() && transmitter_.is_started() ? pacing_rate : measured_rate;
+  context_.sender.rate = transmitter_.is_paced() ? pacing_rate : measured_rate;
   transmitter_.update_fallback(governor_.get_decision(), measured_rate, interval, now);
   context_.sender.is_group_suspended = transmitter_.is_group_suspended();
+  context_.sender.frame_begin = transmitter_.find_live_frame(context_.sender.rate);
   ++context_.sender.tick;
 }
 
@@ -390,7 +391,7 @@ void SenderSession::poll_after_verdict(PollTimer& timer) {
     is_phase_known = timer.is_due(verdict_->time + kMaxVerdictOfferTime) ||
                      std::none_of(bindings.begin(), bindings.end(), [&](const ChildBinding& binding) {
                        const Request& request = binding.get_request();
-                       return request.stripe == 0 && RepairHead::is_live(binding, timer.now) &&
+                       return request.role == BindingRole::kReport && RepairHead::is_live(binding, timer.now) &&
                               request.revision < context_.get_announcement().get_revision();
                      });
   }

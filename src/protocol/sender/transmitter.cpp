@@ -28,13 +28,18 @@ Transmitter::Transmitter(const TransferContext& context, const RepairHead& head,
 
 void Transmitter::start() {
   is_started_ = true;
+  std::vector<Offset> held_ends;
   for (const ChildBinding& binding : head_.get_bindings()) {
-    if (binding.is_confirmed())
-      resume_offset_ = std::clamp(binding.get_request().received_end, resume_offset_, kMaxOffset);
+    if (binding.is_confirmed()) held_ends.push_back(binding.get_request().received_end);
   }
+  if (held_ends.empty()) return;
+  // The median ignores a root that is far ahead of the fleet, such as a canary.
+  std::ranges::sort(held_ends);
+  const Offset limit = context_.is_stream() ? source_.get_status().produced_end : kMaxOffset;
+  resume_offset_ = std::max(resume_offset_, std::min(held_ends[held_ends.size() / 2], limit));
 }
 
-void Transmitter::poll(Rate rate, uint32_t min_packet_size, PollTimer& timer) {
+void Transmitter::poll(const RateGovernor::Decision& decision, uint32_t min_packet_size, PollTimer& timer) {
   const SourceStatus& status = source_.get_status();
   sent_end_ = std::max({sent_end_, std::min(resume_offset_, status.produced_end), status.release_offset});
   const Offset small_log_end =
@@ -42,18 +47,19 @@ void Transmitter::poll(Rate rate, uint32_t min_packet_size, PollTimer& timer) {
   if (status.final_digest && status.produced_end <= small_log_end) advance(status.produced_end);
 
   uint32_t batch_count = 0;
-  while (is_started_ && send_next(rate, min_packet_size, timer)) {
+  while (is_started_ && send_next(decision, min_packet_size, timer)) {
     if (++batch_count < kMaxBatchesPerPoll) continue;
     timer.schedule(timer.now);
     break;
   }
   is_idle_ = sent_end_ >= get_sendable_end();
+  if (!is_paced()) pacer_.record_idle();
   group_.advance_sent_end(sent_end_);
   group_.poll(is_started_ && is_idle_, timer);
 
-  const uint64_t read_ahead_size = !source_.get_reusable().empty()
-                                       ? kMaxReadAheadSize
-                                       : std::clamp(rate.get_byte_count(250ms), kMinReadAheadSize, kMaxReadAheadSize);
+  const uint64_t read_ahead_size = !source_.get_reusable().empty() ? kMaxReadAheadSize
+                                                                   : std::clamp(decision.rate.get_byte_count(250ms),
+                                                                                kMinReadAheadSize, kMaxReadAheadSize);
   const uint64_t skipped_size = source_.get_reusable().count_values({sent_end_, kMaxOffset});
   read_ahead_end_ = std::max(read_ahead_end_, sent_end_ + skipped_size + read_ahead_size);
   source_.set_read_ahead_end(read_ahead_end_);
@@ -68,12 +74,20 @@ void Transmitter::update_fallback(const RateGovernor::Decision& decision, Rate s
                     .sent_rate = sent_rate,
                     .pacing_rate = decision.rate,
                     .is_send_blocked = std::exchange(is_send_blocked_, false),
+                    .cause = decision.cause,
                     .is_group_policed = is_group_policed(head_.get_bindings(), now),
                     .is_demand_met = is_idle_ || decision.cause == RateLimitCause::kMaxRate},
                    now);
 }
 
-bool Transmitter::send_next(Rate rate, uint32_t min_packet_size, PollTimer& timer) {
+Offset Transmitter::find_live_frame(Rate rate) const {
+  // The announcement takes about this long to reach a member.
+  constexpr Duration kLeadTime = 2 * kHeartbeatInterval;
+  return source_.find_frame_begin(
+      std::min(sent_end_ + rate.get_byte_count(kLeadTime), source_.get_status().produced_end));
+}
+
+bool Transmitter::send_next(const RateGovernor::Decision& decision, uint32_t min_packet_size, PollTimer& timer) {
   const Range unsent{sent_end_, get_sendable_end()};
   if (!unsent.empty() && sent_end_ >= flow_limit_) update_flow_limit(timer.now);
   if (unsent.empty() || sent_end_ >= flow_limit_) return false;
@@ -89,7 +103,8 @@ bool Transmitter::send_next(Rate rate, uint32_t min_packet_size, PollTimer& time
   const uint32_t payload_size = group_.get_payload_size(min_packet_size);
   const Range batch{sent_end_,
                     std::min({skipped.empty() ? unsent.end : skipped.begin, context_.layout.get_run_end(sent_end_),
-                              sent_end_ + Pacer::compute_batch_size(rate, payload_size)})};
+                              sent_end_ + Pacer::compute_batch_size(decision.rate, payload_size,
+                                                                    decision.cause == RateLimitCause::kLoss)})};
   if (group_.is_active(context_.layout.get_stripe(batch.begin))) {
     if (!source_.prefetch(batch)) return false;
     if (!group_.send_data(source_, batch, payload_size, timer.now)) {
@@ -98,7 +113,7 @@ bool Transmitter::send_next(Rate rate, uint32_t min_packet_size, PollTimer& time
       return true;
     }
   }
-  pacer_.record_transmission(batch.size(), rate, 4ms, timer.now);
+  pacer_.record_transmission(batch.size(), decision.rate, timer.now);
   advance(batch.end);
   return true;
 }

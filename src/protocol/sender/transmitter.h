@@ -15,7 +15,7 @@ class Transmitter {
 
   /// Until this call only a log of a few runs is released. Continues from what the children hold.
   void start();
-  void poll(Rate rate, uint32_t min_packet_size, PollTimer& timer);
+  void poll(const RateGovernor::Decision& decision, uint32_t min_packet_size, PollTimer& timer);
   /// Call periodically, with the rate at which the log was sent during `interval`.
   void update_fallback(const RateGovernor::Decision& decision, Rate sent_rate, Duration interval, TimePoint now);
   /// Limits a stream to `size` bytes above its release point, or to one frame if that is more.
@@ -25,6 +25,10 @@ class Transmitter {
   bool is_group_suspended() const { return fallback_.is_group_suspended(); }
   /// True if the source or the spool window, and not the rate, held back the last poll.
   bool is_idle() const { return is_idle_; }
+  /// True if the rate held back the last poll.
+  bool is_paced() const { return is_started_ && !is_idle_ && sent_end_ < flow_limit_; }
+  /// See SenderState::frame_begin.
+  Offset find_live_frame(Rate rate) const;
   bool is_spool_window_full() const { return get_sendable_end() < source_.get_status().produced_end; }
   ServedLog get_served_log() const { return {source_, sent_end_}; }
   /// Log bytes transmitted, not counting skipped ones.
@@ -32,7 +36,7 @@ class Transmitter {
 
  private:
   /// Returns false if nothing more can be sent in this poll.
-  bool send_next(Rate rate, uint32_t min_packet_size, PollTimer& timer);
+  bool send_next(const RateGovernor::Decision& decision, uint32_t min_packet_size, PollTimer& timer);
   Offset get_sendable_end() const;
   void update_flow_limit(TimePoint now);
   void advance(Offset end);

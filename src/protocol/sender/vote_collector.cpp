@@ -19,8 +19,7 @@ VoteCollector::VoteCollector(const TransferContext& push, const std::shared_ptr<
     : context_{push.environment, Signed<Announcement>::create(build_vote_announcement(push, *topology), signer),
                kSenderIndex, topology},
       signer_(signer),
-      parent_role_(context_,
-                   [](StripeIndex, TimePoint) { return HeadState{.window_end = kMaxOffset, .is_attached = true}; }) {}
+      parent_role_(context_, [](const Probe& /*probe*/, TimePoint) { return HeadState{.is_attached = true}; }) {}
 
 std::vector<LabelVote> VoteCollector::handle_message(const Message& message, const Address& source_address,
                                                      TimePoint now) {

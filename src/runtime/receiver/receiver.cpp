@@ -115,10 +115,7 @@ class Receiver::Implementation final : private PacketSink {
         control_server_(runtime_.get_loop(), options_.data_directory, kControlSocketMode, create_control_handlers()),
         doctor_responder_(runtime_.get_environment(), create_doctor_inputs()),
         node_(runtime_.get_environment(),
-              {options_.name, runtime_.get_key_ring().get_verifier(), keyed_store_,
-               options_.uses_loss_driven_rate_control ? RateControllerKind::kLossDriven
-                                                      : RateControllerKind::kDeliveryRate,
-               is_named_after_host_},
+              {options_.name, runtime_.get_key_ring().get_verifier(), keyed_store_, is_named_after_host_},
               TimePoint::clock::now()) {
     disk_store_.audit_versions();
     reload_event_.watch(runtime_.get_loop(), [this] { reload_keys(); });

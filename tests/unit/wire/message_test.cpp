@@ -31,7 +31,7 @@ RC_GTEST_PROP(MessageTest, OnlyTheWholeEncodingDecodes,
 
 // Equals PACKET_PAYLOAD_BYTES in tools/testbed/spec.py, from which the benchmarks compute the cost of headers.
 TEST(DataHeaderTest, StandardIpv4PacketHasTheDocumentedPayloadSize) {
-  EXPECT_EQ(compute_payload_size(1500, 28), 1430U);
+  EXPECT_EQ(compute_payload_size(1500, 28), 1428U);
 }
 
 RC_GTEST_PROP(DataHeaderTest, RoundTripsEveryValidOffset,

@@ -1,0 +1,158 @@
+#include "protocol/rate/rate_estimator.h"
+
+#include <array>
+#include <cmath>
+
+namespace treecast {
+namespace {
+
+constexpr Duration kAveragePeriod = 80ms;
+/// Of the sustained rate and the random loss, and the time over which a queue is drained. It exceeds the feedback delay
+/// of a deep tree, for stability.
+constexpr Duration kLongPeriod = 600ms;
+/// A rate that exceeds its average by this factor is still multiplying.
+constexpr double kRampFactor = 1.5;
+
+constexpr Duration kBackfillDelayTarget = 500us;
+constexpr Duration kSourceDelayTarget = 1ms;
+constexpr Duration kRelayDelayTarget = 6ms;
+constexpr Duration kStreamDelayTarget = 25ms;
+/// An episode lasts until the queue is below this share of the target.
+constexpr double kDrainedShare = 0.25;
+constexpr double kMaxDrainShare = 0.25;
+/// Added over an episode's first second, because a queue that lasts is being refilled by other traffic.
+constexpr double kYieldShare = 0.15;
+
+constexpr double kMinHeadroom = 0.005;
+constexpr double kMaxHeadroom = 1.5;
+constexpr Duration kHeadroomDoublingTime = 120ms;
+constexpr Duration kHeadroomHalvingTime = 25ms;
+
+/// Assumed until it is measured, so that a lossy path starts as fast as a clean one.
+constexpr double kInitialRandomLoss = 0.05;
+constexpr double kMaxRandomLoss = 0.5;
+constexpr double kLossMargin = 0.01;
+
+/// A queue is certainly the path's own if less than this share of the sent rate passes, or if it is this long.
+constexpr double kOverloadShare = 0.7;
+constexpr Duration kOverloadDelay = 250ms;
+/// Any other queue takes a path to no less than this share of its peak, so that a loss-based flow cannot starve it.
+constexpr double kMinPeakShare = 0.5;
+constexpr double kPeakGrowthPerSecond = 0.15;
+
+/// Each sample moves the estimate towards the fair rate, by at most kMaxDrainShare, or upwards into a queue by this.
+constexpr double kMaxCongestedBalance = 1.1;
+constexpr double kBalanceExponent = 0.7;
+
+}  // namespace
+
+RateEstimator::RateEstimator(TrafficClass traffic_class, double share)
+    : traffic_class_(traffic_class),
+      share_(share),
+      estimate_{kInitialRate * share},
+      headroom_(kMaxHeadroom),
+      gain_(1 + kMaxHeadroom),
+      random_loss_(kInitialRandomLoss) {}
+
+void RateEstimator::add_sample(const PathSample& sample, uint32_t packet_size, Rate fair_rate) {
+  update_averages(sample);
+  const bool is_lossy = has_excess_loss(std::max<uint64_t>(sample.gap_size, packet_size));
+  const Duration delay_target = compute_delay_target(sample, packet_size);
+  const bool is_draining = congested_time_ > 0s && traffic_class_ == TrafficClass::kSource;
+  const bool has_queue = sample.queueing_delay > delay_target * (is_draining ? kDrainedShare : 1);
+  const bool should_yield = update_peak(sample, has_queue, is_lossy);
+
+  const double fair_factor =
+      fair_rate.is_zero() ? 1 : std::pow(fair_rate / (delivered_rate_ + Rate{1}), kBalanceExponent);
+  const double balance = std::clamp(fair_factor, 1 / (1 + kMaxDrainShare), 1 + kMaxDrainShare);
+  if (is_lossy || (has_queue && should_yield)) {
+    decrease_rate(sample, delay_target, is_lossy ? RateLimitCause::kLoss : RateLimitCause::kQueueing,
+                  std::min(balance, kMaxCongestedBalance));
+  } else {
+    increase_rate(sample.arrival_interval, balance);
+  }
+  if ((!has_queue && sent_rate_ < episode_rate_) || loss_ < random_loss_ / 4) {
+    random_loss_ = std::min(update_average(random_loss_, loss_, sample.arrival_interval, kLongPeriod), kMaxRandomLoss);
+  }
+}
+
+void RateEstimator::change_path(TrafficClass traffic_class, bool may_be_faster) {
+  traffic_class_ = traffic_class;
+  if (may_be_faster) headroom_ = std::max(headroom_, kMaxDrainShare);
+}
+
+void RateEstimator::update_averages(const PathSample& sample) {
+  const Duration interval = sample.arrival_interval;
+  const Rate delivered_rate = Rate::from_bytes(sample.received_size, interval);
+  const double loss = 1 - static_cast<double>(sample.received_size) / static_cast<double>(sample.sent_size);
+  const Duration period =
+      delivered_rate > delivered_rate_ * kRampFactor ? 0s : std::min(averaged_time_, kAveragePeriod);
+  sent_rate_ = update_average(sent_rate_, Rate::from_bytes(sample.sent_size, sample.send_interval), interval, period);
+  delivered_rate_ = update_average(delivered_rate_, delivered_rate, interval, period);
+  loss_ = update_average(loss_, loss, interval, period);
+  averaged_time_ = period + interval;
+}
+
+bool RateEstimator::has_excess_loss(uint64_t gap_size) const {
+  const double limit = random_loss_ + kLossMargin;
+  const double gap_share =
+      static_cast<double>(gap_size) / static_cast<double>(sent_rate_.get_byte_count(averaged_time_) + 1);
+  // Three standard deviations of the lost fraction, and one gap.
+  return loss_ > limit + 3 * std::sqrt(limit * gap_share) + gap_share;
+}
+
+Duration RateEstimator::compute_delay_target(const PathSample& sample, uint32_t packet_size) const {
+  const std::array<Duration, 4> targets{kBackfillDelayTarget, kSourceDelayTarget, kRelayDelayTarget,
+                                        kStreamDelayTarget};
+  // On a slow link, a full packet takes visibly longer than the small ones that set the base delay.
+  const Duration packet_time = std::max(delivered_rate_ * (1 / share_), kLowestRate).get_transmission_time(packet_size);
+  return targets.at(static_cast<size_t>(traffic_class_)) + 2 * (sample.jitter + packet_time);
+}
+
+bool RateEstimator::update_peak(const PathSample& sample, bool has_queue, bool is_lossy) {
+  const Rate passed_rate = get_passed_rate();
+  sustained_rate_ = update_average(sustained_rate_, passed_rate, sample.arrival_interval, kLongPeriod);
+  const bool is_overloaded = passed_rate < sent_rate_ * kOverloadShare || sample.queueing_delay > kOverloadDelay;
+  const bool has_ramp_ended = peak_rate_.is_zero() && passed_rate < sustained_rate_ * kRampFactor;
+  if (is_lossy || (has_queue && (is_overloaded || has_ramp_ended))) peak_rate_ = sustained_rate_ = passed_rate;
+  if (peak_rate_.is_zero()) return false;
+
+  peak_rate_ = std::max(peak_rate_, sustained_rate_);
+  if (traffic_class_ == TrafficClass::kBackfill) return true;
+  // Behind other traffic's queue, the peak may be far below the capacity. It rises until an overload corrects it.
+  if (has_queue && passed_rate < peak_rate_ * std::sqrt(kMinPeakShare)) {
+    peak_rate_ =
+        std::min(peak_rate_ * (1 + kPeakGrowthPerSecond * to_seconds(sample.arrival_interval)), kUnlimitedRate);
+  }
+  return passed_rate > peak_rate_ * kMinPeakShare;
+}
+
+void RateEstimator::decrease_rate(const PathSample& sample, Duration delay_target, RateLimitCause cause,
+                                  double balance) {
+  if (congested_time_ == 0s) episode_rate_ = get_passed_rate();
+  congested_time_ += sample.arrival_interval;
+  const Duration excess_delay = std::max<Duration>(sample.queueing_delay - delay_target / 2, 0s);
+  double drain_share = to_seconds(excess_delay) / to_seconds(kLongPeriod) + kMinHeadroom +
+                       kYieldShare * std::pow(std::min(to_seconds(congested_time_), 1.0), 2);
+  // Going well below the passed rate tests whether the tolerated loss is random.
+  if (cause == RateLimitCause::kLoss) drain_share += get_tolerated_loss() / 2 + 2 * kLossMargin;
+  const Rate rate = get_passed_rate() * (1 - std::min(drain_share, kMaxDrainShare));
+  const Rate min_rate = traffic_class_ == TrafficClass::kBackfill ? kProgressRate : kLowestRate;
+  estimate_ = {std::max(rate * balance, min_rate * share_), cause};
+  gain_ = rate / (sent_rate_ + Rate{1});
+  const Duration interval = std::min(sample.arrival_interval, kHeadroomDoublingTime);
+  headroom_ = std::max(headroom_ / std::exp2(to_seconds(interval) / to_seconds(kHeadroomHalvingTime)), kMinHeadroom);
+}
+
+void RateEstimator::increase_rate(Duration interval, double balance) {
+  congested_time_ = {};
+  const Rate rate = std::min(sent_rate_, get_passed_rate()) * (balance + headroom_);
+  estimate_.rate = std::min(std::max(rate, estimate_.rate), kUnlimitedRate);
+  gain_ = 1 + headroom_;
+  headroom_ *= std::exp2(std::min(to_seconds(interval) / to_seconds(kHeadroomDoublingTime), 1.0));
+  if (headroom_ < kMaxHeadroom) return;
+  headroom_ = kMaxHeadroom;
+  estimate_.cause = RateLimitCause::kProbing;
+}
+
+}  // namespace treecast

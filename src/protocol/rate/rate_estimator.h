@@ -1,0 +1,87 @@
+#pragma once
+
+#include "protocol/rate/pacer.h"
+#include "protocol/rate/path_monitor.h"
+#include "wire/summary.h"
+
+namespace treecast {
+
+struct RateEstimate {
+  Rate rate = kInitialRate;
+  RateLimitCause cause = RateLimitCause::kProbing;
+};
+
+/// On a shared link, a path yields to those of later classes, because they tolerate a longer queue.
+enum class TrafficClass : uint8_t {
+  kBackfill,  ///< A push's old data.
+  kSource,    ///< A push's live data, from the group or the sender. The sender follows these paths' estimates.
+  kRelay,     ///< A push's live data, from a member.
+  kStream,
+};
+
+/// Estimates the rate at which one path, from a parent or a group source, may be sent to. Paths that share a
+/// bottleneck see the same queue and loss, and so divide it without knowing of each other.
+///
+///   probing --a standing queue, or more loss than at lower rates--> congested --neither--> probing
+///
+/// While probing, the estimate is the sent rate plus a headroom that doubles steadily, like Copa's velocity. While
+/// congested, it is the delivered rate less what drains the queue, as in Google Congestion Control, and the headroom
+/// shrinks. Both start from a measured rate, so delayed or repeated feedback does not compound.
+class RateEstimator {
+ public:
+  /// `share` is the part of a transfer that the path carries.
+  RateEstimator(TrafficClass traffic_class, double share);
+
+  /// `fair_rate` is the goodput that would keep the path level with the member's other paths, or zero if there are
+  /// none.
+  void add_sample(const PathSample& sample, uint32_t packet_size, Rate fair_rate = {});
+  /// Continues from the present estimate on another path.
+  void change_path(TrafficClass traffic_class, bool may_be_faster);
+
+  const RateEstimate& get_estimate() const { return estimate_; }
+  /// The estimate less the loss that the path has at any rate.
+  Rate get_goodput() const { return estimate_.rate * (1 - get_tolerated_loss()); }
+  Rate get_sent_rate() const { return sent_rate_; }
+  Rate get_delivered_rate() const { return delivered_rate_; }
+  /// The factor by which the path alone, without `fair_rate`, would have the sent rate changed.
+  double get_gain() const { return gain_; }
+
+ private:
+  void update_averages(const PathSample& sample);
+  bool has_excess_loss(uint64_t gap_size) const;
+  Duration compute_delay_target(const PathSample& sample, uint32_t packet_size) const;
+  /// Updates peak_rate_. Returns true if the path should give way to the queue, if there is one.
+  bool update_peak(const PathSample& sample, bool has_queue, bool is_lossy);
+  void decrease_rate(const PathSample& sample, Duration delay_target, RateLimitCause cause, double balance);
+  void increase_rate(Duration interval, double balance);
+  double get_tolerated_loss() const { return std::min(loss_, random_loss_); }
+  /// What passed the bottleneck, before or after random loss.
+  Rate get_passed_rate() const { return delivered_rate_ * (1 / (1 - get_tolerated_loss())); }
+
+  TrafficClass traffic_class_;
+  double share_;
+  RateEstimate estimate_;
+  double headroom_;
+  double gain_;
+  Duration congested_time_{};  ///< Of the current episode.
+
+  // Moving averages over averaged_time_.
+  Duration averaged_time_{};
+  Rate sent_rate_;
+  Rate delivered_rate_;
+  double loss_ = 0;
+
+  Rate episode_rate_ = kUnlimitedRate;  ///< What passed at the start of the latest episode.
+  double random_loss_;                  ///< The loss that remains below episode_rate_.
+  Rate sustained_rate_;
+  Rate peak_rate_;  ///< The highest sustained rate since the latest overload. Zero during the start-up.
+};
+
+/// An exponentially weighted moving average with the time constant `period`.
+template <typename T>
+T update_average(T average, T value, Duration interval, Duration period) {
+  const double weight = to_seconds(interval) / to_seconds(interval + period);
+  return average * (1 - weight) + value * weight;
+}
+
+}  // namespace treecast

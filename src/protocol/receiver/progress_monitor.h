@@ -1,0 +1,66 @@
+#pragma once
+
+#include "protocol/rate/rate_estimator.h"
+
+namespace treecast {
+
+/// A member's position at its live cursor, in bytes.
+struct ProgressSample {
+  Duration interval{};
+  Rate sender_rate;
+  Duration round_trip_time{};  ///< To the nearest parent, so mostly the queues of the member's own link.
+  uint64_t window_size = 0;
+  uint64_t arrived_size = 0;     ///< New bytes during the interval, at either cursor.
+  uint64_t distance = 0;         ///< From the first unstored byte to the last sent one.
+  uint64_t missing_size = 0;     ///< Sent and not received.
+  uint64_t transit_size = 0;     ///< Sent after the last byte that has arrived.
+  uint64_t obtainable_size = 0;  ///< Requested from parents that hold it, as far as most stripes have such a backlog.
+  uint64_t unstored_size = 0;    ///< Whole frames that wait for storage.
+};
+
+/// The one measure of a member's progress: how many seconds of data it is behind. From that follow the rate that it
+/// asks of the sender, whether it can follow the sender at all, and whether it is fit to be a parent.
+class ProgressMonitor {
+ public:
+  /// `cycle_size` is one run of each stripe, by which the stripes are out of step in any case.
+  ProgressMonitor(uint64_t cycle_size, bool has_group);
+
+  void add_sample(const ProgressSample& sample);
+
+  Rate get_goodput() const { return goodput_; }
+  Rate get_peak_goodput() const { return peak_goodput_; }
+  /// The sender's rate at which the member's backlog would settle at its target.
+  const RateEstimate& get_backlog_limit() const { return backlog_limit_; }
+  /// True if the member is behind its own parents, so that its link, CPU or disk is the limit.
+  bool is_slow() const { return is_slow_; }
+  /// True if it is so slow that its children should leave.
+  bool is_slow_head() const { return is_slow_head_; }
+  /// True if the member has kept falling behind the sender although data arrived, wherever the limit is.
+  bool is_lagging() const { return is_lagging_; }
+  /// True if the member could follow the sender, but has missed much, as after a late start, a pause or an outage.
+  bool is_late() const { return is_late_; }
+
+ private:
+  void update_backlog_limit(const ProgressSample& sample, double progress_size, uint64_t target_size);
+  void update_slowness(const ProgressSample& sample);
+  void update_deficit(const ProgressSample& sample, double progress_size, uint64_t target_size);
+  void update_lateness(const ProgressSample& sample, uint64_t target_size);
+
+  uint64_t cycle_size_;
+  bool has_group_;
+  uint64_t unstored_size_ = 0;
+  Rate pace_;  ///< The sender's rate when it last sent.
+  Rate goodput_;
+  Rate peak_goodput_;
+  double progress_rate_ = 0;  ///< Bytes per second that arrive and do not queue for storage.
+  RateEstimate backlog_limit_{kUnlimitedRate};
+  Duration deficit_{};    ///< The time lost to the sender while data arrived.
+  Duration outage_time_;  ///< The time lost without arrivals, since the member was last in step.
+  uint32_t lagging_count_ = 0;
+  bool is_slow_ = false;
+  bool is_slow_head_ = false;
+  bool is_lagging_ = false;
+  bool is_late_ = false;
+};
+
+}  // namespace treecast

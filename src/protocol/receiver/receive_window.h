@@ -1,0 +1,38 @@
+#pragma once
+
+#include "protocol/log_store.h"
+
+namespace treecast {
+
+/// The parts of the log that a member holds in RAM until they can be stored: one window at each cursor.
+///
+///   | stored | back-fill window |  hole  | stored | live window | not yet sent
+///
+/// Without a hole there is only the live window.
+class ReceiveWindow {
+ public:
+  ReceiveWindow(const Replica& replica, uint64_t run_size);
+
+  /// Sizes the windows for data that arrives at `rate`, from parents that are up to `round_trip_time` away.
+  void resize(Rate rate, Duration round_trip_time);
+
+  Range get_live_window() const;
+  /// Empty unless there is a hole.
+  Range get_backfill_window() const;
+  /// Returns the part of `offsets` that may be buffered.
+  Range find_acceptable(Range offsets) const;
+
+  /// The RAM of one window.
+  uint64_t get_size() const { return size_; }
+  /// The size of `offsets` in which skipped bytes, which need no RAM, count at a fraction.
+  uint64_t compute_weighted_size(Range offsets) const;
+  uint64_t count_skipped(Range offsets) const;
+
+ private:
+  const Replica& replica_;
+  const uint64_t min_size_;
+  uint64_t size_ = 0;
+  uint64_t span_ = 0;  ///< Of the live window, in log bytes.
+};
+
+}  // namespace treecast

@@ -1,0 +1,154 @@
+#include "protocol/receiver/parent_selector.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+#include <utility>
+
+namespace treecast {
+namespace {
+
+/// A child in two sites of two racks of six hosts. Every node answers at once, with its entry in `states`.
+class ParentSelectorTest : public testing::Test, private Transport {
+ protected:
+  static constexpr Offset kNeeded = 10'000;
+  static constexpr HeadState kLevel{{0, kNeeded}, kNeeded};
+  static constexpr HeadState kAhead{{0, 2 * kNeeded}, 2 * kNeeded};
+
+  ParentSelectorTest() {
+    std::vector<RosterRow> rows;
+    rows.reserve(24);
+    for (int index = 0; index < 24; ++index) {
+      rows.push_back({fmt::format("n{}", index), Address::from_ipv4(0x7f000001 + index, 1), std::to_string(index / 12),
+                      std::to_string(index / 6)});
+    }
+    context.topology = build_topology(build_roster(rows), {});
+    for (MemberIndex member = 0; member < rows.size(); ++member) states[member] = kLevel;
+    states[kSenderIndex] = kAhead;
+  }
+
+  /// Makes the child the first member of the remote site whose planned parent is at `distance`.
+  void select_child(Distance distance) {
+    for (context.self = 12; compute_distance(context, get_planned_parent()) != distance;) ++context.self;
+    parent = get_planned_parent();
+  }
+  MemberIndex get_planned_parent() const { return context.topology->plan.get_parent(0, context.self); }
+
+  void run_for(Duration duration) {
+    for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 35ms) {
+      if (!binding_ || binding_->get_parent() != parent) binding_.emplace(context, parent, 1);
+      binding_->send_request({}, now_);
+      if (states.contains(parent)) {
+        binding_->handle_heartbeat(create_reply(parent, 1), now_);
+        selector.assess_parent(parent, states[parent], requirement);
+      }
+      for (const auto& [node, token] : std::exchange(probes_, {})) {
+        if (states.contains(node)) selector.handle_reply(create_reply(node, token), node, requirement, now_);
+      }
+      parent = selector.poll(*binding_, requirement, now_).value_or(parent);
+    }
+  }
+
+  Environment environment{*this, std::mt19937_64(1),
+                          [](LogLevel, const std::string&) {}};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  TransferContext context{environment, {{.run_size = 1}}};
+  ParentSelector selector{context, 0, BindingRole::kLive};
+  ParentRequirement requirement{
+      .needed_offset = kNeeded, .leading_end = kNeeded, .margin = 1000, .is_relay = true, .is_striped = true};
+  std::map<MemberIndex, HeadState> states;
+  MemberIndex parent = 0;
+  size_t probe_count = 0;
+
+ private:
+  Heartbeat create_reply(MemberIndex node, Token token) {
+    return {.child_token = token,
+            .is_accepting = true,
+            .timestamp = to_timestamp(now_),
+            .echoed_timestamp = to_timestamp(now_),
+            .is_reply = true,
+            .head = states[node]};
+  }
+  void send_message(const Destination& destination, const Message& message) override {
+    const auto* probe = std::get_if<Probe>(&message.body);
+    if (probe == nullptr) return;
+    const std::vector<Member>& members = context.topology->roster.members;
+    const auto member = std::ranges::find(members, destination.address, &Member::address);
+    probes_.emplace_back(member == members.end() ? kSenderIndex : member - members.begin(), probe->child_token);
+    ++probe_count;
+  }
+  bool send_data(const Destination&, const DataHeader&, uint64_t, uint32_t, LogReader&) override { return true; }
+  void join_group(const Channel&) override {}
+  void leave_group(const Channel&) override {}
+
+  TimePoint now_;
+  std::optional<ParentBinding> binding_;
+  std::vector<std::pair<MemberIndex, Token>> probes_;
+};
+
+TEST_F(ParentSelectorTest, HealthyPlannedParentCausesNoProbe) {
+  select_child(Distance::kRack);
+  run_for(10s);
+  EXPECT_EQ(parent, get_planned_parent());
+  EXPECT_EQ(probe_count, 0);
+}
+
+TEST_F(ParentSelectorTest, LeavesASilentParentAndReturnsToIt) {
+  select_child(Distance::kRack);
+  states.erase(parent);
+  run_for(1s);
+  EXPECT_NE(parent, get_planned_parent());
+  states[get_planned_parent()] = kLevel;
+  run_for(5s);
+  EXPECT_EQ(parent, get_planned_parent());
+}
+
+TEST_F(ParentSelectorTest, LeavesAParentOnlyIfAllOfItsStripesTrail) {
+  select_child(Distance::kRack);
+  requirement.leading_end = 2 * kNeeded;
+  for (auto& [node, state] : states) state.leading_end = 2 * kNeeded;
+  run_for(2s);
+  EXPECT_EQ(parent, get_planned_parent());
+  states[parent] = kLevel;
+  run_for(500ms);
+  EXPECT_NE(parent, get_planned_parent());
+}
+
+TEST_F(ParentSelectorTest, SiteEntryFetchesOldBytesFromItsRackWhileTheRackHoldsThem) {
+  select_child(Distance::kRemote);
+  requirement.is_behind = true;
+  states[parent] = kAhead;
+  run_for(2s);
+  EXPECT_EQ(parent, get_planned_parent());
+  for (auto& [node, state] : states) state = kAhead;
+  run_for(3s);
+  EXPECT_EQ(compute_distance(context, parent), Distance::kRack);
+  requirement.needed_offset = requirement.leading_end = 2 * kNeeded;
+  run_for(1s);
+  EXPECT_EQ(parent, get_planned_parent());
+}
+
+TEST_F(ParentSelectorTest, OrphanTakesTheLeastLoadedOfEquallyNearNodes) {
+  select_child(Distance::kRemote);
+  for (auto& [node, state] : states) state.relay_count = 10;
+  const MemberIndex least_loaded = list_parent_candidates(context, 0).at(2).node;
+  states[least_loaded].relay_count = 8;
+  states.erase(parent);
+  run_for(1s);
+  EXPECT_EQ(parent, least_loaded);
+}
+
+TEST_F(ParentSelectorTest, DataExpiresOnlyIfNoNodeRetainsIt) {
+  select_child(Distance::kRack);
+  const MemberIndex holder = list_parent_candidates(context, 0).back().node;
+  for (auto& [node, state] : states) state.available = {kNeeded + 1, 2 * kNeeded};
+  states[holder] = kAhead;
+  run_for(10s);
+  EXPECT_EQ(parent, holder);
+  EXPECT_FALSE(selector.is_data_expired());
+  states[holder].available.begin = kNeeded + 1;
+  run_for(10s);
+  EXPECT_TRUE(selector.is_data_expired());
+}
+
+}  // namespace
+}  // namespace treecast

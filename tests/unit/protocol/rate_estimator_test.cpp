@@ -1,0 +1,117 @@
+#include "protocol/rate/rate_estimator.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace treecast {
+namespace {
+
+/// One paced path through a drop-tail link, measured by a PathMonitor. The source follows the estimate at once.
+class RateEstimatorTest : public testing::Test {
+ protected:
+  static constexpr uint32_t kPacketSize = 1500;
+
+  struct Outcome {
+    double utilization = 0;  ///< Of the link, before random loss.
+    double overflow = 0;     ///< The fraction of packets that the queue dropped.
+    Duration max_delay{};
+  };
+
+  RateEstimatorTest() { monitor_.record_message(to_timestamp(now_), now_); }
+
+  Outcome run_for(Duration duration) {
+    Outcome outcome;
+    double sent_count = 0;
+    double passed_count = 0;
+    for (const TimePoint end_time = now_ + duration; now_ < end_time; ++sent_count) {
+      now_ += estimator.get_estimate().rate.get_transmission_time(kPacketSize);
+      const DataHeader header{.timestamp = to_timestamp(now_), .path_count = to_path_count(sent_size_)};
+      sent_size_ += kPacketSize;
+      if (link_time_ - now_ > queue_limit) continue;
+      link_time_ = std::max(link_time_, now_) + capacity.get_transmission_time(kPacketSize);
+      outcome.max_delay = std::max(outcome.max_delay, link_time_ - now_);
+      ++passed_count;
+      if (std::bernoulli_distribution(random_loss)(random_)) continue;
+      const Duration clock_error = from_seconds(to_seconds(now_.time_since_epoch()) * clock_drift);
+      monitor_.record_data(header, kPacketSize, link_time_ + foreign_delay + clock_error);
+      if (const std::optional<PathSample> sample = monitor_.take_sample()) estimator.add_sample(*sample, kPacketSize);
+    }
+    outcome.utilization = passed_count * kPacketSize / static_cast<double>(capacity.get_byte_count(duration));
+    outcome.overflow = 1 - passed_count / sent_count;
+    return outcome;
+  }
+
+  RateEstimator estimator{TrafficClass::kSource, 1};
+  Rate capacity = Rate::from_mbit(100);
+  Duration queue_limit = 200ms;
+  Duration foreign_delay{};
+  double random_loss = 0;
+  double clock_drift = 0;
+
+ private:
+  TimePoint now_;
+  TimePoint link_time_;
+  uint64_t sent_size_ = 0;
+  PathMonitor monitor_;
+  std::mt19937 random_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp): reproducible.
+};
+
+TEST_F(RateEstimatorTest, FillsALinkWithoutFillingItsQueue) {
+  run_for(2s);
+  const Outcome outcome = run_for(10s);
+  EXPECT_GT(outcome.utilization, 0.97);
+  EXPECT_LT(outcome.max_delay, 20ms);
+}
+
+TEST_F(RateEstimatorTest, FollowsTheCapacityDownAndUp) {
+  run_for(3s);
+  for (const double mbit : {10, 400}) {
+    capacity = Rate::from_mbit(mbit);
+    run_for(3s);
+    const Outcome outcome = run_for(3s);
+    EXPECT_GT(outcome.utilization, 0.95) << mbit;
+    EXPECT_EQ(outcome.overflow, 0) << mbit;
+  }
+}
+
+TEST_F(RateEstimatorTest, RandomLossDoesNotLowerTheRate) {
+  for (const double loss : {0.05, 0.2}) {
+    random_loss = loss;
+    run_for(8s);
+    EXPECT_GT(run_for(10s).utilization, 0.9) << loss;
+  }
+}
+
+TEST_F(RateEstimatorTest, LossAloneHoldsTheRateAtAPolicer) {
+  queue_limit = 500us;
+  run_for(3s);
+  const Outcome outcome = run_for(30s);
+  EXPECT_GT(outcome.utilization, 0.93);
+  EXPECT_LT(outcome.overflow, 0.08);
+}
+
+TEST_F(RateEstimatorTest, KeepsAShareBehindAQueueThatItCannotDrain) {
+  run_for(3s);
+  foreign_delay = 30ms;
+  const Outcome outcome = run_for(3s);
+  EXPECT_GT(outcome.utilization, 0.3);
+  EXPECT_LT(outcome.utilization, 0.75);
+}
+
+TEST_F(RateEstimatorTest, ClockDriftIsNoQueue) {
+  clock_drift = 200e-6;
+  run_for(60s);
+  EXPECT_GT(run_for(10s).utilization, 0.97);
+}
+
+TEST_F(RateEstimatorTest, OutageLeavesTheEstimate) {
+  run_for(3s);
+  random_loss = 1;
+  run_for(1s);
+  random_loss = 0;
+  EXPECT_GT(run_for(300ms).utilization, 0.9);
+}
+
+}  // namespace
+}  // namespace treecast
