@@ -18,8 +18,9 @@ struct KeptLog {
 struct KeptLogsRequest {
   std::string dataset;
   std::optional<std::string> label;  ///< Selects the published version. Default: the current one.
+  uint8_t dscp = 0;                  ///< For the reply.
 
-  void visit_fields(auto& visit) { visit(dataset, label); }
+  void visit_fields(auto& visit) { visit(dataset, label, dscp); }
 };
 
 struct KeptLogs {
@@ -38,8 +39,9 @@ struct FrameFileRequest {
   TransferId log_id = 0;
   RangeSet ranges;
   uint64_t part_size = 0;
+  uint8_t dscp = 0;  ///< For the replies.
 
-  void visit_fields(auto& visit) { visit(dataset, Fixed{log_id}, ranges, part_size); }
+  void visit_fields(auto& visit) { visit(dataset, Fixed{log_id}, ranges, part_size, dscp); }
 };
 
 struct FrameFilePart {

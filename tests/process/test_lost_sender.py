@@ -1,9 +1,10 @@
 """A sender on another host, which has the key and perhaps the source, but no state."""
 
 import shutil
+import signal
 
 import pytest
-from support import DATASET, MB, check_delivery, generate_source, push_dataset, start_slow_push
+from support import DATASET, MB, check_delivery, generate_source, push_dataset, start_slow_push, write_roster
 
 from tools.testbed.datasets import hash_files, invert_bytes, list_files_by_size
 from tools.testbed.polling import wait_until
@@ -46,6 +47,17 @@ def test_interrupted_push_is_finished_without_resending_stored_bytes(cluster, op
     assert report["counters"]["data_bytes_sent"] < 14.2 * MB
     for receiver in cluster.receivers:
         assert receiver.get_transfer(DATASET)["reused_bytes"] > 6 * MB
+
+
+def test_reloaded_roster_is_asked_if_the_first_was_silent(cluster):
+    cluster.receivers[0].kill()
+    running_roster = write_roster(cluster, cluster.receivers[1:])
+    write_roster(cluster, cluster.receivers[:1]).rename(cluster.roster_path)
+    sender = start_other_sender(cluster, "send", generate_source(cluster))
+    wait_until(sender.get_status, "the sender is running")
+    running_roster.rename(cluster.roster_path)
+    sender.send_signal(signal.SIGHUP)
+    assert sender.wait_for_report(timeout_s=60)["delivered"] == [receiver.name for receiver in cluster.receivers[1:]]
 
 
 def test_rollback_needs_no_state(cluster):

@@ -35,7 +35,7 @@ bool FrameFileFetcher::poll(PollTimer& timer) {
     if (holder_index_ >= inputs_.source.holders.size()) return true;
     const LogHolder& holder = inputs_.source.holders[holder_index_];
     inputs_.send_request(holder.member, FrameFileRequest{inputs_.dataset, inputs_.source.log.identity.id, batch.missing,
-                                                         inputs_.part_size});
+                                                         inputs_.part_size, inputs_.dscp});
     batch.due_time =
         timer.now + 2 * holder.round_trip_time + kMinRetransmissionTimeout * (1 << batch.unanswered_count++);
     timer.schedule(batch.due_time);

@@ -14,6 +14,7 @@ class FrameFileFetcher {
     Rate max_rate = kUnlimitedRate;
     RequestSender send_request;
     std::function<void(uint64_t offset, Bytes bytes)> write_batch;  ///< Called once for each byte, in any order.
+    uint8_t dscp = 0;
   };
 
   FrameFileFetcher(Inputs inputs, TimePoint now)

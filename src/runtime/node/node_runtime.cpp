@@ -39,6 +39,7 @@ NodeRuntime::NodeRuntime(const EndpointOptions& options, const std::vector<Recei
 void NodeRuntime::run_until(const StopEvent& stop_event,
                             const std::function<std::optional<TimePoint>(TimePoint)>& poll) {
   loop_.watch_descriptor(stop_event.get_descriptor(), [] {});
+  turn_start_time_ = kInfiniteFuture;
   while (!stop_event.is_set()) {
     const TimePoint now = TimePoint::clock::now();
     const std::optional<TimePoint> poll_deadline = poll(now);

@@ -24,15 +24,17 @@ std::vector<MessageBody> build_replies(const Path& data_directory, const Message
 }  // namespace
 
 void KeptLogServer::handle_message(const Message& message, const Address& source_address) {
-  const bool is_request =
-      std::holds_alternative<KeptLogsRequest>(message.body) || std::holds_alternative<FrameFileRequest>(message.body);
-  if (!is_request || pending_request_count_ == kMaxPendingRequestCount) return;
+  const auto* logs_request = std::get_if<KeptLogsRequest>(&message.body);
+  const auto* file_request = std::get_if<FrameFileRequest>(&message.body);
+  if ((!logs_request && !file_request) || pending_request_count_ == kMaxPendingRequestCount) return;
+  const Destination destination{.address = source_address,
+                                .channel = {.dscp = logs_request ? logs_request->dscp : file_request->dscp}};
   ++pending_request_count_;
   jobs_.submit(
       executor_, [directory = data_directory_, request = message.body] { return build_replies(directory, request); },
-      [this, message, source_address](std::vector<MessageBody> replies) {
+      [this, message, destination](std::vector<MessageBody> replies) {
         for (MessageBody& reply : replies) {
-          transport_.send_message({.address = source_address}, {std::move(reply), message.transfer_id, message.origin});
+          transport_.send_message(destination, {std::move(reply), message.transfer_id, message.origin});
         }
       });
 }

@@ -24,8 +24,10 @@ MemberHistory::MemberHistory(NodeRuntime& runtime, const SendConfiguration& conf
       query_id_(generate_random<TransferId>()) {}
 
 void MemberHistory::start_survey(std::optional<std::string> label) {
-  survey_.emplace(KeptLogsRequest{store_.get_name(), std::move(label)}, topology_->roster.members.size(), query_id_,
-                  std::bind_front(&MemberHistory::send_request, this));
+  label_ = std::move(label);
+  topology_ = configuration_.topology;
+  survey_.emplace(KeptLogsRequest{store_.get_name(), label_, configuration_.announcement.dscp},
+                  topology_->roster.members.size(), query_id_, std::bind_front(&MemberHistory::send_request, this));
 }
 
 void MemberHistory::start_import(const CommonLog& log, const Digest& configuration_digest) {
@@ -54,6 +56,7 @@ void MemberHistory::handle_message(const Message& message, TimePoint now) {
 
 TimePoint MemberHistory::poll(TimePoint now) {
   if (error_) throw Error(*error_);
+  if (survey_ && topology_ != configuration_.topology) start_survey(label_);
   PollTimer timer(now);
   if (survey_ && survey_->poll(timer)) {
     published_log_ = survey_->find_common_log(&KeptLogs::published);
@@ -93,7 +96,7 @@ void MemberHistory::start_download(TimePoint now) {
       FrameFileFetcher::Inputs{store_.get_name(), source,
                                std::min(kMaxFrameFilePartSize, announcement.max_packet_size - kMaxPartOverhead),
                                std::min(announcement.max_rate, announcement.max_site_rate),
-                               std::bind_front(&MemberHistory::send_request, this), write_batch},
+                               std::bind_front(&MemberHistory::send_request, this), write_batch, announcement.dscp},
       now);
 }
 

@@ -40,9 +40,10 @@ class MemberHistory {
 
   NodeRuntime& runtime_;
   const SendConfiguration& configuration_;
-  const std::shared_ptr<const Topology> topology_;
+  std::shared_ptr<const Topology> topology_;  ///< Of the survey. A reload replaces that of configuration_.
   SenderStore& store_;
   const TransferId query_id_;
+  std::optional<std::string> label_;
   std::optional<KeptLogSurvey> survey_;
   std::optional<CommonLog> published_log_;
   std::optional<CommonLog> unfinished_log_;
