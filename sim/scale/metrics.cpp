@@ -70,7 +70,7 @@ void Metrics::add_sample() {
   for (MemberIndex member = 0; member < stalls_.size(); ++member) {
     MemberStalls& stalls = stalls_[member];
     const Offset durable_end = transfer_.disks[member].durable_end;
-    const Offset confirmed_end = sender ? sender->get_session().get_members()[member].confirmed_end : 0;
+    const Offset confirmed_end = sender ? sender->get_record(member).confirmed_end : 0;
     const Duration stall = std::max(stalls.durable.add_sample(now, durable_end, durable_end < expected_end),
                                     stalls.confirmed.add_sample(now, confirmed_end, confirmed_end < expected_end));
     if (stall <= stalls.longest) continue;
@@ -156,7 +156,7 @@ Json Metrics::describe_ejections() const {
   uint32_t ejection_count = 0;
   uint32_t survivor_count = 0;
   for (const Notice& notice : transfer_.sender_disk.notices) {
-    if (!notice.reason) continue;
+    if (!notice.reason || notice.reason == EjectionReason::kRemoved) continue;
     const MemberIndex member = cluster_.get_topology()->roster.find_member(notice.member_name).value();
     members_by_reason[std::string(to_string(*notice.reason))].push_back(member);
     ++ejection_count;

@@ -105,6 +105,17 @@ NodeAction parse_directed_action(const std::string& action, const std::string& v
   };
 }
 
+/// Reloads a roster without `count` random survivors among `nodes`. Members that were omitted before return.
+void omit_members(VirtualTransfer& transfer, Range nodes, uint64_t count) {
+  RangeSet omitted_nodes;
+  while (omitted_nodes.count_values() < count && !transfer.faulted_nodes.contains(nodes)) {
+    const Range node =
+        Range::from_value(transfer.cluster.get_sender().get_random().draw_integer(nodes.begin, nodes.end - 1));
+    if (transfer.faulted_nodes.insert(node) > 0) omitted_nodes.insert(node);
+  }
+  transfer.log.set_topology(build_subset_topology(transfer.cluster, omitted_nodes));
+}
+
 /// Returns an empty function for an unknown action.
 NodeAction parse_action(const std::string& action, const std::string& value, Target target, VirtualTransfer& transfer) {
   Cluster& cluster = transfer.cluster;
@@ -121,6 +132,8 @@ NodeAction parse_action(const std::string& action, const std::string& value, Tar
   if (action == "block-input") return call_once([=, &cluster] { cluster.block_input(target.nodes); });
   if (action == "block-output") return call_once([=, &cluster] { cluster.block_output(target.nodes); });
   if (action == "heal") return call_once([&] { cluster.get_network().remove_partitions(); });
+  if (action == "omit")
+    return call_once(std::bind_front(omit_members, std::ref(transfer), target.nodes, parse_size(value)));
   if (action == "disk-rate") {
     return
         [&, rate = parse_positive_rate(value)](Node& node) { transfer.disks.at(node.get_index()).write_rate = rate; };

@@ -9,10 +9,14 @@ namespace treecast::sim {
 struct VirtualLog {
   static constexpr Digest kDigest{1};
 
-  std::shared_ptr<const Topology> topology;
+  std::shared_ptr<const Topology> topology;                      ///< Of the sender's roster file.
+  std::map<Digest, std::shared_ptr<const Topology>> topologies;  ///< All so far, by roster digest.
   Offset end = 0;
   uint64_t frame_size = 0;
 
+  void set_topology(const std::shared_ptr<const Topology>& next) {
+    topology = topologies[RosterReference::compute(next->encoded_roster).digest] = next;
+  }
   /// The highest frame boundary at or below `offset`.
   Offset round_down_to_frame(Offset offset) const {
     if (offset >= end) return end;

@@ -107,8 +107,9 @@ std::vector<StoredTransfer> VirtualStorage::load_transfers() {
 std::shared_ptr<const TopologyLoad> VirtualStorage::load_topology(const Signed<Announcement>& announcement,
                                                                   std::optional<Bytes> fetched_roster) {
   if (fetched_roster) disk_.cached_roster = announcement.value.roster;
-  return std::make_shared<TopologyLoad>(
-      TopologyLoad{false, disk_.cached_roster == announcement.value.roster ? log_.topology : nullptr});
+  return std::make_shared<TopologyLoad>(TopologyLoad{false, disk_.cached_roster == announcement.value.roster
+                                                                ? log_.topologies.at(disk_.cached_roster.digest)
+                                                                : nullptr});
 }
 
 std::unique_ptr<Replica> VirtualStorage::open_replica(const Signed<Announcement>& announcement) {

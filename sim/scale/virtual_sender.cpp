@@ -61,17 +61,29 @@ void VirtualSource::update_buffer_usage() {
 VirtualSender::VirtualSender(Node& node, Cluster& cluster, const VirtualLog& log, const VirtualSenderOptions& options,
                              VirtualSenderDisk& disk)
     : node_(node),
+      cluster_(cluster),
+      log_(log),
+      options_(options),
       disk_(disk),
-      source_(node, log, options, disk.source_status),
-      session_(node.get_environment(),
-               {build_announcement(cluster, options, ++disk.generation), options.policy, log.topology,
-                cluster.get_signer(), source_, *this},
-               node.get_local_time()) {}
+      source_(node, log, options, disk.source_status) {
+  start_session(std::nullopt);
+}
+
+void VirtualSender::start_session(const std::optional<SenderSession::Handover>& handover) {
+  topology_ = log_.topology;
+  nodes_.emplace(cluster_, *topology_);
+  session_.emplace(node_.get_environment(),
+                   SenderSession::Inputs{build_announcement(cluster_, options_, ++disk_.generation), options_.policy,
+                                         topology_, cluster_.get_signer(), source_, *this},
+                   node_.get_local_time(), handover);
+}
 
 TimePoint VirtualSender::poll(TimePoint now) {
-  const TimePoint deadline = session_.is_finished() ? kInfiniteFuture : session_.poll(now);
-  session_.take_events();
-  if (!verdict_time_ && session_.get_verdict()) verdict_time_ = node_.get_virtual_time();
+  if (const auto handover = topology_ != log_.topology ? session_->prepare_handover() : std::nullopt)
+    start_session(handover);
+  const TimePoint deadline = session_->is_finished() ? kInfiniteFuture : session_->poll(now);
+  session_->take_events();
+  if (!verdict_time_ && session_->get_verdict()) verdict_time_ = node_.get_virtual_time();
   return deadline;
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "protocol/sender/sender_session.h"
-#include "sim/core/cluster.h"
+#include "sim/core/roster_subset.h"
 #include "sim/scale/virtual_log.h"
 
 namespace treecast::sim {
@@ -51,15 +50,17 @@ class VirtualSender final : public Process, private MembershipJournal {
                 VirtualSenderDisk& disk);
 
   void handle_message(const Message& message, const Address& source_address, TimePoint now) override {
-    if (!session_.is_finished()) session_.handle_message(message, source_address, now);
+    if (!session_->is_finished()) session_->handle_message(message, source_address, now);
   }
   TimePoint poll(TimePoint now) override;
 
-  const SenderSession& get_session() const { return session_; }
+  const SenderSession& get_session() const { return *session_; }
+  const MemberRecord& get_record(NodeIndex node) const { return nodes_->get_record(*session_, node); }
   /// In virtual time.
   std::optional<TimePoint> get_verdict_time() const { return verdict_time_; }
 
  private:
+  void start_session(const std::optional<SenderSession::Handover>& handover);
   void append(const Notice& notice) override;
   const std::vector<Notice>& get_durable_notices() const override { return disk_.notices; }
   void record_roster(const Bytes& encoded_roster) override { disk_.recorded_roster = encoded_roster; }
@@ -67,9 +68,14 @@ class VirtualSender final : public Process, private MembershipJournal {
   const std::optional<std::string>& get_error() const override { return disk_.source_status.error; }
 
   Node& node_;
+  Cluster& cluster_;
+  const VirtualLog& log_;
+  const VirtualSenderOptions& options_;
   VirtualSenderDisk& disk_;
   VirtualSource source_;
-  SenderSession session_;
+  std::shared_ptr<const Topology> topology_;
+  std::optional<NodeMap> nodes_;
+  std::optional<SenderSession> session_;
   std::optional<TimePoint> verdict_time_;
 };
 

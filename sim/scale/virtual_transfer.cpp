@@ -7,7 +7,7 @@ constexpr Duration kStreamCommitInterval = 10ms;
 VirtualTransfer::VirtualTransfer(const VirtualTransferOptions& transfer_options)
     : options(transfer_options), disks(options.cluster.receiver_count, options.disk), cluster(options.cluster) {
   const std::optional<Rate>& stream_rate = options.sender.stream_rate;
-  log.topology = cluster.get_topology();
+  log.set_topology(cluster.get_topology());
   log.end = options.content_size;
   log.frame_size = stream_rate ? std::clamp<uint64_t>(stream_rate->get_byte_count(kStreamCommitInterval), 1, kMiB)
                                : options.dataset_frame_size;
