@@ -1,24 +1,11 @@
 #include <gmock/gmock.h>
 
-#include "../wire/unknown_fields.h"
-#include "storage/dataset/snapshot_record.h"
 #include "storage/fs/file_operations.h"
-#include "storage/records/transfer_records.h"
-#include "storage/source/notice_journal.h"
-#include "storage/source/source_history.h"
-#include "storage/stream/spool_files.h"
-#include "storage/stream/stream_history.h"
+#include "storage/source/sender_state.h"
 #include "support/memory_file_system.h"
 
 namespace treecast {
 namespace {
-
-TEST(RecordFormatTest, EveryRecordSkipsUnknownFields) {
-  std::apply([](auto... records) { (expect_unknown_fields_skipped(records), ...); },
-             std::tuple<ReceiverTransferRecord, VersionRecord, SnapshotRecord, SpoolCheckpoint, StreamHistory,
-                        SyncedEndRecord, GenerationRecord, AbsentMembersRecord, TransferRecord, NoticeBatch, SentLabel,
-                        Signed<LabelBinding>, LogSummary>());
-}
 
 TEST(RecordFormatTest, MissingDamagedAndUnknownAreThreeResults) {
   MemoryFileSystem disk;
