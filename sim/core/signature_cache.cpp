@@ -1,31 +1,27 @@
-// All simulated receivers verify the same signatures. The linker routes the simulator's calls of EVP_DigestVerify
-// here, so that each distinct key, signature and message is verified once. See journal/fault-finder.md.
+// All simulated receivers verify the same signatures. The linker routes the simulator's calls of
+// crypto_sign_verify_detached here, so that each distinct key, signature and message is verified once. See
+// journal/fault-finder.md.
 
-#include <openssl/evp.h>
+#include <sodium.h>
 
 #include <map>
 
-#include "base/check.h"
-#include "base/codec.h"
-#include "crypto/signature.h"
+#include "base/bytes.h"
 
 namespace treecast::sim {
 
 // NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming): --wrap prescribes the names.
-extern "C" decltype(EVP_DigestVerify) __real_EVP_DigestVerify;
+extern "C" decltype(crypto_sign_verify_detached) __real_crypto_sign_verify_detached;
 
-extern "C" int __wrap_EVP_DigestVerify(EVP_MD_CTX* operation, const uint8_t* signature, size_t signature_size,
-                                       const uint8_t* message, size_t message_size) {
-  PublicKey public_key{};
-  size_t key_size = public_key.size();
-  const EVP_PKEY* key = EVP_PKEY_CTX_get0_pkey(EVP_MD_CTX_get_pkey_ctx(operation));
-  TREECAST_CHECK(EVP_PKEY_get_raw_public_key(key, public_key.data(), &key_size) == 1);
-  Bytes input;
-  Encoder{input}(public_key, Bytes(signature, signature + signature_size), Bytes(message, message + message_size));
+extern "C" int __wrap_crypto_sign_verify_detached(const uint8_t* signature, const uint8_t* message,
+                                                  unsigned long long message_size, const uint8_t* public_key) {
+  Bytes input(public_key, public_key + crypto_sign_PUBLICKEYBYTES);
+  input.insert(input.end(), signature, signature + crypto_sign_BYTES);
+  input.insert(input.end(), message, message + message_size);
 
   thread_local std::map<Bytes, int> results;
   const auto [entry, is_new] = results.try_emplace(std::move(input));
-  if (is_new) entry->second = __real_EVP_DigestVerify(operation, signature, signature_size, message, message_size);
+  if (is_new) entry->second = __real_crypto_sign_verify_detached(signature, message, message_size, public_key);
   return entry->second;
 }
 // NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
