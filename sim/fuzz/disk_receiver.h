@@ -34,4 +34,10 @@ class DiskStorage {
 
 using DiskReceiver = ReceiverProcess<DiskStorage>;
 
+/// Returns nothing while the receiver on `node` is down.
+inline std::vector<TransferSnapshot> get_snapshots(const Node& node) {
+  if (!node.is_started()) return {};
+  return node.get_process<DiskReceiver>()->get_receiver().get_snapshots(node.get_local_time());
+}
+
 }  // namespace treecast::sim

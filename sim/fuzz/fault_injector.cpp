@@ -57,6 +57,19 @@ void FaultInjector::schedule_host_losses(uint32_t loss_count, Duration period) {
   }
 }
 
+void FaultInjector::schedule_outages(uint32_t outage_count) {
+  const Range members = draw_receivers();
+  TimePoint end_time;
+  for (uint32_t index = 0; index < outage_count; ++index) {
+    const TimePoint start_time = end_time + random_.draw_duration(500ms, 4s);
+    end_time = start_time + random_.draw_duration(1s, 4s);
+    actions_.emplace(start_time, [this, members, end_time] {
+      end_time_ = end_time;
+      actions_.emplace(end_time_, (this->*draw_outage())(members));
+    });
+  }
+}
+
 void FaultInjector::start_fork() {
   const Range all_members{0, cluster_.get_receiver_count()};
   Machine& machine = world_.get_receiver(draw_member());
@@ -113,32 +126,32 @@ void FaultInjector::run_permanent_fault(Duration period) {
 
 void FaultInjector::start_random_fault() {
   using Self = FaultInjector;
+  if (fails_heads_only_ || random_.draw_boolean(0.3)) {
+    const Outage start_outage = draw_outage();
+    actions_.emplace(end_time_, (this->*start_outage)(draw_receivers()));
+    return;
+  }
   const auto start_fault =
-      fails_heads_only_ || random_.draw_boolean(0.3)
-          ? random_.draw_element({&Self::crash_receivers, &Self::pause_receivers, &Self::isolate_receivers})
-          : random_.draw_element({&Self::lose_receiver_data, &Self::lose_receiver_data, &Self::fail_disk,
-                                  &Self::interrupt_storage_job, &Self::crash_sender, &Self::suspend_sender,
-                                  &Self::partition_randomly, &Self::degrade_link, &Self::replay_transmissions});
+      random_.draw_element({&Self::lose_receiver_data, &Self::lose_receiver_data, &Self::fail_disk,
+                            &Self::interrupt_storage_job, &Self::crash_sender, &Self::suspend_sender,
+                            &Self::partition_randomly, &Self::degrade_link, &Self::replay_transmissions});
   actions_.emplace(end_time_, (this->*start_fault)());
 }
 
-Callback FaultInjector::crash_receivers() {
-  const Range members = draw_receivers();
+Callback FaultInjector::crash_receivers(Range members) {
   const bool cuts_power = random_.draw_boolean(0.7);
   log_fault(members, cuts_power ? "power cut" : "kill");
   apply_to_receivers(members, cuts_power ? &Machine::cut_power : &Machine::kill);
   return [this, members] { apply_to_receivers(members, &Machine::start); };
 }
 
-Callback FaultInjector::pause_receivers() {
-  const Range members = draw_receivers();
+Callback FaultInjector::pause_receivers(Range members) {
   log_fault(members, "pause");
   apply_to_receivers(members, [](Machine& machine) { machine.get_node().pause(); });
   return [this, members] { apply_to_receivers(members, [](Machine& machine) { machine.get_node().resume(); }); };
 }
 
-Callback FaultInjector::isolate_receivers() {
-  const Range members = draw_receivers();
+Callback FaultInjector::isolate_receivers(Range members) {
   mark_unhealthy(members);
   return isolate_nodes(members);
 }
@@ -264,6 +277,11 @@ Callback FaultInjector::isolate_nodes(Range nodes) {
   return [removals] {
     for (const Callback& remove_partition : removals) remove_partition();
   };
+}
+
+FaultInjector::Outage FaultInjector::draw_outage() {
+  return random_.draw_element(
+      {&FaultInjector::crash_receivers, &FaultInjector::pause_receivers, &FaultInjector::isolate_receivers});
 }
 
 Domain& FaultInjector::draw_domain() {

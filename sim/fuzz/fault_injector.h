@@ -18,12 +18,17 @@ class FaultInjector {
   void run_permanent_fault(Duration period);
   /// Adds to the next run_faults(): each of these times a receiver is reimaged, or a stream's sender destroyed.
   void schedule_host_losses(uint32_t loss_count, Duration period);
+  /// Makes run_faults() also stop or isolate one set of receivers repeatedly, for long enough to leave holes in their
+  /// logs.
+  void schedule_outages(uint32_t outage_count);
 
  private:
+  using Outage = Callback (FaultInjector::*)(Range members);
+
   // Each of these starts a fault that lasts until end_time_, and returns the function that ends it.
-  Callback crash_receivers();
-  Callback pause_receivers();
-  Callback isolate_receivers();
+  Callback crash_receivers(Range members);
+  Callback pause_receivers(Range members);
+  Callback isolate_receivers(Range members);
   Callback lose_receiver_data();
   Callback fail_disk();
   Callback interrupt_storage_job();
@@ -37,6 +42,7 @@ class FaultInjector {
   void start_fork();
   void start_random_fault();
   Callback isolate_nodes(Range nodes);
+  Outage draw_outage();
   Domain& draw_domain();
   Range draw_receivers() { return get_receivers(draw_domain()); }
   Range get_receivers(const Domain& domain) const { return domain.nodes.intersect({0, cluster_.get_receiver_count()}); }

@@ -18,6 +18,8 @@ constexpr Duration kMaxStall = 10s;
 constexpr uint64_t kRivalSeedInterval = 4;
 /// The seeds with this remainder run a second world, with roster changes.
 constexpr uint64_t kRosterChangeRemainder = 1;
+/// The seeds with this remainder run a second world, with transfers of many receive windows.
+constexpr uint64_t kLongTransferRemainder = 2;
 constexpr unsigned kSeedTimeoutSeconds = 300;
 
 void check_survivor_stalls(World& world) {
@@ -60,6 +62,29 @@ void run_roster_changes(WorldOptions options, Random& random, Duration period) {
   world.run_to_completion();
 }
 
+CursorCountsByKind run_long_transfers(WorldOptions options, Random& random) {
+  // A receive window holds 2.5 s of data, or 96 runs.
+  constexpr Duration kDuration = 20s;
+  const uint64_t size = random.draw_integer(300'000, 600'000);
+  const Rate rate = Rate::from_bytes(size, kDuration);
+  options.announcement.max_packet_size = kMinPacketSize;
+  options.announcement.run_size = compute_payload_size(kMinPacketSize, kIpAndUdpHeaderSize);
+  options.version_count = std::min(options.version_count, 2U);
+  options.dataset_size = size;
+  options.stream_size = options.stream_size > 0 ? size : 0;
+  options.stream_rate = rate * 0.8;
+  options.announcement.max_rate = options.version_count == 0 && random.draw_boolean(0.25) ? kUnlimitedRate : rate;
+  options.announcement.min_rate = std::min(options.announcement.min_rate, options.stream_rate * 0.5);
+  options.stream_buffer_size *= 8;
+  options.stream_spool_size *= 8;
+  World world(options);
+  FaultInjector injector(world, random, false);
+  injector.schedule_outages(random.draw_integer(2, 6));
+  injector.run_faults(random.draw_integer(0, 6), std::max(options.version_count, 1U) * kDuration);
+  world.run_to_completion();
+  return world.get_cursor_counts();
+}
+
 void check_no_send_failed(World& world) {
   for (const auto& workload : world.get_workloads()) {
     if (!workload->get_failures().empty())
@@ -80,7 +105,7 @@ int run_child(uint64_t seed) {
 
 }  // namespace
 
-void run_seed(uint64_t seed, const SeedOutput& output) {
+CursorCountsByKind run_seed(uint64_t seed, const SeedOutput& output) {
   Random random(seed);
   const Duration transfer_duration = random.draw_duration(500ms, 3s);
   const bool fails_heads_only = random.draw_boolean(0.2);
@@ -107,6 +132,8 @@ void run_seed(uint64_t seed, const SeedOutput& output) {
   if (seed % kRivalSeedInterval == 0) run_rival_senders(options, random);
   if (seed % kRivalSeedInterval == kRosterChangeRemainder) run_roster_changes(options, random, 2 * transfer_duration);
   if (seed % 2 == 1 && options.stream_size > 0) run_stream_with_host_losses(options, random);
+  return seed % kRivalSeedInterval == kLongTransferRemainder ? run_long_transfers(options, random)
+                                                             : CursorCountsByKind{};
 }
 
 uint64_t run_seeds(Range seeds, uint32_t job_count) {

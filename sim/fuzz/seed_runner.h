@@ -3,6 +3,7 @@
 #include <set>
 
 #include "sim/core/network.h"
+#include "sim/fuzz/cursor_meter.h"
 
 namespace treecast::sim {
 
@@ -12,7 +13,8 @@ struct SeedOutput {
 };
 
 /// Runs the world and the faults that `seed` selects, then demands completion. Throws Violation.
-void run_seed(uint64_t seed, const SeedOutput& output);
+/// Returns the counts of the seed's world with long transfers, if it has one.
+CursorCountsByKind run_seed(uint64_t seed, const SeedOutput& output);
 
 /// Runs each seed in a child process, so that an abort or an endless loop is reported with its seed. Prints one line
 /// for each failure, and returns their count.

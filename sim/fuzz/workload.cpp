@@ -204,10 +204,7 @@ std::string Workload::describe_sender() const {
 }
 
 std::optional<TransferSnapshot> Workload::find_snapshot(MemberIndex member) const {
-  const Node& node = context_.cluster.get_node(member);
-  if (!node.is_started()) return std::nullopt;
-  for (TransferSnapshot& snapshot :
-       node.get_process<DiskReceiver>()->get_receiver().get_snapshots(node.get_local_time())) {
+  for (TransferSnapshot& snapshot : get_snapshots(context_.cluster.get_node(member))) {
     if (snapshot.announcement.transfer.kind == kind_) return std::move(snapshot);
   }
   return std::nullopt;

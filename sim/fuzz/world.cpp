@@ -80,7 +80,9 @@ void World::run_step() {
       machine.start_process<DiskReceiver>(cluster_, machine, cluster_.get_verifier(), options_);
   }
   for (const auto& workload : workloads_) workload->run_step();
-  label_checker_.check_gates(step_count_++ % receivers_.size());
+  const MemberIndex member = step_count_++ % receivers_.size();
+  label_checker_.check_gates(member);
+  cursor_meter_.add_sample(member, get_snapshots(cluster_.get_node(member)));
   cluster_.get_scheduler().run_until(get_time() + kStepInterval);
 }
 

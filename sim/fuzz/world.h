@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sim/fuzz/cursor_meter.h"
 #include "sim/fuzz/workload.h"
 
 namespace treecast::sim {
@@ -31,6 +32,7 @@ class World {
   Machine& get_receiver(MemberIndex member) { return receivers_[member]; }
   /// The dataset, if there is one, comes first.
   const std::vector<std::unique_ptr<Workload>>& get_workloads() { return workloads_; }
+  const CursorCountsByKind& get_cursor_counts() const { return cursor_meter_.get_counts(); }
 
  private:
   void run_step();
@@ -40,6 +42,7 @@ class World {
   Cluster cluster_;
   std::deque<Machine> receivers_;
   LabelChecker label_checker_{cluster_, receivers_};
+  CursorMeter cursor_meter_;
   uint64_t step_count_ = 0;
   bool have_faults_ended_ = false;
   std::vector<std::unique_ptr<Workload>> workloads_;
