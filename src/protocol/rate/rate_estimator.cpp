@@ -17,8 +17,8 @@ constexpr Duration kBackfillDelayTarget = 500us;
 constexpr Duration kSourceDelayTarget = 1ms;
 constexpr Duration kRelayDelayTarget = 6ms;
 constexpr Duration kStreamDelayTarget = 25ms;
-/// An episode lasts until the queue is below this share of the target.
-constexpr double kDrainedShare = 0.25;
+/// An episode of the sender's own paths lasts until the queue is nearly empty, as far as jitter lets that be seen.
+constexpr Duration kMaxHysteresis = 2ms;
 constexpr double kMaxDrainShare = 0.25;
 /// Added over an episode's first second, because a queue that lasts is being refilled by other traffic.
 constexpr double kYieldShare = 0.15;
@@ -59,7 +59,8 @@ void RateEstimator::add_sample(const PathSample& sample, uint32_t packet_size, R
   const bool is_lossy = has_excess_loss(std::max<uint64_t>(sample.gap_size, packet_size));
   const Duration delay_target = compute_delay_target(sample, packet_size);
   const bool is_draining = congested_time_ > 0s && traffic_class_ == TrafficClass::kSource;
-  const bool has_queue = sample.queueing_delay > delay_target * (is_draining ? kDrainedShare : 1);
+  const Duration hysteresis = is_draining ? std::min(delay_target * 3 / 4, kMaxHysteresis) : 0s;
+  const bool has_queue = sample.queueing_delay > delay_target - hysteresis;
   const bool should_yield = update_peak(sample, has_queue, is_lossy);
 
   const double fair_factor =
