@@ -44,9 +44,6 @@ constexpr double kPeakGrowthPerSecond = 0.15;
 constexpr double kMaxCongestedBalance = 1.1;
 constexpr double kBalanceExponent = 0.7;
 
-/// Off because it scores worse on every class of scenario. Turn it on only to compare; see journal/control-layer.md.
-constexpr bool kUsesBbr = false;
-
 }  // namespace
 
 RateEstimator::RateEstimator(TrafficClass traffic_class, double share)
@@ -56,25 +53,6 @@ RateEstimator::RateEstimator(TrafficClass traffic_class, double share)
       headroom_(kMaxHeadroom),
       gain_(1 + kMaxHeadroom),
       random_loss_(kInitialRandomLoss) {}
-
-// BBR: the maximum delivery rate of ten rounds, times a gain that cycles with the rounds.
-void RateEstimator::add_bbr_sample(const PathSample& sample) {
-  const Duration round_time = 150ms;
-  const int64_t previous_round = bbr_time_ / round_time;
-  bbr_time_ += std::min(sample.arrival_interval, round_time);
-  const int64_t round = bbr_time_ / round_time;
-  Rate& slot = bbr_rates_[round % 10];
-  slot = std::max(round == previous_round ? slot : Rate{},
-                  std::min(sent_rate_, delivered_rate_ * (1 / (1 - std::min(loss_, kInitialRandomLoss)))));
-  const Rate bandwidth = std::ranges::max(bbr_rates_);
-  if (round != previous_round && bbr_flat_count_ < 3) {
-    bbr_flat_count_ = bandwidth > bbr_full_ * 1.25 ? 0 : bbr_flat_count_ + 1;
-    if (bbr_flat_count_ == 0) bbr_full_ = bandwidth;
-  }
-  double gain = bbr_flat_count_ < 3 ? 2.77 : round % 8 == 0 ? 1.25 : round % 8 == 1 ? 0.75 : 1;
-  if (sample.queueing_delay > round_time) gain = 0.75;
-  estimate_ = {std::max(bandwidth * gain, kLowestRate * share_), RateLimitCause::kQueueing};
-}
 
 void RateEstimator::add_sample(const PathSample& sample, uint32_t packet_size, Rate fair_rate) {
   update_averages(sample);
@@ -97,7 +75,6 @@ void RateEstimator::add_sample(const PathSample& sample, uint32_t packet_size, R
   if ((!has_queue && sent_rate_ < episode_rate_) || loss_ < random_loss_ / 4) {
     random_loss_ = std::min(update_average(random_loss_, loss_, sample.arrival_interval, kLongPeriod), kMaxRandomLoss);
   }
-  if (kUsesBbr) add_bbr_sample(sample);
 }
 
 void RateEstimator::change_path(TrafficClass traffic_class, bool may_be_faster) {

@@ -58,12 +58,6 @@ class RateEstimator {
   /// What passed the bottleneck, before or after random loss.
   Rate get_passed_rate() const { return delivered_rate_ * (1 / (1 - get_tolerated_loss())); }
 
-  void add_bbr_sample(const PathSample& sample);
-
-  std::array<Rate, 10> bbr_rates_{};
-  Duration bbr_time_{};
-  Rate bbr_full_;
-  int bbr_flat_count_ = 0;
   TrafficClass traffic_class_;
   double share_;
   RateEstimate estimate_;
