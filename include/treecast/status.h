@@ -61,6 +61,7 @@ struct MemberStatus {
   std::vector<std::string> conditions;
   std::string address;
   std::optional<double> silent_s;  ///< The time since the member's last report, with the condition "silent".
+  uint64_t first_offset = 0;       ///< Nonzero if the member joined a stream late, and lacks earlier bytes.
 };
 
 /// What limits the sender's rate.

@@ -64,8 +64,8 @@ class LogSource : public LogReader {
   virtual Offset find_frame_begin(Offset /*offset*/) const { return 0; }
   /// Compares a replica's durable_end and durable_run_id with a stream's unreleased frames.
   virtual BranchMatch match_branch(Offset /*offset*/, uint64_t /*run_id*/) const { return BranchMatch::kSame; }
-  /// True if `header` is signed for `offset` of this stream, and its frame is neither in this log nor abandoned.
-  virtual bool is_fork_evidence(Offset /*offset*/, ByteView /*header*/) const { return false; }
+  /// Returns the run id of `header` if it is signed for `offset` of this stream, but its frame is not in this log.
+  virtual std::optional<uint64_t> find_forked_run(Offset /*offset*/, ByteView /*header*/) const { return std::nullopt; }
   /// Sets a stream's take_overs and retired_keys.
   virtual void complete_announcement(Announcement& /*announcement*/) const {}
 };

@@ -29,7 +29,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FailedHook, dataset, version, detail, will_re
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReceiverStatus, name, running, transfers, warnings, counters,
                                                 failed_hooks)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberStatus, name, site, rack, state, confirmed_offset, completion_s,
-                                                ejection_reason, conditions, address, silent_s)
+                                                ejection_reason, conditions, address, silent_s, first_offset)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StreamBuffer, used_bytes, total_bytes)
 
 static void to_json(json& document, const SendLimit& limit) {

@@ -22,6 +22,7 @@ struct TakeOver {
 
   /// The low 32 bits of that sender's run ids.
   uint32_t get_branch_tag() const { return static_cast<uint32_t>(generation); }
+  bool owns_run(uint64_t run_id) const { return static_cast<uint32_t>(run_id) == get_branch_tag(); }
 
   bool operator==(const TakeOver&) const = default;
   void visit_fields(auto& visit) { visit(generation, offset, content_offset); }
@@ -42,7 +43,7 @@ inline const TakeOver* find_replacing_take_over(std::span<const TakeOver> take_o
   const TakeOver* replacing = nullptr;
   for (const TakeOver& take_over : take_overs) {
     if (take_over.offset >= frame_end) break;
-    if (take_over.get_branch_tag() == static_cast<uint32_t>(run_id)) {
+    if (take_over.owns_run(run_id)) {
       replacing = nullptr;
     } else if (replacing == nullptr) {
       replacing = &take_over;

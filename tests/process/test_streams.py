@@ -241,3 +241,7 @@ def test_sender_with_restored_state_fails_on_a_fork(start_cluster, lost_record, 
     ahead_receiver.process.resume()
     assert sender.wait_for_exit(60) == 1
     assert "other stream contents" in sender.read_log()
+
+    sender, sender_input = cluster.start_stream(STREAM_NAME, "--take-over", "--input-offset", "spooled", "--", "true")
+    report = sender.wait_for_report(3, timeout_s=60)
+    assert (len(report["delivered"]), list(get_ejections(report).values())) == (1, ["version_conflict"])

@@ -255,7 +255,7 @@ void SenderSession::process_reports(TimePoint now) {
   parent_role_.collect_summaries(summary, now);
   summary.claims.clear();  // The ledger has applied each on arrival, without rounding.
   compact_summary(summary, 0);
-  fork_detector_.defer_conflicts(summary.faults, now);
+  fork_detector_.revise_conflicts(summary.faults, now);
   ejection_policy_.record_faults(summary.faults, now);
   statistics_ = std::move(*summary.statistics);
   source_.set_has_base(2 * statistics_.baseless_member_count < ledger_.get_joined_count());

@@ -1,5 +1,7 @@
 #include "protocol/stream/fork_detector.h"
 
+#include <utility>
+
 namespace treecast {
 namespace {
 
@@ -39,18 +41,24 @@ void ForkDetector::handle_message(const Message& message, TimePoint now) {
   }
 }
 
-void ForkDetector::defer_conflicts(std::vector<Fault>& faults, TimePoint now) const {
+void ForkDetector::revise_conflicts(std::vector<Fault>& faults, TimePoint now) {
   std::erase_if(faults, [&](const Fault& fault) {
     const auto entry = first_suspicion_times_.find(fault.member);
     return fault.reason == EjectionReason::kVersionConflict && entry != first_suspicion_times_.end() &&
            now - entry->second < kConflictDeferral;
   });
+  if (proven_conflict_) faults.push_back(*std::exchange(proven_conflict_, std::nullopt));
 }
 
 std::optional<std::string> ForkDetector::poll(PollTimer& timer) {
   if (header_fetcher_) {
     if (!header_fetcher_->poll(timer)) return std::nullopt;
-    if (source_.is_fork_evidence(header_fetcher_->get_begin(), header_fetcher_->get_bytes())) {
+    const auto run_id = source_.find_forked_run(header_fetcher_->get_begin(), header_fetcher_->get_bytes());
+    const std::vector<TakeOver>& take_overs = context_.get_announcement().take_overs;
+    if (run_id && !take_overs.empty() && !take_overs.back().owns_run(*run_id)) {
+      proven_conflict_ = {queried_member_, EjectionReason::kVersionConflict,
+                          "holds a branch that a take-over has abandoned"};
+    } else if (run_id) {
       return fmt::format(
           "{} holds other stream contents than --state-dir, as after a restore from a backup. The stream cannot be "
           "resumed from this state; continue it with --take-over, or start a new one",

@@ -17,7 +17,8 @@ class ForkDetector {
   std::vector<BranchMatch> check_summary(const Summary& summary, TimePoint now);
   void handle_message(const Message& message, TimePoint now);
   /// Removes the conflicts of new suspects. An ejection would release the frames that the proof is compared with.
-  void defer_conflicts(std::vector<Fault>& faults, TimePoint now) const;
+  /// Adds one for each member that is proven to hold a branch from before the latest take-over.
+  void revise_conflicts(std::vector<Fault>& faults, TimePoint now);
   /// Returns the sender's error message once a fork is proven.
   std::optional<std::string> poll(PollTimer& timer);
 
@@ -29,6 +30,7 @@ class ForkDetector {
   const Offset initial_produced_end_;  ///< Bounds what earlier runs have sent.
   std::map<MemberIndex, TimePoint> first_suspicion_times_;
   RangeSet unqueried_suspects_;
+  std::optional<Fault> proven_conflict_;
   MemberIndex queried_member_ = 0;
   Token token_ = 0;  ///< Of the query to queried_member_.
   TimePoint query_time_ = kInfinitePast;

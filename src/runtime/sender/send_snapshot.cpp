@@ -79,6 +79,7 @@ MemberStatus build_member_status(const SendSnapshot& snapshot, MemberIndex index
                       .state = get_member_state(record),
                       .confirmed_offset = record.confirmed_end,
                       .address = member.address.to_string()};
+  status.first_offset = record.first_offset;
   if (record.published_time) status.completion_s = to_seconds(*record.published_time - snapshot.start_time);
   if (record.notice) status.ejection_reason = get_reason_name(record.notice->reason);
   if (!record.last_seen_time || record.published_time) return status;

@@ -1,5 +1,7 @@
 #include "storage/stream/replaced_spools.h"
 
+#include <utility>
+
 namespace treecast {
 namespace {
 
@@ -14,7 +16,12 @@ ReplacedSpools::ReplacedSpools(const SpoolFiles& current, uint64_t capacity)
     const SpoolCheckpoint checkpoint = files.load_checkpoint();
     for (const LogPosition begin : files.list_segments()) {
       const Segment segment{begin, files.find_segment_end(begin), begin < checkpoint.retained_begin};
-      if (checkpoint.retains(begin) && (segment.is_detached || !spool.is_current)) spool.segments.push_back(segment);
+      if (!checkpoint.retains(begin) || (spool.is_current && !segment.is_detached)) continue;
+      // No reader crosses a gap, so unread data before one must not hold back the segments after it.
+      if (spool.is_current && !spool.segments.empty() && spool.segments.back().end != begin.log_offset) {
+        spools_.push_back({files, true, std::exchange(spool.segments, {})});
+      }
+      spool.segments.push_back(segment);
     }
     spools_.push_back(std::move(spool));
   }

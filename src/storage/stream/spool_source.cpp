@@ -101,11 +101,11 @@ BranchMatch SpoolSource::match_branch(Offset offset, uint64_t run_id) const {
   return run_id == boundary->run_id ? BranchMatch::kSame : BranchMatch::kForked;
 }
 
-bool SpoolSource::is_fork_evidence(Offset offset, ByteView header) const {
+std::optional<uint64_t> SpoolSource::find_forked_run(Offset offset, ByteView header) const {
   const auto frame =
       verify_frame_header(header, builder_.transfer_id, offset, Verifier({builder_.signer.get_public_key()}));
-  return frame && match_branch(frame->get_log_end(), frame->run_id) == BranchMatch::kForked &&
-         !find_replacing_take_over(spool_->get_checkpoint().take_overs, frame->get_log_end(), frame->run_id);
+  if (!frame || match_branch(frame->get_log_end(), frame->run_id) != BranchMatch::kForked) return std::nullopt;
+  return frame->run_id;
 }
 
 void SpoolSource::complete_announcement(Announcement& announcement) const {

@@ -26,7 +26,7 @@ class SpoolSource final : public StreamSource {
   void set_read_ahead_end(Offset) override {}
   Offset find_frame_begin(Offset offset) const override;
   BranchMatch match_branch(Offset offset, uint64_t run_id) const override;
-  bool is_fork_evidence(Offset offset, ByteView header) const override;
+  std::optional<uint64_t> find_forked_run(Offset offset, ByteView header) const override;
   void complete_announcement(Announcement& announcement) const override;
   uint64_t get_content_offset(Offset log_offset) const override;
   size_t append(ByteView input) override;

@@ -432,6 +432,21 @@ TEST_F(LateJoinTest, UnreadDataSurvivesTheJoinAndAPowerLossAndIsTrimmedOnceRead)
   EXPECT_EQ(drain_reader(new_reader), SpoolReadState::kEnded);
 }
 
+TEST_F(LateJoinTest, UnreadDataBeforeOneGapDoesNotKeepReadDataBeforeTheNext) {
+  const uint64_t first_offset = join_stream(16'000);
+  const FrameHeader& header = *std::ranges::find(headers_, first_offset, &FrameHeader::content_offset);
+  const Range frame{header.log_offset, header.get_log_end()};
+  receiver_->replica->write(frame, sender_->read(frame));
+  receiver_->run_until_idle();
+  join_stream(22'000);
+  SpoolReader reader = create_reader(first_offset);
+  EXPECT_EQ(drain_reader(reader), SpoolReadState::kTrimmed);
+  restart_receiver(20'000);
+  send_content(0);
+  EXPECT_FALSE(file_system_.get_status(get_files().get_segment_path(get_begin_position(header))));
+  EXPECT_EQ(reader_.read().state, SpoolReadState::kData);
+}
+
 TEST_F(LateJoinTest, MemberJoinsWithinItsOwnDataAfterUnrepairableDamage) {
   file_system_.corrupt_byte(get_segment_path(0), 300);
   restart_receiver();
