@@ -40,6 +40,14 @@ runs on an idle 32-core AMD EPYC; each row shows mainly one change:
 the second read. Back-pressure would avoid that, but would also keep the next file's digest from starting. It matters only
 above 10 Gbit/s.
 
+## Skipped bytes and flow control
+
+An unchanged 2 GB dataset took 18.5 s to reach three receivers by relay, and 5.3 to 5.5 s by multicast with 1% loss. The first
+guess was that the rate controller paced the headers too slowly. The cause was the receive window: it grew by the skips that had
+arrived, but the sender skips only within it, so the log advanced by about one minimal window per feedback round. The window now
+spans 128 times its RAM while skips arrive and half of that RAM is free. The same pushes then took 1.1 to 1.7 s and 1.2 to 1.4 s.
+These are two runs each on a machine with a load average of 50, so only their order of magnitude counts.
+
 ## Resume
 
 | Option | For | Against |

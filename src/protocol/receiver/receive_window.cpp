@@ -29,9 +29,15 @@ void ReceiveWindow::resize(Rate rate, Duration round_trip_time) {
       std::min(rate.get_byte_count(kStorageLatency + kRepairRoundTripCount * round_trip_time), kMaxSize);
   // Shrinks slowly, so that a stall does not make the member drop what it has requested.
   size_ = std::max({failover_size, repair_size, min_size_, size_ - size_ / 256});
+  span_ = size_;
   const Offset begin = get_live_window().begin;
   const uint64_t skipped_size = count_skipped({begin, begin + size_ * kSkippedBytesPerWindowByte});
-  span_ = size_ + skipped_size - skipped_size / kSkippedBytesPerWindowByte;
+  // The sender skips only within the window, so while skips arrive and RAM is free, the window anticipates more.
+  const Offset end = replica_.get_received().get_upper_bound();
+  const bool expects_skips =
+      count_skipped({end - std::min(end, size_), end}) > 0 && compute_weighted_size({begin, end}) < size_ / 2;
+  span_ = expects_skips ? size_ * kSkippedBytesPerWindowByte
+                        : size_ + skipped_size - skipped_size / kSkippedBytesPerWindowByte;
 }
 
 Range ReceiveWindow::get_live_window() const {

@@ -66,7 +66,17 @@ TEST_F(ReceiveWindowTest, AcceptsBytesAtBothCursorsAndNoneBetween) {
 TEST_F(ReceiveWindowTest, SkippedBytesExtendTheWindow) {
   replica.skipped.insert({0, 160'000});
   window.resize({}, {});
-  EXPECT_EQ(window.get_live_window().end, 96'000 + 160'000 - 160'000 / 128);
+  EXPECT_EQ(window.get_live_window().end, 128 * 96'000);
+  replica.skipped.insert({0, 8'000'000});  // Counts as over half of the window, so no further skips are anticipated.
+  window.resize({}, {});
+  EXPECT_EQ(window.get_live_window().end, 96'000 + 8'000'000 - 8'000'000 / 128);
+}
+
+TEST_F(ReceiveWindowTest, FullyExtendedWindowCanShrink) {
+  replica.skipped.insert({0, 1000});
+  window.resize(Rate::from_mbit(80), {});
+  window.resize({}, {});
+  EXPECT_LT(window.get_live_window().end, 128 * uint64_t{25'000'000});
 }
 
 }  // namespace
