@@ -39,12 +39,8 @@ class StreamWorkload::TakeOverProcess final : public Process {
       node_.write_log(LogLevel::kInfo, fmt::format("took over at offset {}", offset));
       finish = std::bind_front(&StreamWorkload::finish_take_over, &owner_, offset);
     } catch (const UsageError& error) {
-      // Every member has lost its disk, so that only the old sender can continue.
       node_.write_log(LogLevel::kWarning, error.what());
-      finish = [&machine, &disk = owner_.lost_disk_] {
-        machine.replace_disk(*std::exchange(disk, std::nullopt));
-        machine.start();
-      };
+      finish = std::bind_front(&StreamWorkload::abandon_stream, &owner_);
     } catch (const Error& error) {
       node_.write_log(LogLevel::kWarning, error.what());
       finish = std::bind_front(&StreamWorkload::delay_next_run, &owner_, 1s);
@@ -71,6 +67,7 @@ StreamWorkload::StreamWorkload(const WorkloadContext& context)
 }
 
 std::string StreamWorkload::describe_pending_work() {
+  if (is_stream_lost_) return "";
   if (has_data_to_send()) return is_blocked_by_ejection_limit() ? "" : describe_sender();
   const std::vector<MemberRecord>& records = get_deliveries().back();
   bool is_end_retained = false;
@@ -86,7 +83,12 @@ std::string StreamWorkload::describe_pending_work() {
   for (MemberIndex member = 0; is_end_retained && member < consumers_.size(); ++member) {
     const StreamConsumer& consumer = consumers_[member];
     if (is_omitted(get_deliveries().back()[member])) continue;
-    if (consumer.has_finished()) continue;
+    // Without the sender or its verdict, a member has no evidence on which to skip trimmed bytes.
+    const std::optional<TransferSnapshot> snapshot = find_snapshot(member);
+    const bool cannot_join = snapshot && snapshot->announcement.phase == TransferPhase::kActive &&
+                             context_.options.stream_spool_size <= 10 * branches_.back().size() + kMiB &&
+                             (records[member].is_ejected() || context_.receivers[member].get_data_loss_count() > 0);
+    if (consumer.has_finished() || cannot_join) continue;
     return fmt::format("the stream is delivered, but the reader is in state {} at offset {} on {}",
                        static_cast<int>(consumer.get_state()), consumer.get_offset(), describe_receiver(member));
   }
@@ -179,19 +181,26 @@ void StreamWorkload::destroy_sender() {
   if (!session || session->get_progress().confirmed_end == 0 || spooled_offset_ == branches_.back().size()) return;
   Machine& machine = get_sender_machine();
   machine.get_node().write_log(LogLevel::kWarning, "FAULT sender destroyed");
-  lost_disk_ = machine.file_system.copy_durable_state();
+  needs_take_over_ = true;
   machine.replace_disk({});
   change_sender_address();
   machine.start();
 }
 
 void StreamWorkload::start_sender() {
-  if (!lost_disk_) return Workload::start_sender();
+  if (!needs_take_over_) return Workload::start_sender();
   if (!get_sender_machine().start_process<TakeOverProcess>(*this)) delay_next_run(1s);
 }
 
+void StreamWorkload::abandon_stream() {
+  if (std::ranges::count(context_.receivers, kInfinitePast, &Machine::unhealthy_until) > 0) {
+    throw Violation("take-over: no frame was found, although a member has had no fault");
+  }
+  is_stream_lost_ = true;
+}
+
 void StreamWorkload::finish_take_over(uint64_t offset) {
-  lost_disk_.reset();
+  needs_take_over_ = false;
   spooled_offset_ = offset;
   Bytes& input = branches_.emplace_back(Bytes(branches_.back()));
   for (size_t index = offset; index < input.size(); ++index) ++input[index];

@@ -18,7 +18,7 @@ class StreamWorkload final : public Workload {
 
   std::unique_ptr<FrameSink> create_sink(FileSystem& disk, const TransferIdentity& transfer) const override;
   bool is_published(MemoryFileSystem& disk, const TransferIdentity& transfer) const override;
-  bool has_data_to_send() const override { return get_deliveries().empty(); }
+  bool has_data_to_send() const override { return get_deliveries().empty() && !is_stream_lost_; }
   SenderTransfer<SenderSource> open_transfer(SenderStore& state, const TransferRequest& request) override;
   TimePoint poll_source(SenderSource& source, TimePoint now) override;
   void run_applications() override;
@@ -27,13 +27,16 @@ class StreamWorkload final : public Workload {
   void run_producer();
   /// The operator resets a member that holds an abandoned branch.
   void reset_forked_member(MemberIndex member);
+  /// A take-over has found no frame.
+  void abandon_stream();
   /// The producer replays other bytes than before, so that a reader that changes the branch is detected.
   void finish_take_over(uint64_t offset);
   /// True if a member lost released data and cannot be ejected, so that the stream rightly waits forever.
   bool is_blocked_by_ejection_limit() const;
 
-  std::vector<Bytes> branches_;                ///< See StreamConsumer.
-  std::optional<MemoryFileSystem> lost_disk_;  ///< Set until the take-over has succeeded.
+  std::vector<Bytes> branches_;  ///< See StreamConsumer.
+  bool needs_take_over_ = false;
+  bool is_stream_lost_ = false;
   uint64_t produced_offset_ = 0;
   uint64_t appended_offset_ = 0;
   uint64_t spooled_offset_ = 0;

@@ -221,7 +221,7 @@ void ReceiverNode::answer_extent_query(const ExtentQuery& query, const Message& 
   }
   environment_.transport.send_message(
       {.address = source_address},
-      {transfer ? build_extent_reply(query, transfer->announcement, *transfer->replica)
+      {transfer ? build_extent_reply(query, transfer->announcement, *transfer->replica, transfer->session.has_value())
                 : ExtentReply{query.token, LogExtent{}},
        message.transfer_id,
        transfer && transfer->session ? transfer->session->get_context().self : MemberIndex{kMaxMemberCount}});

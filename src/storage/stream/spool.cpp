@@ -222,6 +222,14 @@ void Spool::trim(Offset offset) {
   for (const LogPosition segment : trimmed_segments) file_system_.remove(files_.get_segment_path(segment));
 }
 
+void Spool::drop_damaged_tail(LogPosition position) {
+  SpoolCheckpoint checkpoint = get_checkpoint();
+  checkpoint.synced_end = position;
+  files_.remove_synced_end();
+  files_.save_checkpoint(checkpoint);
+  recover();
+}
+
 void Spool::skip_to(const FrameHeader& header) {
   SpoolCheckpoint checkpoint = get_checkpoint();
   const LogPosition begin = get_begin_position(header);

@@ -43,6 +43,8 @@ class Spool {
   /// Saves a checkpoint, and deletes the segments that end at or below `offset`, except the last.
   /// The frames below `offset` are synced.
   void trim(Offset offset);
+  /// Durably drops everything from the damaged frame at `position` on.
+  void drop_damaged_tail(LogPosition position);
   /// Durably continues the log at the frame with this header, and detaches the segments before it.
   void skip_to(const FrameHeader& header);
 

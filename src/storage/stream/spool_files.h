@@ -57,6 +57,7 @@ class SpoolFiles {
   void save_checkpoint(const SpoolCheckpoint& checkpoint) const;
   /// Raises the checkpoint's synced_end without a sync, so a power loss may lower it again.
   void save_synced_end(LogPosition synced_end) const;
+  void remove_synced_end() const { file_system_.remove(directory_ / format_file_name("synced")); }
 
   // Marks are files through which readers, which may be other users, inform the receiver.
   void create_mark_directory() const;

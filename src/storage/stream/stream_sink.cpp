@@ -76,6 +76,12 @@ void StreamSink::load_last_frame() {
     throw VersionConflictError(fmt::format(
         "a take-over has replaced bytes that this receiver holds; stop it and delete streams/{}", transfer_.name));
   });
+  // A damaged tail may be that of an abandoned branch, whose synced end is no frame boundary of the new one.
+  const uint64_t run_id = last_header && end > position ? last_header->run_id : 0;
+  if (end.log_offset < spool_.get_end() && find_replacing_take_over(take_overs_, spool_.get_end(), run_id)) {
+    spool_.drop_damaged_tail(end);
+    return load_last_frame();
+  }
   const std::lock_guard lock(mutex_);
   last_frame_ = {position.log_offset, end.log_offset};
 }

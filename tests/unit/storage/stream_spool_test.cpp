@@ -389,6 +389,20 @@ TEST_F(StreamSpoolTest, LiveCursorStopsAtAFullSpoolWithoutBlockingTheBackFill) {
   EXPECT_EQ(reader_.get_offset(), get_status().durable_content_size);
 }
 
+TEST_F(StreamSpoolTest, AbandonedFramesAreAConflictAndTheirDamagedRemainsAreDropped) {
+  restart_receiver();
+  send_content(500);
+  const Offset offset = source_->get_status().produced_end;
+  send_content(500);
+  StreamSink sink(file_system_, "/data", sender_->identity, Verifier({get_signer().get_public_key()}), 20'000, false,
+                  {{kTermSize + 12'345, offset, 500}});
+  EXPECT_THROW(sink.open(), VersionConflictError);
+  file_system_.open_file(get_segment_path(0), OpenMode::kWrite)->resize(offset + 10);
+  EXPECT_EQ(sink.open().stored.get_upper_bound(), offset);
+  file_system_.crash(1);
+  EXPECT_EQ(get_files().load_checkpoint().synced_end.log_offset, offset);
+}
+
 class LateJoinTest : public StreamSpoolTest {
  protected:
   LateJoinTest() {
