@@ -38,7 +38,7 @@ then looked slow, its children left, and their new parents carried up to 18 stri
 | The same with rounds of 80 ms | 1.477 / 1.750 | 1.60 | 2.21 |
 
 BBR got far less tuning, and its gain cycles were not synchronized between members, so the sender's quantile seldom saw a probe.
-A 25% probe on a group path is also lost to every member at once. It was compared in the simulator only. BBRCOMMIT holds it.
+A 25% probe on a group path is also lost to every member at once. It was compared in the simulator only. 36e84d2 holds it.
 
 ## Who is slow
 
