@@ -55,8 +55,9 @@ build-sanitize-address build-sanitize-thread: build-%: test-packages
 	  -DCMAKE_CXX_FLAGS_RELWITHDEBINFO='-O1 -g1 -D_GLIBCXX_ASSERTIONS'
 	cmake --build build/$* --parallel $(JOBS)
 
+# The excluded simulation of 30,000 members takes a minute even without a sanitizer.
 sanitize-address sanitize-thread: %: build-%
-	$(CTEST) --test-dir build/$@
+	GTEST_FILTER='-Scenario.LargeRosterOnSlowLinks*' $(CTEST) --test-dir build/$@
 	TREECAST_BINARY=build/$@/treecast $(PYTHON) -m pytest --numprocesses $(words $(SANITIZED_SCENARIOS)) \
 	  $(SANITIZED_SCENARIOS:%='tests/process/test_scenarios.py::test_scenario[%-striped]')
 

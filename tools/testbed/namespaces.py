@@ -198,8 +198,13 @@ class Host(Namespace):
         """Drops inbound UDP multicast, as a switch without multicast forwarding does."""
         self._update_filter("add rule netdev faults blocks meta pkttype multicast meta l4proto udp drop")
 
+    def add_policer(self, packets_per_second: int, burst_packet_count: int) -> None:
+        """Drops the inbound packets that exceed a token bucket."""
+        limit = f"limit rate over {packets_per_second}/second burst {burst_packet_count} packets"
+        self._update_filter(f"add rule netdev faults blocks meta l4proto {{ udp, tcp }} {limit} drop")
+
     def remove_blocks(self) -> None:
-        """Reverts block_from() and block_multicast()."""
+        """Reverts block_from(), block_multicast() and add_policer()."""
         self._update_filter("flush chain netdev faults blocks")
 
     def set_link_up(self, is_up: bool) -> None:

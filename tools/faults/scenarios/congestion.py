@@ -69,6 +69,22 @@ def compete_with_tcp(trial: Trial) -> None:
     push.check_delivery()
 
 
+def push_through_short_queue(trial: Trial, is_policer: bool) -> None:
+    """A 1 Gbit/s sender, and receivers whose 100 Mbit/s ports queue 32 kB, or police with a burst of 20 packets."""
+    port_rate = 100 * MBIT
+    cluster = trial.start_cluster(ClusterSpec(4, link_rate=10 * port_rate))
+    for receiver in cluster.receivers:
+        host = cluster.get_network()[receiver.name]
+        if is_policer:
+            host.add_policer(port_rate // (8 * 1514), 20)
+        else:
+            switch, port = host.get_inbound_shaper()
+            switch.run_script(f"tc qdisc replace dev {port} root handle 1: tbf rate {port_rate} burst 8000 limit 32000")
+    report = Push(trial, cluster, trial.generate_source(cluster, trial.select_size(80 * MB, 16 * MB))).check_delivery()
+    t1_s = report["bytes"] * 8 / port_rate
+    trial.record_figure("time_per_t1", report["duration_s"] / t1_s, maximum=1.7 if is_policer else 1.2)
+
+
 def select_slow_receiver(push: Push, is_root: bool) -> Receiver:
     """Returns the sender's child with the most children, or else the other receiver with the fewest."""
     transfers = {receiver: push.get_transfer(receiver) for receiver in push.cluster.receivers}
@@ -118,6 +134,8 @@ def push_over_lossy_long_path(trial: Trial, is_loss_shared: bool) -> None:
 SCENARIOS = {
     "shared-congestion": Scenario(congest_shared_link, FANOUT_LAYER_PATHS),
     "tcp-competition": Scenario(compete_with_tcp, NAMESPACE_PATHS),
+    "shallow-queue": Scenario(partial(push_through_short_queue, is_policer=False), NAMESPACE_PATHS),
+    "policer": Scenario(partial(push_through_short_queue, is_policer=True), NAMESPACE_PATHS),
     "slow-receiver": Scenario(partial(throttle_receiver, is_root=False, is_below_floor=False)),
     "slow-receiver-ejected": Scenario(partial(throttle_receiver, is_root=False, is_below_floor=True)),
     "slow-root": Scenario(partial(throttle_receiver, is_root=True, is_below_floor=False)),
