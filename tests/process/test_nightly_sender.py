@@ -4,7 +4,16 @@ import os
 import shutil
 
 import pytest
-from support import DATASET, MB, check_delivery, generate_source, get_ejections, push_dataset
+from support import (
+    DATASET,
+    MB,
+    build_preload_wrapper,
+    check_delivery,
+    generate_source,
+    get_ejections,
+    push_dataset,
+    start_slow_push,
+)
 
 from tools.testbed.datasets import hash_files, write_seeded_file
 from tools.testbed.polling import wait_until
@@ -62,3 +71,17 @@ def test_host_that_was_dead_in_the_previous_push_is_ejected_early_by_default(clu
     dead_receiver.kill()
     sender = cluster.start_send(source, DATASET, "--deadline", "7s")
     assert "--deadline" in sender.wait_for_report(expected_exit_code=1)["error"]
+
+
+def test_push_resumes_without_resending_when_the_whole_fleet_restarts(cluster, system_call_faults):
+    sender, source = start_slow_push(cluster, 20, "--max-rate", "32mbit")
+    for receiver in cluster.receivers:
+        wait_until(lambda: receiver.get_transfer(DATASET)["durable_offset"] > 10 * MB, "10 MB are stored")
+    sender.kill()
+    for receiver in cluster.receivers:
+        receiver.kill()
+    sender = cluster.start_send(source, DATASET, "--max-rate", "32mbit")
+    wait_until(sender.get_status, "the sender is running")
+    for receiver in cluster.receivers:
+        receiver.start(wrapper=build_preload_wrapper(system_call_faults, FAULT_SYNC_DELAY_MS=50))
+    assert check_delivery(cluster, sender, source)["counters"]["data_bytes_sent"] < 15 * MB

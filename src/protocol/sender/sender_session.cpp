@@ -278,6 +278,8 @@ void SenderSession::advance_tick(TimePoint now) {
   // The pacing rate is exact where the measured one is rounded to whole batches.
   const Rate pacing_rate = governor_.get_decision().rate;
   context_.sender.rate = transmitter_.is_paced() ? pacing_rate : measured_rate;
+  // After a restart of the fleet, the roots join before they have opened their replicas.
+  if (transmitter_.is_started() && !context_.is_stream()) transmitter_.skip_held_bytes();
   transmitter_.update_fallback(governor_.get_decision(), measured_rate, interval, now);
   context_.sender.is_group_suspended = transmitter_.is_group_suspended();
   context_.sender.frame_begin = transmitter_.find_live_frame(context_.sender.rate);

@@ -28,6 +28,10 @@ Transmitter::Transmitter(const TransferContext& context, const RepairHead& head,
 
 void Transmitter::start() {
   is_started_ = true;
+  skip_held_bytes();
+}
+
+void Transmitter::skip_held_bytes() {
   std::vector<Offset> held_ends;
   for (const ChildBinding& binding : head_.get_bindings()) {
     if (binding.is_confirmed()) held_ends.push_back(binding.get_request().received_end);

@@ -15,6 +15,8 @@ class Transmitter {
 
   /// Until this call only a log of a few runs is released. Continues from what the children hold.
   void start();
+  /// Serves the bytes that most children hold on request only.
+  void skip_held_bytes();
   void poll(const RateGovernor::Decision& decision, uint32_t min_packet_size, PollTimer& timer);
   /// Call periodically, with the rate at which the log was sent during `interval`.
   void update_fallback(const RateGovernor::Decision& decision, Rate sent_rate, Duration interval, TimePoint now);
