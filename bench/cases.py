@@ -32,6 +32,7 @@ class Case:
     offloads: Offloads = Offloads.TRANSMIT
     mtu: int = 1500
     stores_on_disk: bool = False  # The source is always on a tmpfs.
+    has_huge_pages: bool = False  # Of the tmpfs. With small pages, one file takes about 10 Gbit/s at most.
     cpu_count: int = 4  # CPUs that bench.suite reserves.
 
     @property

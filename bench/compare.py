@@ -57,6 +57,7 @@ def parse_arguments() -> argparse.Namespace:
     overrides.add_argument("--receivers", dest="receiver_count", type=int)
     overrides.add_argument("--rate", type=lambda text: parse_rate(text) or None, help="such as 100mbit; 0 is unshaped")
     overrides.add_argument("--loss", type=parse_fraction, help="such as 1%%")
+    overrides.add_argument("--huge-pages", dest="has_huge_pages", action="store_true", help="for the tmpfs")
     overrides.add_argument("--mtu", type=int)
     overrides.add_argument("--offloads", type=Offloads, help="off, transmit or on")
     arguments = parser.parse_args()
@@ -75,6 +76,8 @@ def describe_case(case: Case) -> str:
         f"offloads: {case.offloads.value}",
         f"copies on {'disk' if case.stores_on_disk else 'tmpfs'}",
     ]
+    if case.has_huge_pages:
+        parts.append("huge tmpfs pages")
     if case.site_count > 1:
         parts.append(f"{case.site_count} sites with round trips of {case.site_round_trip_seconds * 1000:g} ms")
     if case.slow_receiver_rate:

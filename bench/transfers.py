@@ -56,7 +56,8 @@ def _run_trial(tool: str, trial: Trial, seed: int, timeout_seconds: float) -> Ru
 
 def run_case(case: Case, work_directory: Path, log_directory: Path, timeout_seconds: float) -> Runs:
     """Each round has new data, and each run has empty directories. Keeps the logs of unsuccessful runs."""
-    with mount_tmpfs(work_directory / "memory", case.tmpfs_bytes) as tmpfs, create_network(case) as network:
+    mount = mount_tmpfs(work_directory / "memory", case.tmpfs_bytes, case.has_huge_pages)
+    with mount as tmpfs, create_network(case) as network:
         source_directory = tmpfs / "source"
         for round_index in range(-case.warmup_count, case.run_count):
             seed = secrets.randbits(48)

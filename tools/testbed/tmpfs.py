@@ -7,9 +7,10 @@ from pathlib import Path
 
 
 @contextlib.contextmanager
-def mount_tmpfs(directory: Path, size_bytes: int) -> Iterator[Path]:
+def mount_tmpfs(directory: Path, size_bytes: int, has_huge_pages: bool = False) -> Iterator[Path]:
     directory.mkdir(parents=True, exist_ok=True)
-    subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size_bytes},mode=755", "tmpfs", directory], check=True)
+    options = f"size={size_bytes},mode=755" + (",huge=within_size" if has_huge_pages else "")
+    subprocess.run(["mount", "-t", "tmpfs", "-o", options, "tmpfs", directory], check=True)
     try:
         yield directory
     finally:
