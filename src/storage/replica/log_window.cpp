@@ -10,8 +10,9 @@ constexpr uint64_t kMaxCacheSize = 48 * kMiB;
 constexpr uint64_t kMaxBufferSize = 168 * kMiB;
 /// Repairs are requested within a few round trips. The limit makes the cache's size proportional to the rate.
 constexpr Duration kMaxCacheAge = 600ms;
-/// On a fast link, the limits above cover less than a round trip.
-constexpr Duration kMinCacheAge = 150ms;
+/// On a fast link, the sizes above cover less than a round trip, so recent blocks have a higher limit.
+constexpr Duration kMaxRecentAge = 150ms;
+constexpr uint64_t kMaxRecentCacheSize = 192 * kMiB;
 
 }  // namespace
 
@@ -117,7 +118,8 @@ void LogWindow::evict_cache(TimePoint now) {
     buffer_size += block.size();
     if (received_.count_values(block) > verified_.count_values(block)) return false;
     cache_size += block.size();
-    const bool has_capacity = age < kMinCacheAge || (cache_size <= kMaxCacheSize && buffer_size <= kMaxBufferSize);
+    const bool has_capacity = (age < kMaxRecentAge && cache_size <= kMaxRecentCacheSize) ||
+                              (cache_size <= kMaxCacheSize && buffer_size <= kMaxBufferSize);
     if (has_capacity && block.end > cache_begin_ && age < kMaxCacheAge) return false;
     resident_.erase(block);
     return true;

@@ -5,7 +5,8 @@
 namespace treecast {
 namespace {
 
-constexpr uint64_t kMaxWriteBatchSize = 8 * kMiB;
+constexpr uint64_t kMaxWriteBatchSize = 4 * kMiB;
+constexpr size_t kMaxWriteJobCount = 6;
 /// Bounds a job's duration when each chunk is a file of its own.
 constexpr size_t kMaxWriteBatchChunkCount = 1024;
 constexpr Duration kWriteRetryDelay = 100ms;
@@ -166,9 +167,9 @@ std::vector<FrameWriter::Frame> ReplicaPipeline::collect_write_batch(const Curso
 
 void ReplicaPipeline::start_writes(Offset release_offset) {
   if (sync_scheduler_.is_backlogged()) return;
-  // A second job keeps the write thread busy while the event loop completes the first. It must be certain to follow
-  // the first in the log, which rules out a stream, whose spool may refuse frames.
-  const size_t max_job_count = context_.transfer.kind == TransferKind::kDataset ? 2 : 1;
+  // Further jobs keep the write thread busy while the event loop completes the first. They must be certain to follow
+  // it in the log, which rules out a stream, whose spool may refuse frames.
+  const size_t max_job_count = context_.transfer.kind == TransferKind::kDataset ? kMaxWriteJobCount : 1;
   for (Cursor& cursor : cursors_.get_cursors()) {
     while (cursor.is_active && cursor.write_job_count < max_job_count) {
       std::vector<FrameWriter::Frame> batch = collect_write_batch(cursor);
