@@ -63,7 +63,9 @@ def test_canary_reaches_only_its_members_and_promotion_leaves_them_untouched(sta
     assert sizes == {receiver.name: receiver.get_counter("payload_bytes_received") for receiver in others}
     wipe_receiver(others[0])
     wait_for_version(others[0], "v1")
-    assert all(receiver.get_current_directory(DATASET).resolve().name == "v1" for receiver in others)
+    wait_until(others[0].get_current_directory(DATASET).exists, "`current` follows the opening of the gate")
+    assert [receiver.get_current_directory(DATASET).resolve().name for receiver in others] == ["v1"] * 4
+    assert [receiver.get_transfer(DATASET)["version"] for receiver in others] == ["v1"] * 4
 
     sizes = {receiver.name: receiver.get_counter("payload_bytes_received") for receiver in cluster.receivers}
     change_times = [list_change_times(receiver) for receiver in canaries]
