@@ -340,12 +340,10 @@ bool DatasetSink::has_changed_files() {
 }
 
 void DatasetSink::release_memory() {
-  constexpr size_t kLargeManifestEntryCount = 1000;
   std::unique_lock lock(state_mutex_);
-  const bool is_large = cached_manifest_ && cached_manifest_->entries.size() >= kLargeManifestEntryCount;
   cached_manifest_.reset();
   lock.unlock();
-  if (is_large) malloc_trim(0);
+  malloc_trim(0);
 }
 
 RangeSet DatasetSink::read_log(Offset offset, MutableByteView output, OpenMode content_mode) {
