@@ -136,7 +136,7 @@ std::optional<HeadState> RepairHead::get_state(const Probe& probe, TimePoint now
   if (!state) return state;
   state->relay_count = std::count_if(bindings_.begin(), bindings_.end(), [&](const ChildBinding& binding) {
     const Request& request = binding.get_request();
-    const bool is_heavy = request.rate * (2.0 * context_.layout.get_stripe_count()) > context_.sender.rate;
+    const bool is_heavy = binding.get_rate() * (2.0 * context_.layout.get_stripe_count()) > context_.sender.rate;
     return request.is_relay && is_heavy && request.flow_limit > 0 && binding.get_silence(now) < kLivenessTimeout;
   });
   return state;

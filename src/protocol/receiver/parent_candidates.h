@@ -36,8 +36,10 @@ struct ParentCandidate {
   Distance distance = Distance::kRemote;
   bool is_out_of_order = false;
 
-  // The present search.
-  bool is_probed = false;
+  Duration reply_delay{};  ///< Of its latest answer to a search, even if the search had ended by then.
+
+  // The latest search.
+  std::optional<TimePoint> first_probe_time;
   std::optional<HeadState> reply;
   Fitness fitness = Fitness::kUnusable;
 

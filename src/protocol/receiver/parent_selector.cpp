@@ -39,6 +39,8 @@ bool ParentSelector::handle_reply(const Heartbeat& heartbeat, MemberIndex origin
   context_.probe_limiter.record_reply(origin, now);
   const auto candidate = std::ranges::find(candidates_, origin, &ParentCandidate::node);
   if (candidate == candidates_.end()) return true;
+  if (candidate->first_probe_time && !candidate->reply)
+    candidate->reply_delay = std::min(now - *candidate->first_probe_time, kMaxRoundTripTime);
   candidate->reply = heartbeat.head;
   candidate->fitness = heartbeat.is_accepting ? requirement.assess_head(heartbeat.head, candidate->distance,
                                                                         candidate->is_out_of_order, false)
@@ -51,24 +53,25 @@ std::optional<MemberIndex> ParentSelector::poll(const ParentBinding& binding, co
   const Inputs inputs{binding, requirement, now};
   if (std::exchange(needed_offset_, requirement.needed_offset) != requirement.needed_offset) trimmed_search_count_ = 0;
   if (const Problem previous = std::exchange(problem_, diagnose_parent(inputs)); problem_ != previous) {
-    search_.reset();
+    // An intermittent parent alternates between problems, which must not keep a search from ending.
+    if (std::min(problem_, previous) < Problem::kUnfit) search_.reset();
     failed_search_count_ = 0;
     if (problem_ >= Problem::kUnfit && problem_ > previous) search_time_ = now;
   }
   if (problem_ == Problem::kNone || (!search_ && !start_search(inputs))) return std::nullopt;
 
   const bool is_answered =
-      std::ranges::all_of(candidates_, [](const auto& entry) { return !entry.is_probed || entry.reply; });
-  const Duration round_time = kProbeInterval + compute_delay_allowance(binding, role_) / 2;
+      std::ranges::all_of(candidates_, [](const auto& entry) { return !entry.first_probe_time || entry.reply; });
+  // Reports must move before an ejection, however late their parent's last answer was.
+  const Duration round_time = kProbeInterval + (role_ == BindingRole::kReport ? 0s : binding.get_round_trip_time());
   if (!is_answered && now - search_->probe_time < round_time) return std::nullopt;
   uint32_t& round_count = search_->round_count;
   if (is_answered) round_count += (kProbeRoundCount - round_count % kProbeRoundCount) % kProbeRoundCount;
   if (round_count > 0 && round_count % kProbeRoundCount == 0) {
     const ParentCandidate& best = find_best_candidate(inputs);
-    if (round_count > kProbeRoundCount || problem_ == Problem::kImprovable ||
-        get_fitness(best, inputs) == Fitness::kGood) {
+    if (problem_ == Problem::kImprovable || get_fitness(best, inputs) == Fitness::kGood)
       return finish_search(best, inputs);
-    }
+    if (round_count > kProbeRoundCount) return is_reply_expected(now) ? std::nullopt : finish_search(best, inputs);
   }
   send_probes(inputs);
   return std::nullopt;
@@ -117,12 +120,19 @@ bool ParentSelector::start_search(const Inputs& inputs) {
   }
   if (candidates_.empty()) candidates_ = list_parent_candidates(context_, stripe_);
   for (ParentCandidate& candidate : candidates_) {
-    candidate.is_probed = false;
+    candidate.first_probe_time.reset();
     candidate.reply.reset();
     candidate.fitness = Fitness::kUnusable;
   }
   search_.emplace(Search{});
   return true;
+}
+
+bool ParentSelector::is_reply_expected(TimePoint now) const {
+  return std::ranges::any_of(candidates_, [&](const ParentCandidate& candidate) {
+    return candidate.first_probe_time && !candidate.reply &&
+           now < *candidate.first_probe_time + candidate.reply_delay + kProbeRoundCount * kProbeInterval;
+  });
 }
 
 void ParentSelector::send_probes(const Inputs& inputs) {
@@ -143,8 +153,8 @@ void ParentSelector::send_probes(const Inputs& inputs) {
     return may_be_better && near_counts.at(candidate.is_out_of_order ? 1 : 0)++ < kNearCandidateCount;
   };
   for (ParentCandidate& candidate : candidates_) {
-    if (candidate.node != parent && (should_probe(candidate) || candidate.is_probed) && !candidate.reply) {
-      candidate.is_probed = true;
+    if (candidate.node != parent && (should_probe(candidate) || candidate.first_probe_time) && !candidate.reply) {
+      candidate.first_probe_time = candidate.first_probe_time.value_or(inputs.now);
       if (!context_.probe_limiter.allow_probe(candidate.node, inputs.now)) continue;
       context_.send(candidate.node, Probe{stripe_, probe_token_, role_, inputs.requirement.needed_offset.value_or(0)});
     }

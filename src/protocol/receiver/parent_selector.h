@@ -49,6 +49,7 @@ class ParentSelector {
   Problem diagnose_parent(const Inputs& inputs);
   bool is_improvable(const Inputs& inputs) const;
   bool start_search(const Inputs& inputs);
+  bool is_reply_expected(TimePoint now) const;
   void send_probes(const Inputs& inputs);
   bool should_probe_sender(const Inputs& inputs) const;
   Fitness get_fitness(const ParentCandidate& candidate, const Inputs& inputs) const;

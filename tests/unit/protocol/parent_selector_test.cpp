@@ -8,7 +8,7 @@
 namespace treecast {
 namespace {
 
-/// A child in two sites of two racks of six hosts. Every node answers at once, with its entry in `states`.
+/// A child in two sites of two racks of six hosts. Every node answers with its entry in `states`.
 class ParentSelectorTest : public testing::Test, private Transport {
  protected:
   static constexpr Offset kNeeded = 10'000;
@@ -25,6 +25,7 @@ class ParentSelectorTest : public testing::Test, private Transport {
     context.topology = build_topology(build_roster(rows), {});
     for (MemberIndex member = 0; member < rows.size(); ++member) states[member] = kLevel;
     states[kSenderIndex] = kAhead;
+    context.signed_announcement.value.sender_address = Address::from_ipv4(0x7f000001, 2);
   }
 
   /// Makes the child the first member of the remote site whose planned parent is at `distance`.
@@ -42,7 +43,8 @@ class ParentSelectorTest : public testing::Test, private Transport {
         binding_->handle_heartbeat(create_reply(parent, 1), now_);
         selector.assess_parent(parent, states[parent], requirement);
       }
-      for (const auto& [node, token] : std::exchange(probes_, {})) {
+      for (; !probes_.empty() && probes_.begin()->first <= now_; probes_.erase(probes_.begin())) {
+        const auto [node, token] = probes_.begin()->second;
         if (states.contains(node)) selector.handle_reply(create_reply(node, token), node, requirement, now_);
       }
       parent = selector.poll(*binding_, requirement, now_).value_or(parent);
@@ -58,6 +60,7 @@ class ParentSelectorTest : public testing::Test, private Transport {
   std::map<MemberIndex, HeadState> states;
   MemberIndex parent = 0;
   size_t probe_count = 0;
+  Duration probe_reply_delay{};
 
  private:
   Heartbeat create_reply(MemberIndex node, Token token) {
@@ -73,7 +76,8 @@ class ParentSelectorTest : public testing::Test, private Transport {
     if (probe == nullptr) return;
     const std::vector<Member>& members = context.topology->roster.members;
     const auto member = std::ranges::find(members, destination.address, &Member::address);
-    probes_.emplace_back(member == members.end() ? kSenderIndex : member - members.begin(), probe->child_token);
+    probes_.insert({now_ + probe_reply_delay,
+                    {member == members.end() ? kSenderIndex : member - members.begin(), probe->child_token}});
     ++probe_count;
   }
   bool send_data(const Destination&, const DataHeader&, uint64_t, uint32_t, LogReader&) override { return true; }
@@ -82,7 +86,7 @@ class ParentSelectorTest : public testing::Test, private Transport {
 
   TimePoint now_;
   std::optional<ParentBinding> binding_;
-  std::vector<std::pair<MemberIndex, Token>> probes_;
+  std::multimap<TimePoint, std::pair<MemberIndex, Token>> probes_;  ///< By the time of the reply.
 };
 
 TEST_F(ParentSelectorTest, HealthyPlannedParentCausesNoProbe) {
@@ -100,6 +104,16 @@ TEST_F(ParentSelectorTest, LeavesASilentParentAndReturnsToIt) {
   states[get_planned_parent()] = kLevel;
   run_for(5s);
   EXPECT_EQ(parent, get_planned_parent());
+}
+
+TEST_F(ParentSelectorTest, FindsANodeWhoseRepliesTakeLongerThanTheProbeRounds) {
+  select_child(Distance::kRemote);
+  states.clear();
+  run_for(10s);
+  states[kSenderIndex] = kAhead;
+  probe_reply_delay = 300ms;
+  run_for(6s);
+  EXPECT_EQ(parent, kSenderIndex);
 }
 
 TEST_F(ParentSelectorTest, LeavesAParentOnlyIfAllOfItsStripesTrail) {
