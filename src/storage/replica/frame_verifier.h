@@ -56,6 +56,8 @@ class FrameVerifier {
   Range get_used_range() const { return {get_begin(), std::max(next_header_offset_, pending_headers_end_)}; }
   /// The bytes that are known to belong to the first unverified header. Empty after the last header.
   Range get_next_header_range() const { return find_header_range(next_header_offset_).intersect({0, limit_}); }
+  /// The end of that header even if it exceeds the limit, which is then no frame boundary.
+  Offset get_next_header_end() const { return find_header_range(next_header_offset_).end; }
 
  private:
   struct HeaderCandidate {

@@ -13,7 +13,7 @@ Offset find_metadata_end(FrameVerifier& verifier) {
   for (const PendingFrame& frame : verifier.get_frames()) {
     if (frame.header.kind == FrameKind::kManifest && frame.header.is_section_end) return frame.range.end;
   }
-  return verifier.get_next_header_range().end;
+  return verifier.get_next_header_end();
 }
 
 }  // namespace

@@ -142,6 +142,21 @@ TEST_F(ReplicaRecoveryTest, IoErrorAtEveryStepEndsInADurableCopy) {
   }
 }
 
+TEST_F(ReplicaRecoveryTest, ReverificationEndsWhicheverReadFails) {
+  Process(file_system_).receive(transfer_);
+  for (uint64_t failing_index = 0;; ++failing_index) {
+    MemoryFileSystem disk = file_system_;
+    Process process(disk, failing_index);
+    uint64_t read_count = 0;
+    disk.set_fault_injector([&](FileOperation operation, const Path&) {
+      return operation == FileOperation::kRead && read_count++ == failing_index;
+    });
+    process.receive(transfer_);
+    ASSERT_TRUE(process.get_status().published_digest || process.get_status().failure) << "read " << failing_index;
+    if (read_count <= failing_index) return;
+  }
+}
+
 TEST_F(ReplicaRecoveryTest, WritesNoQueuedBatchAfterAFailedOne) {
   const Transfer transfer(Dataset().add_file("large", generate_bytes(16 * kMiB, 1)), 1, "v1", 64 * kKiB);
   for (uint64_t seed = 0; seed < 20; ++seed) {
