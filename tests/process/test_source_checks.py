@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 from installation import SERVICE_USER_ID
+from storage_support import mount_data_disk
 from support import (
     DATASET,
     MB,
@@ -20,6 +21,7 @@ from support import (
     skip_unless_mounting_is_allowed,
 )
 
+from tools.testbed import loop_disk
 from tools.testbed.datasets import write_seeded_file
 from tools.testbed.polling import wait_until
 from tools.testbed.spec import DataPath
@@ -153,6 +155,18 @@ def test_modification_time_is_kept_or_refused_by_name(cluster):
         push_dataset(cluster, source)
         copy = cluster.receivers[0].get_current_directory(DATASET) / path.name
         assert copy.stat().st_mtime_ns == path.stat().st_mtime_ns
+
+
+def test_receiver_refuses_a_time_that_its_file_system_cannot_store(create_cluster, monkeypatch):
+    cluster = create_cluster(1, data_path=DataPath.LOOPBACK)
+    monkeypatch.setitem(loop_disk._FORMAT_OPTIONS, "ext4", ["-I", "128"])  # Such inodes store times up to 2038.
+    mount_data_disk(cluster, cluster.receivers[0], "ext4")
+    cluster.start_receivers()
+    source = write_seeded_file(cluster.directory / "dated", 1000, seed=1)
+    os.utime(source, (0, (2100 - 1970) * SECONDS_PER_YEAR))
+    error = cluster.start_send(source, DATASET, "--version", "v1").wait_for_report(expected_exit_code=1)["error"]
+    assert "modification time" in error and "/dated" in error
+    assert probe_gate(cluster.receivers[0], "v1") == 1
 
 
 def check_shrink_is_refused(cluster, source, state_name="state"):
