@@ -21,6 +21,9 @@ std::vector<RootLimit> list_root_limits(const std::vector<ChildBinding>& binding
     limits.push_back(binding ? RootLimit{member, binding->get_request().flow_limit, binding->get_request().path_limit}
                              : RootLimit{member});
   }
+  if (!limits.empty()) return limits;
+  const auto live = std::ranges::find_if(bindings, [&](const auto& other) { return RepairHead::is_live(other, now); });
+  if (live != bindings.end()) limits.push_back({live->get_member()});
   return limits;
 }
 

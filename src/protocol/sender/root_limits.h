@@ -12,8 +12,9 @@ struct RootLimit {
   Rate path_limit = kUnlimitedRate;
 };
 
-/// Returns one entry for each member with a live binding, from its latest request for data. A root that needs no data
-/// is unlimited. So is an ejected one, which still serves its subtree although its own window may never advance.
+/// Returns one entry for each member that requests live data, from its latest request. An ejected one is unlimited,
+/// because it still serves its subtree although its own window may never advance. If all children are complete or fetch
+/// from members that are ahead of the sender, one of them is listed as unlimited: members request only what was sent.
 std::vector<RootLimit> list_root_limits(const std::vector<ChildBinding>& bindings,
                                         const std::vector<MemberRecord>& members, TimePoint now);
 

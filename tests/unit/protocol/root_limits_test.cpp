@@ -11,12 +11,14 @@ using testing::ElementsAre;
 using testing::FieldsAre;
 
 struct RootLimitsTest : testing::Test {
-  void add_binding(MemberIndex member, Offset flow_limit, Rate path_limit, Duration silence = 0s) {
+  void add_binding(MemberIndex member, Offset flow_limit, Rate path_limit, Duration silence = 0s,
+                   BindingRole role = BindingRole::kLive) {
     ChildBinding& binding = bindings.emplace_back(context, member, Request{}, now - silence);
     binding.handle_request({.parent_token = binding.get_parent_token(),
                             .timestamp = 1,
                             .path_limit = path_limit,
-                            .flow_limit = flow_limit},
+                            .flow_limit = flow_limit,
+                            .role = role},
                            now - silence);
   }
 
@@ -44,6 +46,13 @@ TEST_F(RootLimitsTest, EjectedAndCompleteRootsAreUnlimited) {
   add_binding(1, 0, Rate{10});
   EXPECT_THAT(list_root_limits(bindings, members, now),
               ElementsAre(FieldsAre(0, kMaxOffset, kUnlimitedRate), FieldsAre(1, kMaxOffset, kUnlimitedRate)));
+}
+
+TEST_F(RootLimitsTest, ChildThatOnlyReportsCountsIfNoneRequestsData) {
+  add_binding(0, 0, {}, 0s, BindingRole::kReport);
+  EXPECT_THAT(list_root_limits(bindings, members, now), ElementsAre(FieldsAre(0, kMaxOffset, kUnlimitedRate)));
+  add_binding(1, 100, Rate{10});
+  EXPECT_THAT(list_root_limits(bindings, members, now), ElementsAre(FieldsAre(1, 100, Rate{10})));
 }
 
 }  // namespace
