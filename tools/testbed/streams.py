@@ -64,11 +64,13 @@ class StreamProducer(_Endpoint):
 class StreamReader(_Endpoint):
     """Runs `treecast tail` on `receiver` and compares its output with `stream` as it arrives."""
 
-    def __init__(self, cluster: Cluster, receiver: Receiver, stream: StreamSpec, start_offset: int = 0) -> None:
+    def __init__(
+        self, cluster: Cluster, receiver: Receiver, stream: StreamSpec, start_offset: int = 0, *options: Argument
+    ) -> None:
         super().__init__(cluster, "check", stream, start_offset)
         self.receiver = receiver
         self._stream = stream
-        self.tail = cluster.start_tail(receiver, stream.name, "--from-offset", start_offset)
+        self.tail = cluster.start_tail(receiver, stream.name, "--from-offset", start_offset, *options)
         self._checker = cluster.start_process(f"checker-{receiver.name}", self._command, stdin=self.tail.stdout_pipe)
 
     def wait_for_exit(self, timeout_s: float = 300) -> int:

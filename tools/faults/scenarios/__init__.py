@@ -4,6 +4,7 @@ from tools.faults.scenarios import (
     congestion,
     delivery,
     failover,
+    month,
     random_faults,
     restarts,
     reuse,
@@ -20,4 +21,5 @@ SCENARIOS = {
     **streams.SCENARIOS,
     **stream_faults.SCENARIOS,
     **random_faults.SCENARIOS,
+    **month.SCENARIOS,
 }
