@@ -26,7 +26,7 @@ An offer had to make room for the digest, so it carries two 64-bit hashes of the
 
 - The old bootstrap binding seemed to do nothing but fetch. Its heartbeats also showed a member that the sender runs.
   Without them, 8 running members of a roster of 30,000 did not probe the sender within 5 s (simulated). An offer from
-  the sender now has that meaning.
+  the sender had that meaning until parent selection no longer needed it.
 - A test with 30,000 members on 50 Mbit/s links rose from under 200 to 251 packets/s at the sender, which looked like
   roster requests. A trace showed at most 111 of those a second. The rest were requests for data from members that had
   joined within the test's 4 s.

@@ -39,12 +39,10 @@ RangeSet select_members(const Roster& roster, const std::vector<std::string>& se
 
 std::shared_ptr<const Topology> restrict_topology(const Topology& topology, const RangeSet& members) {
   const Roster& roster = topology.roster;
+  const std::vector<RosterRow> all_rows = roster.list_rows();
   std::vector<RosterRow> rows;
-  for (MemberIndex index = 0; index < roster.members.size(); ++index) {
-    if (!members.contains_value(index)) continue;
-    const Member& member = roster.members[index];
-    rows.push_back({member.name, member.address, roster.site_names[member.site], roster.rack_names[member.rack]});
-    if (roster.address_errors.contains(index)) rows.back().address_error = roster.address_errors.at(index);
+  for (MemberIndex index = 0; index < all_rows.size(); ++index) {
+    if (members.contains_value(index)) rows.push_back(all_rows[index]);
   }
   Roster subset = build_roster(std::move(rows));
   PlanParameters parameters = topology.parameters;

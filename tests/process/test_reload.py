@@ -1,5 +1,6 @@
 """The roster changes while a stream or a push runs, and between the runs of one transfer."""
 
+import json
 import signal
 
 from support import DATASET, MB, ONE_MB_PER_S, generate_source, get_ejections, start_slow_push
@@ -17,10 +18,10 @@ def reload_roster(sender, *options):
     return run_treecast("reload", sender.transfer_name, "--state-dir", sender.state_directory, *options)
 
 
-def start_half_read_stream(cluster, members):
+def start_half_read_stream(cluster, members, *options):
     cluster.write_roster(members)
     readers = {member: StreamReader(cluster, member, STREAM) for member in members}
-    sender, sender_input = cluster.start_stream(STREAM.name)
+    sender, sender_input = cluster.start_stream(STREAM.name, *options)
     sender_input.write(CONTENT[:MB])
     wait_until(lambda: all(reader.get_offset() == MB for reader in readers.values()), "the first half is read")
     return sender, sender_input, readers
@@ -72,6 +73,20 @@ def test_bad_roster_changes_nothing_and_a_removed_member_can_return(cluster):
     for reader in readers.values():
         reader.wait_for_end()
     assert reload_roster(sender, "--stream").returncode == 1
+
+
+def test_sender_remembers_who_joined_before_a_reload(cluster):
+    kept, failed, added = cluster.receivers
+    sender, sender_input, _ = start_half_read_stream(cluster, [kept, failed], "--events", "-", "--eject-after", "6s")
+    wait_until(lambda: sender.get_status()["confirmed_offset"] == MB, "both members have joined")
+    failed.kill()
+    cluster.write_roster(cluster.receivers)
+    assert reload_roster(sender, "--stream").returncode == 0
+    sender_input.close()
+    assert get_ejections(sender.wait_for_report(3)) == {failed.name: "unreachable"}
+    events = map(json.loads, sender.read_output().splitlines())
+    joined_names = sorted(event["member"] for event in events if event["event"] == "joined")
+    assert joined_names == [kept.name, failed.name, added.name]
 
 
 def test_resumed_stream_accepts_another_roster_and_keeps_ejections_by_name(start_cluster):

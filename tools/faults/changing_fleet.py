@@ -5,7 +5,6 @@ import random
 import re
 import signal
 import time
-from pathlib import Path
 
 from tools.faults.trial import MB, MBIT, Trial
 from tools.testbed.nodes import Receiver, find_transfer, run_treecast

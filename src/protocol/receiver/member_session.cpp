@@ -37,9 +37,7 @@ MemberSession::MemberSession(Environment& environment, const Inputs& inputs, Tim
       claimant_(context_),
       reporter_(context_),
       rate_floor_(context_.get_announcement().min_rate, context_.get_announcement().get_rate_window()),
-      contact_time_(now) {
-  context_.sender.tick = inputs.is_invited_by_sender ? 1 : 0;
-}
+      contact_time_(now) {}
 
 void MemberSession::update_announcement(const Signed<Announcement>& announcement) {
   context_.signed_announcement = announcement;

@@ -21,7 +21,6 @@ class MemberSession {
     Replica& replica;
     const Verifier& verifier;
     const std::optional<Notice>& notice;  ///< This receiver's latest; kept up to date by the owner.
-    bool is_invited_by_sender;            ///< The sender itself has offered this generation, so it is running.
   };
 
   MemberSession(Environment& environment, const Inputs& inputs, TimePoint now);

@@ -42,12 +42,7 @@ void ReceiverNode::handle_message(const Message& message, const Address& source_
   if (offer != nullptr && !accept_offer(*offer, message.origin, source_address, now)) return;
   Transfer* transfer = find_transfer([&](const Announcement& held) { return held.transfer.id == message.transfer_id; });
   if (transfer == nullptr) return;
-  if (offer != nullptr) {
-    transfer->roster_fetcher->handle_offer(*offer, source_address);
-    transfer->is_invited_by_sender |= message.origin == kSenderIndex;
-  } else {
-    transfer->poll_limiter.record_activity(now);
-  }
+  if (offer != nullptr) transfer->roster_fetcher->handle_offer(*offer, source_address);
   const auto* notice = std::get_if<Signed<Notice>>(&message.body);
   if (notice != nullptr && notice->value.reason == EjectionReason::kRemoved)
     return handle_removal(*transfer, *notice, source_address, now);
@@ -240,7 +235,7 @@ void ReceiverNode::handle_removal(Transfer& transfer, const Signed<Notice>& noti
     transfer.stop_session(now);
     write_log(transfer, LogLevel::kWarning, notice.value.detail);
   }
-  environment_.transport.send_message({.address = source_address},
+  environment_.transport.send_message({.address = source_address, .channel = held.get_channel()},
                                       {NoticeAcknowledgment{notice.value.sequence_number}, held.transfer.id});
 }
 
@@ -280,7 +275,7 @@ void ReceiverNode::restart_transfer(Transfer& transfer, const Signed<Announcemen
   }
   transfer.announcement = announcement;
   transfer.start_time = now;
-  transfer.is_absent_from_roster = transfer.is_invited_by_sender = false;
+  transfer.is_absent_from_roster = false;
   if (reopens_replica) {
     transfer.replica.reset();
     transfer.replica = transfer.is_predecessor ? inputs_.store.open_predecessor(announcement)
@@ -297,7 +292,7 @@ void ReceiverNode::start_session(Transfer& transfer, TimePoint now) {
   if (!self) return write_log(transfer, LogLevel::kWarning, kAbsentFromRoster);
   transfer.session.emplace(environment_,
                            MemberSession::Inputs{transfer.announcement, topology, *self, *transfer.replica,
-                                                 inputs_.verifier, transfer.notice, transfer.is_invited_by_sender},
+                                                 inputs_.verifier, transfer.notice},
                            now);
 }
 

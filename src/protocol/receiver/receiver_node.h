@@ -49,7 +49,6 @@ class ReceiverNode {
     std::unique_ptr<RosterFetcher> roster_fetcher;
     std::optional<MemberSession> session;  ///< Absent until the roster is known, and if it lacks this receiver.
     bool is_absent_from_roster = false;
-    bool is_invited_by_sender = false;
     TimePoint start_time;
     TimePoint reopen_time = kInfiniteFuture;  ///< When to retry after a storage error.
     ReplicaRecovery recovery;

@@ -26,7 +26,7 @@ void ClaimLedger::apply_registration(const Registration& registration, TimePoint
   if (!incarnation) {
     // Members claim only after an admission in this generation, so no earlier claim can exist.
     incarnation = Incarnation{registration.incarnation, 0};
-    events_.push_back({MemberEvent::Kind::kJoined, registration.member});
+    if (!record.was_seen_before_reload) events_.push_back({MemberEvent::Kind::kJoined, registration.member});
   } else if (incarnation->identifier != registration.incarnation) {
     incarnation = Incarnation{registration.incarnation, ++epoch_};
     record.confirmed_end = 0;

@@ -113,7 +113,7 @@ void EjectionPolicy::evaluate_absent_members(Decisions& decisions) const {
   for (MemberIndex member = 0; member < members_.size(); ++member) {
     ejected_count += members_[member].is_ejected();
     if (!is_awaited(member)) continue;
-    if (members_[member].last_seen_time || timers_[member].silence < kAbsentMemberTimeout ||
+    if (members_[member].was_seen() || timers_[member].silence < kAbsentMemberTimeout ||
         !policy_.absent_member_names.contains(context_.get_name(member))) {
       return;
     }
@@ -178,7 +178,7 @@ void EjectionPolicy::evaluate_readmissions(const SourceStatus& source, Offset ma
 Fault EjectionPolicy::describe_absence(MemberIndex member) const {
   const std::map<MemberIndex, std::string>& address_errors = context_.topology->roster.address_errors;
   if (address_errors.contains(member)) return {member, EjectionReason::kNeverSeen, address_errors.at(member)};
-  return {member, members_[member].last_seen_time ? EjectionReason::kUnreachable : EjectionReason::kNeverSeen,
+  return {member, members_[member].was_seen() ? EjectionReason::kUnreachable : EjectionReason::kNeverSeen,
           fmt::format("no report from {} for {:.1f} s", context_.get_address(member).to_string(),
                       to_seconds(timers_[member].silence))};
 }

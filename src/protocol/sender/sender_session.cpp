@@ -67,6 +67,10 @@ SenderSession::SenderSession(Environment& environment, const Inputs& inputs, Tim
   governor_.update(statistics_, 0s, now);
   for (const MemberIndex member : membership_.apply_durable_notices()) notice_sender_.enqueue(member);
   membership_.record_roster_change();
+  for (const std::string& name : handover.value_or(Handover()).seen_names) {
+    if (const auto member = context_.topology->roster.find_member(name))
+      members_[*member].was_seen_before_reload = true;
+  }
 }
 
 void SenderSession::handle_message(const Message& message, const Address& source_address, TimePoint now) {
@@ -167,7 +171,11 @@ SessionProgress SenderSession::get_progress() const {
 
 std::optional<SenderSession::Handover> SenderSession::prepare_handover() const {
   if (verdict_ || membership_.has_pending_decisions()) return std::nullopt;
-  return Handover{start_time_, confirmed_end_};
+  Handover handover{start_time_, confirmed_end_};
+  for (MemberIndex member = 0; member < members_.size(); ++member) {
+    if (members_[member].was_seen()) handover.seen_names.emplace_back(context_.get_name(member));
+  }
+  return handover;
 }
 
 std::vector<MemberEvent> SenderSession::take_events() { return std::exchange(events_, {}); }

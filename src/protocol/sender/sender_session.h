@@ -24,6 +24,7 @@ class SenderSession {
   struct Handover {
     TimePoint start_time;
     Offset confirmed_end = 0;
+    std::vector<std::string> seen_names;
   };
 
   struct Inputs {

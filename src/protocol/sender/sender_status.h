@@ -14,7 +14,9 @@ struct MemberRecord {
   std::optional<Notice> notice;             ///< The latest journalled decision.
   bool is_notice_acknowledged = false;
   uint64_t first_offset = 0;  ///< The highest of its registrations, which can arrive in any order. A content offset.
+  bool was_seen_before_reload = false;
 
+  bool was_seen() const { return last_seen_time || was_seen_before_reload; }
   bool is_ejected() const { return notice && notice->reason; }
 };
 
