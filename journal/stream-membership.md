@@ -11,7 +11,9 @@ a member data. The member also needs the sender's signed release point, so it ne
 
 Full spools delete their oldest segment every 2.7 s at 200 Mbit/s. A member that joined exactly there would often lose it
 before it had found parents, and get a second gap. It asks for an entry 2 s of data later, and doubles that margin each
-time that it expires again.
+time that it expires again. The margin first came from the sender's rate, a 50 ms sample that is often zero, and replies
+aged while a silent neighbour was awaited, so most joins in a fleet test took two attempts. It now comes from the
+release point's advance, and replies are renewed.
 
 | How the sender learns the first offset | Outcome |
 | --- | --- |
@@ -43,7 +45,13 @@ signed and chained, so a take-over also changes the packets' transfer tag.
 The fault finder's producer replays other bytes after each take-over, so any reader that changes branch silently fails the seed.
 Its first 3,500 seeds found two faults. With no frames left on any member, a take-over restarted the offsets at 0; it now
 refuses. And a member with a damaged frame reported an end that could never be fetched, which blocked the majority for
-ever; fenced members now finish re-verifying first, and say whether they are damaged.
+ever; fenced members now finish re-verifying first, and say whether they are damaged. A later seed lost confirmed data: a
+member whose abandoned frames were damaged kept their synced end, and recovery cut the new branch there. Such a tail is now dropped.
+
+## Changing the key
+
+A stream outlives a key rotation, and spools keep frames that the old key signed. Trusting the old key for the whole
+stream would let its thief go on signing frames. The announcement instead names it with the offset below which it is valid.
 
 ## Naming a position
 

@@ -119,3 +119,25 @@ The equal chunks were measured with AVX-512 only.
 
 Eviction has a cost: a reader or child that is over 32 MiB behind reads from disk, and those pages stay cached. In a run
 on 1,000 machines, `tail` took 1.2 s/GB at the median and up to 3.7 s/GB.
+
+## Repairing a zeroed range
+
+A header is found only through the one before it. In a zeroed range the receiver therefore fetched five bytes, then the
+rest of the header, then the payload, and only then saw the next damaged header: 95 kB/s with 32 KiB frames.
+
+| Option | Outcome |
+| --- | --- |
+| Discard a doubling range after each bad header | Not built. It also discards intact frames, which no neighbour may retain |
+| Walk all headers when the spool opens | Not built. Every restart would pay for it |
+| Scan the loaded bytes for the next header that names its own offset | Chosen. Exactly the damaged frames are requested, all at once |
+
+`python3 -m bench.spool repair` zeroes 10 MiB and times `tail` to the end: 1.49, 1.58 and 1.73 s at add6029, against
+three runs of 6872f7f that were stopped after about 10 s. The default catch-up rate alone needs 0.42 s.
+
+## `tail` into a pipe
+
+A pipe holds 64 KiB by default, so a frame of 1 MiB woke the consumer 16 times, and neither side worked while the other did.
+`tail` now enlarges the pipe to 1 MiB. `python3 -m bench.spool tail`, 1 GB into `wc -c` on an idle 32-core AMD EPYC,
+alternately: 499, 555 and 597 MB/s at 6872f7f, and 1,495, 1,539 and 1,546 MB/s at add6029. A first trial on a busy
+machine had shown no difference. In a profile with the large pipe, SHA-256 takes 45%, and the kernel's copies and page
+allocations most of the rest. `vmsplice` would save one copy, but `tail` could not tell when a buffer is free again.

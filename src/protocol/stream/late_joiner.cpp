@@ -46,8 +46,14 @@ void LateJoiner::poll(PollTimer& timer) {
     search_time_ = kInfiniteFuture;
   }
   if (!is_waiting) return;
+  // The release point shows how fast neighbours trim. The sender's rate is zero between bursts.
+  if (search_time_ == kInfiniteFuture) stall_start_ = {timer.now, context_.sender.release_offset};
   if (search_time_ == kInfiniteFuture) search_time_ = timer.now + kStallTimeout;
   if (!timer.is_due(search_time_)) return;
+  const uint64_t released_size = std::min(Range{stall_start_.release_offset, context_.sender.release_offset}.size(),
+                                          kUnlimitedRate.get_byte_count(1s));
+  entry_margin_ = std::max(entry_margin_,
+                           Rate::from_bytes(released_size, timer.now - stall_start_.time).get_byte_count(kStartUpTime));
   if (!search_) start_search(timer.now);
   if (!poll_search(timer)) return;
   search_.reset();
@@ -58,7 +64,6 @@ void LateJoiner::start_search(TimePoint now) {
   search_ = Search{context_.generate_token(), now};
   for (const MemberIndex neighbour : find_neighbours(*context_.topology, context_.self)) search_->extents[neighbour];
   if (is_concluded()) search_->proven_release_offset = kMaxOffset;
-  entry_margin_ = std::max(entry_margin_, context_.sender.rate.get_byte_count(kStartUpTime));
 }
 
 bool LateJoiner::poll_search(PollTimer& timer) {
@@ -91,10 +96,13 @@ bool LateJoiner::poll_queries(PollTimer& timer) {
   size_t silent_count = 0;
   bool is_sender_silent = false;
   for (const auto& [node, extent] : search_->extents) {
+    // Replies are renewed, because their entries expire while a silent node is awaited.
+    if (is_query_due && !(extent && node == kSenderIndex)) {
+      context_.send(node, ExtentQuery{.token = search_->token, .entry_margin = entry_margin_});
+    }
     if (extent) continue;
     ++silent_count;
     is_sender_silent |= node == kSenderIndex;
-    if (is_query_due) context_.send(node, ExtentQuery{.token = search_->token, .entry_margin = entry_margin_});
   }
   const bool is_outage = is_sender_silent || 2 * silent_count > search_->extents.size();
   return silent_count == 0 || timer.is_due(search_->start_time + (is_outage ? kOutageTimeout : kReplyTimeout) +

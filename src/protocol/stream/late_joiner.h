@@ -42,6 +42,10 @@ class LateJoiner {
   Replica& replica_;
   const Verifier& verifier_;
   Offset needed_offset_ = 0;
+  struct {
+    TimePoint time;
+    Offset release_offset = 0;
+  } stall_start_;
   TimePoint search_time_ = kInfiniteFuture;
   /// Neighbours keep trimming while the member starts to fetch. Doubles with each skip until the member has caught up.
   uint64_t entry_margin_ = 0;
