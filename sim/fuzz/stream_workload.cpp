@@ -22,7 +22,8 @@ class StreamWorkload::TakeOverProcess final : public Process {
                   {owner.context_.options.stream_buffer_size}),
         session_(node.get_environment(),
                  {owner.name_, cluster_.get_topology()->roster, cluster_.get_signer(), importer_, node.get_address(),
-                  owner.context_.options.policy.eject_after},
+                  owner.context_.options.policy.eject_after,
+                  static_cast<uint64_t>(node.get_virtual_time().time_since_epoch() / 1us)},
                  node.get_local_time()) {}
 
   void handle_message(const Message& message, const Address&, TimePoint now) override {
@@ -34,10 +35,11 @@ class StreamWorkload::TakeOverProcess final : public Process {
     Machine& machine = owner_.get_sender_machine();
     try {
       if (finish || !session_.poll(timer)) return timer.get_next_deadline();
-      const uint64_t offset =
-          read_spooled_offset(machine.file_system, {state_.get_directory(), *state_.get_transfer()});
-      node_.write_log(LogLevel::kInfo, fmt::format("took over at offset {}", offset));
-      finish = std::bind_front(&StreamWorkload::finish_take_over, &owner_, offset);
+      const TransferId id = state_.get_transfer()->identity.id;
+      const FrameHeader header =
+          find_last_header({machine.file_system, get_transfer_directory(state_.get_directory(), id), id}, {}).value();
+      node_.write_log(LogLevel::kInfo, fmt::format("took over at offset {}", header.get_content_end()));
+      finish = std::bind_front(&StreamWorkload::finish_take_over, &owner_, header);
     } catch (const UsageError& error) {
       node_.write_log(LogLevel::kWarning, error.what());
       finish = std::bind_front(&StreamWorkload::abandon_stream, &owner_);
@@ -199,11 +201,19 @@ void StreamWorkload::abandon_stream() {
   is_stream_lost_ = true;
 }
 
-void StreamWorkload::finish_take_over(uint64_t offset) {
+void StreamWorkload::finish_take_over(const FrameHeader& last_header) {
+  const uint64_t offset = last_header.get_content_end();
   needs_take_over_ = false;
   spooled_offset_ = offset;
-  Bytes& input = branches_.emplace_back(Bytes(branches_.back()));
-  for (size_t index = offset; index < input.size(); ++index) ++input[index];
+  // A take-over that no majority has learned of may be undone by the next one.
+  const auto imported = std::find_if(branches_.rbegin(), branches_.rend(), [&](const Bytes& branch) {
+    return last_header.kind == FrameKind::kTrailer ||
+           verify_frame_payload(last_header, ByteView(branch).first(offset).subspan(last_header.content_offset));
+  });
+  if (imported == branches_.rend()) throw Violation("take-over: the frame that ends at {} is of no branch", offset);
+  Bytes& input = branches_.emplace_back(Bytes(*imported));
+  for (size_t index = offset; index < input.size(); ++index)
+    input[index] = static_cast<uint8_t>(branches_[0][index] + branches_.size());
 }
 
 }  // namespace treecast::sim

@@ -30,7 +30,7 @@ class StreamWorkload final : public Workload {
   /// A take-over has found no frame.
   void abandon_stream();
   /// The producer replays other bytes than before, so that a reader that changes the branch is detected.
-  void finish_take_over(uint64_t offset);
+  void finish_take_over(const FrameHeader& last_header);
   /// True if a member lost released data and cannot be ejected, so that the stream rightly waits forever.
   bool is_blocked_by_ejection_limit() const;
 

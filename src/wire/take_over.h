@@ -16,7 +16,7 @@ constexpr uint64_t get_term_begin(uint64_t generation) { return generation - gen
 
 /// A sender without the stream's state has continued its log at `offset`.
 struct TakeOver {
-  uint64_t generation = 0;  ///< Of the fence. Its low bits are random.
+  uint64_t generation = 0;  ///< Of the fence. Its low bits are a time in microseconds.
   Offset offset = 0;
   uint64_t content_offset = 0;
 

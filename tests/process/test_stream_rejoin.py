@@ -1,6 +1,7 @@
 """Members that join a stream after the data that they need has expired."""
 
 import shutil
+import time
 
 import pytest
 
@@ -37,6 +38,9 @@ def test_long_absent_member_rejoins_and_is_reported_as_late(cluster, content, is
     sender_input.write(content[MB:24 * MB])
     for receiver in other_receivers:
         wait_for_offset(receiver, 24 * MB)
+    wait_until(lambda: sender.get_status()["confirmed_offset"] == 24 * MB, "the stream is idle")
+    time.sleep(1)  # The release point follows.
+    listings = [receiver.run_command("tail", STREAM_NAME, "--list").stdout for receiver in other_receivers]
     late_receiver.start("--stream-spool", "16MB")
     wait_for_offset(late_receiver, 24 * MB)
 
@@ -55,7 +59,7 @@ def test_long_absent_member_rejoins_and_is_reported_as_late(cluster, content, is
     [entry] = report["joined_late"]
     first_offset = entry["first_offset"]
     assert entry["name"] == late_receiver.name
-    assert 16 * MB <= first_offset <= 19 * MB
+    assert first_offset == min(int(listing.split()[1]) for listing in listings)
 
     # The data from before the absence is kept, and the reader stops at the gap.
     exit_code, output, log = run_tail(cluster, late_receiver)

@@ -83,7 +83,7 @@ bool TakeOverSession::start_fence(TimePoint now) {
   }
   if (!inputs_.store.begin_import(*latest)) return false;
   fence_ = latest;
-  fence_->generation = term_begin + environment_.generate_random() % (kTermSize / 2);
+  fence_->generation = term_begin + inputs_.wall_time_us % kTermSize;
   fence_->sender_address = inputs_.sender_address;
   fence_->is_fenced = true;
   start_survey();

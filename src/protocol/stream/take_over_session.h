@@ -31,7 +31,8 @@ class TakeOverSession {
     const Signer& signer;
     TakeOverStore& store;
     Address sender_address;
-    Duration timeout{};  ///< For each majority.
+    Duration timeout{};         ///< For each majority.
+    uint64_t wall_time_us = 0;  ///< Puts the fence above that of an interrupted take-over that no respondent knows.
     NeighbourBudget neighbour_budget;
   };
 

@@ -36,7 +36,8 @@ void take_stream_over(const StreamRequest& stream, const InputContext& context) 
   TakeOverSession session(
       exchange.get_environment(),
       {context.store.get_name(), exchange.get_roster(), context.request.signer, importer, exchange.get_sender_address(),
-       context.eject_after, find_neighbour_budget(exchange.get_roster())},
+       context.eject_after, static_cast<uint64_t>(std::chrono::system_clock::now().time_since_epoch() / 1us),
+       find_neighbour_budget(exchange.get_roster())},
       TimePoint::clock::now());
   if (!exchange.run_session(session)) throw Error("interrupted; repeat --take-over");
 }
