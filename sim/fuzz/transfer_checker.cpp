@@ -27,6 +27,11 @@ void TransferChecker::check_message(const Message& message) {
   if (const auto* report = std::get_if<Report>(&message.body); report && node_maps_.contains(report->generation)) {
     check_report(node_maps_.at(report->generation).get_node(message.origin), message.origin, report->summary);
   }
+  const auto* reply = std::get_if<ExtentReply>(&message.body);
+  if (reply && reply->announcement && reply->extent && reply->extent->is_damaged) {
+    // A take-over may have to start after the damage.
+    max_confirmed_end_ = std::max(max_confirmed_end_, reply->extent->last_frame_offset);
+  }
   const auto* admission = std::get_if<Admission>(&message.body);
   if (!admission || message.origin != kSenderIndex || !node_maps_.contains(admission->generation)) return;
   for (const Registration& registration : admission->registrations) {

@@ -97,7 +97,8 @@ bool TakeOverSession::poll_import(PollTimer& timer) {
     if (const uint64_t size = inputs_.store.append_frames(fetcher_->get_begin(), fetcher_->get_bytes())) {
       imported_end_ = fetcher_->get_begin() + size;
     } else if (LogExtent& extent = *holders_[supplier_index_].extent;
-               fetcher_->get_begin() < extent.last_frame_offset && extent.retained.contains(extent.last_frame_offset)) {
+               extent.is_damaged && fetcher_->get_begin() < extent.last_frame_offset &&
+               extent.retained.contains(extent.last_frame_offset)) {
       extent.retained.begin = extent.last_frame_offset;
     } else {
       holders_.erase(holders_.begin() + static_cast<ptrdiff_t>(supplier_index_));
