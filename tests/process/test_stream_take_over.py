@@ -109,6 +109,7 @@ def test_bytes_that_one_member_holds_are_kept_or_fail_that_member(cluster, is_re
         ahead_receiver.kill()
         shutil.rmtree(ahead_receiver.data_directory / "streams" / STREAM_NAME)
         cluster.start_receivers([ahead_receiver])
+        assert run_tail(cluster, ahead_receiver, "--from-offset", 4)[:2] == (1, b"")
     for receiver in cluster.receivers:
         assert run_tail(cluster, receiver)[:2] == (0, content)
 

@@ -4,8 +4,10 @@
 
 #include <utility>
 
+#include "storage/fs/file_operations.h"
 #include "storage/log/trailer.h"
 #include "storage/records/transfer_records.h"
+#include "storage/stream/stream_history.h"
 #include "treecast/error.h"
 
 namespace treecast {
@@ -33,6 +35,7 @@ SpoolReadResult SpoolReader::read() {
 
   const std::optional<StoredTransfer> current = load_current_transfer();
   if (!files_ && !open_transfer(current)) return {SpoolReadState::kNotBegun};
+  if (abandoned_offset_) return {.state = SpoolReadState::kAbandoned, .resume_offset = *abandoned_offset_};
   if (current && current->announcement.value.transfer.id == files_->get_transfer_id()) {
     take_overs_ = current->announcement.value.take_overs;
   }
@@ -66,6 +69,10 @@ bool SpoolReader::open_transfer(const std::optional<StoredTransfer>& current) {
     return false;
   }
   files_.emplace(file_system_, spool_directory_, *transfer_id);
+  const auto abandoned = load_record<AbandonedRange>(file_system_, AbandonedRange::get_path(spool_directory_));
+  if (abandoned && abandoned->transfer_id == transfer_id && abandoned->content.contains(offset_ - 1)) {
+    abandoned_offset_ = abandoned->content.begin;
+  }
   if (options_.start == SpoolStart::kEarliest) offset_ = find_earliest_offset(*files_, 0);
   if (options_.start == SpoolStart::kLatest) offset_ = find_latest_offset(*files_);
   return true;

@@ -81,7 +81,8 @@ class SpoolReader {
   std::optional<Digest> checksum_;  ///< Of the frames below the cursor. Unset after a seek.
   Bytes frame_;
   std::vector<TakeOver> take_overs_;
-  Offset last_frame_end_ = 0;  ///< Of the latest frame that the cursor has reached.
+  std::optional<uint64_t> abandoned_offset_;  ///< Set if the first offset may be one of an abandoned branch.
+  Offset last_frame_end_ = 0;                 ///< Of the latest frame that the cursor has reached.
   uint64_t last_run_id_ = 0;
   bool has_ended_ = false;
   std::optional<uint64_t> reported_damage_offset_;

@@ -29,4 +29,16 @@ struct StreamHistory {
   void visit_fields(auto& visit) { visit(entries); }
 };
 
+/// The content offsets of a transfer that a receiver held on a branch that a take-over abandoned.
+struct AbandonedRange {
+  TransferId transfer_id = 0;
+  Range content;
+
+  /// Outside the spool directory, which the operator deletes to reset the receiver.
+  static Path get_path(const Path& spool_directory) {
+    return spool_directory.parent_path() / (spool_directory.filename().string() + "@abandoned");
+  }
+  void visit_fields(auto& visit) { visit(Fixed{transfer_id}, content); }
+};
+
 }  // namespace treecast

@@ -72,7 +72,10 @@ void StreamSink::load_last_frame() {
   const std::optional<FrameHeader> last_header = find_last_header(spool_.get_files(), begin);
   const LogPosition position = last_header ? get_begin_position(*last_header) : begin;
   const LogPosition end = spool_.verify_frames(position, [this](const FrameHeader& header, ByteView) {
-    if (!find_replacing_take_over(take_overs_, header.get_log_end(), header.run_id)) return;
+    const TakeOver* take_over = find_replacing_take_over(take_overs_, header.get_log_end(), header.run_id);
+    if (take_over == nullptr) return;
+    save_record(file_system_, AbandonedRange::get_path(spool_.get_files().get_directory()),
+                AbandonedRange{transfer_.id, {take_over->content_offset, header.get_content_end()}});
     throw VersionConflictError(fmt::format(
         "a take-over has replaced bytes that this receiver holds; stop it and delete streams/{}", transfer_.name));
   });
