@@ -42,7 +42,11 @@ void ReceiverNode::handle_message(const Message& message, const Address& source_
   if (offer != nullptr && !accept_offer(*offer, message.origin, source_address, now)) return;
   Transfer* transfer = find_transfer([&](const Announcement& held) { return held.transfer.id == message.transfer_id; });
   if (transfer == nullptr) return;
-  if (offer != nullptr) transfer->roster_fetcher->handle_offer(*offer, source_address);
+  if (offer != nullptr) {
+    transfer->roster_fetcher->handle_offer(*offer, source_address);
+  } else {
+    transfer->poll_limiter.record_activity(now);
+  }
   const auto* notice = std::get_if<Signed<Notice>>(&message.body);
   if (notice != nullptr && notice->value.reason == EjectionReason::kRemoved)
     return handle_removal(*transfer, *notice, source_address, now);
