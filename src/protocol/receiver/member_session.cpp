@@ -63,7 +63,9 @@ void MemberSession::handle_message(const Message& message, const Address& source
   } else if (const auto* offer = std::get_if<Offer>(&message.body)) {
     fetcher_.handle_offer(origin);
     if (report_uplink_) report_uplink_->handle_offer(origin);
-    if (report_uplink_ && offer->is_unreported) report_uplink_->distrust_parent();
+    // The offer may predate a move to the sender, and no other parent could do better.
+    if (report_uplink_ && offer->is_unreported && report_uplink_->get_binding().get_parent() != kSenderIndex)
+      report_uplink_->distrust_parent();
   } else if (const auto* report = std::get_if<Report>(&message.body)) {
     if (parent_role_.collector.handle_report(*report, now) && report->is_urgent) reporter_.set_urgent();
   } else if (const auto* notice = std::get_if<Signed<Notice>>(&message.body)) {
