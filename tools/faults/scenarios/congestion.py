@@ -85,6 +85,18 @@ def push_through_short_queue(trial: Trial, is_policer: bool) -> None:
     trial.record_figure("time_per_t1", report["duration_s"] / t1_s, maximum=1.7 if is_policer else 1.2)
 
 
+def decrease_path_mtu(trial: Trial) -> None:
+    """Pushes twice; during the second push, one receiver's link starts to drop full packets without an ICMP error."""
+    total_bytes = trial.select_size(125 * MB, 24 * MB)
+    cluster = trial.start_cluster(ClusterSpec(4, link_rate=trial.select_size(100 * MBIT, 40 * MBIT)))
+    baseline = Push(trial, cluster, trial.generate_source(cluster, total_bytes), dataset="baseline")
+    usual_s = baseline.check_delivery()["duration_s"]
+    push = Push(trial, cluster, trial.generate_source(cluster, total_bytes))
+    push.wait_for_progress(0.2)
+    cluster.get_network()[cluster.receivers[0].name].set_mtu(1400)
+    trial.record_figure("lost_s", push.check_delivery()["duration_s"] - usual_s, maximum=2)
+
+
 def select_slow_receiver(push: Push, is_root: bool) -> Receiver:
     """Returns the sender's child with the most children, or else the other receiver with the fewest."""
     transfers = {receiver: push.get_transfer(receiver) for receiver in push.cluster.receivers}
@@ -136,6 +148,7 @@ SCENARIOS = {
     "tcp-competition": Scenario(compete_with_tcp, NAMESPACE_PATHS),
     "shallow-queue": Scenario(partial(push_through_short_queue, is_policer=False), NAMESPACE_PATHS),
     "policer": Scenario(partial(push_through_short_queue, is_policer=True), NAMESPACE_PATHS),
+    "mtu-decrease": Scenario(decrease_path_mtu, NAMESPACE_PATHS),
     "slow-receiver": Scenario(partial(throttle_receiver, is_root=False, is_below_floor=False)),
     "slow-receiver-ejected": Scenario(partial(throttle_receiver, is_root=False, is_below_floor=True)),
     "slow-root": Scenario(partial(throttle_receiver, is_root=True, is_below_floor=False)),
