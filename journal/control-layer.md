@@ -65,6 +65,10 @@ TCP's share by group and by relay:
 | Roots report their measured rate times their gain; upper third | 16% to 24% | 3.5%: the noise of one stripe's rate exceeds the back-off |
 | The sender's rate within 10% of the measured one; the median root; drain to a quarter of the target (chosen) | 22% | 22%; uniform links 1.023 |
 
+The remembered peak grows behind a foreign queue, so that a path that started behind one finds its share. At 15% a second, with an overload
+below 70% passed, it outgrew the link, and TCP fell to 10% to 24%. At 3% and 85%, TCP gets 28% to 36% in five runs. The simulator had not
+shown this, because its competing flow has no limit on queued packets.
+
 ## No gain
 
 | Tried | Score |
@@ -74,6 +78,9 @@ TCP's share by group and by relay:
 | Hold the sender within 100 ms of what its roots have fetched | None once roots reported their gain |
 | A window of 4 s | 1.151 / 1.236 against 1.146 / 1.249 |
 | No limit from the window's fill | 1.165 / 1.257 against 1.146 / 1.249, and two stalls over 10 s |
+| Require 60 ms of delay before an episode | `random-loss` on a loaded machine 0.85 to 0.87, but 2% slower at 1 Gbit/s |
+| Return to the earlier rate after an episode under 400 ms | Within noise |
+| Probe from a lower headroom after a longer episode | 1.5% to 3.5% slower on uniform links |
 | Count repairs towards the group's estimate | None |
 
 Kernel timestamps and the socket's overflow count were not needed. The time at which a packet is read makes a full socket look like a

@@ -34,11 +34,11 @@ constexpr double kMaxRandomLoss = 0.5;
 constexpr double kLossMargin = 0.01;
 
 /// A queue is certainly the path's own if less than this share of the sent rate passes, or if it is this long.
-constexpr double kOverloadShare = 0.7;
+constexpr double kOverloadShare = 0.85;
 constexpr Duration kOverloadDelay = 250ms;
 /// Any other queue takes a path to no less than this share of its peak, so that a loss-based flow cannot starve it.
 constexpr double kMinPeakShare = 0.5;
-constexpr double kPeakGrowthPerSecond = 0.15;
+constexpr double kPeakGrowthPerSecond = 0.03;
 
 /// Each sample moves the estimate towards the fair rate, by at most kMaxDrainShare, or upwards into a queue by this.
 constexpr double kMaxCongestedBalance = 1.1;
