@@ -22,6 +22,28 @@ queue. A member offers only after it has the roster, so suppliers are spread lik
 
 An offer had to make room for the digest, so it carries two 64-bit hashes of the recipient's name in place of up to 128 bytes.
 
+## Reload
+
+A reload could patch the running session, or start a new one on the same source and journal. Patching needs stable member
+indexes in every claim, timer and bit set. A new generation voids old claims as a restart does, so it adds no safety
+argument. Its cost is that all members bind and register again. That proved small enough, so patching was not built.
+
+Simulated: a 200 Mbit/s stream to three sites with 0.1% loss, in which 1% of the members are replaced. One run each of
+`run --receivers 5050 --sites 3 --stream-rate 200mbit --size 175MB --loss 0.1% --coalesce 2ms --fault 0s:omit:all:50 --fault 3s:omit:all:50`:
+
+| Members | Path | Longest stall of another member | Packets into the sender in the busiest second |
+| --- | --- | --- | --- |
+| 500 | Group | 0.3 s | 275 |
+| 500 | Relay | 0.6 s | 378 |
+| 5,000 | Group | 1.0 s | 403 |
+| 5,000 | Relay | 1.4 s | 403 |
+
+Most of the stall is the sender's wait for registrations; its rate then rises from the initial one again. In the `month`
+scenario, 60 real receivers on a loaded machine passed 30 reloads, and an untouched reader stalled for at most 4.3 s.
+
+The fault finder found one bug within 800 seeds: the new session announced the previous one's confirmed offset as released
+before that was durable. The month found another: a member that failed just before a reload was reported as `never_seen`.
+
 ## Wrong guesses
 
 - The old bootstrap binding seemed to do nothing but fetch. Its heartbeats also showed a member that the sender runs.

@@ -46,6 +46,7 @@ Simulated with the control layer of 0.1.0. The random cases are those of `score`
 | **Chained; they relay four each** | 24.5 s | 1.05, 1.17 | 1.10, 1.34 | 1.03, 1.09 |
 
 The six-to-two split came from the rule that uses leftover capacity first. It left one remote site without slack.
+With the new control layer, `three-sites` takes 27.4 to 27.5 s with one hop and 23.2 to 23.9 s chained (three seeds; T1 is 20 s).
 
 Chaining has a cost: the worst relay case rose from 3.1 to the simulation's limit of 4 times its bound. With a group it
 gains nothing, so a sender chains by default only if it has no group. If the remote sites cannot reach each other, their
