@@ -6,10 +6,20 @@ import stat
 import pytest
 from installation import JOB_USER_ID, SERVICE_USER_ID, build_user_wrapper
 from storage_support import get_version_directory, mount_data_disk, requires_root, run_as_user, start_as_service_user
-from support import DATASET, MB, generate_source, probe_gate, push_dataset, start_slow_push, wait_for_version
+from support import (
+    DATASET,
+    MB,
+    build_preload_wrapper,
+    generate_source,
+    probe_gate,
+    push_dataset,
+    start_slow_push,
+    wait_for_version,
+)
 
 from tools.testbed.datasets import hash_files, list_files_by_size
 from tools.testbed.loop_disk import corrupt_image
+from tools.testbed.nodes import run_treecast
 from tools.testbed.polling import wait_until
 from tools.testbed.processes import get_binary_path
 from tools.testbed.spec import DataPath
@@ -145,3 +155,18 @@ def test_wait_outlasts_an_ejection_until_its_timeout(cluster):
 
     assert gate.wait_for_exit(120) == 0
     assert hash_files(get_version_directory(receiver, "v1")) == hash_files(source)
+
+
+def test_gate_of_a_new_version_opens_only_when_it_is_current(create_cluster, system_call_faults):
+    cluster = create_cluster(1, data_path=DataPath.LOOPBACK)
+    (receiver,) = cluster.receivers
+    receiver.start(wrapper=build_preload_wrapper(system_call_faults, FAULT_SYNC_DELAY_MS=120))
+    for number in (1, 2):
+        source = cluster.directory / f"source{number}"
+        source.write_text(str(number))
+        sender = cluster.start_send(source, DATASET, "--version", f"v{number}")
+        job = ("readlink", receiver.get_current_directory(DATASET))
+        options = ("--version", f"v{number}", "--data-dir", receiver.data_directory)
+        result = run_treecast("wait", DATASET, *options, "--", *job)
+        assert result.stdout == f"versions/v{number}\n", result.stderr
+        sender.wait_for_report()

@@ -2,17 +2,21 @@
 
 #include "storage/dataset/dataset_layout.h"
 #include "storage/fs/file_operations.h"
+#include "storage/fs/io_error.h"
 #include "treecast/error.h"
 
 namespace treecast {
 namespace {
 
-std::optional<std::string> read_current_label(FileSystem& file_system, const DatasetLayout& layout) {
-  const std::optional<FileStatus> status = file_system.get_status(layout.get_current_link());
+std::optional<std::string> read_linked_label(FileSystem& file_system, const Path& link) try {
+  const std::optional<FileStatus> status = file_system.get_status(link);
   if (!status || status->type != FileType::kSymlink) return std::nullopt;
-  const std::string target = file_system.read_symlink(layout.get_current_link());
+  const std::string target = file_system.read_symlink(link);
   const std::string label = Path(target).filename();
   return is_valid_label(label) && target == DatasetLayout::get_link_target(label) ? std::optional(label) : std::nullopt;
+} catch (const IoError& error) {
+  if (error.error_number != ENOENT) throw;
+  return std::nullopt;  // The receiver has just renamed or removed the link.
 }
 
 }  // namespace
@@ -42,7 +46,7 @@ std::vector<PublishedVersion> Catalog::list_versions(const std::string& name) co
 std::optional<PublishedVersion> Catalog::find_version(const std::string& name,
                                                       const std::optional<std::string>& label) const {
   const DatasetLayout layout(data_directory_, name);
-  const std::optional<std::string> current_label = read_current_label(file_system_, layout);
+  const std::optional<std::string> current_label = read_linked_label(file_system_, layout.get_current_link());
   if (!label && !current_label) return std::nullopt;
   const std::string& selected_label = label ? *label : *current_label;
   const Path directory = layout.get_version_directory(selected_label);
@@ -59,14 +63,19 @@ std::optional<PublishedVersion> Catalog::find_version(const std::string& name,
 }
 
 bool Catalog::is_current(const std::string& name, const std::string& label) const {
-  return read_current_label(file_system_, DatasetLayout(data_directory_, name)) == label;
+  return read_linked_label(file_system_, DatasetLayout(data_directory_, name).get_current_link()) == label;
+}
+
+bool Catalog::is_next(const std::string& name, const std::string& label) const {
+  return read_linked_label(file_system_, DatasetLayout(data_directory_, name).get_next_link()) == label;
 }
 
 std::optional<PublishedVersion> Catalog::find_usable_version(const std::string& name,
                                                              const std::optional<std::string>& label,
                                                              const std::optional<Digest>& checksum) const {
   const auto is_usable = [&](const PublishedVersion& version) {
-    return !version.is_damaged && (checksum ? version.record.checksum == *checksum : !version.has_conflict);
+    return !version.is_damaged && (checksum ? version.record.checksum == *checksum : !version.has_conflict) &&
+           !is_next(name, version.record.transfer.version);
   };
   if (checksum && !label) {
     const std::vector<PublishedVersion> versions = list_versions(name);

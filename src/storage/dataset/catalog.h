@@ -52,6 +52,8 @@ class Catalog {
   std::optional<PublishedVersion> find_version(const std::string& name, const std::optional<std::string>& label) const;
   /// True if `current` names `label`, even if its record or directory is lost.
   bool is_current(const std::string& name, const std::string& label) const;
+  /// True if `label` is being published. Its gate opens in the same rename that switches `current`.
+  bool is_next(const std::string& name, const std::string& label) const;
   /// The job gate: returns the version if it is published, not damaged, and has `checksum` or else no conflict.
   /// With only a checksum, the newest such version. With neither argument, the current version.
   std::optional<PublishedVersion> find_usable_version(const std::string& name, const std::optional<std::string>& label,

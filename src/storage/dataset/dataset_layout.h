@@ -18,6 +18,8 @@ class DatasetLayout {
   static Path get_datasets_directory(const Path& data_directory) { return data_directory / "datasets"; }
   const Path& get_root() const { return root_; }
   Path get_current_link() const { return root_ / "current"; }
+  /// Names a new version from before its installation until this link is renamed to `current`.
+  Path get_next_link() const { return root_ / ".next"; }
   Path get_link_journal_path() const { return root_ / "links"; }
   Path get_trash_directory() const { return root_ / "trash"; }
 

@@ -39,7 +39,9 @@ std::optional<uint64_t> VersionPublisher::get_damage_mark_size() const {
 
 void VersionPublisher::prepare_installation(const VersionRecord& record) const {
   // While an earlier copy occupies the version directory, the record must keep naming that copy's transfer.
-  if (!file_system_.get_status(get_version_directory())) save_version_record(record);
+  if (file_system_.get_status(get_version_directory())) return;
+  create_version_link(layout_.get_next_link());
+  save_version_record(record);
 }
 
 void VersionPublisher::install_directory() const {
@@ -62,7 +64,14 @@ void VersionPublisher::activate_version(const VersionRecord& record, std::option
     file_system_.remove(layout_.get_damage_mark_path(transfer_.version));
   }
   if (version && version->has_conflict) file_system_.remove(layout_.get_conflict_mark_path(transfer_.version));
-  if (!version || !version->is_current) switch_current_link();
+  if (catalog_.is_next(transfer_.name, transfer_.version)) {
+    file_system_.rename(layout_.get_next_link(), layout_.get_current_link());
+  } else if (!version || !version->is_current) {
+    // The gate of a kept version stays open during a rollback.
+    const Path temporary_link = layout_.get_root() / ".current.tmp";
+    create_version_link(temporary_link);
+    file_system_.rename(temporary_link, layout_.get_current_link());
+  }
   // Unconditional, because a process that was killed may have made these changes without syncing them.
   file_system_.sync_paths(std::array{layout_.get_label_directory(transfer_.version), layout_.get_root()});
 }
@@ -76,7 +85,7 @@ void VersionPublisher::save_version_record(VersionRecord record) const {
   const Path label_directory = layout_.get_label_directory(transfer_.version);
   file_system_.create_directory(label_directory);
   file_system_.open_file(layout_.get_hook_mark_path(transfer_.version), OpenMode::kWrite);
-  file_system_.sync_paths(std::array{label_directory, layout_.get_labels_directory()});
+  file_system_.sync_paths(std::array{label_directory, layout_.get_labels_directory(), layout_.get_root()});
   save_record(file_system_, layout_.get_record_path(transfer_.version), record);
 }
 
@@ -88,11 +97,9 @@ uint64_t VersionPublisher::find_next_sequence_number() const {
   return highest_number + 1;
 }
 
-void VersionPublisher::switch_current_link() const {
-  const Path temporary_link = layout_.get_root() / ".current.tmp";
-  file_system_.remove(temporary_link);
-  file_system_.create_symlink(DatasetLayout::get_link_target(transfer_.version), temporary_link);
-  file_system_.rename(temporary_link, layout_.get_current_link());
+void VersionPublisher::create_version_link(const Path& link) const {
+  file_system_.remove(link);
+  file_system_.create_symlink(DatasetLayout::get_link_target(transfer_.version), link);
 }
 
 }  // namespace treecast

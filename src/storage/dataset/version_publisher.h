@@ -37,7 +37,7 @@ class VersionPublisher {
   /// Sets the record's sequence number, and requests the on-complete hook.
   void save_version_record(VersionRecord record) const;
   uint64_t find_next_sequence_number() const;
-  void switch_current_link() const;
+  void create_version_link(const Path& link) const;
 
   FileSystem& file_system_;
   Catalog catalog_;
