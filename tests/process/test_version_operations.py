@@ -63,7 +63,6 @@ def test_canary_reaches_only_its_members_and_promotion_leaves_them_untouched(sta
     assert sizes == {receiver.name: receiver.get_counter("payload_bytes_received") for receiver in others}
     wipe_receiver(others[0])
     wait_for_version(others[0], "v1")
-    wait_until(others[0].get_current_directory(DATASET).exists, "`current` follows the opening of the gate")
     assert [receiver.get_current_directory(DATASET).resolve().name for receiver in others] == ["v1"] * 4
     assert [receiver.get_transfer(DATASET)["version"] for receiver in others] == ["v1"] * 4
 
@@ -160,6 +159,23 @@ def test_retirement_waits_for_jobs_and_reaches_absent_members(cluster):
     assert job.wait_for_exit() == 0 and int(job.read_output()) == 16
     wait_until(lambda: not get_dataset_directory(busy).exists(), "the held version is removed")
     push_dataset(cluster, generate_source(cluster, seed=4), "--version", "v3")
+
+
+def test_earlier_retirement_spares_a_new_version_whose_transfer_record_is_damaged(cluster):
+    canary = cluster.receivers[0]
+    push_versions(cluster, 1)
+    start_operation(cluster, "retire").wait_for_report()
+    source = generate_source(cluster, seed=2)
+    cluster.start_send(source, DATASET, "--version", "v2", "--only", f"name={canary.name}").wait_for_report()
+    canary.kill()
+    invert_bytes(canary.data_directory / "transfers" / f"dataset-{DATASET}", 30)
+
+    cluster.start_receivers([canary])
+
+    wait_until(lambda: "is newer" in canary.process.read_log() or probe_gate(canary, "v2") != 0, "a neighbour's offer")
+    assert probe_gate(canary, "v2") == 0 and cluster.find_wrong_copies(source, DATASET, [canary]) == {}
+    start_operation(cluster, "retire").wait_for_report()
+    assert not get_dataset_directory(canary).exists()
 
 
 @pytest.mark.parametrize("state_name", ["state", "empty-state"])

@@ -8,6 +8,19 @@ namespace {
 
 constexpr Duration kHoldCheckInterval = 1s;
 
+/// The transfer record normally fences an earlier retirement that neighbours still offer, but it may be lost.
+void require_no_newer_version(FileSystem& file_system, const Path& data_directory, const std::string& name,
+                              uint64_t generation) {
+  for (const PublishedVersion& version : Catalog(file_system, data_directory).list_versions(name)) {
+    const std::string& label = version.record.transfer.version;
+    const auto binding = LabelRegister(file_system, data_directory, name, label).load_state().binding;
+    if (binding && binding->value.generation > generation) {
+      throw Error(fmt::format("version {} of generation {} is newer than the retirement of generation {}", label,
+                              binding->value.generation, generation));
+    }
+  }
+}
+
 void withdraw_all_versions(FileSystem& file_system, const Path& data_directory, const std::string& name) {
   for (const std::string& label :
        file_system.list_directory(DatasetLayout(data_directory, name).get_versions_directory())) {
@@ -79,7 +92,8 @@ void DirectiveReplica::start_removal() {
   jobs_.submit(
       executors_.sync,
       [&file_system = file_system_, directory = data_directory_, name = announcement_.value.transfer.name,
-       cleaner = cleaner_] {
+       generation = announcement_.value.generation, cleaner = cleaner_] {
+        require_no_newer_version(file_system, directory, name, generation);
         withdraw_all_versions(file_system, directory, name);
         cleaner->retire_versions(0);
         cleaner->retire_logs(0);
