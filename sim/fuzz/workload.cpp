@@ -177,7 +177,13 @@ void Workload::finish_sender(SenderProcess& process) {
 
 void Workload::measure_stalls() {
   const auto* process = sender_.get_node().get_process<SenderProcess>();
-  const bool lacks_majority = process && process->session->get_progress().cause == RateLimitCause::kMajority;
+  RangeSet healthy_members;
+  for (MemberIndex member = 0; member < stall_meters_.size(); ++member) {
+    if (context_.receivers[member].unhealthy_until < context_.cluster.get_time()) healthy_members.insert_value(member);
+  }
+  // The sender's own diagnosis alone would also excuse an election that is stuck.
+  const bool lacks_majority = process && process->session->get_progress().cause == RateLimitCause::kMajority &&
+                              !is_majority(context_.cluster.get_topology()->roster, healthy_members);
   for (MemberIndex member = 0; member < stall_meters_.size(); ++member) {
     const MemberRecord* record = process ? &get_record(member) : nullptr;
     const bool awaits_majority =

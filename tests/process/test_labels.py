@@ -242,6 +242,31 @@ def test_sender_remembers_a_holder_that_has_stopped(cluster):
     assert all(probe_gate(receiver, "v1") == 1 for receiver in other_receivers)
 
 
+def test_holder_without_a_free_inode_closes_its_gate_after_the_sender_was_killed(create_cluster):
+    skip_unless_mounting_is_allowed()
+    cluster = create_cluster(2)
+    other_receiver, holder = cluster.receivers
+    cluster.resources.enter_context(mount_tmpfs(holder.data_directory, 8 * MB))
+    cluster.start_receivers()
+    source = prepare_label_reuse(cluster, MB)
+    cluster.start_receivers([other_receiver])
+    sender = cluster.start_send(source, DATASET, "--version", "v1")
+    wait_until(lambda: probe_gate(other_receiver, "v1") == 0, "the other contents are published")
+    sender.kill()
+    other_receiver.kill()
+    cluster.start_receivers([holder])
+    wait_until(lambda: holder.get_transfer(DATASET)["state"] == "complete", "the holder has re-verified v1")
+    holder.process.pause()
+    usage = os.statvfs(holder.data_directory)
+    options = f"remount,nr_inodes={usage.f_files - usage.f_ffree}"
+    subprocess.run(["mount", "-o", options, holder.data_directory], check=True)
+    holder.process.resume()
+
+    cluster.start_receivers([other_receiver])
+
+    wait_until(lambda: probe_gate(holder, "v1") != 0, "the holder's gate is closed")
+
+
 def run_gate(receiver, *options):
     return receiver.run_command("wait", DATASET, "--timeout", "0s", *options)
 

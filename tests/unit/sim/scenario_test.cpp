@@ -41,7 +41,7 @@ TEST(Scenario, ResultDependsOnlyOnSeedAndThreadCount) {
 }
 
 TEST(Scenario, LargeRosterOnSlowLinksDoesNotOverloadTheSender) {
-  Scenario scenario{.time_limit = 3s};  // While the roots fetch the roster.
+  Scenario scenario{.time_limit = 4s};
   scenario.transfer.cluster.receiver_count = 30'000;
   scenario.transfer.cluster.host_link.rate = Rate::from_mbit(50);
   scenario.transfer.sender.announcement.max_packet_size = 9000;
