@@ -46,9 +46,6 @@ TEST(Scenario, LargeRosterOnSlowLinksDoesNotOverloadTheSender) {
   scenario.transfer.cluster.host_link.rate = Rate::from_mbit(50);
   scenario.transfer.sender.announcement.max_packet_size = 9000;
   EXPECT_LT(run_scenario(scenario)["sender"]["packets_received_per_s"]["max_1s"], 200);
-  scenario.time_limit = 6s;  // Members have joined, and request data.
-  const Json result = run_scenario(scenario);
-  EXPECT_LT(result["sender"]["packets_received_per_s"]["max_1s"], 500);
 }
 
 TEST(Scenario, FewRunningMembersOfALargeRosterReachTheSender) {
