@@ -25,6 +25,8 @@ constexpr Duration kMaxHoldDownTime = 30s;
 constexpr uint32_t kExpirySearchCount = 4;
 /// The members that probe the sender at first, if the whole fleet finds all of its predecessors silent.
 constexpr uint64_t kOrphanedProberCount = 128;
+/// The same if they are only slow or ejected. They still deliver, so this count does not grow.
+constexpr uint64_t kPoorParentProberCount = 64;
 
 Duration compute_delay_allowance(const ParentBinding& binding, BindingRole role) {
   const Duration allowance = 2 * binding.get_round_trip_time();
@@ -165,12 +167,12 @@ void ParentSelector::send_probes(const Inputs& inputs) {
 bool ParentSelector::should_probe_sender(const Inputs& inputs) const {
   const auto sender = std::ranges::find(candidates_, kSenderIndex, &ParentCandidate::node);
   if (sender - candidates_.begin() <= 3 || (role_ == BindingRole::kReport && is_distrusted_)) return true;
-  const bool has_predecessor = std::any_of(candidates_.begin(), sender, [&](const ParentCandidate& candidate) {
-    return role_ == BindingRole::kReport || problem_ == Problem::kStalled
-               ? candidate.fitness != Fitness::kUnusable
-               : get_fitness(candidate, inputs) == Fitness::kGood;
-  });
-  const uint64_t prober_count = has_predecessor ? 3 : kOrphanedProberCount << std::min(failed_search_count_, 16U);
+  const bool is_subtree_problem = role_ == BindingRole::kReport || problem_ == Problem::kStalled;
+  Fitness fitness = Fitness::kUnusable;
+  for (const ParentCandidate& predecessor : std::span(candidates_.begin(), sender))
+    fitness = std::min(fitness, is_subtree_problem ? predecessor.fitness : get_fitness(predecessor, inputs));
+  uint64_t prober_count = fitness == Fitness::kPoor && !is_subtree_problem ? kPoorParentProberCount : 3;
+  if (fitness == Fitness::kUnusable) prober_count = kOrphanedProberCount << std::min(failed_search_count_, 16U);
   return context_.environment.generate_random() % context_.get_member_count() < prober_count;
 }
 

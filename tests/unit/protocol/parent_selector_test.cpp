@@ -15,12 +15,14 @@ class ParentSelectorTest : public testing::Test, private Transport {
   static constexpr HeadState kLevel{{0, kNeeded}, kNeeded};
   static constexpr HeadState kAhead{{0, 2 * kNeeded}, 2 * kNeeded};
 
-  ParentSelectorTest() {
+  ParentSelectorTest() { build_fleet(24); }
+
+  void build_fleet(int member_count) {
     std::vector<RosterRow> rows;
-    rows.reserve(24);
-    for (int index = 0; index < 24; ++index) {
-      rows.push_back({fmt::format("n{}", index), Address::from_ipv4(0x7f000001 + index, 1), std::to_string(index / 12),
-                      std::to_string(index / 6)});
+    rows.reserve(member_count);
+    for (int index = 0; index < member_count; ++index) {
+      rows.push_back({fmt::format("n{}", index), Address::from_ipv4(0x7f000001 + index, 1),
+                      std::to_string(2 * index / member_count), std::to_string(index / 6)});
     }
     context.topology = build_topology(build_roster(rows), {});
     for (MemberIndex member = 0; member < rows.size(); ++member) states[member] = kLevel;
@@ -60,6 +62,7 @@ class ParentSelectorTest : public testing::Test, private Transport {
   std::map<MemberIndex, HeadState> states;
   MemberIndex parent = 0;
   size_t probe_count = 0;
+  size_t sender_probe_count = 0;
   Duration probe_reply_delay{};
 
  private:
@@ -79,6 +82,7 @@ class ParentSelectorTest : public testing::Test, private Transport {
     probes_.insert({now_ + probe_reply_delay,
                     {member == members.end() ? kSenderIndex : member - members.begin(), probe->child_token}});
     ++probe_count;
+    sender_probe_count += member == members.end() ? 1 : 0;
   }
   bool send_data(const Destination&, const DataHeader&, uint64_t, uint32_t, LogReader&) override { return true; }
   void join_group(const Channel&) override {}
@@ -149,6 +153,16 @@ TEST_F(ParentSelectorTest, OrphanTakesTheLeastLoadedOfEquallyNearNodes) {
   states.erase(parent);
   run_for(1s);
   EXPECT_EQ(parent, least_loaded);
+}
+
+TEST_F(ParentSelectorTest, MemberWithSlowPredecessorsRarelyProbesTheSender) {
+  build_fleet(600);
+  select_child(Distance::kRack);
+  for (auto& [node, state] : states) state.is_slow = true;
+  states[kSenderIndex].available.begin = kNeeded + 1;
+  run_for(160s);  // About 100 searches.
+  EXPECT_GT(sender_probe_count, 0);
+  EXPECT_LT(sender_probe_count, 30);
 }
 
 TEST_F(ParentSelectorTest, DataExpiresOnlyIfNoNodeRetainsIt) {
