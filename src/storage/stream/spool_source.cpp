@@ -97,8 +97,11 @@ BranchMatch SpoolSource::match_branch(Offset offset, uint64_t run_id) const {
   const auto boundary = std::partition_point(frame_boundaries_.begin(), frame_boundaries_.end(),
                                              [&](const FrameBoundary& other) { return other.offset < offset; });
   if (boundary == frame_boundaries_.end() || boundary->offset != offset) return BranchMatch::kForked;
-  if (run_id == 0) return offset <= release_offset_ ? BranchMatch::kSame : BranchMatch::kUnknown;
-  return run_id == boundary->run_id ? BranchMatch::kSame : BranchMatch::kForked;
+  if (run_id != 0) return run_id == boundary->run_id ? BranchMatch::kSame : BranchMatch::kForked;
+  // A member has trimmed only what a sender released, and an import may begin below an earlier sender's release point.
+  const std::vector<TakeOver> take_overs = spool_->get_checkpoint().take_overs;
+  const Offset imported_end = take_overs.empty() ? 0 : take_overs.back().offset;
+  return offset <= std::max(release_offset_, imported_end) ? BranchMatch::kSame : BranchMatch::kUnknown;
 }
 
 std::optional<uint64_t> SpoolSource::find_forked_run(Offset offset, ByteView header) const {

@@ -1,5 +1,6 @@
 #include "sender_fixture.h"
 #include "storage/log/trailer.h"
+#include "storage/stream/spool_files.h"
 
 namespace treecast::sender_test {
 namespace {
@@ -96,6 +97,21 @@ TEST_F(StreamSourceTest, ClaimMatchesOnlyAFrameEndWithItsRunId) {
   EXPECT_EQ(receiver.replica->get_status().durable_run_id, second.run_id);
   source.release(first.get_log_end());
   EXPECT_EQ(source.match_branch(first.get_log_end(), 0), BranchMatch::kSame);
+}
+
+TEST_F(StreamSourceTest, ClaimOfTrimmedFramesMatchesUpToATakeOver) {
+  spool_input(1000);
+  const Offset imported_end = sender_->get_status().produced_end;
+  const TransferId id = sender_->identity.id;
+  const SpoolFiles files(file_system_,
+                         get_transfer_directory(list_sender_states(file_system_, "/state").at(0).directory, id), id);
+  SpoolCheckpoint checkpoint = files.load_checkpoint();
+  checkpoint.take_overs = {{kTermSize, imported_end, 1000}};
+  files.save_checkpoint(checkpoint);
+  restart_sender().open_stream(1000);
+  ASSERT_EQ(sender_->feed(input_.subspan(1000, 1000)), 1000u);
+  EXPECT_EQ(sender_->source->match_branch(imported_end, 0), BranchMatch::kSame);
+  EXPECT_EQ(sender_->source->match_branch(sender_->get_status().produced_end, 0), BranchMatch::kUnknown);
 }
 
 TEST_F(StreamSourceTest, ResumeNeedsAnOffsetWithoutAGap) {
