@@ -13,6 +13,25 @@ TEST_F(PermanentFault, MemberThatSendsButCannotReceiveIsEjected) {
   EXPECT_THAT(heal_and_complete(), testing::ElementsAre(leaf));
 }
 
+using LateInvitation = ScriptedTree;
+
+TEST_F(LateInvitation, DoesNotMoveReportsAwayFromTheSender) {
+  std::optional<Transmission> invitation;
+  world.add_send_filter([&](Transmission& transmission) {
+    const auto* message = std::get_if<Message>(&transmission.content);
+    if (message && std::holds_alternative<Offer>(message->body) && transmission.destination == root)
+      invitation = transmission;
+    return true;
+  });
+  run_until_partly_released();
+  std::get<Offer>(std::get<Message>(invitation.value().content).body).is_unreported = true;
+  world.replay_transmission(*invitation, root);
+  for (int step = 0; step < 50; ++step) {
+    world.run_for(World::kStepInterval);
+    ASSERT_THAT(get_snapshot(root).parents, testing::ElementsAre(kSenderIndex));
+  }
+}
+
 TEST(StaleSenderState, StreamFailsIfMembersHoldMoreThanItsSpool) {
   World world({.version_count = 0, .stream_size = 400'000});
   Workload& workload = *world.get_workloads().front();
