@@ -61,10 +61,9 @@ void save_signing_key(const Spool& spool, const PublicKey& key) {
 RecoveredSpool recover_spool(const SenderStore& state, const TransferRequest& request, uint64_t buffer_size) {
   const TransferIdentity& identity = state.get_transfer()->identity;
   const SpoolFiles files = get_spool_files(state.get_file_system(), state.get_directory(), identity.id);
-  const bool is_checkpoint_lost =
-      find_last_segment(files).content_offset > 0 && files.load_checkpoint().synced_end.log_offset == 0;
-  if (is_checkpoint_lost) report_damage(state, 0);
   const SpoolCheckpoint stored = files.load_checkpoint();
+  const bool has_checkpoint = stored.signing_key || stored.synced_end.log_offset > 0;
+  if (!has_checkpoint && find_last_segment(files).content_offset > 0) report_damage(state, 0);
   const PublicKey signing_key = stored.signing_key.value_or(request.signer.get_public_key());
   const auto spool = std::make_shared<Spool>(
       files, identity.log_begin, Verifier({signing_key}).with_retired_keys(stored.retired_keys), buffer_size);

@@ -77,6 +77,21 @@ TEST_F(StreamSourceTest, FullBufferBlocksUntilReleaseAndTheSpoolStaysBounded) {
   EXPECT_FALSE(sender_->source->get_available().contains_value(0));
 }
 
+TEST_F(StreamSourceTest, ResumesAfterAPowerLossAnywhereInTheFirstSegments) {
+  restart_sender().open_stream(std::nullopt, 4000);
+  std::vector<MemoryFileSystem> disks;
+  file_system_.set_fault_injector([&](FileOperation, const Path&) {
+    for (int index = 0; index < 16; ++index) disks.emplace_back(file_system_).crash(disks.size());
+    return false;
+  });
+  for (const size_t offset : {0, 1000}) ASSERT_EQ(sender_->feed(input_.subspan(offset, 1000)), 1000u);
+  file_system_.set_fault_injector({});
+  for (MemoryFileSystem& disk : disks) {
+    SenderProcess sender(disk, TransferKind::kStream, 1);
+    ASSERT_NO_THROW(sender.open_stream(0, 4000));
+  }
+}
+
 TEST_F(StreamSourceTest, ClaimMatchesOnlyAFrameEndWithItsRunId) {
   spool_input(1000);
   restart_sender().open_stream(1000);
