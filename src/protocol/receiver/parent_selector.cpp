@@ -22,6 +22,8 @@ constexpr size_t kNearCandidateCount = 6;
 constexpr Duration kMaxSearchInterval = 1600ms;
 constexpr Duration kHoldDownTime = 2000ms;
 constexpr Duration kMaxHoldDownTime = 30s;
+/// After a move from a slow path, the next one is tolerated for at most this long: well within the 10 s stall limit.
+constexpr Duration kMaxSlowPathTime = 4s;
 constexpr uint32_t kExpirySearchCount = 4;
 /// The members that probe the sender at first, if the whole fleet finds all of its predecessors silent.
 constexpr uint64_t kOrphanedProberCount = 128;
@@ -241,7 +243,7 @@ std::optional<MemberIndex> ParentSelector::finish_search(const ParentCandidate& 
   schedule_search(compute_backoff(2 * kHeartbeatInterval, max_interval, failed_search_count_++), inputs.now);
   if (selected == nullptr) return std::nullopt;
   if (problem_ == Problem::kSlowPath)
-    slow_path_end_ = inputs.now + compute_backoff(kHoldDownTime, kMaxHoldDownTime, slow_path_count_++);
+    slow_path_end_ = inputs.now + compute_backoff(kHoldDownTime, kMaxSlowPathTime, slow_path_count_++);
 
   constexpr std::array kPredicates{"",
                                    "is not the nearest or least loaded",
