@@ -39,3 +39,49 @@ eject a healthy member. It is now judged at the decision.
 
 libcrypto took 56% of the samples, because every receiver verifies the same signatures. Caching the results within the
 simulator cut 100 seeds from 3.7 s to 1.8 s of CPU time (one run each).
+
+The cache wraps one library function. When signatures moved to libsodium, it silently stopped working. Wrapping the new
+function cut 500 seeds from 285 s to 137 s of user time (one run each, on a loaded machine).
+
+## Transfers of many windows
+
+A seed's transfer was at most 120 kB, and a receive window is at least 96 runs, so few members ever had a hole to back-fill.
+A quarter of the seeds now add a world with 20 s transfers, 504-byte runs and two to six outages of one set of receivers. The
+other worlds are unchanged. In seeds 2, 6, ... 98, the worlds with at least one such event were:
+
+| Transfer | Worlds | A live cursor opened | It moved | It merged |
+| --- | --- | --- | --- | --- |
+| Dataset | 17 | 16 | 6 | 16 |
+| Stream | 11 | 8 | 2 | 6 |
+
+With evenly spaced outages, most holes were filled before the next one, and cursors moved in only 4 and 1 worlds.
+
+## Failures after the new control layer, two cursors and take-over
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| A survivor stalled for 23 s | A search lasted 140 ms plus the round trips of the parent, which had never answered. All live nodes were 150 ms away, so every reply came too late | A search without a good result waits for each candidate as long as its last reply took |
+| Healthy member ejected | One late reply of a dead parent stretched each probe round to 470 ms, and each further one restarted the search | Report searches have fixed rounds, and a search survives a change from one fault to another |
+| No verdict | An invitation that predated a move to the sender made the member distrust the sender, and return to its dead end | Invitations do not count against the sender |
+| No verdict | After a restart, every root fetched from a member that was ahead of the sender. Without a root, the sender had no flow limit to advance | A child that only reports then counts as unlimited |
+| A replica never finished | A read error cut the first 5 bytes from a manifest header. The cursor at byte 5 limited what the first cursor loaded, and loaded nothing itself before the manifest | The loader reads a header to its end |
+| A stream never resumed | After a power loss, a second segment existed beside a checkpoint of offset 0, which counted as a lost checkpoint | A checkpoint with a signing key is not lost |
+| A stream stalled | A late member without frames claims no run id, and a take-over had imported from below its offset | Such a claim matches up to the take-over's offset |
+
+Two more came from reading the code and from `score`. All figures are simulated.
+
+**Probes at the sender.** A site of 150 out of 450 members returned after its ejection. All its parents counted as slow, and
+the number of members that probed the sender doubled with each search. The sender's busiest second had 1,385 packets. With 3
+such members it had 256, but in `score` seed 54 the healthy members took 1.65 instead of 1.33 times their bound, because the
+sender is the way around a slow parent. With a fixed 64 it has 849, and 805 at 1,200 members (1,271 before).
+
+**Slow paths.** After each move from a slow path, a member tolerated the next one twice as long, up to 30 s. In the case of
+`score` seed 14, one stripe ran at 40 kbit/s meanwhile. Means and maxima of eight random seeds of that case:
+
+| Rule | Verdict | Longest stall |
+| --- | --- | --- |
+| Up to 30 s | 99 s, 109 s | 12.1 s, 19.4 s |
+| Up to 4 s (chosen) | 93 s, 110 s | 8.8 s, 12.1 s |
+| The same, and the slow parent's whole host is avoided | 86 s, 92 s | 10.6 s, 17.0 s |
+
+The geometric mean of `score` seeds 15 to 114 was 1.110, 1.111 and 1.111. This case still exceeds 10 s in two of eight runs.
