@@ -106,8 +106,9 @@ uint64_t ChildBinding::send_bytes(LogReader& reader, Range offsets, TimePoint no
   const Announcement& announcement = context_->get_announcement();
   const Rate rate = get_rate();
   const uint32_t payload_size = get_payload_size();
-  const uint64_t size =
-      std::min(offsets.size(), Pacer::compute_batch_size(rate, payload_size, request_.is_loss_limited));
+  const uint64_t batch_size = Pacer::compute_batch_size(rate, payload_size, request_.is_loss_limited);
+  // No estimate depends on repairs, so they use full packets at any rate.
+  const uint64_t size = std::min(offsets.size(), std::max<uint64_t>(batch_size, request_.is_relay ? 0 : payload_size));
   const DataHeader header{.path_tag = get_path_tag(request_.child_token),
                           .transfer_tag = announcement.get_data_tag(),
                           .timestamp = timestamps_.allocate(now, (size + payload_size - 1) / payload_size),

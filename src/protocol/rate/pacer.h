@@ -15,6 +15,7 @@ constexpr Rate kLowestRate = Rate::from_mbit(0.25);
 constexpr Rate kProgressRate = Rate::from_mbit(2);
 
 constexpr Duration kBatchTime = 2ms;
+constexpr Duration kMaxBatchTime = 20ms;
 /// Where loss and not a queue limits the rate, the queue may be too short even for kBatchTime.
 constexpr Duration kShallowBatchTime = 300us;
 constexpr uint64_t kSmallBatchSize = 6000;
@@ -38,11 +39,13 @@ class Pacer {
   void back_off(TimePoint now) { ready_time_ = now + 300us; }
 
   /// The bytes to send in one batch: whole packets, and few enough for a shallow queue on a path of `rate`. At low
-  /// rates a batch covers more time, so that a lower rate also relieves a busy CPU of wake-ups.
+  /// rates a batch covers more time, so that a lower rate also relieves a busy CPU of wake-ups. A jumbo packet is
+  /// shortened to kMaxBatchTime, because the path's estimate can rise only after several batches.
   static uint64_t compute_batch_size(Rate rate, uint32_t payload_size, bool is_loss_limited) {
+    const uint64_t max_size = rate.get_byte_count(kMaxBatchTime);
     const uint64_t size = std::max(rate.get_byte_count(is_loss_limited ? kShallowBatchTime : kBatchTime),
-                                   std::min(rate.get_byte_count(10 * kBatchTime), kSmallBatchSize));
-    return std::max<uint64_t>(size / payload_size, 1) * payload_size;
+                                   std::min(max_size, kSmallBatchSize));
+    return std::min(std::max<uint64_t>(size / payload_size, 1) * payload_size, std::max(max_size, kSmallBatchSize));
   }
 
  private:
