@@ -1,0 +1,53 @@
+# Versions share storage
+
+0.1.0 sent only the changed 2% of a 16 GB dataset, but each receiver wrote all 16 GB again, in 16 to 27 s.
+
+## What to share, and when
+
+| Option | Result |
+| --- | --- |
+| Link at publication, once a file is known to be unchanged | Not tried: claimed bytes would be missing from `staging` after a restart |
+| `FICLONERANGE` for each reused run | Not tried: unaligned ends add extents every night, and ext4 needs another mechanism anyway |
+| Link whole files when the manifest arrives, verify them in place, and write what differs | Chosen. Restarts need no new state, and sizes and times are only hints |
+
+A wrong hint on ext4 costs a copy of the file before the first write. Content behind an insertion is rewritten on every file system.
+
+## Hard links change the ctime that the gate compares
+
+| Option | Result |
+| --- | --- |
+| Ignore the ctime of shared files | Not tried: a write that restores the modification time would pass |
+| Rewrite the snapshots after linking | Not tried: gates close meanwhile, and stay closed after a crash |
+| Let `wait` hash the files in doubt | Not tried: every job could read the whole dataset |
+| Journal the ctime intervals in which only links changed | Chosen |
+
+The next ctime is unknown, so a batch first announces an interval of 5 s and then narrows it. A crash leaves the wide interval.
+The fault finder catches a missing sync of the journal in 2 of 1,500 seeds, and a write through a shared inode in 31.
+
+## Wrong guesses
+
+- `fallocate` over a whole reflinked file fails on a nearly full XFS, although the file has its blocks. Only the extension is allocated now.
+- Sharing gains little time for tiny files. 50,000 unchanged files of 1 kB took 7 s on ext4 against 11 s with 0.1.0, and 4.6 s as
+  new data, on a loaded machine. They wrote 67 to 101 MB against 247 to 269 MB.
+- The disk and the hashing were expected to set the time. The event loop does; see below.
+
+## Steps
+
+16 GB with 2% of the files replaced, on XFS; reading the dataset takes 3.7 s. The first row is one run in another machine of the same type.
+
+| State | Seconds |
+| --- | --- |
+| Sharing, with verification on a thread pool | 10.2 |
+| Also headers on the heap, unchanged files hashed before their headers arrive, and a 128-fold window for skips | 6.8, 6.8, 7.0 |
+
+The second row also includes the new rate control and data path, and its changes were not timed separately.
+
+In these runs the receiver's event loop uses 99% of a core while its 16 pool threads use 2 cores together, even after the sender has finished.
+The suspects, not confirmed by a function profile, are the loops over the whole backlog: `LogWindow::evict_cache` visits every block
+after each write, each poll scans up to 1,024 frames several times, and the window's range sets hold one range for each frame.
+
+## Finished datasets
+
+500 of them took 13 to 18% of a core and 1,012 descriptors. Each loop turn polled every transfer, each transfer woke the loop for
+an offer every 2 s, and the status was encoded ten times a second. Idle transfers now share ten polls a second, and published
+sinks close their files: 0.24% over 100 s, and 13 descriptors. An absent host then learns of each dataset more slowly.
