@@ -43,7 +43,8 @@ The fault finder catches a missing sync of the journal in 2 of 1,500 seeds, and 
 The second row also includes the new rate control and data path, and its changes were not timed separately.
 
 In these runs the receiver's event loop uses 99% of a core while its 16 pool threads use 2 cores together, even after the sender has finished.
-The suspects, not confirmed by a function profile, are the loops over the whole backlog: `LogWindow::evict_cache` visits every block
+In a profile of 8 GB on a loaded machine, with at most 1.2 GB of backlog, a quarter of its samples were in loops over that backlog:
+`LogWindow::evict_cache` visits every block
 after each write, each poll scans up to 1,024 frames several times, and the window's range sets hold one range for each frame.
 
 ## Finished datasets
