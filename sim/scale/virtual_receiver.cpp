@@ -1,11 +1,13 @@
 #include "sim/scale/virtual_receiver.h"
 
+#include <algorithm>
+#include <array>
 #include <utility>
 
 namespace treecast::sim {
 namespace {
 
-/// Writes whole frames in order at the disk's rate, and syncs them. Stored bytes need no re-verification.
+/// Writes the two cursors' frames in turn at the disk's rate, and syncs them. Stored bytes need no re-verification.
 class VirtualReplica final : public VirtualLogReader<Replica> {
  public:
   VirtualReplica(Node& node, const VirtualLog& log, VirtualDisk& disk) : node_(node), log_(log), disk_(disk) {
@@ -50,10 +52,13 @@ class VirtualReplica final : public VirtualLogReader<Replica> {
   }
 
   void start_write() {
-    for (const Offset begin : {status_.live_range ? status_.live_range->end : log_.end, status_.consumed_end}) {
+    std::array cursors{status_.live_range ? status_.live_range->end : log_.end, status_.consumed_end};
+    if (was_live_written_last_) std::ranges::reverse(cursors);
+    for (const Offset begin : cursors) {
       const Range frame{begin, std::min(begin + log_.frame_size, log_.end)};
       if (is_writing_ || frame.empty() || !available_.contains(frame)) continue;
       is_writing_ = true;
+      was_live_written_last_ = begin != status_.consumed_end;
       node_.schedule_storage_job(frame.size(), disk_.write_rate.get_transmission_time(frame.size()),
                                  bind_to_lifetime([this, frame] { finish_write(frame); }));
     }
@@ -93,6 +98,7 @@ class VirtualReplica final : public VirtualLogReader<Replica> {
   ReplicaStatus status_;
   RangeSet written_;
   bool is_writing_ = false;
+  bool was_live_written_last_ = false;
   bool is_sync_scheduled_ = false;
   TimePoint last_sync_time_ = kInfinitePast;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
