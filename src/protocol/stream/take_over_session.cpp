@@ -33,7 +33,10 @@ bool TakeOverSession::poll(PollTimer& timer) {
     if (!poll_survey(timer)) return false;
     is_importing_ = true;
     std::ranges::copy_if(survey_->get_respondents(), std::back_inserter(holders_), holds_frames);
-    std::ranges::stable_sort(holders_, {}, &StreamSurvey::Respondent::round_trip_time);
+    // The longest log comes first, because a shorter one may end on a branch that no other member continues.
+    std::ranges::stable_sort(holders_, {}, [](const StreamSurvey::Respondent& holder) {
+      return std::pair(kMaxOffset - holder.extent->retained.end, holder.round_trip_time);
+    });
   }
   return poll_import(timer);
 }

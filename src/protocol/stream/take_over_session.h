@@ -61,7 +61,7 @@ class TakeOverSession {
   TimePoint survey_deadline_;
   std::optional<Announcement> fence_;
   bool is_importing_ = false;
-  std::vector<StreamSurvey::Respondent> holders_;  ///< Those that have not failed a fetch, the nearest first.
+  std::vector<StreamSurvey::Respondent> holders_;  ///< Those that have not failed a fetch, the preferred first.
   size_t supplier_index_ = 0;                      ///< In holders_.
   std::optional<RangeFetcher> fetcher_;
   std::optional<Offset> imported_end_;
