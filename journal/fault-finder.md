@@ -30,10 +30,14 @@ simply came back. Reading the code found a similar case: a member that could sen
 - Accepting any attached neighbour for any problem made a member with expired data alternate between parents. Each move
   reset the count of searches that leads to `data_expired`.
 
-## A wrong check
+## Wrong checks
 
 An ejection was judged when it became durable. A sender that was paused for 8 s after a justified decision then seemed to
 eject a healthy member. It is now judged at the decision.
+
+Catch-up was demanded whenever one copy of a dataset was intact. Since the roster is a file of its own, that copy's holder may
+have lost it while every other disk was emptied (seed 131557). No node then knows an address, so catch-up is demanded only while
+some member has the roster or an undamaged disk.
 
 ## Speed
 

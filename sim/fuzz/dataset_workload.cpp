@@ -71,6 +71,7 @@ std::string DatasetWorkload::describe_pending_work() {
   const std::string label = std::to_string(versions_.size() - 1);
   std::optional<MemberIndex> incomplete_member;
   bool has_intact_copy = false;
+  bool has_roster = false;
   for (MemberIndex member = 0; member < context_.receivers.size(); ++member) {
     if (is_omitted(get_deliveries().back()[member])) continue;
     const std::optional<TransferSnapshot> snapshot = find_snapshot(member);
@@ -82,11 +83,13 @@ std::string DatasetWorkload::describe_pending_work() {
                              snapshot->announcement.transfer.version == label &&
                              check_current_version(machine.file_system) == label;
     if (!is_complete) incomplete_member = member;
-    has_intact_copy |=
-        is_complete || (machine.get_data_loss_count() == 0 && !get_deliveries().back()[member].is_ejected());
+    const bool is_undamaged_holder =
+        machine.get_data_loss_count() == 0 && !get_deliveries().back()[member].is_ejected();
+    has_intact_copy |= is_complete || is_undamaged_holder;
+    has_roster |= (snapshot && snapshot->topology) || is_undamaged_holder;
   }
-  // If every confirmed copy was destroyed later, there is nobody to catch up from.
-  if (!incomplete_member || !has_intact_copy) return "";
+  // If every confirmed copy of the data, or of the roster, was destroyed later, there is nobody to catch up from.
+  if (!incomplete_member || !has_intact_copy || !has_roster) return "";
   return "the dataset is delivered, but missing at " + describe_receiver(*incomplete_member);
 }
 
