@@ -59,3 +59,41 @@ Cryptography and the three copies add up to 1.1 on this machine, which is alread
 | BLAKE3 | `b3sum` 1.2 took 0.23-0.31 | Debian 12 has no C library, and reuse compares with the SHA-256 digests of stored versions |
 
 Halving a leaf's time needs a new frame format: a cheaper hash, one signature for several frames, and aligned payloads.
+
+## Result
+
+Release 0.1.0 and commit 1e3fd6e ran alternately, three times each, on an otherwise idle 32-core AMD EPYC without AVX-512.
+The later commit also has the parallel source and the new rate control, so the differences are not the data path's alone.
+
+| Case | 0.1.0 | 1e3fd6e | Goal |
+| --- | --- | --- | --- |
+| `unshaped-8gb` by multicast, Gbit/s | 6.15, 6.01, 6.53 | 8.20, 7.80, 8.14 | 10 |
+| Its sender's copies of the data | 1.09, 1.21, 1.06 | 1.03, 1.03, 1.03 | |
+| `unshaped-8gb` by relay, Gbit/s | 5.01, 4.34, 4.82 | 4.35, 3.98, 4.48 | 8 |
+| `cpu-per-byte --size 1GB`: leaf, s/GB | 1.94, 2.04, 2.00 | 1.75, 1.84, 1.77 | 1.0 |
+| Head, s/GB | 3.11, 3.26, 3.18 | 2.77, 2.89, 2.79 | 1.6 |
+| Sender by multicast, s/GB | 3.70, 3.82, 3.81 | 4.07, 4.27, 4.00 | |
+| Sender by relay, s/GB | 3.97, 3.98, 4.04 | 5.21, 5.29, 5.17 | |
+| Time by relay, T1 | 1.10, 1.23, 1.10 | 1.26, 1.25, 1.22 | |
+| `stream-steady` for 10 s, p99 latency in s | No result | 0.124, 0.118, 0.122 | 0.08 |
+
+The two `cpu-per-byte` runs and the stream ran at the same time, on separate CPUs. Every goal is missed. Relay is slower than
+before, and the sender takes more CPU time; neither cause was isolated.
+
+- By multicast, the write thread is the likely limit: 0.85 to 0.95 s/GB on a tmpfs in the loaded profiles, or about 9 Gbit/s.
+- By relay, a head's event loop takes 1.3 s/GB in those profiles, which allows 6 Gbit/s. It still opens and seals every packet.
+- With 9,000-byte packets, 16 files, 4 GB and huge tmpfs pages, the data path's changes and the parallel source under the old rate
+  control gave 7.13, 7.56 and 7.11 Gbit/s, against 6.66, 4.60 and 6.86. The goal is 20.
+- A stream's root may send the sender a request only every 27 ms, and most frames need such a repair at 1% loss. That is the
+  likely cause of the latency.
+
+The simulator gave these times in T1 for 10 Gbit/s with a 40 ms round trip, against a goal of 1.2. By relay with seed 1,
+members keep changing parents.
+
+    treecast-sim run --receivers 8 --sites 2 --data-path PATH --link-rate 10gbit --site-rtt 40ms --loss 0.1% \
+        --size 40GB --disk-rate 20gbit --queue 12MB --receive-buffer 32MiB --seed SEED
+
+| Seeds 1 to 3 | 0.1.0 | a22c723 |
+| --- | --- | --- |
+| Multicast | 1.09, 1.08, 1.08 | 1.10, 1.10, 1.10 |
+| Relay | 1.16, 1.16, 1.17 | 2.05, 1.10, 1.10 |
