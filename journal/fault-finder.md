@@ -71,6 +71,7 @@ With evenly spaced outages, most holes were filled before the next one, and curs
 | A replica never finished | A read error cut the first 5 bytes from a manifest header. The cursor at byte 5 limited what the first cursor loaded, and loaded nothing itself before the manifest | The loader reads a header to its end |
 | A stream never resumed | After a power loss, a second segment existed beside a checkpoint of offset 0, which counted as a lost checkpoint | A checkpoint with a signing key is not lost |
 | A stream stalled | A late member without frames claims no run id, and a take-over had imported from below its offset | Such a claim matches up to the take-over's offset |
+| A damaged version's gate stayed open | The audit at start-up left the current version to its replica, and the next push replaced that replica before it had read the damage | Such an audit is deferred, and runs if the replica closes unfinished |
 
 Two more came from reading the code and from `score`. All figures are simulated.
 

@@ -19,6 +19,10 @@ class VersionAuditor::Audit {
         scope_(scope) {}
 
   const TransferIdentity& get_transfer() const { return version_.record.transfer; }
+  Scope get_scope() const { return scope_; }
+  std::shared_ptr<Audit> create_restarted() const {
+    return std::make_shared<Audit>(file_system_, data_directory_, version_, scope_);
+  }
   bool is_finished() const { return step_ == Step::kFinished; }
   /// True if the next step changes the disk.
   bool is_writing() const { return step_ == Step::kRestoreTree || step_ == Step::kSaveResult; }
@@ -105,11 +109,11 @@ class VersionAuditor::Audit {
 };
 
 VersionAuditor::VersionAuditor(FileSystem& file_system, Path data_directory, const Executors& executors,
-                               ReplicaPredicate has_replica)
+                               ReplicaQuery get_replica_state)
     : file_system_(file_system),
       data_directory_(std::move(data_directory)),
       executors_(executors),
-      has_replica_(std::move(has_replica)),
+      get_replica_state_(std::move(get_replica_state)),
       jobs_([this](const std::exception_ptr& error) {
         if (error && !audits_.empty()) audits_.pop_back();
         is_job_pending_ = false;
@@ -126,8 +130,23 @@ void VersionAuditor::request_dataset_audit(const std::string& name) {
   request_pass(Scope::kChangedVersions);
 }
 
+void VersionAuditor::resume_deferred_audits() {
+  if (is_job_pending_) return;
+  std::erase_if(deferred_audits_, [&](const auto& entry) {
+    const ReplicaState state = get_replica_state_(entry.second->get_transfer());
+    if (state == ReplicaState::kAbsent) audits_.push_back(entry.second);
+    return state != ReplicaState::kVerifying;
+  });
+  start_next_job();
+}
+
 void VersionAuditor::start_next_job() {
-  while (!audits_.empty() && has_replica_(audits_.back()->get_transfer())) audits_.pop_back();
+  for (; !audits_.empty(); audits_.pop_back()) {
+    const Audit& audit = *audits_.back();
+    if (get_replica_state_(audit.get_transfer()) == ReplicaState::kAbsent) break;
+    // Passes of the other scope are periodic.
+    if (audit.get_scope() == Scope::kAllVersions) deferred_audits_[audit.get_transfer().id] = audit.create_restarted();
+  }
   if (audits_.empty() && !requested_scope_) return;
   is_job_pending_ = true;
   if (audits_.empty()) return start_pass(*std::exchange(requested_scope_, std::nullopt));

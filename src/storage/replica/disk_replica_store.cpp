@@ -30,7 +30,7 @@ DiskReplicaStore::DiskReplicaStore(FileSystem& file_system, const Executors& exe
       options_(std::move(options)),
       records_(file_system, options_.data_directory),
       auditor_(file_system, options_.data_directory, executors,
-               std::bind_front(&DiskReplicaStore::has_publishing_replica, this)) {}
+               std::bind_front(&DiskReplicaStore::get_replica_state, this)) {}
 
 std::vector<StoredTransfer> DiskReplicaStore::load_transfers() {
   std::vector<StoredTransfer> transfers = records_.load_all();
@@ -70,6 +70,7 @@ std::unique_ptr<Replica> DiskReplicaStore::create_replica(const Signed<Announcem
 }
 
 TimePoint DiskReplicaStore::poll(TimePoint now) {
+  auditor_.resume_deferred_audits();
   TimePoint deadline = kInfiniteFuture;
   for (const std::weak_ptr<DiskReplica>& entry : replicas_) {
     if (const auto replica = entry.lock()) deadline = std::min(deadline, replica->poll(now));
@@ -93,11 +94,14 @@ void DiskReplicaStore::check_files() {
   auditor_.request_pass(VersionAuditor::Scope::kChangedVersions);
 }
 
-bool DiskReplicaStore::has_publishing_replica(const TransferIdentity& transfer) const {
-  return std::ranges::any_of(replicas_, [&](const std::weak_ptr<DiskReplica>& entry) {
+VersionAuditor::ReplicaState DiskReplicaStore::get_replica_state(const TransferIdentity& transfer) const {
+  using enum VersionAuditor::ReplicaState;
+  for (const std::weak_ptr<DiskReplica>& entry : replicas_) {
     const auto replica = entry.lock();
-    return replica && replica->is_publishing(transfer);
-  });
+    if (replica && replica->is_publishing(transfer))
+      return replica->get_status().published_digest ? kVerified : kVerifying;
+  }
+  return kAbsent;
 }
 
 std::shared_ptr<FrameSink> DiskReplicaStore::create_sink(const Announcement& announcement) const {

@@ -51,7 +51,7 @@ class DiskReplicaStore final : public ReplicaStore {
  private:
   std::unique_ptr<Replica> create_replica(const Signed<Announcement>& announcement, std::shared_ptr<FrameSink> sink,
                                           const std::optional<TransferRecords>& records);
-  bool has_publishing_replica(const TransferIdentity& transfer) const;
+  VersionAuditor::ReplicaState get_replica_state(const TransferIdentity& transfer) const;
   std::shared_ptr<FrameSink> create_sink(const Announcement& announcement) const;
   Verifier get_frame_verifier(const Announcement& announcement) const {
     return announcement.log_key ? Verifier({*announcement.log_key})

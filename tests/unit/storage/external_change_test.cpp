@@ -140,6 +140,22 @@ TEST_F(ExternalChangeTest, AuditFindsSilentCorruptionOfAKeptVersion) {
   EXPECT_TRUE(is_gate_open("v2"));
 }
 
+TEST_F(ExternalChangeTest, AuditCoversAVersionWhoseReverificationAPushInterrupts) {
+  process_.receive(transfer_);
+  file_system_.corrupt_byte(kVersionDirectory / "genome.fa", 9'000);
+  const Transfer next(Dataset().add_file("other", generate_bytes(1000, 2)), 2, "v2");
+  for (uint64_t step_count = 0; step_count < 40; ++step_count) {
+    MemoryFileSystem disk = file_system_;
+    Process process(disk);
+    process.open_transfer(transfer_);
+    process.get_store().audit_versions();
+    for (uint64_t step = 0; step < step_count; ++step) process.run_step();
+    process.receive(next);
+    process.run_until_idle();
+    ASSERT_FALSE(Catalog(disk, "/data").find_usable_version("genome", "v1")) << step_count << " steps";
+  }
+}
+
 TEST_F(ExternalChangeTest, AuditRenewsTheSnapshotOfAnIntactVersion) {
   publish_two_versions();
   file_system_.set_mode(kVersionDirectory / "genome.fa", 0666);
