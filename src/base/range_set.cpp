@@ -51,9 +51,15 @@ void RangeSet::erase(Range range) {
   if (first == last) return;
   const Range left{first->begin, range.begin};
   const Range right{range.end, (last - 1)->end};
-  auto position = ranges_.erase(first, last);
-  if (!right.empty()) position = ranges_.insert(position, right);
-  if (!left.empty()) ranges_.insert(position, left);
+  // The remainders overwrite erased ranges, so that later ranges move at most once.
+  auto position = ranges_.begin() + (first - ranges_.cbegin());
+  if (!left.empty()) *position++ = left;
+  if (!right.empty() && position == last) {
+    ranges_.insert(position, right);
+    return;
+  }
+  if (!right.empty()) *position++ = right;
+  ranges_.erase(position, last);
 }
 
 void RangeSet::erase_all(const RangeSet& other) {

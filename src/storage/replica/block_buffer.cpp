@@ -53,8 +53,8 @@ void BlockBuffer::write(Offset offset, ByteView bytes, bool is_sparse) {
     if (!block.memory && (block.pages.empty() ? is_sparse : block.pages.size() * kPageSize < kBlockSize / 2)) {
       std::shared_ptr<Page>& page = block.pages[begin / kPageSize];
       if (!page) page = std::make_shared<Page>();
-    } else {
-      make_dense(block);
+    } else if (!block.memory) {
+      make_dense(begin / kBlockSize);
     }
     const MutableByteView piece = get_first_piece({begin, offset + bytes.size()});
     copy_non_temporal(bytes.subspan(copied_size, piece.size()), piece.data());
@@ -83,26 +83,36 @@ PinnedRange BlockBuffer::pin_range(Range range) const {
 }
 
 PinnedRange BlockBuffer::allocate_range(Range range) {
-  for (uint64_t index = range.begin / kBlockSize; index * kBlockSize < range.end; ++index) make_dense(blocks_[index]);
+  for (uint64_t index = range.begin / kBlockSize; index * kBlockSize < range.end; ++index) make_dense(index);
   return pin_range(range);
 }
 
-void BlockBuffer::evict_blocks(TimePoint now, const std::function<bool(Range, Duration)>& should_evict) {
-  for (auto entry = blocks_.begin(); entry != blocks_.end();) {
+void BlockBuffer::evict_blocks(TimePoint now, Offset sparse_end,
+                               const std::function<bool(Range, Duration)>& should_evict) {
+  const auto visit_block = [&](auto entry) {
     const Range range{entry->first * kBlockSize, (entry->first + 1) * kBlockSize};
     TimePoint& first_visit_time = entry->second.first_visit_time;
     first_visit_time = std::min(first_visit_time, now);
-    entry = should_evict(range, now - first_visit_time) ? blocks_.erase(entry) : std::next(entry);
+    if (!should_evict(range, now - first_visit_time)) return;
+    dense_indexes_.erase(entry->first);
+    blocks_.erase(entry);
+  };
+  for (auto index = dense_indexes_.begin(); index != dense_indexes_.end() && *index * kBlockSize >= sparse_end;) {
+    visit_block(blocks_.find(*index++));
   }
+  if (sparse_end == 0) return;
+  for (auto entry = blocks_.lower_bound((sparse_end - 1) / kBlockSize); entry != blocks_.end();) visit_block(entry++);
 }
 
 void BlockBuffer::shrink_pool() { pool_->free_unused_blocks(blocks_.empty()); }
 
 uint64_t BlockBuffer::get_allocated_size() const { return (blocks_.size() + pool_->get_block_count()) * kBlockSize; }
 
-void BlockBuffer::make_dense(Block& block) {
+void BlockBuffer::make_dense(uint64_t block_index) {
+  Block& block = blocks_[block_index];
   if (block.memory) return;
   block.memory = pool_->acquire_block();
+  dense_indexes_.insert(block_index);
   for (const auto& [index, page] : std::exchange(block.pages, {})) {
     std::memcpy(&block.memory->get_bytes()[index * kPageSize % kBlockSize], page->data(), kPageSize);
   }

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "base/time.h"
 #include "storage/fs/mapped_memory.h"
@@ -36,8 +37,10 @@ class BlockBuffer {
   PinnedRange allocate_range(Range range);
 
   /// Visits the blocks in descending order, and frees those for which `should_evict(range, age)` returns true.
-  /// A block's age counts from the first call that visits it.
-  void evict_blocks(TimePoint now, const std::function<bool(Range range, Duration age)>& should_evict);
+  /// A block's age counts from the first call that visits it. Sparse blocks that begin at or above `sparse_end` are not
+  /// visited.
+  void evict_blocks(TimePoint now, Offset sparse_end,
+                    const std::function<bool(Range range, Duration age)>& should_evict);
   /// Returns the pooled blocks that no allocation has needed since the previous call to the operating system,
   /// or all of them if the buffer is empty.
   void shrink_pool();
@@ -59,10 +62,11 @@ class BlockBuffer {
   /// The memory for the longest prefix of `range` that lies in one block, or one page of a sparse block.
   MutableByteView get_first_piece(Range range) const;
   /// Gives a new or sparse block memory from the pool.
-  void make_dense(Block& block);
+  void make_dense(uint64_t block_index);
 
   std::shared_ptr<Pool> pool_;
   std::map<uint64_t, Block, std::greater<>> blocks_;  ///< By offset / kBlockSize.
+  std::set<uint64_t, std::greater<>> dense_indexes_;  ///< The keys of the blocks that are not sparse.
 };
 
 }  // namespace treecast

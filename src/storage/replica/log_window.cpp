@@ -111,10 +111,13 @@ bool LogWindow::discard_overlap(Range range, const RangeSet& set) {
   return has_overlap;
 }
 
-void LogWindow::evict_cache(TimePoint now) {
+// A backlog of skipped frames has thousands of sparse blocks, which hold their unverified headers.
+void LogWindow::evict_cache(TimePoint now) { evict_blocks(now, verified_.get_upper_bound()); }
+
+void LogWindow::evict_blocks(TimePoint now, Offset sparse_end) {
   uint64_t cache_size = 0;
   uint64_t buffer_size = 0;
-  buffer_.evict_blocks(now, [&](Range block, Duration age) {
+  buffer_.evict_blocks(now, sparse_end, [&](Range block, Duration age) {
     buffer_size += block.size();
     if (received_.count_values(block) > verified_.count_values(block)) return false;
     cache_size += block.size();
@@ -127,7 +130,7 @@ void LogWindow::evict_cache(TimePoint now) {
 }
 
 bool LogWindow::free_idle_memory(TimePoint now) {
-  evict_cache(now);
+  evict_blocks(now, kMaxOffset);
   buffer_.shrink_pool();
   return buffer_.get_allocated_size() > 0;
 }

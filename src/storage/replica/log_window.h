@@ -76,6 +76,8 @@ class LogWindow {
   bool free_idle_memory(TimePoint now);
 
  private:
+  /// See BlockBuffer::evict_blocks() for `sparse_end`.
+  void evict_blocks(TimePoint now, Offset sparse_end);
   /// Returns true if `range` overlaps `set`.
   bool discard_overlap(Range range, const RangeSet& set);
 

@@ -18,5 +18,23 @@ TEST(BlockBuffer, GrowingWindowFaultsInOnlyTheWrittenPages) {
   }
 }
 
+TEST(BlockBuffer, EvictionVisitsOnlyDenseBlocksAboveSparseEnd) {
+  BlockBuffer buffer;
+  for (uint64_t index = 0; index < 6; ++index) {
+    buffer.write(index * BlockBuffer::kBlockSize, Bytes(1000, 1), /*is_sparse=*/index != 0 && index != 4);
+  }
+  const auto evict_blocks = [&](Offset sparse_end) {
+    std::vector<uint64_t> indexes;
+    buffer.evict_blocks(TimePoint{}, sparse_end, [&](Range block, Duration) {
+      indexes.push_back(block.begin / BlockBuffer::kBlockSize);
+      return true;
+    });
+    return indexes;
+  };
+  EXPECT_EQ(evict_blocks(BlockBuffer::kBlockSize + 1), (std::vector<uint64_t>{4, 1, 0}));
+  EXPECT_TRUE(evict_blocks(0).empty());
+  EXPECT_EQ(evict_blocks(kMaxOffset), (std::vector<uint64_t>{5, 3, 2}));
+}
+
 }  // namespace
 }  // namespace treecast
