@@ -44,8 +44,23 @@ The second row also includes the new rate control and data path, and its changes
 
 In these runs the receiver's event loop uses 99% of a core while its 16 pool threads use 2 cores together, even after the sender has finished.
 In a profile of 8 GB on a loaded machine, with at most 1.2 GB of backlog, a quarter of its samples were in loops over that backlog:
-`LogWindow::evict_cache` visits every block
+`LogWindow::evict_cache` visited every block
 after each write, each poll scans up to 1,024 frames several times, and the window's range sets hold one range for each frame.
+
+A later profile on a loaded machine, with the disk image in memory, did not reproduce the saturation: the event loop used 0.7 s of CPU
+in a 3.9 s push of 8 GB. Confining the pool to one core creates a backlog. Eviction then took 7 to 10% of the loop's samples, and takes
+at most 0.5% now that a write no longer makes it visit the sparse blocks above the verified bytes. The time of the push did not change.
+The frame scans and their range look-ups remain, at 16 to 20%; the limit of 1,024 frames bounds each scan.
+
+## Local work counts as progress
+
+300,000 unchanged files of 1 kB on ext4 take about 27 s on a loaded machine. `--eject-after 2s` does not affect that push, but
+`--min-rate 10Mbit --rate-window 2s` made the healthy receiver fail it in three of three runs: a skipped byte counted when its skip arrived,
+and linking and verifying it later counted for nothing. They count now, and two of two runs were delivered. A reused byte can therefore
+count three times. Suspending the floor during local work was not tried, because a hung disk would never be ejected.
+
+In that push the rate estimate stays at 2 Mbit/s while the receiver links. Counting skipped bytes as arrivals, at their weight in the window,
+changed neither the estimate nor the time (28.4 s against 27.4 s, one run each), and was dropped.
 
 ## Finished datasets
 

@@ -122,7 +122,8 @@ struct ReplicaStatus {
   Offset literal_end = 0;             ///< The end of the highest skipped range that was not found locally.
   uint64_t corrupt_frame_count = 0;   ///< Received frames that failed verification.
   uint64_t reused_byte_count = 0;
-  bool has_base = false;  ///< The receiver holds chunks of another version of this dataset.
+  uint64_t seeded_byte_count = 0;  ///< The size of the files that were examined for sharing with another version.
+  bool has_base = false;           ///< The receiver holds chunks of another version of this dataset.
   SpoolState spool_state = SpoolState::kWritable;
   /// A stream's spool can hold this many bytes above the release point, if the released ones are read.
   std::optional<uint64_t> spool_window;

@@ -205,7 +205,9 @@ void MemberSession::poll_reports(PollTimer& timer) {
 
   spool_full_.update(status.spool_state == SpoolState::kUnread, timer.now);
   // durable_end starts from zero and rises as stored bytes are re-verified, which counts as progress.
-  rate_floor_.update(std::max(status.durable_end, fetcher_.get_fetched_byte_count()),
+  // So do linking and verifying skipped bytes, which can continue long after the last skip has arrived.
+  const uint64_t local_byte_count = status.seeded_byte_count + status.reused_byte_count;
+  rate_floor_.update(std::max(status.durable_end, fetcher_.get_fetched_byte_count() + local_byte_count),
                      status.spool_state == SpoolState::kWritable && fetcher_.is_slow(), timer.now);
   Summary summary = build_own_summary(timer.now);
   merge_summary(summary, collect_child_summaries(binding, timer.now));

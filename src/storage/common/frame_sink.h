@@ -72,6 +72,8 @@ class FrameSink {
   virtual uint64_t get_content_size() const { return 0; }
   /// Null for a stream, and until the manifest is committed.
   virtual std::shared_ptr<const SeededContent> get_seeded_content() const { return nullptr; }
+  /// Rises while the commit of the manifest links the files of another version. May be called on any thread.
+  virtual uint64_t get_seeded_byte_count() const { return 0; }
   /// Finds the chunks of `header` in the committed content of this log.
   virtual ChunkLocations locate_committed_chunks(const FrameHeader& header) {
     return ChunkLocations(header.chunks.size());

@@ -207,7 +207,7 @@ void DatasetSink::commit_manifest(ByteView section) {
 
 SeededContent DatasetSink::prepare_tree(const ContentTree& tree) {
   if (!is_installed_ && file_system_.list_directory(tree.get_root()).empty()) {
-    std::optional<ChunkPredictor> predictor = seed_tree(tree, bases_);
+    std::optional<ChunkPredictor> predictor = seed_tree(tree, bases_, seeded_byte_count_);
     if (!predictor) return {};
     SeededContent content = survey_tree(tree);
     content.predict_chunks = std::move(*predictor);
@@ -217,7 +217,7 @@ SeededContent DatasetSink::prepare_tree(const ContentTree& tree) {
   if (const std::vector<TreeDifference> differences = tree.find_differences(); !differences.empty()) {
     mark_damaged();
     tree.remove_differences(differences);
-    seed_tree(tree, bases_);
+    seed_tree(tree, bases_, seeded_byte_count_);
   }
   return survey_tree(tree);
 }

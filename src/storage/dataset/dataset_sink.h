@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <shared_mutex>
 
 #include "storage/common/frame_sink.h"
@@ -27,6 +28,7 @@ class DatasetSink final : public FrameSink {
   void commit(const FrameHeader& header, ByteView section) override;
   uint64_t get_content_size() const override { return manifest_ ? manifest_->get_content_size() : 0; }
   std::shared_ptr<const SeededContent> get_seeded_content() const override { return write_state_.seeded_content; }
+  uint64_t get_seeded_byte_count() const override { return seeded_byte_count_; }
   ChunkLocations locate_committed_chunks(const FrameHeader& header) override;
   void mark_damaged() override;
   void sync(Offset end, uint64_t content_size) override;
@@ -107,6 +109,7 @@ class DatasetSink final : public FrameSink {
   TrashCollector trash_collector_{file_system_, layout_};
   std::unique_ptr<SyncGroup> sync_group_;  ///< Set from open() until publish().
   WriteState write_state_;
+  std::atomic<uint64_t> seeded_byte_count_ = 0;
 
   /// Held exclusively to change the members below, and shared by read() and load_base(). The other
   /// functions need no lock to read them, because the pipeline orders them with every change.

@@ -25,8 +25,9 @@ class TreeSeeder {
     std::ranges::sort(sorted_indexes_, {}, [this](size_t index) { return get_key(index); });
   }
 
-  std::vector<InheritedFile> seed_entries() {
+  std::vector<InheritedFile> seed_entries(std::atomic<uint64_t>& seeded_byte_count) {
     for (const ManifestEntry& entry : tree_.get_manifest().entries) {
+      seeded_byte_count += entry.size;
       if (entry.type == EntryType::kDirectory) file_system_.create_directory(tree_.get_root() / entry.path);
       if (entry.size == 0 || !(can_clone_ || can_link_)) continue;
       if (const ManifestEntry* predecessor = find_predecessor(entry)) seed_file(entry, *predecessor);
@@ -114,11 +115,12 @@ std::optional<StoredSnapshot> find_base_snapshot(FileSystem& file_system, const 
 
 }  // namespace
 
-std::optional<ChunkPredictor> seed_tree(const ContentTree& tree, const std::vector<BaseVersion>& bases) {
+std::optional<ChunkPredictor> seed_tree(const ContentTree& tree, const std::vector<BaseVersion>& bases,
+                                        std::atomic<uint64_t>& seeded_byte_count) {
   for (const BaseVersion& base : bases) {
     if (std::optional<StoredSnapshot> snapshot = find_base_snapshot(tree.get_file_system(), base)) {
       std::vector<InheritedFile> files =
-          TreeSeeder(tree, base.content_directory, std::move(snapshot->manifest)).seed_entries();
+          TreeSeeder(tree, base.content_directory, std::move(snapshot->manifest)).seed_entries(seeded_byte_count);
       return create_chunk_predictor(tree.get_file_system(), DatasetLayout::get_frame_file_path(base.log_directory),
                                     std::move(files));
     }

@@ -3,6 +3,8 @@
 // A new version starts as reflinks or hard links of the previous one's files. Names, sizes and times only select the
 // candidates: their bytes are verified afterwards, and rewritten where they differ. See journal/shared-storage.md.
 
+#include <atomic>
+
 #include "storage/common/local_content.h"
 #include "storage/dataset/chunk_index.h"
 
@@ -10,8 +12,9 @@ namespace treecast {
 
 /// Creates the directories of `tree`, and those of its missing files that can share storage with the first of `bases`
 /// that has a snapshot. `tree` has no entry of a wrong type. Returns nullopt if it did nothing, and otherwise a
-/// SeededContent::predict_chunks. Throws Error.
-std::optional<ChunkPredictor> seed_tree(const ContentTree& tree, const std::vector<BaseVersion>& bases);
+/// SeededContent::predict_chunks. Adds the size of each file that it examines to `seeded_byte_count`. Throws Error.
+std::optional<ChunkPredictor> seed_tree(const ContentTree& tree, const std::vector<BaseVersion>& bases,
+                                        std::atomic<uint64_t>& seeded_byte_count);
 
 /// Describes the files that `tree` has now. Throws Error.
 SeededContent survey_tree(const ContentTree& tree);

@@ -61,6 +61,7 @@ void ReplicaPipeline::set_live_cursor(std::optional<Offset> frame_begin) {
 }
 
 TimePoint ReplicaPipeline::poll(TimePoint now, Offset release_offset, bool may_publish) {
+  context_.status.seeded_byte_count = context_.sink->get_seeded_byte_count();
   if (std::ranges::any_of(cursors_.get_cursors(), &Cursor::is_write_refused)) {
     write_retry_time_ = std::min(write_retry_time_, now + kWriteRetryDelay);
   }

@@ -51,6 +51,13 @@ class SharedStorageTest : public ReplicaFixture {
   Process process_{file_system_};
 };
 
+TEST_F(SharedStorageTest, LinkingReportsProgress) {
+  process_.receive(transfer_);
+  EXPECT_EQ(process_.get_status().seeded_byte_count, 0U);
+  process_.receive(second_, second_.content_ranges);
+  EXPECT_EQ(process_.get_status().seeded_byte_count, second_.dataset.content.size());
+}
+
 TEST_F(SharedStorageTest, UnchangedFileIsLinkedEvenIfItsBytesAreSent) {
   process_.receive(transfer_);
   process_.receive(second_);
