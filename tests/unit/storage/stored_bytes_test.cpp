@@ -110,7 +110,7 @@ TEST(StoredBytesTest, SpoolRecords) {
                                       .take_overs = {{8}}},
                       "544352320f910215460a0909010000000000000012090902000000000000001803222004000000000000000000000000"
                       "000000000000000000000000000000000000002a040805100630073a020808");
-  expect_stored_bytes(SpoolCheckpoint{.retired_keys = {{1}}, .signing_key = PublicKey{2}},
+  expect_stored_bytes(SpoolCheckpoint{.retired_keys = {{PublicKey{1}}}, .signing_key = PublicKey{2}},
                       "54435232fb903e464642220a2001000000000000000000000000000000000000000000000000000000000000004a2002"
                       "00000000000000000000000000000000000000000000000000000000000000");
   expect_stored_bytes(SyncedEndRecord{.position = {.log_offset = 1, .content_offset = 2}},
