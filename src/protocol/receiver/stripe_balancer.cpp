@@ -5,6 +5,8 @@ namespace {
 
 /// The time in which a stripe should make up its backlog.
 constexpr Duration kLevellingPeriod = 1500ms;
+/// Shortens the period on fast links, so that a stripe gains its share before it trails by a margin and changes parent.
+constexpr uint64_t kMaxLevellingMarginCount = 3;
 
 }  // namespace
 
@@ -30,8 +32,11 @@ void StripeBalancer::complete_demand(StripeDemand& demand, const Uplink& uplink)
   const double backlog_share = (static_cast<double>(backlog) + static_cast<double>(run_size_) * stripe_share_) /
                                static_cast<double>(total_backlog_ + run_size_);
   demand.max_rate = live_rate_ * stripe_share_ + spare_rate_ * backlog_share;
-  const Rate mean_backlog_rate = Rate::from_bytes(is_pressing_ ? 0 : total_backlog_, kLevellingPeriod) * stripe_share_;
-  demand.fair_rate = mean_relay_rate_ + Rate::from_bytes(backlog, kLevellingPeriod) - mean_backlog_rate + Rate{1};
+  const Duration period =
+      std::min(kLevellingPeriod,
+               std::max(live_rate_, kLowestRate).get_transmission_time(kMaxLevellingMarginCount * demand.margin));
+  const Rate mean_backlog_rate = Rate::from_bytes(is_pressing_ ? 0 : total_backlog_, period) * stripe_share_;
+  demand.fair_rate = mean_relay_rate_ + Rate::from_bytes(backlog, period) - mean_backlog_rate + Rate{1};
   demand.usual_backlog = usual_backlog_;
 }
 
