@@ -189,7 +189,7 @@ void Fetcher::sample_progress(TimePoint now) {
 
   const RangeSet& received = replica_.get_received();
   const Range outstanding{get_live_window().begin, std::max(context_.sender.sent_end, received.get_upper_bound())};
-  const uint64_t partial_frame_size = std::min(kMiB, window_.get_size() / 4);
+  const uint64_t partial_frame_size = std::min(kMiB, window_.get_size() / 2);
   const bool was_lagging = is_lagging();
   const ProgressSample sample{
       .interval = now - std::exchange(sample_time_, now),
