@@ -37,6 +37,7 @@ void StripeBalancer::complete_demand(StripeDemand& demand, const Uplink& uplink)
                std::max(live_rate_, kLowestRate).get_transmission_time(kMaxLevellingMarginCount * demand.margin));
   const Rate mean_backlog_rate = Rate::from_bytes(is_pressing_ ? 0 : total_backlog_, period) * stripe_share_;
   demand.fair_rate = mean_relay_rate_ + Rate::from_bytes(backlog, period) - mean_backlog_rate + Rate{1};
+  demand.min_rate = std::min(mean_relay_rate_ * 0.5, kProgressRate * stripe_share_);
   demand.usual_backlog = usual_backlog_;
 }
 

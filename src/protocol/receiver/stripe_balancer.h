@@ -12,7 +12,7 @@ class StripeBalancer {
   StripeBalancer(const std::vector<Uplink>& uplinks, uint64_t run_size, Rate live_rate, Rate spare_rate,
                  bool is_pressing);
 
-  /// Sets max_rate, fair_rate and usual_backlog for one of the uplinks.
+  /// Sets min_rate, max_rate, fair_rate and usual_backlog for one of the uplinks.
   void complete_demand(StripeDemand& demand, const Uplink& uplink) const;
 
  private:

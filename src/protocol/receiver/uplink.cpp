@@ -283,7 +283,8 @@ bool Uplink::has_demand_changed() const {
 }
 
 Rate Uplink::get_rate() const {
-  return demand_.is_relay ? std::min(estimator_.get_estimate().rate, demand_.max_rate) : demand_.max_rate;
+  if (!demand_.is_relay) return demand_.max_rate;
+  return std::min(std::max(estimator_.get_estimate().rate, demand_.min_rate), demand_.max_rate);
 }
 
 uint32_t Uplink::send_request(const ScheduledRequest& scheduled, TimePoint now) {

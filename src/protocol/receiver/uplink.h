@@ -14,6 +14,7 @@ struct StripeDemand {
   uint64_t margin = 0;         ///< See ParentRequirement.
   uint64_t usual_backlog = 0;  ///< See compute_usual_backlog().
   Rate max_rate;
+  Rate min_rate;    ///< Keeps one congested path from stalling a member whose other stripes deliver.
   Rate fair_rate;   ///< See RateEstimator::add_sample().
   Rate path_limit;  ///< See Request.
   bool is_relay = false;
