@@ -241,6 +241,7 @@ void Spool::skip_to(const FrameHeader& header) {
   checkpoint.release_offset = std::max(checkpoint.release_offset, begin.log_offset);
   checkpoint.trimmed_checksum = header.previous_checksum;
   checkpoint.first_offset = begin.content_offset;
+  checkpoint.first_run_id = header.run_id;
   files_.save_checkpoint(checkpoint);
   recover();
 }

@@ -13,6 +13,7 @@ struct SpoolCheckpoint {
   /// Segments that begin in this range precede a late join, and stay below retained_begin until they are read.
   Range detached;
   uint64_t first_offset = 0;  ///< The content offset of the latest late join.
+  uint64_t first_run_id = 0;  ///< Of the frame at first_offset.
   /// These three are set only at the sender.
   std::vector<TakeOver> take_overs;
   std::vector<RetiredKey> retired_keys;
@@ -22,7 +23,7 @@ struct SpoolCheckpoint {
   bool decode_version1(ByteView body);
   void visit_fields(auto& visit) {
     visit(retained_begin, synced_end, release_offset, trimmed_checksum, detached, first_offset, take_overs,
-          retired_keys, signing_key);
+          retired_keys, signing_key, first_run_id);
   }
 };
 

@@ -73,11 +73,7 @@ void StreamSink::load_last_frame() {
   const LogPosition position = last_header ? get_begin_position(*last_header) : begin;
   const LogPosition end = spool_.verify_frames(position, [this](const FrameHeader& header, ByteView) {
     const TakeOver* take_over = find_replacing_take_over(take_overs_, header.get_log_end(), header.run_id);
-    if (take_over == nullptr) return;
-    save_record(file_system_, AbandonedRange::get_path(spool_.get_files().get_directory()),
-                AbandonedRange{transfer_.id, {take_over->content_offset, header.get_content_end()}});
-    throw VersionConflictError(fmt::format(
-        "a take-over has replaced bytes that this receiver holds; stop it and delete streams/{}", transfer_.name));
+    if (take_over != nullptr) throw_branch_conflict(*take_over, header.get_content_end());
   });
   // A damaged tail may be that of an abandoned branch, whose synced end is no frame boundary of the new one.
   const uint64_t run_id = last_header && end > position ? last_header->run_id : 0;
@@ -85,8 +81,25 @@ void StreamSink::load_last_frame() {
     spool_.drop_damaged_tail(end);
     return load_last_frame();
   }
+  if (end == begin) check_join_position();
   const std::lock_guard lock(mutex_);
   last_frame_ = {position.log_offset, end.log_offset};
+}
+
+// Until a frame is stored after a late join, only the checkpoint identifies the branch of the join position.
+void StreamSink::check_join_position() const {
+  const SpoolCheckpoint checkpoint = spool_.get_checkpoint();
+  const Offset join_offset = checkpoint.detached.end;
+  if (join_offset != checkpoint.retained_begin.log_offset) return;
+  const TakeOver* take_over = find_replacing_take_over(take_overs_, join_offset + 1, checkpoint.first_run_id);
+  if (take_over && take_over->offset < join_offset) throw_branch_conflict(*take_over, checkpoint.first_offset);
+}
+
+void StreamSink::throw_branch_conflict(const TakeOver& take_over, uint64_t content_end) const {
+  save_record(file_system_, AbandonedRange::get_path(spool_.get_files().get_directory()),
+              AbandonedRange{transfer_.id, {take_over.content_offset, content_end}});
+  throw VersionConflictError(fmt::format(
+      "a take-over has replaced bytes that this receiver holds; stop it and delete streams/{}", transfer_.name));
 }
 
 LogExtent StreamSink::get_extent(uint64_t entry_margin) const {

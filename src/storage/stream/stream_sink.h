@@ -41,6 +41,9 @@ class StreamSink final : public FrameSink {
   void record_history() const;
   /// Throws VersionConflictError if a take-over has abandoned that frame.
   void load_last_frame();
+  void check_join_position() const;
+  /// Records the abandoned range for readers, and throws VersionConflictError.
+  [[noreturn]] void throw_branch_conflict(const TakeOver& take_over, uint64_t content_end) const;
 
   FileSystem& file_system_;
   const TransferIdentity transfer_;

@@ -446,6 +446,22 @@ TEST_F(LateJoinTest, UnreadDataSurvivesTheJoinAndAPowerLossAndIsTrimmedOnceRead)
   EXPECT_EQ(drain_reader(new_reader), SpoolReadState::kEnded);
 }
 
+TEST_F(LateJoinTest, JoinPositionOnAnAbandonedBranchIsAVersionConflict) {
+  const FrameHeader& header = *std::ranges::find(headers_, join_stream(20'000), &FrameHeader::content_offset);
+  receiver_.reset();
+  const auto open_after_take_over = [&](uint64_t generation, const FrameHeader& first_replaced) {
+    StreamSink(file_system_, "/data", sender_->identity, Verifier({get_signer().get_public_key()}), 50'000, false,
+               {{generation, first_replaced.log_offset, first_replaced.content_offset}})
+        .open();
+  };
+  EXPECT_NO_THROW(open_after_take_over(header.run_id, headers_.at(2)));
+  EXPECT_NO_THROW(open_after_take_over(header.run_id + 1, header));
+  EXPECT_THROW(open_after_take_over(header.run_id + 1, headers_.at(2)), VersionConflictError);
+  const SpoolReadResult result = create_reader(header.content_offset).read();
+  EXPECT_EQ(result.state, SpoolReadState::kAbandoned);
+  EXPECT_EQ(result.resume_offset, headers_.at(2).content_offset);
+}
+
 TEST_F(LateJoinTest, UnreadDataBeforeOneGapDoesNotKeepReadDataBeforeTheNext) {
   const uint64_t first_offset = join_stream(16'000);
   const FrameHeader& header = *std::ranges::find(headers_, first_offset, &FrameHeader::content_offset);
