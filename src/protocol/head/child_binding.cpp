@@ -17,11 +17,13 @@ ChildBinding::ChildBinding(const TransferContext& context, MemberIndex member, c
       parent_token_(context.generate_token()),
       request_(request),
       creation_time_(now),
-      request_time_(now) {}
+      request_time_(now),
+      progress_time_(now) {}
 
 void ChildBinding::handle_request(const Request& request, TimePoint now) {
   const bool has_token = request.parent_token == parent_token_;
   if (!is_after(request.timestamp, request_.timestamp) || (is_confirmed() && !has_token)) return;
+  if (request.needed_offset != request_.needed_offset) progress_time_ = now;
   request_ = request;
   request_time_ = now;
   is_reply_due_ |= !has_token || now - reply_time_ >= kMinReplyInterval;

@@ -32,6 +32,8 @@ class ChildBinding {
   /// True once the child has echoed the parent's token.
   bool is_confirmed() const { return request_.parent_token == parent_token_; }
   Duration get_silence(TimePoint now) const { return now - request_time_; }
+  /// The time since the request's needed_offset changed.
+  Duration get_idle_time(TimePoint now) const { return now - progress_time_; }
   Duration get_age(TimePoint now) const { return now - creation_time_; }
 
  private:
@@ -62,6 +64,7 @@ class ChildBinding {
   bool is_reply_due_ = true;
   TimePoint creation_time_;
   TimePoint request_time_;
+  TimePoint progress_time_;
   TimePoint reply_time_ = kInfinitePast;
   TimePoint data_time_ = kInfinitePast;
   TimePoint cache_miss_time_ = kInfinitePast;
