@@ -39,6 +39,8 @@ constexpr Duration kOverloadDelay = 250ms;
 /// Any other queue takes a path to no less than this share of its peak, so that a loss-based flow cannot starve it.
 constexpr double kMinPeakShare = 0.5;
 constexpr double kPeakGrowthPerSecond = 0.03;
+/// An overload lowers the peak gradually, because a pause of the host looks like a short one.
+constexpr Duration kPeakDecayPeriod = 1s;
 
 /// Each sample moves the estimate towards the fair rate, by at most kMaxDrainShare, or upwards into a queue by this.
 constexpr double kMaxCongestedBalance = 1.1;
@@ -115,6 +117,11 @@ bool RateEstimator::update_peak(const PathSample& sample, bool has_queue, bool i
   sustained_rate_ = update_average(sustained_rate_, passed_rate, sample.arrival_interval, kLongPeriod);
   const bool is_overloaded = passed_rate < sent_rate_ * kOverloadShare || sample.queueing_delay > kOverloadDelay;
   const bool has_ramp_ended = peak_rate_.is_zero() && passed_rate < sustained_rate_ * kRampFactor;
+  if (has_queue && is_overloaded && !is_lossy && !peak_rate_.is_zero()) {
+    const Duration interval = std::min(sample.arrival_interval, sample.send_interval);
+    peak_rate_ = sustained_rate_ = update_average(peak_rate_, passed_rate, interval, kPeakDecayPeriod);
+    return true;
+  }
   if (is_lossy || (has_queue && (is_overloaded || has_ramp_ended))) peak_rate_ = sustained_rate_ = passed_rate;
   if (peak_rate_.is_zero()) return false;
 
