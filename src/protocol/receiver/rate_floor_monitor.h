@@ -3,6 +3,7 @@
 #include <optional>
 #include <utility>
 
+#include "base/range_set.h"
 #include "base/rate.h"
 
 namespace treecast {
@@ -12,12 +13,20 @@ class RateFloorMonitor {
  public:
   RateFloorMonitor(Rate floor, Duration window) : floor_(floor), window_(window) {}
 
-  /// `progress` is a cumulative count of received, reused and re-verified bytes.
-  void update(uint64_t progress, bool is_data_available, TimePoint now) {
+  /// Cumulative byte counts. The faster one decides, because arrivals pause while storage drains a full window.
+  struct Progress {
+    uint64_t fetched_size = 0;
+    uint64_t stored_size = 0;
+
+    bool operator==(const Progress&) const = default;
+  };
+
+  void update(Progress progress, bool is_data_available, TimePoint now) {
     // Nothing is known of the data's availability during a gap between calls.
     if (now - std::exchange(update_time_, now) > kMaxUpdateGap) is_data_available = false;
     const Duration elapsed = now - start_time_;
-    const uint64_t byte_count = progress - std::min(progress, start_progress_);
+    const uint64_t byte_count = std::max(Range{start_progress_.fetched_size, progress.fetched_size}.size(),
+                                         Range{start_progress_.stored_size, progress.stored_size}.size());
     const bool is_below_floor = is_data_available && elapsed > 0s && byte_count < floor_.get_byte_count(elapsed);
     if (std::exchange(progress_, progress) != progress || !is_data_available) progress_time_ = now;
     has_stalled_ |= now - progress_time_ > kMaxUpdateGap;
@@ -44,9 +53,9 @@ class RateFloorMonitor {
   TimePoint start_time_ = kInfiniteFuture;
   TimePoint update_time_ = kInfinitePast;
   TimePoint progress_time_;
-  uint64_t progress_ = 0;
+  Progress progress_;
   bool has_stalled_ = false;  ///< In the current window.
-  uint64_t start_progress_ = 0;
+  Progress start_progress_;
   std::optional<Rate> violation_;
 };
 
