@@ -69,6 +69,21 @@ The remembered peak grows behind a foreign queue, so that a path that started be
 below 70% passed, it outgrew the link, and TCP fell to 10% to 24%. At 3% and 85%, TCP gets 28% to 36% in five runs. The simulator had not
 shown this, because its competing flow has no limit on queued packets.
 
+## What fresh seeds found
+
+Seeds 1001 to 2000 and a 10 Gbit/s case exposed these faults, so they now count as tuning seeds.
+
+| Fault | Change | Effect |
+| --- | --- | --- |
+| At 10 Gbit/s a stripe trailed by a margin (50 ms) long before levelling (1.5 s) acted. Each move overloaded a full parent | Level within three margins | Relay, ten seeds: 1.13 to 1.17 T1, from up to 1.98. A window of 400 ms instead left 1.66 |
+| One stripe fell to 40 kbit/s behind a congested host | A floor relative to the other stripes | Seed 14's longest stall: 8.2 s in 16 runs, from 14.4 |
+| Behind TCP, each pause of a host looked like an overload and halved the peak, down to 4 Mbit/s | The peak decays over 1 s | Seeds 1308 and 1415 finish within four times their bound. Faster peak growth scores better, but leaves real TCP under 20% |
+| A slow disk drained a full window while nothing arrived, and was ejected above `--min-rate` | Stored bytes count separately | Both ejections are gone |
+| The simulated disk always preferred the live cursor, so the confirmed offset stalled for 29 s | It alternates, as the real one serves both | 3 to 8 s |
+
+One fault of the simulator remains: a competing flow's queue counts against the sender's socket buffer, so a queue longer than that buffer
+blocks the sender for good (seed 1400, with either control layer).
+
 ## No gain
 
 | Tried | Score |
