@@ -37,3 +37,24 @@ A lock file of its own would be missing in a directory of 0.1.0 until the receiv
 
 `POSIX_FADV_DONTNEED` before a read leaves the pages that a job has mapped, and evicts the ones that jobs need. Verification uses
 `O_DIRECT`, and falls back to eviction only where the file system refuses it.
+
+## Parents of the source
+
+With `proj` at 0750 and `proj/ref` at 0755, `nobody` could read the copy but not the source. So could anybody for a `--copy-links`
+referent in a 0700 directory. The search permission of each canonical ancestor is now intersected into the root's mode, or into the
+referent's. Ancestors that the link shares are skipped: the copy's own directories enforce them, and a second intersection
+would needlessly drop a file's other group. A random test of 20 trees and 10 group memberships compares `test -r` on both sides; 0.2.0 fails it.
+
+The checksum covers modes, so an unchanged source under a private parent no longer matched the label that 0.2.0 had stored.
+
+| Option | Result |
+| --- | --- |
+| Refuse such a label | Safe, but every interrupted push from a home directory would need a new label after the upgrade |
+| Accept whichever manifest the label has | Not built: an operator who interrupts a push, restricts the parent and repeats the command would still publish the wide modes |
+| The same, only for records without `has_current_access_rules` | Chosen. It also resumes a 0750 source of 0.1.0, whose manifest had no group names |
+
+## Lists of exclusions
+
+Concatenating the lists leaks in either order, because the first match decides: `+ */` on the command line would override the file's
+`/secret/`, and the file's `+ *.fa` would override `--exclude secret.fa`. Each list therefore decides alone, and any exclusion wins.
+`--only` is still replaced, since a union would send to more hosts.

@@ -34,3 +34,14 @@ The same check runs on each file before its first read and after its last:
 The final check is a second run of the scanner, so it has the same exclusions and link rules as the first. It ignores the
 times of directories, which an excluded temporary file changes. `tests/process/test_source_checks.py` covers ext4, tmpfs
 and overlayfs; release 0.1.0 fails 10 of its 11 cases with a writing mapping.
+
+## Hard links
+
+`cp -al` during a send, or a receiver that links the files of the version being sent, sets the status change time and failed the send.
+Ignoring that time when the link count changed too would miss a write beside the link, and still fail after `cp -al` and `rm -r`. A file
+that differs only in that time is now read again and compared with its signed digests, as is any piece that enters its SHA-256 after the
+change. The inode must still match, so that a path cannot be redirected to another file.
+
+After an interruption, the source is compared with the stored headers. It then gets a new transfer under the same label: headers are
+not synced, so members may hold frames that the state lacks. The cost is that a rewrite of bytes not yet read goes unnoticed if it
+restores the size and the modification time. The version then holds the new bytes, and no member has seen the old ones.

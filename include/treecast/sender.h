@@ -69,8 +69,11 @@ struct DatasetInput {
   std::string version;  ///< Default: the label of an unfinished send of the same source, or else a UTC timestamp.
   std::vector<std::string> exclude_patterns{};  ///< As rsync's --exclude, relative to `path` if that is a directory.
   bool copies_links = false;                    ///< Sends the file or directory that each symbolic link refers to.
-  /// Accepts a source without files, or under half the size of a previous version of 100 MB or more.
+  /// Accepts a source without files, one that fell to 0 bytes, or under half of a previous version of 100 MB or more.
   bool allows_shrink = false;
+  /// Further lists like `exclude_patterns`. An entry is omitted if any list excludes it.
+  std::vector<std::vector<std::string>> exclude_lists{};
+  bool ignores_parent_modes = false;  ///< The copies also admit the users whom only a parent of the source denies.
 };
 
 struct StreamInput {

@@ -13,6 +13,9 @@ namespace {
 
 constexpr size_t kMaxConfigSize = 256 * kKiB;
 
+/// Dropping a value of this option would publish files, so its callback runs once for each table that sets it.
+constexpr std::string_view kCumulativeKey = "exclude";
+
 /// Values by normalized key.
 using Settings = std::map<std::string, const toml::node*>;
 
@@ -94,6 +97,7 @@ void apply_settings(CLI::App& command, const Settings& settings) {
   std::vector<std::pair<CLI::Option*, const toml::node*>> assignments;
   for (const auto& [key, value] : settings) {
     CLI::Option* option = find_option(command, key);
+    if (option != nullptr && key == kCumulativeKey) option->clear();
     if (option != nullptr && !is_set(option) && std::ranges::none_of(option->get_excludes(), is_set)) {
       assignments.emplace_back(option, value);
     }
@@ -122,11 +126,17 @@ void apply_config_file(CLI::App& command, const std::string& path) {
 }  // namespace
 
 void add_config_option(CLI::App& command) {
-  // CLI11 runs option callbacks after it has read the whole command line, and before it checks required options.
+  // CLI11 runs option callbacks in the order of their definition, after it has read the whole command line, and before
+  // it checks required options.
+  const auto apply_files = [&command](const std::vector<std::string>& paths) {
+    for (auto path = paths.rbegin(); path != paths.rend(); ++path) apply_config_file(command, *path);
+  };
   command
-      .add_option_function<std::string>(
-          "--config", [&command](const std::string& path) { apply_config_file(command, path); },
-          "TOML file with values for any option; the command line wins")
+      .add_option_function<std::vector<std::string>>(
+          "--config", apply_files,
+          "TOML file with values for any option; repeatable; later ones and the command line win")
+      ->take_all()
+      ->allow_extra_args(false)
       ->check(CLI::ExistingFile.description(""))
       ->configurable(false)
       ->type_name("FILE");

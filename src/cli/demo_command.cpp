@@ -74,7 +74,7 @@ void print_cluster_description(const LocalClusterOptions& options) {
 }
 
 SendReport run_sender(const LocalCluster& cluster, const fs::path& source, bool is_stream, const fs::path& directory) {
-  std::vector<std::string> arguments{"send", source, "--dataset", kTransferName};
+  std::vector<std::string> arguments{"send", source, "--dataset", kTransferName, "--ignore-parent-modes"};
   if (is_stream) arguments = {"stream", kTransferName};
   fmt::print("\nRunning 'treecast {}'.\n", arguments.front());
   const fs::path report_path = directory / "report.json";

@@ -17,12 +17,17 @@ void add_send_command(CLI::App& application) {
   add_file_option(command, "PATH", input->path, "A file or a directory")->required()->type_name("");
   command.add_option("--dataset", input->name, "The dataset's name at the receivers")->required()->type_name("NAME");
   add_version_option(command, input->version, "The version (default: that of an unfinished send, or a timestamp)");
-  command.add_option("--exclude", input->exclude_patterns, "Omit the entries that match, as in rsync; repeatable")
+  command
+      .add_option_function<std::vector<std::string>>(
+          "--exclude", [input](const auto& patterns) { input->exclude_lists.push_back(patterns); },
+          "Omit the entries that match, as in rsync; repeatable")
       ->take_all()
       ->allow_extra_args(false)
       ->type_name("GLOB");
   command.add_flag("--copy-links", input->copies_links, "Send the file or directory that each symbolic link refers to");
   command.add_flag("--allow-shrink", input->allows_shrink, "Accept a source that is empty or has shrunk by over half");
+  command.add_flag("--ignore-parent-modes", input->ignores_parent_modes,
+                   "Also admit the users whom only a parent directory of the source denies");
   add_send_action(
       command, [input](Sender& sender) { return sender.send_dataset(*input); }, /*has_selectors=*/true);
 }

@@ -40,7 +40,12 @@ void add_network_options(CLI::App& command, SenderOptions& options) {
   command.add_option("--mtu", options.mtu, "Largest IP packet (default: the route's MTU)")->type_name("BYTES");
   command.add_option("--site", options.site, "The sender's site in the roster (default: by address)")
       ->type_name("NAME");
-  command.add_flag("--chain-sites", options.chains_sites, "Let remote sites relay to each other, also with a group");
+  const auto assign_chaining = [&options](int64_t value) {
+    options.chains_sites = value > 0;
+    options.has_independent_sites = value <= 0;
+  };
+  command.add_flag_function("--chain-sites", assign_chaining,
+                            "Let remote sites relay to each other, also with a group");
   command
       .add_flag("--no-chain-sites", options.has_independent_sites, "Feed each remote site from the sender's site only")
       ->excludes("--chain-sites");

@@ -1,8 +1,11 @@
 """No user can read more of a published version than of its source."""
 
 import grp
+import itertools
 import os
+import random
 import struct
+import subprocess
 
 import pytest
 from installation import JOB_USER_ID, SERVICE_USER_ID
@@ -18,7 +21,8 @@ UNNAMED_GROUP_ID = 4242
 
 def set_acl(path, named_user_id, named_user_bits, group_bits, other_bits):
     """Equals `setfacl -m u:ID:BITS`. The tags are those of linux/posix_acl.h."""
-    entries = [(1, 6, 0), (2, named_user_bits, named_user_id), (4, group_bits, 0), (16, 4, 0), (32, other_bits, 0)]
+    entries = [(1, path.stat().st_mode >> 6 & 7, 0), (2, named_user_bits, named_user_id), (4, group_bits, 0)]
+    entries += [(16, named_user_bits | group_bits, 0), (32, other_bits, 0)]
     acl = struct.pack("<I", 2) + b"".join(struct.pack("<HHI", *entry) for entry in entries)
     os.setxattr(path, "system.posix_acl_access", acl)
 
@@ -54,6 +58,71 @@ def test_copy_admits_no_further_user(create_cluster, can_assign_group):
         readable_files = list_readable_files(cluster, copy, group_id)
         assert {"public"} <= readable_files <= list_readable_files(cluster, source, group_id), group_id
         assert ("named-group" in readable_files) == (can_assign_group and group_id == named_group_id)
+
+
+def draw_permissions(generator, directory, group_ids):
+    os.chown(directory, 0, generator.choice(group_ids))
+    directory.chmod(generator.choice([0o755] * 6 + [0o711, 0o750, 0o750, 0o710, 0o705, 0o744, 0o700]))
+    if generator.random() < 0.1:
+        set_acl(directory, JOB_USER_ID, named_user_bits=0, group_bits=5, other_bits=5)
+
+
+def list_openable_files(paths, group_ids):
+    """Returns the indexes of the `paths` that a user with exactly `group_ids` can open."""
+    command = ["setpriv", f"--reuid={JOB_USER_ID}", f"--regid={JOB_USER_ID}", "--groups", ",".join(map(str, group_ids))]
+    command += ["sh", "-c", 'for path; do test -r "$path"; echo $?; done', "sh", *paths]
+    codes = subprocess.run(command, capture_output=True, check=True).stdout.split()
+    return {index for index, code in enumerate(codes) if code == b"0"}
+
+
+def test_copy_admits_no_user_whom_a_parent_of_the_source_or_of_a_referent_denies(start_cluster):
+    cluster = start_cluster(1, data_path=DataPath.LOOPBACK)
+    generator = random.Random(1)
+    group_ids = [grp.getgrnam("users").gr_gid, grp.getgrnam("daemon").gr_gid, UNNAMED_GROUP_ID]
+    readable_count = 0
+    for index in range(20):
+        root = cluster.directory / f"case{index}"
+        originals = [write_seeded_file(root / name, 10, name) for name in ("a/b/ref/own", "a/c/d/file", "e/f/file")]
+        (root / "alias").symlink_to("a/b")
+        (root / "hop").symlink_to("a/c/d")
+        (root / "a/b/ref/file-link").symlink_to(root / "hop/file")
+        (root / "a/b/ref/directory-link").symlink_to("../../../e/f")
+        for name in ("a", "a/b", "a/b/ref", "a/c", "a/c/d", "e", "e/f"):
+            draw_permissions(generator, root / name, group_ids)
+        cluster.start_send(root / "alias/ref", DATASET, "--copy-links").wait_for_report()
+        copy = cluster.receivers[0].get_current_directory(DATASET)
+        copies = [copy / name for name in ("own", "file-link", "directory-link/file")]
+        for memberships in itertools.combinations([JOB_USER_ID, SERVICE_USER_ID, *group_ids], 2):
+            readable_copies = list_openable_files(copies, memberships)
+            assert readable_copies <= list_openable_files(originals, memberships), (index, memberships)
+            readable_count += len(readable_copies)
+    assert readable_count > 0
+
+
+@pytest.mark.parametrize("source_name", ["ref", "ref/data"])
+def test_restricting_parent_keeps_its_group_is_logged_and_can_be_ignored(start_cluster, source_name):
+    cluster = start_cluster(1, data_path=DataPath.LOOPBACK)
+    project, group_id = cluster.directory / "project", grp.getgrnam("users").gr_gid
+    write_seeded_file(project / "ref/data", 10, seed=1)
+    os.chown(project, 0, group_id)
+    project.chmod(0o750)
+    copy = cluster.receivers[0].get_current_directory(DATASET) / "data"
+    for options in ([], ["--ignore-parent-modes"]):
+        sender = cluster.start_send(project / source_name, DATASET, *options)
+        sender.wait_for_report()
+        assert run_as_user(cluster, "cat", copy, group_id=group_id).returncode == 0
+        assert (run_as_user(cluster, "cat", copy).returncode == 0) == bool(options)
+        assert (f'"{project}" denies' in sender.read_log()) != bool(options)
+
+
+def test_label_cannot_keep_access_that_a_parent_has_since_withdrawn(start_cluster):
+    cluster = start_cluster(1, data_path=DataPath.LOOPBACK)
+    source = write_seeded_file(cluster.directory / "project/ref/data", 10, seed=1).parent
+    push_dataset(cluster, source, "--version", "v1")
+    source.parent.chmod(0o700)
+    sender = cluster.start_send(source, DATASET, "--version", "v1")
+    assert sender.wait_for_exit(60) == 2 and "--ignore-parent-modes" in sender.read_log()
+    push_dataset(cluster, source, "--version", "v1", "--ignore-parent-modes")
 
 
 def test_gate_of_each_group_covers_its_directories(start_cluster):

@@ -3,6 +3,7 @@
 import contextlib
 import mmap
 import os
+import shutil
 import subprocess
 import tempfile
 from pathlib import Path
@@ -22,7 +23,7 @@ from support import (
 )
 
 from tools.testbed import loop_disk
-from tools.testbed.datasets import write_seeded_file
+from tools.testbed.datasets import hash_files, invert_bytes, write_seeded_file
 from tools.testbed.polling import wait_until
 from tools.testbed.spec import DataPath
 
@@ -118,6 +119,49 @@ def test_idle_mapping_and_excluded_changes_do_not_fail_the_send(cluster):
     check_delivery(cluster, sender, source)
 
 
+def create_linked_snapshot(source):
+    snapshot = source.with_name("snapshot")
+    subprocess.run(["cp", "-al", source, snapshot], check=True)
+    return snapshot
+
+
+@pytest.mark.parametrize("is_snapshot_removed", [False, True])
+def test_hard_links_to_the_source_do_not_fail_the_send(cluster, is_snapshot_removed):
+    source = write_seeded_file(cluster.directory / "source/first", 1000, seed=1).parent
+    with start_blocked_send(cluster, source) as sender:
+        snapshot = create_linked_snapshot(source)
+        if is_snapshot_removed:
+            shutil.rmtree(snapshot)
+    report = check_delivery(cluster, sender, source)
+    assert {file["path"]: file["sha256"] for file in report["files"]} == hash_files(source)
+
+
+def test_write_through_a_hard_link_that_restores_the_time_fails_the_send(cluster):
+    source = write_seeded_file(cluster.directory / "source/first", 1000, seed=1).parent
+    with start_blocked_send(cluster, source) as sender:
+        invert_bytes(create_linked_snapshot(source) / "first", 0)
+    check_failure(cluster, sender, "first")
+
+
+@pytest.mark.parametrize("options", [[], ["--version", "v1"]])
+def test_interrupted_send_keeps_its_label_after_hard_links_unless_sent_bytes_changed(cluster, options):
+    source = write_seeded_file(cluster.directory / "source/first", 1000, seed=1).parent
+    with start_blocked_send(cluster, source) as sender:
+        sender.kill()
+    create_linked_snapshot(source)
+    invert_bytes(source / "first", 0)
+    assert cluster.start_send(source, DATASET, "--version", "v1").wait_for_exit(60) == 2
+    invert_bytes(source / "first", 0)
+    assert push_dataset(cluster, source, *options)["version"] == "v1"
+
+
+def test_members_own_version_can_be_the_source(cluster):
+    source = generate_source(cluster, 100 * MB)
+    push_dataset(cluster, source, "--version", "v1")
+    sender = cluster.start_send(cluster.receivers[0].get_current_directory(DATASET), DATASET, "--version", "v2")
+    check_delivery(cluster, sender, source)
+
+
 def replace_link(path):
     path.unlink()
     path.symlink_to("z-large")
@@ -185,6 +229,17 @@ def test_empty_source_requires_allow_shrink(cluster):
         check_shrink_is_refused(cluster, mount_point)
     assert cluster.find_wrong_copies(source, DATASET) == {}
     push_dataset(cluster, mount_point, "--allow-shrink")
+
+
+@pytest.mark.parametrize("state_name", ["state", "fresh-state"])
+def test_fall_to_zero_bytes_requires_allow_shrink_at_any_size(cluster, state_name):
+    mount_point = write_seeded_file(cluster.directory / "mount-point/.keep", 0, seed=1).parent
+    push_dataset(cluster, mount_point)
+    push_dataset(cluster, generate_source(cluster, 1))
+    for _ in range(2):
+        check_shrink_is_refused(cluster, mount_point, state_name)
+    push_dataset(cluster, mount_point, "--allow-shrink")
+    push_dataset(cluster, mount_point)
 
 
 @pytest.mark.parametrize("state_name", ["state", "fresh-state"])

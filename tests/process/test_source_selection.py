@@ -86,6 +86,20 @@ def test_config_file_sets_the_source_options(cluster):
     assert [file["path"] for file in report["files"]] == ["c", "link"]
 
 
+@pytest.mark.parametrize("further_patterns", [[], ["+ *"], ["!", "*.tmp"]])
+def test_exclusions_of_all_tables_files_and_the_command_line_add_up(cluster, further_patterns):
+    source = cluster.directory / "source"
+    for name in (".env", "a.key", "public.key", "b.tmp", "c.log", "data"):
+        write_seeded_file(source / name, 10, name)
+    first, second = cluster.directory / "first.toml", cluster.directory / "second.toml"
+    first.write_text('exclude = ".env"\nversion = "first"\n[send]\nexclude = ["+ public.key", "+ b.tmp", "*.key"]\n')
+    second.write_text('exclude = ["*.log"]\nversion = "second"\n[send]\nexclude = []\n')
+    options = [f"--exclude={pattern}" for pattern in ("*.tmp", *further_patterns)]
+    report = cluster.start_send(source, DATASET, "--config", first, *options, "--config", second).wait_for_report()
+    assert [file["path"] for file in report["files"]] == ["data", "public.key"]
+    assert report["version"] == "second"
+
+
 def generate_tree(generator, directory, depth, finished_paths):
     """Links refer only to `finished_paths`, so that they form no cycle."""
     directory.mkdir()

@@ -47,6 +47,7 @@ class Cluster:
         with contextlib.ExitStack() as resources:
             temporary_directory = tempfile.TemporaryDirectory(prefix="treecast-", dir=parent_directory)
             self.directory = Path(resources.enter_context(temporary_directory)).resolve()
+            self.directory.chmod(0o755)  # A private parent would restrict the copies of every source in it.
             self.roster_path = self.directory / "roster.csv"
             self.key_directory = self.directory / "keys"
             self.log_directory = self.directory / "logs"

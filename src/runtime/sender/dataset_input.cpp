@@ -20,10 +20,13 @@ DatasetRequest create_dataset_request(const DatasetInput& input) {
   // A colon in a directory name would break search paths such as PATH.
   std::string timestamp = format_timestamp(std::chrono::system_clock::now());
   std::erase_if(timestamp, [](char character) { return character == ':' || character == '-'; });
+  SourceOptions options{input.exclude_lists, input.copies_links,
+                        input.ignores_parent_modes ? AccessRules::kWithoutParentModes : AccessRules::kWithParentModes};
+  options.exclude_lists.push_back(input.exclude_patterns);
   return {.source_path = input.path,
           .version = input.version.empty() ? std::nullopt : std::optional(input.version),
           .default_version = timestamp,
-          .source_options = {input.exclude_patterns, input.copies_links},
+          .source_options = std::move(options),
           .allows_shrink = input.allows_shrink,
           .log_warning = [](const std::string& message) { write_log(LogSeverity::kWarning, message); }};
 }

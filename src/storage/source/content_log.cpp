@@ -58,10 +58,14 @@ void ContentLog::read(Offset offset, MutableByteView output) {
   }
 }
 
-void ContentLog::check_content(Range content) {
-  const Offset begin = find_log_offset(content.begin);
-  Bytes bytes(find_log_offset(content.end - 1) + 1 - begin);
-  read(begin, bytes);
+void ContentLog::read_content(uint64_t content_offset, MutableByteView output) {
+  while (!output.empty()) {
+    const Offset offset = find_log_offset(content_offset);
+    const size_t size = std::min<uint64_t>(output.size(), find_frame(offset).second.log_offset - offset);
+    read(offset, output.first(size));
+    content_offset += size;
+    output = output.subspan(size);
+  }
 }
 
 void ContentLog::read_payload(ContentReader& reader, const FrameHeader& header, Offset offset, MutableByteView output) {
@@ -113,6 +117,24 @@ std::pair<LogPosition, LogPosition> ContentLog::find_frame(Offset log_offset) co
   const auto next = std::partition_point(boundaries_.begin(), boundaries_.end(),
                                          [&](LogPosition boundary) { return boundary.log_offset <= log_offset; });
   return {*std::prev(next), next == boundaries_.end() ? boundaries_.back() : *next};
+}
+
+bool matches_stored_headers(FileSystem& file_system, const SourceTree& tree, const Path& header_path) {
+  if (!file_system.get_status(header_path)) return true;
+  const std::unique_ptr<File> file = file_system.open_file(header_path, OpenMode::kRead);
+  ContentReader reader(file_system, tree);
+  Bytes content;
+  uint64_t file_offset = 0;
+  while (const std::optional<FrameHeader> header = decode_frame_header(read_header_bytes(*file, file_offset))) {
+    if (header->get_content_end() > tree.manifest.get_content_size()) return false;
+    content.resize(header->get_content_end() - header->content_offset);
+    reader.read(header->content_offset, content);
+    std::vector<Chunk> chunks = header->chunks;
+    hash_chunks(content, chunks);
+    if (chunks != header->chunks) return false;
+    file_offset += header->get_header_size();
+  }
+  return true;
 }
 
 }  // namespace treecast

@@ -24,7 +24,7 @@ class ContentLog {
   /// Reads log bytes of appended frames. Throws SourceChangedError unless the chunks have their signed digests.
   void read(Offset offset, MutableByteView output);
   /// Reads appended content again. Throws SourceChangedError unless its chunks have their signed digests.
-  void check_content(Range content);
+  void read_content(uint64_t content_offset, MutableByteView output);
   /// The number of appended content bytes below `log_offset`. Does not block.
   uint64_t get_content_offset(Offset log_offset) const;
   /// See LogSource. Does not block.
@@ -52,5 +52,8 @@ class ContentLog {
   mutable std::mutex boundaries_mutex_;
   std::vector<LogPosition> boundaries_;
 };
+
+/// True if the content of `tree` has the chunk digests of all intact headers in the file `header_path`. Blocks.
+bool matches_stored_headers(FileSystem& file_system, const SourceTree& tree, const Path& header_path);
 
 }  // namespace treecast

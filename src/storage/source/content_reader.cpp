@@ -2,7 +2,8 @@
 
 namespace treecast {
 
-void ContentReader::read(uint64_t content_offset, MutableByteView output) {
+bool ContentReader::read(uint64_t content_offset, MutableByteView output) {
+  bool has_same_stamps = true;
   while (!output.empty()) {
     const size_t entry_index = tree_.manifest.find_entry_index(content_offset);
     if (!file_ || entry_index != entry_index_) {
@@ -14,10 +15,13 @@ void ContentReader::read(uint64_t content_offset, MutableByteView output) {
     if (file_->read(content_offset - entry.content_offset, output.first(size)) != size) {
       throw SourceChangedError(tree_.get_path(entry_index));
     }
-    tree_.check_unchanged(entry_index, file_->get_status());
+    const FileStatus status = file_->get_status();
+    tree_.check_unchanged(entry_index, status);
+    has_same_stamps &= SourceTree::ChangeStamp::from_status(status) == tree_.change_stamps[entry_index];
     content_offset += size;
     output = output.subspan(size);
   }
+  return has_same_stamps;
 }
 
 }  // namespace treecast

@@ -10,8 +10,8 @@ class ContentReader {
  public:
   ContentReader(FileSystem& file_system, const SourceTree& tree) : file_system_(file_system), tree_(tree) {}
 
-  /// Fills `output`, which may span files.
-  void read(uint64_t content_offset, MutableByteView output);
+  /// Fills `output`, which may span files. Returns false if a file's status change time differs from the scan.
+  bool read(uint64_t content_offset, MutableByteView output);
 
  private:
   FileSystem& file_system_;

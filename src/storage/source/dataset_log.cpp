@@ -77,8 +77,10 @@ ContentFrame DatasetLog::sign_next_frame() {
 
 RangeSet DatasetLog::check_entries() const { return rescan_source(file_system_, tree_); }
 
-void DatasetLog::check_content(Range content) {
-  record_source_change([&] { content_.check_content(content); });
+Bytes DatasetLog::reread_content(Range content) {
+  Bytes bytes(content.size());
+  record_source_change([&] { content_.read_content(content.begin, bytes); });
+  return bytes;
 }
 
 void DatasetLog::record_source_change(const std::function<void()>& comparison) const {
@@ -92,7 +94,7 @@ void DatasetLog::record_source_change(const std::function<void()>& comparison) c
 
 void DatasetLog::finish(std::vector<Digest> file_digests) {
   content_.sync();
-  const SentLabel binding{record_.source.manifest_digest, trailer_.checksum};
+  const SentLabel binding{record_.source.manifest_digest, trailer_.checksum, record_.source.has_current_access_rules};
   if (!bind_label(file_system_, state_directory_, record_.identity.version, binding)) {
     mark_source_changed(file_system_, state_directory_, record_.identity.id);
     throw SourceChangedError(tree_.root);

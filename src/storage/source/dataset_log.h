@@ -31,13 +31,13 @@ class DatasetLog {
 
   /// Indexes the chunks of the transfers that the receivers are expected to hold, and returns their files.
   KnownFiles index_bases(const std::vector<TransferId>& base_ids);
-  void read_block(ContentBlock& block) const { block.read_chunks(ContentReader(file_system_, tree_)); }
+  ContentReader create_reader() const { return {file_system_, tree_}; }
   /// Aligns the next block, and signs and stores the headers of the frames that it completes.
   FramedBlock frame_block(ContentBlock& block);
-  /// Checks that the source is unchanged since the scan. Returns the ranges that also need check_content().
+  /// Checks that the source is unchanged since the scan. Returns the ranges that also need reread_content().
   RangeSet check_entries() const;
-  /// Checks that produced content is unchanged, by reading it again.
-  void check_content(Range content);
+  /// Reads produced content again, and checks that it is unchanged.
+  Bytes reread_content(Range content);
   /// Durably binds the version label to the checksum, and builds the trailer. Call it after the last frame_block().
   void finish(std::vector<Digest> file_digests);
 

@@ -27,8 +27,7 @@ DatasetPipeline::DatasetPipeline(const SenderStore& state, const TransferRequest
           executors_.read, request.frame_parameters.max_payload_size,
           [log = log_](Offset offset, MutableByteView output) { log->read(offset, output); },
           [this](Range, const std::string& message) { status_.error = message; }),
-      digester_(state.get_file_system(), log_->get_tree(), block_size_, executors_.pool, status_.error,
-                [this] { start_final_check(); }) {
+      digester_(*log_, block_size_, executors_.pool, status_.error, [this] { start_final_check(); }) {
   status_.produced_end = log_->get_content_begin();
   cache_.get_available().insert({0, status_.produced_end});
 }
@@ -74,7 +73,7 @@ void DatasetPipeline::start_reads() {
     unread_content_.begin = content.end;
     PendingBlock& pending = reading_blocks_.emplace_back(PendingBlock{create_block(content)});
     jobs_.submit(
-        executors_.pool, [this, block = pending.block] { log_->read_block(*block); },
+        executors_.pool, [this, block = pending.block] { block->read_chunks(log_->create_reader()); },
         [this, &pending] {
           pending.is_read = true;
           start_framing();
@@ -144,7 +143,7 @@ void DatasetPipeline::start_content_checks() {
     batch.end = std::min(batch.end, batch.begin + block_size_);
     unchecked_content_.erase(batch);
     jobs_.submit(
-        executors_.pool, [this, batch] { log_->check_content(batch); },
+        executors_.pool, [this, batch] { log_->reread_content(batch); },
         [this] {
           --pending_check_count_;
           start_content_checks();

@@ -10,31 +10,76 @@
 namespace treecast {
 namespace {
 
-/// Smaller datasets may shrink freely.
+/// Smaller datasets may shrink to any size but 0.
 constexpr uint64_t kMinProtectedSize = 100'000'000;
 
 std::optional<SentLabel> find_binding(const SenderStore& state, const std::string& label) {
   return load_sent_label(state.get_file_system(), state.get_directory(), label);
 }
 
-/// True if the current transfer is unfinished and nothing shows that its source differs from `source`.
-bool is_unfinished_source(const SenderStore& state, const SourceFingerprint& source) {
-  const std::optional<TransferRecord>& stored = state.get_transfer();
-  return stored && stored->outcome == TransferOutcome::kUnfinished && stored->source == source &&
-         !is_source_marked_changed(state.get_file_system(), state.get_directory(), stored->identity.id);
+/// True if a send of the same source without --version resumes or promotes `stored`.
+bool is_continuable(const std::optional<TransferRecord>& stored) {
+  return stored && (stored->outcome == TransferOutcome::kUnfinished ||
+                    (stored->outcome == TransferOutcome::kDelivered && stored->is_delivery_partial));
 }
 
-/// True if a send of `source` without --version resumes or promotes the current transfer.
-bool continues_transfer(const SenderStore& state, const SourceFingerprint& source) {
+/// Returns the manifest digest that release 0.2.0 or earlier stored for the version that `dataset` may continue.
+std::optional<Digest> find_earlier_manifest(const SenderStore& state, const DatasetRequest& dataset) {
   const std::optional<TransferRecord>& stored = state.get_transfer();
-  return is_unfinished_source(state, source) || (stored && stored->outcome == TransferOutcome::kDelivered &&
-                                                 stored->is_delivery_partial && stored->source == source);
+  if (!dataset.version && !is_continuable(stored)) return std::nullopt;
+  const std::string& label = dataset.version ? *dataset.version : stored->identity.version;
+  const auto get_earlier_digest = [](const auto& record) {
+    return record.has_current_access_rules ? std::nullopt : std::optional(record.manifest_digest);
+  };
+  if (const std::optional<SentLabel> binding = find_binding(state, label)) return get_earlier_digest(*binding);
+  return is_continuable(stored) && stored->identity.version == label ? get_earlier_digest(stored->source)
+                                                                     : std::nullopt;
 }
 
-std::string select_label(const SenderStore& state, const DatasetRequest& dataset, const SourceFingerprint& source) {
-  if (dataset.version) return *dataset.version;
+/// A version keeps the permissions that an earlier release gave it, because its checksum covers them.
+SourceTree scan_version_source(const SenderStore& state, const DatasetRequest& dataset) {
+  SourceOptions options = dataset.source_options;
+  SourceTree tree = scan_source(state.get_file_system(), dataset.source_path, options);
+  for (const Path& path : tree.skipped_directories) {
+    dataset.log_warning(fmt::format("skipping the unreadable directory {:?}", path.string()));
+  }
+  const std::optional<Digest> earlier_digest = find_earlier_manifest(state, dataset);
+  if (earlier_digest && earlier_digest != tree.compute_fingerprint().manifest_digest) {
+    for (const AccessRules rules : {AccessRules::kRelease020, AccessRules::kRelease010}) {
+      options.access_rules = rules;
+      SourceTree earlier_tree = scan_source(state.get_file_system(), dataset.source_path, options);
+      if (earlier_digest != earlier_tree.compute_fingerprint().manifest_digest) continue;
+      dataset.log_warning(
+          fmt::format("this version keeps the permissions that an earlier release sent, which ignore {}; a new "
+                      "--version applies them",
+                      rules == AccessRules::kRelease020 ? "parent directories" : "groups and parent directories"));
+      return earlier_tree;
+    }
+  }
+  for (const Path& path : tree.restricting_directories) {
+    dataset.log_warning(
+        fmt::format("the parent directory {:?} denies some users access to the source, so the copies deny it too; "
+                    "--ignore-parent-modes lifts that",
+                    path.string()));
+  }
+  return tree;
+}
+
+/// True if nothing shows that `tree` differs from the source of the current transfer. May read the source.
+bool is_stored_source(const SenderStore& state, const SourceTree& tree, const SourceFingerprint& source) {
+  const TransferRecord& stored = state.get_transfer().value();
+  if (stored.source.manifest_digest != source.manifest_digest ||
+      is_source_marked_changed(state.get_file_system(), state.get_directory(), stored.identity.id)) {
+    return false;
+  }
+  if (stored.source.change_digest == source.change_digest) return true;
+  const bool is_rollback = stored.source.change_digest == Digest{};
+  return !is_rollback && matches_stored_headers(state.get_file_system(), tree,
+                                                get_header_path(state.get_directory(), stored.identity.id));
+}
+
+std::string generate_label(const SenderStore& state, const DatasetRequest& dataset) {
   const std::optional<TransferRecord>& stored = state.get_transfer();
-  if (continues_transfer(state, source)) return stored->identity.version;
   // Two sends within the resolution of a timestamp get distinct labels.
   std::string label = dataset.default_version;
   for (int suffix = 2; find_binding(state, label) || (stored && stored->identity.version == label); ++suffix) {
@@ -45,21 +90,37 @@ std::string select_label(const SenderStore& state, const DatasetRequest& dataset
 
 /// Throws UsageError if the label of `record` names another source. A bound label is compared by content later, while
 /// the log is produced, so that an identical copy of its source is accepted.
-void check_label_is_usable(const SenderStore& state, const TransferRecord& record) {
+void check_label_is_usable(const SenderStore& state, const SourceTree& tree, const TransferRecord& record) {
   const std::string& label = record.identity.version;
   const std::optional<TransferRecord>& stored = state.get_transfer();
-  check_label_is_not_revoked(state, label);
   bool is_changed = false;
   if (const std::optional<SentLabel> binding = find_binding(state, label)) {
     is_changed = binding->manifest_digest != record.source.manifest_digest;
   } else if (stored && stored->identity.version == label && stored->outcome == TransferOutcome::kUnfinished) {
-    is_changed = !is_unfinished_source(state, record.source);
+    is_changed = !is_stored_source(state, tree, record.source);
   }
   if (!is_changed) return;
-  throw UsageError(
-      fmt::format("the source changed after the send of version {:?} of dataset {:?} began; "
-                  "send it with a new --version",
-                  label, record.identity.name));
+  throw UsageError(fmt::format(
+      "the source changed after the send of version {:?} of dataset {:?} began, or --exclude, --copy-links or "
+      "--ignore-parent-modes did; send it with a new --version",
+      label, record.identity.name));
+}
+
+/// Sets and checks the label of `record`, whose source is `tree`.
+void assign_label(const SenderStore& state, const DatasetRequest& dataset, const SourceTree& tree,
+                  TransferRecord& record) {
+  const std::optional<TransferRecord>& stored = state.get_transfer();
+  if (dataset.version) {
+    record.identity.version = *dataset.version;
+  } else if (is_continuable(stored) && is_stored_source(state, tree, record.source)) {
+    record.identity.version = stored->identity.version;
+    record.identity.has_generated_label = stored->identity.has_generated_label;
+  } else {
+    record.identity.version = generate_label(state, dataset);
+    record.identity.has_generated_label = true;
+  }
+  check_label_is_not_revoked(state, record.identity.version);
+  if (dataset.version) check_label_is_usable(state, tree, record);
 }
 
 bool is_resumable(const SenderStore& state, const TransferRecord& record) {
@@ -68,7 +129,10 @@ bool is_resumable(const SenderStore& state, const TransferRecord& record) {
   if (stored->configuration_digest != record.configuration_digest) return false;
   if (stored->source.manifest_digest != record.source.manifest_digest) return false;
   if (stored->outcome != TransferOutcome::kUnfinished) return stored->outcome == TransferOutcome::kDelivered;
-  return is_unfinished_source(state, record.source);
+  // Members may hold frames whose headers a power loss took from the state. Only `change_digest` shows that the source
+  // still matches them; otherwise a new transfer reuses the chunks.
+  return stored->source.change_digest == record.source.change_digest &&
+         !is_source_marked_changed(state.get_file_system(), state.get_directory(), stored->identity.id);
 }
 
 KeptLog find_delivered_version(const SenderStore& state) {
@@ -90,7 +154,8 @@ void check_source_size(const SenderStore& state, const DatasetRequest& dataset, 
   };
   if (manifest.count_files() == 0) refuse_source("is empty: it has no regular file");
   const KeptLog previous = dataset.previous_version ? *dataset.previous_version : find_delivered_version(state);
-  if (previous.content_size < kMinProtectedSize || 2 * manifest.get_content_size() >= previous.content_size) return;
+  const bool is_protected = previous.content_size >= kMinProtectedSize || manifest.get_content_size() == 0;
+  if (!is_protected || 2 * manifest.get_content_size() >= previous.content_size) return;
   refuse_source(fmt::format("has {} bytes, less than half of the {} bytes of version {:?}", manifest.get_content_size(),
                             previous.content_size, previous.identity.version));
 }
@@ -98,17 +163,11 @@ void check_source_size(const SenderStore& state, const DatasetRequest& dataset, 
 SenderTransfer<DatasetSource> open_dataset_transfer(SenderStore& state, const TransferRequest& request,
                                                     const DatasetRequest& dataset) {
   check_label("version", dataset.version.value_or(dataset.default_version));
-  SourceTree tree = scan_source(state.get_file_system(), dataset.source_path, dataset.source_options);
-  for (const Path& path : tree.skipped_directories) {
-    dataset.log_warning(fmt::format("skipping the unreadable directory {:?}", path.string()));
-  }
+  SourceTree tree = scan_version_source(state, dataset);
   check_source_size(state, dataset, tree.manifest);
   TransferRecord record = request.build_record(state);
   record.source = tree.compute_fingerprint();
-  record.identity.version = select_label(state, dataset, record.source);
-  record.identity.has_generated_label = !dataset.version && (!continues_transfer(state, record.source) ||
-                                                             state.get_transfer()->identity.has_generated_label);
-  check_label_is_usable(state, record);
+  assign_label(state, dataset, tree, record);
 
   const bool is_resumed = is_resumable(state, record);
   if (!is_resumed) {

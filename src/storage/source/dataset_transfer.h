@@ -27,8 +27,8 @@ struct DatasetRequest {
   std::optional<KeptLog> previous_version;  ///< The members' current version. Default: the last one that was delivered.
 };
 
-/// Throws UsageError if `manifest` has no file, or under half the content of a large previous version, unless
-/// `dataset` allows that.
+/// Throws UsageError if `manifest` has no file, no content after a version with some, or under half the content of a
+/// large previous version, unless `dataset` allows that.
 void check_source_size(const SenderStore& state, const DatasetRequest& dataset, const Manifest& manifest);
 
 /// Scans the source, and resumes the stored transfer or durably records a new one; docs/state-format.md has the rules.

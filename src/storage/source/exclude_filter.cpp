@@ -6,6 +6,8 @@
 #include <fmt/format.h>
 #include <fnmatch.h>
 
+#include <algorithm>
+
 #include "storage/log/manifest.h"
 #include "treecast/error.h"
 
@@ -38,27 +40,32 @@ std::bitset<256> list_matching_bytes(const std::string& glob) {
 
 }  // namespace
 
-ExcludeFilter::ExcludeFilter(const std::vector<std::string>& patterns) {
-  for (const std::string& pattern : patterns) {
-    if (pattern.size() > kMaxEntryPathSize) {
-      throw UsageError(fmt::format("--exclude: length {} exceeds the limit of {}", pattern.size(), kMaxEntryPathSize));
-    }
-    if (pattern == "!") {
-      rules_.clear();
-    } else {
-      rules_.push_back(parse_rule(pattern));
+ExcludeFilter::ExcludeFilter(const std::vector<std::vector<std::string>>& lists) {
+  for (const std::vector<std::string>& patterns : lists) {
+    std::vector<Rule>& rules = rule_lists_.emplace_back();
+    for (const std::string& pattern : patterns) {
+      if (pattern.size() > kMaxEntryPathSize) {
+        throw UsageError(
+            fmt::format("--exclude: length {} exceeds the limit of {}", pattern.size(), kMaxEntryPathSize));
+      }
+      if (pattern == "!") {
+        rules.clear();
+      } else {
+        rules.push_back(parse_rule(pattern));
+      }
     }
   }
 }
 
 bool ExcludeFilter::is_excluded(std::string_view path, bool is_directory) const {
-  for (const Rule& rule : rules_) {
-    if (rule.requires_directory && !is_directory) continue;
-    if (match_tokens(rule.tokens, fmt::format("/{}{}", path, rule.appends_slash && is_directory ? "/" : ""))) {
-      return !rule.is_inclusion;
-    }
-  }
-  return false;
+  const auto matches_entry = [&](const Rule& rule) {
+    return (is_directory || !rule.requires_directory) &&
+           match_tokens(rule.tokens, fmt::format("/{}{}", path, rule.appends_slash && is_directory ? "/" : ""));
+  };
+  return std::ranges::any_of(rule_lists_, [&](const std::vector<Rule>& rules) {
+    const auto rule = std::ranges::find_if(rules, matches_entry);
+    return rule != rules.end() && !rule->is_inclusion;
+  });
 }
 
 ExcludeFilter::Rule ExcludeFilter::parse_rule(std::string_view pattern) {

@@ -6,11 +6,12 @@
 
 namespace treecast {
 
-/// The patterns of --exclude, with the meaning that they have in `rsync -a SOURCE/ DESTINATION`.
+/// Lists of --exclude patterns, each with the meaning that it has in `rsync -a SOURCE/ DESTINATION`. An entry is
+/// excluded if any list excludes it, so a "+ " or "!" pattern affects only its own list.
 class ExcludeFilter {
  public:
   /// Throws UsageError for a malformed or overlong pattern.
-  explicit ExcludeFilter(const std::vector<std::string>& patterns);
+  explicit ExcludeFilter(const std::vector<std::vector<std::string>>& lists);
 
   /// `path` is relative to the dataset's root. Does not consider whether an ancestor is excluded.
   bool is_excluded(std::string_view path, bool is_directory) const;
@@ -32,7 +33,7 @@ class ExcludeFilter {
   static void append_tokens(std::string_view glob, std::vector<Token>& tokens);
   static bool match_tokens(const std::vector<Token>& tokens, std::string_view text);
 
-  std::vector<Rule> rules_;
+  std::vector<std::vector<Rule>> rule_lists_;
 };
 
 }  // namespace treecast

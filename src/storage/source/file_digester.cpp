@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "storage/source/dataset_log.h"
+
 namespace treecast {
 namespace {
 
@@ -10,14 +12,14 @@ constexpr size_t kMaxBlockCount = 16;
 
 }  // namespace
 
-FileDigester::FileDigester(FileSystem& file_system, const SourceTree& tree, uint64_t block_size, Executor& pool,
+FileDigester::FileDigester(DatasetLog& log, uint64_t block_size, Executor& pool,
                            std::optional<std::string>& first_error, std::function<void()> on_progress)
-    : file_system_(file_system),
-      tree_(tree),
+    : log_(log),
+      tree_(log.get_tree()),
       block_size_(block_size),
       pool_(pool),
       on_progress_(std::move(on_progress)),
-      digests_(tree.manifest.entries.size(), compute_sha256({})),
+      digests_(tree_.manifest.entries.size(), compute_sha256({})),
       jobs_(first_error) {}
 
 void FileDigester::add_block(const std::shared_ptr<const ContentBlock>& block,
@@ -105,10 +107,11 @@ void FileDigester::finish_job(size_t entry_index) {
 
 void FileDigester::hash_from_disk(Range content, Sha256& hash) const {
   constexpr uint64_t kReadSize = 256 * kKiB;  // Stays in the processor's cache.
-  ContentReader reader(file_system_, tree_);
+  ContentReader reader = log_.create_reader();
   for (Bytes buffer; !content.empty(); content.begin += buffer.size()) {
     buffer.resize(std::min(kReadSize, content.size()));
-    reader.read(content.begin, buffer);
+    if (!reader.read(content.begin, buffer))
+      buffer = log_.reread_content({content.begin, content.begin + buffer.size()});
     hash.update(buffer);
   }
 }

@@ -9,6 +9,8 @@
 
 namespace treecast {
 
+class DatasetLog;
+
 /// The large files of earlier versions.
 struct KnownFiles {
   std::map<Digest, Digest> digests;               ///< Each file's SHA-256, by the result of ChunkListHasher.
@@ -22,8 +24,8 @@ struct KnownFiles {
 class FileDigester {
  public:
   /// Calls `on_progress` after each task, or stores its failure in `first_error`.
-  FileDigester(FileSystem& file_system, const SourceTree& tree, uint64_t block_size, Executor& pool,
-               std::optional<std::string>& first_error, std::function<void()> on_progress);
+  FileDigester(DatasetLog& log, uint64_t block_size, Executor& pool, std::optional<std::string>& first_error,
+               std::function<void()> on_progress);
 
   void set_known_files(KnownFiles known_files) { known_files_ = std::move(known_files); }
   /// Takes the next aligned block, and ChunkListHasher's results for its chunks.
@@ -48,7 +50,7 @@ class FileDigester {
   void finish_job(size_t entry_index);
   void hash_from_disk(Range content, Sha256& hash) const;
 
-  FileSystem& file_system_;
+  DatasetLog& log_;
   const SourceTree& tree_;
   const uint64_t block_size_;
   Executor& pool_;

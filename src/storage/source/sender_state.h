@@ -12,10 +12,11 @@ enum class TransferOutcome : uint8_t { kUnfinished, kDelivered, kCancelled, kMax
 /// Identifies a dataset's source without reading its content.
 struct SourceFingerprint {
   Digest manifest_digest{};
-  Digest change_digest{};  ///< Covers each file's inode number and status change time.
+  Digest change_digest{};                 ///< Covers each file's inode number and status change time.
+  bool has_current_access_rules = false;  ///< False for a manifest of release 0.2.0 or earlier.
 
   bool operator==(const SourceFingerprint&) const = default;
-  void visit_fields(auto& visit) { visit(manifest_digest, change_digest); }
+  void visit_fields(auto& visit) { visit(manifest_digest, change_digest, has_current_access_rules); }
 };
 
 /// The current transfer of one kind and name.

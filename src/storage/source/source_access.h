@@ -2,26 +2,32 @@
 
 #include <map>
 
-#include "storage/fs/file_system.h"
-#include "storage/log/manifest.h"
+#include "storage/source/source_tree.h"
 
 namespace treecast {
 
-/// Translates the permissions of source entries into a mode and a named group that admit no further user.
+/// Translates the permissions of source entries into a mode and a named group that admit no further user. Every
+/// function throws Error.
 class SourceAccessReader {
  public:
   struct Access {
     uint16_t mode = 0;
-    GroupIndex group_index = kNoGroup;
+    uint32_t group_id = 0;
   };
 
-  explicit SourceAccessReader(FileSystem& file_system) : file_system_(file_system) {}
+  /// Appends to the groups and the restricting directories of `tree`.
+  SourceAccessReader(FileSystem& file_system, SourceTree& tree) : file_system_(file_system), tree_(tree) {}
 
-  /// `status` is that of `path`. Appends to `groups`, which is the same in every call. Throws Error.
-  Access read_access(const Path& path, const FileStatus& status, std::vector<ManifestGroup>& groups);
+  /// `status` is that of `path`.
+  Access read_access(const Path& path, const FileStatus& status);
+  /// Removes from `access` the users who cannot search every ancestor of the canonical form of `path`. Skips
+  /// `copied_directory` and its ancestors, whose restrictions the copy already has.
+  Access restrict_by_ancestors(Access access, const Path& path, const std::optional<Path>& copied_directory = {});
+  GroupIndex find_group_index(Access access);
 
  private:
   FileSystem& file_system_;
+  SourceTree& tree_;
   std::map<uint32_t, GroupIndex> indexes_by_group_id_;
 };
 

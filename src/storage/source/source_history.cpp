@@ -26,7 +26,7 @@ std::optional<SentLabel> load_sent_label(FileSystem& file_system, const Path& di
 }
 
 bool bind_label(FileSystem& file_system, const Path& directory, const std::string& label, const SentLabel& binding) {
-  if (load_sent_label(file_system, directory, label).value_or(binding) != binding) return false;
+  if (load_sent_label(file_system, directory, label).value_or(binding).checksum != binding.checksum) return false;
   const Path path = get_binding_path(directory, label);
   create_directories(file_system, path.parent_path());
   save_record(file_system, path, binding);

@@ -13,10 +13,11 @@ namespace treecast {
 struct SentLabel {
   Digest manifest_digest{};
   Digest checksum{};
+  bool has_current_access_rules = false;  ///< See SourceFingerprint.
 
   bool operator==(const SentLabel&) const = default;
   bool decode_version1(ByteView body);
-  void visit_fields(auto& visit) { visit(manifest_digest, checksum); }
+  void visit_fields(auto& visit) { visit(manifest_digest, checksum, has_current_access_rules); }
 };
 
 std::optional<SentLabel> load_sent_label(FileSystem& file_system, const Path& directory, const std::string& label);

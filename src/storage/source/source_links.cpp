@@ -12,7 +12,16 @@ namespace {
 /// The kernel's limit on the links that it follows for one path.
 constexpr int kMaxLinkDepth = 40;
 
-/// Like `realpath --canonicalize-missing`. Returns nullopt for a cycle or an inaccessible component.
+void relocate_link(FileSystem& file_system, const Path& canonical_root, ManifestEntry& link) {
+  const Path link_path = canonical_root / link.path;
+  const std::optional<Path> referent = canonicalize_path(file_system, link_path);
+  if (!referent || *referent->lexically_relative(canonical_root).begin() == "..") return;
+  const std::string target = referent->lexically_relative(link_path.parent_path());
+  if (target.size() <= kMaxEntryPathSize) link.link_target = target;
+}
+
+}  // namespace
+
 std::optional<Path> canonicalize_path(FileSystem& file_system, const Path& path) try {
   const Path absolute_path = std::filesystem::absolute(path);
   std::deque<Path> components(absolute_path.begin(), absolute_path.end());
@@ -34,16 +43,6 @@ std::optional<Path> canonicalize_path(FileSystem& file_system, const Path& path)
   if (!is_path_error(error.error_number)) throw;
   return std::nullopt;
 }
-
-void relocate_link(FileSystem& file_system, const Path& canonical_root, ManifestEntry& link) {
-  const Path link_path = canonical_root / link.path;
-  const std::optional<Path> referent = canonicalize_path(file_system, link_path);
-  if (!referent || *referent->lexically_relative(canonical_root).begin() == "..") return;
-  const std::string target = referent->lexically_relative(link_path.parent_path());
-  if (target.size() <= kMaxEntryPathSize) link.link_target = target;
-}
-
-}  // namespace
 
 std::optional<LinkReferent> find_link_referent(FileSystem& file_system, Path path) {
   for (int depth = 0; depth <= kMaxLinkDepth; ++depth) {

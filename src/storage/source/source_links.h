@@ -12,6 +12,9 @@ struct LinkReferent {
   FileStatus status;
 };
 
+/// Like `realpath --canonicalize-missing`. Returns nullopt for a cycle or an inaccessible component.
+std::optional<Path> canonicalize_path(FileSystem& file_system, const Path& path);
+
 /// Follows `path` until its last component is not a link. Returns nullopt for a missing entry or a cycle.
 std::optional<LinkReferent> find_link_referent(FileSystem& file_system, Path path);
 

@@ -18,16 +18,18 @@ namespace {
 class Scanner {
  public:
   Scanner(FileSystem& file_system, SourceTree& tree)
-      : file_system_(file_system), tree_(tree), filter_(tree.options.exclude_patterns) {}
+      : file_system_(file_system), tree_(tree), filter_(tree.options.exclude_lists) {}
 
   /// A root that is not a directory becomes the entry `file_name`.
   void scan_root(const std::string& file_name) {
     const FileStatus status = get_status(tree_.root);
     tree_.is_single_file = status.type != FileType::kDirectory;
-    if (tree_.is_single_file) return add_entry(tree_.root, file_name, status);
-    const SourceAccessReader::Access access = access_reader_.read_access(tree_.root, status, tree_.manifest.groups);
+    SourceAccessReader::Access access{tree_.manifest.root_mode};
+    if (!tree_.is_single_file) access = access_reader_.read_access(tree_.root, status);
+    access = access_reader_.restrict_by_ancestors(access, tree_.root);
     tree_.manifest.root_mode = access.mode;
-    tree_.manifest.root_group_index = access.group_index;
+    tree_.manifest.root_group_index = access_reader_.find_group_index(access);
+    if (tree_.is_single_file) return add_entry(tree_.root, file_name, status);
     visit_children(tree_.root, "");
     relocate_links(file_system_, tree_.root, tree_.manifest);
   }
@@ -62,7 +64,7 @@ class Scanner {
 
     if (std::ranges::count(followed_links_, status) > 0) refuse_path(path, "--copy-links would follow a cycle");
     followed_links_.push_back(status);
-    add_entry(referent->path, relative_path, referent->status);
+    add_entry(referent->path, relative_path, referent->status, path.parent_path());
     followed_links_.pop_back();
   }
 
@@ -77,19 +79,22 @@ class Scanner {
     }
   }
 
-  void add_entry(const Path& path, const std::string& relative_path, FileStatus status) {
+  /// If `path` is the referent of a followed link, `link_directory` contains that link.
+  void add_entry(const Path& path, const std::string& relative_path, FileStatus status,
+                 const std::optional<Path>& link_directory = {}) {
     const uint64_t content_offset = tree_.manifest.get_content_size();
     if (status.type == FileType::kRegular && status.size > 0) {
       const bool is_tracked = tree_.write_tracker->expose_writes(path);
       status = get_status(path);
       if (!is_tracked) tree_.untracked_content.insert({content_offset, content_offset + status.size});
     }
-    const SourceAccessReader::Access access = access_reader_.read_access(path, status, tree_.manifest.groups);
+    SourceAccessReader::Access access = access_reader_.read_access(path, status);
+    if (link_directory) access = access_reader_.restrict_by_ancestors(access, path, link_directory);
     ManifestEntry entry{.path = relative_path,
                         .mode = access.mode,
                         .modification_time_ns = status.modification_time_ns,
                         .content_offset = content_offset,
-                        .group_index = access.group_index};
+                        .group_index = access_reader_.find_group_index(access)};
     switch (status.type) {
       case FileType::kRegular:
         entry.size = status.size;
@@ -132,12 +137,13 @@ class Scanner {
   FileSystem& file_system_;
   SourceTree& tree_;
   const ExcludeFilter filter_;
-  SourceAccessReader access_reader_{file_system_};
+  SourceAccessReader access_reader_{file_system_, tree_};
   std::vector<FileStatus> followed_links_;  ///< The links on the path to the current entry.
   uint64_t manifest_size_ = 0;
 };
 
-/// Throws SourceChangedError for the first entry that differs.
+/// Throws SourceChangedError for the first entry that differs. Adds the files that differ only in their status change
+/// time to `actual.untracked_content`.
 void compare_trees(const SourceTree& expected, SourceTree& actual) {
   const size_t common_count = std::min(expected.manifest.entries.size(), actual.manifest.entries.size());
   size_t index = 0;
@@ -146,7 +152,10 @@ void compare_trees(const SourceTree& expected, SourceTree& actual) {
     ManifestEntry& entry = actual.manifest.entries[index];
     // An excluded or temporary entry changes only the time of its directory.
     if (entry.type == EntryType::kDirectory) entry.modification_time_ns = expected_entry.modification_time_ns;
-    if (entry != expected_entry || actual.change_stamps[index] != expected.change_stamps[index]) break;
+    if (entry != expected_entry || actual.change_stamps[index].inode != expected.change_stamps[index].inode) break;
+    if (actual.change_stamps[index] != expected.change_stamps[index]) {
+      actual.untracked_content.insert({entry.content_offset, entry.get_content_end()});
+    }
   }
   if (index < actual.manifest.entries.size() && !expected.manifest.find_entry(actual.manifest.entries[index].path)) {
     throw SourceChangedError(actual.get_path(index));

@@ -20,13 +20,14 @@ Path SourceTree::get_path(size_t entry_index) const {
 }
 
 SourceFingerprint SourceTree::compute_fingerprint() const {
-  return {compute_sha256(encode_manifest(manifest)), compute_sha256(encode(change_stamps))};
+  return {compute_sha256(encode_manifest(manifest)), compute_sha256(encode(change_stamps)),
+          options.access_rules < AccessRules::kRelease020};
 }
 
-void SourceTree::check_unchanged(size_t entry_index, const std::optional<FileStatus>& status) const {
+void SourceTree::check_unchanged(size_t entry_index, const FileStatus& status) const {
   const ManifestEntry& entry = manifest.entries[entry_index];
-  if (!status || status->size != entry.size || status->modification_time_ns != entry.modification_time_ns ||
-      ChangeStamp::from_status(*status) != change_stamps[entry_index]) {
+  if (status.size != entry.size || status.modification_time_ns != entry.modification_time_ns ||
+      status.inode != change_stamps[entry_index].inode) {
     throw SourceChangedError(get_path(entry_index));
   }
 }

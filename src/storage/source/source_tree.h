@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "storage/fs/file_system.h"
 #include "storage/log/manifest.h"
 #include "storage/source/sender_state.h"
@@ -13,15 +15,25 @@ class SourceChangedError : public Error {
   explicit SourceChangedError(const Path& path);
 };
 
+/// How the source's permissions become those of the manifest.
+enum class AccessRules : uint8_t {
+  kWithParentModes,
+  kWithoutParentModes,
+  kRelease020,  ///< Without parent modes, to reproduce a manifest of that release.
+  kRelease010,  ///< Also without groups.
+};
+
 /// Selects the entries of a source.
 struct SourceOptions {
-  std::vector<std::string> exclude_patterns;  ///< See ExcludeFilter.
-  bool copies_links = false;                  ///< Replaces each symbolic link with its referent.
+  std::vector<std::vector<std::string>> exclude_lists;  ///< See ExcludeFilter.
+  bool copies_links = false;                            ///< Replaces each symbolic link with its referent.
+  AccessRules access_rules = AccessRules::kWithParentModes;
 };
 
 /// The result of scanning a dataset's source.
 struct SourceTree {
-  /// The attributes that reveal a write which keeps the size and restores the modification time.
+  /// The attributes that reveal a write which keeps the size and restores the modification time. A new hard
+  /// link changes them too, so only the content can prove a write.
   struct ChangeStamp {
     uint64_t inode = 0;
     uint64_t change_time_ns = 0;
@@ -39,11 +51,12 @@ struct SourceTree {
   std::vector<ChangeStamp> change_stamps;  ///< One per manifest entry; zero except for files.
   RangeSet untracked_content;              ///< The content ranges of the files whose status may not show a write.
   std::vector<Path> skipped_directories;   ///< Unreadable directories named "lost+found".
+  std::set<Path> restricting_directories;  ///< Ancestors of the root or of a link's referent that narrowed a mode.
 
   Path get_path(size_t entry_index) const;
   SourceFingerprint compute_fingerprint() const;
-  /// Throws SourceChangedError unless `status` is that of the file at the time of the scan.
-  void check_unchanged(size_t entry_index, const std::optional<FileStatus>& status) const;
+  /// Throws SourceChangedError unless `status` has the file's inode, size and modification time of the scan.
+  void check_unchanged(size_t entry_index, const FileStatus& status) const;
 };
 
 }  // namespace treecast

@@ -58,6 +58,12 @@ TEST(ConfigFile, ConvertsValuesAsTheCommandLineDoes) {
   EXPECT_EQ(parse_send_options("max-ejected = '25%'").max_ejected_fraction, 0.25);
 }
 
+TEST(ConfigFile, FalseTurnsOffAFlagWhoseDefaultIsAutomatic) {
+  EXPECT_TRUE(parse_send_options("chain-sites = false").has_independent_sites);
+  EXPECT_FALSE(parse_send_options("chain-sites = false", "--roster r --key k --chain-sites").has_independent_sites);
+  EXPECT_TRUE(parse_send_options("chain-sites = true").chains_sites);
+}
+
 TEST(ConfigFile, ErrorsNameTheLine) {
   const std::map<std::string, std::string> expected_messages{
       {"\nmax-rat = 1", "line 2: unknown key 'max-rat'"},

@@ -82,8 +82,10 @@ TEST_F(SenderStoreTest, FailedJournalSyncAddsNoDurableNoticeAndLosesNone) {
 }
 
 TEST_F(SenderStoreTest, ChangedSourceRefusesTheUnfinishedLabelAndGetsTheDefault) {
+  sender_->source->set_read_ahead_end(1000);
+  sender_->run_until_idle();
   write_source(2);
-  restart_sender();
+  sender_.emplace(file_system_, TransferKind::kDataset);
   EXPECT_THAT([&] { sender_->open_dataset(); }, ThrowsMessage<UsageError>(HasSubstr("source changed")));
   sender_->open_dataset(std::nullopt);
   EXPECT_NE(sender_->identity.id, first_id_);
