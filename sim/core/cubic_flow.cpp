@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "sim/core/network.h"
+
 namespace treecast::sim {
 namespace {
 
@@ -13,6 +15,8 @@ constexpr double kRenoIncrease = 3 * (1 - kDecreaseFactor) / (1 + kDecreaseFacto
 constexpr Duration kBatchDuration = 1ms;
 constexpr double kMinWindow = 2;
 constexpr double kMaxBatchSegmentCount = 44;
+/// TCP Small Queues: Linux keeps this many batches of a flow in its own host's queue.
+constexpr uint32_t kMaxLocalBatchCount = 3;
 
 }  // namespace
 
@@ -30,13 +34,20 @@ void CubicFlow::send_segments() {
   const double window_share = std::min(to_seconds(kBatchDuration) / to_seconds(latest_round_trip_), 0.25);
   const auto count = static_cast<uint32_t>(std::clamp(window_ * window_share, kMinWindow, kMaxBatchSegmentCount));
   std::vector<LinkDelivery> deliveries;
-  for (; in_flight_count_ + count <= window_; in_flight_count_ += count) {
+  for (; in_flight_count_ + count <= window_ && local_batch_count_ < kMaxLocalBatchCount; in_flight_count_ += count) {
     const uint64_t previous_count = counters_.delivered_packets;
     link_.transmit({count, kSegmentWireSize}, deliveries, counters_);
     const auto delivered_count = static_cast<uint32_t>(counters_.delivered_packets - previous_count);
     const TimePoint arrival_time = deliveries.empty()
                                        ? now + link_.model.get_queue_delay(now) + link_.model.get_parameters().delay
                                        : deliveries.back().arrival_time;
+    if (link_.from->level == Level::kHost) {
+      ++local_batch_count_;
+      link_.shard->schedule(now + link_.model.get_queue_delay(now), [this] {
+        --local_batch_count_;
+        send_segments();
+      });
+    }
     link_.shard->schedule(arrival_time + base_round_trip_,
                           [this, now, count, delivered_count] { handle_acknowledgment(now, count, delivered_count); });
   }
@@ -59,6 +70,7 @@ void CubicFlow::reduce_window() {
 }
 
 void CubicFlow::grow_window(uint32_t delivered_count) {
+  if (window_ > 2 * (in_flight_count_ + delivered_count)) return;  // The window does not limit the flow.
   if (!reduction_time_) {
     window_ += delivered_count;
     return;

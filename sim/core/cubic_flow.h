@@ -27,6 +27,7 @@ class CubicFlow {
   TimePoint start_time_;
   LinkCounters counters_;
   uint32_t in_flight_count_ = 0;
+  uint32_t local_batch_count_ = 0;  ///< In the queue of the flow's own host, if the link is that host's output.
   // Windows are in segments.
   double window_ = 10;
   double max_window_ = 0;                    ///< The plateau of the cubic function.

@@ -28,7 +28,7 @@ struct NodeOptions {
   bool has_kernel_timestamps = false;
   /// In wire bytes. On a host without a CPU model, it limits only a paused process.
   uint64_t receive_buffer_size = 4 * kMiB;
-  uint64_t send_buffer_size = 4 * kMiB;  ///< send_data() fails while the host's uplink queues more than this.
+  uint64_t send_buffer_size = 4 * kMiB;  ///< send_data() fails while the host's uplink queues more of the node's bytes.
   Duration wakeup_latency = 20us;        ///< From a datagram or a completion to the poll that follows it.
   /// Adds to wakeup_latency, except for timers, so that one poll handles several datagrams. 2 ms halves the time to
   /// simulate thousands of nodes at 1 Gbit/s, but delays replies by as much. See journal/scaling.md.
@@ -100,6 +100,12 @@ class Node final : private Transport {
   TimePoint get_virtual_time() const { return shard_.get_time(); }
   /// The virtual time with this node's offset and drift.
   TimePoint get_local_time() const;
+  /// From now on, the clock gains `drift` seconds per second.
+  void set_clock_drift(double drift);
+  /// Charges the current turn for the page faults of `size` bytes of new memory.
+  void charge_allocation(uint64_t size) {
+    turn_cost_ += processor_.get_options().allocation_cost.compute_duration(size, 1);
+  }
   /// What the kernel reports with the packets that the process is handling. Valid during its handle_*() calls.
   const PacketMetadata& get_packet_metadata() const { return received_batches_.front().metadata; }
   Processor& get_processor() { return processor_; }
@@ -113,6 +119,12 @@ class Node final : private Transport {
     PacketMetadata metadata;
   };
 
+  /// Bytes of this node in the queue of its host's uplink.
+  struct QueuedSend {
+    TimePoint departure_time;
+    uint64_t size = 0;
+  };
+
   void send_message(const Destination& destination, const Message& message) override;
   bool send_data(const Destination& destination, const DataHeader& header, uint64_t size, uint32_t payload_size,
                  LogReader& log) override;
@@ -120,6 +132,7 @@ class Node final : private Transport {
   void leave_group(const Channel& channel) override;
 
   void send_transmission(const Destination& destination, std::shared_ptr<Transmission> transmission);
+  void remove_departed_sends();
   void dispatch_batch(const PacketBatch& batch, TimePoint local_time);
   void trace_batch(std::string_view direction, const PacketBatch& batch) const;
   void print_line(std::string_view text) const;
@@ -158,6 +171,8 @@ class Node final : private Transport {
   Policer group_policer_;
   bool is_paused_ = false;
   bool is_send_blocked_ = false;
+  std::deque<QueuedSend> queued_sends_;
+  uint64_t queued_send_size_ = 0;
   std::vector<Callback> deferred_callbacks_;
   uint64_t buffered_byte_count_ = 0;
 };

@@ -33,6 +33,7 @@ struct ProcessorOptions {
   CpuCost send_cost{700ms, 400ns};
   CpuCost storage_cost{1400ms};  ///< Its packets are frames.
   CpuCost link_cost;             ///< For traffic on the host's link, in either direction: a tunnel, for example.
+  CpuCost allocation_cost;       ///< For frames that raise a receiver's peak memory.
   Duration wakeup_cost = 10us;   ///< For each turn of an event loop.
   Duration scheduling_delay{};   ///< The mean of an exponentially distributed delay of each wake-up.
   HostPauses pauses;

@@ -2,11 +2,17 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "sim/core/cubic_flow.h"
 #include "sim/core/trace.h"
 
 namespace treecast::sim {
 namespace {
+
+/// A link is flooded during a sample in which it is offered this multiple of its capacity.
+constexpr double kFloodFactor = 1.25;
+constexpr Duration kFloodSampleInterval = 5 * Metrics::kSampleInterval;
 
 /// Rounds to four decimal places, to keep the output short. Returns 0 if `denominator` is 0.
 double divide(double numerator, double denominator) {
@@ -77,6 +83,22 @@ void Metrics::add_sample() {
     stalls.longest = stall;
     stalls.longest_end_time = now;
   }
+  if (now.time_since_epoch() % kFloodSampleInterval == 0s) sample_floods();
+}
+
+void Metrics::sample_floods() {
+  for (const Level level : {Level::kSite, Level::kRack, Level::kHost}) {
+    for (const Domain& domain : cluster_.get_network().get_domains(level)) {
+      for (const Link* link : {&domain.uplink, &domain.downlink}) {
+        LinkFlood& flood = floods_[link];
+        const uint64_t size =
+            link->counters.offered_bytes - std::exchange(flood.offered_size, link->counters.offered_bytes);
+        const bool is_flooded = Rate::from_bytes(size, kFloodSampleInterval) > link->get_capacity() * kFloodFactor;
+        flood.duration = is_flooded ? flood.duration + kFloodSampleInterval : 0s;
+        longest_flood_ = std::max(longest_flood_, flood.duration);
+      }
+    }
+  }
 }
 
 Json Metrics::describe_progress() const {
@@ -131,7 +153,8 @@ Json Metrics::build_result() const {
   result.update({{"ejections", describe_ejections()},
                  {"completion_s", describe_completion({})},
                  {"survivor_completion_s", describe_completion(transfer_.faulted_nodes)},
-                 {"longest_survivor_stall", describe_longest_stall()},
+                 {"longest_survivor_stall", describe_longest_stall(transfer_.faulted_nodes)},
+                 {"longest_uninterrupted_stall", describe_longest_stall(transfer_.interrupted_nodes)},
                  {"sender", describe_sender()},
                  {"direct_feedback_model", model_direct_feedback()},
                  {"busiest_head", describe_busiest_head()},
@@ -178,11 +201,11 @@ Json Metrics::describe_completion(const RangeSet& excluded_nodes) const {
   return completion;
 }
 
-Json Metrics::describe_longest_stall() const {
+Json Metrics::describe_longest_stall(const RangeSet& excluded_nodes) const {
   Json longest = {{"duration_s", 0}};
   for (MemberIndex member = 0; member < stalls_.size(); ++member) {
     const double seconds = to_seconds(stalls_[member].longest);
-    if (transfer_.faulted_nodes.contains_value(member) || seconds <= longest["duration_s"].get<double>()) continue;
+    if (excluded_nodes.contains_value(member) || seconds <= longest["duration_s"].get<double>()) continue;
     longest = {{"duration_s", seconds}, {"member", member}, {"end_s", to_seconds(stalls_[member].longest_end_time)}};
   }
   return longest;
@@ -219,7 +242,7 @@ Json Metrics::describe_busiest_head() const {
 }
 
 Json Metrics::describe_links() const {
-  Json links;
+  Json links = {{"longest_flood_s", to_seconds(longest_flood_)}};
   for (uint32_t number = 0; number < transfer_.options.cluster.site_count; ++number) {
     links["site_input_over_size"].push_back(
         divide_by_content_size(cluster_.get_site(number).downlink.counters.offered_bytes));

@@ -33,12 +33,18 @@ class Metrics {
     TimePoint longest_end_time;
   };
 
+  struct LinkFlood {
+    uint64_t offered_size = 0;  ///< At the previous sample.
+    Duration duration{};
+  };
+
+  void sample_floods();
   /// Requires that `member` is started.
   Json describe_member(MemberIndex member) const;
   Json describe_verdict() const;
   Json describe_ejections() const;
   Json describe_completion(const RangeSet& excluded_nodes) const;
-  Json describe_longest_stall() const;
+  Json describe_longest_stall(const RangeSet& excluded_nodes) const;
   Json describe_sender() const;
   Json describe_busiest_head() const;
   Json describe_links() const;
@@ -52,6 +58,8 @@ class Metrics {
   VirtualTransfer& transfer_;
   Cluster& cluster_;
   std::vector<MemberStalls> stalls_;
+  std::map<const Link*, LinkFlood> floods_;
+  Duration longest_flood_{};
   uint64_t sender_packet_count_ = 0;
   std::vector<double> sender_packet_rates_;  ///< One per sample.
 };

@@ -74,6 +74,9 @@ LinkAction parse_link_action(std::string_view action, const std::string& value) 
   };
   if (action == "link-rate") return set_field(&LinkParameters::rate, parse_positive_rate(value));
   if (action == "loss") return set_field(&LinkParameters::loss, parse_percentage(value));
+  if (action == "jitter") return set_field(&LinkParameters::jitter, parse_duration(value));
+  if (action == "reorder") return set_field(&LinkParameters::reorder, parse_percentage(value));
+  if (action == "reorder-delay") return set_field(&LinkParameters::reorder_delay, parse_duration(value));
   if (action == "mtu")
     return set_field(&LinkParameters::mtu, std::min<uint64_t>(parse_size(value), kMaxPacketSize) + kEthernetHeaderSize);
   if (action == "queue") {
@@ -113,6 +116,7 @@ void omit_members(VirtualTransfer& transfer, Range nodes, uint64_t count) {
         Range::from_value(transfer.cluster.get_sender().get_random().draw_integer(nodes.begin, nodes.end - 1));
     if (transfer.faulted_nodes.insert(node) > 0) omitted_nodes.insert(node);
   }
+  transfer.interrupted_nodes.insert_all(omitted_nodes);
   transfer.log.set_topology(build_subset_topology(transfer.cluster, omitted_nodes));
 }
 
@@ -138,6 +142,11 @@ NodeAction parse_action(const std::string& action, const std::string& value, Tar
     return
         [&, rate = parse_positive_rate(value)](Node& node) { transfer.disks.at(node.get_index()).write_rate = rate; };
   }
+  if (action == "clock-gain" || action == "clock-loss") {
+    return [drift = parse_percentage(value) * (action == "clock-gain" ? 1 : -1)](Node& node) {
+      node.set_clock_drift(std::max(drift, -0.5));
+    };
+  }
   if ((action == "cpu-speed" || action == "host-pauses") && cluster.get_options().processor.core_count == 0) {
     throw UsageError(fmt::format("the action {} requires --cores", action));
   }
@@ -156,10 +165,11 @@ FaultSchedule::value_type parse_fault(const std::string& text, VirtualTransfer& 
   const NodeAction action = target ? parse_action(fields[1], fields[3], *target, transfer) : NodeAction();
   if (!action) throw UsageError(fmt::format("invalid fault '{}'; expected {}", text, kFaultSyntax));
 
-  return {TimePoint(parse_duration(fields[0])),
-          [&transfer, action, text, nodes = target->nodes, is_global = fields[2] == "all"] {
+  return {TimePoint(parse_duration(fields[0])), [&transfer, action, text, nodes = target->nodes,
+                                                 is_global = fields[2] == "all", is_interruption = fields[3].empty()] {
             transfer.cluster.get_node(nodes.begin).write_log(LogLevel::kWarning, "FAULT " + text);
             if (!is_global) transfer.faulted_nodes.insert(nodes);
+            if (is_interruption) transfer.interrupted_nodes.insert(nodes);
             for (NodeIndex index = nodes.begin; index < nodes.end; ++index) action(transfer.cluster.get_node(index));
           }};
 }

@@ -6,9 +6,10 @@ namespace treecast::sim {
 
 constexpr std::string_view kFaultSyntax =
     "TIME:ACTION:TARGET[:VALUE]. Actions: kill, start, pause, resume, block-input, block-output, heal, omit:COUNT, "
-    "disk-rate:RATE, "
+    "disk-rate:RATE, clock-gain:PERCENTAGE, clock-loss:PERCENTAGE, "
     "cpu-speed:PERCENTAGE, host-pauses:DURATION,INTERVAL, and with an optional prefix input- or output-: "
-    "link-rate:RATE, loss:PERCENTAGE, queue:SIZE, mtu:SIZE, policer:RATE,BURST, tcp:RTT. Targets: sender, all, "
+    "link-rate:RATE, loss:PERCENTAGE, jitter:DURATION, reorder:PERCENTAGE, reorder-delay:DURATION, "
+    "queue:SIZE, mtu:SIZE, policer:RATE,BURST, tcp:RTT. Targets: sender, all, "
     "root-head[=STRIPE], busiest-head[=RANK], leaf, node=N, rack=N, site=N";
 
 using FaultSchedule = std::multimap<TimePoint, Callback>;

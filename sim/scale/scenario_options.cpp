@@ -110,6 +110,8 @@ void add_processor_options(CLI::App& command, ProcessorOptions& options) {
              "The same for traffic on a host's link (0s,0s)");
   add_parsed(command, "--storage-cost", options.storage_cost, parse_cpu_cost,
              "CPU time per GB and per frame (1.4s,0s)");
+  add_parsed(command, "--allocation-cost", options.allocation_cost, parse_cpu_cost,
+             "The same for frames that raise a receiver's peak memory (0s,0s)");
   add_parsed(command, "--wakeup-cost", options.wakeup_cost, parse_duration, "CPU time per event loop turn (10us)");
   add_parsed(command, "--scheduling-delay", options.scheduling_delay, parse_duration,
              "Mean random delay of a wake-up (0s)");

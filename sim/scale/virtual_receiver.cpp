@@ -22,6 +22,7 @@ class VirtualReplica final : public VirtualLogReader<Replica> {
   const RangeSet& get_received() const override { return available_; }
   uint64_t write(Range range, ByteView) override {
     TREECAST_CHECK(status_.is_open && range.end <= log_.end);
+    allocate_frame(range.begin);
     const uint64_t new_byte_count = available_.insert(range);
     start_write();
     return new_byte_count;
@@ -49,6 +50,20 @@ class VirtualReplica final : public VirtualLogReader<Replica> {
 
   void schedule(Duration delay, auto callback) {
     node_.schedule(node_.get_virtual_time() + delay, bind_to_lifetime(callback));
+  }
+
+  /// A frame occupies memory from its first byte until it is written or discarded.
+  void allocate_frame(Offset offset) {
+    if (!buffered_frames_.insert(log_.round_down_to_frame(offset)).second) return;
+    if (buffered_frames_.size() * log_.frame_size <= disk_.peak_memory_size) return;
+    std::erase_if(buffered_frames_, [&](Offset begin) {
+      return written_.contains_value(begin) ||
+             (available_.find_first_overlap({begin, begin + log_.frame_size}).empty() &&
+              begin != log_.round_down_to_frame(offset));
+    });
+    const uint64_t added_size = Range{disk_.peak_memory_size, buffered_frames_.size() * log_.frame_size}.size();
+    if (added_size > 0) node_.charge_allocation(added_size);
+    disk_.peak_memory_size += added_size;
   }
 
   void start_write() {
@@ -97,6 +112,7 @@ class VirtualReplica final : public VirtualLogReader<Replica> {
   VirtualDisk& disk_;
   ReplicaStatus status_;
   RangeSet written_;
+  std::set<Offset> buffered_frames_;  ///< Their begins. Released frames are removed only at a new peak.
   bool is_writing_ = false;
   bool was_live_written_last_ = false;
   bool is_sync_scheduled_ = false;

@@ -15,6 +15,7 @@ struct VirtualDisk {
   RosterReference cached_roster;
   Offset durable_end = 0;
   std::optional<TimePoint> completion_time;
+  uint64_t peak_memory_size = 0;  ///< Of the frames that were not yet written.
 };
 
 /// Storage for one transfer with virtual payloads.

@@ -26,7 +26,8 @@ struct VirtualTransfer {
   VirtualLog log;
   VirtualSenderDisk sender_disk;
   std::vector<VirtualDisk> disks;
-  RangeSet faulted_nodes;  ///< The targets of faults so far. The other receivers are the survivors.
+  RangeSet faulted_nodes;      ///< The targets of faults so far. The other receivers are the survivors.
+  RangeSet interrupted_nodes;  ///< Those that were killed, paused, blocked or omitted.
   Cluster cluster;
 };
 

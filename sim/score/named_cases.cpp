@@ -69,6 +69,37 @@ void add_busy_host_cases(CaseList& list) {
   list.add_case("one-core-hosts-relay", format_arguments(1) + " --size 2GB --data-path relay");
 }
 
+/// Two-core machines at a forced rate, of which three lack CPU time for 4 s.
+void add_overload_cases(CaseList& list) {
+  std::string arguments =
+      "--racks 8,7/8,8/8,8 --receivers-per-host 5 --size 1300MB --site-rtt 12ms,68ms --rack-rtt 3ms --mtu 59900 "
+      "--queue 4MB --link-rate 1400mbit --loss 0.1% --cores 2 --link-cost 10s,10us --receive-cost 700ms,5us "
+      "--send-cost 700ms,10us --allocation-cost 8s,0s --wakeup-cost 20us --scheduling-delay 1ms --host-pauses "
+      "20ms,160ms";
+  for (const uint32_t node : {15, 105, 200}) {
+    arguments += fmt::format(" --fault 1s:cpu-speed:node={0}:50% 5s:cpu-speed:node={0}:100%", node);
+  }
+  list.add_both_paths("host-overload", arguments);
+  list.add_case("host-overload-forced", arguments + " --min-rate 550mbit --max-rate 555mbit --rate-window 200s");
+  list.add_both_paths(
+      "halved-site-link",
+      "--racks 15,15/15,15/10,10,10 --receivers-per-host 5 --size 600MB --site-rtt 12ms,68ms --mtu 59900 "
+      "--loss 0.1% --min-rate 300mbit --max-rate 305mbit --rate-window 200s "
+      "--fault 3s:input-link-rate:site=2:150mbit 11s:input-link-rate:site=2:1gbit");
+}
+
+void add_noise_cases(CaseList& list) {
+  list.add_both_paths("reordering",
+                      "--racks 1/4 --size 100MB --site-rate 100mbit --site-rtt 4ms --scheduling-delay 1ms --fault "
+                      "0s:reorder:site=1:50%");
+  const std::string one_switch = "--racks 4 --size 250MB --link-rate 100mbit --queue 250kB --sender-rate 1gbit";
+  list.add_both_paths("jitter", one_switch + " --fault 0s:input-jitter:all:20ms");
+  list.add_both_paths("clock-slew", one_switch + " --size 1GB --fault 0s:clock-loss:sender:0.05%");
+  list.add_both_paths("saturated-stream", one_switch + " --stream-rate 1gbit");
+  list.add_both_paths("slow-port-stream",
+                      one_switch + " --stream-rate 1gbit --size 100MB --fault 0s:link-rate:node=3:25mbit");
+}
+
 /// As in bench/cases.py. Each shaper has a burst of 10 ms and a queue of 20 ms.
 void add_benchmark_cases(CaseList& list) {
   constexpr std::string_view kSlowLinks =
@@ -103,6 +134,8 @@ void add_head_failure_cases(CaseList& list) {
 std::vector<ScoreCase> list_named_cases() {
   CaseList list;
   add_busy_host_cases(list);
+  add_overload_cases(list);
+  add_noise_cases(list);
   add_slow_member_cases(list);
   add_link_cases(list);
   add_benchmark_cases(list);

@@ -9,16 +9,17 @@ namespace treecast::sim {
 namespace {
 
 struct SizeLimits {
+  double min_member_count;
   double max_member_count;
   double max_rate_mbit;
   /// Limits members x seconds x (1 + rate / kCostDoublingRateMbit), to which the cost of a simulation is proportional.
   double max_cost;
 };
 
-constexpr SizeLimits kSmallLimits{48, 1000, 1000};
-constexpr SizeLimits kFullLimits{500, 10'000, 20'000};
+/// By SizeClass.
+constexpr auto kSizeLimits =
+    std::to_array<SizeLimits>({{8, 48, 1000, 1000}, {8, 500, 10'000, 20'000}, {150, 600, 1000, 7000}});
 constexpr double kCostDoublingRateMbit = 200;
-constexpr double kMinMemberCount = 8;
 constexpr double kMinRateMbit = 20;
 constexpr double kMinT1Seconds = 10;
 constexpr double kMaxT1Seconds = 20;
@@ -35,6 +36,7 @@ class CaseGenerator {
     draw_links();
     draw_data_path();
     draw_impairments();
+    draw_noise();
   }
 
   const ScoreCase& get_case() const { return case_; }
@@ -84,6 +86,8 @@ class CaseGenerator {
   void draw_links();
   void draw_data_path();
   void draw_impairments();
+  /// Adds what distorts measurements without lowering any capacity.
+  void draw_noise();
 
   void add_slow_links();
   void add_slow_disks();
@@ -111,7 +115,8 @@ class CaseGenerator {
 
 void CaseGenerator::draw_size(const SizeLimits& limits) {
   while (t1_seconds_ < kMinT1Seconds) {
-    member_count_ = static_cast<uint32_t>(random_.draw_log_uniform(kMinMemberCount, limits.max_member_count + 1));
+    member_count_ =
+        static_cast<uint32_t>(random_.draw_log_uniform(limits.min_member_count, limits.max_member_count + 1));
     rate_mbit_ = std::round(random_.draw_log_uniform(kMinRateMbit, limits.max_rate_mbit));
     t1_seconds_ = std::min(limits.max_cost / member_count_ / (1 + rate_mbit_ / kCostDoublingRateMbit), kMaxT1Seconds);
   }
@@ -192,6 +197,28 @@ void CaseGenerator::draw_impairments() {
   }
   // No impairment takes a member's own capacity below this floor.
   if (random_.draw_boolean(0.2)) add_arguments("--min-rate {}", draw_rate(0.05, 0.1));
+}
+
+void CaseGenerator::draw_noise() {
+  constexpr double kProbability = 0.1;
+  if (random_.draw_boolean(kProbability)) {
+    case_.classes.emplace_back("reordering");
+    const std::string target = random_.draw_boolean(0.5) ? draw_shared_link() : "all";
+    add_fault(0, "input-reorder", target, draw_quantity(1, 50, "%"));
+    add_fault(0, "input-reorder-delay", target, draw_quantity(0.2, 10, "ms"));
+  }
+  if (random_.draw_boolean(kProbability)) {
+    case_.classes.emplace_back("jitter");
+    const std::string target = random_.draw_boolean(0.5) ? draw_shared_link() : "all";
+    add_fault(0, "input-jitter", target, draw_quantity(1, 30, "ms"));
+  }
+  if (random_.draw_boolean(kProbability)) {
+    case_.classes.emplace_back("clock-slew");
+    const double seconds = draw_fault_time() / 2;
+    const char* action = random_.draw_element({"clock-gain", "clock-loss"});
+    const char* target = random_.draw_element({"sender", "sender", "all"});
+    add_fault(seconds, action, target, draw_quantity(0.02, 0.1, "%"));
+  }
 }
 
 void CaseGenerator::add_slow_links() {
@@ -303,7 +330,7 @@ void CaseGenerator::add_tcp_flow() {
 }  // namespace
 
 ScoreCase draw_random_case(uint64_t seed, SizeClass size_class) {
-  return CaseGenerator(seed, size_class == SizeClass::kSmall ? kSmallLimits : kFullLimits).get_case();
+  return CaseGenerator(seed, kSizeLimits.at(static_cast<size_t>(size_class))).get_case();
 }
 
 }  // namespace treecast::sim

@@ -76,6 +76,12 @@ Score score_scenario(Scenario scenario, double time_limit_factor, std::ostream* 
   bound.bottleneck.copy(score.bottleneck.data(), score.bottleneck.size() - 1);
   score_links(transfer, score);
   score.wrong_ejection_count = static_cast<double>(count_wrong_ejections(result, bound));
+  score.stall_seconds = result["longest_uninterrupted_stall"]["duration_s"];
+  score.flood_seconds = result["links"]["longest_flood_s"];
+  score.peak_memory_megabytes =
+      static_cast<double>(
+          std::ranges::max_element(transfer.disks, {}, &VirtualDisk::peak_memory_size)->peak_memory_size) /
+      1e6;
   score.parent_changes_per_member = result["counters"].at("parent_changes").get<double>() / member_count;
   score.sender_packet_rate = result["sender"]["packets_received_per_s"]["mean"];
   for (const Json& share : result["links"].value("tcp_over_fair_share", Json::array())) {
@@ -90,7 +96,6 @@ Score score_scenario(Scenario scenario, double time_limit_factor, std::ostream* 
   if (!healthy_completions.empty()) {
     score.healthy_seconds = healthy_completions.front().first;
     score.healthy_ratio = score.healthy_seconds / healthy_bound.completion_seconds;
-    score.stall_seconds = result["longest_survivor_stall"]["duration_s"];
   }
   if (details) {
     *details << format_result(result)

@@ -22,6 +22,8 @@ struct Score {
   double sender_link_ratio = kAbsent;  ///< The same for the sender's output.
   double wrong_ejection_count = kAbsent;
   double stall_seconds = kAbsent;
+  double flood_seconds = kAbsent;  ///< The longest time for which a link was offered far more than its capacity.
+  double peak_memory_megabytes = kAbsent;  ///< Of one receiver's unwritten frames.
   double parent_changes_per_member = kAbsent;
   double sender_packet_rate = kAbsent;
   double tcp_share = kAbsent;    ///< The slowest TCP flow's throughput over its fair share.

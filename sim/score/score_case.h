@@ -16,7 +16,7 @@ struct ScoreCase {
   std::vector<std::string> classes;  ///< The groups of cases in whose distributions it counts.
 };
 
-enum class SizeClass : uint8_t { kSmall, kFull };
+enum class SizeClass : uint8_t { kSmall, kFull, kLarge };
 
 ScoreCase draw_random_case(uint64_t seed, SizeClass size_class);
 /// Known weaknesses, and the counterparts of benchmarks and fault scenarios that run on real processes.

@@ -23,7 +23,7 @@ struct ScoreOptions {
   std::vector<uint64_t> seeds;
   std::optional<std::pair<uint64_t, uint64_t>> seed_range;
   std::vector<std::string> case_patterns;
-  bool is_full_range = false;
+  SizeClass size_class = SizeClass::kSmall;
   uint32_t job_count = std::max(std::thread::hardware_concurrency(), 1U);
   double time_limit_factor = 4;
 };
@@ -60,9 +60,9 @@ std::vector<ScoreCase> select_cases(const ScoreOptions& options) {
   const std::vector<uint64_t> seeds = list_seeds(options);
   if (!options.case_patterns.empty()) return select_named_cases(options.case_patterns, seeds);
   if (seeds.empty()) return {{"custom", std::string(kModelArguments)}};
-  const SizeClass size_class = options.is_full_range ? SizeClass::kFull : SizeClass::kSmall;
   std::vector<ScoreCase> cases(seeds.size());
-  std::ranges::transform(seeds, cases.begin(), [&](uint64_t seed) { return draw_random_case(seed, size_class); });
+  std::ranges::transform(seeds, cases.begin(),
+                         [&](uint64_t seed) { return draw_random_case(seed, options.size_class); });
   return cases;
 }
 
@@ -112,7 +112,11 @@ void add_score_command(CLI::App& application, int& exit_code) {
   const auto options = std::make_shared<ScoreOptions>();
   command.add_option("--seed", options->seeds, "Random cases, separated by commas")->delimiter(',');
   command.add_option("--seeds", options->seed_range, "Random cases FIRST..LAST")->delimiter('.');
-  command.add_flag("--full", options->is_full_range, "Draw up to 500 members and 10gbit, instead of 48 and 1gbit");
+  command.add_flag_callback(
+      "--full", [options] { options->size_class = SizeClass::kFull; },
+      "Draw up to 500 members and 10gbit, instead of 48 and 1gbit");
+  command.add_flag_callback(
+      "--large", [options] { options->size_class = SizeClass::kLarge; }, "Draw 150 to 600 members");
   command.add_option("--case", options->case_patterns, "Named cases, as shell patterns; each runs once for each seed")
       ->delimiter(',');
   command.add_option("--jobs", options->job_count, "Parallel processes (one per core)")->check(CLI::Range(1, 1024));

@@ -6,6 +6,7 @@ namespace treecast::sim {
 namespace {
 
 constexpr double kMaxStallSeconds = 10;
+constexpr double kMaxFloodSeconds = 2;
 constexpr size_t kListedCaseCount = 8;
 
 using Field = double Score::*;
@@ -26,6 +27,8 @@ constexpr auto kColumns = std::to_array<Column>({
     {"sender", &Score::sender_link_ratio, 2},
     {"eject", &Score::wrong_ejection_count, 0},
     {"stall", &Score::stall_seconds, 1},
+    {"flood", &Score::flood_seconds, 1},
+    {"mem_mb", &Score::peak_memory_megabytes, 0},
     {" moves", &Score::parent_changes_per_member, 1},
     {"pkt/s", &Score::sender_packet_rate, 0},
     {" tcp", &Score::tcp_share, 2},
@@ -79,9 +82,10 @@ std::string format_class(std::string_view name, std::span<const Score> scores) {
   }
   return text +
          fmt::format(
-             " | {:11} {:8} {:8}\n", std::ranges::count(scores, false, &Score::is_delivered),
+             " | {:11} {:8} {:8} {:8}\n", std::ranges::count(scores, false, &Score::is_delivered),
              std::ranges::count_if(scores, [](const Score& score) { return score.wrong_ejection_count > 0; }),
-             std::ranges::count_if(scores, [](const Score& score) { return score.stall_seconds > kMaxStallSeconds; }));
+             std::ranges::count_if(scores, [](const Score& score) { return score.stall_seconds > kMaxStallSeconds; }),
+             std::ranges::count_if(scores, [](const Score& score) { return score.flood_seconds > kMaxFloodSeconds; }));
 }
 
 }  // namespace
@@ -123,7 +127,7 @@ std::string ScoreTable::format_summary(std::span<const Score> scores) const {
   }
   text +=
       "\nclass         cases | verdict gmean median    p90    p99    max | healthy gmean median    p90    p99    max | "
-      "undelivered ejecting stalling\n" +
+      "undelivered ejecting stalling flooding\n" +
       format_class("all", scores);
   for (const auto& [key, class_scores] : scores_by_class) text += format_class(key.second, class_scores);
 

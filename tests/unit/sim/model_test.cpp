@@ -122,6 +122,25 @@ TEST(SimulatedLink, CubicFlowFollowsRenoUnderRandomLoss) {
   EXPECT_NEAR(flow.get_throughput().to_mbit(), 23.5, 4);
 }
 
+TEST(SimulatedLink, FlowFromTheOwnHostKeepsAShortQueueOutsideTheSendBuffer) {
+  ModelCluster cluster("--link-rate 100mbit --queue 10MB --send-buffer 1kB");
+  Link& uplink = cluster.get_network().get_domains(Level::kHost).back().uplink;
+  const CubicFlow flow(uplink, 5ms);
+  cluster.advance_time(5s);
+  EXPECT_GT(flow.get_throughput().to_mbit(), 90);
+  EXPECT_LT(uplink.model.get_queue_delay(cluster.get_time()), 10ms);
+  cluster.send_packets(1);
+}
+
+TEST(SimulatedHost, ClockDriftChangesWithoutAStep) {
+  ModelCluster cluster("");
+  cluster.advance_time(10s);
+  const TimePoint local_time = cluster.get_sender().get_local_time();
+  cluster.get_sender().set_clock_drift(-0.001);
+  cluster.advance_time(1s);
+  EXPECT_NEAR(to_seconds(cluster.get_sender().get_local_time() - local_time), 0.999, 1e-6);
+}
+
 TEST(SimulatedHost, ReceiversShareTheCoresOfTheirHost) {
   for (const int core_count : {1, 2}) {
     ModelCluster cluster("--receivers-per-host 2 --receive-cost 40s,50us --cores " + std::to_string(core_count));
