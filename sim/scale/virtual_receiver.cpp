@@ -1,13 +1,14 @@
 #include "sim/scale/virtual_receiver.h"
 
 #include <algorithm>
-#include <array>
+#include <deque>
 #include <utility>
 
 namespace treecast::sim {
 namespace {
 
-/// Writes the two cursors' frames in turn at the disk's rate, and syncs them. Stored bytes need no re-verification.
+/// Writes frames in the order of their completion at the disk's rate, and syncs them. Stored bytes need no
+/// re-verification.
 class VirtualReplica final : public VirtualLogReader<Replica> {
  public:
   VirtualReplica(Node& node, const VirtualLog& log, VirtualDisk& disk) : node_(node), log_(log), disk_(disk) {
@@ -20,20 +21,28 @@ class VirtualReplica final : public VirtualLogReader<Replica> {
 
   const ReplicaStatus& get_status() const override { return status_; }
   const RangeSet& get_received() const override { return available_; }
+  const RangeSet& get_stored() const override { return written_; }
   uint64_t write(Range range, ByteView) override {
     TREECAST_CHECK(status_.is_open && range.end <= log_.end);
     allocate_frame(range.begin);
     const uint64_t new_byte_count = available_.insert(range);
-    start_write();
+    if (new_byte_count == 0) return 0;
+    for (Offset begin = log_.round_down_to_frame(range.begin); begin < range.end; begin += log_.frame_size) {
+      const Range frame{begin, std::min(begin + log_.frame_size, log_.end)};
+      if (!available_.contains(frame) || complete_.insert(frame) == 0) continue;
+      status_.backlog_size += frame.size();
+      write_queue_.push_back(frame);
+      if (write_queue_.size() == 1) start_write();
+    }
     return new_byte_count;
   }
   void skip(Range range) override { status_.literal_end = std::max(status_.literal_end, range.end); }
   void set_live_cursor(std::optional<Offset> frame_begin) override {
     if (status_.live_range) available_.erase({status_.live_range->end, frame_begin.value_or(kMaxOffset)});
-    available_.insert_all(written_);
+    available_.insert_all(complete_);
     status_.live_range.reset();
     if (frame_begin) status_.live_range = Range{*frame_begin, *frame_begin};
-    start_write();
+    update_cursors();
   }
   void save_announcement(const Signed<Announcement>& announcement) override {
     disk_.transfer->announcement = announcement;
@@ -67,27 +76,26 @@ class VirtualReplica final : public VirtualLogReader<Replica> {
   }
 
   void start_write() {
-    std::array cursors{status_.live_range ? status_.live_range->end : log_.end, status_.consumed_end};
-    if (was_live_written_last_) std::ranges::reverse(cursors);
-    for (const Offset begin : cursors) {
-      const Range frame{begin, std::min(begin + log_.frame_size, log_.end)};
-      if (is_writing_ || frame.empty() || !available_.contains(frame)) continue;
-      is_writing_ = true;
-      was_live_written_last_ = begin != status_.consumed_end;
-      node_.schedule_storage_job(frame.size(), disk_.write_rate.get_transmission_time(frame.size()),
-                                 bind_to_lifetime([this, frame] { finish_write(frame); }));
-    }
+    const Range frame = write_queue_.front();
+    node_.schedule_storage_job(frame.size(), disk_.write_rate.get_transmission_time(frame.size()),
+                               bind_to_lifetime([this, frame] {
+                                 status_.backlog_size -= frame.size();
+                                 write_queue_.pop_front();
+                                 if (!write_queue_.empty()) start_write();
+                                 finish_write(frame);
+                               }));
   }
 
-  void finish_write(Range frames) {
-    is_writing_ = false;
-    written_.insert(frames);
-    available_.insert(frames);
+  void update_cursors() {
     status_.consumed_end = written_.get_contiguous_end(0);
     std::optional<Range>& live = status_.live_range;
     if (live) live->end = written_.get_contiguous_end(live->end);
     if (live && status_.consumed_end >= live->begin) live.reset();
-    start_write();
+  }
+
+  void finish_write(Range frames) {
+    for (RangeSet* set : {&written_, &complete_, &available_}) set->insert(frames);
+    update_cursors();
     if (status_.consumed_end == log_.end) return start_sync();
     if (std::exchange(is_sync_scheduled_, true)) return;
     schedule(std::max(last_sync_time_ + disk_.sync_interval - node_.get_virtual_time(), 0ns), [this] { start_sync(); });
@@ -113,8 +121,8 @@ class VirtualReplica final : public VirtualLogReader<Replica> {
   ReplicaStatus status_;
   RangeSet written_;
   std::set<Offset> buffered_frames_;  ///< Their begins. Released frames are removed only at a new peak.
-  bool is_writing_ = false;
-  bool was_live_written_last_ = false;
+  RangeSet complete_;                 ///< The frames that are written or queued.
+  std::deque<Range> write_queue_;     ///< The first frame is being written.
   bool is_sync_scheduled_ = false;
   TimePoint last_sync_time_ = kInfinitePast;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();

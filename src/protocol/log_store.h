@@ -112,6 +112,8 @@ struct ReplicaStatus {
   /// From the live cursor's start to the end of what it has written; initially empty. Unset if the cursor was refused
   /// or closed, if its offset proved false, and once consumed_end reaches its begin, whereupon consumed_end jumps.
   std::optional<Range> live_range;
+  /// Bytes from the network that wait in RAM for the CPU or the disk, and not for missing bytes.
+  uint64_t backlog_size = 0;
   /// Bytes below this were verified by this process, or trimmed, and would survive a power loss. A frame boundary.
   /// Decreases if damage is found.
   Offset durable_end = 0;
@@ -150,6 +152,8 @@ class Replica : public LogReader {
   /// Bytes that need not be fetched: buffered, stored (re-verified or not), trimmed or skipped. The replica erases a
   /// range that fails verification or is not found locally, and the protocol then fetches it again.
   virtual const RangeSet& get_received() const = 0;
+  /// The received bytes that need no RAM: stored, in any order and re-verified or not, or trimmed.
+  virtual const RangeSet& get_stored() const = 0;
   /// Buffers the bytes of `range` that are not yet received, and returns their count. The protocol bounds the
   /// distance from consumed_end or live_range's end. `payload` is empty only with the simulator's virtual payloads.
   virtual uint64_t write(Range range, ByteView payload) = 0;

@@ -23,6 +23,7 @@ class DirectiveReplica final : public EmptyLog<Replica> {
 
   const ReplicaStatus& get_status() const override { return status_; }
   const RangeSet& get_received() const override { return get_available(); }
+  const RangeSet& get_stored() const override { return get_available(); }
   uint64_t write(Range, ByteView) override { return 0; }
   void skip(Range) override {}
   void save_announcement(const Signed<Announcement>& announcement) override;

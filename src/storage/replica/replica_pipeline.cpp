@@ -111,6 +111,13 @@ void ReplicaPipeline::update_state() {
   status.retained_begin = window.get_trimmed().end;
   status.consumed_end = window.get_stored().get_contiguous_end(0);
   status.live_range = cursors_.get_live_range();
+  status.backlog_size = 0;
+  for (const Cursor& cursor : cursors_.get_cursors()) {
+    for (const PendingFrame& frame : cursor.verifier.get_frames()) {
+      if (frame.state == PendingFrame::State::kIncomplete || window.get_stored().contains(frame.range)) continue;
+      status.backlog_size += window.get_available().count_values(frame.range);
+    }
+  }
   status.literal_end = window.get_literal_end();
   status.reused_byte_count = window.get_reused_byte_count();
   has_changed_ = true;

@@ -9,6 +9,7 @@ struct StubReplica final : Replica {
   const ReplicaStatus& get_status() const override { return status; }
   const RangeSet& get_reusable() const override { return skipped; }
   const RangeSet& get_received() const override { return skipped; }
+  const RangeSet& get_stored() const override { return skipped; }
   const RangeSet& get_available() const override { return skipped; }
   bool prefetch(Range) override { return false; }
   void read(Offset, MutableByteView) override {}
