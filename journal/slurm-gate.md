@@ -30,3 +30,13 @@ racks, and jobs with `gpu*1` or `(a|b)&c` stayed held. Twenty constraints were t
 | Either, with a count | `--test-only` chose a node without F every time |
 
 `submit_job.sh` therefore accepts the forms that were right, which the tests confirm with real jobs, and refuses all others.
+
+## From events to the inventory
+
+The script first replayed the sender's `--events` file through a model of clean-up. After `rollback` and `revoke`, the features named
+the revoked version and lacked the restored one: the packaged configuration set `events` only for `send`.
+
+| Option | Result |
+| --- | --- |
+| Set `events` for every command, and refine the model | Not built. It still misses another state directory, a catch-up after the verdict, a wiped disk, damage, and versions that a job or a canary keeps |
+| Poll `treecast inventory`, which tests each gate as `wait` does | Chosen. It needs no model, no `--keep-versions` and no repeated send for late nodes. The cost is a copy of `receiver.key` for Slurm's user, and one `stat` per file on each node per poll, so the interval rose from 10 to 30 s |

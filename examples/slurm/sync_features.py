@@ -1,56 +1,34 @@
 #!/usr/bin/python3
 """Gives each Slurm node the feature DATASET@VERSION while it holds that version, and releases the jobs that need it.
 
-Follows the sender's --events file. Run one instance, as root or as SlurmUser. Roster names must equal node names.
+Polls `treecast inventory`. Run one instance, as root or as SlurmUser. Roster names must equal node names.
 """
 
 import argparse
 import json
 import logging
-import os
 import re
 import secrets
 import subprocess
 import time
 from collections import defaultdict
-from collections.abc import Iterator
-from typing import BinaryIO
 
-Event = dict[str, str]
+Node = tuple[str, ...]  # The name, the available features and the active features.
 
 
-class Inventory:
-    """The versions that each member holds, according to the events."""
-
-    def __init__(self, kept_version_count: int) -> None:
-        self._kept_version_count = kept_version_count
-        self._versions: dict[str, dict[str, list[str]]] = defaultdict(dict)  # By member and dataset, oldest first.
-
-    def apply_event(self, event: Event) -> None:
-        if event["event"] not in ("published", "restarted", "ejected", "revoked", "retired"):
-            return
-        datasets = self._versions[event["member"]]
-        versions = [version for version in datasets.get(event["dataset"], []) if version != event["version"]]
-        if event["event"] == "published":
-            versions.append(event["version"])
-        elif event["event"] == "retired":
-            versions.clear()
-        datasets[event["dataset"]] = versions[-self._kept_version_count:]
-
-    def get_features(self, member: str) -> set[str]:
-        return {f"{dataset}@{version}" for dataset, versions in self._versions[member].items() for version in versions}
-
-
-def read_new_events(events_file: BinaryIO) -> Iterator[Event]:
-    """Yields the complete lines that were appended since the last call. Rereads a truncated file from its start."""
-    if os.fstat(events_file.fileno()).st_size < events_file.tell():
-        events_file.seek(0)
-    while (line := events_file.readline()).endswith(b"\n"):
-        try:
-            yield json.loads(line)
-        except ValueError:
-            logging.warning("ignoring the malformed event %r", line)
-    events_file.seek(-len(line), os.SEEK_CUR)
+def query_open_gates(roster_path: str, key_path: str) -> dict[str, set[str]]:
+    """Returns DATASET@VERSION of the open job gates of each member that answers."""
+    output = subprocess.check_output(["treecast", "inventory", "--roster", roster_path, "--key", key_path, "--json"])
+    return {
+        member["name"]: {
+            f"{dataset['name']}@{version['version']}"
+            for dataset in member["datasets"]
+            for version in dataset["versions"]
+            if version["gate_open"]
+        }
+        for member in json.loads(output)["members"]
+        if member["reachable"]
+    }
 
 
 def read_rows(command: list[str], fields: list[str]) -> list[tuple[str, ...]]:
@@ -78,20 +56,31 @@ def split_batches(names: list[str], batch_size: int = 1000) -> list[str]:
     return [",".join(names[start:start + batch_size]) for start in range(0, len(names), batch_size)]
 
 
-def update_nodes(inventory: Inventory) -> set[tuple[str, str]]:
-    """Updates nodes with equal features in one request. Returns the (node, feature) pairs that were already active."""
-    active_pairs = set()
+def read_nodes() -> list[Node]:
+    return read_rows(["sinfo", "--Node"], ["%N", "%f", "%b"])
+
+
+def list_active_pairs(nodes: list[Node]) -> set[tuple[str, str]]:
+    """Returns (node, feature) for each active feature that contains "@"."""
+    return {(node, feature) for node, _, active in nodes for feature in active.split(",") if "@" in feature}
+
+
+def update_nodes(nodes: list[Node], open_gates: dict[str, set[str]]) -> None:
+    """Updates nodes with equal features in one request."""
+    if not open_gates:
+        logging.warning("no member answers; the features stay as they are")
+        return
+    fleet_features = set().union(*open_gates.values())
     updates = defaultdict(list)
-    for node, available, active in read_rows(["sinfo", "--Node"], ["%N", "%f", "%b"]):
-        features = inventory.get_features(node)
-        active_pairs |= {(node, feature) for feature in features.intersection(active.split(","))}
+    for node, available, active in nodes:
+        # Gates stay open while a receiver is down, but it may have missed a revocation.
+        features = open_gates.get(node, fleet_features.intersection(active.split(",")))
         expected = replace_features(available, features), replace_features(active, features)
         if expected != (available, active):
             updates[expected].append(node)
-    for (available, active), nodes in updates.items():
-        for batch in split_batches(nodes):
+    for (available, active), names in updates.items():
+        for batch in split_batches(names):
             run_scontrol("update", f"NodeName={batch}", f"AvailableFeatures={available}", f"ActiveFeatures={active}")
-    return active_pairs
 
 
 def release_jobs(active_features: set[str], added_features: set[str]) -> None:
@@ -111,19 +100,20 @@ def release_jobs(active_features: set[str], added_features: set[str]) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("events_file", type=argparse.FileType("rb"))
-    parser.add_argument("--interval", type=float, default=10, help="seconds between batches (default: 10)")
-    parser.add_argument("--keep-versions", type=int, default=2, help="the receivers' --keep-versions (default: 2)")
+    parser.add_argument("--roster", required=True, help="the CSV of the members")
+    parser.add_argument("--key", required=True, help="a copy of receiver.key")
+    parser.add_argument("--interval", type=float, default=30, help="seconds between batches (default: 30)")
     arguments = parser.parse_args()
     logging.basicConfig(level=logging.INFO, format="%(message)s")
 
-    inventory = Inventory(arguments.keep_versions)
     previous_pairs: set[tuple[str, str]] = set()
     while True:
-        for event in read_new_events(arguments.events_file):
-            inventory.apply_event(event)
         try:
-            pairs = update_nodes(inventory)
+            open_gates = query_open_gates(arguments.roster, arguments.key)
+            nodes = read_nodes()
+            previous_pairs &= list_active_pairs(nodes)  # `scontrol reconfigure` clears the features.
+            update_nodes(nodes, open_gates)
+            pairs = list_active_pairs(read_nodes())
             release_jobs({feature for _, feature in pairs}, {feature for _, feature in pairs - previous_pairs})
             previous_pairs = pairs
         except subprocess.CalledProcessError as error:

@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 from installation import run_command
-from support import DATASET, generate_source, wait_for_version
+from support import DATASET, generate_source, probe_gate
 
 from tools.testbed.layout import SENDER_NAME
 from tools.testbed.polling import wait_until
@@ -31,6 +31,7 @@ PartitionName=main Nodes=ALL Default=YES
 
 # Stands in for the installed program: the hosts share one file system, so each has its own data directory.
 TREECAST_WRAPPER = """#!/bin/sh
+[ -n "$SLURMD_NODENAME" ] || exec {binary} "$@"
 subcommand=$1
 shift
 exec {binary} "$subcommand" --data-dir "{data_root}/$SLURMD_NODENAME" "$@"
@@ -44,14 +45,13 @@ class Slurm:
         self.cluster = cluster
         self.node_features = node_features or ["ssd"] * len(cluster.receivers)
         self.directory = cluster.directory / "slurm"
-        self.events_path = self.directory / "events.jsonl"
         self.directory.mkdir()
-        self.events_path.touch()
         self._write_files()
         self._start_daemon(SENDER_NAME, "slurmctld", "-D")
         for receiver in cluster.receivers:
             self._start_daemon(receiver.name, "slurmd", "-D", "-N", receiver.name)
-        command = [EXAMPLE_DIRECTORY / "sync_features.py", self.events_path, "--interval", 0.5]
+        command = [EXAMPLE_DIRECTORY / "sync_features.py", "--interval", 0.5]
+        command += ["--roster", cluster.roster_path, "--key", cluster.key_directory / "receiver.key"]
         self.synchronizer = cluster.start_process("sync_features", [*self._build_wrapper(SENDER_NAME), *command])
         expected = f"idle {len(cluster.receivers)}"
         wait_until(lambda: self.run_client("sinfo", "--noheader", "--format=%t %D") == expected, "all nodes are idle")
@@ -83,7 +83,7 @@ class Slurm:
         return run_command(*self._build_wrapper(SENDER_NAME), *command).strip()
 
     def push_version(self, source, version, expected_exit_code=0):
-        options = ["--version", version, "--events", self.events_path, "--eject-after", "5s"]
+        options = ["--version", version, "--eject-after", "5s"]
         self.cluster.start_send(source, DATASET, *options).wait_for_report(expected_exit_code)
 
     def submit_job(self, source, version, *options):
@@ -127,8 +127,6 @@ def test_job_starts_only_on_nodes_that_hold_its_version(slurm):
     wait_until(lambda: slurm.get_job_state(three_node_job) == "PENDING BadConstraints", "Slurm holds the larger job")
 
     late_receiver.start()
-    wait_for_version(late_receiver, "v2")
-    slurm.push_version(source, "v2")
     assert slurm.wait_for_job(three_node_job) == names
 
 
@@ -150,11 +148,45 @@ def test_revocation_and_retirement_remove_features(slurm):
     for seed in 1, 2:
         slurm.push_version(generate_source(slurm.cluster, seed=seed), f"v{seed}")
     slurm.wait_for_features("v1", "v2")
-    options = ["--dataset", DATASET, "--events", slurm.events_path]
+    options = ["--dataset", DATASET]
     slurm.cluster.start_sender(DATASET, ["revoke", "--version", "v1", *options]).wait_for_report()
     slurm.wait_for_features("v2")
     slurm.cluster.start_sender(DATASET, ["retire", *options]).wait_for_report()
     slurm.wait_for_features()
+
+
+def test_features_match_the_gates_after_rollbacks_canaries_and_another_senders_runs(slurm):
+    cluster = slurm.cluster
+    versions = ["v1", "v2", "v3", "v4"]
+    sources = {version: generate_source(cluster, seed=seed) for seed, version in enumerate(versions)}
+    only_first = ["--only", f"name={cluster.receivers[0].name}"]
+
+    def are_features_correct(receiver):
+        expected = ["ssd", *(f"{DATASET}@{version}" for version in versions if probe_gate(receiver, version) == 0)]
+        return slurm.run_client("sinfo", "--noheader", "--format=%b", "--nodes", receiver.name) == ",".join(expected)
+
+    for state_name, arguments in [
+        ("state", ["send", sources["v1"], "--version", "v1"]),
+        ("state", ["send", sources["v2"], "--version", "v2"]),
+        ("other-state", ["rollback", "--version", "v1"]),
+        ("other-state", ["revoke", "--version", "v2"]),
+        ("state", ["send", sources["v3"], "--version", "v3", *only_first]),
+        ("state", ["send", sources["v4"], "--version", "v4", *only_first]),
+        ("other-state", ["retire"]),
+    ]:
+        arguments += ["--dataset", DATASET]
+        cluster.start_sender(DATASET, arguments, state_directory=cluster.directory / state_name).wait_for_report()
+        wait_until(lambda: all(map(are_features_correct, cluster.receivers)), f"features follow {arguments}")
+
+
+def test_node_with_a_stopped_receiver_keeps_its_features_except_revoked_ones(slurm):
+    for seed in 1, 2:
+        slurm.push_version(generate_source(slurm.cluster, seed=seed), f"v{seed}")
+    slurm.wait_for_features("v1", "v2")
+    slurm.cluster.receivers[-1].kill()
+    arguments = ["revoke", "--dataset", DATASET, "--version", "v1", "--eject-after", "5s"]
+    slurm.cluster.start_sender(DATASET, arguments).wait_for_report(3)
+    slurm.wait_for_features("v2")
 
 
 def test_job_array_is_released_and_other_held_jobs_stay_held(slurm):
