@@ -38,6 +38,7 @@ struct StreamInventory {
   std::string name;
   std::string state;  ///< See TransferStatus::state.
   uint64_t durable_offset = 0;
+  std::optional<std::string> base;  ///< "DATASET@LABEL".
 };
 
 struct MemberInventory {
@@ -62,6 +63,9 @@ FleetInventory query_inventory(const InventoryOptions& options);
 
 /// True if the member answered, and its job gate is open for `version` of `dataset`.
 bool has_open_gate(const MemberInventory& member, const std::string& dataset, const std::string& version);
+/// Returns the checksum of that version if has_open_gate().
+std::optional<std::string> find_open_checksum(const MemberInventory& member, const std::string& dataset,
+                                              const std::string& version);
 
 std::string format_json(const FleetInventory& inventory);
 

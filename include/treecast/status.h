@@ -30,6 +30,8 @@ struct TransferStatus {
   uint64_t rate_bps = 0;
   std::string limit_cause;
   bool lagging = false;
+  std::optional<std::string> base;  ///< Of a stream: "DATASET@LABEL".
+  bool cancelled = false;           ///< The state is "failed" because the sender withdrew the transfer.
 };
 
 /// The latest on-complete hook of a dataset, if it did not succeed.

@@ -15,7 +15,9 @@ groups:
         annotations:
           summary: "{{ $labels.receiver }} has a warning, such as a wrong key. Run treecast status there."
       - alert: TreecastTransferIncomplete
-        expr: sum without (state) (treecast_transfer_state{state=~"ejected|failed|lost_contact"}) > 0
+        expr: >
+          sum without (state) (treecast_transfer_state{state=~"ejected|failed|lost_contact"}) > 0
+          unless treecast_transfer_cancelled == 1
         for: 15m
         labels: {severity: warning}
         annotations:

@@ -42,6 +42,9 @@ tests:
         values: 0+0x19 1+0x20
       - series: 'treecast_transfer_state{receiver="an2", name="grch38", state="complete"}'
         values: 1+0x40
+      - {series: 'treecast_transfer_cancelled{receiver="an1", name="grch38"}', values: 0+0x40}
+      - {series: 'treecast_transfer_cancelled{receiver="an3", name="grch38"}', values: 1+0x40}
+      - {series: 'treecast_transfer_state{receiver="an3", name="grch38", state="failed"}', values: 1+0x40}
     alert_rule_test:
       - {alertname: TreecastTransferIncomplete, eval_time: 14m, exp_alerts: []}
       - alertname: TreecastTransferIncomplete

@@ -18,7 +18,10 @@ int run_inventory(const InventoryArguments& arguments) {
   const FleetInventory inventory = query_inventory(arguments.options);
   print_output(arguments.is_json ? format_json(inventory) + "\n" : format_inventory_text(inventory, name, label));
   const auto has_label = [&](const MemberInventory& member) { return has_open_gate(member, name, label); };
-  return label.empty() || std::ranges::all_of(inventory.members, has_label) ? kExitSuccess : kExitFailure;
+  if (label.empty()) return kExitSuccess;
+  return std::ranges::all_of(inventory.members, has_label) && !has_checksum_conflict(inventory, name, label)
+             ? kExitSuccess
+             : kExitFailure;
 }
 
 }  // namespace
@@ -33,7 +36,8 @@ void add_inventory_command(CLI::App& application) {
   add_file_option(command, "--roster", arguments->options.roster_file, "CSV of the members")->required();
   add_file_option(command, "--key", arguments->options.key_file, "sender.key or receiver.key")->required();
   add_version_option(command, arguments->expected_label,
-                     "Exit with 1 unless every member answers and has an open gate for this label", "--expect");
+                     "Exit with 1 unless every member answers and has an open gate for this label, with one checksum",
+                     "--expect");
   command.add_flag("--json", arguments->is_json, "Print JSON, with every member");
   set_command_action(command, [arguments] { return run_inventory(*arguments); });
 }

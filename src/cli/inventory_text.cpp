@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <functional>
 #include <map>
+#include <set>
 
 #include "cli/status_text.h"
 #include "treecast/logging.h"
@@ -27,12 +28,19 @@ std::string describe_dataset(const std::string& name, const MemberInventory& mem
   if (!dataset->transfer_version.empty() && dataset->transfer_version != dataset->current) {
     state += fmt::format(", {} {}", dataset->transfer_version, dataset->transfer_state);
   }
-  return state;
+  std::set<std::string> kept_versions;
+  for (const VersionInventory& kept : dataset->versions) {
+    if (kept.version == dataset->current) continue;
+    kept_versions.insert(
+        fmt::format("{} {:.12}{}", kept.version, kept.checksum, kept.gate_open ? "" : " with its gate closed"));
+  }
+  return kept_versions.empty() ? state : fmt::format("{}; keeps {}", state, fmt::join(kept_versions, ", "));
 }
 
 std::string describe_stream(const std::string& name, const MemberInventory& member) {
   const auto stream = std::ranges::find(member.streams, name, &StreamInventory::name);
-  return stream == member.streams.end() ? "none" : stream->state;
+  if (stream == member.streams.end()) return "none";
+  return stream->base ? stream->state + ", base " + *stream->base : stream->state;
 }
 
 /// Maps each heading of the summary to its classifier.
@@ -40,8 +48,11 @@ std::map<std::string, Classifier> list_subjects(const FleetInventory& inventory,
                                                 const std::string& expected_label) {
   std::map<std::string, Classifier> subjects;
   if (!expected_label.empty()) {
+    const bool has_conflict = has_checksum_conflict(inventory, name, expected_label);
     subjects[fmt::format("dataset {} version {}", name, expected_label)] = [=](const MemberInventory& member) {
-      return has_open_gate(member, name, expected_label) ? kExpectedState : "has " + describe_dataset(name, member);
+      const std::optional<std::string> checksum = find_open_checksum(member, name, expected_label);
+      if (!checksum) return "has " + describe_dataset(name, member);
+      return has_conflict ? fmt::format("{}, but checksums differ: {:.12}", kExpectedState, *checksum) : kExpectedState;
     };
     return subjects;
   }
@@ -68,6 +79,14 @@ std::string format_site_counts(const Members& members) {
 }
 
 }  // namespace
+
+bool has_checksum_conflict(const FleetInventory& inventory, const std::string& name, const std::string& label) {
+  std::set<std::string> checksums;
+  for (const MemberInventory& member : inventory.members) {
+    if (const auto checksum = find_open_checksum(member, name, label)) checksums.insert(*checksum);
+  }
+  return checksums.size() > 1;
+}
 
 std::string format_inventory_text(const FleetInventory& inventory, const std::string& name,
                                   const std::string& expected_label) {

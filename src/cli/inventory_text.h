@@ -9,4 +9,7 @@ namespace treecast {
 std::string format_inventory_text(const FleetInventory& inventory, const std::string& name,
                                   const std::string& expected_label);
 
+/// True if the open gates of `label` have more than one checksum.
+bool has_checksum_conflict(const FleetInventory& inventory, const std::string& name, const std::string& label);
+
 }  // namespace treecast

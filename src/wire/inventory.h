@@ -23,8 +23,9 @@ struct InventoryEntry {
   std::string transfer_label;
   std::string transfer_state;
   uint64_t durable_offset = 0;
+  std::optional<std::string> base;
 
-  void visit_fields(auto& visit) { visit(name, versions, transfer_label, transfer_state, durable_offset); }
+  void visit_fields(auto& visit) { visit(name, versions, transfer_label, transfer_state, durable_offset, base); }
 };
 
 /// What a member held at one moment after the first request of a query.

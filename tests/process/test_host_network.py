@@ -25,6 +25,14 @@ def wait_for_warning(receiver, text):
     wait_until(lambda: text in str(receiver.get_status()["warnings"]), f"{receiver.name} warns: {text}")
 
 
+@pytest.mark.parametrize("address, expected_text", [("127.0.0.1:0", "loopback address"), ("[::1]:0", "IP versions")])
+def test_sender_address_that_no_member_can_reach_is_refused(create_cluster, address, expected_text):
+    cluster = create_cluster(1, data_path=DataPath.NAMESPACE_RELAY)
+    for arguments in ["send", cluster.roster_path, "--dataset", DATASET], ["stream", DATASET], ["doctor"]:
+        sender = cluster.start_sender(DATASET, [*arguments, "--listen", address])
+        assert sender.wait_for_exit(30) == 2 and expected_text in sender.read_log()
+
+
 def test_doctor_finds_a_sender_behind_nat(cluster):
     host = cluster.get_network()["sender"]
     host.run_script("ip address add 10.202.0.2/32 dev eth0")

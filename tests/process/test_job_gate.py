@@ -170,3 +170,17 @@ def test_gate_of_a_new_version_opens_only_when_it_is_current(create_cluster, sys
         result = run_treecast("wait", DATASET, *options, "--", *job)
         assert result.stdout == f"versions/v{number}\n", result.stderr
         sender.wait_for_report()
+
+
+def test_pending_wait_logs_what_it_waits_for(cluster):
+    push_dataset(cluster, generate_source(cluster), "--version", "v1")
+    data_directory = cluster.receivers[0].data_directory
+    queries = {
+        "no receiver has used --data-dir": [DATASET, "--version", "v1", "--data-dir", cluster.directory / "missing"],
+        f"has no transfer of it, only of {DATASET}": ["mistyped", "--version", "v1", "--data-dir", data_directory],
+        "version v2 is not complete": [DATASET, "--version", "v2", "--data-dir", data_directory],
+    }
+    waiters = [cluster.start_process("wait", [get_binary_path(), "wait", *query]) for query in queries.values()]
+    for expected_text, waiter in zip(queries, waiters):
+        wait_until(lambda: expected_text in waiter.read_log(), f"wait logs {expected_text!r}")
+        assert waiter.is_running() and waiter.read_output() == "" and len(waiter.read_log().splitlines()) == 1

@@ -102,11 +102,21 @@ def test_max_site_rate_caps_the_data_that_enters_a_site(start_cluster, data_path
     assert 8 * MB < sum_counter(link, "offered_bytes") < 2 * MB * report["duration_s"] * header_allowance
 
 
-@pytest.mark.parametrize("options", [[], ["--chain-sites"], ["--no-chain-sites"]])
-def test_remote_sites_relay_to_each_other_unless_that_is_disabled(start_cluster, options):
+@pytest.mark.parametrize(
+    "options, config, is_chained",
+    [
+        ([], "", True),
+        (["--chain-sites"], "chain-sites = false", True),
+        (["--no-chain-sites"], "chain-sites = true", False),
+        ([], "chain-sites = false", False),
+    ],
+)
+def test_remote_sites_relay_to_each_other_unless_that_is_disabled(start_cluster, options, config, is_chained):
     cluster = start_cluster(6, site_count=3, data_path=DataPath.LOOPBACK)
     address = reserve_address(cluster)
-    sender, source = start_slow_push(cluster, 3, "--metrics", address, *options)
+    config_path = cluster.directory / "treecast.toml"
+    config_path.write_text(config)
+    sender, source = start_slow_push(cluster, 3, "--metrics", address, "--config", config_path, *options)
     sites = [member["site"] for member in sender.get_status()["members"]]
     site_links = {
         (sites[parent], sites[child])
@@ -114,5 +124,5 @@ def test_remote_sites_relay_to_each_other_unless_that_is_disabled(start_cluster,
         for child, parent in enumerate(parents)
         if parent is not None
     }
-    assert bool(site_links & {("site1", "site2"), ("site2", "site1")}) == (options != ["--no-chain-sites"])
+    assert bool(site_links & {("site1", "site2"), ("site2", "site1")}) == is_chained
     check_delivery(cluster, sender, source)

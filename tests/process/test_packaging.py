@@ -42,6 +42,7 @@ def test_non_root_user_sends_and_another_user_reads(create_cluster, tmp_path, pa
     directory = cluster.directory
     binary, config_path = unpack_package(package_format, tmp_path, directory / "install root")
     assert (binary.parents[1] / "share/treecast/alerts.yml").is_file()
+    assert "Upgrading from" in (binary.parents[1] / "share/doc/treecast/CHANGELOG.md").read_text()
     config = config_path.read_text().replace("/etc/treecast/roster.csv", str(cluster.roster_path))
     config = config.replace("/etc/treecast", str(cluster.key_directory)).replace("/var/lib", str(directory))
     config_path.write_text(config.replace("# public-streams", "public-streams"))

@@ -4,6 +4,7 @@
 #include "runtime/client/directory_watcher.h"
 #include "runtime/client/receiver_query.h"
 #include "runtime/control/control_client.h"
+#include "runtime/log.h"
 #include "runtime/naming.h"
 #include "storage/dataset/catalog.h"
 #include "storage/dataset/dataset_layout.h"
@@ -16,12 +17,14 @@ namespace treecast {
 namespace {
 
 constexpr Duration kStatusInterval = 200ms;
+constexpr Duration kFirstLogDelay = 1s;
+constexpr Duration kLogInterval = 60s;
 /// A storage failure is followed by the sender's ejection notice, which is the more exact result.
 constexpr Duration kEjectionNoticeTimeout = 2s;
 
 std::string describe_transfer(const DatasetQuery& query, const std::optional<TransferStatus>& transfer) {
   const std::string subject = describe_query(query) + " is not complete";
-  if (!transfer) return fmt::format("{}: {} has no transfer of it", subject, query.data_directory.string());
+  if (!transfer) return subject + ": " + describe_missing_transfer(query.data_directory, TransferKind::kDataset);
   std::string state = transfer->state;
   if (transfer->state == "ejected") state += fmt::format(" ({})", transfer->ejection_reason.value_or(""));
   return fmt::format("{}: the transfer of version {} is in state {}, with {} durable{}", subject, transfer->version,
@@ -93,6 +96,8 @@ WaitResult wait_for_dataset(const DatasetQuery& query, std::optional<Duration> t
   const DatasetLayout layout(query.data_directory, query.name);
   const TimePoint start_time = TimePoint::clock::now();
   TimePoint last_healthy_time = start_time;
+  TimePoint next_log_time = start_time + kFirstLogDelay;
+  std::string logged_message;
   DirectoryWatcher watcher;
   while (true) {
     const TimePoint now = TimePoint::clock::now();
@@ -102,6 +107,11 @@ WaitResult wait_for_dataset(const DatasetQuery& query, std::optional<Duration> t
     if (result.outcome != WaitOutcome::kFailed) last_healthy_time = now;
     const Duration remaining_time = timeout.value_or(Duration::max()) - (now - start_time);
     if (remaining_time <= 0s || now - last_healthy_time >= kEjectionNoticeTimeout) return result;
+    if (now >= next_log_time && result.message != logged_message) {
+      write_log(LogSeverity::kInfo, "waiting: " + result.message);
+      logged_message = result.message;
+      next_log_time = now + kLogInterval;
+    }
     watcher.wait_for_change(layout.get_root(), std::min(remaining_time, kStatusInterval));
   }
 }

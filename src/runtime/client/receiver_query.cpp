@@ -52,6 +52,17 @@ std::optional<TransferStatus> find_transfer_status(const std::filesystem::path& 
   return std::nullopt;
 }
 
+std::string describe_missing_transfer(const std::filesystem::path& data_directory, TransferKind kind) {
+  const std::optional<ReceiverStatus> status = find_receiver_status(data_directory);
+  if (!status) return fmt::format("no receiver has used --data-dir {:?}", data_directory.string());
+  std::vector<std::string> names;
+  for (const TransferStatus& transfer : status->transfers) {
+    if (transfer.kind == get_kind_name(kind)) names.push_back(transfer.name);
+  }
+  return fmt::format("{} has no transfer of it{}{}{}", data_directory.string(), names.empty() ? "" : ", only of ",
+                     fmt::join(names, ", "), status->running ? "" : "; its receiver is not running");
+}
+
 std::optional<Digest> parse_checksum(const DatasetQuery& query) {
   if (!query.checksum) return std::nullopt;
   const std::string& text = *query.checksum;

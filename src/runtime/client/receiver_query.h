@@ -11,6 +11,8 @@ namespace treecast {
 /// Returns the current transfer of this kind and name, from the running receiver or else from its stored status.
 std::optional<TransferStatus> find_transfer_status(const std::filesystem::path& data_directory, TransferKind kind,
                                                    const std::string& name);
+/// Explains why find_transfer_status() has found nothing.
+std::string describe_missing_transfer(const std::filesystem::path& data_directory, TransferKind kind);
 
 /// Throws UsageError unless `query.checksum` is unset or has 64 hexadecimal digits.
 std::optional<Digest> parse_checksum(const DatasetQuery& query);

@@ -74,7 +74,7 @@ MemberInventory convert_result(const Roster& roster, MemberIndex index, const In
   if (!output.reachable) return output;
   std::ranges::transform(inventory.datasets, std::back_inserter(output.datasets), convert_dataset);
   for (const InventoryEntry& stream : inventory.streams) {
-    output.streams.push_back({stream.name, stream.transfer_state, stream.durable_offset});
+    output.streams.push_back({stream.name, stream.transfer_state, stream.durable_offset, stream.base});
   }
   return output;
 }
@@ -97,10 +97,15 @@ FleetInventory query_inventory(const InventoryOptions& options) {
 }
 
 bool has_open_gate(const MemberInventory& member, const std::string& dataset, const std::string& version) {
+  return find_open_checksum(member, dataset, version).has_value();
+}
+
+std::optional<std::string> find_open_checksum(const MemberInventory& member, const std::string& dataset,
+                                              const std::string& version) {
   const auto entry = std::ranges::find(member.datasets, dataset, &DatasetInventory::name);
-  return entry != member.datasets.end() && std::ranges::any_of(entry->versions, [&](const VersionInventory& kept) {
-           return kept.version == version && kept.gate_open;
-         });
+  if (entry == member.datasets.end()) return std::nullopt;
+  const auto kept = std::ranges::find(entry->versions, version, &VersionInventory::version);
+  return kept != entry->versions.end() && kept->gate_open ? std::optional(kept->checksum) : std::nullopt;
 }
 
 }  // namespace treecast

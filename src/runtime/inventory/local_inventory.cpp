@@ -30,7 +30,7 @@ Inventory collect_local_inventory(const std::filesystem::path& data_directory, c
     if (!is_selected(transfer.name)) continue;
     const bool is_stream = transfer.kind == get_kind_name(TransferKind::kStream);
     InventoryEntry& entry = is_stream ? inventory.streams.emplace_back() : datasets[transfer.name];
-    entry = {transfer.name, {}, transfer.version, transfer.state, transfer.durable_offset};
+    entry = {transfer.name, {}, transfer.version, transfer.state, transfer.durable_offset, transfer.base};
   }
   try {
     const Catalog catalog(get_posix_file_system(), data_directory);

@@ -31,6 +31,7 @@ void add_transfer_metrics(const TransferStatus& transfer, const MetricLabels& la
     metrics.add_gauge("transfer_state", "1 for the transfer's current state",
                       append_label(labels, "state", to_string(state)), transfer.state == to_string(state));
   }
+  metrics.add_gauge("transfer_cancelled", "1 if the sender withdrew the transfer", labels, transfer.cancelled);
   metrics.add_gauge("transfer_durable_bytes", "Verified and durable content", labels, transfer.durable_offset);
   metrics.add_gauge("transfer_rate_bytes_per_second", "The receive rate", labels, transfer.rate_bps / 8);
   metrics.add_gauge("transfer_relayed_stripes", "Stripes that arrive by relay", labels, transfer.relayed_stripes);

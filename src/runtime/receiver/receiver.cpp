@@ -83,7 +83,10 @@ TransferStatus convert_snapshot(const TransferSnapshot& snapshot) {
           .relayed_stripes = snapshot.relayed_stripe_count,
           .rate_bps = snapshot.receive_rate.bits_per_second,
           .limit_cause = std::string(to_string(snapshot.cause)),
-          .lagging = snapshot.is_lagging};
+          .lagging = snapshot.is_lagging,
+          .base = transfer.base.empty() ? std::nullopt : std::optional(transfer.base),
+          .cancelled =
+              snapshot.state == TransferState::kFailed && snapshot.replica.is_aborted(snapshot.announcement.phase)};
 }
 
 /// An ejected member may still be catching up.

@@ -23,7 +23,9 @@ std::string format_stored_status(const ReceiverStatus& status) {
                                 .durable_offset = transfer.durable_offset,
                                 .reused_bytes = transfer.reused_bytes,
                                 .ejection_reason = transfer.ejection_reason,
-                                .detail = transfer.detail});
+                                .detail = transfer.detail,
+                                .base = transfer.base,
+                                .cancelled = transfer.cancelled});
   }
   return format_json(stored);
 }

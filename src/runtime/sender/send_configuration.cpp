@@ -112,9 +112,28 @@ Roster read_roster_file(const SenderOptions& options) {
                           [](std::string_view text) { return parse_roster_csv(text); });
 }
 
+/// Throws UsageError if some member cannot send to `sender_address`.
+void check_sender_address(const Address& sender_address, const Roster& roster) {
+  for (const Member& member : roster.members) {
+    if (!member.has_address()) continue;
+    if (member.address.is_ipv4() != sender_address.is_ipv4()) {
+      throw UsageError(fmt::format("the address {} in --roster and the sender's {} are of different IP versions",
+                                   member.address.format_ip(), sender_address.format_ip()));
+    }
+    if (is_loopback_address(sender_address) && !is_loopback_address(member.address) &&
+        !is_local_address(member.address) && find_route(member.address)) {
+      throw UsageError(
+          fmt::format("member {:?} at {} is on another host, and cannot reach the sender's loopback address {}; "
+                      "start the sender with another --listen, or none",
+                      member.name, member.address.format_ip(), sender_address.format_ip()));
+    }
+  }
+}
+
 /// Sets the topologies and the policy. Requires configuration.announcement.
 void apply_roster(const SenderOptions& options, Roster roster, SendConfiguration& configuration) {
   const Announcement& announcement = configuration.announcement;
+  check_sender_address(announcement.sender_address, roster);
   const PlanParameters plan{
       options.stripe_count, options.max_children, resolve_sender_site(options, roster, announcement.sender_address),
       options.chains_sites || (announcement.group.kind == GroupKind::kNone && !options.has_independent_sites)};
@@ -168,14 +187,8 @@ SendConfiguration resolve_send_configuration(const SenderOptions& options) {
 
 SendConfiguration reload_send_roster(const SenderOptions& options, SendConfiguration configuration) {
   require_regular_file("--roster", options.roster_file);
-  Roster roster = continue_roster(configuration.get_whole_topology().roster, read_roster_file(options));
-  const Address& sender_address = configuration.announcement.sender_address;
-  for (const Member& member : roster.members) {
-    if (!member.has_address() || member.address.is_ipv4() == sender_address.is_ipv4()) continue;
-    throw UsageError(fmt::format("the address {} in --roster and the sender's {} are of different IP versions",
-                                 member.address.format_ip(), sender_address.format_ip()));
-  }
-  apply_roster(options, std::move(roster), configuration);
+  apply_roster(options, continue_roster(configuration.get_whole_topology().roster, read_roster_file(options)),
+               configuration);
   return configuration;
 }
 
