@@ -13,6 +13,7 @@ struct VirtualLog {
   std::map<Digest, std::shared_ptr<const Topology>> topologies;  ///< All so far, by roster digest.
   Offset end = 0;
   uint64_t frame_size = 0;
+  RangeSet reusable;
 
   void set_topology(const std::shared_ptr<const Topology>& next) {
     topology = topologies[RosterReference::compute(next->encoded_roster).digest] = next;
@@ -24,12 +25,11 @@ struct VirtualLog {
   }
 };
 
-/// The LogReader part of `Interface` for virtual payloads. Reads never wait, and nothing is reusable.
+/// The LogReader part of `Interface` for virtual payloads. Reads never wait.
 template <typename Interface>
 class VirtualLogReader : public Interface {
  public:
   const RangeSet& get_available() const override { return available_; }
-  const RangeSet& get_reusable() const override { return reusable_; }
   bool prefetch(Range range) override {
     TREECAST_CHECK(available_.contains(range));
     return true;
@@ -40,9 +40,6 @@ class VirtualLogReader : public Interface {
 
  protected:
   RangeSet available_;
-
- private:
-  RangeSet reusable_;
 };
 
 }  // namespace treecast::sim

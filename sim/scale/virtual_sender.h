@@ -26,6 +26,7 @@ class VirtualSource final : public VirtualLogReader<LogSource> {
   VirtualSource(Node& node, const VirtualLog& log, const VirtualSenderOptions& options, SourceStatus& status);
 
   const SourceStatus& get_status() const override { return status_; }
+  const RangeSet& get_reusable() const override { return log_.reusable; }
   void set_read_ahead_end(Offset offset) override;
   Offset find_frame_begin(Offset offset) const override {
     return log_.round_down_to_frame(std::min(offset, log_.end - 1));

@@ -9,7 +9,6 @@ template <typename Base>
 class EmptyLog : public Base {
  public:
   const RangeSet& get_available() const override { return no_ranges_; }
-  const RangeSet& get_reusable() const override { return no_ranges_; }
   bool prefetch(Range) override { return true; }
   void read(Offset, MutableByteView) override {}
   void set_cache_begin(Offset) override {}

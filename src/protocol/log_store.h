@@ -19,9 +19,6 @@ class LogReader {
   /// Bytes in RAM, verified or not, and verified bytes on disk. Excludes trimmed bytes and, after a restart, stored
   /// bytes that are not yet re-verified.
   virtual const RangeSet& get_available() const = 0;
-  /// Bytes for which a Skip may be sent: at the sender, chunks that an earlier version has too; at a receiver, the
-  /// ranges passed to Replica::skip().
-  virtual const RangeSet& get_reusable() const = 0;
   /// Returns true if `range`, which is available and at most one run long, is in RAM. Otherwise starts to load it,
   /// unless it is being loaded or too many loads are pending; the caller asks again at its next poll.
   virtual bool prefetch(Range range) = 0;
@@ -58,6 +55,11 @@ class LogSource : public LogReader {
   virtual const SourceStatus& get_status() const = 0;
   /// A dataset source produces frames until produced_end reaches `offset`. Never decreases.
   virtual void set_read_ahead_end(Offset offset) = 0;
+  /// The produced chunks that an earlier version, or an earlier frame, has too.
+  virtual const RangeSet& get_reusable() const {
+    static const RangeSet no_ranges;
+    return no_ranges;
+  }
   /// Unless most members hold an earlier version, only chunks that repeat within the log are reusable.
   virtual void set_has_base(bool /*has_base*/) {}
   /// Returns the start of a content frame at or shortly before `offset` <= produced_end, or 0 if none is known.

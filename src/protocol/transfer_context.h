@@ -4,6 +4,7 @@
 
 #include "protocol/environment.h"
 #include "protocol/probe_limiter.h"
+#include "protocol/reuse_map.h"
 #include "protocol/stripe_layout.h"
 #include "protocol/timing.h"
 
@@ -23,6 +24,7 @@ struct TransferContext {
   std::shared_ptr<const Topology> topology;
   StripeLayout layout{signed_announcement.value};
   SenderState sender{.generation = signed_announcement.value.generation};  ///< The latest known.
+  ReuseMap reuse_map;
   mutable TransferCounters counters;
   mutable ProbeLimiter probe_limiter;
 
@@ -35,6 +37,12 @@ struct TransferContext {
   const Address& get_address(MemberIndex node) const;
   std::string_view get_name(MemberIndex node) const;
   uint32_t get_site(MemberIndex node) const;
+
+  /// Returns reuse_map, or an empty map for a binding that fetches skipped bytes. See Request.
+  const ReuseMap& select_reuse_map(Offset needed_offset, Offset literal_end) const {
+    return needed_offset < literal_end && reuse_map.get_ranges().contains_value(needed_offset) ? kEmptyReuseMap
+                                                                                               : reuse_map;
+  }
 
   Token generate_token() const { return environment.generate_random() | 1; }
 

@@ -67,8 +67,9 @@ struct Probe {
   Token child_token = 0;
   BindingRole role = BindingRole::kLive;
   Offset needed_offset = 0;
+  Offset literal_end = 0;  ///< See Request.
 
-  void visit_fields(auto& visit) { visit(stripe, Fixed{child_token}, role, needed_offset); }
+  void visit_fields(auto& visit) { visit(stripe, Fixed{child_token}, role, needed_offset, literal_end); }
 };
 
 /// What a child receives from the group, for one stripe.
@@ -90,7 +91,8 @@ struct Request {
   Offset needed_offset = 0;  ///< The lowest log offset of the stripe that the child lacks.
   Offset flow_limit = 0;     ///< The sender should not pass this offset. Zero if the child needs no data.
   Offset received_end = 0;   ///< One past the highest log offset that the child holds.
-  Offset literal_end = 0;    ///< Below this log offset the child needs bytes, and cannot use a Skip.
+  Offset literal_end = 0;    ///< At and above this log offset, the child needs no skipped bytes.
+  Offset reuse_end = 0;      ///< The child knows the skipped ranges below this log offset.
   bool is_relay = false;     ///< The child expects nothing of this stripe from the group.
   BindingRole role = BindingRole::kLive;
   GroupReception reception = GroupReception::kUnknown;
@@ -101,8 +103,8 @@ struct Request {
 
   void visit_fields(auto& visit) {
     visit(stripe, Fixed{child_token}, Fixed{parent_token}, revision, Fixed{timestamp}, Fixed{echoed_timestamp}, rate,
-          path_limit, packet_size, needed_offset, flow_limit, received_end, literal_end, is_relay, role, reception,
-          is_group_policed, is_loss_limited, scope, missing);
+          path_limit, packet_size, needed_offset, flow_limit, received_end, literal_end, reuse_end, is_relay, role,
+          reception, is_group_policed, is_loss_limited, scope, missing);
   }
 };
 
@@ -116,9 +118,10 @@ struct SenderState {
   Rate rate;
   bool is_group_suspended = false;  ///< Members leave the group and receive by relay.
   Offset frame_begin = 0;  ///< A frame boundary near sent_end, at which a late member can take up the live data.
+  Offset reuse_end = 0;    ///< The end of the last range that the sender has decided to skip.
 
   void visit_fields(auto& visit) {
-    visit(generation, tick, epoch, sent_end, release_offset, rate, is_group_suspended, frame_begin);
+    visit(generation, tick, epoch, sent_end, release_offset, rate, is_group_suspended, frame_begin, reuse_end);
   }
 };
 
@@ -211,11 +214,12 @@ struct Beacon {
   }
 };
 
-/// Sent instead of data: receivers probably hold the chunks in these log ranges in an earlier version.
+/// Sent ahead of the data: the sender skips these log ranges, because receivers probably hold their chunks.
 struct Skip {
   RangeSet ranges;
+  Offset begin = 0;  ///< Nothing else is skipped between this offset and the end of `ranges`.
 
-  void visit_fields(auto& visit) { visit(ranges); }
+  void visit_fields(auto& visit) { visit(ranges, begin); }
 };
 
 /// Member to sender: the member has received the notice with this sequence number.

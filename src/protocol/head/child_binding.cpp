@@ -8,6 +8,8 @@ constexpr Duration kRequestLease = kMaxRenewalInterval + 2 * kHeartbeatInterval;
 /// Bounds the unacknowledged bytes, at the requested rate, and with them the queue in front of a link that slows down.
 constexpr Duration kMaxInFlightTime = 2 * kMaxRenewalInterval;
 constexpr uint32_t kReadAheadRunCount = 8;
+/// About four datagrams.
+constexpr size_t kMaxSkipRangesPerRequest = 800;
 
 }  // namespace
 
@@ -17,17 +19,18 @@ ChildBinding::ChildBinding(const TransferContext& context, MemberIndex member, c
       parent_token_(context.generate_token()),
       request_(request),
       creation_time_(now),
-      request_time_(now),
-      progress_time_(now) {}
+      request_time_(now) {}
 
 void ChildBinding::handle_request(const Request& request, TimePoint now) {
   const bool has_token = request.parent_token == parent_token_;
   if (!is_after(request.timestamp, request_.timestamp) || (is_confirmed() && !has_token)) return;
-  if (request.needed_offset != request_.needed_offset) progress_time_ = now;
   request_ = request;
   request_time_ = now;
   is_reply_due_ |= !has_token || now - reply_time_ >= kMinReplyInterval;
   if (!has_token) return;
+  skip_end_ = request.reuse_end;
+  skip_range_count_ = 0;
+  send_skips();
   const uint64_t needed_position = context_->layout.to_position(request.stripe, request.needed_offset);
   // If the last packets were lost, only a later timestamp lets the child prove it.
   is_reply_due_ |= queue_.apply_request(request, needed_position) && !request.is_relay && now - data_time_ >= 2ms;
@@ -40,44 +43,45 @@ void ChildBinding::handle_arrival(Range offsets) {
 }
 
 uint64_t ChildBinding::send_batch(const ServedLog& log, TimePoint head_ready_time, PollTimer& timer) {
+  if (request_.is_relay && is_confirmed()) send_skips();
   if (queue_.get_pending().empty()) pacer_.record_idle();
   if (queue_.get_pending().empty() || get_silence(timer.now) > kRequestLease) return 0;
   if (queue_.get_in_flight_size() > get_rate().get_byte_count(kMaxInFlightTime)) return 0;
   const TimePoint ready_time = std::max(pacer_.get_ready_time(), head_ready_time);
   // A search is needed only to decide whether to set the timer.
   if (ready_time > timer.now && timer.get_next_deadline() <= ready_time) return 0;
-  const std::optional<Transmission> next = find_transmission(log, 0);
+  const std::optional<Range> next = find_transmission(log, 0);
   if (!next) pacer_.record_idle();
   if (!next || !timer.is_due(ready_time)) return 0;
-  if (next->is_skip) return send_skip(next->offsets, timer.now);
   uint64_t size = 0;
-  if (log.reader.prefetch(next->offsets)) {
-    size = send_bytes(log.reader, next->offsets, timer.now);
+  if (log.reader.prefetch(*next)) {
+    size = send_bytes(log.reader, *next, timer.now);
     if (size == 0) timer.schedule(pacer_.get_ready_time());
   } else {
     cache_miss_time_ = timer.now;
   }
-  if (timer.now - cache_miss_time_ < 1s) prefetch_after(log, next->offsets.end);
+  if (timer.now - cache_miss_time_ < 1s) prefetch_after(log, next->end);
   return size;
 }
 
-std::optional<ChildBinding::Transmission> ChildBinding::find_transmission(const ServedLog& log,
-                                                                          uint64_t from_position) {
+std::optional<Range> ChildBinding::find_transmission(const ServedLog& log, uint64_t from_position) {
   const StripeLayout& layout = context_->layout;
   const RangeSet& available = log.reader.get_available();
-  const RangeSet& reusable = log.reader.get_reusable();
-  const Range skippable{request_.literal_end, std::min(log.end, reusable.get_upper_bound())};
-  const Offset end = std::min(log.end, std::max(available.get_upper_bound(), skippable.empty() ? 0 : skippable.end));
+  const Offset end = std::min(log.end, available.get_upper_bound());
   while (true) {
     const Range positions = queue_.get_pending().find_first_overlap({from_position, kMaxOffset / kMaxStripeCount});
     if (positions.empty()) return std::nullopt;
     const Offset begin = layout.to_offset(request_.stripe, positions.begin);
     if (begin >= end) return std::nullopt;
-    const Range piece{begin, std::min({layout.get_run_end(begin), begin + positions.size(), end})};
-    const Range skipped = skippable.empty() ? Range{} : reusable.find_first_overlap(piece.intersect(skippable));
-    const Range literal = available.find_first_overlap({piece.begin, skipped.empty() ? piece.end : skipped.begin});
-    if (!literal.empty()) return Transmission{literal};
-    if (!skipped.empty()) return Transmission{reusable.find_first_overlap({skipped.begin, skippable.end}), true};
+    const Range skipped =
+        context_->reuse_map.get_ranges().find_first_overlap({std::max(begin, request_.literal_end), kMaxOffset});
+    if (skipped.contains(begin)) {
+      queue_.cancel(layout.to_positions(request_.stripe, skipped));
+      continue;
+    }
+    const Range piece{begin, std::min({layout.get_run_end(begin), begin + positions.size(), end,
+                                       skipped.empty() ? end : skipped.begin})};
+    if (const Range offsets = available.find_first_overlap(piece); !offsets.empty()) return offsets;
     from_position = positions.begin + piece.size();
     queue_.defer({positions.begin, from_position});
   }
@@ -87,20 +91,18 @@ void ChildBinding::prefetch_after(const ServedLog& log, Offset offset) {
   for (uint32_t run_count = 0; run_count < kReadAheadRunCount; ++run_count) {
     const auto next = find_transmission(log, context_->layout.to_position(request_.stripe, offset));
     if (!next) return;
-    if (!next->is_skip) log.reader.prefetch(next->offsets);
-    offset = next->offsets.end;
+    log.reader.prefetch(*next);
+    offset = next->end;
   }
 }
 
-uint64_t ChildBinding::send_skip(Range offsets, TimePoint now) {
-  constexpr uint64_t kSkipCost = 100;
-  context_->send(member_, Skip{{offsets}});
-  const Range positions = context_->layout.to_positions(request_.stripe, offsets);
-  queue_.record_sent(positions, timestamps_.allocate(now), RepairQueue::kSkipPayloadSize);
-  pacer_.record_transmission(kSkipCost, get_rate(), now);
-  sent_end_ = std::max(sent_end_, offsets.end);
-  mark_burst(now);
-  return kSkipCost;
+void ChildBinding::send_skips() {
+  while (skip_end_ < context_->reuse_map.get_end() && skip_range_count_ < kMaxSkipRangesPerRequest) {
+    Skip skip = context_->reuse_map.build_skip(skip_end_, compute_list_capacity(request_.packet_size));
+    skip_end_ = skip.ranges.get_upper_bound();
+    skip_range_count_ += skip.ranges.get_ranges().size();
+    context_->send(member_, std::move(skip));
+  }
 }
 
 uint64_t ChildBinding::send_bytes(LogReader& reader, Range offsets, TimePoint now) {

@@ -32,20 +32,14 @@ class ChildBinding {
   /// True once the child has echoed the parent's token.
   bool is_confirmed() const { return request_.parent_token == parent_token_; }
   Duration get_silence(TimePoint now) const { return now - request_time_; }
-  /// The time since the request's needed_offset changed.
-  Duration get_idle_time(TimePoint now) const { return now - progress_time_; }
   Duration get_age(TimePoint now) const { return now - creation_time_; }
 
  private:
-  /// Log offsets that can be sent next.
-  struct Transmission {
-    Range offsets;
-    bool is_skip = false;
-  };
-
-  std::optional<Transmission> find_transmission(const ServedLog& log, uint64_t from_position);
+  /// Returns the log offsets that can be sent next.
+  std::optional<Range> find_transmission(const ServedLog& log, uint64_t from_position);
   void prefetch_after(const ServedLog& log, Offset offset);
-  uint64_t send_skip(Range offsets, TimePoint now);
+  /// Continues the child's reuse map.
+  void send_skips();
   uint64_t send_bytes(LogReader& reader, Range offsets, TimePoint now);
   void send_mtu_probes();
   void mark_burst(TimePoint now);
@@ -60,11 +54,12 @@ class ChildBinding {
   TimestampSequence timestamps_;
   uint64_t sent_byte_count_ = 0;
   Offset sent_end_ = 0;
+  Offset skip_end_ = 0;          ///< The child's reuse_end once the skips in flight have arrived.
+  size_t skip_range_count_ = 0;  ///< Sent since the latest request.
   uint32_t mtu_probe_count_ = 0;
   bool is_reply_due_ = true;
   TimePoint creation_time_;
   TimePoint request_time_;
-  TimePoint progress_time_;
   TimePoint reply_time_ = kInfinitePast;
   TimePoint data_time_ = kInfinitePast;
   TimePoint cache_miss_time_ = kInfinitePast;

@@ -11,10 +11,9 @@ constexpr uint32_t kMaxBatchesPerPoll = 128;
 constexpr size_t kMaxSenderAdoptionCount = 2;
 constexpr size_t kMaxHeadAdoptionCount = 8;
 constexpr size_t kReservedAdoptionCount = 2;
-constexpr Duration kIdleAdoptionTimeout = 2s;
 
 Probe to_probe(const Request& request) {
-  return {request.stripe, request.child_token, request.role, request.needed_offset};
+  return {request.stripe, request.child_token, request.role, request.needed_offset, request.literal_end};
 }
 
 }  // namespace
@@ -147,16 +146,8 @@ bool RepairHead::can_adopt(const Probe& probe, MemberIndex member, TimePoint now
   const StripeIndex stripe = probe.stripe;
   const Plan& plan = context_.topology->plan;
   if (plan.get_parent(stripe, member) == context_.self) return true;
-  // A member serves reused bytes only once their frame is complete, so members can wait for each other across stripes.
-  // Only the sender can end that deadlock, so its idle children do not count against a member that is behind them.
-  const bool ignores_idle_children =
-      context_.self == kSenderIndex && !context_.is_stream() && probe.role != BindingRole::kReport;
   const size_t adoption_count = std::count_if(bindings_.begin(), bindings_.end(), [&](const ChildBinding& binding) {
     const Request& request = binding.get_request();
-    if (ignores_idle_children && request.needed_offset > probe.needed_offset &&
-        binding.get_idle_time(now) > kIdleAdoptionTimeout) {
-      return false;
-    }
     return request.stripe == stripe && request.role == probe.role && binding.get_member() != member &&
            (is_live(binding, now) || binding.get_age(now) < 2 * kHeartbeatInterval) &&
            plan.get_parent(stripe, binding.get_member()) != context_.self;

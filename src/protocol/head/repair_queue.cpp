@@ -1,13 +1,6 @@
 #include "protocol/head/repair_queue.h"
 
 namespace treecast {
-namespace {
-
-uint64_t compute_sent_size(Range positions, uint64_t payload_size) {
-  return payload_size == RepairQueue::kSkipPayloadSize ? 0 : positions.size();
-}
-
-}  // namespace
 
 bool RepairQueue::apply_request(const Request& request, uint64_t needed_position) {
   retire_batches(request.echoed_timestamp);
@@ -18,7 +11,7 @@ bool RepairQueue::apply_request(const Request& request, uint64_t needed_position
   bool is_missing_in_flight = false;
   in_flight_size_ = 0;
   for (const Batch& batch : in_flight_) {
-    in_flight_size_ += compute_sent_size(batch.positions, batch.payload_size);
+    in_flight_size_ += batch.positions.size();
     if (pending_.find_first_overlap(batch.positions).empty()) continue;
     pending_.erase(batch.positions);
     is_missing_in_flight = true;
@@ -29,7 +22,7 @@ bool RepairQueue::apply_request(const Request& request, uint64_t needed_position
 uint64_t RepairQueue::record_sent(Range positions, Timestamp first_timestamp, uint64_t payload_size) {
   pending_.erase(positions);
   in_flight_.push_back({positions, first_timestamp, payload_size});
-  in_flight_size_ += compute_sent_size(positions, payload_size);
+  in_flight_size_ += positions.size();
   return ever_sent_.insert(positions);
 }
 

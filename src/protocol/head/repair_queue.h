@@ -12,9 +12,6 @@ namespace treecast {
 ///   requested --> pending --record_sent--> in flight --timestamp echoed--> delivered, or requested again
 class RepairQueue {
  public:
-  /// The payload_size of a Skip: one packet for any number of positions.
-  static constexpr uint64_t kSkipPayloadSize = kMaxOffset;
-
   /// Replaces what is pending in the request's scope. Returns true if the child misses bytes that are in flight.
   bool apply_request(const Request& request, uint64_t needed_position);
   /// Records packets of `payload_size` bytes with consecutive timestamps. Returns the bytes sent for the first time.
@@ -23,9 +20,9 @@ class RepairQueue {
   /// Sets aside positions that the head lacks too, until they arrive or the child repeats its request.
   void defer(Range positions);
   void resume_deferred(Range positions);
+  void cancel(Range positions) { pending_.erase(positions); }
   bool has_deferred() const { return !deferred_.empty(); }
 
-  /// Without skipped ranges.
   uint64_t get_in_flight_size() const { return in_flight_size_; }
   const RangeSet& get_pending() const { return pending_; }
 

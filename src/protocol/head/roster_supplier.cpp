@@ -8,7 +8,6 @@ class RosterReader final : public LogReader {
   explicit RosterReader(ByteView bytes) : bytes_(bytes), available_{{0, bytes.size()}} {}
 
   const RangeSet& get_available() const override { return available_; }
-  const RangeSet& get_reusable() const override { return reusable_; }
   bool prefetch(Range) override { return true; }
   void read(Offset offset, MutableByteView output) override {
     std::ranges::copy(bytes_.subspan(offset, output.size()), output.begin());
@@ -19,7 +18,6 @@ class RosterReader final : public LogReader {
  private:
   ByteView bytes_;
   RangeSet available_;
-  RangeSet reusable_;
 };
 
 }  // namespace

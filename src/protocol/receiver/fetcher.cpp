@@ -23,7 +23,7 @@ Fetcher::Fetcher(const TransferContext& context, Replica& replica, TimePoint now
     : context_(context),
       replica_(replica),
       group_(context),
-      window_(replica, context.layout.get_run_size()),
+      window_(replica, context.reuse_map, context.layout.get_run_size()),
       progress_(context.layout.get_run_size() * context.layout.get_stripe_count(),
                 context.get_announcement().group.kind != GroupKind::kNone),
       sample_time_(now),
@@ -84,20 +84,19 @@ void Fetcher::handle_beacon(const Beacon& beacon, MemberIndex origin, TimePoint 
   }
 }
 
-void Fetcher::handle_skip(const Skip& skip) {
-  const ReplicaStatus& status = replica_.get_status();
-  if (!needs_data() || !status.is_open) return;
-  for (const Range range : skip.ranges.get_ranges()) {
-    const Range usable{std::max(range.begin, status.literal_end), range.end};
-    const uint64_t new_size = usable.size() - replica_.get_received().count_values(usable);
-    if (new_size == 0 || window_.find_acceptable(Range::from_value(usable.begin)).empty()) continue;
-    replica_.skip(usable);
-    fetched_byte_count_ += new_size;
+void Fetcher::apply_skips() {
+  const RangeSet& skipped = context_.reuse_map.get_ranges();
+  while (replica_.get_status().is_open) {
+    const Range range = skipped.find_first_overlap({skipped_end_, kMaxOffset});
+    if (range.empty() || range.begin > replica_.get_received().get_upper_bound()) return;
+    replica_.skip(range);
+    skipped_end_ = range.end;
   }
 }
 
 void Fetcher::poll(bool is_background, bool is_dormant, PollTimer& timer) {
   if (!needs_data()) return stop(timer.now);
+  apply_skips();
   set_uplinks_open(live_uplinks_, BindingRole::kLive, true);
   if (timer.now >= sample_time_ + kSampleInterval) {
     sample_progress(timer.now);
@@ -189,6 +188,9 @@ void Fetcher::sample_progress(TimePoint now) {
 
   const RangeSet& received = replica_.get_received();
   const Range outstanding{get_live_window().begin, std::max(context_.sender.sent_end, received.get_upper_bound())};
+  const ReuseMap& reuse_map = context_.reuse_map;
+  const Range arrived{outstanding.begin, received.get_upper_bound()};
+  const uint64_t transit_size = reuse_map.count_transmitted(outstanding.intersect({arrived.end, kMaxOffset}));
   const uint64_t partial_frame_size = std::min(kMiB, window_.get_size() / 2);
   const bool was_lagging = is_lagging();
   const ProgressSample sample{
@@ -197,11 +199,11 @@ void Fetcher::sample_progress(TimePoint now) {
       .round_trip_time = get_round_trip_time(*nearest),
       .window_size = window_.get_size(),
       .arrived_size = std::exchange(arrived_size_, 0),
-      .distance = window_.compute_weighted_size(outstanding),
-      .missing_size = outstanding.size() - received.count_values(outstanding),
-      .transit_size = outstanding.intersect({received.get_upper_bound(), kMaxOffset}).size(),
+      .distance = reuse_map.count_transmitted(outstanding),
+      .missing_size = arrived.size() - received.count_values(arrived) + transit_size,
+      .transit_size = transit_size,
       .obtainable_size = compute_usual_backlog(live_uplinks_) * live_uplinks_.size(),
-      .unstored_size = window_.compute_weighted_size(
+      .unstored_size = reuse_map.count_transmitted(
           {outstanding.begin + partial_frame_size, received.get_contiguous_end(outstanding.begin)})};
   progress_.add_sample(sample);
   if (sample.arrived_size > 0 && now - log_time_ >= 5 * kSampleInterval) {
@@ -245,7 +247,8 @@ void Fetcher::move_live_cursor() {
   const Offset frame_begin = context_.sender.frame_begin;
   if (is_lagging() || !context_.is_active()) {
     if (status.live_range) replica_.set_live_cursor(std::nullopt);
-  } else if (progress_.is_late() && status.is_open && frame_begin > get_live_window().begin + window_.get_size() / 4) {
+  } else if (progress_.is_late() && status.is_open &&
+             context_.reuse_map.count_transmitted({get_live_window().begin, frame_begin}) > window_.get_size() / 4) {
     context_.write_log(LogLevel::kInfo, "continuing at log offset {}, and back-filling from {}", frame_begin,
                        status.consumed_end);
     replica_.set_live_cursor(frame_begin);
@@ -278,7 +281,7 @@ void Fetcher::poll_uplinks(bool is_background, bool is_dormant, PollTimer& timer
   const Rate repair_rate = std::max(repair_limit - live_rate, repair_limit * kRepairShare) * stripe_share;
 
   StripeDemand demand{.window = status.is_open ? get_live_window() : Range{},
-                      .literal_end = status.literal_end,
+                      .literal_end = skipped_end_,
                       .leading_end = find_leading_end(BindingRole::kLive),
                       .margin = static_cast<uint64_t>(static_cast<double>(window_.get_size()) * kLevelWindowShare),
                       .path_limit = network_limit,

@@ -23,7 +23,6 @@ class Fetcher {
   bool handle_heartbeat(const Heartbeat& heartbeat, MemberIndex origin, TimePoint now);
   void handle_mtu_probe(const MtuProbe& probe);
   void handle_beacon(const Beacon& beacon, MemberIndex origin, TimePoint now);
-  void handle_skip(const Skip& skip);
   /// `is_background`: the member catches up outside the transfer, at the catch-up rate at most.
   void poll(bool is_background, bool is_dormant, PollTimer& timer);
   /// Leaves the group and ends all bindings.
@@ -48,12 +47,14 @@ class Fetcher {
   bool is_slow() const { return progress_.is_slow() && needs_data(); }
   bool is_slow_head() const { return progress_.is_slow_head() && needs_data(); }
   bool is_lagging() const { return progress_.is_lagging() && needs_data(); }
-  /// Bytes received or skipped in this generation.
+  /// Bytes received in this generation.
   uint64_t get_fetched_byte_count() const { return fetched_byte_count_; }
 
  private:
   void visit_uplinks(const auto& visit);
   void set_uplinks_open(std::vector<Uplink>& uplinks, BindingRole role, bool is_open);
+  /// Passes the reuse map to the replica, as far as data has arrived.
+  void apply_skips();
   void detect_discards();
   void sample_progress(TimePoint now);
   void select_peers();
@@ -76,6 +77,7 @@ class Fetcher {
   uint64_t fetched_byte_count_ = 0;
   uint64_t corrupt_frame_count_;
   Offset literal_end_ = 0;
+  Offset skipped_end_ = 0;  ///< The end of the last range passed to Replica::skip().
 };
 
 }  // namespace treecast

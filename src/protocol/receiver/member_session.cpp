@@ -54,7 +54,7 @@ void MemberSession::handle_message(const Message& message, const Address& source
   } else if (const auto* beacon = std::get_if<Beacon>(&message.body)) {
     fetcher_.handle_beacon(*beacon, origin, now);
   } else if (const auto* skip = std::get_if<Skip>(&message.body)) {
-    handle_skip(*skip, origin);
+    handle_skip(*skip);
   } else if (const auto* probe = std::get_if<MtuProbe>(&message.body)) {
     fetcher_.handle_mtu_probe(*probe);
     if (report_uplink_) report_uplink_->handle_mtu_probe(*probe);
@@ -156,6 +156,8 @@ void MemberSession::handle_heartbeat(const Heartbeat& heartbeat, MemberIndex ori
   }
   sender.epoch = std::max(sender.epoch, heartbeat.sender.epoch);
   sender.sent_end = std::clamp(heartbeat.sender.sent_end, sender.sent_end, kMaxOffset);
+  context_.reuse_map.advance_announced_end(heartbeat.sender.reuse_end);
+  sender.reuse_end = std::max(sender.reuse_end, heartbeat.sender.reuse_end);
 }
 
 void MemberSession::handle_admission(const Admission& admission) {
@@ -168,13 +170,9 @@ void MemberSession::handle_admission(const Admission& admission) {
   parent_role_.collector.forward_admissions(admission.registrations);
 }
 
-void MemberSession::handle_skip(const Skip& skip, MemberIndex origin) {
-  fetcher_.handle_skip(skip);
-  for (const Range offsets : skip.ranges.get_ranges()) parent_role_.head.handle_arrival(offsets);
-  for (const auto& [stripe, gateway] : gateways_) {
-    const std::vector<Uplink>& uplinks = fetcher_.get_uplinks();
-    if (stripe < uplinks.size() && uplinks[stripe].get_binding().get_parent() == origin) gateway.forward_skip(skip);
-  }
+void MemberSession::handle_skip(const Skip& skip) {
+  if (context_.is_stream() || !context_.reuse_map.apply_skip(skip)) return;
+  for (const auto& [stripe, gateway] : gateways_) gateway.forward_skip(skip);
 }
 
 void MemberSession::poll_gateways(PollTimer& timer) {
@@ -263,9 +261,14 @@ std::optional<HeadState> MemberSession::get_head_state(const Probe& probe, TimeP
   const RangeSet& available = replica_.get_available();
   const bool is_live = status.live_range && probe.needed_offset >= status.live_range->begin;
   const Offset begin = is_live ? status.live_range->begin : find_served_begin(replica_);
-  const Offset available_end = std::min(context_.layout.find_first_missing(probe.stripe, available, begin),
-                                        std::max(available.get_upper_bound(), begin));
-  return HeadState{.available = {begin, available_end},
+  // Only a child whose base lacks skipped bytes waits for their verification here.
+  const RangeSet& skipped = context_.select_reuse_map(probe.needed_offset, probe.literal_end).get_ranges();
+  Offset end = available.get_contiguous_end(begin);
+  if (skipped.contains_value(end)) end = std::max(end, is_live ? status.live_range->end : status.consumed_end);
+  do {
+    end = context_.layout.find_first_missing(probe.stripe, available, skipped.get_contiguous_end(end));
+  } while (skipped.contains_value(end) && end < available.get_upper_bound());
+  return HeadState{.available = {begin, std::min(end, std::max(available.get_upper_bound(), begin))},
                    .leading_end = fetcher_.find_leading_end(status.live_range && !is_live ? BindingRole::kBackfill
                                                                                           : BindingRole::kLive),
                    .is_attached = report_uplink_ && report_uplink_->is_attached(now),

@@ -40,7 +40,7 @@ class MemberSession {
  private:
   void handle_heartbeat(const Heartbeat& heartbeat, MemberIndex origin, TimePoint now);
   void handle_admission(const Admission& admission);
-  void handle_skip(const Skip& skip, MemberIndex origin);
+  void handle_skip(const Skip& skip);
   void close_report_uplink();
   void poll_gateways(PollTimer& timer);
   void poll_reports(PollTimer& timer);

@@ -22,9 +22,11 @@ Fitness ParentRequirement::assess_head(const HeadState& head, Distance distance,
   if (*needed_offset < head.available.begin || (is_out_of_order && !is_held)) return kUnusable;
   // A node must be clearly better to become the parent than to stay it.
   const uint64_t tolerance = is_parent ? margin : margin / 2;
-  if (head.available.end > *needed_offset + (is_parent ? margin / 4 : margin / 2) || (is_held && is_slow)) return kGood;
-  const bool is_far_behind =
-      head.available.end + tolerance < *needed_offset || head.leading_end + tolerance < leading_end;
+  if (reuse_map->count_transmitted({*needed_offset, head.available.end}) > (is_parent ? margin / 4 : margin / 2) ||
+      (is_held && is_slow))
+    return kGood;
+  const bool is_far_behind = reuse_map->count_transmitted({head.available.end, *needed_offset}) > tolerance ||
+                             reuse_map->count_transmitted({head.leading_end, leading_end}) > tolerance;
   const bool is_limiting = head.is_slow && is_relay && (distance != Distance::kHost || !is_striped);
   return is_limiting || is_far_behind || (is_out_of_order && !(is_parent && is_behind)) ? kPoor : kGood;
 }

@@ -14,13 +14,15 @@ enum class Fitness : uint8_t { kGood, kPoor, kUnusable };
 
 /// What a child needs from the parent of one binding.
 struct ParentRequirement {
-  std::optional<Offset> needed_offset;  ///< nullopt for the binding that carries reports.
-  Offset leading_end = 0;               ///< See HeadState.
-  uint64_t margin = 0;                  ///< Positions that differ by less than this count as level.
-  Duration stall_time{};                ///< How long needed_offset has been sent and has not arrived.
-  bool is_relay = false;                ///< The child takes the whole stripe from its parent, at the sender's rate.
-  bool is_behind = false;               ///< needed_offset is more than a margin behind the sender.
-  bool is_slow = false;                 ///< The child is its own limit, so a faster parent would gain it nothing.
+  std::optional<Offset> needed_offset;          ///< nullopt for the binding that carries reports.
+  Offset leading_end = 0;                       ///< See HeadState.
+  uint64_t margin = 0;                          ///< Positions that differ by less than this count as level.
+  Offset literal_end = 0;                       ///< See Request.
+  const ReuseMap* reuse_map = &kEmptyReuseMap;  ///< Measures the margin.
+  Duration stall_time{};                        ///< How long needed_offset has been sent and has not arrived.
+  bool is_relay = false;      ///< The child takes the whole stripe from its parent, at the sender's rate.
+  bool is_behind = false;     ///< needed_offset is more than a margin behind the sender.
+  bool is_slow = false;       ///< The child is its own limit, so a faster parent would gain it nothing.
   bool is_path_slow = false;  ///< The present parent holds much that the child lacks, unlike its other parents.
   bool is_striped = false;    ///< There are other stripes to compare with.
   bool is_dormant = false;

@@ -160,7 +160,8 @@ void ParentSelector::send_probes(const Inputs& inputs) {
     if (candidate.node != parent && (should_probe(candidate) || candidate.first_probe_time) && !candidate.reply) {
       candidate.first_probe_time = candidate.first_probe_time.value_or(inputs.now);
       if (!context_.probe_limiter.allow_probe(candidate.node, inputs.now)) continue;
-      context_.send(candidate.node, Probe{stripe_, probe_token_, role_, inputs.requirement.needed_offset.value_or(0)});
+      context_.send(candidate.node, Probe{stripe_, probe_token_, role_, inputs.requirement.needed_offset.value_or(0),
+                                          inputs.requirement.literal_end});
     }
   }
 }

@@ -13,13 +13,11 @@ constexpr Duration kStorageLatency = 150ms;
 constexpr int kRepairRoundTripCount = 6;
 constexpr uint64_t kMaxSize = 1024 * kMiB;
 constexpr uint64_t kMinRunCount = 96;
-/// Skipped bytes need no RAM, but the frame headers between them do, and verifying them takes time.
-constexpr uint64_t kSkippedBytesPerWindowByte = 128;
 
 }  // namespace
 
-ReceiveWindow::ReceiveWindow(const Replica& replica, uint64_t run_size)
-    : replica_(replica), min_size_(kMinRunCount * run_size) {
+ReceiveWindow::ReceiveWindow(const Replica& replica, const ReuseMap& reuse_map, uint64_t run_size)
+    : replica_(replica), reuse_map_(reuse_map), min_size_(kMinRunCount * run_size) {
   resize({}, {});
 }
 
@@ -29,29 +27,20 @@ void ReceiveWindow::resize(Rate rate, Duration round_trip_time) {
       std::min(rate.get_byte_count(kStorageLatency + kRepairRoundTripCount * round_trip_time), kMaxSize);
   // Shrinks slowly, so that a stall does not make the member drop what it has requested.
   size_ = std::max({failover_size, repair_size, min_size_, size_ - size_ / 256});
-  span_ = size_;
-  const Offset begin = get_live_window().begin;
-  const uint64_t skipped_size = count_skipped({begin, begin + size_ * kSkippedBytesPerWindowByte});
-  // The sender skips only within the window, so while skips arrive and RAM is free, the window anticipates more.
-  const Offset end = replica_.get_received().get_upper_bound();
-  const bool expects_skips =
-      count_skipped({end - std::min(end, size_), end}) > 0 && compute_weighted_size({begin, end}) < size_ / 2;
-  span_ = expects_skips ? size_ * kSkippedBytesPerWindowByte
-                        : size_ + skipped_size - skipped_size / kSkippedBytesPerWindowByte;
 }
 
 Range ReceiveWindow::get_live_window() const {
   const ReplicaStatus& status = replica_.get_status();
   const Offset begin = status.live_range ? status.live_range->end : status.consumed_end;
-  TREECAST_CHECK(begin >= status.consumed_end && span_ <= kSkippedBytesPerWindowByte * size_ + 1);
-  return {begin, begin + span_};
+  TREECAST_CHECK(begin >= status.consumed_end);
+  return {begin, advance_offset(begin, size_)};
 }
 
 Range ReceiveWindow::get_backfill_window() const {
   const ReplicaStatus& status = replica_.get_status();
   if (!status.live_range) return {};
   TREECAST_CHECK(status.live_range->begin <= status.live_range->end);
-  return {status.consumed_end, std::min(status.consumed_end + size_, status.live_range->begin)};
+  return {status.consumed_end, std::min(advance_offset(status.consumed_end, size_), status.live_range->begin)};
 }
 
 Range ReceiveWindow::find_acceptable(Range offsets) const {
@@ -59,16 +48,13 @@ Range ReceiveWindow::find_acceptable(Range offsets) const {
   const uint64_t margin = size_ / 8;
   const Range live = get_live_window();
   if (offsets.end <= get_backfill_window().end + margin) return offsets;
-  return offsets.intersect({live.begin, live.end + margin});
+  if (offsets.begin >= live.begin && reuse_map_.count_transmitted({live.begin, offsets.end}) <= size_) return offsets;
+  return offsets.intersect({live.begin, advance_offset(live.end, margin)});
 }
 
-uint64_t ReceiveWindow::compute_weighted_size(Range offsets) const {
-  const uint64_t skipped_size = count_skipped(offsets);
-  return offsets.size() - skipped_size + skipped_size / kSkippedBytesPerWindowByte;
-}
-
-uint64_t ReceiveWindow::count_skipped(Range offsets) const {
-  return replica_.get_reusable().count_values(offsets.intersect({replica_.get_status().literal_end, kMaxOffset}));
+Offset ReceiveWindow::advance_offset(Offset offset, uint64_t size) const {
+  const uint64_t literal_size = Range{offset, replica_.get_status().literal_end}.size();
+  return size <= literal_size ? offset + size : reuse_map_.advance_offset(offset + literal_size, size - literal_size);
 }
 
 }  // namespace treecast

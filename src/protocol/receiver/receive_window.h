@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/log_store.h"
+#include "protocol/reuse_map.h"
 
 namespace treecast {
 
@@ -11,7 +12,7 @@ namespace treecast {
 /// Without a hole there is only the live window.
 class ReceiveWindow {
  public:
-  ReceiveWindow(const Replica& replica, uint64_t run_size);
+  ReceiveWindow(const Replica& replica, const ReuseMap& reuse_map, uint64_t run_size);
 
   /// Sizes the windows for data that arrives at `rate`, from parents that are up to `round_trip_time` away.
   void resize(Rate rate, Duration round_trip_time);
@@ -24,15 +25,14 @@ class ReceiveWindow {
 
   /// The RAM of one window.
   uint64_t get_size() const { return size_; }
-  /// The size of `offsets` in which skipped bytes, which need no RAM, count at a fraction.
-  uint64_t compute_weighted_size(Range offsets) const;
-  uint64_t count_skipped(Range offsets) const;
 
  private:
+  Offset advance_offset(Offset offset, uint64_t size) const;
+
   const Replica& replica_;
+  const ReuseMap& reuse_map_;
   const uint64_t min_size_;
   uint64_t size_ = 0;
-  uint64_t span_ = 0;  ///< Of the live window, in log bytes.
 };
 
 }  // namespace treecast

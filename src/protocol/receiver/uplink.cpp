@@ -148,15 +148,19 @@ void Uplink::record_head_state(const Heartbeat& heartbeat, TimePoint now) {
   selector_.assess_parent(binding_.get_parent(), heartbeat.head, build_requirement(now));
   obtainable_size_ = 0;
   if (heartbeat.head.available.contains(find_needed_offset())) {
-    visit_gaps(heartbeat.head.available.end,
+    // Above the received bytes, the gaps include skipped ones.
+    const Range tail{received_.get_upper_bound(), std::min(heartbeat.head.available.end, demand_.window.end)};
+    visit_gaps(std::min(tail.end, tail.begin + context_.reuse_map.count_transmitted(tail)),
                [&](Range positions) { return (obtainable_size_ += positions.size()) > 0; });
   }
 }
 
 bool Uplink::is_path_slow(Offset needed_offset) const {
   const bool is_striped = context_.layout.get_stripe_count() > 1;
-  const bool is_trailing = needed_offset + demand_.margin < demand_.leading_end &&
-                           binding_.get_head_state().available.contains(needed_offset + demand_.margin / 2);
+  const ReuseMap& reuse_map = context_.select_reuse_map(needed_offset, demand_.literal_end);
+  const bool is_trailing =
+      reuse_map.count_transmitted({needed_offset, demand_.leading_end}) > demand_.margin &&
+      binding_.get_head_state().available.contains(reuse_map.advance_offset(needed_offset, demand_.margin / 2));
   const bool is_backlogged = demand_.is_relay && obtainable_size_ > std::max(get_rate().get_byte_count(kMaxBacklogTime),
                                                                              2 * context_.layout.get_run_size());
   // With a single stripe, only another parent can show whether the member's own link is the slow one.
@@ -167,13 +171,16 @@ bool Uplink::is_path_slow(Offset needed_offset) const {
 ParentRequirement Uplink::build_requirement(TimePoint now) const {
   if (role_ == BindingRole::kReport) return {.is_dormant = demand_.is_dormant};
   const Offset needed_offset = find_needed_offset();
+  const ReuseMap& reuse_map = context_.select_reuse_map(needed_offset, demand_.literal_end);
   return {.needed_offset = needed_offset,
           .leading_end = demand_.leading_end,
           .margin = demand_.margin,
+          .literal_end = demand_.literal_end,
+          .reuse_map = &reuse_map,
           .stall_time = stall_.get_duration(now),
           .is_relay = demand_.is_relay && !demand_.is_slow,
-          .is_behind = needed_offset + demand_.margin < context_.sender.sent_end || !context_.is_active() ||
-                       role_ == BindingRole::kBackfill,
+          .is_behind = reuse_map.count_transmitted({needed_offset, context_.sender.sent_end}) > demand_.margin ||
+                       !context_.is_active() || role_ == BindingRole::kBackfill,
           .is_slow = demand_.is_slow,
           .is_path_slow = is_path_slow(needed_offset),
           .is_striped = context_.layout.get_stripe_count() > 1,
@@ -296,6 +303,7 @@ uint32_t Uplink::send_request(const ScheduledRequest& scheduled, TimePoint now) 
                   .flow_limit = demand_.window.end - demand_.window.size() / 8,
                   .received_end = received_.get_upper_bound(),
                   .literal_end = demand_.literal_end,
+                  .reuse_end = context_.reuse_map.get_end(),
                   .is_relay = demand_.is_relay,
                   .role = role_,
                   .reception = demand_.reception,

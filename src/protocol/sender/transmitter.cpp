@@ -15,8 +15,8 @@ constexpr uint32_t kMaxBatchesPerPoll = 32;
 
 }  // namespace
 
-Transmitter::Transmitter(const TransferContext& context, const RepairHead& head,
-                         const std::vector<MemberRecord>& members, LogSource& source)
+Transmitter::Transmitter(TransferContext& context, const RepairHead& head, const std::vector<MemberRecord>& members,
+                         LogSource& source)
     : context_(context),
       head_(head),
       members_(members),
@@ -50,6 +50,7 @@ void Transmitter::poll(const RateGovernor::Decision& decision, uint32_t min_pack
       context_.get_announcement().transfer.log_begin + kSmallLogRunCount * context_.layout.get_run_size();
   if (status.final_digest && status.produced_end <= small_log_end) advance(status.produced_end);
 
+  if (is_started_) extend_reuse_map();
   uint32_t batch_count = 0;
   while (is_started_ && send_next(decision, min_packet_size, timer)) {
     if (++batch_count < kMaxBatchesPerPoll) continue;
@@ -61,11 +62,12 @@ void Transmitter::poll(const RateGovernor::Decision& decision, uint32_t min_pack
   group_.advance_sent_end(sent_end_);
   group_.poll(is_started_ && is_idle_, timer);
 
-  const uint64_t read_ahead_size = !source_.get_reusable().empty() ? kMaxReadAheadSize
-                                                                   : std::clamp(decision.rate.get_byte_count(250ms),
-                                                                                kMinReadAheadSize, kMaxReadAheadSize);
-  const uint64_t skipped_size = source_.get_reusable().count_values({sent_end_, kMaxOffset});
-  read_ahead_end_ = std::max(read_ahead_end_, sent_end_ + skipped_size + read_ahead_size);
+  const ReuseMap& reuse_map = context_.reuse_map;
+  const uint64_t min_size = source_.get_reusable().empty() ? kMinReadAheadSize : kMaxReadAheadSize;
+  const uint64_t read_ahead_size = std::clamp(decision.rate.get_byte_count(250ms), min_size, kMaxReadAheadSize);
+  // Before the start, the reuse map is empty.
+  const uint64_t unmapped_size = source_.get_reusable().count_values({mapped_end_, kMaxOffset});
+  read_ahead_end_ = std::max(read_ahead_end_, reuse_map.advance_offset(sent_end_, read_ahead_size) + unmapped_size);
   source_.set_read_ahead_end(read_ahead_end_);
 }
 
@@ -95,9 +97,8 @@ bool Transmitter::send_next(const RateGovernor::Decision& decision, uint32_t min
   const Range unsent{sent_end_, get_sendable_end()};
   if (!unsent.empty() && sent_end_ >= flow_limit_) update_flow_limit(timer.now);
   if (unsent.empty() || sent_end_ >= flow_limit_) return false;
-  const Range skipped = source_.get_reusable().find_first_overlap(unsent);
-  if (!skipped.empty() && skipped.begin == sent_end_) {
-    if (group_.has_active_stripes()) context_.send_to_group(Skip{{skipped}});
+  const Range skipped = context_.reuse_map.get_ranges().find_first_overlap(unsent);
+  if (skipped.contains(sent_end_)) {
     context_.environment.counters.reused_bytes += skipped.size();
     sent_end_ = skipped.end;
     return true;
@@ -120,6 +121,18 @@ bool Transmitter::send_next(const RateGovernor::Decision& decision, uint32_t min
   pacer_.record_transmission(batch.size(), decision.rate, timer.now);
   advance(batch.end);
   return true;
+}
+
+void Transmitter::extend_reuse_map() {
+  ReuseMap& reuse_map = context_.reuse_map;
+  Range range{0, std::exchange(mapped_end_, source_.get_status().produced_end)};
+  while (!(range = source_.get_reusable().find_first_overlap({range.end, mapped_end_})).empty())
+    reuse_map.append_range(range);
+  for (Offset& end = context_.sender.reuse_end; end < reuse_map.get_end();) {
+    Skip skip = reuse_map.build_skip(end, compute_list_capacity(context_.get_announcement().max_packet_size));
+    end = skip.ranges.get_upper_bound();
+    if (group_.has_active_stripes()) context_.send_to_group(std::move(skip));
+  }
 }
 
 Offset Transmitter::get_sendable_end() const {

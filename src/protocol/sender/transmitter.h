@@ -7,10 +7,10 @@
 namespace treecast {
 
 /// Paces the log out for the first time: sends each run to the group, or releases it to the stripe's child by
-/// advancing the sent offset, and replaces reusable ranges with Skip messages.
+/// advancing the sent offset, and adds the source's reusable ranges to the context's reuse map.
 class Transmitter {
  public:
-  Transmitter(const TransferContext& context, const RepairHead& head, const std::vector<MemberRecord>& members,
+  Transmitter(TransferContext& context, const RepairHead& head, const std::vector<MemberRecord>& members,
               LogSource& source);
 
   /// Until this call only a log of a few runs is released. Continues from what the children hold.
@@ -39,11 +39,12 @@ class Transmitter {
  private:
   /// Returns false if nothing more can be sent in this poll.
   bool send_next(const RateGovernor::Decision& decision, uint32_t min_packet_size, PollTimer& timer);
+  void extend_reuse_map();
   Offset get_sendable_end() const;
   void update_flow_limit(TimePoint now);
   void advance(Offset end);
 
-  const TransferContext& context_;
+  TransferContext& context_;
   const RepairHead& head_;
   const std::vector<MemberRecord>& members_;
   LogSource& source_;
@@ -55,6 +56,7 @@ class Transmitter {
   bool is_idle_ = false;
   Offset resume_offset_;  ///< Bytes below it are served on request only.
   Offset sent_end_ = 0;
+  Offset mapped_end_ = 0;  ///< The reuse map is final below this offset.
   Offset flow_limit_ = 0;
   uint64_t spool_window_ = kMaxOffset;
   Offset read_ahead_end_ = 0;

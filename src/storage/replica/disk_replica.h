@@ -26,7 +26,6 @@ class DiskReplica final : public Replica {
   bool is_publishing(const TransferIdentity& transfer) const;
 
   const RangeSet& get_available() const override { return context_.window.get_available(); }
-  const RangeSet& get_reusable() const override { return context_.window.get_reusable(); }
   bool prefetch(Range range) override;
   void read(Offset offset, MutableByteView output) override;
   void set_cache_begin(Offset offset) override { context_.window.set_cache_begin(offset); }

@@ -38,7 +38,6 @@ uint64_t LogWindow::write(Range range, ByteView payload) {
 }
 
 void LogWindow::skip(Range range) {
-  reusable_.insert(range);
   for (Range gap = received_.find_first_gap(range); !gap.empty();) {
     const Range accepted = rejected_.find_first_gap(gap);
     for (RangeSet* set : {&received_, &skipped_, &unresolved_}) set->insert(accepted);

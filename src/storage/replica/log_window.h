@@ -23,7 +23,6 @@ class LogWindow {
   /// See Replica and LogReader.
   const RangeSet& get_received() const { return received_; }
   const RangeSet& get_available() const { return available_; }
-  const RangeSet& get_reusable() const { return reusable_; }
   /// Bytes in RAM, from any source.
   const RangeSet& get_resident() const { return resident_; }
   /// Bytes that the sink holds, re-verified or not, and trimmed bytes.
@@ -85,7 +84,6 @@ class LogWindow {
   RangeSet received_;
   RangeSet available_;
   RangeSet unreadable_;  ///< Would be available, had a read not failed.
-  RangeSet reusable_;
   RangeSet resident_;
   RangeSet stored_;
   RangeSet unloaded_;

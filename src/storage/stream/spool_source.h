@@ -17,7 +17,6 @@ class SpoolSource final : public StreamSource {
               const StreamRequest& stream);
 
   const RangeSet& get_available() const override { return cache_.get_available(); }
-  const RangeSet& get_reusable() const override { return no_ranges_; }
   bool prefetch(Range range) override { return cache_.prefetch(range); }
   void read(Offset offset, MutableByteView output) override { cache_.read(offset, output); }
   void set_cache_begin(Offset offset) override { cache_.set_cache_begin(offset); }
@@ -65,7 +64,6 @@ class SpoolSource final : public StreamSource {
   const FrameBuilder builder_;
   const uint64_t buffer_size_;
   const bool has_stored_trailer_;
-  const RangeSet no_ranges_;
   SourceStatus status_;
   SourceCache cache_;
   /// Consecutive, from the last one at or below the release point to produced_end. Never empty.

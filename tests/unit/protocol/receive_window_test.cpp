@@ -7,10 +7,9 @@ namespace {
 
 struct StubReplica final : Replica {
   const ReplicaStatus& get_status() const override { return status; }
-  const RangeSet& get_reusable() const override { return skipped; }
-  const RangeSet& get_received() const override { return skipped; }
-  const RangeSet& get_stored() const override { return skipped; }
-  const RangeSet& get_available() const override { return skipped; }
+  const RangeSet& get_stored() const override { return received; }
+  const RangeSet& get_received() const override { return received; }
+  const RangeSet& get_available() const override { return received; }
   bool prefetch(Range) override { return false; }
   void read(Offset, MutableByteView) override {}
   void set_cache_begin(Offset) override {}
@@ -21,14 +20,15 @@ struct StubReplica final : Replica {
   void save_notice(const Signed<Notice>&) override {}
 
   ReplicaStatus status;
-  RangeSet skipped;
+  RangeSet received;
 };
 
 struct ReceiveWindowTest : testing::Test {
   bool is_acceptable(Offset offset) const { return !window.find_acceptable(Range::from_value(offset)).empty(); }
 
   StubReplica replica;
-  ReceiveWindow window{replica, 1000};
+  ReuseMap reuse_map;
+  ReceiveWindow window{replica, reuse_map, 1000};
 };
 
 TEST_F(ReceiveWindowTest, SizeFollowsRateAndRoundTrip) {
@@ -64,20 +64,16 @@ TEST_F(ReceiveWindowTest, AcceptsBytesAtBothCursorsAndNoneBetween) {
   EXPECT_EQ(window.get_backfill_window().end, 1'000'000);
 }
 
-TEST_F(ReceiveWindowTest, SkippedBytesExtendTheWindow) {
-  replica.skipped.insert({0, 160'000});
-  window.resize({}, {});
-  EXPECT_EQ(window.get_live_window().end, 128 * 96'000);
-  replica.skipped.insert({0, 8'000'000});  // Counts as over half of the window, so no further skips are anticipated.
-  window.resize({}, {});
-  EXPECT_EQ(window.get_live_window().end, 96'000 + 8'000'000 - 8'000'000 / 128);
+TEST_F(ReceiveWindowTest, SkippedBytesTakeNoWindow) {
+  reuse_map.append_range({1000, 8'000'000'000});
+  EXPECT_EQ(window.get_live_window().end, 8'000'095'000);
 }
 
-TEST_F(ReceiveWindowTest, FullyExtendedWindowCanShrink) {
-  replica.skipped.insert({0, 1000});
-  window.resize(Rate::from_mbit(80), {});
-  window.resize({}, {});
-  EXPECT_LT(window.get_live_window().end, 128 * uint64_t{25'000'000});
+TEST_F(ReceiveWindowTest, AcceptsButDoesNotRequestBytesBehindALostSkip) {
+  reuse_map.advance_announced_end(8'000'000);
+  EXPECT_EQ(window.get_live_window().end, 96'000);
+  EXPECT_TRUE(is_acceptable(8'050'000));
+  EXPECT_FALSE(is_acceptable(8'500'000));
 }
 
 }  // namespace

@@ -14,7 +14,6 @@ constexpr size_t kBacklogSize = 200;
 class PatternLog final : public LogReader {
  public:
   const RangeSet& get_available() const override { return ranges_; }
-  const RangeSet& get_reusable() const override { return ranges_; }
   bool prefetch(Range) override { return true; }
   void read(Offset offset, MutableByteView output) override {
     for (uint8_t& byte : output) byte = static_cast<uint8_t>(offset++ % 251);

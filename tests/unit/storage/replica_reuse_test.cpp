@@ -25,7 +25,6 @@ TEST_F(ReplicaReuseTest, FetchesOnlyTheChunksThatTheBaseLacks) {
     EXPECT_EQ(process.fetch_missing(next_.content_ranges), metadata_size_ + 1'500);
     EXPECT_EQ(process.get_status().reused_byte_count, 10'000U);
     EXPECT_EQ(process.get_status().literal_end, next_.content_ranges.get_upper_bound());
-    EXPECT_EQ(process.get_replica().get_reusable(), next_.content_ranges);
     EXPECT_EQ(process.read(next_.get_range()), next_.log);
     expect_published(disk, next_);
     expect_published(disk, transfer_);
