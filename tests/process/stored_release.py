@@ -1,14 +1,6 @@
-"""The directories that release 0.1.0 left on a sender and three receivers, and the program that generated them.
+"""The directories that earlier releases left on two senders and three receivers.
 
-    TREECAST_BINARY=PATH_OF_0.1.0 PYTHONPATH=. python3 tests/process/stored_release.py
-
-| Name        | State                                                                   |
-| reference   | v1 everywhere; v2 delivered while the last receiver was down            |
-| rolled-back | v1, v2, and a rollback to v1                                            |
-| cancelled   | v1, and a cancelled push of v2                                          |
-| interrupted | The sender of v1 was killed after an operator ejected the last receiver |
-| finished    | A stream that ended                                                     |
-| unfinished  | A stream whose sender was killed                                        |
+generate_stored_release.py creates the archives, and lists what they hold.
 """
 
 import contextlib
@@ -25,9 +17,12 @@ from tools.testbed.nodes import run_treecast
 from tools.testbed.polling import wait_until
 from tools.testbed.spec import ClusterSpec, DataPath
 
-ARCHIVE_PATH = Path(__file__).with_name("fixtures") / "release-0.1.0.tar.xz"
 PORT = 19400
 BLOCK_SIZE = 4096
+
+
+def get_archive_path(release):
+    return Path(__file__).with_name("fixtures") / f"release-{release}.tar.xz"
 
 
 def generate_content(tag, block_count):
@@ -65,12 +60,44 @@ class StoredCluster(Cluster):
     def run_sender_command(self, *arguments):
         return run_treecast(*arguments, "--state-dir", self.directory / "state")
 
-    def unpack_archive(self):
+    def start_operation(self, command, dataset, *options, state_name="state"):
+        arguments = [command, "--dataset", dataset, *options]
+        return self.start_sender(dataset, arguments, state_directory=self.directory / state_name)
+
+    def start_other_stream(self, name, *options):
+        """Like start_stream, with the state directory other-state."""
+        read_descriptor, write_descriptor = os.pipe()
+        state_directory = self.directory / "other-state"
+        sender = self.start_sender(name, ["stream", name, *options], open(read_descriptor, "rb"), state_directory)
+        return sender, self.resources.enter_context(open(write_descriptor, "wb", buffering=0))
+
+    def unpack_archive(self, release):
         """Unpacks the directories, and edits the stored inode numbers and change times to match the new files.
 
-        An upgrade keeps both, but unpacking cannot. The edited records stay in the format of 0.1.0.
+        An upgrade keeps both, but unpacking cannot. The edited records stay in the format of `release`.
         """
-        subprocess.run(["tar", "-xpf", ARCHIVE_PATH, "--no-same-owner", "-C", self.directory], check=True)
+        subprocess.run(["tar", "-xpf", get_archive_path(release), "--no-same-owner", "-C", self.directory], check=True)
+        if release == "0.1.0":
+            return self._edit_version1_records()
+        self._append_link_intervals()
+        for dataset, source_name in (("interrupted", "large"), ("generated", "v2")):
+            path = self.directory / "state" / "datasets" / dataset / "transfer"
+            stored_digest = self.get_source(f"{source_name}.change-digest").read_bytes()
+            body = read_record(path).replace(stored_digest, compute_change_digest(self.get_source(source_name)))
+            path.write_bytes(encode_record(body))
+
+    def _append_link_intervals(self):
+        """Records each file's new change time as the result of a hard link, so that the snapshots need no edit."""
+        for root in self.directory.glob("data/*/datasets/*"):
+            body = b""
+            for status in map(Path.stat, root.glob("versions/*/*")):
+                interval = encode_varints(1 << 3, status.st_ino, 3 << 3, status.st_ctime_ns + 1)
+                body += encode_varints(1 << 3 | 2, len(interval)) + interval
+            if body:
+                with (root / "links").open("ab") as journal:
+                    journal.write(encode_record(body))
+
+    def _edit_version1_records(self):
         for record_path in self.directory.glob("data/*/datasets/*/labels/*/record"):
             root = record_path.parents[2]
             transfer_id = int.from_bytes(read_record(record_path)[:8], "little")
@@ -78,13 +105,15 @@ class StoredCluster(Cluster):
             manifest = split_sized_bytes(read_record(snapshot_path))
             times = [status.st_ctime_ns for status in stat_files(root / "versions" / record_path.parent.name)]
             write_record(snapshot_path, encode_varints(len(manifest)) + manifest + encode_varints(len(times), *times))
-
-        statuses = stat_files(self.get_source("large"))
-        stamps = b"".join(encode_varints(status.st_ino, status.st_ctime_ns) for status in statuses)
-        change_digest = hashlib.sha256(encode_varints(len(statuses)) + stamps).digest()
         transfer_path = self.directory / "state" / "datasets" / "interrupted" / "transfer"
-        tail = change_digest + encode_varints(0, 0)  # No delivered and no abandoned transfer.
+        tail = compute_change_digest(self.get_source("large")) + encode_varints(0, 0)  # No other transfer is listed.
         write_record(transfer_path, read_record(transfer_path)[: -len(tail)] + tail)
+
+
+def compute_change_digest(directory):
+    statuses = stat_files(directory)
+    stamps = b"".join(encode_varints(status.st_ino, status.st_ctime_ns) for status in statuses)
+    return hashlib.sha256(encode_varints(len(statuses)) + stamps).digest()
 
 
 def stat_files(directory):
@@ -112,7 +141,13 @@ def read_record(path):
     return split_sized_bytes(path.read_bytes()[8:])
 
 
+def encode_record(body):
+    """Returns a record of format 2."""
+    return b"TCR2" + (zlib.crc32(body) ^ 0xFFFFFFFF).to_bytes(4, "little") + encode_varints(len(body)) + body
+
+
 def write_record(path, body):
+    """Writes a record of format 1."""
     path.write_bytes(b"TCR1" + zlib.crc32(body).to_bytes(4, "little") + encode_varints(len(body)) + body)
 
 
@@ -121,59 +156,3 @@ def write_source(directory, contents):
     for name, content in contents.items():
         (directory / name).write_bytes(content)
     return directory
-
-
-def wait_for_durable_offset(cluster, name, version, offset):
-    def is_stored():
-        transfers = [receiver.get_transfer(name, version) for receiver in cluster.receivers]
-        return all(transfer.get("durable_offset", 0) >= offset for transfer in transfers)
-
-    wait_until(is_stored, f"every receiver holds {offset} bytes of {name}")
-
-
-def generate_directories(cluster):
-    files = {"empty": b"", "genome": generate_content("genome", 300), "index": generate_content("old index", 20)}
-    first = write_source(cluster.get_source("v1"), files)
-    second = write_source(cluster.get_source("v2"), files | {"index": generate_content("new index", 20)})
-    large = write_source(cluster.get_source("large"), {"reads": generate_content("reads", 1000)})
-    cluster.start_receivers()
-    for dataset in ("reference", "rolled-back", "cancelled"):
-        cluster.start_send(first, dataset, "--version", "v1").wait_for_report()
-    cluster.start_send(second, "rolled-back", "--version", "v2").wait_for_report()
-    cluster.start_sender("rolled-back", ["rollback", "--dataset", "rolled-back", "--version", "v1"]).wait_for_report()
-
-    sender = cluster.start_send(large, "cancelled", "--version", "v2", "--max-rate", "4mbit")
-    wait_for_durable_offset(cluster, "cancelled", "v2", 1)
-    cluster.run_sender_command("cancel", "cancelled").check_returncode()
-    sender.wait_for_report(1)
-
-    sender = cluster.start_send(large, "interrupted", "--version", "v1", "--max-rate", "4mbit")
-    wait_for_durable_offset(cluster, "interrupted", "v1", 1_500_000)
-    last = cluster.receivers[-1]
-    cluster.run_sender_command("eject", "interrupted", last.name).check_returncode()
-    wait_until(lambda: last.get_transfer("interrupted")["state"] == "ejected", "the notice has arrived")
-    sender.kill()
-
-    sender, sender_input = cluster.start_stream("finished")
-    sender_input.write(STREAM_CONTENT)
-    sender_input.close()
-    sender.wait_for_report()
-    sender, sender_input = cluster.start_stream("unfinished")
-    sender_input.write(STREAM_CONTENT)
-    wait_for_durable_offset(cluster, "unfinished", None, len(STREAM_CONTENT))
-    sender.kill()
-
-    last.process.terminate()
-    cluster.start_send(second, "reference", "--version", "v2", "--eject-after", "5s").wait_for_report(3)
-    for receiver in cluster.receivers[:-1]:
-        receiver.process.terminate()
-
-
-if __name__ == "__main__":
-    if "0.1.0" not in run_treecast("--version").stdout:
-        raise SystemExit("TREECAST_BINARY must be release 0.1.0")
-    os.umask(0o022)
-    with StoredCluster() as stored_cluster:
-        generate_directories(stored_cluster)
-        options = ["--format=posix", "--numeric-owner", "--exclude=control.sock", "-C", stored_cluster.directory]
-        subprocess.run(["tar", "-cJf", ARCHIVE_PATH, *options, "keys", "data", "state", "sources"], check=True)

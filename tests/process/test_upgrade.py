@@ -1,4 +1,4 @@
-"""The current binary opens everything that release 0.1.0 stored. stored_release.py describes the directories."""
+"""The current binary opens the transfers that earlier releases stored. generate_stored_release.py lists them."""
 
 import json
 
@@ -13,10 +13,10 @@ PUBLISHED_VERSIONS = [(name, label) for name in ("reference", "rolled-back") for
 PUBLISHED_VERSIONS.append(("cancelled", "v1"))
 
 
-@pytest.fixture
-def cluster(tmp_path):
+@pytest.fixture(params=["0.1.0", "0.2.0"])
+def cluster(request, tmp_path):
     with StoredCluster(tmp_path) as stored_cluster:
-        stored_cluster.unpack_archive()
+        stored_cluster.unpack_archive(request.param)
         yield stored_cluster
 
 
@@ -39,7 +39,7 @@ def check_stored_data(cluster):
     assert unfinished.stdout_pipe.read(len(STREAM_CONTENT)) == STREAM_CONTENT and unfinished.is_running()
     unfinished.kill()
     names = {transfer["name"] for transfer in receiver.read_stored_status()["transfers"]}
-    assert names == {"reference", "rolled-back", "cancelled", "interrupted", "finished", "unfinished"}
+    assert names >= {"reference", "rolled-back", "cancelled", "interrupted", "finished", "unfinished"}
 
 
 def test_gates_and_streams_stay_open_before_and_after_the_receiver_restarts(cluster):
