@@ -5,10 +5,11 @@
 namespace treecast {
 namespace {
 
-/// The base delay may rise by one part in this many of the elapsed time, which covers the drift between two clocks.
-constexpr int kClockDriftDivisor = 4000;
+/// Long enough for the path's own queue to empty once.
+constexpr Duration kDriftPeriod = 1s;
 constexpr Duration kMaxDelayChange = 3s;
 constexpr Duration kMaxReorderingExtent = 80ms;
+/// A sample is longer where the delay varies, because that distorts its arrival interval.
 constexpr Duration kMinSampleInterval = 30ms;
 constexpr uint32_t kMinSampleBatchCount = 6;
 constexpr Duration kMinOutageTime = 200ms;
@@ -20,18 +21,22 @@ void PathMonitor::record_message(Timestamp timestamp, TimePoint now) {
   if (!clock_difference_) {
     clock_difference_ = to_timestamp(now) - timestamp;
     latest_timestamp_ = timestamp;
-    drift_time_ = now;
+    drift_time_ = period_start_time_ = now;
   }
-  record_delay(timestamp, now);
+  record_delay(timestamp, is_after(latest_timestamp_, timestamp), now);
 }
 
 void PathMonitor::record_data(const DataHeader& header, uint64_t payload_size, TimePoint now) {
   if (!clock_difference_ || std::chrono::abs(compute_delay(header.timestamp, now) - latest_delay_) > kMaxDelayChange) {
     return;
   }
-  if (record_delay(header.timestamp, now) && header.path_count != batch_.path_count) {
-    record_batch({header.timestamp, header.path_count, now});
-  }
+  // The timestamps of a group's back-to-back batches overlap, so only path_count orders those.
+  const auto count_change = static_cast<int16_t>(header.path_count - batch_.path_count);
+  const bool is_adjacent =
+      count_change != 0 && std::chrono::abs(subtract_timestamps(header.timestamp, batch_.timestamp)) < 1ms;
+  const bool is_overtaken = is_adjacent ? count_change < 0 : is_after(latest_timestamp_, header.timestamp);
+  record_delay(header.timestamp, is_overtaken, now);
+  if (!is_overtaken && count_change != 0) record_batch({header.timestamp, header.path_count, now});
   sample_.received_size += payload_size;
   batch_.received_size += payload_size;
 }
@@ -42,21 +47,32 @@ Duration PathMonitor::compute_delay(Timestamp timestamp, TimePoint now) const {
   return subtract_timestamps(to_timestamp(now) - timestamp, clock_difference_.value_or(0));
 }
 
-bool PathMonitor::record_delay(Timestamp timestamp, TimePoint now) {
-  const Duration drift = std::chrono::floor<std::chrono::microseconds>((now - drift_time_) / kClockDriftDivisor);
-  drift_time_ += drift * kClockDriftDivisor;
-  const Duration base_change = std::min(compute_delay(timestamp, now), drift);
+void PathMonitor::update_base_delay(Duration delay, TimePoint now) {
+  const auto drift = std::chrono::floor<std::chrono::microseconds>((now - drift_time_) * clock_drift_);
+  drift_time_ += std::chrono::floor<Duration>(drift / clock_drift_);
+  const Duration base_change = std::min<Duration>(delay, drift);
   clock_difference_ = clock_difference_.value_or(0) + static_cast<Timestamp>(base_change / 1us);
+  period_min_delay_ = std::min(period_min_delay_, delay) - base_change;
+  previous_min_delay_ -= base_change;
   latest_delay_ -= base_change;
+  if (now - period_start_time_ < kDriftPeriod) return;
+  // Drift raises the minimum delay in every period. The queue of other traffic raises it once.
+  const double slope = to_seconds(period_min_delay_ - previous_min_delay_) / to_seconds(now - period_start_time_);
+  clock_drift_ = std::clamp(2 * slope, kMinClockDrift, kMaxClockDrift);
+  previous_min_delay_ = std::exchange(period_min_delay_, kMaxDelayChange);
+  period_start_time_ = now;
+}
+
+void PathMonitor::record_delay(Timestamp timestamp, bool is_overtaken, TimePoint now) {
+  update_base_delay(compute_delay(timestamp, now), now);
   const Duration delay = compute_delay(timestamp, now);
   sample_.queueing_delay = std::min(sample_.queueing_delay, delay);
-  if (is_after(latest_timestamp_, timestamp)) {
+  if (is_overtaken) {
     reordering_extent_ = std::clamp(delay - latest_delay_, reordering_extent_, kMaxReorderingExtent);
-    return false;
+    return;
   }
   latest_timestamp_ = timestamp;
   latest_delay_ = delay;
-  return true;
 }
 
 void PathMonitor::record_batch(const Batch& batch) {
@@ -73,6 +89,7 @@ void PathMonitor::record_batch(const Batch& batch) {
     return restart_sample();
   }
   jitter_ += (std::chrono::abs(arrival_interval - send_interval) - jitter_) / kAveragedBatchCount;
+  delay_range_.add_delay(latest_delay_);
   loss_sample_size_ = std::min(loss_sample_size_, kMiB) + sent_size;
   loss_ += (static_cast<double>(sent_size) * (1 - loss_) - static_cast<double>(previous.received_size)) /
            static_cast<double>(loss_sample_size_);
@@ -83,7 +100,8 @@ void PathMonitor::record_batch(const Batch& batch) {
   largest_gap_size_ = std::max(largest_gap_size_, gap_size);
   if (gap_size > 0) mean_gap_size_ = (mean_gap_size_ * (kAveragedBatchCount - 1) + gap_size) / kAveragedBatchCount;
   if (++sample_batch_count_ < kMinSampleBatchCount ||
-      std::min(sample_.send_interval, sample_.arrival_interval) < kMinSampleInterval) {
+      std::min(sample_.send_interval, sample_.arrival_interval) <
+          std::clamp<Duration>(delay_variation_ * 5, kMinSampleInterval, 4 * kMinSampleInterval)) {
     return;
   }
   // Congestion drops packets all through a sample. One long gap is a burst of loss, or a full socket during a pause.
@@ -92,6 +110,8 @@ void PathMonitor::record_batch(const Batch& batch) {
                sample_.sent_size);
   sample_.gap_size = mean_gap_size_;
   sample_.jitter = jitter_;
+  delay_variation_ += (std::min(delay_range_.max_rise, delay_range_.max_fall) - delay_variation_) / 8;
+  sample_.delay_variation = delay_variation_;
   complete_sample_ = sample_;
   reordering_extent_ -= reordering_extent_ / 64;
   restart_sample();
@@ -101,6 +121,14 @@ void PathMonitor::restart_sample() {
   sample_ = {.queueing_delay = kNoDelay};
   sample_batch_count_ = 0;
   largest_gap_size_ = 0;
+  delay_range_ = {latest_delay_, latest_delay_};
+}
+
+void PathMonitor::DelayRange::add_delay(Duration delay) {
+  min_delay = std::min(min_delay, delay);
+  max_delay = std::max(max_delay, delay);
+  max_rise = std::max(max_rise, delay - min_delay);
+  max_fall = std::max(max_fall, max_delay - delay);
 }
 
 }  // namespace treecast

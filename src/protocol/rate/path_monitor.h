@@ -14,6 +14,7 @@ struct PathSample {
   uint64_t gap_size = 0;       ///< The mean size of a loss, which tells how much the lost fraction varies by chance.
   Duration queueing_delay{};   ///< The sample's minimum, so that only a standing queue counts.
   Duration jitter{};           ///< The mean change in delay from one batch to the next, as in RFC 3550.
+  Duration delay_variation{};  ///< The mean of how far the delay both rises and falls within a sample.
 };
 
 /// Measures the delivery, delay and reordering of the packets from one parent or one group source.
@@ -36,6 +37,9 @@ class PathMonitor {
 
  private:
   static constexpr Duration kNoDelay = Duration::max();
+  static constexpr double kMinClockDrift = 250e-6;
+  /// NTP slews each of two clocks by up to 500 ppm.
+  static constexpr double kMaxClockDrift = 1200e-6;
 
   /// The first packet that arrived of a batch.
   struct Batch {
@@ -45,9 +49,19 @@ class PathMonitor {
     uint64_t received_size = 0;
   };
 
+  /// The delays of a sample's batches.
+  struct DelayRange {
+    Duration min_delay{};
+    Duration max_delay{};
+    Duration max_rise{};
+    Duration max_fall{};
+
+    void add_delay(Duration delay);
+  };
+
   Duration compute_delay(Timestamp timestamp, TimePoint now) const;
-  /// Returns false for a packet that a later one has overtaken.
-  bool record_delay(Timestamp timestamp, TimePoint now);
+  void update_base_delay(Duration delay, TimePoint now);
+  void record_delay(Timestamp timestamp, bool is_overtaken, TimePoint now);
   void record_batch(const Batch& batch);
   void restart_sample();
 
@@ -58,10 +72,16 @@ class PathMonitor {
   Duration jitter_{};
   double loss_ = 0;
   uint64_t loss_sample_size_ = 0;
-  TimePoint drift_time_;  ///< Up to which clock_difference_ has been raised for drift.
+  TimePoint drift_time_;                 ///< Up to which clock_difference_ has been raised for drift.
+  double clock_drift_ = kMinClockDrift;  ///< The rate at which clock_difference_ may rise.
+  TimePoint period_start_time_;
+  Duration period_min_delay_{};
+  Duration previous_min_delay_{};
 
   Batch batch_;
   PathSample sample_;
+  DelayRange delay_range_;
+  Duration delay_variation_{};
   uint64_t largest_gap_size_ = 0;
   uint64_t mean_gap_size_ = 0;
   uint32_t sample_batch_count_ = 0;

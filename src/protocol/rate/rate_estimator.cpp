@@ -16,7 +16,7 @@ constexpr double kRampFactor = 1.5;
 constexpr Duration kBackfillDelayTarget = 500us;
 constexpr Duration kSourceDelayTarget = 1ms;
 constexpr Duration kRelayDelayTarget = 6ms;
-constexpr Duration kStreamDelayTarget = 25ms;
+constexpr Duration kStreamDelayTarget = 15ms;
 /// An episode of the sender's own paths lasts until the queue is nearly empty, as far as jitter lets that be seen.
 constexpr Duration kMaxHysteresis = 2ms;
 constexpr double kMaxDrainShare = 0.25;
@@ -32,6 +32,7 @@ constexpr Duration kHeadroomHalvingTime = 25ms;
 constexpr double kInitialRandomLoss = 0.05;
 constexpr double kMaxRandomLoss = 0.5;
 constexpr double kLossMargin = 0.01;
+constexpr double kMaxExcessGapCount = 6;
 
 /// A queue is certainly the path's own if less than this share of the sent rate passes, or if it is this long.
 constexpr double kOverloadShare = 0.85;
@@ -54,11 +55,13 @@ RateEstimator::RateEstimator(TrafficClass traffic_class, double share)
       estimate_{kInitialRate * share},
       headroom_(kMaxHeadroom),
       gain_(1 + kMaxHeadroom),
-      random_loss_(kInitialRandomLoss) {}
+      random_loss_(kInitialRandomLoss),
+      max_random_loss_(kInitialRandomLoss),
+      low_loss_rate_(estimate_.rate) {}
 
 void RateEstimator::add_sample(const PathSample& sample, uint32_t packet_size, Rate fair_rate) {
   update_averages(sample);
-  const bool is_lossy = has_excess_loss(std::max<uint64_t>(sample.gap_size, packet_size));
+  const bool is_lossy = detect_excess_loss(sample, packet_size);
   const Duration delay_target = compute_delay_target(sample, packet_size);
   const bool is_draining = congested_time_ > 0s && traffic_class_ == TrafficClass::kSource;
   const Duration hysteresis = is_draining ? std::min(delay_target * 3 / 4, kMaxHysteresis) : 0s;
@@ -74,14 +77,18 @@ void RateEstimator::add_sample(const PathSample& sample, uint32_t packet_size, R
   } else {
     increase_rate(sample.arrival_interval, balance);
   }
-  if ((!has_queue && sent_rate_ < episode_rate_) || loss_ < random_loss_ / 4) {
-    random_loss_ = std::min(update_average(random_loss_, loss_, sample.arrival_interval, kLongPeriod), kMaxRandomLoss);
-  }
+  update_random_loss(sample.arrival_interval, has_queue);
+  overload_.update(get_passed_rate() < sent_rate_ * kOverloadShare, sample.arrival_interval);
 }
 
 void RateEstimator::change_path(TrafficClass traffic_class, bool may_be_faster) {
   traffic_class_ = traffic_class;
   if (may_be_faster) headroom_ = std::max(headroom_, kMaxDrainShare);
+}
+
+void RateEstimator::assume_rate(Rate rate) {
+  *this = RateEstimator(traffic_class_, share_);
+  estimate_.rate = std::max(rate, kLowestRate) * share_;
 }
 
 void RateEstimator::update_averages(const PathSample& sample) {
@@ -96,12 +103,27 @@ void RateEstimator::update_averages(const PathSample& sample) {
   averaged_time_ = period + interval;
 }
 
-bool RateEstimator::has_excess_loss(uint64_t gap_size) const {
-  const double limit = random_loss_ + kLossMargin;
-  const double gap_share =
-      static_cast<double>(gap_size) / static_cast<double>(sent_rate_.get_byte_count(averaged_time_) + 1);
-  // Three standard deviations of the lost fraction, and one gap.
-  return loss_ > limit + 3 * std::sqrt(limit * gap_share) + gap_share;
+// Page's cumulative sum test, which needs as many losses at a low rate as at a high one.
+bool RateEstimator::detect_excess_loss(const PathSample& sample, uint32_t packet_size) {
+  const double expected_size = static_cast<double>(sample.sent_size) *
+                               (1 - random_loss_ - std::min(random_loss_, kInitialRandomLoss) / 2 - kLossMargin);
+  const double gap_count = (expected_size - static_cast<double>(sample.received_size)) /
+                           static_cast<double>(std::max<uint64_t>(sample.gap_size, packet_size));
+  const double threshold = kMaxExcessGapCount * std::max(random_loss_ / kInitialRandomLoss, 1.0);
+  excess_gap_count_ = std::clamp(excess_gap_count_ + gap_count, 0.0, threshold);
+  return excess_gap_count_ == threshold;
+}
+
+void RateEstimator::update_random_loss(Duration interval, bool has_queue) {
+  const bool has_loss_ended = loss_ < random_loss_ / 4;
+  if (loss_ < kInitialRandomLoss) low_loss_rate_ = sent_rate_;
+  if (!has_loss_ended && (has_queue || sent_rate_ >= episode_rate_)) return;
+  random_loss_ = update_average(random_loss_, loss_, interval, kLongPeriod);
+  // Paths that share a policer each see a loss that hardly depends on their own rate, and would tolerate ever more.
+  // A high loss therefore counts as random only if it remains at half the rate.
+  if (has_loss_ended || sent_rate_ < std::max(low_loss_rate_ * 0.5, kLowestRate * (2 * share_)))
+    max_random_loss_ = std::clamp(random_loss_ * 1.25, kInitialRandomLoss, kMaxRandomLoss);
+  random_loss_ = std::min(random_loss_, max_random_loss_);
 }
 
 Duration RateEstimator::compute_delay_target(const PathSample& sample, uint32_t packet_size) const {
@@ -109,7 +131,9 @@ Duration RateEstimator::compute_delay_target(const PathSample& sample, uint32_t 
                                         kStreamDelayTarget};
   // On a slow link, a full packet takes visibly longer than the small ones that set the base delay.
   const Duration packet_time = std::max(delivered_rate_ * (1 / share_), kLowestRate).get_transmission_time(packet_size);
-  return targets.at(static_cast<size_t>(traffic_class_)) + 2 * (sample.jitter + packet_time);
+  // Where a delayed packet holds up the following ones, consecutive delays differ little, but none is near the base.
+  const Duration noise = std::max(sample.jitter, sample.delay_variation - kBatchTime / 2);
+  return targets.at(static_cast<size_t>(traffic_class_)) + 2 * (noise + packet_time);
 }
 
 bool RateEstimator::update_peak(const PathSample& sample, bool has_queue, bool is_lossy) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/rate/leaky_timer.h"
 #include "protocol/rate/pacer.h"
 #include "protocol/rate/path_monitor.h"
 #include "wire/summary.h"
@@ -37,6 +38,8 @@ class RateEstimator {
   void add_sample(const PathSample& sample, uint32_t packet_size, Rate fair_rate = {});
   /// Continues from the present estimate on another path.
   void change_path(TrafficClass traffic_class, bool may_be_faster);
+  /// Starts anew at the path's share of `rate`, which another path to the member has delivered.
+  void assume_rate(Rate rate);
 
   const RateEstimate& get_estimate() const { return estimate_; }
   /// The estimate less the loss that the path has at any rate.
@@ -45,10 +48,15 @@ class RateEstimator {
   Rate get_delivered_rate() const { return delivered_rate_; }
   /// The factor by which the path alone, without `fair_rate`, would have the sent rate changed.
   double get_gain() const { return gain_; }
+  /// True if the source has kept sending far more than the path passes.
+  bool is_overloaded() const { return overload_.get_duration() >= kMaxOverloadTime; }
 
  private:
+  static constexpr Duration kMaxOverloadTime = 800ms;
+
   void update_averages(const PathSample& sample);
-  bool has_excess_loss(uint64_t gap_size) const;
+  bool detect_excess_loss(const PathSample& sample, uint32_t packet_size);
+  void update_random_loss(Duration interval, bool has_queue);
   Duration compute_delay_target(const PathSample& sample, uint32_t packet_size) const;
   /// Updates peak_rate_. Returns true if the path should give way to the queue, if there is one.
   bool update_peak(const PathSample& sample, bool has_queue, bool is_lossy);
@@ -73,6 +81,10 @@ class RateEstimator {
 
   Rate episode_rate_ = kUnlimitedRate;  ///< What passed at the start of the latest episode.
   double random_loss_;                  ///< The loss that remains below episode_rate_.
+  double max_random_loss_;
+  Rate low_loss_rate_;  ///< The latest sent rate at which the loss was low.
+  double excess_gap_count_ = 0;
+  LeakyTimer overload_{kMaxOverloadTime, /*leak_divisor=*/1};
   Rate sustained_rate_;
   Rate peak_rate_;  ///< The highest sustained rate since the latest overload. Zero during the start-up.
 };

@@ -197,6 +197,7 @@ void Fetcher::sample_progress(TimePoint now) {
       .interval = now - std::exchange(sample_time_, now),
       .sender_rate = context_.sender.rate,
       .round_trip_time = get_round_trip_time(*nearest),
+      .is_group_path_overloaded = group_.is_path_overloaded(),
       .window_size = window_.get_size(),
       .arrived_size = std::exchange(arrived_size_, 0),
       .distance = reuse_map.count_transmitted(outstanding),

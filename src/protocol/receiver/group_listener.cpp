@@ -101,6 +101,10 @@ RateEstimate GroupListener::get_estimate() const {
   return total;
 }
 
+bool GroupListener::is_path_overloaded() const {
+  return std::ranges::any_of(sources_, [](const auto& entry) { return entry.second.estimator.is_overloaded(); });
+}
+
 GroupReception GroupListener::get_reception(StripeIndex stripe, MemberIndex parent, TimePoint now) const {
   for (const uint8_t path_tag : {kSenderPathTag, get_gateway_path_tag(stripe)}) {
     if (const auto source = sources_.find(path_tag); source != sources_.end() && !source->second.is_data_blocked) {

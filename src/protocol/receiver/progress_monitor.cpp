@@ -89,7 +89,7 @@ void ProgressMonitor::update_deficit(const ProgressSample& sample, double progre
     const double lost_seconds = to_seconds(std::min(sample.interval, kHeartbeatInterval)) * (1 - progress_share);
     deficit_ += from_seconds(std::clamp(lost_seconds, -to_seconds(kTargetBacklog), to_seconds(kTargetBacklog)));
   }
-  const bool starts_lagging = !is_lagging_ && deficit_ >= kMaxLag;
+  const bool starts_lagging = !is_lagging_ && (deficit_ >= kMaxLag || sample.is_group_path_overloaded);
   lagging_count_ += starts_lagging ? 1 : 0;
   // After each relapse, the member must gain twice as much time before it follows the sender again.
   const Duration max_deficit = compute_backoff(kMaxLag, 1min, std::max(lagging_count_, 1U) - 1);

@@ -9,6 +9,7 @@ struct ProgressSample {
   Duration interval{};
   Rate sender_rate;
   Duration round_trip_time{};  ///< To the nearest parent, so mostly the queues of the member's own link.
+  bool is_group_path_overloaded = false;
   uint64_t window_size = 0;
   uint64_t arrived_size = 0;     ///< New bytes during the interval, at either cursor.
   uint64_t distance = 0;         ///< From the first unstored byte to the last sent one.

@@ -103,6 +103,8 @@ void Uplink::handle_offer(MemberIndex origin) {
 }
 
 void Uplink::poll(const StripeDemand& demand, PollTimer& timer) {
+  if (demand.is_relay && !demand_.is_relay && !demand_.path_limit.is_zero())
+    estimator_.assume_rate(std::min(demand_.path_limit, std::max(context_.sender.rate, kProgressRate)));
   demand_ = demand;
   if (demand.is_relay && binding_.get_parent() == kSenderIndex && !sender_limit_.is_zero())
     demand_.path_limit = std::min(demand.path_limit, sender_limit_);

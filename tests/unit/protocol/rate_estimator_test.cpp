@@ -34,7 +34,10 @@ class RateEstimatorTest : public testing::Test {
       ++passed_count;
       if (std::bernoulli_distribution(random_loss)(random_)) continue;
       const Duration clock_error = from_seconds(to_seconds(now_.time_since_epoch()) * clock_drift);
-      monitor_.record_data(header, kPacketSize, link_time_ + foreign_delay + clock_error);
+      if (max_jitter > 0s && sent_size_ / kPacketSize % packets_per_batch == 0)
+        hold_end_time_ =
+            std::max(hold_end_time_, link_time_ + max_jitter * std::uniform_int_distribution(0, 100)(random_) / 100);
+      monitor_.record_data(header, kPacketSize, std::max(link_time_, hold_end_time_) + foreign_delay + clock_error);
       if (const std::optional<PathSample> sample = monitor_.take_sample()) estimator.add_sample(*sample, kPacketSize);
     }
     outcome.utilization = passed_count * kPacketSize / static_cast<double>(capacity.get_byte_count(duration));
@@ -46,12 +49,15 @@ class RateEstimatorTest : public testing::Test {
   Rate capacity = Rate::from_mbit(100);
   Duration queue_limit = 200ms;
   Duration foreign_delay{};
+  Duration max_jitter{};
+  uint64_t packets_per_batch = 1;  ///< That share a draw of the jitter.
   double random_loss = 0;
   double clock_drift = 0;
 
  private:
   TimePoint now_;
   TimePoint link_time_;
+  TimePoint hold_end_time_;
   uint64_t sent_size_ = 0;
   PathMonitor monitor_;
   std::mt19937 random_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp): reproducible.
@@ -103,6 +109,51 @@ TEST_F(RateEstimatorTest, ClockDriftIsNoQueue) {
   clock_drift = 200e-6;
   run_for(60s);
   EXPECT_GT(run_for(10s).utilization, 0.97);
+}
+
+TEST_F(RateEstimatorTest, ClockSlewThatStartsLaterIsNoQueue) {
+  run_for(5s);
+  clock_drift = 1000e-6;
+  run_for(20s);
+  EXPECT_GT(run_for(20s).utilization, 0.9);
+}
+
+TEST_F(RateEstimatorTest, InOrderJitterIsNoQueue) {
+  max_jitter = 20ms;
+  packets_per_batch = 16;
+  run_for(3s);
+  EXPECT_GT(run_for(20s).utilization, 0.9);
+}
+
+TEST(PathMonitorTest, OvertakenPacketOfAnAdjacentBatchStartsNoBatch) {
+  constexpr uint64_t kBatchSize = 10 * kKiB;
+  PathMonitor monitor;
+  monitor.record_message(0, TimePoint{});
+  std::optional<PathSample> sample;
+  for (uint64_t pair_index = 0; !sample; ++pair_index) {
+    const TimePoint now(pair_index * 2ms);
+    // The two batches leave together. The second half of the first arrives last, with the highest timestamp.
+    for (const auto& [batch_index, packet_index] : {std::pair{0U, 0U}, {1U, 0U}, {1U, 5U}, {0U, 9U}}) {
+      monitor.record_data({.timestamp = to_timestamp(now) + batch_index + packet_index,
+                           .path_count = to_path_count((2 * pair_index + batch_index) * kBatchSize)},
+                          kBatchSize / 2, now);
+    }
+    sample = monitor.take_sample();
+  }
+  EXPECT_NEAR(Rate::from_bytes(sample->sent_size, sample->send_interval) / Rate::from_bytes(kBatchSize, 1ms), 1, 0.1);
+}
+
+TEST(PathOverloadTest, SourceThatIgnoresTheEstimateIsDetectedWithoutAnyDelay) {
+  RateEstimator estimator(TrafficClass::kSource, 1);
+  const auto add_second = [&](uint64_t received_size) {
+    for (int index = 0; index < 20; ++index) estimator.add_sample({50ms, 50ms, 1'000'000, received_size}, 1500);
+  };
+  add_second(950'000);
+  EXPECT_FALSE(estimator.is_overloaded());
+  for (int second = 0; second < 10; ++second) {
+    add_second(750'000);
+    EXPECT_TRUE(estimator.is_overloaded()) << second;
+  }
 }
 
 TEST_F(RateEstimatorTest, OutageLeavesTheEstimate) {
