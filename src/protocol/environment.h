@@ -4,6 +4,7 @@
 #include <string>
 
 #include "protocol/counters.h"
+#include "protocol/objects/object_router.h"
 #include "protocol/transport.h"
 
 namespace treecast {
@@ -18,6 +19,8 @@ struct Environment {
   /// `text` may contain names and details from other hosts, unescaped.
   std::function<void(LogLevel level, const std::string& text)> write_log;
   ProtocolCounters counters;
+  ObjectRouter object_router;
+  std::optional<uint64_t> cookie_secret;       ///< See ObjectCookie.
   std::optional<std::string> network_failure;  ///< Set while this host's own link or address is unusable.
 };
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// The messages by which a sender learns which logs of a dataset the members keep, and copies their frame headers.
+// The messages by which a sender learns which logs of a dataset the members keep.
 // A reply repeats the request's Message::transfer_id, which is random, and its Message::origin, which is the member.
 
 #include "wire/announcement.h"
@@ -28,28 +28,6 @@ struct KeptLogs {
   std::optional<KeptLog> unfinished;
 
   void visit_fields(auto& visit) { visit(published, unfinished); }
-};
-
-constexpr uint64_t kMaxFrameFilePartSize = 1100;
-constexpr uint64_t kMaxRequestedPartCount = 16;
-
-/// Asks for up to kMaxRequestedPartCount parts of a log without its content bytes.
-struct FrameFileRequest {
-  std::string dataset;
-  TransferId log_id = 0;
-  RangeSet ranges;
-  uint64_t part_size = 0;
-  uint8_t dscp = 0;  ///< For the replies.
-
-  void visit_fields(auto& visit) { visit(dataset, Fixed{log_id}, ranges, part_size, dscp); }
-};
-
-struct FrameFilePart {
-  TransferId log_id = 0;
-  uint64_t offset = 0;
-  Bytes bytes;
-
-  void visit_fields(auto& visit) { visit(Fixed{log_id}, offset, bytes); }
 };
 
 }  // namespace treecast

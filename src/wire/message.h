@@ -9,6 +9,7 @@
 #include "wire/doctor_messages.h"
 #include "wire/history_messages.h"
 #include "wire/name_hash.h"
+#include "wire/object_messages.h"
 #include "wire/stream_messages.h"
 #include "wire/summary.h"
 
@@ -37,20 +38,6 @@ struct Refusal {
   std::string actual_name;
 
   void visit_fields(auto& visit) { visit(offered_generation, held, actual_name); }
-};
-
-/// To the origin of an offer: asks for bytes of the announcement's roster. The reply is data packets, whose offsets are
-/// those of the encoded roster and whose timestamps count up from `timestamp`.
-struct RosterRequest {
-  static constexpr uint32_t kMaxPacketCount = 64;
-
-  uint64_t generation = 0;
-  uint32_t transfer_tag = 0;  ///< For the reply's DataHeader. Random.
-  Timestamp timestamp = 0;
-  uint32_t payload_size = 0;  ///< Of each packet.
-  RangeSet missing;
-
-  void visit_fields(auto& visit) { visit(generation, Fixed{transfer_tag}, Fixed{timestamp}, payload_size, missing); }
 };
 
 /// What a binding carries. A member has one binding for its reports, in the tree of stripe 0, and one per stripe for
@@ -232,9 +219,8 @@ struct NoticeAcknowledgment {
 /// An alternative's index is its type on the wire, so append new ones.
 using MessageBody =
     std::variant<Offer, Refusal, Probe, Request, Heartbeat, MtuProbe, Unbind, Report, Admission, Beacon, Skip,
-                 Signed<Notice>, NoticeAcknowledgment, Signed<DoctorRequest>, DoctorProbe, DoctorReply, RosterRequest,
-                 ExtentQuery, ExtentReply, RangeQuery, RangeReply, DoctorPeerRequest, DoctorPeerReply, KeptLogsRequest,
-                 KeptLogs, FrameFileRequest, FrameFilePart>;
+                 Signed<Notice>, NoticeAcknowledgment, Signed<DoctorRequest>, DoctorProbe, DoctorReply, ObjectQuery,
+                 ExtentQuery, ExtentReply, ObjectCookie, DoctorPeerRequest, DoctorPeerReply, KeptLogsRequest, KeptLogs>;
 
 struct Message {
   MessageBody body;

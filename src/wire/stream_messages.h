@@ -47,26 +47,7 @@ struct ExtentReply {
   void visit_fields(auto& visit) { visit(Fixed{token}, extent, announcement, release_point); }
 };
 
-/// The most bytes that one RangeQuery is answered with.
-constexpr uint64_t kMaxRangeQuerySize = 128 * kKiB;
 /// No frame header of a stream is longer.
 constexpr uint64_t kMaxStreamHeaderSize = 1280;
-
-/// Asks for log bytes without a binding. The node sends those that it has in RAM, and starts to load the others.
-struct RangeQuery {
-  uint64_t token = 0;
-  RangeSet ranges;
-  uint32_t packet_size = 0;
-
-  void visit_fields(auto& visit) { visit(Fixed{token}, ranges, packet_size); }
-};
-
-struct RangeReply {
-  uint64_t token = 0;
-  Offset offset = 0;
-  Bytes bytes;
-
-  void visit_fields(auto& visit) { visit(Fixed{token}, offset, bytes); }
-};
 
 }  // namespace treecast

@@ -39,11 +39,8 @@ Duration compute_roster_transmission_time(const Announcement& announcement) {
   return kInitialRate.get_transmission_time(announcement.roster.size);
 }
 
-Announcer::Announcer(const TransferContext& context, const RepairHead& head, const RosterSupplier& roster_supplier)
-    : context_(context),
-      head_(head),
-      roster_supplier_(roster_supplier),
-      neighbours_(find_neighbours(*context.topology, context.self)) {}
+Announcer::Announcer(const TransferContext& context, const RepairHead& head)
+    : context_(context), head_(head), neighbours_(find_neighbours(*context.topology, context.self)) {}
 
 void Announcer::restart() {
   round_count_ = 0;
@@ -105,7 +102,9 @@ void Announcer::offer_to_silent_children(TimePoint now) {
       if (head_.has_live_child(child, now)) continue;
       recipients.insert(child);
       // A complete child stays bound only in stripe 0, so only there does silence mean absence.
-      if (stripe != 0 || round_count_ < kFirstBypassRound || roster_supplier_.is_supplying(child, now)) continue;
+      if (stripe != 0 || round_count_ < kFirstBypassRound) continue;
+      const auto query_time = object_query_times_.find(child);
+      if (query_time != object_query_times_.end() && now - query_time->second < 3 * kHeartbeatInterval) continue;
       const std::span<const MemberIndex> grandchildren = plan.get_children(stripe, child);
       recipients.insert(grandchildren.begin(), grandchildren.end());
     }

@@ -3,7 +3,6 @@
 #include <map>
 
 #include "protocol/head/repair_head.h"
-#include "protocol/head/roster_supplier.h"
 
 namespace treecast {
 
@@ -20,11 +19,13 @@ Duration compute_roster_transmission_time(const Announcement& announcement);
 /// Also repeats to a neighbour the notice that the sender left for it.
 class Announcer {
  public:
-  Announcer(const TransferContext& context, const RepairHead& head, const RosterSupplier& roster_supplier);
+  Announcer(const TransferContext& context, const RepairHead& head);
 
   /// Call when the announcement changes.
   void restart();
   void handle_refusal(const Refusal& refusal, MemberIndex origin, TimePoint now);
+  /// A member that fetches the roster is running, although it has no binding yet.
+  void record_object_query(MemberIndex origin, TimePoint now) { object_query_times_[origin] = now; }
   /// `notice` must be verified.
   void store_notice(const Signed<Notice>& notice);
   /// Sends `member` its stored notice, if any, at most once a second.
@@ -50,13 +51,13 @@ class Announcer {
 
   const TransferContext& context_;
   const RepairHead& head_;
-  const RosterSupplier& roster_supplier_;
   std::vector<MemberIndex> neighbours_;
   size_t neighbour_offer_count_ = 0;
   uint32_t round_count_ = 0;
   TimePoint round_time_ = kInfinitePast;
   TimePoint neighbour_time_ = kInfinitePast;
   std::map<MemberIndex, StoredNotice> notices_;
+  std::map<MemberIndex, TimePoint> object_query_times_;
   std::map<MemberIndex, WrongName> wrong_names_;
 };
 

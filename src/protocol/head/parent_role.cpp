@@ -13,8 +13,8 @@ void ParentRole::handle_message(const Message& message, const Address& source_ad
     announcer.repeat_notice(message.origin, now);
   } else if (const auto* unbind = std::get_if<Unbind>(&message.body)) {
     head.handle_unbind(*unbind);
-  } else if (const auto* roster_request = std::get_if<RosterRequest>(&message.body)) {
-    roster_supplier.handle_request(*roster_request, message.origin, now);
+  } else if (std::holds_alternative<ObjectQuery>(message.body)) {
+    announcer.record_object_query(message.origin, now);
   } else if (const auto* refusal = std::get_if<Refusal>(&message.body)) {
     announcer.handle_refusal(*refusal, message.origin, now);
   }

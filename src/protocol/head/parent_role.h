@@ -8,10 +8,7 @@ namespace treecast {
 /// The components that face a node's children. The sender and every receiver have the same ones.
 struct ParentRole {
   ParentRole(const TransferContext& context, RepairHead::StateProvider get_state)
-      : head(context, std::move(get_state)),
-        collector(context, head),
-        roster_supplier(context),
-        announcer(context, head, roster_supplier) {}
+      : head(context, std::move(get_state)), collector(context, head), announcer(context, head) {}
 
   /// Handles the messages that a child sends, except reports. message.origin must be a roster member.
   void handle_message(const Message& message, const Address& source_address, TimePoint now);
@@ -21,7 +18,6 @@ struct ParentRole {
 
   RepairHead head;
   ReportCollector collector;
-  RosterSupplier roster_supplier;
   Announcer announcer;
 };
 

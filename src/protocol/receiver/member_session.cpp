@@ -70,8 +70,6 @@ void MemberSession::handle_message(const Message& message, const Address& source
     if (parent_role_.collector.handle_report(*report, now) && report->is_urgent) reporter_.set_urgent();
   } else if (const auto* notice = std::get_if<Signed<Notice>>(&message.body)) {
     parent_role_.announcer.store_notice(*notice);
-  } else if (const auto* query = std::get_if<RangeQuery>(&message.body)) {
-    answer_range_query(context_, replica_, *query, origin);
   } else {
     late_joiner_.handle_message(message, now);
     if (origin != kSenderIndex) parent_role_.handle_message(message, source_address, now);

@@ -1,5 +1,6 @@
 #include "protocol/receiver/receiver_node.h"
 
+#include "protocol/objects/object_responder.h"
 #include "protocol/stream/extent_reply.h"
 
 namespace treecast {
@@ -38,6 +39,7 @@ void ReceiverNode::handle_message(const Message& message, const Address& source_
   if (const auto* query = std::get_if<ExtentQuery>(&message.body)) {
     return answer_extent_query(*query, message, source_address, now);
   }
+  if (std::holds_alternative<ObjectQuery>(message.body)) supply_object(message, source_address);
   const auto* offer = std::get_if<Offer>(&message.body);
   if (offer != nullptr && !accept_offer(*offer, message.origin, source_address, now)) return;
   Transfer* transfer = find_transfer([&](const Announcement& held) { return held.transfer.id == message.transfer_id; });
@@ -58,14 +60,19 @@ void ReceiverNode::handle_message(const Message& message, const Address& source_
 void ReceiverNode::handle_data(const DataHeader& header, uint64_t size, ByteView payload, TimePoint now) {
   Transfer* transfer =
       find_transfer([&](const Announcement& held) { return held.get_data_tag() == header.transfer_tag; });
-  if (transfer != nullptr) {
-    if (transfer->session) transfer->session->handle_data(header, size, payload, now);
-    return;
-  }
+  if (transfer != nullptr && transfer->session) transfer->session->handle_data(header, size, payload, now);
+}
+
+void ReceiverNode::supply_object(const Message& message, const Address& source_address) {
+  const ObjectId& object = std::get<ObjectQuery>(message.body).object;
+  const Transfer* holder =
+      find_transfer([&](const Announcement& held) { return held.transfer.id == message.transfer_id; });
+  // A sender without a session names only the roster.
   for (const Transfer& other : transfers_) {
-    if (other.roster_fetcher->handle_data(header, size, payload, now)) return;
-    if (other.predecessor) other.predecessor->roster_fetcher->handle_data(header, size, payload, now);
+    if (!holder && other.session && object == ObjectId::from_roster(other.announcement.value.roster)) holder = &other;
   }
+  if (holder && holder->session)
+    answer_object_query(holder->session->get_context(), *holder->replica, message, source_address);
 }
 
 TimePoint ReceiverNode::poll(TimePoint now) {

@@ -65,6 +65,7 @@ class ReceiverNode {
   bool accept_offer(const Offer& offer, MemberIndex origin, const Address& source_address, TimePoint now);
   void refuse_offer(const Offer& offer, const std::optional<Signed<Announcement>>& held,
                     const Address& source_address) const;
+  void supply_object(const Message& message, const Address& source_address);
   void answer_extent_query(const ExtentQuery& query, const Message& message, const Address& source_address,
                            TimePoint now);
   void handle_removal(Transfer& transfer, const Signed<Notice>& notice, const Address& source_address, TimePoint now);

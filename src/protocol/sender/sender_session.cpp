@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "protocol/head/aggregation.h"
+#include "protocol/objects/object_responder.h"
 
 namespace treecast {
 namespace {
@@ -85,9 +86,9 @@ void SenderSession::handle_message(const Message& message, const Address& source
     notice_sender_.handle_acknowledgment(*acknowledgment, message.origin);
   } else if (const auto* query = std::get_if<ExtentQuery>(&message.body)) {
     answer_extent_query(*query, message.origin);
-  } else if (const auto* range_query = std::get_if<RangeQuery>(&message.body)) {
-    answer_range_query(context_, source_, *range_query, message.origin);
   } else {
+    if (std::holds_alternative<ObjectQuery>(message.body))
+      answer_object_query(context_, source_, message, source_address);
     if (const auto* refusal = std::get_if<Refusal>(&message.body))
       handle_refusal(*refusal, context_, message.origin, now);
     fork_detector_.handle_message(message, now);

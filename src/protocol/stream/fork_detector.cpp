@@ -34,10 +34,10 @@ void ForkDetector::handle_message(const Message& message, TimePoint now) {
     }
   } else if (const auto* reply = std::get_if<ExtentReply>(&message.body)) {
     if (header_fetcher_ || reply->token != token_ || !reply->extent) return;
-    header_fetcher_ = create_header_fetcher(context_, queried_member_, reply->extent->last_frame_offset,
-                                            reply->extent->retained.end, now);
-  } else if (const auto* part = std::get_if<RangeReply>(&message.body); part && header_fetcher_) {
-    header_fetcher_->handle_reply(*part, now);
+    header_fetcher_.emplace(
+        context_.environment,
+        describe_header_fetch(context_, queried_member_, reply->extent->last_frame_offset, reply->extent->retained.end),
+        now);
   }
 }
 

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "protocol/stream/range_fetcher.h"
+#include "protocol/objects/object_fetcher.h"
 
 namespace treecast {
 
@@ -34,7 +34,7 @@ class ForkDetector {
   MemberIndex queried_member_ = 0;
   Token token_ = 0;  ///< Of the query to queried_member_.
   TimePoint query_time_ = kInfinitePast;
-  std::optional<RangeFetcher> header_fetcher_;
+  std::optional<ObjectFetcher> header_fetcher_;
 };
 
 }  // namespace treecast

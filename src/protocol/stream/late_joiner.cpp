@@ -19,11 +19,8 @@ constexpr uint64_t kMinRepeatedMargin = kMiB;
 
 }  // namespace
 
-void LateJoiner::handle_message(const Message& message, TimePoint now) {
+void LateJoiner::handle_message(const Message& message, TimePoint /*now*/) {
   if (!search_) return;
-  if (const auto* part = std::get_if<RangeReply>(&message.body); part && search_->header_fetcher) {
-    search_->header_fetcher->handle_reply(*part, now);
-  }
   const auto* reply = std::get_if<ExtentReply>(&message.body);
   if (reply == nullptr || reply->token != search_->token || !search_->extents.contains(message.origin)) return;
   search_->extents[message.origin] = reply->extent;
@@ -61,13 +58,13 @@ void LateJoiner::poll(PollTimer& timer) {
 }
 
 void LateJoiner::start_search(TimePoint now) {
-  search_ = Search{context_.generate_token(), now};
+  search_.emplace(context_.generate_token(), now);
   for (const MemberIndex neighbour : find_neighbours(*context_.topology, context_.self)) search_->extents[neighbour];
   if (is_concluded()) search_->proven_release_offset = kMaxOffset;
 }
 
 bool LateJoiner::poll_search(PollTimer& timer) {
-  std::optional<RangeFetcher>& fetcher = search_->header_fetcher;
+  std::optional<ObjectFetcher>& fetcher = search_->header_fetcher;
   if (!fetcher) {
     if (is_retained()) return true;
     if (!poll_queries(timer)) return false;
@@ -80,7 +77,8 @@ bool LateJoiner::poll_search(PollTimer& timer) {
     const std::optional<MemberIndex> supplier = select_supplier();
     if (!supplier) return true;
     const LogExtent& extent = *search_->extents[*supplier];
-    fetcher = create_header_fetcher(context_, *supplier, extent.entry_offset, extent.retained.end, timer.now);
+    fetcher.emplace(context_.environment,
+                    describe_header_fetch(context_, *supplier, extent.entry_offset, extent.retained.end), timer.now);
   }
   if (!fetcher->poll(timer)) return false;
   if (const std::optional<uint64_t> first_offset = replica_.skip_to_frame(fetcher->get_begin(), fetcher->get_bytes())) {

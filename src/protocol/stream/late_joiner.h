@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "protocol/stream/range_fetcher.h"
+#include "protocol/objects/object_fetcher.h"
 
 namespace treecast {
 
@@ -20,12 +20,14 @@ class LateJoiner {
 
  private:
   struct Search {
-    Token token = 0;
+    Search(Token query_token, TimePoint now) : token(query_token), start_time(now) {}
+
+    Token token;
     TimePoint start_time;
     std::map<MemberIndex, std::optional<LogExtent>> extents;  ///< Has every queried node.
     Offset proven_release_offset = 0;
     TimePoint query_time = kInfinitePast;
-    std::optional<RangeFetcher> header_fetcher;
+    std::optional<ObjectFetcher> header_fetcher;
   };
 
   bool is_concluded() const { return context_.get_announcement().phase == TransferPhase::kConcluded; }

@@ -46,14 +46,11 @@ bool StreamSurvey::poll(PollTimer& timer) {
   while (const std::optional<MemberIndex> index = poller_.take_due_member(timer)) {
     ExtentQuery query = query_;
     query.token += *index;
-    send_message(respondents_[*index].address, std::move(query));
+    const TransferId transfer_id = query_.fence ? query_.fence->value.transfer.id : 0;
+    environment_.transport.send_message({.address = respondents_[*index].address},
+                                        {std::move(query), transfer_id, kSenderIndex});
   }
   return poller_.is_finished();
-}
-
-void StreamSurvey::send_message(const Address& address, MessageBody body) const {
-  const TransferId transfer_id = query_.fence ? query_.fence->value.transfer.id : 0;
-  environment_.transport.send_message({.address = address}, {std::move(body), transfer_id, kSenderIndex});
 }
 
 }  // namespace treecast

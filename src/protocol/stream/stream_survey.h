@@ -21,7 +21,6 @@ class StreamSurvey {
   void handle_message(const Message& message, TimePoint now);
   /// Returns true once the survey has ended.
   bool poll(PollTimer& timer);
-  void send_message(const Address& address, MessageBody body) const;
 
   const std::vector<Respondent>& get_respondents() const { return respondents_; }
   /// The latest announcement that a member holds, among those that `signer` has signed.

@@ -20,8 +20,6 @@ TakeOverSession::TakeOverSession(Environment& environment, Inputs inputs, TimePo
 
 void TakeOverSession::handle_message(const Message& message, TimePoint now) {
   if (!is_importing_) survey_->handle_message(message, now);
-  if (const auto* reply = std::get_if<RangeReply>(&message.body); reply && fetcher_)
-    fetcher_->handle_reply(*reply, now);
 }
 
 bool TakeOverSession::poll(PollTimer& timer) {
@@ -123,10 +121,14 @@ bool TakeOverSession::start_fetch(TimePoint now) {
       std::ranges::find_if(holders_, [&](const auto& holder) { return holder.extent->retained.contains(begin); });
   if (supplier == holders_.end()) return false;
   supplier_index_ = static_cast<size_t>(supplier - holders_.begin());
-  fetcher_.emplace(
-      Range{begin, std::min(begin + kFetchSize, supplier->extent->retained.end)}, environment_.generate_random(),
-      kSupplierTimeout,
-      [this, address = supplier->address](const RangeQuery& query) { survey_->send_message(address, query); }, now);
+  fetcher_.emplace(environment_,
+                   ObjectFetcher::Inputs{.object = ObjectId::from_stream(fence_->transfer.id),
+                                         .range = {begin, std::min(begin + kFetchSize, supplier->extent->retained.end)},
+                                         .supplier = supplier->address,
+                                         .channel = fence_->get_channel(),
+                                         .max_packet_size = fence_->max_packet_size,
+                                         .timeout = kSupplierTimeout},
+                   now);
   return true;
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/stream/range_fetcher.h"
+#include "protocol/objects/object_fetcher.h"
 #include "protocol/stream/stream_survey.h"
 
 namespace treecast {
@@ -63,7 +63,7 @@ class TakeOverSession {
   bool is_importing_ = false;
   std::vector<StreamSurvey::Respondent> holders_;  ///< Those that have not failed a fetch, the preferred first.
   size_t supplier_index_ = 0;                      ///< In holders_.
-  std::optional<RangeFetcher> fetcher_;
+  std::optional<ObjectFetcher> fetcher_;
   std::optional<Offset> imported_end_;
 };
 

@@ -61,13 +61,17 @@ void DatagramDispatcher::collect_data(const DataHeader& header, ByteView payload
 }
 
 void DatagramDispatcher::flush_data() {
-  if (!batch_payload_.empty()) sink_.handle_data(batch_header_, batch_payload_, batch_time_);
+  if (!batch_payload_.empty() &&
+      !object_router_.handle_data(batch_header_, batch_payload_.size(), batch_payload_, batch_time_)) {
+    sink_.handle_data(batch_header_, batch_payload_, batch_time_);
+  }
   batch_payload_.clear();
 }
 
 void DatagramDispatcher::dispatch_message(const Address& source_address, ByteView plaintext, TimePoint now) {
   Message message;
   const DecodeStatus status = decode_tagged(plaintext, message);
+  if (status == DecodeStatus::kOk && object_router_.handle_message(message)) return;
   if (status == DecodeStatus::kOk) return sink_.handle_message(message, source_address, now);
   ++(status == DecodeStatus::kUnsupported ? counters_.unsupported_messages : counters_.malformed_packets);
 }

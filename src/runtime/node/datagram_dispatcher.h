@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "protocol/objects/object_router.h"
 #include "runtime/node/counter_table.h"
 #include "runtime/node/key_ring.h"
 #include "runtime/node/recent_warning.h"
@@ -27,8 +28,8 @@ class PacketSink {
 /// Authenticates and decodes received datagrams. Invalid ones are counted and dropped.
 class DatagramDispatcher {
  public:
-  DatagramDispatcher(KeyRing& key_ring, RuntimeCounters& counters, PacketSink& sink)
-      : key_ring_(key_ring), counters_(counters), sink_(sink) {}
+  DatagramDispatcher(KeyRing& key_ring, RuntimeCounters& counters, const ObjectRouter& object_router, PacketSink& sink)
+      : key_ring_(key_ring), counters_(counters), object_router_(object_router), sink_(sink) {}
 
   /// Decrypts `datagram` in place. A data packet waits for those that continue it, at most until flush_data().
   void dispatch_datagram(const Address& source_address, MutableByteView datagram, TimePoint now);
@@ -42,6 +43,7 @@ class DatagramDispatcher {
 
   KeyRing& key_ring_;
   RuntimeCounters& counters_;
+  const ObjectRouter& object_router_;
   PacketSink& sink_;
   DataHeader batch_header_;
   Bytes batch_payload_;

@@ -27,7 +27,7 @@ void write_protocol_log(LogLevel level, const std::string& text) {
 
 NodeRuntime::NodeRuntime(const EndpointOptions& options, const std::vector<ReceiverKey>& keys, PacketSink& sink)
     : key_ring_(keys),
-      dispatcher_(key_ring_, counters_, sink),
+      dispatcher_(key_ring_, counters_, environment_.object_router, sink),
       endpoint_(loop_, options, create_fanout_client, std::bind_front(&NodeRuntime::handle_datagram, this),
                 std::bind_front(&NodeRuntime::handle_send_error, this, std::ref(sink))),
       transport_(endpoint_, options, key_ring_, counters_),

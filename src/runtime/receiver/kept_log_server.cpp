@@ -1,5 +1,6 @@
 #include "runtime/receiver/kept_log_server.h"
 
+#include "protocol/objects/object_responder.h"
 #include "storage/dataset/kept_logs.h"
 #include "storage/fs/posix_file_system.h"
 #include "treecast/error.h"
@@ -9,33 +10,40 @@ namespace {
 
 constexpr size_t kMaxPendingRequestCount = 32;
 
-std::vector<MessageBody> build_replies(const Path& data_directory, const MessageBody& request) {
-  if (const auto* file_request = std::get_if<FrameFileRequest>(&request)) {
-    std::vector<FrameFilePart> parts = read_frame_file_parts(get_posix_file_system(), data_directory, *file_request);
-    return {std::move_iterator(parts.begin()), std::move_iterator(parts.end())};
-  }
+KeptLogs build_reply(const Path& data_directory, const KeptLogsRequest& request) {
   try {
-    return {find_kept_logs(get_posix_file_system(), data_directory, std::get<KeptLogsRequest>(request))};
+    return find_kept_logs(get_posix_file_system(), data_directory, request);
   } catch (const Error&) {
-    return {KeptLogs{}};  // The sender waits for an answer. The transfer then reports the error.
+    return {};  // The sender waits for an answer. The transfer then reports the error.
   }
 }
 
 }  // namespace
 
 void KeptLogServer::handle_message(const Message& message, const Address& source_address) {
-  const auto* logs_request = std::get_if<KeptLogsRequest>(&message.body);
-  const auto* file_request = std::get_if<FrameFileRequest>(&message.body);
-  if ((!logs_request && !file_request) || pending_request_count_ == kMaxPendingRequestCount) return;
-  const Destination destination{.address = source_address,
-                                .channel = {.dscp = logs_request ? logs_request->dscp : file_request->dscp}};
+  if (pending_request_count_ == kMaxPendingRequestCount) return;
+  if (const auto* request = std::get_if<KeptLogsRequest>(&message.body)) {
+    const Destination destination{.address = source_address, .channel = {.dscp = request->dscp}};
+    ++pending_request_count_;
+    jobs_.submit(
+        executor_, std::bind_front(build_reply, data_directory_, *request),
+        [this, message, destination](KeptLogs logs) {
+          environment_.transport.send_message(destination, {std::move(logs), message.transfer_id, message.origin});
+        });
+  }
+  const auto* query = std::get_if<ObjectQuery>(&message.body);
+  if (query == nullptr || query->object.kind != ObjectKind::kFrameFile) return;
+  const std::optional<ObjectResponder> accepted = ObjectResponder::accept_query(environment_, message, source_address);
+  if (!accepted) return;
   ++pending_request_count_;
   jobs_.submit(
-      executor_, [directory = data_directory_, request = message.body] { return build_replies(directory, request); },
-      [this, message, destination](std::vector<MessageBody> replies) {
-        for (MessageBody& reply : replies) {
-          transport_.send_message(destination, {std::move(reply), message.transfer_id, message.origin});
-        }
+      executor_,
+      [directory = data_directory_, query = *query] {
+        return read_frame_file(get_posix_file_system(), directory, query);
+      },
+      [accepted](const std::map<Offset, Bytes>& parts) {
+        ObjectResponder responder = *accepted;
+        for (const auto& [offset, bytes] : parts) responder.send_bytes(bytes, offset);
       });
 }
 

@@ -271,7 +271,7 @@ class Receiver::Implementation final : private PacketSink {
   DoctorResponder doctor_responder_;
   InventoryResponder inventory_responder_{{get_software_version(), runtime_.get_environment().generate_random,
                                            std::bind_front(&Implementation::collect_inventory, this)}};
-  KeptLogServer kept_log_server_{runtime_.get_environment().transport, executors_.read, options_.data_directory};
+  KeptLogServer kept_log_server_{runtime_.get_environment(), executors_.read, options_.data_directory};
   ReceiverNode node_;  ///< Constructed last, because it submits the first jobs.
   IntervalTimer refresh_timer_{kRefreshInterval};
   IntervalTimer idle_refresh_timer_{kIdleRefreshInterval};

@@ -11,8 +11,8 @@
 namespace treecast {
 namespace {
 
-/// Of a FrameFilePart's IP packet.
-constexpr uint64_t kMaxPartOverhead = 180;
+constexpr Duration kHolderTimeout = 2500ms;
+constexpr uint64_t kWriteSize = 256 * kKiB;
 
 }  // namespace
 
@@ -64,7 +64,7 @@ TimePoint MemberHistory::poll(TimePoint now) {
     survey_.reset();
   }
   if (!imports_.empty() && !download_file_) start_download(now);
-  if (fetcher_ && fetcher_->poll(timer)) finish_download();
+  poll_download(timer);
   return timer.get_next_deadline();
 }
 
@@ -86,18 +86,36 @@ void MemberHistory::start_download(TimePoint now) {
   create_directories(store_.get_file_system(), get_download_path().parent_path());
   download_file_ = store_.get_file_system().open_file(get_download_path(), OpenMode::kWrite);
   store_.get_file_system().remove(get_download_path());
-  const auto write_batch = [this](uint64_t offset, Bytes bytes) {
-    jobs_.submit(
-        runtime_.get_workers().get_executors().write,
-        [this, offset, batch = std::move(bytes)] { download_file_->write(offset, batch); }, [] {});
-  };
+  start_fetch(0, now);
+}
+
+void MemberHistory::start_fetch(Offset begin, TimePoint now) {
+  CommonLog& source = imports_.front();
   const Announcement& announcement = configuration_.announcement;
-  fetcher_.emplace(
-      FrameFileFetcher::Inputs{store_.get_name(), source,
-                               std::min(kMaxFrameFilePartSize, announcement.max_packet_size - kMaxPartOverhead),
-                               std::min(announcement.max_rate, announcement.max_site_rate),
-                               std::bind_front(&MemberHistory::send_request, this), write_batch, announcement.dscp},
-      now);
+  fetcher_.emplace(runtime_.get_environment(),
+                   ObjectFetcher::Inputs{.object = {ObjectKind::kFrameFile, source.log.identity.id, store_.get_name()},
+                                         .range = {begin, source.log.frame_file_size},
+                                         .supplier = topology_->roster.members[source.holders.front().member].address,
+                                         .channel = {.id = query_id_, .dscp = announcement.dscp},
+                                         .max_packet_size = announcement.max_packet_size,
+                                         .timeout = kHolderTimeout,
+                                         .max_rate = std::min(announcement.max_rate, announcement.max_site_rate)},
+                   now);
+  source.holders.erase(source.holders.begin());
+}
+
+void MemberHistory::poll_download(PollTimer& timer) {
+  while (fetcher_) {
+    const bool has_ended = fetcher_->poll(timer);
+    if (const Offset offset = fetcher_->get_begin(); has_ended || fetcher_->get_bytes().size() >= kWriteSize) {
+      jobs_.submit(
+          runtime_.get_workers().get_executors().write,
+          [this, offset, bytes = fetcher_->take_bytes()] { download_file_->write(offset, bytes); }, [] {});
+    }
+    if (!has_ended) return;
+    if (fetcher_->is_complete() || imports_.front().holders.empty()) return finish_download();
+    start_fetch(fetcher_->get_begin(), timer.now);
+  }
 }
 
 void MemberHistory::finish_download() {

@@ -2,7 +2,8 @@
 
 #include <deque>
 
-#include "protocol/history/frame_file_fetcher.h"
+#include "protocol/history/kept_log_survey.h"
+#include "protocol/objects/object_fetcher.h"
 #include "runtime/node/node_runtime.h"
 #include "runtime/sender/send_configuration.h"
 #include "storage/common/job_scope.h"
@@ -36,6 +37,9 @@ class MemberHistory {
   void send_request(MemberIndex member, MessageBody request);
   Path get_download_path() const;
   void start_download(TimePoint now);
+  /// Fetches the rest of the frame file from its first holder, and removes that holder from the list.
+  void start_fetch(Offset begin, TimePoint now);
+  void poll_download(PollTimer& timer);
   void finish_download();
 
   NodeRuntime& runtime_;
@@ -50,7 +54,7 @@ class MemberHistory {
   Digest configuration_digest_{};
   std::deque<CommonLog> imports_;
   std::unique_ptr<File> download_file_;  ///< Set while the first import is in progress.
-  std::optional<FrameFileFetcher> fetcher_;
+  std::optional<ObjectFetcher> fetcher_;
   std::optional<std::string> error_;
   JobScope jobs_{error_};
 };

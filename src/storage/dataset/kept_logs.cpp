@@ -79,18 +79,15 @@ KeptLogs find_kept_logs(FileSystem& file_system, const Path& data_directory, con
   return logs;
 }
 
-std::vector<FrameFilePart> read_frame_file_parts(FileSystem& file_system, const Path& data_directory,
-                                                 const FrameFileRequest& request) {
-  const Path log_directory = DatasetLayout(data_directory, request.dataset).get_log_directory(request.log_id);
+std::map<Offset, Bytes> read_frame_file(FileSystem& file_system, const Path& data_directory, const ObjectQuery& query) {
+  const Path log_directory = DatasetLayout(data_directory, query.object.name).get_log_directory(query.object.log_id);
   const auto file = file_system.open_file(DatasetLayout::get_frame_file_path(log_directory), OpenMode::kRead);
-  const uint64_t part_size = std::min(request.part_size, kMaxFrameFilePartSize);
-  std::vector<FrameFilePart> parts;
-  for (Range range : request.ranges.get_ranges()) {
-    for (; !range.empty() && parts.size() < kMaxRequestedPartCount; range.begin += part_size) {
-      Bytes bytes(std::min(part_size, range.size()));
-      bytes.resize(file->read(range.begin, bytes));
-      parts.push_back({request.log_id, range.begin, std::move(bytes)});
-    }
+  std::map<Offset, Bytes> parts;
+  uint64_t remaining_size = uint64_t{ObjectQuery::kMaxPacketCount} * kStandardPacketSize;
+  for (const Range range : query.ranges.get_ranges()) {
+    Bytes& bytes = parts[range.begin] = Bytes(std::min(range.size(), remaining_size));
+    remaining_size -= bytes.size();
+    bytes.resize(file->read(range.begin, bytes));
   }
   return parts;
 }

@@ -2,14 +2,17 @@
 
 // Both ends of the copy of a member's frame file into a sender's state. Every function blocks and throws Error.
 
+#include <map>
+
 #include "storage/fs/file_system.h"
 #include "wire/history_messages.h"
+#include "wire/object_messages.h"
 
 namespace treecast {
 
 KeptLogs find_kept_logs(FileSystem& file_system, const Path& data_directory, const KeptLogsRequest& request);
-std::vector<FrameFilePart> read_frame_file_parts(FileSystem& file_system, const Path& data_directory,
-                                                 const FrameFileRequest& request);
+/// Returns the queried ranges by offset, up to the size of one reply.
+std::map<Offset, Bytes> read_frame_file(FileSystem& file_system, const Path& data_directory, const ObjectQuery& query);
 
 /// Stores the content headers of `frame_file` as those of a transfer in `state_directory`, which is
 /// SenderStore::get_directory(). Also stores its LogSummary if a signed trailer confirms the manifest and every header.

@@ -1,8 +1,6 @@
 #include <gtest/gtest.h>
 
-#include <random>
-
-#include "protocol/history/frame_file_fetcher.h"
+#include "protocol/history/kept_log_survey.h"
 
 namespace treecast {
 namespace {
@@ -36,40 +34,6 @@ TEST(KeptLogSurveyTest, HoldersHaveAtLeastTheMedianSize) {
   EXPECT_EQ(common.holders.size(), 2u);
   EXPECT_TRUE(run_survey({build_reply(1, 0)}).value().holders.empty());
 }
-
-/// Member 1 answers over a lossy path, and the others are silent. Returns the ranges that were written.
-RangeSet fetch_file(const std::vector<LogHolder>& holders, uint64_t size) {
-  std::mt19937_64 random;
-  std::vector<FrameFilePart> parts;
-  RangeSet written;
-  const auto send_request = [&](MemberIndex member, const MessageBody& body) {
-    const auto& request = std::get<FrameFileRequest>(body);
-    for (Range range : request.ranges.get_ranges()) {
-      for (; member == 1 && !range.empty(); range.begin += request.part_size) {
-        if (random() % 10 > 0) parts.push_back({0, range.begin, Bytes(std::min(range.size(), request.part_size), 1)});
-      }
-    }
-  };
-  const auto write_batch = [&](uint64_t offset, const Bytes& bytes) {
-    EXPECT_EQ(bytes, Bytes(written.insert({offset, offset + bytes.size()}), 1));
-  };
-  FrameFileFetcher fetcher(
-      {.source = {{.frame_file_size = size}, holders}, .send_request = send_request, .write_batch = write_batch}, {});
-  for (TimePoint now;; now += 5ms) {
-    PollTimer timer(now);
-    if (fetcher.poll(timer)) return written;
-    for (const FrameFilePart& part : std::exchange(parts, {})) {
-      fetcher.handle_part(part);
-      fetcher.handle_part(part);
-    }
-  }
-}
-
-TEST(FrameFileFetcherTest, SurvivesLossDuplicatesAndASilentHolder) {
-  EXPECT_EQ(fetch_file({{0}, {1}}, 1'000'001), (RangeSet{{0, 1'000'001}}));
-}
-
-TEST(FrameFileFetcherTest, EndsIfEveryHolderIsSilent) { EXPECT_TRUE(fetch_file({{0}, {2}}, 1000).empty()); }
 
 }  // namespace
 }  // namespace treecast

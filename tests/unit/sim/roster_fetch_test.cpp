@@ -11,7 +11,7 @@ class RosterFetch : public ScriptedTree {
       if (auto* run = std::get_if<DataRun>(&transmission.content)) {
         if (transmission.source == corrupt_supplier && tags.contains(run->header.transfer_tag))
           run->payload.back() ^= 1;
-      } else if (const auto* request = std::get_if<RosterRequest>(&std::get<Message>(transmission.content).body)) {
+      } else if (const auto* request = std::get_if<ObjectQuery>(&std::get<Message>(transmission.content).body)) {
         tags.insert(request->transfer_tag);
         suppliers[transmission.source].insert(transmission.destination);
       }

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "protocol/transfer_context.h"
+
+namespace treecast {
+
+/// Answers one ObjectQuery. Keeps no queue: the fetcher asks again for whatever is not sent at once.
+class ObjectResponder {
+ public:
+  /// `message` holds an ObjectQuery. Returns nullopt, having sent an ObjectCookie, unless `is_source_expected` or the
+  /// query has the cookie of `source_address`.
+  static std::optional<ObjectResponder> accept_query(Environment& environment, const Message& message,
+                                                     const Address& source_address, bool is_source_expected = false);
+
+  /// Sends the queried part of `bytes`, which start at `offset` of the object.
+  void send_bytes(ByteView bytes, Offset offset = 0);
+  /// Sends the queried bytes that are in RAM, and starts to load those that follow.
+  void send_log(LogReader& log, const StripeLayout& layout);
+
+ private:
+  ObjectResponder(Transport& transport, const Destination& destination, ObjectQuery query);
+  /// `range` is in RAM.
+  void send_range(LogReader& reader, Range range);
+
+  Transport& transport_;
+  Destination destination_;
+  ObjectQuery query_;
+  uint32_t sent_packet_count_ = 0;
+};
+
+/// Answers `message`, an ObjectQuery, if it names the roster of `context` or, for a stream, its `log`.
+void answer_object_query(const TransferContext& context, LogReader& log, const Message& message,
+                         const Address& source_address);
+
+}  // namespace treecast

@@ -1,0 +1,55 @@
+#pragma once
+
+// The messages by which one node copies a byte range of an object from another, without a binding.
+
+#include "wire/announcement.h"
+#include "wire/data_packet.h"
+
+namespace treecast {
+
+enum class ObjectKind : uint8_t {
+  kRoster,     ///< The result of encode_roster(), named by `digest`.
+  kStreamLog,  ///< Named by `log_id`.
+  kFrameFile,  ///< A dataset's log without its content bytes, named by `name` and `log_id`.
+  kMaxValue = kFrameFile
+};
+
+struct ObjectId {
+  ObjectKind kind = ObjectKind::kRoster;
+  TransferId log_id = 0;
+  std::string name;
+  Digest digest{};
+
+  static ObjectId from_roster(const RosterReference& roster) { return {.digest = roster.digest}; }
+  static ObjectId from_stream(TransferId transfer_id) { return {ObjectKind::kStreamLog, transfer_id}; }
+  bool operator==(const ObjectId&) const = default;
+  void visit_fields(auto& visit) { visit(kind, Fixed{log_id}, name, digest); }
+};
+
+/// Answered with data packets, whose offsets are those of the object and whose timestamps count up from `timestamp`.
+struct ObjectQuery {
+  static constexpr uint32_t kMaxPacketCount = 64;
+
+  ObjectId object;
+  RangeSet ranges;
+  uint32_t transfer_tag = 0;  ///< For the packets' DataHeader. Random.
+  Timestamp timestamp = 0;
+  uint32_t packet_size = 0;
+  uint8_t dscp = 0;
+  uint64_t cookie = 0;  ///< From the supplier's latest ObjectCookie.
+
+  void visit_fields(auto& visit) {
+    visit(object, ranges, Fixed{transfer_tag}, Fixed{timestamp}, packet_size, dscp, Fixed{cookie});
+  }
+};
+
+/// Answers a query from an address that the supplier does not expect, until the query repeats `cookie`. A replayed
+/// query thus cannot direct data at a third party.
+struct ObjectCookie {
+  uint32_t transfer_tag = 0;
+  uint64_t cookie = 0;
+
+  void visit_fields(auto& visit) { visit(Fixed{transfer_tag}, Fixed{cookie}); }
+};
+
+}  // namespace treecast
