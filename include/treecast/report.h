@@ -63,6 +63,7 @@ struct SendReport {
   std::vector<std::string> not_selected;  ///< See SenderOptions::selectors.
   std::vector<ReportedLateJoin> joined_late;
   std::optional<std::string> base;  ///< Of a stream: "DATASET@LABEL".
+  bool forced_roster = false;       ///< See SenderOptions::forces_roster.
 };
 
 /// Returns "delivered", "joined_late", "unconfirmed", "not_selected" or the ejection reason, or nullopt if the roster

@@ -61,6 +61,8 @@ struct SenderOptions {
   /// Keeps remote sites from relaying to each other. Off because the sender's site then limits a push without a group;
   /// turn it on if the paths between remote sites are slow or costly (journal/tree-planner.md).
   bool has_independent_sites = false;
+  /// Accepts `roster_file` without a majority of the previous roster. Only for members that are gone for good.
+  bool forces_roster = false;
 };
 
 struct DatasetInput {
@@ -74,6 +76,7 @@ struct DatasetInput {
   /// Further lists like `exclude_patterns`. An entry is omitted if any list excludes it.
   std::vector<std::vector<std::string>> exclude_lists{};
   bool ignores_parent_modes = false;  ///< The copies also admit the users whom only a parent of the source denies.
+  bool allows_revoked = false;        ///< Accepts a source that has the contents of a revoked version.
 };
 
 struct StreamInput {

@@ -175,7 +175,7 @@ void Node::dispatch_batch(const PacketBatch& batch, TimePoint local_time) {
   counters_.packets_received += batch.count;
   if (const auto* message = std::get_if<Message>(&batch.transmission->content)) {
     ++counters_.messages_received;
-    if (environment_->object_router.handle_message(*message)) return;
+    if (environment_.object_router.handle_message(*message)) return;
     return process_->handle_message(*message, batch.transmission->source_address, local_time);
   }
   const auto& run = std::get<DataRun>(batch.transmission->content);
@@ -185,7 +185,7 @@ void Node::dispatch_batch(const PacketBatch& batch, TimePoint local_time) {
   header.offset += run_offset;
   header.timestamp += batch.first_index + batch.count - 1;
   const ByteView payload = run.payload.empty() ? ByteView() : ByteView(run.payload).subspan(run_offset, size);
-  if (environment_->object_router.handle_data(header, size, payload, local_time)) return;
+  if (environment_.object_router.handle_data(header, size, payload, local_time)) return;
   process_->handle_data(header, size, payload, local_time);
 }
 
@@ -220,7 +220,8 @@ bool Node::send_data(const Destination& destination, const DataHeader& header, u
 
   auto transmission = std::make_shared<Transmission>();
   DataRun& run = transmission->content.emplace<DataRun>(DataRun{header, size, payload_size});
-  if (options_.has_real_payloads) {
+  // A desired-state record belongs to no transfer, and its recipient decodes it.
+  if (options_.has_real_payloads || destination.channel.id == 0) {
     run.payload.resize(size);
     log.read(header.offset, run.payload);
     std::array<uint8_t, kDataHeaderSize + 1> plaintext{};

@@ -11,7 +11,8 @@ class ReceiverProcess final : public Process {
  public:
   ReceiverProcess(Node& node, Cluster& cluster, auto&... arguments)
       : storage_(node, arguments...),
-        receiver_(node.get_environment(), {node.get_name(), cluster.get_verifier(), storage_.get_store()},
+        receiver_(node.get_environment(),
+                  {node.get_name(), cluster.get_verifier(), storage_.get_store(), storage_.get_store()},
                   node.get_local_time()) {}
 
   void handle_message(const Message& message, const Address& source_address, TimePoint now) override {

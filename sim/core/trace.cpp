@@ -19,6 +19,7 @@ struct FieldFormatter {
   void append(Rate& rate) { text += fmt::format(" {:.2f}mbit", rate.to_mbit()); }
   void append(Range& range) { text += fmt::format(" {}..{}", range.begin, range.end); }
   void append(RangeSet& set) { (*this)(std::vector(set.get_ranges())); }
+  void append(const RetiredField&) {}
   template <typename T>
   void append(Fixed<T>& field) {
     text += fmt::format(" #{:x}", static_cast<uint32_t>(field.value));

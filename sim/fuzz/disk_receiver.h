@@ -16,7 +16,7 @@ class DiskStorage {
         store_(machine.file_system, executors_.get_executors(), verifier,
                {.data_directory = kDataDirectory, .stream_spool_size = options.stream_spool_size}) {}
 
-  ReplicaStore& get_store() { return store_; }
+  DiskReplicaStore& get_store() { return store_; }
   TimePoint poll(TimePoint now) {
     if (now >= damage_check_time_) {
       if (damage_check_time_ == kInfinitePast) store_.audit_versions();

@@ -32,7 +32,10 @@ void LabelChecker::check_announcement(const Announcement& announcement, const Ro
   for (const Member& member : roster.members) {
     const Machine& machine = get_machine(member.name);
     MemoryFileSystem disk = machine.file_system.copy_durable_state();
-    if (LabelRegister(disk, kDataDirectory, transfer.name, transfer.version).load_state().checksum == commit.checksum) {
+    if (LabelRegister(disk, kDataDirectory, transfer.name, transfer.version)
+            .load_state()
+            .value_or(LabelState())
+            .checksum == commit.checksum) {
       commit.voters[member.name] = machine.get_data_loss_count();
     }
   }

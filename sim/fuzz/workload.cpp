@@ -19,6 +19,9 @@ class Workload::SenderProcess final : public Process, private MembershipJournal 
         state(owner.sender_.file_system, kStateDirectory, owner.kind_, owner.name_),
         transfer(owner.open_transfer(
             state, {executors.get_executors(), cluster.get_signer(), node.get_random().draw_bits(), options.frames})),
+        quorum(node.get_environment(), {{{owner.kind_, owner.name_}},
+                                        topologies.voters ? topologies.voters : topologies.members,
+                                        cluster.get_signer()}),
         checker(owner.checkers_
                     .try_emplace(transfer.identity.id, transfer.identity, owner.context_.receivers, owner,
                                  cluster.get_verifier())
@@ -32,7 +35,9 @@ class Workload::SenderProcess final : public Process, private MembershipJournal 
 
   TimePoint poll(TimePoint now) override {
     if (session->is_finished()) return kInfiniteFuture;
-    if (const auto handover = reloaded_topology ? session->prepare_handover() : std::nullopt) reload_roster(*handover);
+    if (const auto handover =
+            reloaded_topology && quorum.is_roster_final() ? session->prepare_handover() : std::nullopt)
+      reload_roster(*handover);
     const TimePoint session_deadline = session->poll(now);
     session->take_events();
     if (workload.is_sole_sender()) checker.check_sender(*session);
@@ -50,6 +55,7 @@ class Workload::SenderProcess final : public Process, private MembershipJournal 
   SenderTransfer<SenderSource> transfer;
   NodeMap nodes{cluster, *topologies.members};
   std::shared_ptr<const Topology> reloaded_topology;
+  RosterQuorum quorum;
   std::optional<SenderSession> session;
   TransferChecker& checker;
   bool is_cancelled = false;
@@ -78,10 +84,14 @@ class Workload::SenderProcess final : public Process, private MembershipJournal 
 
   void start_session(const std::optional<SenderSession::Handover>& handover) {
     Node& node = workload.sender_.get_node();
-    const SenderSession::Inputs inputs{create_announcement(node), options.policy,
-                                       topologies.members,        cluster.get_signer(),
-                                       *transfer.source,          workload.is_sole_sender() ? *this : *transfer.journal,
-                                       transfer.known_binding,    topologies.voters};
+    const SenderSession::Inputs inputs{create_announcement(node),
+                                       options.policy,
+                                       topologies.members,
+                                       cluster.get_signer(),
+                                       *transfer.source,
+                                       workload.is_sole_sender() ? *this : *transfer.journal,
+                                       quorum,
+                                       transfer.known_binding};
     nodes = NodeMap(cluster, *topologies.members);
     session.emplace(node.get_environment(), inputs, node.get_local_time(), handover);
     if (workload.is_sole_sender()) checker.check_sender_start(*session, nodes);
@@ -90,7 +100,8 @@ class Workload::SenderProcess final : public Process, private MembershipJournal 
   Announcement create_announcement(const Node& node) {
     Announcement announcement = options.announcement;
     announcement.transfer = transfer.identity;
-    announcement.generation = state.advance_generation(std::exchange(workload.generation_floor_, 1));
+    announcement.generation = state.advance_generation(
+        std::max<uint64_t>(std::exchange(workload.generation_floor_, 1), cluster.get_time().time_since_epoch() / 1us));
     node.write_log(LogLevel::kInfo, fmt::format("sending {} \"{}\", generation {}", transfer.identity.name,
                                                 transfer.identity.version, announcement.generation));
     return cluster.complete_announcement(announcement, node);
@@ -126,7 +137,10 @@ void Workload::change_sender_address() {
 
 void Workload::change_roster(const RangeSet& omitted_nodes) {
   topology_ = build_subset_topology(context_.cluster, omitted_nodes);
-  if (auto* process = sender_.get_node().get_process<SenderProcess>()) process->reloaded_topology = topology_;
+  if (auto* process = sender_.get_node().get_process<SenderProcess>()) {
+    process->reloaded_topology = topology_;
+    process->quorum.set_roster(topology_);
+  }
 }
 
 const MemberRecord& Workload::get_record(NodeIndex node) const {
@@ -155,7 +169,7 @@ void Workload::start_sender() {
 void Workload::finish_sender(SenderProcess& process) {
   Node& node = sender_.get_node();
   const Verdict& verdict = *process.session->get_verdict();
-  generation_floor_ = process.session->get_blocking_generation().value_or(0) + 1;
+  generation_floor_ = process.session->get_retry_generation().value_or(1);
   try {
     if (process.is_cancelled) {
       if (verdict.is_delivered) throw Violation("verdict: delivered, although the {} was cancelled", name_);

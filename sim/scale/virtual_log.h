@@ -16,7 +16,7 @@ struct VirtualLog {
   RangeSet reusable;
 
   void set_topology(const std::shared_ptr<const Topology>& next) {
-    topology = topologies[RosterReference::compute(next->encoded_roster).digest] = next;
+    topology = topologies[ObjectReference::compute(next->encoded_roster).digest] = next;
   }
   /// The highest frame boundary at or below `offset`.
   Offset round_down_to_frame(Offset offset) const {

@@ -134,12 +134,23 @@ std::vector<StoredTransfer> VirtualStorage::load_transfers() {
   return disk_.transfer ? std::vector{*disk_.transfer} : std::vector<StoredTransfer>();
 }
 
-std::shared_ptr<const TopologyLoad> VirtualStorage::load_topology(const Signed<Announcement>& announcement,
-                                                                  std::optional<Bytes> fetched_roster) {
-  if (fetched_roster) disk_.cached_roster = announcement.value.roster;
-  return std::make_shared<TopologyLoad>(TopologyLoad{false, disk_.cached_roster == announcement.value.roster
-                                                                ? log_.topologies.at(disk_.cached_roster.digest)
-                                                                : nullptr});
+void VirtualStorage::save_state(DesiredState state, VersionGoal, std::function<void(StoredVersions)> callback) {
+  node_.schedule(node_.get_virtual_time() + disk_.sync_latency, [this, state, callback] {
+    disk_.states = {state};
+    callback({});
+  });
+}
+
+void VirtualStorage::load_label(const std::string&, const std::string&, std::function<void(LocalLabel)> callback) {
+  node_.schedule(node_.get_virtual_time(), [callback] { callback({.has_dataset = true}); });
+}
+
+std::shared_ptr<const TopologyLoad> VirtualStorage::load_roster(const Announcement& announcement,
+                                                                std::optional<Bytes> fetched_roster) {
+  const Digest& digest = announcement.roster.digest;
+  if (fetched_roster) disk_.cached_rosters.insert(digest);
+  return std::make_shared<TopologyLoad>(
+      TopologyLoad{false, disk_.cached_rosters.contains(digest) ? log_.topologies.at(digest) : nullptr});
 }
 
 std::unique_ptr<Replica> VirtualStorage::open_replica(const Signed<Announcement>& announcement) {

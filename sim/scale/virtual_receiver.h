@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "sim/core/receiver_process.h"
 #include "sim/scale/virtual_log.h"
 
@@ -12,24 +14,34 @@ struct VirtualDisk {
   Duration sync_interval = 100ms;  ///< Between the starts of syncs, except for the last one.
 
   std::optional<StoredTransfer> transfer;
-  RosterReference cached_roster;
+  std::vector<DesiredState> states;
+  std::set<Digest> cached_rosters;
   Offset durable_end = 0;
   std::optional<TimePoint> completion_time;
   uint64_t peak_memory_size = 0;  ///< Of the frames that were not yet written.
 };
 
 /// Storage for one transfer with virtual payloads.
-class VirtualStorage final : public ReplicaStore {
+class VirtualStorage final : public ReplicaStore, public StateStore {
  public:
   VirtualStorage(Node& node, const VirtualLog& log, VirtualDisk& disk) : node_(node), log_(log), disk_(disk) {}
 
   std::vector<StoredTransfer> load_transfers() override;
   std::shared_ptr<const TopologyLoad> load_topology(const Signed<Announcement>& announcement,
-                                                    std::optional<Bytes> fetched_roster) override;
+                                                    std::optional<Bytes> fetched_roster) override {
+    return load_roster(announcement.value, std::move(fetched_roster));
+  }
   std::unique_ptr<Replica> open_replica(const Signed<Announcement>& announcement) override;
-  std::unique_ptr<Replica> open_predecessor(const Signed<Announcement>&) override { return nullptr; }
+  std::unique_ptr<Replica> open_standby(const Signed<Announcement>&) override { return nullptr; }
 
-  ReplicaStore& get_store() { return *this; }
+  std::vector<DesiredState> load_states() override { return disk_.states; }
+  void save_state(DesiredState state, VersionGoal goal, std::function<void(StoredVersions)> callback) override;
+  void load_label(const std::string& dataset, const std::string& label,
+                  std::function<void(LocalLabel)> callback) override;
+  std::shared_ptr<const TopologyLoad> load_roster(const Announcement& announcement,
+                                                  std::optional<Bytes> fetched_roster) override;
+
+  VirtualStorage& get_store() { return *this; }
   TimePoint poll(TimePoint) { return kInfiniteFuture; }
 
  private:

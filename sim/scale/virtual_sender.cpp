@@ -65,7 +65,11 @@ VirtualSender::VirtualSender(Node& node, Cluster& cluster, const VirtualLog& log
       log_(log),
       options_(options),
       disk_(disk),
-      source_(node, log, options, disk.source_status) {
+      source_(node, log, options, disk.source_status),
+      quorum_(node.get_environment(),
+              {{{options.stream_rate ? TransferKind::kStream : TransferKind::kDataset, "simulated"}},
+               log.topology,
+               cluster.get_signer()}) {
   start_session(std::nullopt);
 }
 
@@ -74,12 +78,14 @@ void VirtualSender::start_session(const std::optional<SenderSession::Handover>& 
   nodes_.emplace(cluster_, *topology_);
   session_.emplace(node_.get_environment(),
                    SenderSession::Inputs{build_announcement(cluster_, options_, ++disk_.generation), options_.policy,
-                                         topology_, cluster_.get_signer(), source_, *this},
+                                         topology_, cluster_.get_signer(), source_, *this, quorum_},
                    node_.get_local_time(), handover);
 }
 
 TimePoint VirtualSender::poll(TimePoint now) {
-  if (const auto handover = topology_ != log_.topology ? session_->prepare_handover() : std::nullopt)
+  if (std::exchange(reloaded_topology_, log_.topology) != log_.topology) quorum_.set_roster(log_.topology);
+  if (const auto handover =
+          topology_ != log_.topology && quorum_.is_roster_final() ? session_->prepare_handover() : std::nullopt)
     start_session(handover);
   const TimePoint deadline = session_->is_finished() ? kInfiniteFuture : session_->poll(now);
   session_->take_events();

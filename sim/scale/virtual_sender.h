@@ -75,6 +75,8 @@ class VirtualSender final : public Process, private MembershipJournal {
   VirtualSenderDisk& disk_;
   VirtualSource source_;
   std::shared_ptr<const Topology> topology_;
+  std::shared_ptr<const Topology> reloaded_topology_ = log_.topology;
+  RosterQuorum quorum_;
   std::optional<NodeMap> nodes_;
   std::optional<SenderSession> session_;
   std::optional<TimePoint> verdict_time_;

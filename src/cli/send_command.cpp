@@ -26,6 +26,7 @@ void add_send_command(CLI::App& application) {
       ->type_name("GLOB");
   command.add_flag("--copy-links", input->copies_links, "Send the file or directory that each symbolic link refers to");
   command.add_flag("--allow-shrink", input->allows_shrink, "Accept a source that is empty or has shrunk by over half");
+  command.add_flag("--allow-revoked", input->allows_revoked, "Accept a source that has a revoked version's contents");
   command.add_flag("--ignore-parent-modes", input->ignores_parent_modes,
                    "Also admit the users whom only a parent directory of the source denies");
   add_send_action(

@@ -74,6 +74,9 @@ void add_policy_options(CLI::App& command, SenderOptions& options) {
 }  // namespace
 
 void add_sender_options(CLI::App& command, SenderOptions& options) {
+  if (command.get_name() != "revoke" && command.get_name() != "retire") {
+    command.add_flag("--force-roster", options.forces_roster, "Accept --roster without a majority of the previous one");
+  }
   add_file_option(command, "--roster", options.roster_file, "CSV with the columns name,address,site,rack")->required();
   add_file_option(command, "--key", options.key_file, "sender.key")->required();
   add_state_directory_option(command, options.state_directory);

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "wire/stream_messages.h"
+#include "wire/summary.h"
 
 namespace treecast {
 
@@ -103,6 +104,14 @@ struct LabelState {
   bool is_final = false;  ///< The checksum was committed, or published here.
 };
 
+/// Without `label`, the member abstains.
+inline void add_label_vote(Vote& vote, const std::optional<LabelState>& label) {
+  vote.has_label_vote = label.has_value();
+  if (!label) return;
+  vote.checksum = label->checksum;
+  vote.binding = label->binding;
+}
+
 struct ReplicaStatus {
   /// False until stored state is loaded and the announcement is durable. The protocol writes nothing before that.
   bool is_open = false;
@@ -134,7 +143,7 @@ struct ReplicaStatus {
   /// The checksum of the whole log, set once a dataset is durably published or a stream's end is durable.
   /// Cleared if damage is found.
   std::optional<Digest> published_digest;
-  std::optional<LabelState> label;  ///< Of a dataset. Set once it is read, even after a failure.
+  std::optional<LabelState> label;  ///< Of a dataset. Set once it is read intact, even after a failure.
   bool was_current = false;         ///< This transfer's version was the current one when its re-verification began.
   /// Set while the transfer is cancelled and an earlier transfer's version is current: that transfer's announcement.
   std::shared_ptr<const Signed<Announcement>> predecessor;
@@ -179,6 +188,7 @@ class Replica : public LogReader {
 struct StoredTransfer {
   Signed<Announcement> announcement;
   std::optional<Signed<Notice>> notice;
+  std::optional<Signed<Announcement>> predecessor;  ///< Of the version that was current when this transfer began.
 };
 
 struct TopologyLoad {
@@ -200,9 +210,9 @@ class ReplicaStore {
   /// Resumes the transfer if it is the current one of its name, and otherwise makes it the current one.
   /// Any earlier Replica of that kind and name has been destroyed.
   virtual std::unique_ptr<Replica> open_replica(const Signed<Announcement>& announcement) = 0;
-  /// Opens a ReplicaStatus::predecessor beside the current transfer, to serve and repair its version. The result is
-  /// destroyed before the current transfer resumes or is replaced.
-  virtual std::unique_ptr<Replica> open_predecessor(const Signed<Announcement>& announcement) = 0;
+  /// Opens a dataset transfer beside the current one, to fetch, serve and repair its version. It never switches
+  /// `current`.
+  virtual std::unique_ptr<Replica> open_standby(const Signed<Announcement>& announcement) = 0;
 };
 
 }  // namespace treecast

@@ -14,6 +14,8 @@ constexpr Duration kMaxRenewalInterval = 4 * kHeartbeatInterval;
 /// kHeartbeatInterval while a node has heard nothing of the sender for kDormancyTimeout.
 constexpr Duration kDormantInterval = 800ms;
 constexpr Duration kDormancyTimeout = 10s;
+/// A member has lost contact once it has heard nothing of the sender for this long.
+constexpr Duration kContactTimeout = 5s;
 /// A parent answers the requests of one binding at most this often.
 constexpr Duration kMinReplyInterval = kHeartbeatInterval * 7 / 10;
 

@@ -34,8 +34,6 @@ void check_label(std::string_view parameter, std::string_view label) {
 }
 
 std::string TransferIdentity::get_slot_name() const {
-  if (directive == Directive::kVote) return "vote-" + name;
-  if (directive == Directive::kRevoke) return "revocation-" + name + "@" + version;
   return (kind == TransferKind::kDataset ? "dataset-" : "stream-") + name;
 }
 
@@ -54,18 +52,17 @@ uint64_t Announcement::get_revision() const {
 }
 
 bool Announcement::is_label_committed() const {
-  return transfer.kind != TransferKind::kDataset || transfer.directive == Directive::kRetire ||
-         (transfer.has_generated_label && !log_key) || phase == TransferPhase::kConcluded ||
-         (binding && binding->value.is_final());
+  return transfer.kind != TransferKind::kDataset || (transfer.has_generated_label && !is_label_reused && !log_key) ||
+         phase == TransferPhase::kConcluded || (binding && binding->value.is_final());
 }
 
-RosterReference RosterReference::compute(ByteView encoded_roster) {
+ObjectReference ObjectReference::compute(ByteView encoded_roster) {
   return {compute_sha256(encoded_roster), encoded_roster.size()};
 }
 
 Announcement Announcement::with_topology(const Topology& topology) const {
   Announcement announcement = *this;
-  announcement.roster = RosterReference::compute(topology.encoded_roster);
+  announcement.roster = ObjectReference::compute(topology.encoded_roster);
   announcement.plan = topology.parameters;
   return announcement;
 }
@@ -82,9 +79,7 @@ void check_stream_base(std::string_view base) {
 bool Announcement::is_valid() const {
   const bool has_valid_labels =
       is_valid_label(transfer.name) &&
-      (is_valid_label(transfer.version) ||
-       ((transfer.kind == TransferKind::kStream || transfer.directive == Directive::kRetire) &&
-        transfer.version.empty()));
+      (is_valid_label(transfer.version) || (transfer.kind == TransferKind::kStream && transfer.version.empty()));
   return has_valid_labels && plan.stripe_count >= 1 && plan.stripe_count <= kMaxStripeCount &&
          roster.size <= kMaxEncodedRosterSize && transfer.log_begin < kMaxOffset && generation < kMaxOffset &&
          max_packet_size >= kMinPacketSize && max_packet_size <= kMaxPacketSize && run_size >= 1 &&

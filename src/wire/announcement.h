@@ -33,15 +33,6 @@ enum class TransferKind : uint8_t { kDataset, kStream, kMaxValue = kStream };
 /// Whether other streams have had a stream's name, so that an offset alone may refer to one of them.
 enum class NameReuse : uint8_t { kNone, kOtherBase, kSameBase, kMaxValue = kSameBase };
 
-/// What members do for a dataset transfer that has no log.
-enum class Directive : uint8_t {
-  kNone,
-  kVote,    ///< Vote on the label of a push to other members.
-  kRevoke,  ///< Close the label's gate for good.
-  kRetire,  ///< Remove the dataset. Has no label.
-  kMaxValue = kRetire
-};
-
 /// The part of an announcement that is fixed for a TransferId.
 struct TransferIdentity {
   TransferId id = 0;
@@ -53,15 +44,16 @@ struct TransferIdentity {
   bool has_generated_label = false;  ///< No other push can use the version label, so it needs no majority.
   std::string base;                  ///< "DATASET@LABEL", the version that a stream updates, or empty.
   NameReuse name_reuse = NameReuse::kNone;
-  Directive directive = Directive::kNone;
 
+  /// A sender's state and its reports describe `retire` as a dataset transfer without a label.
+  bool is_retirement() const { return kind == TransferKind::kDataset && version.empty(); }
   /// A receiver has one current transfer for each slot name, which is safe as a file name.
   std::string get_slot_name() const;
   /// Identifies the name and the version label.
   uint64_t compute_label_hash() const;
   bool operator==(const TransferIdentity&) const = default;
   void visit_fields(auto& visit) {
-    visit(Fixed{id}, kind, name, version, log_begin, has_generated_label, base, name_reuse, directive);
+    visit(Fixed{id}, kind, name, version, log_begin, has_generated_label, base, name_reuse, kRetiredField);
   }
 };
 
@@ -112,9 +104,13 @@ struct LabelBinding {
   uint64_t label_hash = 0;  ///< TransferIdentity::compute_label_hash().
   BindingState state = BindingState::kProposed;
   uint64_t generation = 0;
-  Digest checksum{};  ///< All zeros if the label is revoked.
+  Digest checksum{};  ///< A revocation has all zeros unless it also bars these contents under other labels.
   ContentHashes content_hashes;
 
+  /// Also true if only modification times differ.
+  bool has_contents(const Digest& other_checksum, const ContentHashes& other_hashes) const {
+    return checksum == other_checksum || (content_hashes.data != 0 && content_hashes == other_hashes);
+  }
   bool is_final() const { return state != BindingState::kProposed; }
   void visit_fields(auto& visit) { visit(Fixed{label_hash}, state, generation, checksum, content_hashes); }
 };
@@ -124,14 +120,21 @@ bool outranks(const std::optional<Signed<LabelBinding>>& binding, const std::opt
 
 constexpr uint64_t kMaxEncodedRosterSize = 64 * kMiB;
 
-/// Names the result of encode_roster(), which members fetch from each other.
-struct RosterReference {
+/// Names an encoded roster or DesiredState, which nodes fetch from each other.
+struct ObjectReference {
   Digest digest{};
   uint64_t size = 0;  ///< Zero in an announcement of release 0.1.0.
 
-  static RosterReference compute(ByteView encoded_roster);
-  bool operator==(const RosterReference&) const = default;
+  static ObjectReference compute(ByteView bytes);
+  auto operator<=>(const ObjectReference&) const = default;
   void visit_fields(auto& visit) { visit(digest, size); }
+};
+
+enum class TransferScope : uint8_t {
+  kUnspecified,  ///< Signed by a release before 0.3.0.
+  kPartial,      ///< The roster is the part that --only selects.
+  kFleet,
+  kMaxValue = kFleet
 };
 
 struct Announcement {
@@ -155,13 +158,16 @@ struct Announcement {
   uint32_t rate_window_ms = 10'000;
   std::optional<Signed<LabelBinding>> binding;  ///< Of a dataset's label, from its proposal on.
   /// These may change between generations. A MemberIndex has a meaning only within one generation.
-  RosterReference roster;
+  ObjectReference roster;
   PlanParameters plan;
   std::vector<TakeOver> take_overs;  ///< Of a stream, the latest last.
   bool is_fenced = false;            ///< A take-over has begun. Members accept no data until it announces its offset.
   std::vector<RetiredKey> retired_keys;  ///< Of a stream that was resumed under another key.
   /// The earlier sender key that signed a dataset's frames. Only a commit then authenticates their checksum.
   std::optional<PublicKey> log_key;
+  TransferScope scope = TransferScope::kUnspecified;
+  bool is_label_reused = false;  ///< An earlier run generated the label, so it may have been revoked since.
+  RangeSet suppliers;            ///< Members that only serve their kept copy, in a rollback with --only.
 
   /// Returns a copy with the roster and the plan of `topology`.
   Announcement with_topology(const Topology& topology) const;
@@ -171,6 +177,7 @@ struct Announcement {
   uint64_t get_revision() const;
   /// True if members may publish what the log holds.
   bool is_label_committed() const;
+  bool is_fleet_wide() const { return scope == TransferScope::kFleet || transfer.kind == TransferKind::kStream; }
   bool needs_label_votes() const { return phase == TransferPhase::kActive && !is_label_committed(); }
   Channel get_channel() const { return {transfer.id, sender_address, group, dscp}; }
   /// DataHeader::transfer_tag. A take-over changes it, so that members ignore the data of the abandoned branch.
@@ -184,7 +191,8 @@ struct Announcement {
   bool decode_version1(ByteView bytes);
   void visit_fields(auto& visit) {
     visit(transfer, generation, phase, sender_address, group, dscp, max_packet_size, run_size, max_rate, max_site_rate,
-          catch_up_rate, min_rate, rate_window_ms, binding, roster, plan, take_overs, is_fenced, retired_keys, log_key);
+          catch_up_rate, min_rate, rate_window_ms, binding, roster, plan, take_overs, is_fenced, retired_keys, log_key,
+          scope, is_label_reused, suppliers);
   }
 };
 

@@ -10,6 +10,7 @@
 #include "wire/history_messages.h"
 #include "wire/name_hash.h"
 #include "wire/object_messages.h"
+#include "wire/state_messages.h"
 #include "wire/stream_messages.h"
 #include "wire/summary.h"
 
@@ -217,10 +218,10 @@ struct NoticeAcknowledgment {
 };
 
 /// An alternative's index is its type on the wire, so append new ones.
-using MessageBody =
-    std::variant<Offer, Refusal, Probe, Request, Heartbeat, MtuProbe, Unbind, Report, Admission, Beacon, Skip,
-                 Signed<Notice>, NoticeAcknowledgment, Signed<DoctorRequest>, DoctorProbe, DoctorReply, ObjectQuery,
-                 ExtentQuery, ExtentReply, ObjectCookie, DoctorPeerRequest, DoctorPeerReply, KeptLogsRequest, KeptLogs>;
+using MessageBody = std::variant<Offer, Refusal, Probe, Request, Heartbeat, MtuProbe, Unbind, Report, Admission, Beacon,
+                                 Skip, Signed<Notice>, NoticeAcknowledgment, Signed<DoctorRequest>, DoctorProbe,
+                                 DoctorReply, ObjectQuery, ExtentQuery, ExtentReply, ObjectCookie, DoctorPeerRequest,
+                                 DoctorPeerReply, KeptLogsRequest, KeptLogs, StateOffer, VoteRequest, VoteReply>;
 
 struct Message {
   MessageBody body;

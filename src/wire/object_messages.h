@@ -8,19 +8,19 @@
 namespace treecast {
 
 enum class ObjectKind : uint8_t {
-  kRoster,     ///< The result of encode_roster(), named by `digest`.
+  kDigested,   ///< An encoded roster or DesiredState, named by `digest`.
   kStreamLog,  ///< Named by `log_id`.
   kFrameFile,  ///< A dataset's log without its content bytes, named by `name` and `log_id`.
   kMaxValue = kFrameFile
 };
 
 struct ObjectId {
-  ObjectKind kind = ObjectKind::kRoster;
+  ObjectKind kind = ObjectKind::kDigested;
   TransferId log_id = 0;
   std::string name;
   Digest digest{};
 
-  static ObjectId from_roster(const RosterReference& roster) { return {.digest = roster.digest}; }
+  static ObjectId from_reference(const ObjectReference& reference) { return {.digest = reference.digest}; }
   static ObjectId from_stream(TransferId transfer_id) { return {ObjectKind::kStreamLog, transfer_id}; }
   bool operator==(const ObjectId&) const = default;
   void visit_fields(auto& visit) { visit(kind, Fixed{log_id}, name, digest); }

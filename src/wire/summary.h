@@ -127,13 +127,18 @@ struct ConditionSet {
   void visit_fields(auto& visit) { visit(members, condition); }
 };
 
-/// "Every member in `members` has durably bound the transfer's label to `checksum`, or, without one, to nothing."
-struct LabelVote {
+/// What each of `members` holds: its desired-state record, and its durable binding of the run's label.
+struct Vote {
   RangeSet members;
-  std::optional<Digest> checksum;
+  ObjectReference state;
+  bool is_durable = false;                      ///< The record is stored and has taken effect.
+  bool has_label_vote = false;                  ///< False if the members abstain, or the label needs no vote.
+  std::optional<Digest> checksum;               ///< Unset if the label is free.
   std::optional<Signed<LabelBinding>> binding;  ///< The highest in rank that the members hold. Not yet verified.
 
-  void visit_fields(auto& visit) { visit(members, checksum, binding); }
+  /// Votes with equal keys can be merged.
+  auto get_key() const { return std::tuple(state, is_durable, has_label_vote, checksum); }
+  void visit_fields(auto& visit) { visit(members, state, is_durable, has_label_vote, checksum, binding); }
 };
 
 struct Summary {
@@ -142,9 +147,9 @@ struct Summary {
   std::vector<Registration> registrations;
   std::vector<Fault> faults;
   std::vector<ConditionSet> conditions;
-  std::vector<LabelVote> label_votes;  ///< With distinct checksums.
+  std::vector<Vote> votes;  ///< With distinct keys.
 
-  void visit_fields(auto& visit) { visit(statistics, claims, registrations, faults, conditions, label_votes); }
+  void visit_fields(auto& visit) { visit(statistics, claims, registrations, faults, conditions, votes); }
 };
 
 }  // namespace treecast

@@ -89,8 +89,8 @@ void append_all(std::vector<T>& target, const std::vector<T>& source) {
   target.insert(target.end(), source.begin(), source.end());
 }
 
-void merge_label_vote(std::vector<LabelVote>& votes, const LabelVote& added) {
-  const auto existing = std::ranges::find(votes, added.checksum, &LabelVote::checksum);
+void merge_vote(std::vector<Vote>& votes, const Vote& added) {
+  const auto existing = std::ranges::find(votes, added.get_key(), &Vote::get_key);
   if (existing == votes.end()) return votes.push_back(added);
   existing->members.insert_all(added.members);
   if (outranks(added.binding, existing->binding)) existing->binding = added.binding;
@@ -138,7 +138,7 @@ void merge_summary(Summary& summary, const Summary& other) {
   append_all(summary.claims, other.claims);
   append_all(summary.registrations, other.registrations);
   append_all(summary.faults, other.faults);
-  for (const LabelVote& vote : other.label_votes) merge_label_vote(summary.label_votes, vote);
+  for (const Vote& vote : other.votes) merge_vote(summary.votes, vote);
   for (const ConditionSet& added : other.conditions) {
     const auto existing = std::find_if(summary.conditions.begin(), summary.conditions.end(),
                                        [&](const ConditionSet& set) { return set.condition == added.condition; });
@@ -174,7 +174,7 @@ std::vector<Summary> split_summary(Summary summary, size_t capacity) {
   add_list(&Summary::claims);
   add_list(&Summary::faults);
   add_list(&Summary::conditions);
-  add_list(&Summary::label_votes);
+  add_list(&Summary::votes);
   return splitter.take_parts();
 }
 

@@ -77,7 +77,6 @@ void Announcer::poll(PollTimer& timer) {
     offer_to_silent_children(timer.now);
     ++round_count_;
   }
-  if (!context_.is_active() && context_.get_announcement().transfer.directive == Directive::kVote) return;
   const bool is_urgent = context_.self == kSenderIndex || neighbour_offer_count_ < neighbours_.size();
   const Duration interval = std::max(context_.is_active() && is_urgent ? kHeartbeatInterval : kNeighbourInterval,
                                      compute_roster_transmission_time(context_.get_announcement()));

@@ -82,7 +82,7 @@ void answer_object_query(const TransferContext& context, LogReader& log, const M
                                   message.origin < context.get_member_count() &&
                                   context.get_address(message.origin) == source_address;
   auto responder = ObjectResponder::accept_query(context.environment, message, source_address, is_source_expected);
-  if (responder && object == ObjectId::from_roster(announcement.roster)) {
+  if (responder && object == ObjectId::from_reference(announcement.roster)) {
     responder->send_bytes(context.topology->encoded_roster);
   } else if (responder && context.is_stream() && object == ObjectId::from_stream(announcement.transfer.id)) {
     responder->send_log(log, context.layout);

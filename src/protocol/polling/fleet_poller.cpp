@@ -55,6 +55,12 @@ void FleetPoller::schedule_request(MemberIndex member, TimePoint due_time) {
   schedule_.emplace(due_time, member);
 }
 
+void FleetPoller::repeat_query(MemberIndex member, TimePoint now) {
+  if (member >= next_new_member_ || schedule_.contains({queries_[member].due_time, member})) return;
+  queries_[member].unanswered_count = 0;
+  schedule_request(member, now);
+}
+
 void FleetPoller::record_transmission(uint32_t packet_size, TimePoint now) {
   pacer_.record_idle();  // A late poll must not cause a burst of replies.
   pacer_.record_transmission(packet_size, rate_, now);

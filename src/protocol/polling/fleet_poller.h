@@ -32,6 +32,8 @@ class FleetPoller {
   /// schedules another request.
   std::optional<ReplyTiming> accept_reply(MemberIndex member, uint32_t sequence_number, TimePoint now);
   void schedule_request(MemberIndex member, TimePoint due_time);
+  /// Starts a query again if it has ended.
+  void repeat_query(MemberIndex member, TimePoint now);
   /// Counts a packet other than a request towards the rate.
   void record_transmission(uint32_t packet_size, TimePoint now);
 

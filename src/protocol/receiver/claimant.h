@@ -5,13 +5,13 @@
 
 namespace treecast {
 
-/// A receiver's own claim, and its vote on the label.
+/// A receiver's own claim, and its vote.
 ///
 ///   start, or damage found --> registering (new incarnation) --admission--> claiming
 class Claimant {
  public:
-  explicit Claimant(const TransferContext& context)
-      : context_(context), incarnation_(context.environment.generate_random()) {}
+  Claimant(const TransferContext& context, const Vote& state_vote)
+      : context_(context), state_vote_(state_vote), incarnation_(context.environment.generate_random()) {}
 
   /// Call after raising context.sender.epoch to the admission's. Returns true if it admits this receiver.
   bool handle_admission(const Admission& admission) {
@@ -41,8 +41,9 @@ class Claimant {
 
   /// A vote is true for any incarnation, so it needs no admission.
   void add_vote(Summary& summary) const {
-    if (!label_ || !context_.get_announcement().needs_label_votes()) return;
-    summary.label_votes.push_back({{Range::from_value(context_.self)}, label_->checksum, label_->binding});
+    Vote& vote = summary.votes.emplace_back(state_vote_);
+    vote.members = {Range::from_value(context_.self)};
+    if (context_.get_announcement().needs_label_votes()) add_label_vote(vote, label_);
   }
 
   /// Appends the claim or the registration.
@@ -57,13 +58,17 @@ class Claimant {
 
  private:
   bool update_vote(const std::optional<LabelState>& label) {
-    if (!label || !context_.get_announcement().needs_label_votes()) return false;
-    if (label_ && label_->checksum == label->checksum) return false;
-    label_ = label;
-    return true;
+    const bool has_new_state = state_vote_.is_durable && durable_state_ != state_vote_.state;
+    if (has_new_state) durable_state_ = state_vote_.state;
+    const bool has_new_label = context_.get_announcement().needs_label_votes() &&
+                               (label_ && label ? label_->checksum != label->checksum : label_ || label);
+    if (has_new_label) label_ = label;
+    return has_new_state || has_new_label;
   }
 
   const TransferContext& context_;
+  const Vote& state_vote_;
+  ObjectReference durable_state_;
   uint64_t incarnation_;
   bool is_admitted_ = false;
   uint64_t first_offset_ = 0;

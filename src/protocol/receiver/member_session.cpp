@@ -34,7 +34,7 @@ MemberSession::MemberSession(Environment& environment, const Inputs& inputs, Tim
       fetcher_(context_, replica_, now),
       parent_role_(context_, std::bind_front(&MemberSession::get_head_state, this)),
       late_joiner_(context_, replica_, inputs.verifier),
-      claimant_(context_),
+      claimant_(context_, inputs.vote),
       reporter_(context_),
       rate_floor_(context_.get_announcement().min_rate, context_.get_announcement().get_rate_window()),
       contact_time_(now) {}

@@ -21,6 +21,7 @@ class MemberSession {
     Replica& replica;
     const Verifier& verifier;
     const std::optional<Notice>& notice;  ///< This receiver's latest; kept up to date by the owner.
+    const Vote& vote;                     ///< Likewise. Has no members and no label.
   };
 
   MemberSession(Environment& environment, const Inputs& inputs, TimePoint now);

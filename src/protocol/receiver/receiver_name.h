@@ -12,6 +12,7 @@ class ReceiverName {
   ReceiverName(std::string name, bool is_host_name)
       : name_(std::move(name)), hash_(NameHash::compute(name_)), is_host_name_(is_host_name) {}
 
+  const std::string& get_text() const { return name_; }
   /// True if find_member() could select a member with this name.
   bool may_match(const NameHash& roster_name) const;
   /// Returns the member with exactly this name, or else the only one that matches.

@@ -27,8 +27,8 @@ void RosterFetcher::poll(PollTimer& timer) {
       const auto [address, self] = suppliers_.front();
       fetcher_.emplace(
           environment_,
-          ObjectFetcher::Inputs{ObjectId::from_roster(announcement.roster), Range{0, announcement.roster.size}, address,
-                                announcement.get_channel(), self, announcement.max_packet_size},
+          ObjectFetcher::Inputs{ObjectId::from_reference(announcement.roster), Range{0, announcement.roster.size},
+                                address, announcement.get_channel(), self, announcement.max_packet_size},
           timer.now);
     }
     if (!fetcher_->poll(timer)) return;

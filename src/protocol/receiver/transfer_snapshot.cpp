@@ -1,5 +1,7 @@
 #include "protocol/receiver/transfer_snapshot.h"
 
+#include "protocol/timing.h"
+
 namespace treecast {
 
 std::string_view to_string(TransferState state) {
@@ -9,7 +11,6 @@ std::string_view to_string(TransferState state) {
 
 TransferSnapshot build_transfer_snapshot(const Announcement& announcement, const ReplicaStatus& replica,
                                          const std::optional<Notice>& notice, Duration silence) {
-  constexpr Duration kContactTimeout = 5s;
   TransferSnapshot snapshot{
       .announcement = announcement, .ejection_reason = notice ? notice->reason : std::nullopt, .replica = replica};
   const auto set_state = [&](TransferState state, std::string detail) {

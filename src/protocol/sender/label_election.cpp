@@ -11,18 +11,16 @@ constexpr Duration kWaitWarningDelay = 1s;
 
 }  // namespace
 
-bool is_majority(const Roster& roster, const RangeSet& members) {
-  const uint64_t doubled_count = 2 * members.count_values({0, roster.members.size()});
-  return doubled_count > roster.members.size() ||
-         (doubled_count == roster.members.size() && members.contains_value(roster.members_by_name.front()));
-}
-
-LabelElection::LabelElection(const TransferContext& context, const Signer& signer, const SourceStatus& source)
+LabelElection::LabelElection(const TransferContext& context, const RosterQuorum& quorum, const Signer& signer,
+                             const SourceStatus& source, const std::optional<Signed<LabelBinding>>& known_binding)
     : context_(context),
+      quorum_(quorum),
       signer_(signer),
       verifier_({signer.get_public_key()}),
       source_(source),
-      label_hash_(context.get_announcement().transfer.compute_label_hash()) {}
+      label_hash_(context.get_announcement().transfer.compute_label_hash()) {
+  record_evidence(known_binding);
+}
 
 void LabelElection::record_evidence(const std::optional<Signed<LabelBinding>>& binding) {
   if (outranks(binding, evidence_) && binding->value.label_hash == label_hash_ && binding->verify(verifier_)) {
@@ -30,27 +28,23 @@ void LabelElection::record_evidence(const std::optional<Signed<LabelBinding>>& b
   }
 }
 
-void LabelElection::record_votes(const std::vector<LabelVote>& votes, TimePoint now) {
-  if (votes.empty()) return;
-  for (const LabelVote& vote : votes) {
-    RangeSet members = vote.members;
-    members.erase({context_.get_member_count(), std::numeric_limits<uint64_t>::max()});
-    for (auto& [checksum, voters] : voters_) voters.erase_all(members);
-    voters_[vote.checksum].insert_all(members);
-    answered_.insert_all(members);
-    record_evidence(vote.binding);
+void LabelElection::count_votes(TimePoint now) {
+  for (const LabelEntry& entry : quorum_.get_state().labels) {
+    if (entry.value.label_hash == label_hash_) record_evidence(entry);
   }
-  std::erase_if(voters_, [](const auto& entry) { return entry.second.empty(); });
-  if (is_majority(context_.topology->roster, answered_) || (evidence_ && evidence_->value.is_final())) {
-    collection_deadline_ = std::min(collection_deadline_, now + kAbsentVoterTimeout);
+  for (const Vote& vote : quorum_.get_votes()) record_evidence(vote.binding);
+  answered_ = quorum_.find_voters(&Vote::has_label_vote);
+  if (quorum_.is_majority(answered_) || (evidence_ && evidence_->value.is_final())) {
+    collection_deadline_ = std::min(collection_deadline_, now + RosterQuorum::kAbsentVoterTimeout);
   }
 }
 
 std::optional<Signed<LabelBinding>> LabelElection::poll(bool is_nearly_sent, PollTimer& timer) {
   TREECAST_CHECK(!conflict_ && context_.get_announcement().needs_label_votes());
-  const std::optional<BindingState> state = decide(timer);
-  const bool lacks_majority = !state && !conflict_ && !answered_.empty() && source_.final_digest &&
-                              !is_majority(context_.topology->roster, find_supporters());
+  if (std::exchange(quorum_revision_, quorum_.get_revision()) != quorum_.get_revision()) count_votes(timer.now);
+  const std::optional<BindingState> state = select_binding_state(timer);
+  const bool lacks_majority =
+      !state && !conflict_ && !answered_.empty() && source_.final_digest && !quorum_.is_majority(find_supporters());
   const bool was_waiting =
       std::exchange(is_waiting_, wait_timer_.update(lacks_majority, timer.now) > kWaitWarningDelay);
   if (is_waiting_ && !was_waiting) context_.write_log(LogLevel::kWarning, "{}", describe_wait());
@@ -58,28 +52,32 @@ std::optional<Signed<LabelBinding>> LabelElection::poll(bool is_nearly_sent, Pol
   return sign_binding(*state);
 }
 
-std::optional<BindingState> LabelElection::decide(PollTimer& timer) {
-  const Roster& roster = context_.topology->roster;
+std::optional<BindingState> LabelElection::select_binding_state(PollTimer& timer) {
   const bool is_contradicted = evidence_ && contradicts_source(evidence_->value);
   if (!source_.final_digest && !is_contradicted) return std::nullopt;
   const bool was_committed = evidence_ && evidence_->value.is_final() && !is_contradicted;
-  const bool is_accepted = source_.final_digest && is_majority(roster, get_voters(source_.final_digest));
+  // A proposal must be in the voters' records too, from which a roster change passes it on.
+  const bool is_accepted = source_.final_digest && quorum_.is_majority(quorum_.find_voters([&](const Vote& vote) {
+    return vote.checksum == source_.final_digest && (was_committed || vote.is_durable);
+  }));
   if (was_committed && is_accepted) return BindingState::kCommitted;
-  if (!have_all_answered() && !timer.is_due(collection_deadline_)) return std::nullopt;
+  if (!quorum_.contains_all(answered_) && !timer.is_due(collection_deadline_)) return std::nullopt;
+  collection_deadline_ = timer.now;
 
   if (is_contradicted && is_in_force(evidence_->value))
     report_conflict(describe_difference(evidence_->value), evidence_);
   if (conflict_ || !source_.final_digest) return std::nullopt;
-  if (was_committed || is_accepted) return BindingState::kCommitted;
+  if ((was_committed && quorum_.has_read_majority(timer.now)) || is_accepted) return BindingState::kCommitted;
   RangeSet opponents = answered_;
   opponents.erase_all(get_voters(std::nullopt));
   opponents.erase_all(get_voters(source_.final_digest));
-  if (is_majority(roster, opponents)) {
-    report_conflict(fmt::format("names different contents on {} of {} members", opponents.count_values(),
-                                context_.get_member_count()),
+  if (quorum_.is_majority(opponents)) {
+    report_conflict(fmt::format("names different contents on {} of the {} members that answer",
+                                opponents.count_values(), answered_.count_values()),
                     std::nullopt);
   }
-  const bool may_propose = !context_.get_announcement().binding && is_majority(roster, find_supporters());
+  const bool may_propose =
+      !context_.get_announcement().binding && !was_committed && quorum_.is_majority(find_supporters());
   TREECAST_CHECK(!(may_propose && conflict_));
   return may_propose ? std::optional(BindingState::kProposed) : std::nullopt;
 }
@@ -92,20 +90,13 @@ Signed<LabelBinding> LabelElection::sign_binding(BindingState state) const {
 }
 
 std::string LabelElection::describe_wait() const {
-  const Roster& roster = context_.topology->roster;
-  const size_t member_count = roster.members.size();
-  const std::string tie_rule = member_count % 2 == 0 ? fmt::format(", or {} including {}", member_count / 2,
-                                                                   context_.get_name(roster.members_by_name.front()))
-                                                     : "";
-  return fmt::format(
-      "waiting for a majority of the roster to accept version {}: {} of {} members agree, and publication needs {}{}",
-      context_.get_announcement().transfer.version, find_supporters().count_values(), member_count,
-      member_count / 2 + 1, tie_rule);
+  return fmt::format("waiting for a majority of the roster to accept version {}: {}",
+                     context_.get_announcement().transfer.version,
+                     quorum_.describe_shortfall(find_supporters(), "publication"));
 }
 
 RangeSet LabelElection::get_voters(const std::optional<Digest>& checksum) const {
-  const auto entry = voters_.find(checksum);
-  return entry == voters_.end() ? RangeSet{} : entry->second;
+  return quorum_.find_voters([&](const Vote& vote) { return vote.has_label_vote && vote.checksum == checksum; });
 }
 
 RangeSet LabelElection::find_supporters() const {
@@ -122,15 +113,15 @@ bool LabelElection::contradicts_source(const LabelBinding& binding) const {
 }
 
 bool LabelElection::is_in_force(const LabelBinding& binding) const {
-  if (binding.is_final() || is_majority(context_.topology->roster, get_voters(binding.checksum))) return true;
-  // An absent member may hold its commit, and the other members of that majority may have lost their disks.
-  return !have_all_answered() && !context_.get_announcement().binding;
+  if (binding.is_final() || quorum_.is_majority(get_voters(binding.checksum))) return true;
+  return !context_.get_announcement().binding && source_.final_digest &&
+         !quorum_.is_majority(get_voters(source_.final_digest));
 }
 
 std::string LabelElection::describe_difference(const LabelBinding& binding) const {
   if (binding.state == BindingState::kRevoked) return "was revoked";
   const std::string_view subject = binding.is_final() ? "already names" : "was proposed by an unfinished send for";
-  if (binding.content_hashes.data == 0 || binding.content_hashes != source_.content_hashes) {
+  if (!binding.has_contents({}, source_.content_hashes)) {
     return fmt::format("{} different contents", subject);
   }
   return fmt::format("{} the same files: only modification times differ (`cp -a` keeps them)", subject);

@@ -1,14 +1,9 @@
 #pragma once
 
-#include <map>
-
+#include "protocol/state/roster_quorum.h"
 #include "protocol/transfer_context.h"
 
 namespace treecast {
-
-/// True if `members` is over half of the roster, or exactly half with its first name. Of a set and its complement,
-/// exactly one is a majority.
-bool is_majority(const Roster& roster, const RangeSet& members);
 
 struct LabelConflict {
   std::string description;
@@ -25,14 +20,10 @@ struct LabelConflict {
 /// push that cannot commit from binding a minority. See journal/label-quorum.md.
 class LabelElection {
  public:
-  /// How long the first round waits for the last members, once it has enough answers.
-  static constexpr Duration kAbsentVoterTimeout = 5s;
+  /// `known_binding` is from an earlier run.
+  LabelElection(const TransferContext& context, const RosterQuorum& quorum, const Signer& signer,
+                const SourceStatus& source, const std::optional<Signed<LabelBinding>>& known_binding);
 
-  LabelElection(const TransferContext& context, const Signer& signer, const SourceStatus& source);
-
-  /// Takes a binding from a member or an earlier run into account, if it is of this label and signed with this key.
-  void record_evidence(const std::optional<Signed<LabelBinding>>& binding);
-  void record_votes(const std::vector<LabelVote>& votes, TimePoint now);
   /// Returns a binding if the announcement should carry it from now on. Proposes only if `is_nearly_sent`, so that a
   /// push that is abandoned earlier leaves the label free.
   std::optional<Signed<LabelBinding>> poll(bool is_nearly_sent, PollTimer& timer);
@@ -45,25 +36,28 @@ class LabelElection {
   std::string describe_wait() const;
 
  private:
-  std::optional<BindingState> decide(PollTimer& timer);
+  /// Takes a binding into account if it is of this label and signed with this key.
+  void record_evidence(const std::optional<Signed<LabelBinding>>& binding);
+  void count_votes(TimePoint now);
+  std::optional<BindingState> select_binding_state(PollTimer& timer);
   RangeSet get_voters(const std::optional<Digest>& checksum) const;
   /// The members that are bound to the source's checksum, and before the proposal also those that are bound to none.
   RangeSet find_supporters() const;
   bool contradicts_source(const LabelBinding& binding) const;
-  /// False for a proposal that no sender can have committed.
+  /// False for another sender's proposal that this one's may yet defeat, or has defeated.
   bool is_in_force(const LabelBinding& binding) const;
-  bool have_all_answered() const { return answered_.count_values() == context_.get_member_count(); }
   std::string describe_difference(const LabelBinding& binding) const;
   void report_conflict(std::string_view cause, const std::optional<Signed<LabelBinding>>& evidence);
 
   const TransferContext& context_;
+  const RosterQuorum& quorum_;
   const Signer& signer_;
   const Verifier verifier_;
   const SourceStatus& source_;
   const uint64_t label_hash_;
+  uint64_t quorum_revision_ = 0;
   RangeSet answered_;
-  std::map<std::optional<Digest>, RangeSet> voters_;  ///< Partitions answered_ by each member's latest vote.
-  std::optional<Signed<LabelBinding>> evidence_;      ///< The verified binding of the highest rank.
+  std::optional<Signed<LabelBinding>> evidence_;  ///< The verified binding of the highest rank.
   TimePoint collection_deadline_ = kInfiniteFuture;
   ConditionTimer wait_timer_;
   bool is_waiting_ = false;

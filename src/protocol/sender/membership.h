@@ -25,7 +25,10 @@ class Membership {
   bool is_pending(MemberIndex member) const { return pending_members_.contains_value(member); }
   bool has_pending_decisions() const { return applied_count_ < notice_count_; }
   /// True for a member that is not ejected, or whose readmission is pending: one that release must wait for.
-  bool is_counted(MemberIndex member) const { return !members_[member].is_ejected() || is_pending(member); }
+  bool is_counted(MemberIndex member) const {
+    return (!members_[member].is_ejected() || is_pending(member)) &&
+           !context_.get_announcement().suppliers.contains_value(member);
+  }
 
  private:
   void append_notice(MemberIndex member, std::optional<EjectionReason> reason, std::string detail);

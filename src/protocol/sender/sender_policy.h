@@ -19,6 +19,7 @@ struct SenderPolicy {
   /// Datasets: the members that the previous push could not reach. If they stay silent, they are ejected as soon as all
   /// others are done.
   std::set<std::string, std::less<>> absent_member_names;
+  bool allows_revoked_contents = false;
 };
 
 }  // namespace treecast

@@ -31,12 +31,14 @@ Signed<Announcement> sign_announcement(const SenderSession::Inputs& inputs) {
 
 SenderSession::SenderSession(Environment& environment, const Inputs& inputs, TimePoint now,
                              const std::optional<Handover>& handover)
-    : context_{environment, sign_announcement(inputs), kSenderIndex, inputs.topology},
+    : SenderOperation(inputs.topology->roster.members.size()),
+      context_{environment, sign_announcement(inputs), kSenderIndex, inputs.topology},
       policy_(inputs.policy),
       signer_(inputs.signer),
       source_(inputs.source),
       journal_(inputs.journal),
-      members_(context_.get_member_count()),
+      quorum_(inputs.quorum),
+      has_handover_(handover.has_value()),
       parent_role_(
           context_,
           [this](const Probe& /*probe*/, TimePoint /*now*/) {
@@ -49,20 +51,16 @@ SenderSession::SenderSession(Environment& environment, const Inputs& inputs, Tim
       inviter_(context_, members_, now),
       governor_(context_, parent_role_.head, members_),
       transmitter_(context_, parent_role_.head, members_, source_),
-      vote_collector_(inputs.voter_topology && inputs.announcement.needs_label_votes()
-                          ? std::make_unique<VoteCollector>(context_, inputs.voter_topology, signer_)
-                          : nullptr),
-      election_(vote_collector_ ? vote_collector_->get_context() : context_, signer_, source_.get_status()),
+      election_(context_, quorum_, signer_, source_.get_status(), inputs.known_binding),
       confirmed_end_(handover && context_.is_stream() ? handover->confirmed_end : source_.get_status().release_offset),
       start_time_(handover ? handover->start_time : now),
       tick_time_(now) {
   parent_role_.head.reserve_adoptions_for([this](MemberIndex member, TimePoint time) {
     return members_[member].last_seen_time && inviter_.is_unreported(member, time);
   });
-  election_.record_evidence(inputs.known_binding);
-  if (inputs.announcement.transfer.directive == Directive::kRevoke) {
-    announce(TransferPhase::kActive, election_.sign_binding(BindingState::kRevoked));
-  }
+  const Announcement& announcement = context_.get_announcement();
+  quorum_.start_vote(announcement.transfer.version, context_.topology.get());
+  quorum_.add_announcement(context_.signed_announcement, now);
   context_.sender.tick = 1;
   context_.sender.release_offset = source_.get_status().release_offset;
   governor_.update(statistics_, 0s, now);
@@ -75,7 +73,7 @@ SenderSession::SenderSession(Environment& environment, const Inputs& inputs, Tim
 }
 
 void SenderSession::handle_message(const Message& message, const Address& source_address, TimePoint now) {
-  if (vote_collector_) handle_voter_message(message, source_address, now);
+  if (message.transfer_id == 0) return quorum_.handle_message(message, source_address, now);
   if (message.transfer_id != context_.get_announcement().transfer.id) return;
   const auto* acknowledgment = std::get_if<NoticeAcknowledgment>(&message.body);
   if (acknowledgment != nullptr) removal_notifier_.handle_acknowledgment(*acknowledgment);
@@ -89,8 +87,7 @@ void SenderSession::handle_message(const Message& message, const Address& source
   } else {
     if (std::holds_alternative<ObjectQuery>(message.body))
       answer_object_query(context_, source_, message, source_address);
-    if (const auto* refusal = std::get_if<Refusal>(&message.body))
-      handle_refusal(*refusal, context_, message.origin, now);
+    if (const auto* refusal = std::get_if<Refusal>(&message.body)) handle_refusal(*refusal, message.origin, now);
     fork_detector_.handle_message(message, now);
     parent_role_.handle_message(message, source_address, now);
     is_rate_stale_ = true;
@@ -99,7 +96,10 @@ void SenderSession::handle_message(const Message& message, const Address& source
 
 TimePoint SenderSession::poll(TimePoint now) {
   PollTimer timer(now);
+  quorum_.poll(timer);
+  if (!verdict_) check_desired_state(now);
   if (!verdict_) {
+    quorum_.advance_roster_change(context_.sender.generation, timer);
     const std::vector<MemberIndex> changed_members = membership_.apply_durable_notices();
     for (const MemberIndex member : changed_members) notice_sender_.enqueue(member);
     const bool is_tick_due = timer.is_due(tick_time_ + kTickInterval);
@@ -116,7 +116,6 @@ TimePoint SenderSession::poll(TimePoint now) {
   }
   if (!verdict_ && context_.get_announcement().needs_label_votes()) poll_election(timer);
   if (!verdict_) poll_fork_detector(timer);
-  if (vote_collector_) vote_collector_->poll(context_.sender.tick, timer);
   notice_sender_.poll(timer);
   removal_notifier_.poll(timer);
   if (verdict_) {
@@ -133,7 +132,8 @@ TimePoint SenderSession::poll(TimePoint now) {
 void SenderSession::cancel(TimePoint now) {
   if (verdict_) return;
   fail("the transfer was cancelled", now);
-  announce_cancellation();
+  verdict_->is_state_stale = true;
+  announce_cancellation(now);
 }
 
 bool SenderSession::eject_member(MemberIndex member) {
@@ -150,7 +150,7 @@ RateGovernor::Decision SenderSession::find_rate_limit() const {
   if (is_disconnected()) return {{}, RateLimitCause::kLocalNetwork};
   const RateGovernor::Decision& decision = governor_.get_decision();
   const SourceStatus& source = source_.get_status();
-  if (election_.is_waiting_for_majority()) return {decision.rate, RateLimitCause::kMajority};
+  if (election_.is_waiting_for_majority() || awaits_roster_change()) return {decision.rate, RateLimitCause::kMajority};
   if (!transmitter_.is_idle() || decision.cause == RateLimitCause::kNoFeedback) return decision;
   if (transmitter_.is_spool_window_full()) return {decision.rate, RateLimitCause::kSpoolWindow, slowest_member_};
   if (source.final_digest) return decision;
@@ -179,12 +179,10 @@ std::optional<SenderSession::Handover> SenderSession::prepare_handover() const {
   return handover;
 }
 
-std::vector<MemberEvent> SenderSession::take_events() { return std::exchange(events_, {}); }
-
 void SenderSession::handle_report(const Report& report, TimePoint now) {
   if (verdict_ || !parent_role_.collector.handle_report(report, now)) return;
   const std::vector<BranchMatch> branches = fork_detector_.check_summary(report.summary, now);
-  if (!vote_collector_) election_.record_votes(report.summary.label_votes, now);
+  quorum_.record_votes(report.summary.votes, now);
   const size_t first_event_index = events_.size();
   const size_t joined_count = ledger_.get_joined_count();
   ledger_.apply_summary(report.summary, branches, source_.get_status().final_digest, now);
@@ -200,35 +198,64 @@ void SenderSession::handle_report(const Report& report, TimePoint now) {
   has_new_report_ = true;
 }
 
-void SenderSession::handle_voter_message(const Message& message, const Address& source_address, TimePoint now) {
-  const TransferContext& vote = vote_collector_->get_context();
-  if (message.transfer_id != vote.get_announcement().transfer.id || message.origin >= vote.get_member_count()) return;
-  if (const auto* refusal = std::get_if<Refusal>(&message.body); refusal != nullptr && vote.is_active()) {
-    handle_refusal(*refusal, vote, message.origin, now);
-  }
-  election_.record_votes(vote_collector_->handle_message(message, source_address, now), now);
-}
-
-void SenderSession::handle_refusal(const Refusal& refusal, const TransferContext& refused, MemberIndex origin,
-                                   TimePoint now) {
+void SenderSession::handle_refusal(const Refusal& refusal, MemberIndex origin, TimePoint now) {
   const uint64_t generation = context_.sender.generation;
   if (verdict_ || refusal.offered_generation != generation || !refusal.held) return;
-  const TransferIdentity& transfer = refused.get_announcement().transfer;
+  const TransferIdentity& transfer = context_.get_announcement().transfer;
   const Announcement& held = refusal.held->value;
   const bool is_fencing = held.generation > generation || (held.generation == generation && held.transfer != transfer);
   if (!is_fencing || held.transfer.get_slot_name() != transfer.get_slot_name()) return;
-  if (!refusal.held->verify(Verifier({signer_.get_public_key()}))) {
-    if (std::exchange(has_unproven_refusal_, true)) return;
-    return context_.write_log(LogLevel::kWarning,
-                              "{} refuses the transfer for a later one that this key has not signed",
-                              refused.get_name(origin));
+  if (refusal.held->verify(Verifier({signer_.get_public_key()}))) {
+    return yield_to_newer_run(held, context_.get_name(origin), now);
   }
+  if (std::exchange(has_unproven_refusal_, true)) return;
+  context_.write_log(LogLevel::kWarning, "{} refuses the transfer for a later one that this key has not signed",
+                     context_.get_name(origin));
+}
+
+void SenderSession::yield_to_newer_run(const Announcement& held, std::string_view holder, TimePoint now) {
+  const TransferIdentity& transfer = context_.get_announcement().transfer;
   // A stream that another sender has continued or replaced must not displace that sender.
   const bool is_superseded = context_.is_stream() && (held.transfer == transfer || confirmed_end_ > transfer.log_begin);
-  if (!transmitter_.is_started() && !is_superseded) blocking_generation_ = held.generation;
-  fail(fmt::format("a newer sender has taken over: {} holds generation {} from {}, and this sender has generation {}",
-                   refused.get_name(origin), held.generation, held.sender_address.to_string(), generation),
-       now);
+  if (!transmitter_.is_started() && !has_handover_ && !is_superseded) {
+    allow_retry(context_.sender.generation, held.generation, now - start_time_);
+  }
+  fail(
+      fmt::format("a newer sender has taken over: {} holds generation {} from {}, and this sender has generation {}",
+                  holder, held.generation, held.transfer.is_retirement() ? "`retire`" : held.sender_address.to_string(),
+                  context_.sender.generation),
+      now);
+}
+
+void SenderSession::check_desired_state(TimePoint now) {
+  const SourceStatus& source = source_.get_status();
+  const std::pair inputs(quorum_.get_record().get_revision(), source.final_digest.has_value());
+  if (std::exchange(checked_state_, inputs) == inputs) return;
+  const DesiredState& state = quorum_.get_state();
+  const TransferIdentity& transfer = context_.get_announcement().transfer;
+  for (const LabelEntry& entry : state.labels) {
+    const bool has_revoked_contents = source.final_digest && !policy_.allows_revoked_contents &&
+                                      entry.value.has_contents(*source.final_digest, source.content_hashes);
+    if (!entry.is_revocation() || (entry.label != transfer.version && !has_revoked_contents)) continue;
+    if (entry.label == transfer.version) {
+      fail(fmt::format("version_conflict: version {} of dataset {} was revoked; send with a new --version", entry.label,
+                       transfer.name),
+           now);
+      verdict_->conflicting_binding = entry;
+    } else {
+      fail(
+          fmt::format("the source has the contents of version {} of dataset {}, which was revoked; correct the source, "
+                      "or send it with --allow-revoked",
+                      entry.label, transfer.name),
+          now);
+      verdict_->is_usage_error = verdict_->is_state_stale = true;
+    }
+    if (ledger_.get_joined_count() > 0 || verdict_->is_usage_error) announce_cancellation(now);
+    return;
+  }
+  const Announcement* fleet = state.find_fleet_announcement();
+  const Announcement newest = fleet ? *fleet : Announcement{.generation = state.get_min_generation()};
+  if (newest.generation > context_.sender.generation) yield_to_newer_run(newest, "the fleet", now);
 }
 
 void SenderSession::answer_extent_query(const ExtentQuery& query, MemberIndex origin) const {
@@ -250,13 +277,13 @@ void SenderSession::poll_fork_detector(PollTimer& timer) {
 void SenderSession::poll_election(PollTimer& timer) {
   const uint64_t unsent_size = Range{context_.sender.sent_end, source_.get_status().produced_end}.size();
   const bool is_nearly_sent = unsent_size <= governor_.get_decision().rate.get_byte_count(kVoteLeadTime);
-  if (const auto binding = election_.poll(is_nearly_sent, timer)) announce(TransferPhase::kActive, binding);
+  if (const auto binding = election_.poll(is_nearly_sent, timer)) announce(TransferPhase::kActive, binding, timer.now);
   const std::optional<LabelConflict>& conflict = election_.get_conflict();
   if (!conflict) return;
   fail(conflict->description, timer.now);
   // A cancellation is final, so it needs the signed evidence.
   verdict_->conflicting_binding = conflict->evidence;
-  if (conflict->evidence) announce_cancellation();
+  if (conflict->evidence) announce_cancellation(timer.now);
 }
 
 void SenderSession::process_reports(TimePoint now) {
@@ -298,7 +325,9 @@ void SenderSession::advance_tick(TimePoint now) {
 void SenderSession::apply_policy(TimePoint now) {
   SourceStatus source_status = source_.get_status();
   source_status.release_offset = confirmed_end_;  // A pending trim cannot be revoked for a readmitted member.
-  const EjectionPolicy::Decisions decisions = ejection_policy_.evaluate(source_status, now);
+  EjectionPolicy::Decisions decisions = ejection_policy_.evaluate(source_status, now);
+  std::erase_if(decisions.ejections,
+                [&](const Fault& fault) { return get_announcement().suppliers.contains_value(fault.member); });
   for (const MemberIndex member : decisions.readmissions) membership_.readmit(member);
   // A push that cannot eject them all ejects none, so that it can be resumed for the whole roster. A stream waits.
   if (!context_.is_stream() && !membership_.can_eject(decisions.ejections)) {
@@ -315,9 +344,14 @@ void SenderSession::apply_policy(TimePoint now) {
 void SenderSession::start_when_joined(PollTimer& timer) {
   const Duration timeout =
       kJoinTimeout + kJoinRosterCount * compute_roster_transmission_time(context_.get_announcement());
-  const bool have_all_joined = ledger_.get_joined_count() == members_.size();
-  if (!transmitter_.is_started() && (have_all_joined || timer.is_due(join_time_ + timeout))) {
-    transmitter_.start();
+  if (transmitter_.is_started()) return;
+  // The members' records come first, because they may revoke the contents.
+  const bool have_all_joined = ledger_.get_joined_count() == members_.size() && quorum_.has_read_majority(timer.now);
+  if (!awaits_roster_change()) {
+    if (have_all_joined || timer.is_due(join_time_ + timeout)) transmitter_.start();
+  } else if (timer.is_due(join_time_ + timeout) && !std::exchange(has_logged_roster_wait_, true)) {
+    context_.write_log(LogLevel::kWarning, "waiting for a majority: {}",
+                       quorum_.describe_shortfall(quorum_.get_answered_voters(), "the roster change"));
   }
 }
 
@@ -345,13 +379,14 @@ void SenderSession::release_confirmed_data(TimePoint now) {
   TREECAST_CHECK(context_.sender.release_offset <= release_offset && release_offset <= confirmed_end_);
   context_.sender.release_offset = release_offset;
   if (is_published && !verdict_ && !membership_.has_pending_decisions() && !source.error &&
-      context_.get_announcement().is_label_committed()) {
+      !quorum_.is_writing_roster(now) && context_.get_announcement().is_label_committed()) {
     TREECAST_CHECK(source.final_digest.has_value());
     verdict_ = Verdict{.is_delivered = true, .time = now};
     const Announcement& announcement = context_.get_announcement();
-    announce(TransferPhase::kConcluded, announcement.transfer.has_generated_label
-                                            ? election_.sign_binding(BindingState::kCommitted)
-                                            : announcement.binding);
+    announce(TransferPhase::kConcluded,
+             announcement.transfer.has_generated_label ? election_.sign_binding(BindingState::kCommitted)
+                                                       : announcement.binding,
+             now);
   }
 }
 
@@ -377,12 +412,12 @@ void SenderSession::fail(std::string failure, TimePoint now) {
   if (!verdict_) verdict_ = Verdict{.failure = std::move(failure), .time = now};
 }
 
-void SenderSession::announce_cancellation() {
+void SenderSession::announce_cancellation(TimePoint now) {
   const Announcement& announcement = context_.get_announcement();
-  announce(TransferPhase::kCancelled, announcement.is_label_committed() ? announcement.binding : std::nullopt);
+  announce(TransferPhase::kCancelled, announcement.is_label_committed() ? announcement.binding : std::nullopt, now);
 }
 
-void SenderSession::announce(TransferPhase phase, const std::optional<Signed<LabelBinding>>& binding) {
+void SenderSession::announce(TransferPhase phase, const std::optional<Signed<LabelBinding>>& binding, TimePoint now) {
   Announcement announcement = context_.get_announcement();
   announcement.phase = phase;
   announcement.binding = binding;
@@ -390,7 +425,7 @@ void SenderSession::announce(TransferPhase phase, const std::optional<Signed<Lab
   context_.signed_announcement = Signed<Announcement>::create(std::move(announcement), signer_);
   if (!context_.is_active()) context_.sender.rate = {};
   parent_role_.announcer.restart();
-  if (vote_collector_) vote_collector_->follow_announcement(context_.get_announcement());
+  quorum_.add_announcement(context_.signed_announcement, now);
 }
 
 void SenderSession::poll_after_verdict(PollTimer& timer) {

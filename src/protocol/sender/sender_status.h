@@ -33,7 +33,9 @@ struct Verdict {
   bool is_delivered = false;
   std::string failure;  ///< If not delivered: the phase and the likely causes.
   TimePoint time;
-  bool is_state_stale = false;  ///< The stored log contradicts the members' copies, and must not be resumed.
+  bool is_usage_error = false;  ///< The record refuses what the operator has asked for.
+  bool is_state_stale =
+      false;  ///< The transfer is cancelled or contradicts the members' copies, and must not be resumed.
   std::optional<Signed<LabelBinding>> conflicting_binding;  ///< Set if this binding made the sender cancel the push.
 };
 

@@ -43,11 +43,11 @@ void KeyRing::assign_key(const Signed<Announcement>& announcement) {
   for (size_t key_index = 0; key_index < public_keys_.size(); ++key_index) {
     if (!announcement.verify(Verifier({public_keys_[key_index]}))) continue;
     std::erase_if(assignments_, [&](const Assignment& assignment) { return assignment.transfer == transfer; });
-    // A name keeps two assignments, for a cancelled transfer and its predecessor.
+    constexpr int kMaxCountPerName = 8;  // The current transfer and its standbys.
     const auto has_same_name = [&](const Assignment& assignment) {
       return assignment.transfer.get_slot_name() == transfer.get_slot_name();
     };
-    if (std::ranges::count_if(assignments_, has_same_name) == 2) {
+    if (std::ranges::count_if(assignments_, has_same_name) == kMaxCountPerName) {
       assignments_.erase(std::ranges::find_if(assignments_, has_same_name));
     }
     assignments_.push_back({transfer, key_index});

@@ -27,9 +27,9 @@ class KeyedReplicaStore final : public ReplicaStore {
     return store_.open_replica(announcement);
   }
 
-  std::unique_ptr<Replica> open_predecessor(const Signed<Announcement>& announcement) override {
+  std::unique_ptr<Replica> open_standby(const Signed<Announcement>& announcement) override {
     key_ring_.assign_key(announcement);
-    return store_.open_predecessor(announcement);
+    return store_.open_standby(announcement);
   }
 
  private:

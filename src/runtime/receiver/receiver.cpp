@@ -97,7 +97,6 @@ bool is_receiving(const TransferSnapshot& snapshot) {
 
 }  // namespace
 
-/// Uses at most 8 threads: the network thread, the six workers and the metrics server.
 class Receiver::Implementation final : private PacketSink {
  public:
   explicit Implementation(ReceiverOptions options)
@@ -118,7 +117,7 @@ class Receiver::Implementation final : private PacketSink {
         control_server_(runtime_.get_loop(), options_.data_directory, kControlSocketMode, create_control_handlers()),
         doctor_responder_(runtime_.get_environment(), create_doctor_inputs()),
         node_(runtime_.get_environment(),
-              {options_.name, runtime_.get_key_ring().get_verifier(), keyed_store_, is_named_after_host_},
+              {options_.name, runtime_.get_key_ring().get_verifier(), keyed_store_, disk_store_, is_named_after_host_},
               TimePoint::clock::now()) {
     disk_store_.audit_versions();
     reload_event_.watch(runtime_.get_loop(), [this] { reload_keys(); });
@@ -176,6 +175,7 @@ class Receiver::Implementation final : private PacketSink {
   TimePoint poll(TimePoint now) {
     if (damage_check_timer_.restart_if_due(now)) disk_store_.check_damage_marks();
     if (watchdog_timer_.restart_if_due(now) && options_.on_watchdog) options_.on_watchdog();
+    if (disk_store_.take_state_change()) hook_runner_.request_scan();
     return std::min({node_.poll(now), disk_store_.poll(now), refresh_status(now), hook_runner_.poll(now),
                      control_server_.poll(now), doctor_responder_.poll(now), damage_check_timer_.get_deadline(),
                      watchdog_timer_.get_deadline()});
@@ -217,6 +217,7 @@ class Receiver::Implementation final : private PacketSink {
     };
     const auto handle_file_check = [this](const ControlRequest&, const ControlResponder& respond) {
       disk_store_.check_files();
+      node_.apply_desired_states();
       respond(kEmptyControlReply);
     };
     return {{"status", handle_status}, {"check_damage", handle_damage_check}, {"check_files", handle_file_check}};

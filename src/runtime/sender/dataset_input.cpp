@@ -15,6 +15,7 @@ constexpr Duration kStallMargin = 10s;
 /// A push begins without an answer after this time, so that `status` and `cancel` work while no member runs.
 constexpr Duration kPushSurveyTimeout = 500ms;
 constexpr Duration kRollbackSurveyTimeout = 2s;
+constexpr size_t kMaxSupplierCount = 3;
 
 DatasetRequest create_dataset_request(const DatasetInput& input) {
   // A colon in a directory name would break search paths such as PATH.
@@ -28,7 +29,8 @@ DatasetRequest create_dataset_request(const DatasetInput& input) {
           .default_version = timestamp,
           .source_options = std::move(options),
           .allows_shrink = input.allows_shrink,
-          .log_warning = [](const std::string& message) { write_log(LogSeverity::kWarning, message); }};
+          .log_warning = [](const std::string& message) { write_log(LogSeverity::kWarning, message); },
+          .allows_revoked = input.allows_revoked};
 }
 
 std::optional<KeptLog> get_published_version(const MemberHistory& history) {
@@ -38,10 +40,14 @@ std::optional<KeptLog> get_published_version(const MemberHistory& history) {
 /// Copies the members' log of `version` into the state, unless it is there, and returns its id.
 std::optional<TransferId> import_version(const std::string& version, const InputContext& context) {
   check_label("version", version);
-  context.history.start_survey(version);
-  context.history.wait_until_idle(TimePoint::clock::now() + kRollbackSurveyTimeout);
-  context.history.cancel_survey();
   const std::optional<CommonLog>& kept = context.history.get_published_log();
+  // Only the selected members keep a canary.
+  for (const bool includes_unselected : {true, false}) {
+    context.history.start_survey(version, includes_unselected);
+    context.history.wait_until_idle(TimePoint::clock::now() + kRollbackSurveyTimeout);
+    context.history.cancel_survey();
+    if (kept || &context.history.get_surveyed_roster() == &context.exchange.get_roster()) break;
+  }
   if (!kept) return std::nullopt;
   context.history.start_import(*kept, context.request.build_record(context.store).configuration_digest);
   context.history.wait_until_idle(kInfiniteFuture);
@@ -98,6 +104,8 @@ class PushInput final : public DatasetSendInput {
     return now;
   }
 
+  bool allows_revoked_contents() const override { return request_.allows_revoked; }
+
  private:
   std::vector<TransferId> start_imports() {
     const TransferRecord& record = *store_.get_transfer();
@@ -123,8 +131,15 @@ class RollbackSendInput final : public DatasetSendInput {
   RollbackSendInput(const std::string& version, const InputContext& context)
       : DatasetSendInput(
             open_rollback_transfer(context.store, context.request, version, import_version(version, context))),
-        stall_timeout_(context.eject_after + kStallMargin) {}
+        stall_timeout_(context.eject_after + kStallMargin) {
+    for (const LogHolder& holder : context.history.get_published_log().value_or(CommonLog()).holders) {
+      const std::string& name = context.history.get_surveyed_roster().members[holder.member].name;
+      if (supplier_names_.size() < kMaxSupplierCount && !context.exchange.get_roster().find_member(name))
+        supplier_names_.push_back(name);
+    }
+  }
 
+  std::vector<std::string> list_supplier_names() const override { return supplier_names_; }
   std::string get_operation() const override { return "rollback"; }
 
   void check_progress(std::span<const MemberRecord> members, TimePoint now) override {
@@ -146,6 +161,7 @@ class RollbackSendInput final : public DatasetSendInput {
 
  private:
   const Duration stall_timeout_;
+  std::vector<std::string> supplier_names_;
   std::optional<uint64_t> progress_;
   TimePoint stall_deadline_;
   bool has_holder_ = false;

@@ -23,9 +23,9 @@ MemberHistory::MemberHistory(NodeRuntime& runtime, const SendConfiguration& conf
       store_(store),
       query_id_(generate_random<TransferId>()) {}
 
-void MemberHistory::start_survey(std::optional<std::string> label) {
+void MemberHistory::start_survey(std::optional<std::string> label, bool includes_unselected) {
   label_ = std::move(label);
-  topology_ = configuration_.topology;
+  topology_ = includes_unselected ? configuration_.whole_topology : configuration_.topology;
   survey_.emplace(KeptLogsRequest{store_.get_name(), label_, configuration_.announcement.dscp},
                   topology_->roster.members.size(), query_id_, std::bind_front(&MemberHistory::send_request, this));
 }
@@ -51,12 +51,12 @@ void MemberHistory::handle_message(const Message& message, TimePoint now) {
   if (message.transfer_id != query_id_) return;
   if (const auto* logs = std::get_if<KeptLogs>(&message.body); logs && survey_)
     survey_->handle_reply(message.origin, *logs, now);
-  if (const auto* part = std::get_if<FrameFilePart>(&message.body); part && fetcher_) fetcher_->handle_part(*part);
 }
 
 TimePoint MemberHistory::poll(TimePoint now) {
   if (error_) throw Error(*error_);
-  if (survey_ && topology_ != configuration_.topology) start_survey(label_);
+  if (survey_ && topology_ != configuration_.topology && topology_ != configuration_.whole_topology)
+    start_survey(label_);
   PollTimer timer(now);
   if (survey_ && survey_->poll(timer)) {
     published_log_ = survey_->find_common_log(&KeptLogs::published);

@@ -17,7 +17,7 @@ class MemberHistory {
   MemberHistory(NodeRuntime& runtime, const SendConfiguration& configuration, SenderStore& store);
 
   /// `label` selects the published version; the default is the current one.
-  void start_survey(std::optional<std::string> label);
+  void start_survey(std::optional<std::string> label, bool includes_unselected = false);
   /// Call it after the survey. See TransferRecord for `configuration_digest`.
   void start_import(const CommonLog& log, const Digest& configuration_digest);
   void cancel_survey() { survey_.reset(); }
@@ -28,6 +28,7 @@ class MemberHistory {
   /// Returns the next deadline. Throws Error if the state cannot be written.
   TimePoint poll(TimePoint now);
 
+  const Roster& get_surveyed_roster() const { return topology_->roster; }
   /// True if no survey or import is in progress. An import also ends if no holder answers.
   bool is_idle() const { return !survey_ && imports_.empty(); }
   const std::optional<CommonLog>& get_published_log() const { return published_log_; }

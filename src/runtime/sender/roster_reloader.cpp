@@ -43,8 +43,8 @@ std::optional<std::string> RosterReloader::finish_reload(const Applier& apply) c
     return nlohmann::json{{key, cause}}.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
   };
   if (reload_->error) return refuse_reload("roster_error", *reload_->error);
-  const Topology& previous = configuration_.get_whole_topology();
-  const Topology& next = reload_->configuration.get_whole_topology();
+  const Topology& previous = *configuration_.whole_topology;
+  const Topology& next = *reload_->configuration.whole_topology;
   const RosterChange change = compare_rosters(previous.roster, next.roster);
   try {
     if (next.encoded_roster != previous.encoded_roster && !apply(reload_->configuration)) return std::nullopt;

@@ -15,6 +15,7 @@ namespace treecast {
 namespace {
 
 constexpr char kStatusFileName[] = "status.json";
+constexpr char kDesiredStateFileName[] = "desired-state";
 constexpr char kAbsentMembersFileName[] = "absent-members";
 
 }  // namespace
@@ -22,29 +23,52 @@ constexpr char kAbsentMembersFileName[] = "absent-members";
 SendArchive::SendArchive(const Path& state_directory, TransferKind kind, const std::string& name)
     : store_(get_posix_file_system(), state_directory, kind, name) {
   require_known_formats(get_posix_file_system(), get_directory());
+  const auto stored = load_record<StoredSenderRecord>(get_posix_file_system(), get_directory() / kDesiredStateFileName);
+  record_ = stored.value_or(StoredSenderRecord{{kind, name}});
+  if (stored) return;
+  for (const std::string& label : get_posix_file_system().list_directory(get_directory() / "conflicts")) {
+    const auto binding = load_conflicting_binding(get_posix_file_system(), get_directory(), label);
+    if (binding) record_.state.labels.push_back({*binding, label});
+  }
 }
 
-uint64_t SendArchive::begin_run(const TransferIdentity& transfer, uint64_t generation_floor) {
-  if (transfer.directive != Directive::kRevoke) get_posix_file_system().remove(get_directory() / kStatusFileName);
+void SendArchive::save_desired_state(StoredSenderRecord record) try {
+  if (encode_tagged(record) == encode_tagged(record_)) return;
+  record_ = std::move(record);
+  save_record(get_posix_file_system(), get_directory() / kDesiredStateFileName, record_);
+} catch (const Error& error) {
+  write_log(LogSeverity::kWarning, std::string("cannot store the record in the state directory: ") + error.what());
+}
+
+bool SendArchive::has_sent(const std::string& label) const {
+  return label.empty() ? store_.get_transfer().has_value()
+                       : load_sent_label(get_posix_file_system(), get_directory(), label).has_value();
+}
+
+uint64_t SendArchive::begin_run(bool is_withdrawal, uint64_t generation_floor) {
+  if (!is_withdrawal) get_posix_file_system().remove(get_directory() / kStatusFileName);
   generation_ = store_.advance_generation(generation_floor);
   return generation_;
 }
 
-void SendArchive::end_run(const SendReport& report, const Announcement& announcement, bool is_cancelled,
-                          const std::optional<Signed<LabelBinding>>& conflicting_binding,
-                          const std::string& report_text, SendStatus status) {
+void SendArchive::end_run(const SendReport& report, const Verdict& verdict, const std::string& report_text,
+                          SendStatus status) {
   status.running = false;
   status.rate_bps = 0;
   try {
-    if (announcement.transfer.directive == Directive::kRevoke) {
-      save_conflicting_binding(store_, announcement.transfer.version, announcement.binding.value());
+    if (report.operation == "revoke") {
+      for (const LabelEntry& entry : record_.state.labels) {
+        if (entry.is_revocation() && entry.label == report.version)
+          save_conflicting_binding(store_, entry.label, entry);
+      }
       return store_.save_report(generation_, report_text);
     }
+    if (report.operation == "retire") store_.begin_transfer({.identity = {.name = store_.get_name()}});
     if (report.result != SendResult::kFailed) {
       store_.record_outcome(TransferOutcome::kDelivered, !report.not_selected.empty());
-    } else if (conflicting_binding) {
-      record_label_conflict(store_, *conflicting_binding);
-    } else if (is_cancelled) {
+    } else if (verdict.conflicting_binding) {
+      record_label_conflict(store_, *verdict.conflicting_binding);
+    } else if (verdict.is_state_stale) {
       store_.record_outcome(TransferOutcome::kCancelled);
     }
     if (store_.get_kind() == TransferKind::kDataset) update_absent_members(report);

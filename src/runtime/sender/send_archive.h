@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "protocol/sender/sender_status.h"
+#include "protocol/state/sender_record.h"
 #include "storage/source/sender_transfer.h"
 #include "treecast/report.h"
 
@@ -16,11 +18,14 @@ class SendArchive {
   const std::filesystem::path& get_directory() const { return store_.get_directory(); }
   SenderStore& get_store() { return store_; }
   /// Removes the previous run's final status, and returns a durable generation of at least `generation_floor`.
-  uint64_t begin_run(const TransferIdentity& transfer, uint64_t generation_floor);
+  uint64_t begin_run(bool is_withdrawal, uint64_t generation_floor);
   /// Stores the outcome, the report and the final status. A failure is only logged: it does not change the verdict.
-  void end_run(const SendReport& report, const Announcement& announcement, bool is_cancelled,
-               const std::optional<Signed<LabelBinding>>& conflicting_binding, const std::string& report_text,
-               SendStatus status);
+  void end_run(const SendReport& report, const Verdict& verdict, const std::string& report_text, SendStatus status);
+  const StoredSenderRecord& get_record() const { return record_; }
+  /// A failure is only logged, because the members hold the record too.
+  void save_desired_state(StoredSenderRecord record);
+  /// True if this state has sent `label`, or if that is empty the dataset.
+  bool has_sent(const std::string& label) const;
   /// See SenderPolicy::absent_member_names.
   std::set<std::string, std::less<>> load_absent_member_names() const;
 
@@ -28,6 +33,7 @@ class SendArchive {
   void update_absent_members(const SendReport& report) const;
 
   SenderStore store_;
+  StoredSenderRecord record_;
   uint64_t generation_ = 0;
 };
 

@@ -140,7 +140,7 @@ void apply_roster(const SenderOptions& options, Roster roster, SendConfiguration
   const std::shared_ptr<const Topology> whole = build_topology(std::move(roster), plan);
   configuration.topology =
       options.selectors.empty() ? whole : restrict_topology(*whole, select_members(whole->roster, options.selectors));
-  configuration.voter_topology = options.selectors.empty() ? nullptr : whole;
+  configuration.whole_topology = whole;
   configuration.policy = build_policy(options, configuration.topology->roster.members.size());
 }
 
@@ -187,7 +187,7 @@ SendConfiguration resolve_send_configuration(const SenderOptions& options) {
 
 SendConfiguration reload_send_roster(const SenderOptions& options, SendConfiguration configuration) {
   require_regular_file("--roster", options.roster_file);
-  apply_roster(options, continue_roster(configuration.get_whole_topology().roster, read_roster_file(options)),
+  apply_roster(options, continue_roster(configuration.whole_topology->roster, read_roster_file(options)),
                configuration);
   return configuration;
 }

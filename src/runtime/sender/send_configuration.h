@@ -12,7 +12,7 @@ struct SendConfiguration {
   SenderKey key;
   std::vector<PublicKey> earlier_keys;             ///< Those of the key file's other lines.
   std::shared_ptr<const Topology> topology;        ///< Of the selected members.
-  std::shared_ptr<const Topology> voter_topology;  ///< Of the whole roster. Null without --only.
+  std::shared_ptr<const Topology> whole_topology;  ///< The same without --only.
   EndpointOptions endpoint;
   std::optional<Address> metrics_address;
   Announcement announcement;  ///< Lacks the transfer, the generation and the port of sender_address.
@@ -21,8 +21,6 @@ struct SendConfiguration {
   bool is_address_from_route = false;  ///< --listen does not fix the IP address.
   std::filesystem::path state_directory;
   std::filesystem::path report_file;  ///< Empty for none.
-
-  const Topology& get_whole_topology() const { return voter_topology ? *voter_topology : *topology; }
 };
 
 /// Blocks, and changes nothing. Throws UsageError, or Error if there is no route to the roster.

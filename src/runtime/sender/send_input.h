@@ -2,6 +2,7 @@
 
 #include "net/event_loop.h"
 #include "protocol/sender/sender_status.h"
+#include "protocol/state/roster_quorum.h"
 #include "runtime/sender/member_exchange.h"
 #include "runtime/sender/member_history.h"
 #include "storage/source/sender_transfer.h"
@@ -15,6 +16,11 @@ class SendInput {
   virtual ~SendInput() = default;
 
   const SenderTransfer<SenderSource>& get_transfer() const { return transfer_; }
+  /// True for `revoke` and `retire`, whose transfer has only a name, a label and an empty source.
+  bool is_withdrawal() const { return !transfer_.journal; }
+  virtual bool allows_revoked_contents() const { return true; }
+  /// Members outside --only that keep the version.
+  virtual std::vector<std::string> list_supplier_names() const { return {}; }
   /// Feeds the source and returns the next deadline. Throws Error if the input cannot be read.
   virtual TimePoint poll(TimePoint now) = 0;
   /// A dataset's size, or a stream's spooled offset.
@@ -33,8 +39,8 @@ class SendInput {
   template <typename Source>
   Source& adopt_transfer(SenderTransfer<Source> transfer) {
     Source& source = *transfer.source;
-    transfer_ = {transfer.identity,           transfer.is_resumed,    std::move(transfer.source),
-                 std::move(transfer.journal), transfer.known_binding, transfer.log_key};
+    transfer_ = {transfer.identity,      transfer.is_resumed, std::move(transfer.source), std::move(transfer.journal),
+                 transfer.known_binding, transfer.log_key,    transfer.is_label_reused};
     return source;
   }
 
@@ -49,14 +55,14 @@ struct InputContext {
   TransferRequest request;
   Duration eject_after{};
   MemberExchange& exchange;
+  RosterQuorum& quorum;
 };
 
 /// Resume or start a transfer. They block, and throw UsageError or Error.
 std::unique_ptr<SendInput> open_dataset_input(const DatasetInput& input, const InputContext& context);
 std::unique_ptr<SendInput> open_rollback_input(const std::string& version, const InputContext& context);
-std::unique_ptr<SendInput> open_revocation_input(const SenderOptions& options, const std::string& version,
-                                                 const InputContext& context);
-std::unique_ptr<SendInput> open_retirement_input(const InputContext& context);
+/// Revokes `version`, or retires the dataset if that is empty.
+std::unique_ptr<SendInput> open_withdrawal_input(const std::string& version, const InputContext& context);
 std::unique_ptr<SendInput> open_stream_input(const StreamInput& input, const InputContext& context);
 
 }  // namespace treecast

@@ -6,24 +6,27 @@
 #include "runtime/log.h"
 #include "runtime/metrics/status_page.h"
 #include "runtime/naming.h"
+#include "runtime/node/neighbour_budget.h"
 #include "runtime/node/network_options.h"
 #include "storage/fs/file_operations.h"
 #include "storage/fs/posix_file_system.h"
 #include "storage/migration/version1_roster.h"
+#include "topology/member_selector.h"
 
 namespace treecast {
 namespace {
 
 constexpr mode_t kControlSocketMode = 0600;
+/// How long a reload waits for its majorities.
+constexpr Duration kReloadTimeout = 10s;
 
-std::string_view describe_activity(const SenderTransfer<SenderSource>& transfer) {
-  if (transfer.identity.directive == Directive::kNone) return transfer.is_resumed ? "resuming" : "sending";
-  return transfer.identity.directive == Directive::kRevoke ? "revoking" : "retiring";
+std::string_view describe_activity(const SendInput& input) {
+  if (input.is_withdrawal()) return input.get_transfer().identity.is_retirement() ? "retiring" : "revoking";
+  return input.get_transfer().is_resumed ? "resuming" : "sending";
 }
 
 std::vector<std::string> list_unselected_members(const SendConfiguration& configuration) {
-  if (!configuration.voter_topology) return {};
-  const Roster& roster = configuration.voter_topology->roster;
+  const Roster& roster = configuration.whole_topology->roster;
   std::vector<std::string> names;
   for (const MemberIndex index : roster.members_by_name) {
     const std::string& name = roster.members[index].name;
@@ -32,11 +35,9 @@ std::vector<std::string> list_unselected_members(const SendConfiguration& config
   return names;
 }
 
-std::string get_event_name(MemberEvent::Kind kind, Directive directive) {
+std::string get_event_name(MemberEvent::Kind kind, const SendInput& input) {
   constexpr std::array kEventNames{"joined", "restarted", "published", "ejected", "readmitted"};
-  if (kind == MemberEvent::Kind::kPublished && directive != Directive::kNone) {
-    return directive == Directive::kRevoke ? "revoked" : "retired";
-  }
+  if (kind == MemberEvent::Kind::kPublished && input.is_withdrawal()) return input.get_operation() + "d";
   return kEventNames.at(static_cast<size_t>(kind));
 }
 
@@ -49,6 +50,9 @@ SendRun::SendRun(const SenderOptions& options, TransferKind kind, const std::str
       archive_(configuration_.state_directory, kind, name),
       runtime_(configuration_.endpoint, {derive_receiver_key(configuration_.key)}, *this),
       exchange_(runtime_, configuration_, stop_event),
+      quorum_(runtime_.get_environment(), {archive_.get_record(), configuration_.whole_topology, signer_,
+                                           configuration_.earlier_keys, options.forces_roster, find_neighbour_budget}),
+      forces_roster_(options.forces_roster),
       http_server_(configuration_.metrics_address
                        ? std::make_unique<SenderHttpServer>(*configuration_.metrics_address, archive_.get_directory())
                        : nullptr),
@@ -66,6 +70,8 @@ SendRun::SendRun(const SenderOptions& options, TransferKind kind, const std::str
       announcement_(configuration_.announcement) {
   announcement_.transfer = input_->get_transfer().identity;
   announcement_.log_key = input_->get_transfer().log_key;
+  announcement_.is_label_reused = input_->get_transfer().is_label_reused;
+  announcement_.scope = options.selectors.empty() ? TransferScope::kFleet : TransferScope::kPartial;
   announcement_.sender_address.port = runtime_.get_local_address().port;
   // The wall clock puts a sender that has lost its state above its earlier generations.
   start_session(static_cast<uint64_t>(start_wall_time_.time_since_epoch() / 1us));
@@ -75,8 +81,8 @@ std::unique_ptr<SendInput> SendRun::create_input(const InputFactory& open_input)
   const TransferRequest request{
       runtime_.get_workers().get_executors(), signer_, generate_random<TransferId>(), {}, configuration_.earlier_keys};
   version1::upgrade_sender_transfer(archive_.get_store(), request, *configuration_.topology);
-  return open_input(
-      {runtime_.get_loop(), archive_.get_store(), history_, request, configuration_.policy.eject_after, exchange_});
+  return open_input({runtime_.get_loop(), archive_.get_store(), history_, request, configuration_.policy.eject_after,
+                     exchange_, quorum_});
 }
 
 SendReport SendRun::run(const StopEvent& stop_event) {
@@ -84,7 +90,7 @@ SendReport SendRun::run(const StopEvent& stop_event) {
   const TransferIdentity& transfer = announcement_.transfer;
   write_log(LogSeverity::kInfo,
             fmt::format("{} {} {}{} from {} to {} members through {}, in packets of up to {} bytes",
-                        describe_activity(input_->get_transfer()), get_kind_name(transfer.kind), transfer.name,
+                        describe_activity(*input_), get_kind_name(transfer.kind), transfer.name,
                         transfer.version.empty() ? "" : " version " + transfer.version,
                         announcement_.sender_address.to_string(), configuration_.topology->roster.members.size(),
                         describe_data_path(announcement_.get_channel(), configuration_.endpoint),
@@ -92,44 +98,61 @@ SendReport SendRun::run(const StopEvent& stop_event) {
   Verdict verdict = run_sessions(stop_event);
   if (!verdict.is_delivered) verdict.failure = input_->describe_failure(verdict.failure);
   runtime_.get_workers().stop();
+  if (verdict.is_usage_error && input_->is_withdrawal()) throw UsageError(verdict.failure);
+  archive_.save_desired_state(quorum_.get_record().build_stored_record());
 
   SendSnapshot snapshot = take_snapshot();
   snapshot.verdict = verdict;
   observer_.report_progress(snapshot);
   const SendStatus final_status = build_send_status(snapshot);
   if (http_server_) http_server_->set_final_status(final_status);
-  SendReport report = build_send_report(snapshot, session_->get_condition_history());
+  SendReport report = build_send_report(snapshot);
   report.not_selected = list_unselected_members(configuration_);
   report.files = input_->list_files();
-  report.removed = session_->list_removed_names();
+  report.forced_roster = forces_roster_;
+  if (session_) report.removed = session_->list_removed_names();
   const std::string report_text = format_json(report) + "\n";
-  archive_.end_run(report, session_->get_announcement(), is_cancelled_ || verdict.is_state_stale,
-                   verdict.conflicting_binding, report_text, final_status);
+  archive_.end_run(report, verdict, report_text, final_status);
   if (!configuration_.report_file.empty()) {
     replace_file(get_posix_file_system(), configuration_.report_file, as_bytes(report_text));
   }
   observer_.wait_until_idle();
+  if (verdict.is_usage_error) throw UsageError(verdict.failure);
   return report;
 }
 
 void SendRun::handle_message(const Message& message, const Address& source_address, TimePoint now) {
   history_.handle_message(message, now);
   exchange_.handle_message(message, now);
-  if (is_running_) session_->handle_message(message, source_address, now);
+  is_running_ ? operation_->handle_message(message, source_address, now)
+              : quorum_.handle_message(message, source_address, now);
 }
 
 void SendRun::start_session(uint64_t generation_floor) {
-  announcement_.generation = archive_.begin_run(announcement_.transfer, generation_floor);
+  announcement_.generation = archive_.begin_run(input_->is_withdrawal(), generation_floor);
   create_session(std::nullopt);
 }
 
 bool SendRun::switch_configuration(const SendConfiguration& next) {
-  if (session_->get_verdict()) throw Error("the send has already reached its verdict");
-  const std::optional<SenderSession::Handover> handover = session_->prepare_handover();
+  if (operation_->get_verdict()) throw Error("the send has already reached its verdict");
+  if (!session_) throw Error("`revoke` and `retire` cannot reload their roster");
+  const TimePoint now = TimePoint::clock::now();
+  if (!reload_deadline_) {
+    quorum_.set_roster(next.whole_topology);
+    reload_deadline_ = now + kReloadTimeout;
+  }
+  if (!quorum_.is_roster_final() && now >= reload_deadline_) {
+    const std::string shortfall = quorum_.describe_shortfall(quorum_.find_voters(&Vote::is_durable), "the change");
+    quorum_.set_roster(configuration_.whole_topology);
+    reload_deadline_.reset();
+    throw Error("a roster change needs a majority of the previous roster and of the new one: " + shortfall);
+  }
+  const auto handover = quorum_.is_roster_final() ? session_->prepare_handover() : std::nullopt;
   if (!handover) return false;
-  announcement_.generation = archive_.begin_run(announcement_.transfer, 0);
+  reload_deadline_.reset();
+  announcement_.generation = archive_.begin_run(false, 0);
   configuration_.topology = next.topology;
-  configuration_.voter_topology = next.voter_topology;
+  configuration_.whole_topology = next.whole_topology;
   configuration_.policy = next.policy;
   create_session(handover);
   return true;
@@ -137,24 +160,54 @@ bool SendRun::switch_configuration(const SendConfiguration& next) {
 
 void SendRun::follow_address_change() {
   const std::optional<Address> address = find_new_sender_address(configuration_, announcement_.sender_address);
-  if (!address) return;
+  if (!address || !session_) return;
   const std::optional<SenderSession::Handover> handover = session_->prepare_handover();
   if (!handover) return;
   write_log(LogSeverity::kInfo, "continuing from this host's new address " + address->to_string());
   runtime_.change_address(*address);
   announcement_.sender_address = *address;
-  announcement_.generation = archive_.begin_run(announcement_.transfer, 0);
+  announcement_.generation = archive_.begin_run(false, 0);
   create_session(handover);
 }
 
 void SendRun::create_session(const std::optional<SenderSession::Handover>& handover) {
   SenderPolicy policy = configuration_.policy;
   if (configuration_.ejects_absent_members_early) policy.absent_member_names = archive_.load_absent_member_names();
-  session_.emplace(runtime_.get_environment(),
-                   SenderSession::Inputs{announcement_, policy, configuration_.topology, signer_,
-                                         *input_->get_transfer().source, *input_->get_transfer().journal,
-                                         input_->get_transfer().known_binding, configuration_.voter_topology},
-                   TimePoint::clock::now(), handover);
+  policy.allows_revoked_contents = input_->allows_revoked_contents();
+  const SenderTransfer<SenderSource>& transfer = input_->get_transfer();
+  const std::string& label = transfer.identity.version;
+  topology_ = add_suppliers();
+  operation_.reset();
+  if (input_->is_withdrawal()) {
+    operation_ = std::make_unique<WithdrawalSession>(
+        runtime_.get_environment(),
+        WithdrawalSession::Inputs{label, announcement_.generation, policy, topology_, signer_, quorum_,
+                                  archive_.has_sent(label)},
+        TimePoint::clock::now());
+    return;
+  }
+  auto session =
+      std::make_unique<SenderSession>(runtime_.get_environment(),
+                                      SenderSession::Inputs{announcement_, policy, topology_, signer_, *transfer.source,
+                                                            *transfer.journal, quorum_, transfer.known_binding},
+                                      TimePoint::clock::now(), handover);
+  session_ = session.get();
+  operation_ = std::move(session);
+}
+
+std::shared_ptr<const Topology> SendRun::add_suppliers() {
+  announcement_.suppliers = {};
+  std::vector<std::string> names = input_->list_supplier_names();
+  const Roster& whole = configuration_.whole_topology->roster;
+  const Roster& selected = configuration_.topology->roster;
+  std::erase_if(names, [&](const std::string& name) { return selected.find_member(name) || !whole.find_member(name); });
+  if (names.empty()) return configuration_.topology;
+  RangeSet members;
+  for (const Member& member : selected.members) members.insert_value(*whole.find_member(member.name));
+  for (const std::string& name : names) members.insert_value(*whole.find_member(name));
+  std::shared_ptr<const Topology> topology = restrict_topology(*configuration_.whole_topology, members);
+  for (const std::string& name : names) announcement_.suppliers.insert_value(*topology->roster.find_member(name));
+  return topology;
 }
 
 Verdict SendRun::run_sessions(const StopEvent& stop_event) {
@@ -163,15 +216,16 @@ Verdict SendRun::run_sessions(const StopEvent& stop_event) {
                             : "interrupted; resume with --input-offset, at most the spooled offset that `status` shows";
   try {
     runtime_.run_until(stop_event, std::bind_front(&SendRun::poll, this));
-    if (const std::optional<uint64_t> generation = session_->get_blocking_generation()) {
-      write_log(LogSeverity::kInfo, fmt::format("receivers hold generation {}; retrying above it", *generation));
-      start_session(*generation + 1);
+    while (const std::optional<uint64_t> generation = operation_->get_retry_generation()) {
+      write_log(LogSeverity::kInfo,
+                fmt::format("receivers hold a later generation; retrying above it, as {}", *generation));
+      start_session(*generation);
       runtime_.run_until(stop_event, std::bind_front(&SendRun::poll, this));
     }
   } catch (const Error& error) {
     failure = error.what();
   }
-  return session_->get_verdict().value_or(Verdict{.failure = failure, .time = TimePoint::clock::now()});
+  return operation_->get_verdict().value_or(Verdict{.failure = failure, .time = TimePoint::clock::now()});
 }
 
 std::optional<TimePoint> SendRun::poll(TimePoint now) {
@@ -179,27 +233,34 @@ std::optional<TimePoint> SendRun::poll(TimePoint now) {
   reloader_.poll(std::bind_front(&SendRun::switch_configuration, this));
   if (address_timer_.restart_if_due(now)) follow_address_change();
   // The input follows the session, whose release of data makes room in a stream's buffer.
-  const TimePoint deadline = std::min({session_->poll(now), input_->poll(now), control_server_.poll(now)});
+  const TimePoint deadline = std::min({operation_->poll(now), input_->poll(now), control_server_.poll(now)});
   if (progress_timer_.restart_if_due(now)) {
     const auto& counters = runtime_.get_environment().counters;
     progress_meter_.add_sample({now, counters.data_bytes_sent, counters.reused_bytes});
-    if (!session_->get_verdict()) input_->check_progress(session_->get_members(), now);
+    if (!operation_->get_verdict()) input_->check_progress(operation_->get_members(), now);
+    // The next run must know the roster even if this one is killed.
+    if (auto rosters = quorum_.get_state().list_voting_rosters();
+        quorum_.is_roster_final() && rosters != stored_rosters_) {
+      archive_.save_desired_state(quorum_.get_record().build_stored_record());
+      stored_rosters_ = std::move(rosters);
+    }
     if (observer_.is_ready_for_progress()) observer_.report_progress(take_snapshot());
   }
   report_events(now);
-  if (session_->is_finished()) return std::nullopt;
+  if (operation_->is_finished()) return std::nullopt;
   return std::min(deadline, progress_timer_.get_deadline());
 }
 
 void SendRun::report_events(TimePoint now) {
-  for (const MemberEvent& event : session_->take_events()) {
-    const std::optional<Notice>& notice = session_->get_members()[event.member].notice;
+  for (const MemberEvent& event : operation_->take_events()) {
+    if (announcement_.suppliers.contains_value(event.member)) continue;
+    const std::optional<Notice>& notice = operation_->get_members()[event.member].notice;
     const bool has_reason = event.kind == MemberEvent::Kind::kEjected && notice;
     observer_.report_event({.time = format_timestamp(std::chrono::system_clock::now()),
-                            .event = get_event_name(event.kind, announcement_.transfer.directive),
+                            .event = get_event_name(event.kind, *input_),
                             .dataset = announcement_.transfer.name,
                             .version = announcement_.transfer.version,
-                            .member = get_member_name(configuration_.topology->roster, event.member),
+                            .member = get_member_name(topology_->roster, event.member),
                             .reason = has_reason ? get_reason_name(notice->reason) : std::nullopt,
                             .elapsed_s = to_seconds(now - start_time_)});
   }
@@ -208,19 +269,21 @@ void SendRun::report_events(TimePoint now) {
 SendSnapshot SendRun::take_snapshot() const {
   const SenderSource& source = *input_->get_transfer().source;
   SendSnapshot snapshot{.transfer = announcement_.transfer,
-                        .topology = configuration_.topology,
+                        .topology = topology_,
                         .start_time = start_time_,
                         .start_wall_time = start_wall_time_,
                         .time = TimePoint::clock::now(),
                         .content_size = input_->get_content_size(),
                         .checksum = source.get_status().final_digest,
-                        .verdict = session_->get_verdict(),
-                        .progress = session_->get_progress(),
-                        .members = session_->get_members(),
+                        .verdict = operation_->get_verdict(),
+                        .progress = operation_->get_progress(),
+                        .members = operation_->get_members(),
                         .counters = runtime_.get_counters(),
                         .sent_rate = progress_meter_.get_sent_rate(),
                         .buffer = input_->get_buffer(),
-                        .operation = input_->get_operation()};
+                        .operation = input_->get_operation(),
+                        .condition_history = operation_->get_condition_history()};
+  snapshot.remove_members(announcement_.suppliers);
   snapshot.remaining_s = estimate_remaining_time(snapshot.progress);
   snapshot.convert_offsets(std::bind_front(&SenderSource::get_content_offset, &source));
   return snapshot;
@@ -251,18 +314,17 @@ void SendRun::handle_trees_request(const ControlRequest&, const ControlResponder
 }
 
 void SendRun::handle_cancel_request(const ControlRequest&, const ControlResponder& respond) {
-  if (session_->get_verdict()) throw Error("the send has already reached its verdict");
-  if (announcement_.transfer.directive != Directive::kNone) throw Error("`revoke` and `retire` cannot be cancelled");
+  if (operation_->get_verdict()) throw Error("the send has already reached its verdict");
+  if (!session_) throw Error("`revoke` and `retire` cannot be cancelled");
   session_->cancel(TimePoint::clock::now());
-  is_cancelled_ = true;
   respond(kEmptyControlReply);
 }
 
 void SendRun::handle_eject_request(const ControlRequest& request, const ControlResponder& respond) {
-  if (session_->get_verdict()) throw Error("the send has already reached its verdict");
-  const std::optional<MemberIndex> member = configuration_.topology->roster.find_member(request.member);
+  if (operation_->get_verdict()) throw Error("the send has already reached its verdict");
+  const std::optional<MemberIndex> member = topology_->roster.find_member(request.member);
   if (!member) throw Error(fmt::format("'{}' is not in the roster", request.member));
-  if (!session_->eject_member(*member)) {
+  if (!operation_->eject_member(*member)) {
     throw Error(fmt::format("'{}' is already ejected, or its ejection would exceed --max-ejected", request.member));
   }
   respond(kEmptyControlReply);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/sender/sender_session.h"
+#include "protocol/sender/withdrawal_session.h"
 #include "runtime/control/control_server.h"
 #include "runtime/node/node_runtime.h"
 #include "runtime/sender/progress_meter.h"
@@ -32,6 +33,8 @@ class SendRun final : private PacketSink {
 
   std::unique_ptr<SendInput> create_input(const InputFactory& open_input);
   void start_session(uint64_t generation_floor);
+  /// The selected members and their suppliers. Sets Announcement::suppliers.
+  std::shared_ptr<const Topology> add_suppliers();
   void follow_address_change();
   void create_session(const std::optional<SenderSession::Handover>& handover);
   /// Continues the transfer in a new generation. See RosterReloader::Applier.
@@ -55,6 +58,8 @@ class SendRun final : private PacketSink {
   SendArchive archive_;
   NodeRuntime runtime_;
   MemberExchange exchange_;
+  RosterQuorum quorum_;
+  const bool forces_roster_;
   std::unique_ptr<SenderHttpServer> http_server_;  ///< Null without --metrics.
   MemberHistory history_{runtime_, configuration_, archive_.get_store()};
   bool is_running_ = false;  ///< Opening the input may receive messages before the later members exist.
@@ -64,11 +69,14 @@ class SendRun final : private PacketSink {
   SendObserver observer_;
   RosterReloader reloader_;
   Announcement announcement_;
-  std::optional<SenderSession> session_;
+  std::shared_ptr<const Topology> topology_;  ///< Of operation_.
+  std::unique_ptr<SenderOperation> operation_;
+  SenderSession* session_ = nullptr;  ///< operation_, unless that is a withdrawal.
+  std::optional<TimePoint> reload_deadline_;
+  std::vector<ObjectReference> stored_rosters_ = quorum_.get_state().list_voting_rosters();
   ProgressMeter progress_meter_;
   IntervalTimer address_timer_{1s};
   IntervalTimer progress_timer_{200ms};
-  bool is_cancelled_ = false;
 };
 
 }  // namespace treecast

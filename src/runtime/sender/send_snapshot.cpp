@@ -1,8 +1,10 @@
 #include "runtime/sender/send_snapshot.h"
 
 #include <set>
+#include <utility>
 
 #include "runtime/naming.h"
+#include "topology/member_selector.h"
 
 namespace treecast {
 namespace {
@@ -104,6 +106,27 @@ void SendSnapshot::convert_offsets(const std::function<uint64_t(Offset)>& get_co
   }
 }
 
+void SendSnapshot::remove_members(const RangeSet& removed) {
+  if (removed.empty()) return;
+  RangeSet kept{{0, members.size()}};
+  kept.erase_all(removed);
+  const std::shared_ptr<const Topology> whole = std::exchange(topology, restrict_topology(*topology, kept));
+  const auto convert_indexes = [&](const RangeSet& indexes) {
+    RangeSet converted;
+    for (const MemberIndex index : list_members(indexes, whole->roster)) {
+      if (const auto member = topology->roster.find_member(whole->roster.members[index].name))
+        converted.insert_value(*member);
+    }
+    return converted;
+  };
+  const std::vector<MemberRecord> records = std::exchange(members, {});
+  for (const Member& member : topology->roster.members)
+    members.push_back(records[*whole->roster.find_member(member.name)]);
+  for (ConditionSet& set : progress.conditions) set.members = convert_indexes(set.members);
+  for (auto& entry : condition_history) entry.second = convert_indexes(entry.second);
+  progress.limiting_member.reset();
+}
+
 SendResult SendSnapshot::get_result() const {
   if (!verdict->is_delivered) return SendResult::kFailed;
   const auto lacks_data = [](const MemberRecord& record) { return record.is_ejected() || record.first_offset > 0; };
@@ -163,7 +186,7 @@ SendStatus build_send_status(const SendSnapshot& snapshot) {
   return status;
 }
 
-SendReport build_send_report(const SendSnapshot& snapshot, const ConditionHistory& conditions) {
+SendReport build_send_report(const SendSnapshot& snapshot) {
   const Roster& roster = snapshot.topology->roster;
   const SubtreeStatistics& statistics = snapshot.progress.statistics;
   const Duration duration = snapshot.verdict->time - snapshot.start_time;
@@ -181,8 +204,7 @@ SendReport build_send_report(const SendSnapshot& snapshot, const ConditionHistor
                     .operation = snapshot.operation};
   if (!snapshot.verdict->is_delivered) report.error = snapshot.verdict->failure;
   if (!snapshot.transfer.base.empty()) report.base = snapshot.transfer.base;
-  if (snapshot.checksum && snapshot.transfer.directive == Directive::kNone)
-    report.checksum = format_digest(*snapshot.checksum);
+  if (snapshot.checksum) report.checksum = format_digest(*snapshot.checksum);
   for (MemberIndex index = 0; index < snapshot.members.size(); ++index) {
     const std::string& name = roster.members[index].name;
     const MemberRecord& record = snapshot.members[index];
@@ -198,7 +220,7 @@ SendReport build_send_report(const SendSnapshot& snapshot, const ConditionHistor
       report.unconfirmed.push_back(name);
     }
   }
-  for (const auto& [condition, members] : conditions) {
+  for (const auto& [condition, members] : snapshot.condition_history) {
     for (const MemberIndex index : list_members(members, roster)) {
       report.conditions[std::string(to_string(condition))].push_back(roster.members[index].name);
     }

@@ -25,9 +25,11 @@ struct SendSnapshot {
   std::optional<double> remaining_s;
   std::optional<StreamBuffer> buffer;
   std::string operation;
+  ConditionHistory condition_history;
 
   /// Replaces each log offset with get_content_offset(offset).
   void convert_offsets(const std::function<uint64_t(Offset)>& get_content_offset);
+  void remove_members(const RangeSet& removed);
   /// Requires a verdict.
   SendResult get_result() const;
 };
@@ -36,6 +38,6 @@ struct SendSnapshot {
 SendStatus summarize_send(const SendSnapshot& snapshot);
 SendStatus build_send_status(const SendSnapshot& snapshot);
 /// Requires a verdict. Leaves SendReport::files empty.
-SendReport build_send_report(const SendSnapshot& snapshot, const ConditionHistory& conditions);
+SendReport build_send_report(const SendSnapshot& snapshot);
 
 }  // namespace treecast

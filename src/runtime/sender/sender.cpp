@@ -31,12 +31,14 @@ SendReport Sender::roll_back_dataset(const std::string& name, const std::string&
 }
 
 SendReport Sender::revoke_version(const std::string& name, const std::string& version) {
-  return implementation_->send_to_whole_roster(
-      TransferKind::kDataset, name, std::bind_front(open_revocation_input, implementation_->options, version));
+  check_label("version", version);
+  return implementation_->send_to_whole_roster(TransferKind::kDataset, name,
+                                               std::bind_front(open_withdrawal_input, version));
 }
 
 SendReport Sender::retire_dataset(const std::string& name) {
-  return implementation_->send_to_whole_roster(TransferKind::kDataset, name, open_retirement_input);
+  return implementation_->send_to_whole_roster(TransferKind::kDataset, name,
+                                               std::bind_front(open_withdrawal_input, ""));
 }
 
 SendReport Sender::send_stream(const StreamInput& input) {

@@ -29,15 +29,37 @@ void record_earlier_stream(const InputContext& context) {
   if (survey.get_announcement()) record_stream(context.store, survey.get_announcement()->transfer);
 }
 
+/// Reads the record from its majorities, and the roster of the stream's latest sender.
+struct RecordReader {
+  RosterQuorum& quorum;
+
+  void handle_message(const Message&, TimePoint) const {}
+  bool poll(PollTimer& timer) const {
+    quorum.poll(timer);
+    return is_finished(timer.now);
+  }
+  bool is_finished(TimePoint now) const { return quorum.has_read_majority(now) && quorum.find_stream_roster(); }
+};
+
 void take_stream_over(const StreamRequest& stream, const InputContext& context) {
   MemberExchange& exchange = context.exchange;
   write_log(LogSeverity::kInfo, fmt::format("asking the members for the state of stream {}", context.store.get_name()));
+  const RecordReader reader{context.quorum};
+  context.quorum.start_vote("", nullptr);
+  if (!exchange.run_session(reader, TimePoint::clock::now() + context.eject_after))
+    throw Error("interrupted; repeat --take-over");
+  if (!reader.is_finished(TimePoint::clock::now())) {
+    throw Error(fmt::format("--take-over needs a majority of the members to answer within --eject-after ({:g} s): {}",
+                            to_seconds(context.eject_after),
+                            context.quorum.describe_shortfall(context.quorum.get_answered_voters(), "it")));
+  }
+  const Roster roster = context.quorum.find_stream_roster().value();
   StreamImporter importer(context.store, context.request, stream);
   TakeOverSession session(
       exchange.get_environment(),
-      {context.store.get_name(), exchange.get_roster(), context.request.signer, importer, exchange.get_sender_address(),
+      {context.store.get_name(), roster, context.request.signer, importer, exchange.get_sender_address(),
        context.eject_after, static_cast<uint64_t>(std::chrono::system_clock::now().time_since_epoch() / 1us),
-       find_neighbour_budget(exchange.get_roster())},
+       find_neighbour_budget(roster)},
       TimePoint::clock::now());
   if (!exchange.run_session(session)) throw Error("interrupted; repeat --take-over");
 }

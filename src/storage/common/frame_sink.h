@@ -96,10 +96,9 @@ class FrameSink {
   virtual RangeSet read_uncached(Offset offset, MutableByteView output) { return read(offset, output); }
   /// Like read_uncached(), for a dataset's content, stored or seeded. The result counts from the start of `output`.
   virtual RangeSet read_content(uint64_t /*content_offset*/, MutableByteView output) { return {{0, output.size()}}; }
-  /// See LabelRegister::apply_binding(). Needs no open(), and belongs to group 2. A stream has no label.
-  virtual std::optional<LabelState> apply_binding(const std::optional<Signed<LabelBinding>>& /*binding*/) {
-    return std::nullopt;
-  }
+  /// Takes the transfer's latest announcement, and returns the result of LabelRegister::apply_binding(). Needs no
+  /// open(), and belongs to group 2.
+  virtual std::optional<LabelState> apply_announcement(const Announcement& /*announcement*/) { return std::nullopt; }
   /// See Replica. Does not block.
   virtual LogExtent get_extent(uint64_t /*entry_margin*/) const { return {}; }
   /// Makes the next open() continue a stream at the frame with this verified header. Does not block.

@@ -8,16 +8,17 @@ namespace treecast {
 /// What a receiver records when it publishes a version.
 struct VersionRecord {
   TransferIdentity transfer;     ///< Holds the dataset's name and the version label.
-  uint64_t sequence_number = 0;  ///< Orders the publications of one dataset at this receiver.
+  uint64_t sequence_number = 0;  ///< Orders the versions by when they became current. Zero if this one never did.
   Digest checksum{};
   Digest manifest_checksum{};  ///< The checksum of the log up to the end of the manifest.
   Offset log_size = 0;
   uint64_t content_size = 0;
   uint64_t file_count = 0;
+  uint64_t generation = 0;  ///< Of the announcement at the publication. Zero before release 0.3.0.
 
   bool decode_version1(ByteView body);
   void visit_fields(auto& visit) {
-    visit(transfer, sequence_number, checksum, manifest_checksum, log_size, content_size, file_count);
+    visit(transfer, sequence_number, checksum, manifest_checksum, log_size, content_size, file_count, generation);
   }
 };
 

@@ -24,7 +24,7 @@ DatasetSink::DatasetSink(FileSystem& file_system, const Path& data_directory, co
       kept_version_count_(kept_version_count),
       frame_file_path_(DatasetLayout::get_frame_file_path(layout_.get_log_directory(transfer.id))),
       label_register_(file_system, data_directory, transfer.name, transfer.version),
-      publisher_(file_system, data_directory, transfer),
+      publisher_(file_system, data_directory, transfer, /*is_standby=*/!kept_version_count),
       cleaner_(file_system, data_directory, transfer) {}
 
 StoredLog DatasetSink::open() {
@@ -303,7 +303,14 @@ void DatasetSink::discard_unsynced_frames(uint64_t first_position) {
   file_system_.open_file(get_sync_failure_mark_path(), OpenMode::kWrite);
 }
 
+std::optional<LabelState> DatasetSink::apply_announcement(const Announcement& announcement) {
+  generation_ = announcement.generation;
+  is_partial_ = announcement.scope == TransferScope::kPartial;
+  return label_register_.apply_binding(announcement.binding);
+}
+
 void DatasetSink::publish() {
+  write_state_.record.generation = generation_;
   label_register_.check_publication(write_state_.record.checksum);
   get_snapshot().require_unchanged_tree();
   get_snapshot().save(layout_.get_snapshot_path(transfer_.id));
@@ -321,7 +328,8 @@ void DatasetSink::publish() {
   }
   publisher_.activate_version(write_state_.record, write_state_.repaired_mark_size);
   if (kept_version_count_) {
-    cleaner_.retire_versions(*kept_version_count_);
+    // A canary never displaces the fleet-wide version.
+    cleaner_.retire_versions(std::max(*kept_version_count_, is_partial_ ? 2U : 1U));
     cleaner_.retire_logs(0);
   }
   const std::lock_guard lock(location_mutex_);
@@ -333,7 +341,8 @@ void DatasetSink::publish() {
 }
 
 bool DatasetSink::has_changed_files() {
-  const auto version = Catalog(file_system_, data_directory_).find_usable_version(transfer_.name, std::nullopt);
+  const auto label = kept_version_count_ ? std::nullopt : std::optional(transfer_.version);
+  const auto version = Catalog(file_system_, data_directory_).find_usable_version(transfer_.name, label);
   return !version || version->record.transfer != transfer_ ||
          TreeSnapshot::find_changed_path(file_system_, data_directory_, *version) ||
          !VersionChecker(file_system_, data_directory_, *version).check_structure().empty();

@@ -17,7 +17,7 @@ namespace treecast {
 /// published; a published tree is repaired in place, with the job gate closed.
 class DatasetSink final : public FrameSink {
  public:
-  /// Does no I/O. Without `kept_version_count`, the sink leaves old versions and logs in place.
+  /// Does no I/O. A standby has no `kept_version_count`, and leaves `current`, old versions and logs in place.
   DatasetSink(FileSystem& file_system, const Path& data_directory, const TransferIdentity& transfer, Verifier verifier,
               std::optional<uint32_t> kept_version_count);
 
@@ -40,9 +40,7 @@ class DatasetSink final : public FrameSink {
   RangeSet read_content(uint64_t content_offset, MutableByteView output) override;
   bool has_damage_mark() override { return publisher_.get_damage_mark_size().has_value(); }
   bool has_changed_files() override;
-  std::optional<LabelState> apply_binding(const std::optional<Signed<LabelBinding>>& binding) override {
-    return label_register_.apply_binding(binding);
-  }
+  std::optional<LabelState> apply_announcement(const Announcement& announcement) override;
   std::shared_ptr<const ChunkBase> load_base() override;
   void release_memory() override;
   bool collect_garbage() override { return trash_collector_.delete_batch(); }
@@ -102,6 +100,8 @@ class DatasetSink final : public FrameSink {
   TransferIdentity transfer_;
   Verifier verifier_;
   std::optional<uint32_t> kept_version_count_;
+  uint64_t generation_ = 0;  ///< This and the next are from the latest announcement.
+  bool is_partial_ = false;
   Path frame_file_path_;
   LabelRegister label_register_;
   VersionPublisher publisher_;

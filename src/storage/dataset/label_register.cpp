@@ -4,6 +4,15 @@
 #include "storage/fs/file_operations.h"
 
 namespace treecast {
+namespace {
+
+/// A revoked label is bound to a checksum that no contents have.
+LabelState build_label_state(const Signed<LabelBinding>& binding) {
+  return {binding.value.state == BindingState::kRevoked ? Digest{} : binding.value.checksum, binding,
+          binding.value.is_final()};
+}
+
+}  // namespace
 
 LabelRegister::LabelRegister(FileSystem& file_system, const Path& data_directory, const std::string& name,
                              const std::string& label)
@@ -15,44 +24,62 @@ LabelRegister::LabelRegister(FileSystem& file_system, const Path& data_directory
       record_path_(layout_.get_record_path(label)),
       binding_path_(data_directory / "bindings" / name / label) {}
 
-LabelState LabelRegister::load_state() const {
-  const auto binding = load_record<Signed<LabelBinding>>(file_system_, binding_path_);
-  if (binding && binding->value.is_final()) return {binding->value.checksum, binding, true};
+std::optional<LabelState> LabelRegister::load_state() const {
+  const auto [binding, is_damaged] = read_record<Signed<LabelBinding>>(file_system_, binding_path_);
+  if (binding && binding->value.is_final()) return build_label_state(*binding);
   // Release 0.1.0 published without a binding, and a generated label gets one only with the verdict.
-  if (const std::optional<Digest> checksum = load_published_checksum()) {
-    return {checksum, binding && binding->value.checksum == checksum ? binding : std::nullopt, true};
+  const auto version = read_record<VersionRecord>(file_system_, record_path_);
+  if (version.value) {
+    const Digest& checksum = version.value->checksum;
+    return LabelState{checksum, binding && binding->value.checksum == checksum ? binding : std::nullopt, true};
   }
-  return binding ? LabelState{binding->value.checksum, binding, false} : LabelState{};
+  if (binding) return build_label_state(*binding);
+  return is_damaged || version.is_damaged ? std::nullopt : std::optional(LabelState{});
 }
 
-LabelState LabelRegister::apply_binding(const std::optional<Signed<LabelBinding>>& binding) const {
-  LabelState state = load_state();
-  const bool is_repeated = binding && state.binding && state.binding->value.state == binding->value.state &&
-                           state.checksum == binding->value.checksum;
+std::optional<LabelState> LabelRegister::apply_binding(const std::optional<Signed<LabelBinding>>& binding) const {
+  std::optional<LabelState> state = load_state();
+  const std::optional<Signed<LabelBinding>> stored = state ? state->binding : std::nullopt;
+  const bool is_repeated = binding && stored && stored->value.state == binding->value.state &&
+                           stored->value.checksum == binding->value.checksum;
   const bool is_accepted =
-      binding && (binding->value.is_final() ? !outranks(state.binding, binding) : !state.checksum.has_value());
+      binding && (binding->value.is_final() ? !outranks(stored, binding) : state && !state->checksum);
   if (is_repeated || !is_accepted) {
     // A killed process may have renamed the record without syncing its directory.
-    if (state.binding && !state.is_final) file_system_.sync_directory(binding_path_.parent_path());
+    if (stored && !state->is_final) file_system_.sync_directory(binding_path_.parent_path());
     return state;
   }
-  const Digest& checksum = binding->value.checksum;
-  if (binding->value.state == BindingState::kRevoked || load_published_checksum().value_or(checksum) != checksum)
-    withdraw_version();
+  withdraw_contradicted_version(*binding);
   create_directories(file_system_, binding_path_.parent_path());
   save_record(file_system_, binding_path_, *binding);
-  return {checksum, binding, binding->value.is_final()};
+  return build_label_state(*binding);
+}
+
+void LabelRegister::withdraw_contradicted_version(const Signed<LabelBinding>& binding) const {
+  if (binding.value.state == BindingState::kRevoked) return withdraw_version();
+  const Digest& checksum = binding.value.checksum;
+  if (!binding.value.is_final() || load_checksum(record_path_).value_or(checksum) == checksum ||
+      outranks(load_record<Signed<LabelBinding>>(file_system_, binding_path_), binding)) {
+    return;
+  }
+  file_system_.rename(record_path_, contradicted_path_);
+  withdraw_version();
 }
 
 void LabelRegister::check_publication(const Digest& checksum) const {
-  const LabelState state = load_state();
-  if (!state.is_final || state.checksum == checksum) return;
-  throw VersionConflictError(fmt::format("version {} of dataset {} {}", label_, name_,
-                                         is_revoked() ? "was revoked" : "already names different contents"));
+  if (const std::optional<LabelState> state = load_state(); state && state->is_final && state->checksum != checksum) {
+    throw VersionConflictError(fmt::format("version {} of dataset {} {}", label_, name_,
+                                           is_revoked() ? "was revoked" : "already names different contents"));
+  }
+  if (load_checksum(contradicted_path_).value_or(checksum) == checksum) return;
+  if (file_system_.open_file(record_path_.parent_path(), OpenMode::kRead)->has_record_lock()) {
+    throw Error(fmt::format("a job still holds other contents as version {} of dataset {}", label_, name_));
+  }
+  file_system_.remove(contradicted_path_);
 }
 
-std::optional<Digest> LabelRegister::load_published_checksum() const {
-  const auto record = load_record<VersionRecord>(file_system_, record_path_);
+std::optional<Digest> LabelRegister::load_checksum(const Path& record_path) const {
+  const auto record = load_record<VersionRecord>(file_system_, record_path);
   return record ? std::optional(record->checksum) : std::nullopt;
 }
 
@@ -64,7 +91,7 @@ void LabelRegister::withdraw_version() const {
 }
 
 bool LabelRegister::is_revoked() const {
-  const std::optional<Signed<LabelBinding>> binding = load_state().binding;
+  const std::optional<Signed<LabelBinding>> binding = load_state().value_or(LabelState()).binding;
   return binding && binding->value.state == BindingState::kRevoked;
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "storage/dataset/state_file.h"
 #include "storage/fs/file_operations.h"
 
 namespace treecast {
@@ -24,34 +25,42 @@ bool try_action(const auto& action) {
 
 VersionCleaner::VersionCleaner(FileSystem& file_system, const Path& data_directory, const TransferIdentity& transfer)
     : file_system_(file_system),
+      data_directory_(data_directory),
       catalog_(file_system, data_directory),
       layout_(data_directory, transfer.name),
       transfer_(transfer) {}
 
 void VersionCleaner::retire_versions(uint32_t kept_count) {
   try_action([&] {
+    const auto state = load_state_file(file_system_, data_directory_, transfer_.get_slot_name());
+    const bool has_fleet_version = state && !state->announcements.empty();
     std::multimap<uint64_t, std::string, std::greater<>> older_labels;
     for (const std::string& label : file_system_.list_directory(layout_.get_versions_directory())) {
       if (!is_valid_label(label) || label == transfer_.version) continue;
       // A version whose record is damaged counts as the oldest.
       const std::optional<PublishedVersion> version = catalog_.find_version(transfer_.name, label);
-      older_labels.emplace(version ? version->record.sequence_number : 0, label);
+      const bool is_fleet_version = has_fleet_version && state->announcements.back().value.transfer.version == label;
+      older_labels.emplace(version ? version->record.sequence_number + (is_fleet_version ? kMaxOffset : 0) : 0, label);
     }
     size_t version_count = 1;
     for (const auto& entry : older_labels) {
-      const Path label_directory = layout_.get_label_directory(entry.second);
-      if (++version_count <= kept_count || !file_system_.get_status(label_directory)) continue;
-      const Path record_path = layout_.get_record_path(entry.second);
-      const std::unique_ptr<File> record =
-          file_system_.get_status(record_path) ? file_system_.open_file(record_path, OpenMode::kWrite) : nullptr;
-      // See Catalog::hold_version() for the order.
-      if ((record && !record->try_lock_record(LockMode::kExclusive)) ||
-          file_system_.open_file(label_directory, OpenMode::kRead)->has_record_lock())
-        continue;
-      const Path directory = layout_.get_version_directory(entry.second);
-      retire_unless_held(directory, directory);
+      if (++version_count > kept_count) retire_version(entry.second);
     }
   });
+}
+
+void VersionCleaner::retire_version(const std::string& label) {
+  const Path label_directory = layout_.get_label_directory(label);
+  if (!file_system_.get_status(label_directory)) return;
+  const Path record_path = layout_.get_record_path(label);
+  const std::unique_ptr<File> record =
+      file_system_.get_status(record_path) ? file_system_.open_file(record_path, OpenMode::kWrite) : nullptr;
+  // See Catalog::hold_version() for the order.
+  if ((record && !record->try_lock_record(LockMode::kExclusive)) ||
+      file_system_.open_file(label_directory, OpenMode::kRead)->has_record_lock()) {
+    return;
+  }
+  retire_unless_held(layout_.get_version_directory(label), layout_.get_version_directory(label));
 }
 
 void VersionCleaner::retire_logs(size_t kept_count) {

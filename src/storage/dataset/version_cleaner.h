@@ -13,8 +13,11 @@ class VersionCleaner {
   /// `transfer` is the current transfer, whose log is always kept.
   VersionCleaner(FileSystem& file_system, const Path& data_directory, const TransferIdentity& transfer);
 
-  /// Retires the versions beyond the newest `kept_count`, except the current one and those that a job holds.
+  /// Retires all but `kept_count` versions, unless a job holds them. The current version is kept first, then the
+  /// fleet-wide one, then the newest others.
   void retire_versions(uint32_t kept_count);
+  /// Does nothing if a job holds the version. Throws Error.
+  void retire_version(const std::string& label);
   /// Retires the logs that belong to no version, except the `kept_count` abandoned transfers with the most frames.
   void retire_logs(size_t kept_count);
   /// The newest versions and the abandoned transfers, without the current transfer. Throws Error.
@@ -27,6 +30,7 @@ class VersionCleaner {
   void retire_unless_held(const Path& path, const Path& lock_path);
 
   FileSystem& file_system_;
+  Path data_directory_;
   Catalog catalog_;
   DatasetLayout layout_;
   TransferIdentity transfer_;

@@ -5,12 +5,13 @@
 namespace treecast {
 
 VersionPublisher::VersionPublisher(FileSystem& file_system, const Path& data_directory,
-                                   const TransferIdentity& transfer)
+                                   const TransferIdentity& transfer, bool is_standby)
     : file_system_(file_system),
       catalog_(file_system, data_directory),
       layout_(data_directory, transfer.name),
       transfer_(transfer),
-      log_directory_(layout_.get_log_directory(transfer.id)) {}
+      log_directory_(layout_.get_log_directory(transfer.id)),
+      is_standby_(is_standby) {}
 
 bool VersionPublisher::is_installed() const {
   if (!file_system_.get_status(get_version_directory())) return false;
@@ -57,14 +58,17 @@ void VersionPublisher::activate_version(const VersionRecord& record, std::option
   file_system_.sync_directory(layout_.get_versions_directory());
   const std::optional<PublishedVersion> version = catalog_.find_version(transfer_.name, transfer_.version);
   if (!version || version->record.transfer.id != transfer_.id ||
-      version->record.sequence_number < find_next_sequence_number()) {
+      (!is_standby_ && version->record.sequence_number < find_next_sequence_number())) {
     save_version_record(record);
   }
   if (repaired_mark_size && repaired_mark_size == get_damage_mark_size()) {
     file_system_.remove(layout_.get_damage_mark_path(transfer_.version));
   }
   if (version && version->has_conflict) file_system_.remove(layout_.get_conflict_mark_path(transfer_.version));
-  if (catalog_.is_next(transfer_.name, transfer_.version)) {
+  const bool is_next = catalog_.is_next(transfer_.name, transfer_.version);
+  if (is_standby_) {
+    if (is_next) file_system_.remove(layout_.get_next_link());
+  } else if (is_next) {
     file_system_.rename(layout_.get_next_link(), layout_.get_current_link());
   } else if (!version || !version->is_current) {
     // The gate of a kept version stays open during a rollback.
@@ -81,10 +85,10 @@ std::optional<VersionRecord> VersionPublisher::load_version_record() const {
 }
 
 void VersionPublisher::save_version_record(VersionRecord record) const {
-  record.sequence_number = find_next_sequence_number();
+  record.sequence_number = is_standby_ ? 0 : find_next_sequence_number();
   const Path label_directory = layout_.get_label_directory(transfer_.version);
   file_system_.create_directory(label_directory);
-  file_system_.open_file(layout_.get_hook_mark_path(transfer_.version), OpenMode::kWrite);
+  if (!is_standby_) file_system_.open_file(layout_.get_hook_mark_path(transfer_.version), OpenMode::kWrite);
   file_system_.sync_paths(std::array{label_directory, layout_.get_labels_directory(), layout_.get_root()});
   save_record(file_system_, layout_.get_record_path(transfer_.version), record);
 }

@@ -10,7 +10,9 @@ namespace treecast {
 /// Functions throw Error.
 class VersionPublisher {
  public:
-  VersionPublisher(FileSystem& file_system, const Path& data_directory, const TransferIdentity& transfer);
+  /// A standby opens the version's gate, but neither switches `current` nor requests the on-complete hook.
+  VersionPublisher(FileSystem& file_system, const Path& data_directory, const TransferIdentity& transfer,
+                   bool is_standby = false);
 
   Path get_version_directory() const { return layout_.get_version_directory(transfer_.version); }
   Path get_staging_directory() const { return DatasetLayout::get_staging_directory(log_directory_); }
@@ -44,6 +46,7 @@ class VersionPublisher {
   DatasetLayout layout_;
   TransferIdentity transfer_;
   Path log_directory_;
+  bool is_standby_;
 };
 
 }  // namespace treecast

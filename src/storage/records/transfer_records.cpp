@@ -34,8 +34,8 @@ std::vector<StoredTransfer> TransferRecords::load_all() const {
   return transfers;
 }
 
-std::vector<RosterReference> TransferRecords::list_rosters() const {
-  std::vector<RosterReference> rosters;
+std::vector<ObjectReference> TransferRecords::list_rosters() const {
+  std::vector<ObjectReference> rosters;
   for (const std::string& file_name : file_system_.list_directory(directory_)) {
     const std::optional<ReceiverTransferRecord> record = load_transfer_record(file_system_, directory_ / file_name);
     if (record) rosters.push_back(record->announcement.value.roster);
@@ -55,7 +55,15 @@ void TransferRecords::save_announcement(const Signed<Announcement>& announcement
 
 void TransferRecords::save_transfer(const StoredTransfer& transfer) const {
   const TransferIdentity& identity = transfer.announcement.value.transfer;
-  save_record(file_system_, get_path(identity), ReceiverTransferRecord{transfer, find_predecessor(identity)});
+  save_record(file_system_, get_path(identity),
+              ReceiverTransferRecord{{transfer.announcement, transfer.notice, find_predecessor(identity)}});
+}
+
+void TransferRecords::remove_transfer(const TransferIdentity& transfer, uint64_t end_generation) const {
+  const std::optional<ReceiverTransferRecord> record = load_transfer_record(file_system_, get_path(transfer));
+  if (!record || record->announcement.value.generation >= end_generation) return;
+  file_system_.remove(get_path(transfer));
+  file_system_.sync_directory(directory_);
 }
 
 std::shared_ptr<const Signed<Announcement>> TransferRecords::load_predecessor(const TransferIdentity& transfer) const {
@@ -65,7 +73,7 @@ std::shared_ptr<const Signed<Announcement>> TransferRecords::load_predecessor(co
 }
 
 std::optional<Signed<Announcement>> TransferRecords::find_predecessor(const TransferIdentity& transfer) const {
-  if (transfer.kind != TransferKind::kDataset || transfer.directive != Directive::kNone) return std::nullopt;
+  if (transfer.kind != TransferKind::kDataset) return std::nullopt;
   const std::optional<ReceiverTransferRecord> record = load_transfer_record(file_system_, get_path(transfer));
   if (!record) return std::nullopt;
   try {

@@ -6,8 +6,6 @@
 namespace treecast {
 
 struct ReceiverTransferRecord : StoredTransfer {
-  std::optional<Signed<Announcement>> predecessor;
-
   bool decode_version1(ByteView body);
   void visit_fields(auto& visit) { visit(announcement, notice, predecessor); }
 };
@@ -21,10 +19,12 @@ class TransferRecords {
   /// Omits damaged records; the transfer resumes when it is offered again.
   std::vector<StoredTransfer> load_all() const;
   /// The rosters of the current transfers and their predecessors.
-  std::vector<RosterReference> list_rosters() const;
+  std::vector<ObjectReference> list_rosters() const;
   /// Makes the announcement's transfer the current one of its name. Keeps the notice of the same transfer.
   void save_announcement(const Signed<Announcement>& announcement) const;
   void save_transfer(const StoredTransfer& transfer) const;
+  /// Deletes the current transfer of this name if its generation is below `end_generation`.
+  void remove_transfer(const TransferIdentity& transfer, uint64_t end_generation) const;
   /// See ReplicaStatus::predecessor. Null if the record of `transfer` is not cancelled or has no predecessor.
   std::shared_ptr<const Signed<Announcement>> load_predecessor(const TransferIdentity& transfer) const;
 

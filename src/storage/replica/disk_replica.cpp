@@ -45,13 +45,14 @@ ReplicaFailure convert_to_failure(const std::exception_ptr& exception) {
 DiskReplica::DiskReplica(PipelineContext context, const Signed<Announcement>& announcement,
                          std::optional<TransferRecords> records, Verifier announcement_verifier)
     : context_(std::move(context)),
+      announcement_(announcement),
       records_(std::move(records)),
       announcement_verifier_(std::move(announcement_verifier)),
       read_cache_(context_.executors.read, kReadCacheSize, create_loader(context_.sink),
                   [this](Range range, const std::string&) { handle_read_error(range); }),
       jobs_([this](const std::exception_ptr& error) { handle_job_error(error); }),
       self_(this, [](DiskReplica*) {}) {
-  apply_binding(std::nullopt);  // Only reads, so that a receiver with a full disk still votes.
+  load_label(context_.transfer.name);
   save_announcement(announcement);
   open_sink();
 }
@@ -97,8 +98,10 @@ bool DiskReplica::is_publishing(const TransferIdentity& transfer) const {
 
 bool DiskReplica::may_publish() const {
   const std::optional<LabelState>& label = context_.status.label;
-  return !context_.status.is_aborted(announcement_.value.phase) &&
-         ((announcement_.value.is_label_committed() && !announcement_.value.log_key) ||
+  // An earlier commit may have been revoked since, so a version becomes current only with this run's.
+  const bool is_committed = announcement_.value.is_label_committed();
+  return !context_.status.is_aborted(announcement_.value.phase) && (is_committed || context_.status.was_current) &&
+         ((is_committed && !announcement_.value.log_key) ||
           (label && label->is_final && label->checksum == pipeline_->get_checksum()));
 }
 
@@ -164,7 +167,7 @@ void DiskReplica::save_announcement(const Signed<Announcement>& announcement) {
   announcement_ = announcement;
   context_.status.predecessor.reset();
   if (!records_) return;
-  if (announcement.value.binding) apply_binding(announcement.value.binding);
+  apply_announcement(announcement.value);
   if (adds_only_proposal) return;
   const auto save = [records = *records_, announcement] {
     records.save_announcement(announcement);
@@ -177,9 +180,16 @@ void DiskReplica::save_announcement(const Signed<Announcement>& announcement) {
   });
 }
 
-void DiskReplica::apply_binding(const std::optional<Signed<LabelBinding>>& binding) {
+void DiskReplica::load_label(const std::string& dataset) {
+  if (context_.transfer.name != dataset) return;
+  Announcement announcement = announcement_.value;
+  announcement.binding.reset();
+  apply_announcement(announcement);
+}
+
+void DiskReplica::apply_announcement(const Announcement& announcement) {
   jobs_.submit(
-      context_.executors.sync, [sink = context_.sink, binding] { return sink->apply_binding(binding); },
+      context_.executors.sync, [sink = context_.sink, announcement] { return sink->apply_announcement(announcement); },
       [this](std::optional<LabelState> label) { context_.status.label = std::move(label); });
 }
 

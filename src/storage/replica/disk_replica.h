@@ -12,7 +12,7 @@ namespace treecast {
 ///      ^------------+-------------+  on a damage mark or a changed file, or if verified bytes cannot be read
 class DiskReplica final : public Replica {
  public:
-  /// A predecessor has no `records`, because it is not its name's current transfer.
+  /// A standby has no `records`, because it is not its name's current transfer.
   DiskReplica(PipelineContext context, const Signed<Announcement>& announcement, std::optional<TransferRecords> records,
               Verifier announcement_verifier);
 
@@ -22,6 +22,8 @@ class DiskReplica final : public Replica {
   TimePoint poll(TimePoint now);
   void check_damage_mark();
   void check_files();
+  /// Reads ReplicaStatus::label, if this is a replica of `dataset`. Works on a full disk.
+  void load_label(const std::string& dataset);
   /// True if this replica re-verifies and publishes `transfer`.
   bool is_publishing(const TransferIdentity& transfer) const;
 
@@ -43,7 +45,7 @@ class DiskReplica final : public Replica {
   void save_notice(const Signed<Notice>& notice) override;
 
  private:
-  void apply_binding(const std::optional<Signed<LabelBinding>>& binding);
+  void apply_announcement(const Announcement& announcement);
   /// Requires pipeline_.
   bool may_publish() const;
   void open_sink();

@@ -2,7 +2,6 @@
 
 #include "base/check.h"
 #include "storage/dataset/dataset_sink.h"
-#include "storage/replica/directive_replica.h"
 #include "storage/replica/disk_replica.h"
 #include "storage/stream/stream_sink.h"
 
@@ -35,23 +34,28 @@ DiskReplicaStore::DiskReplicaStore(FileSystem& file_system, const Executors& exe
 std::vector<StoredTransfer> DiskReplicaStore::load_transfers() {
   std::vector<StoredTransfer> transfers = records_.load_all();
   // Re-verifying a transfer whose key was retired would mistake its signatures for damage.
-  std::erase_if(transfers, [&](const StoredTransfer& transfer) { return !transfer.announcement.verify(verifier_); });
+  std::erase_if(transfers, [&](const StoredTransfer& transfer) {
+    return !transfer.announcement.verify(verifier_) || transfer.announcement.value.transfer.is_retirement();
+  });
   return transfers;
 }
 
+void DiskReplicaStore::save_state(DesiredState state, VersionGoal goal, std::function<void(StoredVersions)> callback) {
+  const auto finish = [this, name = state.name, callback = std::move(callback)](StoredVersions versions) {
+    for (const std::weak_ptr<DiskReplica>& entry : replicas_) {
+      if (const auto replica = entry.lock()) replica->load_label(name);
+    }
+    has_state_change_ = true;
+    callback(std::move(versions));
+  };
+  states_.save_state(std::move(state), std::move(goal), finish);
+}
+
 std::unique_ptr<Replica> DiskReplicaStore::open_replica(const Signed<Announcement>& announcement) {
-  if (announcement.value.transfer.directive != Directive::kNone) {
-    auto replica =
-        std::make_unique<DirectiveReplica>(file_system_, options_.data_directory, executors_, records_, announcement);
-    std::erase_if(directives_, [](const auto& other) { return other.expired(); });
-    directives_.push_back(replica->get_weak_pointer());
-    return replica;
-  }
   return create_replica(announcement, create_sink(announcement.value), records_);
 }
 
-std::unique_ptr<Replica> DiskReplicaStore::open_predecessor(const Signed<Announcement>& announcement) {
-  // Its clean-up would delete the log of the cancelled transfer, which is still open.
+std::unique_ptr<Replica> DiskReplicaStore::open_standby(const Signed<Announcement>& announcement) {
   auto sink = std::make_shared<DatasetSink>(file_system_, options_.data_directory, announcement.value.transfer,
                                             get_frame_verifier(announcement.value), std::nullopt);
   return create_replica(announcement, std::move(sink), std::nullopt);
@@ -73,9 +77,6 @@ TimePoint DiskReplicaStore::poll(TimePoint now) {
   auditor_.resume_deferred_audits();
   TimePoint deadline = kInfiniteFuture;
   for (const std::weak_ptr<DiskReplica>& entry : replicas_) {
-    if (const auto replica = entry.lock()) deadline = std::min(deadline, replica->poll(now));
-  }
-  for (const std::weak_ptr<DirectiveReplica>& entry : directives_) {
     if (const auto replica = entry.lock()) deadline = std::min(deadline, replica->poll(now));
   }
   return deadline;

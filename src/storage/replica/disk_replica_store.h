@@ -1,17 +1,18 @@
 #pragma once
 
+#include <utility>
+
 #include "base/executor.h"
 #include "base/time.h"
-#include "protocol/log_store.h"
+#include "protocol/state/state_store.h"
 #include "storage/common/frame_sink.h"
 #include "storage/dataset/version_auditor.h"
 #include "storage/fs/file_system.h"
-#include "storage/records/transfer_records.h"
+#include "storage/records/state_records.h"
 #include "storage/replica/roster_cache.h"
 
 namespace treecast {
 
-class DirectiveReplica;
 class DiskReplica;
 
 struct ReplicaStoreOptions {
@@ -23,7 +24,7 @@ struct ReplicaStoreOptions {
 
 /// A receiver's data directory. Used on the event loop only. The caller ensures that one process uses the directory.
 /// `file_system` and the executors outlive the store, its replicas and their pending jobs.
-class DiskReplicaStore final : public ReplicaStore {
+class DiskReplicaStore final : public ReplicaStore, public StateStore {
  public:
   /// Creates the data directory if it is missing. Blocks, and throws Error.
   DiskReplicaStore(FileSystem& file_system, const Executors& executors, Verifier verifier, ReplicaStoreOptions options);
@@ -34,12 +35,25 @@ class DiskReplicaStore final : public ReplicaStore {
     return rosters_.load_topology(announcement.value, std::move(fetched_roster));
   }
   std::unique_ptr<Replica> open_replica(const Signed<Announcement>& announcement) override;
-  std::unique_ptr<Replica> open_predecessor(const Signed<Announcement>& announcement) override;
+  std::unique_ptr<Replica> open_standby(const Signed<Announcement>& announcement) override;
+
+  std::vector<DesiredState> load_states() override { return states_.load_all(); }
+  void save_state(DesiredState state, VersionGoal goal, std::function<void(StoredVersions)> callback) override;
+  void load_label(const std::string& dataset, const std::string& label,
+                  std::function<void(LocalLabel)> callback) override {
+    states_.load_label(dataset, label, std::move(callback));
+  }
+  std::shared_ptr<const TopologyLoad> load_roster(const Announcement& announcement,
+                                                  std::optional<Bytes> fetched_roster) override {
+    return rosters_.load_topology(announcement, std::move(fetched_roster));
+  }
 
   /// Starts to verify and store the bytes written since the last call, starts the syncs that are due, and frees idle
   /// memory. Call it after every poll of the protocol, and no later than the returned deadline. Cheap, and changes no
   /// ReplicaStatus.
   TimePoint poll(TimePoint now);
+  /// True once after each save_state(), which may have switched a `current` link.
+  bool take_state_change() { return std::exchange(has_state_change_, false); }
   /// Looks, in the background, for marks left by Catalog::mark_damaged(), and re-verifies and repairs the replicas
   /// concerned. Call it periodically, and when damage is reported.
   void check_damage_marks();
@@ -63,10 +77,11 @@ class DiskReplicaStore final : public ReplicaStore {
   Verifier verifier_;
   ReplicaStoreOptions options_;
   TransferRecords records_;
+  StateRecords states_{file_system_, options_.data_directory, executors_, records_};
   RosterCache rosters_{file_system_, options_.data_directory, executors_, verifier_};
   std::vector<std::weak_ptr<DiskReplica>> replicas_;
-  std::vector<std::weak_ptr<DirectiveReplica>> directives_;
   VersionAuditor auditor_;
+  bool has_state_change_ = false;
 };
 
 }  // namespace treecast

@@ -10,7 +10,7 @@
 
 namespace treecast {
 
-Path RosterCache::Files::get_path(const RosterReference& roster) const {
+Path RosterCache::Files::get_path(const ObjectReference& roster) const {
   return data_directory / "rosters" / fmt::format("{:02x}", fmt::join(roster.digest, ""));
 }
 
@@ -23,12 +23,12 @@ Bytes RosterCache::Files::read_roster(const Announcement& announcement) const {
   }
 }
 
-void RosterCache::Files::save_roster(const RosterReference& roster, ByteView bytes) const {
+void RosterCache::Files::save_roster(const ObjectReference& roster, ByteView bytes) const {
   const Path directory = get_path(roster).parent_path();
   create_directories(file_system, directory);
   replace_file(file_system, get_path(roster), bytes, 0600);
   std::set<Path> used_paths{get_path(roster)};
-  for (const RosterReference& used : TransferRecords(file_system, data_directory).list_rosters())
+  for (const ObjectReference& used : TransferRecords(file_system, data_directory).list_rosters())
     used_paths.insert(get_path(used));
   for (const std::string& name : file_system.list_directory(directory)) {
     if (!used_paths.contains(directory / name)) file_system.remove(directory / name);
@@ -40,7 +40,7 @@ RosterCache::RosterCache(FileSystem& file_system, Path data_directory, const Exe
 
 std::shared_ptr<const TopologyLoad> RosterCache::load_topology(const Announcement& announcement,
                                                                std::optional<Bytes> fetched_roster) {
-  const RosterReference& roster = announcement.roster;
+  const ObjectReference& roster = announcement.roster;
   const bool is_fetched = fetched_roster.has_value();
   std::erase_if(entries_, [](const Entry& entry) { return entry.load.expired(); });
   for (const Entry& entry : entries_) {
@@ -56,7 +56,7 @@ std::shared_ptr<const TopologyLoad> RosterCache::load_topology(const Announcemen
       [files = files_, announcement, fetched = std::move(fetched_roster)]() mutable {
         Bytes bytes = fetched ? std::move(*fetched) : files.read_roster(announcement);
         const bool is_authentic =
-            announcement.roster.size > 0 ? RosterReference::compute(bytes) == announcement.roster : !fetched;
+            announcement.roster.size > 0 ? ObjectReference::compute(bytes) == announcement.roster : !fetched;
         return is_authentic ? decode_topology(std::move(bytes), announcement.plan) : nullptr;
       },
       [this, load, roster, is_fetched](const std::shared_ptr<const Topology>& topology) {

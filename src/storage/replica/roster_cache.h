@@ -17,7 +17,7 @@ class RosterCache {
 
  private:
   struct Entry {
-    RosterReference roster;
+    ObjectReference roster;
     PlanParameters plan;
     std::weak_ptr<TopologyLoad> load;
   };
@@ -27,10 +27,10 @@ class RosterCache {
     Path data_directory;
     Verifier verifier;
 
-    Path get_path(const RosterReference& roster) const;
+    Path get_path(const ObjectReference& roster) const;
     Bytes read_roster(const Announcement& announcement) const;
     /// Also deletes the rosters that no stored announcement refers to.
-    void save_roster(const RosterReference& roster, ByteView bytes) const;
+    void save_roster(const ObjectReference& roster, ByteView bytes) const;
   };
 
   Files files_;

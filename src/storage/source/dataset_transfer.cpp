@@ -112,7 +112,8 @@ void assign_label(const SenderStore& state, const DatasetRequest& dataset, const
   const std::optional<TransferRecord>& stored = state.get_transfer();
   if (dataset.version) {
     record.identity.version = *dataset.version;
-  } else if (is_continuable(stored) && is_stored_source(state, tree, record.source)) {
+  } else if (is_continuable(stored) && !(dataset.allows_revoked && is_label_revoked(state, stored->identity.version)) &&
+             is_stored_source(state, tree, record.source)) {
     record.identity.version = stored->identity.version;
     record.identity.has_generated_label = stored->identity.has_generated_label;
   } else {
@@ -169,6 +170,8 @@ SenderTransfer<DatasetSource> open_dataset_transfer(SenderStore& state, const Tr
   record.source = tree.compute_fingerprint();
   assign_label(state, dataset, tree, record);
 
+  const bool is_label_reused =
+      state.get_transfer() && state.get_transfer()->identity.version == record.identity.version;
   const bool is_resumed = is_resumable(state, record);
   if (!is_resumed) {
     if (const std::optional<TransferRecord>& previous = state.get_transfer()) {
@@ -183,7 +186,8 @@ SenderTransfer<DatasetSource> open_dataset_transfer(SenderStore& state, const Tr
           .source = std::make_unique<DatasetPipeline>(state, request, std::move(tree)),
           .journal = std::make_unique<NoticeJournal>(state, request.executors.sync),
           .known_binding = load_conflicting_binding(state.get_file_system(), state.get_directory(),
-                                                    state.get_transfer()->identity.version)};
+                                                    state.get_transfer()->identity.version),
+          .is_label_reused = is_label_reused};
 }
 
 }  // namespace treecast

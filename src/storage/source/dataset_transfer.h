@@ -25,6 +25,7 @@ struct DatasetRequest {
   bool allows_shrink = false;  ///< --allow-shrink.
   std::function<void(const std::string&)> log_warning = [](const std::string&) {};
   std::optional<KeptLog> previous_version;  ///< The members' current version. Default: the last one that was delivered.
+  bool allows_revoked = false;              ///< --allow-revoked.
 };
 
 /// Throws UsageError if `manifest` has no file, no content after a version with some, or under half the content of a

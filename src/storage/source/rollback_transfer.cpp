@@ -100,7 +100,8 @@ SenderTransfer<DatasetSource> open_rollback_transfer(SenderStore& state, const T
           .source = std::make_unique<RollbackSource>(std::move(summary)),
           .journal = std::make_unique<NoticeJournal>(state, request.executors.sync),
           .known_binding = load_conflicting_binding(state.get_file_system(), state.get_directory(), version),
-          .log_key = log_key};
+          .log_key = log_key,
+          .is_label_reused = true};
 }
 
 }  // namespace treecast

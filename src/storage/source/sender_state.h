@@ -37,7 +37,7 @@ struct TransferRecord {
     if (abandoned_id) ids.push_back(*abandoned_id);
     return ids;
   }
-  bool is_retired() const { return identity.directive == Directive::kRetire && outcome == TransferOutcome::kDelivered; }
+  bool is_retired() const { return identity.is_retirement() && outcome == TransferOutcome::kDelivered; }
   bool was_delivered(TransferId id) const { return std::ranges::count(delivered_ids, id) > 0; }
   bool decode_version1(ByteView body);
   void visit_fields(auto& visit) {

@@ -41,6 +41,7 @@ struct SenderTransfer {
   std::unique_ptr<MembershipJournal> journal;
   std::optional<Signed<LabelBinding>> known_binding;  ///< See SenderSession::Inputs.
   std::optional<PublicKey> log_key;                   ///< See Announcement.
+  bool is_label_reused = false;                       ///< Likewise.
 };
 
 }  // namespace treecast

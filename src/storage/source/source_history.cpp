@@ -46,9 +46,13 @@ void save_conflicting_binding(const SenderStore& state, const std::string& label
   save_record(state.get_file_system(), path, binding);
 }
 
-void check_label_is_not_revoked(const SenderStore& state, const std::string& label) {
+bool is_label_revoked(const SenderStore& state, const std::string& label) {
   const auto binding = load_conflicting_binding(state.get_file_system(), state.get_directory(), label);
-  if (!binding || binding->value.state != BindingState::kRevoked) return;
+  return binding && binding->value.state == BindingState::kRevoked;
+}
+
+void check_label_is_not_revoked(const SenderStore& state, const std::string& label) {
+  if (!is_label_revoked(state, label)) return;
   throw UsageError(
       fmt::format("version {:?} of dataset {:?} was revoked, and cannot be used again", label, state.get_name()));
 }

@@ -28,7 +28,9 @@ std::optional<SentLabel> load_sent_label(FileSystem& file_system, const Path& di
 /// Cancels the current transfer because the members hold `binding`, whose contents may then be sent under the label.
 void record_label_conflict(SenderStore& state, const Signed<LabelBinding>& binding);
 void save_conflicting_binding(const SenderStore& state, const std::string& label, const Signed<LabelBinding>& binding);
-/// Throws UsageError if the label's conflicting binding is a revocation.
+/// True if the label's conflicting binding is a revocation.
+bool is_label_revoked(const SenderStore& state, const std::string& label);
+/// Throws UsageError if is_label_revoked().
 void check_label_is_not_revoked(const SenderStore& state, const std::string& label);
 std::optional<Signed<LabelBinding>> load_conflicting_binding(FileSystem& file_system, const Path& directory,
                                                              const std::string& label);

@@ -9,15 +9,15 @@ namespace {
 
 TEST(AggregationTest, VotesMergeByChecksumAndKeepTheHighestBinding) {
   const auto create_vote = [](uint64_t member, BindingState state, uint64_t generation) {
-    return LabelVote{{Range::from_value(member)}, Digest{1}, Signed<LabelBinding>{{0, state, generation}}};
+    return Vote{{Range::from_value(member)}, {}, true, true, Digest{1}, Signed<LabelBinding>{{0, state, generation}}};
   };
-  Summary summary{.label_votes = {create_vote(1, BindingState::kProposed, 9), {{Range::from_value(0)}}}};
-  merge_summary(summary, {.label_votes = {create_vote(2, BindingState::kCommitted, 5)}});
-  merge_summary(summary, {.label_votes = {create_vote(3, BindingState::kCommitted, 4)}});
-  ASSERT_EQ(summary.label_votes.size(), 2);
-  EXPECT_EQ(summary.label_votes[0].members, RangeSet({{1, 4}}));
-  EXPECT_EQ(summary.label_votes[0].binding.value().value.generation, 5);
-  EXPECT_EQ(summary.label_votes[1].members, RangeSet({{0, 1}}));
+  Summary summary{.votes = {create_vote(1, BindingState::kProposed, 9), {{Range::from_value(0)}}}};
+  merge_summary(summary, {.votes = {create_vote(2, BindingState::kCommitted, 5)}});
+  merge_summary(summary, {.votes = {create_vote(3, BindingState::kCommitted, 4)}});
+  ASSERT_EQ(summary.votes.size(), 2);
+  EXPECT_EQ(summary.votes[0].members, RangeSet({{1, 4}}));
+  EXPECT_EQ(summary.votes[0].binding.value().value.generation, 5);
+  EXPECT_EQ(summary.votes[1].members, RangeSet({{0, 1}}));
 }
 
 RC_GTEST_PROP(AggregationTest, CompactionAndSplittingNameEachMemberOnceAndOverstateNothing, ()) {

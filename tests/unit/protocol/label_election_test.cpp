@@ -21,17 +21,20 @@ Roster build_reversed_roster(uint16_t member_count) {
 
 class LabelElectionTest : public testing::Test {
  protected:
+  LabelElectionTest() { quorum_.start_vote("v1", context_.topology.get()); }
+
   Signed<LabelBinding> sign(const Digest& checksum, BindingState state, uint64_t generation = 1) const {
     return Signed<LabelBinding>::create({transfer_.compute_label_hash(), state, generation, checksum, {7, 7}}, signer_);
   }
   /// Returns the state of the announced binding after the vote.
   std::optional<BindingState> cast_vote(Range members, std::optional<Digest> checksum = {},
                                         std::optional<Signed<LabelBinding>> binding = {}) {
-    election_.record_votes({{{members}, checksum, std::move(binding)}}, now_);
+    quorum_.record_votes(std::array{Vote{{members}, {}, true, true, checksum, std::move(binding)}}, now_);
     return poll_after(0s);
   }
   std::optional<BindingState> poll_after(Duration delay) {
     PollTimer timer(now_ += delay);
+    quorum_.poll(timer);
     std::optional<Signed<LabelBinding>>& announced = context_.signed_announcement.value.binding;
     if (const auto binding = election_.poll(true, timer)) announced = binding;
     return announced ? std::optional(announced->value.state) : std::nullopt;
@@ -44,7 +47,8 @@ class LabelElectionTest : public testing::Test {
   TransferContext context_{environment_, Signed<Announcement>::create({transfer_, 1}, signer_), kSenderIndex,
                            build_topology(build_reversed_roster(5), {})};
   SourceStatus source_{.final_digest = kOwn};
-  LabelElection election_{context_, signer_, source_};
+  RosterQuorum quorum_{environment_, {{{.name = "genome"}}, context_.topology, signer_}};
+  LabelElection election_{context_, quorum_, signer_, source_, std::nullopt};
   TimePoint now_;
 };
 
@@ -61,7 +65,7 @@ TEST_F(LabelElectionTest, EachRoundNeedsAMajority) {
   EXPECT_FALSE(poll_after(1h));
   EXPECT_TRUE(election_.is_waiting_for_majority());
   EXPECT_FALSE(cast_vote({2, 3}));
-  EXPECT_EQ(poll_after(LabelElection::kAbsentVoterTimeout), BindingState::kProposed);
+  EXPECT_EQ(poll_after(RosterQuorum::kAbsentVoterTimeout), BindingState::kProposed);
   EXPECT_EQ(cast_vote({0, 2}, kOwn), BindingState::kProposed);
   EXPECT_EQ(cast_vote({2, 3}, kOwn), BindingState::kCommitted);
 }
@@ -86,16 +90,18 @@ TEST_F(LabelElectionTest, OtherLayoutConflictsBeforeTheChecksumIsKnown) {
   EXPECT_TRUE(election_.get_conflict());
 }
 
-TEST_F(LabelElectionTest, EarlierCommitOfTheSameChecksumNeedsNoMajority) {
+TEST_F(LabelElectionTest, EarlierCommitOfTheSameChecksumNeedsOnlyTheAnswersOfAMajority) {
   cast_vote({0, 1}, kOther, sign(kOther, BindingState::kProposed, 9));
   cast_vote({1, 2}, kOwn, sign(kOwn, BindingState::kCommitted));
+  EXPECT_FALSE(poll_after(1h));
+  cast_vote({2, 3});
   EXPECT_EQ(poll_after(1h), BindingState::kCommitted);
 }
 
-TEST_F(LabelElectionTest, ProposalOfAMinorityIsOverriddenOnceEveryMemberHasAnswered) {
+TEST_F(LabelElectionTest, ProposalOfAMinorityHoldsAlthoughEveryMemberHasAnswered) {
   cast_vote({0, 2}, kOther, sign(kOther, BindingState::kProposed));
-  EXPECT_EQ(cast_vote({2, 5}), BindingState::kProposed);
-  EXPECT_EQ(cast_vote({2, 5}, kOwn), BindingState::kCommitted);
+  EXPECT_FALSE(cast_vote({2, 5}));
+  EXPECT_TRUE(election_.get_conflict());
 }
 
 TEST_F(LabelElectionTest, ProposalOfAMinorityHoldsWhileAMemberIsAbsent) {

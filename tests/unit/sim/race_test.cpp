@@ -88,7 +88,7 @@ TEST_F(Race, RestartedHeadHasNoChildren) {
 // A high offset from before a member joined must not be applied to the member list from after it.
 TEST_F(Race, OldOffsetMeetsNewerMemberList) {
   world.get_receiver(leaf).kill();
-  world.run_for(1s + LabelElection::kAbsentVoterTimeout);
+  world.run_for(1s + RosterQuorum::kAbsentVoterTimeout);
   ASSERT_TRUE(get_record(head).published_time);
   world.get_receiver(leaf).max_job_latency = 1s;
   world.get_receiver(leaf).start();

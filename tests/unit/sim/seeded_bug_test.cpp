@@ -41,7 +41,8 @@ TEST_P(SeededBug, CountingInsteadOfNamingMembers) {
   run_until_partly_released();
   isolate_member(head);
   seed_bug([&](Claim& claim, const Transmission& transmission) {
-    if (transmission.source == root && claim.published_digest) claim.members = {{0, claim.members.count_values()}};
+    if (transmission.source == root && claim.published_digest && claim.members.contains_value(root))
+      claim.members = {{0, claim.members.count_values()}};
   });
   expect_violation_with_bug("confirmation");
 }
@@ -68,7 +69,7 @@ TEST_P(SeededBug, CommittingOnAMinority) {
   }
   intercept_reports([&](Report& report, const Transmission&) {
     if (!GetParam()) return;
-    for (LabelVote& vote : report.summary.label_votes) vote.members.insert_value(sibling);
+    for (Vote& vote : report.summary.votes) vote.members.insert_value(sibling);
   });
   world.run_for(2s);
   expect_violation_with_bug("commit");

@@ -187,7 +187,7 @@ TEST_F(ReplicaReceptionTest, PredecessorOnAFullDiskKeepsTheLogOfTheCancelledTran
   for (const Path& path : file_system_.list_files_recursively(kVersionDirectory)) file_system_.remove(path);
   file_system_.set_capacity(22'000);
   ASSERT_TRUE(process.get_status().predecessor);
-  std::unique_ptr<Replica> predecessor = process.get_store().open_predecessor(*process.get_status().predecessor);
+  std::unique_ptr<Replica> predecessor = process.get_store().open_standby(*process.get_status().predecessor);
   process.run_until_idle();
   predecessor.reset();
 

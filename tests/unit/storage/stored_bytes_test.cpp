@@ -28,8 +28,7 @@ TEST(StoredBytesTest, SignedRecords) {
                                   .log_begin = 2,
                                   .has_generated_label = true,
                                   .base = "c",
-                                  .name_reuse = NameReuse::kSameBase,
-                                  .directive = Directive::kRetire};
+                                  .name_reuse = NameReuse::kSameBase};
   expect_stored_bytes(
       Announcement{.transfer = identity,
                    .generation = 3,
@@ -50,11 +49,13 @@ TEST(StoredBytesTest, SignedRecords) {
                    .take_overs = {{.generation = 22, .offset = 23, .content_offset = 24}},
                    .is_fenced = true,
                    .retired_keys = {{.end_offset = 26}},
-                   .log_key = PublicKey{25}},
-      "5443523224447bcaaf010a1c09010000000000000010011a0161220162280230013a0163400248031003180222060000"
-      "000405002a0c0803120600000006070018083009380a400b480c500d580e600f681072007a240a201100000000000000"
-      "000000000000000000000000000000000000000000000000101282010808131014181520018a01060816101718189001"
-      "019a0102101aa201201900000000000000000000000000000000000000000000000000000000000000");
+                   .log_key = PublicKey{25},
+                   .scope = TransferScope::kFleet,
+                   .is_label_reused = true},
+      "54435232db0c4f52b3010a1a09010000000000000010011a0161220162280230013a0163400210031802220600000004"
+      "05002a0c0803120600000006070018083009380a400b480c500d580e600f681072007a240a2011000000000000000000"
+      "00000000000000000000000000000000000000000000101282010808131014181520018a01060816101718189001019a"
+      "0102101aa201201900000000000000000000000000000000000000000000000000000000000000a80102b00101");
   expect_stored_bytes(LabelBinding{.label_hash = 1,
                                    .state = BindingState::kRevoked,
                                    .generation = 3,

@@ -1,0 +1,179 @@
+#include "protocol/receiver/held_transfer.h"
+
+#include "protocol/objects/object_responder.h"
+
+namespace treecast {
+namespace {
+
+constexpr char kAbsentFromRoster[] = "this receiver's name matches no member of the roster, or several; set --name";
+
+}  // namespace
+
+HeldTransfer::HeldTransfer(const ReceiverContext& context, const Vote& vote, const StoredTransfer& stored,
+                           bool is_standby, TimePoint now)
+    : context_(context), vote_(vote), is_standby_(is_standby) {
+  if (stored.notice) notice_ = stored.notice->value;
+  restart(stored.announcement, true, now);
+}
+
+void HeldTransfer::resume(const Signed<Announcement>& announcement, TimePoint now) {
+  const Announcement& held = announcement_.value;
+  const Announcement& offered = announcement.value;
+  replica_->save_announcement(announcement);
+  if (held.generation == offered.generation) return follow_announcement(announcement, now);
+  // Reopening drops the buffered bytes of a branch that a take-over abandons, and checks the stored ones.
+  const bool is_same_branch = held.take_overs == offered.take_overs;
+  if (!is_same_branch) notice_.reset();
+  watchdog_ = {};
+  restart(announcement,
+          !is_same_branch || held.retired_keys != offered.retired_keys || offered.is_fenced ||
+              replica_->get_status().failure,
+          now);
+}
+
+void HeldTransfer::follow_announcement(const Signed<Announcement>& announcement, TimePoint now) {
+  if (announcement.value.get_revision() == announcement_.value.get_revision()) return;
+  if (announcement.value.generation != announcement_.value.generation) return restart(announcement, false, now);
+  poll_limiter_.record_activity(now);
+  announcement_ = announcement;
+  if (session_) session_->update_announcement(announcement);
+}
+
+void HeldTransfer::handle_message(const Message& message, const Address& source_address, TimePoint now) {
+  if (const auto* offer = std::get_if<Offer>(&message.body)) {
+    roster_fetcher_->handle_offer(*offer, source_address);
+  } else {
+    poll_limiter_.record_activity(now);
+  }
+  const auto* notice = std::get_if<Signed<Notice>>(&message.body);
+  if (notice != nullptr && notice->value.reason == EjectionReason::kRemoved)
+    return handle_removal(*notice, source_address, now);
+  if (!session_ || (notice != nullptr && !handle_notice(*notice, message.origin))) return;
+  if (std::holds_alternative<ObjectQuery>(message.body)) {
+    return answer_object_query(session_->get_context(), *replica_, message, source_address);
+  }
+  session_->handle_message(message, source_address, now);
+}
+
+bool HeldTransfer::handle_data(const DataHeader& header, uint64_t size, ByteView payload, TimePoint now) {
+  if (announcement_.value.get_data_tag() != header.transfer_tag) return false;
+  if (session_) session_->handle_data(header, size, payload, now);
+  return true;
+}
+
+void HeldTransfer::poll(size_t name_count, PollTimer& timer) {
+  const bool is_finished =
+      session_ && announcement_.value.phase != TransferPhase::kActive && replica_->get_status().published_digest;
+  poll_limiter_.poll(is_finished, name_count, timer, [&](PollTimer& own_timer) { poll_session(own_timer); });
+}
+
+void HeldTransfer::stop_session(TimePoint now) {
+  if (session_) session_->stop(now);
+  session_.reset();
+}
+
+TransferSnapshot HeldTransfer::get_snapshot(TimePoint now) const {
+  TransferSnapshot snapshot =
+      session_ ? session_->get_snapshot(now)
+               : build_transfer_snapshot(announcement_.value, replica_->get_status(), notice_, now - start_time_);
+  snapshot.replica.durable_content_size = recovery_.get_durable_content_size(snapshot.replica);
+  if (is_absent_from_roster_ && snapshot.state != TransferState::kComplete) {
+    snapshot.state = TransferState::kFailed;
+    snapshot.detail = kAbsentFromRoster;
+  }
+  return snapshot;
+}
+
+void HeldTransfer::restart(const Signed<Announcement>& announcement, bool reopens_replica, TimePoint now) {
+  stop_session(now);
+  poll_limiter_.record_activity(now);
+  announcement_ = announcement;
+  start_time_ = now;
+  is_absent_from_roster_ = false;
+  if (reopens_replica) {
+    if (replica_) recovery_.record_reopening(replica_->get_status());
+    replica_.reset();
+    replica_ =
+        is_standby_ ? context_.replicas.open_standby(announcement) : context_.replicas.open_replica(announcement);
+    reopen_time_ = kInfiniteFuture;
+  }
+  roster_fetcher_ = std::make_unique<RosterFetcher>(context_.environment, context_.replicas, announcement_);
+}
+
+void HeldTransfer::poll_session(PollTimer& timer) {
+  const ReplicaStatus& status = replica_->get_status();
+  recovery_.update(status);
+  const std::optional<ReplicaFailure>& failure = status.failure;
+  if (failure && reopen_time_ == kInfiniteFuture) {
+    write_warning(fmt::format("{}: {}", to_string(failure->reason), failure->detail));
+    reopen_time_ = timer.now + recovery_.record_failure(status);
+  }
+  const TransferPhase phase = announcement_.value.phase;
+  const bool lacks_released_bytes =
+      session_ && replica_->get_received().get_contiguous_end(0) < session_->get_context().sender.release_offset;
+  const bool may_catch_up = (phase != TransferPhase::kActive || lacks_released_bytes) && !status.is_aborted(phase);
+  const bool needs_reopening = failure ? failure->reason == EjectionReason::kStorageError && timer.is_due(reopen_time_)
+                                       : may_catch_up && watchdog_.poll(*replica_, timer.now);
+  if (needs_reopening) restart(announcement_, true, timer.now);
+  if (!session_ && !is_absent_from_roster_ && !is_removed()) {
+    roster_fetcher_->poll(timer);
+    if (roster_fetcher_->get_topology()) start_session(timer.now);
+  }
+  if (session_) session_->poll(timer);
+}
+
+void HeldTransfer::start_session(TimePoint now) {
+  const std::shared_ptr<const Topology>& topology = roster_fetcher_->get_topology();
+  const std::optional<MemberIndex> self = context_.name.find_member(topology->roster);
+  is_absent_from_roster_ = !self;
+  if (!self) return write_warning(kAbsentFromRoster);
+  session_.emplace(context_.environment,
+                   MemberSession::Inputs{announcement_, topology, *self, *replica_, context_.verifier, notice_, vote_},
+                   now);
+}
+
+void HeldTransfer::handle_removal(const Signed<Notice>& notice, const Address& source_address, TimePoint now) {
+  const Announcement& held = announcement_.value;
+  if (notice.value.transfer_id != held.transfer.id || notice.value.generation <= held.generation ||
+      !context_.name.may_match(NameHash::compute(notice.value.member_name)) || !notice.verify(context_.verifier)) {
+    return;
+  }
+  if (!is_removed()) {
+    notice_ = notice.value;
+    replica_->save_notice(notice);
+    stop_session(now);
+    write_warning(notice.value.detail);
+  }
+  context_.environment.transport.send_message({.address = source_address, .channel = held.get_channel()},
+                                              {NoticeAcknowledgment{notice.value.sequence_number}, held.transfer.id});
+}
+
+bool HeldTransfer::handle_notice(const Signed<Notice>& notice, MemberIndex origin) {
+  const TransferContext& context = session_->get_context();
+  if (notice.value.sequence_number <= announcement_.value.get_notice_floor()) return false;
+  if (notice.value.transfer_id != get_id() || !notice.verify(context_.verifier)) {
+    ++context_.environment.counters.invalid_messages;
+    return false;
+  }
+  if (notice.value.member_name != context.get_name(context.self)) return true;
+  const bool is_new = !notice_ || notice.value.sequence_number > notice_->sequence_number;
+  if (is_new) {
+    notice_ = notice.value;
+    replica_->save_notice(notice);
+    if (notice.value.reason) {
+      context.write_log(LogLevel::kWarning, "ejected by the sender: {}: {}", to_string(*notice.value.reason),
+                        notice.value.detail);
+    } else {
+      context.write_log(LogLevel::kInfo, "readmitted by the sender");
+    }
+  }
+  // Parents repeat a notice every second. Answering those copies would flood the sender after a mass ejection.
+  if (is_new || origin == kSenderIndex) context.send(kSenderIndex, NoticeAcknowledgment{notice_->sequence_number});
+  return false;
+}
+
+void HeldTransfer::write_warning(const std::string& text) const {
+  context_.environment.write_log(LogLevel::kWarning, announcement_.value.transfer.name + ": " + text);
+}
+
+}  // namespace treecast

@@ -1,0 +1,73 @@
+#pragma once
+
+#include "protocol/receiver/catch_up_watchdog.h"
+#include "protocol/receiver/idle_poll_limiter.h"
+#include "protocol/receiver/member_session.h"
+#include "protocol/receiver/replica_recovery.h"
+#include "protocol/receiver/roster_fetcher.h"
+#include "protocol/state/state_follower.h"
+
+namespace treecast {
+
+/// What the parts of a ReceiverNode share.
+struct ReceiverContext : StateFollower::Inputs {
+  ReplicaStore& replicas;
+};
+
+/// One transfer at a receiver: its replica, and once the roster is known its session.
+class HeldTransfer {
+ public:
+  /// See ReplicaStore::open_standby() for `is_standby`.
+  HeldTransfer(const ReceiverContext& context, const Vote& vote, const StoredTransfer& stored, bool is_standby,
+               TimePoint now);
+  HeldTransfer(const HeldTransfer&) = delete;
+  HeldTransfer& operator=(const HeldTransfer&) = delete;
+
+  /// Stores a later announcement of the same transfer, and runs under it.
+  void resume(const Signed<Announcement>& announcement, TimePoint now);
+  /// Runs under another announcement of the same transfer, without storing it.
+  void follow_announcement(const Signed<Announcement>& announcement, TimePoint now);
+  void handle_message(const Message& message, const Address& source_address, TimePoint now);
+  /// Returns false if the packet belongs to another transfer.
+  bool handle_data(const DataHeader& header, uint64_t size, ByteView payload, TimePoint now);
+  /// Finished transfers share one poll rate among `name_count` names.
+  void poll(size_t name_count, PollTimer& timer);
+  /// Call before destroying a transfer that the process outlives.
+  void stop_session(TimePoint now);
+
+  const Signed<Announcement>& get_announcement() const { return announcement_; }
+  TransferId get_id() const { return announcement_.value.transfer.id; }
+  const Replica& get_replica() const { return *replica_; }
+  /// Null until the roster is known, and if it lacks this receiver.
+  const TransferContext* get_context() const { return session_ ? &session_->get_context() : nullptr; }
+  bool is_absent_from_roster() const { return is_absent_from_roster_; }
+  bool is_idle(TimePoint now) const { return poll_limiter_.is_idle(now); }
+  TransferSnapshot get_snapshot(TimePoint now) const;
+
+ private:
+  void restart(const Signed<Announcement>& announcement, bool reopens_replica, TimePoint now);
+  void poll_session(PollTimer& timer);
+  void start_session(TimePoint now);
+  void handle_removal(const Signed<Notice>& notice, const Address& source_address, TimePoint now);
+  /// Returns true if the notice is valid and concerns another member.
+  bool handle_notice(const Signed<Notice>& notice, MemberIndex origin);
+  bool is_removed() const { return notice_ && notice_->generation > announcement_.value.generation; }
+  void write_warning(const std::string& text) const;
+
+  const ReceiverContext& context_;
+  const Vote& vote_;
+  const bool is_standby_;
+  Signed<Announcement> announcement_;
+  std::unique_ptr<Replica> replica_;
+  std::optional<Notice> notice_;
+  std::unique_ptr<RosterFetcher> roster_fetcher_;
+  std::optional<MemberSession> session_;
+  bool is_absent_from_roster_ = false;
+  TimePoint start_time_;
+  TimePoint reopen_time_ = kInfiniteFuture;  ///< When to retry after a storage error.
+  ReplicaRecovery recovery_;
+  CatchUpWatchdog watchdog_;
+  IdlePollLimiter poll_limiter_;
+};
+
+}  // namespace treecast

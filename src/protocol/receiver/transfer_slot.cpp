@@ -1,0 +1,253 @@
+#include "protocol/receiver/transfer_slot.h"
+
+namespace treecast {
+namespace {
+
+constexpr Duration kMinOfferInterval = 2s;
+/// The names of a receiver share one rate of offers.
+constexpr Duration kSharedOfferInterval = 200ms;
+
+/// Earlier releases stored no generation with a version, so their announcements cannot be ordered against one.
+uint64_t get_comparable_generation(const Announcement& announcement) {
+  return announcement.scope == TransferScope::kUnspecified ? 0 : announcement.generation;
+}
+
+}  // namespace
+
+void refuse_offer(const ReceiverContext& context, const Offer& offer, const std::optional<Signed<Announcement>>& held,
+                  const Address& source_address) {
+  const Announcement& offered = offer.announcement.value;
+  context.environment.transport.send_message(
+      {.address = source_address, .channel = offered.get_channel()},
+      {Refusal{offered.generation, held, context.name.get_text()}, offered.transfer.id, offer.recipient});
+}
+
+void TransferSlot::stop_transfers(const auto& predicate, TimePoint now) {
+  transfers_.remove_if([&](HeldTransfer& transfer) {
+    if (!predicate(transfer)) return false;
+    transfer.stop_session(now);
+    if (&transfer == main_) main_ = nullptr;
+    return true;
+  });
+}
+
+void TransferSlot::resume_stored_transfer(const StoredTransfer& stored, TimePoint now) {
+  latest_ = stored.announcement;
+  contact_time_ = now;
+  follower_.add_announcement(*latest_);
+  if (stored.predecessor && stored.predecessor->verify(context_.verifier))
+    follower_.add_announcement(*stored.predecessor);
+  if (follower_.get_state().is_withdrawn(latest_->value)) return;
+  main_ = &transfers_.emplace_front(context_, vote_, stored, /*is_standby=*/false, now);
+}
+
+bool TransferSlot::accept_offer(const Offer& offer, MemberIndex origin, const Address& source_address, TimePoint now) {
+  const Announcement& offered = offer.announcement.value;
+  const DesiredState& state = follower_.get_state();
+  if (offered.generation < state.get_min_generation() || state.is_withdrawn(offered)) {
+    follower_.send_offer(source_address);
+    if (origin == kSenderIndex) refuse_offer(context_, offer, latest_, source_address);
+    return false;
+  }
+  const HeldTransfer* transfer = find_transfer(offered.transfer.id);
+  const bool is_running = transfer != nullptr && transfer->get_announcement().value.generation == offered.generation;
+  if (is_running && (transfer->is_absent_from_roster() ||
+                     (transfer->get_context() && transfer->get_context()->self != offer.recipient))) {
+    refuse_offer(context_, offer, std::nullopt, source_address);
+    return false;
+  }
+  if (latest_ && offered.get_revision() <= latest_->value.get_revision()) {
+    const bool is_fenced =
+        offered.generation < latest_->value.generation || offered.transfer != latest_->value.transfer;
+    if (!is_fenced || origin != kSenderIndex) return is_running;
+    refuse_offer(context_, offer, latest_, source_address);
+    return false;
+  }
+  const bool is_supplier = offered.suppliers.contains_value(offer.recipient);
+  if (is_supplier && supplied_ && offered.get_revision() <= supplied_->value.get_revision()) return is_running;
+  if (!offered.is_valid() || !offer.announcement.verify(context_.verifier)) {
+    ++context_.environment.counters.invalid_messages;
+    return false;
+  }
+  if (is_supplier) {
+    supplied_ = offer.announcement;
+  } else {
+    adopt_announcement(offer.announcement, now);
+  }
+  reconciled_inputs_.reset();
+  return !is_supplier;
+}
+
+void TransferSlot::request_standby(TransferId id) {
+  const std::optional<StoredVersions>& stored = follower_.get_stored_versions();
+  if (!stored || std::ranges::count(stored->transfer_ids, id) == 0) return;
+  requested_id_ = id;
+  reconciled_inputs_.reset();
+}
+
+void TransferSlot::poll(size_t name_count, PollTimer& timer) {
+  const bool has_sender = poll_sender_contact(timer);
+  const ReplicaStatus* status = main_ ? &main_->get_replica().get_status() : nullptr;
+  const size_t published_count = std::ranges::count_if(transfers_, [](const HeldTransfer& transfer) {
+    return transfer.get_replica().get_status().published_digest.has_value();
+  });
+  const std::array<size_t, 4> inputs{has_sender, published_count, status && status->predecessor,
+                                     status && status->is_aborted(latest_->value.phase)};
+  const Duration offer_interval = std::max(kMinOfferInterval, static_cast<int64_t>(name_count) * kSharedOfferInterval);
+  if (follower_.poll(offer_interval, timer) || inputs != reconciled_inputs_) {
+    if (std::exchange(published_count_, published_count) != published_count) follower_.request_save();
+    if (follower_.get_state().kind == TransferKind::kDataset) reconcile_dataset(has_sender, timer.now);
+    if (follower_.take_save_request()) follower_.save_state(goal_);
+    reconciled_inputs_ = inputs;
+    vote_ = follower_.get_vote();
+  }
+  for (HeldTransfer& transfer : transfers_) transfer.poll(name_count, timer);
+}
+
+void TransferSlot::stop_untrusted_transfers(TimePoint now) {
+  const auto is_trusted = [&](const Signed<Announcement>& announcement) {
+    return announcement.verify(context_.verifier);
+  };
+  if (latest_ && !is_trusted(*latest_)) latest_.reset();
+  if (supplied_ && !is_trusted(*supplied_)) supplied_.reset();
+  stop_transfers([&](const HeldTransfer& transfer) { return !latest_ || !is_trusted(transfer.get_announcement()); },
+                 now);
+  follower_.remove_untrusted_entries();
+}
+
+void TransferSlot::adopt_announcement(const Signed<Announcement>& announcement, TimePoint now) {
+  const Announcement& offered = announcement.value;
+  const bool is_same_transfer =
+      main_ != nullptr && latest_->value.transfer == offered.transfer && latest_->value.log_key == offered.log_key;
+  if (!is_same_transfer || latest_->value.generation != offered.generation) {
+    contact_time_ = now;
+    context_.environment.write_log(
+        LogLevel::kInfo,
+        fmt::format("{}: {} version \"{}\" from {}", offered.transfer.name, is_same_transfer ? "resuming" : "receiving",
+                    offered.transfer.version, offered.sender_address.to_string()));
+  }
+  if (is_same_transfer) {
+    main_->resume(announcement, now);
+  } else {
+    stop_transfers([](const HeldTransfer&) { return true; }, now);
+    main_ = &transfers_.emplace_front(context_, vote_, StoredTransfer{announcement}, /*is_standby=*/false, now);
+  }
+  latest_ = announcement;
+  follower_.add_announcement(announcement);
+}
+
+bool TransferSlot::poll_sender_contact(PollTimer& timer) {
+  if (main_ == nullptr || latest_->value.phase != TransferPhase::kActive) return false;
+  const uint64_t tick = main_->get_context() ? main_->get_context()->sender.tick : 0;
+  if (std::exchange(sender_tick_, tick) < tick) contact_time_ = timer.now;
+  return !timer.is_due(contact_time_ + kContactTimeout);
+}
+
+void TransferSlot::reconcile_dataset(bool has_sender, TimePoint now) {
+  const DesiredState& state = follower_.get_state();
+  Announcements targets = list_targets();
+  const auto is_target = [&](const Announcement& announcement) {
+    return std::ranges::any_of(targets,
+                               [&](const auto& target) { return target.value.transfer == announcement.transfer; });
+  };
+  if (!targets.empty() && (!latest_ || targets.front().value.get_revision() > latest_->value.get_revision())) {
+    adopt_announcement(targets.front(), now);
+  }
+  VersionGoal goal{.retirement_generation = find_retirement_generation()};
+  if (latest_ && latest_->value.generation < goal.retirement_generation) latest_.reset();
+  // A cancelled run of a version that the record names gives way to the run that delivered it.
+  if (!latest_ || state.is_withdrawn(latest_->value) ||
+      (latest_->value.phase == TransferPhase::kCancelled && is_target(latest_->value))) {
+    stop_transfers([&](const HeldTransfer& transfer) { return &transfer == main_; }, now);
+  }
+
+  // The current version may be one that a push without a verdict has published.
+  const auto predecessor = main_ ? main_->get_replica().get_status().predecessor : nullptr;
+  if (predecessor && !is_target(predecessor->value) && !state.is_withdrawn(predecessor->value) &&
+      predecessor->value.generation >
+          (targets.empty() ? goal.retirement_generation : targets.front().value.generation) &&
+      predecessor->verify(context_.verifier)) {
+    targets.insert(targets.begin(), *predecessor);
+  }
+  select_standbys(has_sender && main_ ? Announcements() : targets, now);
+
+  for (const Signed<Announcement>& target : targets) {
+    goal.targets.push_back({target.value.transfer, get_comparable_generation(target.value)});
+  }
+  if (main_ && latest_->value.phase != TransferPhase::kCancelled)
+    goal.generations[main_->get_id()] = latest_->value.generation;
+  for (const HeldTransfer& transfer : transfers_)
+    goal.running_labels.push_back(transfer.get_announcement().value.transfer.version);
+  if (std::exchange(goal_, goal) != goal) follower_.request_save();
+}
+
+TransferSlot::Announcements TransferSlot::list_targets() const {
+  const DesiredState& state = follower_.get_state();
+  Announcements targets;
+  bool skips_canaries = false;  // The members of a revoked canary return to the fleet's version.
+  for (const Signed<Announcement>& entry : state.announcements) {
+    const std::optional<MemberIndex> self = follower_.find_own_index(entry.value.roster);
+    if (!self || entry.value.suppliers.contains_value(*self)) continue;
+    if (state.is_withdrawn(entry.value)) {
+      skips_canaries = true;
+    } else if (!skips_canaries || &entry == &state.announcements.back()) {
+      targets.push_back(entry);
+    }
+  }
+  return targets;
+}
+
+uint64_t TransferSlot::find_retirement_generation() const {
+  const Signed<Decision>* retirement = follower_.get_state().find_retirement();
+  if (retirement == nullptr) return 0;
+  // A member outside the retirement's roster keeps its versions until a later push includes it.
+  const bool is_superseded = latest_ && latest_->value.generation >= retirement->value.generation;
+  const bool applies = is_superseded ? retirement->format == SignedFormat::kTagged
+                                     : follower_.find_own_index(retirement->value.roster).has_value();
+  return applies ? retirement->value.generation : 0;
+}
+
+// Opening a standby re-verifies its version, so a member opens only those that it or a neighbour needs.
+void TransferSlot::select_standbys(const Announcements& targets, TimePoint now) {
+  const std::optional<StoredVersions>& stored = follower_.get_stored_versions();
+  const bool is_main_useless = main_ == nullptr || main_->get_replica().get_status().is_aborted(latest_->value.phase);
+  std::map<TransferId, const Signed<Announcement>*> selected;
+  for (const Signed<Announcement>& target : targets) {
+    const TransferId id = target.value.transfer.id;
+    const bool is_behind =
+        stored && (!stored->current || stored->current->generation < get_comparable_generation(target.value));
+    const bool is_current = stored && stored->current && stored->current->transfer.id == id;
+    // The fleet's version comes last. It is fetched beside a canary, of which no copy may be left.
+    if ((is_behind && (&target == &targets.front() || &target == &targets.back())) || (is_current && is_main_useless) ||
+        id == requested_id_ || find_transfer(id) != nullptr) {
+      selected[id] = &target;
+    }
+  }
+  requested_id_.reset();
+  if (main_) selected[main_->get_id()] = &*latest_;
+  // After a rollback with --only to the fleet's version, the member serves and fetches it among the whole fleet again.
+  if (main_ && latest_->value.phase == TransferPhase::kConcluded && !targets.empty() &&
+      targets.back().value.transfer == latest_->value.transfer) {
+    selected[main_->get_id()] = &targets.back();
+  }
+  if (supplied_ && supplied_->value.phase == TransferPhase::kActive && latest_ &&
+      supplied_->value.generation > latest_->value.generation &&
+      !follower_.get_state().is_withdrawn(supplied_->value)) {
+    selected[supplied_->value.transfer.id] = &*supplied_;
+  }
+  stop_transfers([&](const HeldTransfer& transfer) { return !selected.contains(transfer.get_id()); }, now);
+  for (const auto& [id, announcement] : selected) {
+    if (HeldTransfer* transfer = find_transfer(id)) {
+      transfer->follow_announcement(*announcement, now);
+    } else {
+      transfers_.emplace_back(context_, vote_, StoredTransfer{*announcement}, /*is_standby=*/true, now);
+    }
+  }
+}
+
+HeldTransfer* TransferSlot::find_transfer(TransferId id) {
+  const auto transfer = std::ranges::find(transfers_, id, &HeldTransfer::get_id);
+  return transfer == transfers_.end() ? nullptr : &*transfer;
+}
+
+}  // namespace treecast

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <list>
+
+#include "protocol/receiver/held_transfer.h"
+
+namespace treecast {
+
+/// One dataset or stream at a receiver. Derives from its DesiredState and its latest announcement which transfers run,
+/// and what the stored versions should be.
+///
+/// The main transfer is that of the latest announcement. While no sender drives it, standby transfers fetch, repair and
+/// serve the other versions that the record gives this member, so a failed or cancelled push takes nothing away.
+class TransferSlot {
+ public:
+  TransferSlot(const ReceiverContext& context, DesiredState state)
+      : context_(context), follower_(context, std::move(state)) {}
+
+  void resume_stored_transfer(const StoredTransfer& stored, TimePoint now);
+  /// Returns false if the offer is not for this receiver, is invalid, or is superseded.
+  bool accept_offer(const Offer& offer, MemberIndex origin, const Address& source_address, TimePoint now);
+  /// Starts a standby if a neighbour has asked for this transfer, and the record and the disk have it.
+  void request_standby(TransferId id);
+  void poll(size_t name_count, PollTimer& timer);
+  /// Stops what the verifier no longer accepts. Stored data remains.
+  void stop_untrusted_transfers(TimePoint now);
+
+  HeldTransfer* find_transfer(TransferId id);
+  StateFollower& get_follower() { return follower_; }
+  /// The main transfer, if it runs, is the first.
+  std::list<HeldTransfer>& get_transfers() { return transfers_; }
+  const std::list<HeldTransfer>& get_transfers() const { return transfers_; }
+  const std::optional<Signed<Announcement>>& get_latest() const { return latest_; }
+
+ private:
+  using Announcements = std::vector<Signed<Announcement>>;
+
+  void adopt_announcement(const Signed<Announcement>& announcement, TimePoint now);
+  void stop_transfers(const auto& predicate, TimePoint now);
+  /// True while the main transfer is active and its sender is heard.
+  bool poll_sender_contact(PollTimer& timer);
+  void reconcile_dataset(bool has_sender, TimePoint now);
+  /// The record's announcements that include this member, the newest first.
+  Announcements list_targets() const;
+  uint64_t find_retirement_generation() const;
+  void select_standbys(const Announcements& targets, TimePoint now);
+
+  const ReceiverContext& context_;
+  StateFollower follower_;
+  Vote vote_ = follower_.get_vote();
+  std::optional<Signed<Announcement>> latest_;
+  std::optional<Signed<Announcement>> supplied_;  ///< The latest that lists this member among its suppliers.
+  std::list<HeldTransfer> transfers_;
+  HeldTransfer* main_ = nullptr;
+  std::optional<TransferId> requested_id_;
+  uint64_t sender_tick_ = 0;
+  TimePoint contact_time_;
+  std::optional<std::array<size_t, 4>> reconciled_inputs_;  ///< Unset if reconciliation is due.
+  size_t published_count_ = 0;
+  VersionGoal goal_;
+};
+
+/// Answers an offer that this receiver does not accept. See Refusal.
+void refuse_offer(const ReceiverContext& context, const Offer& offer, const std::optional<Signed<Announcement>>& held,
+                  const Address& source_address);
+
+}  // namespace treecast

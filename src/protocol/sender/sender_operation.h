@@ -1,0 +1,57 @@
+#pragma once
+
+#include <utility>
+
+#include "protocol/sender/sender_status.h"
+#include "wire/message.h"
+
+namespace treecast {
+
+/// One run of a sender, from its first message to the verdict.
+class SenderOperation {
+ public:
+  virtual ~SenderOperation() = default;
+
+  virtual void handle_message(const Message& message, const Address& source_address, TimePoint now) = 0;
+  /// Sends what is due and returns the next deadline. Also call after each batch of messages or completions.
+  virtual TimePoint poll(TimePoint now) = 0;
+  /// Returns false if the member is already ejected or the ejection would exceed max_ejected_count.
+  virtual bool eject_member(MemberIndex member) = 0;
+  virtual SessionProgress get_progress() const { return {}; }
+
+  const std::optional<Verdict>& get_verdict() const { return verdict_; }
+  /// True once the verdict and the notices have been passed on, at most about a second after the verdict.
+  bool is_finished() const { return is_finished_; }
+  /// Set if the run failed at its start because the members' generation is ahead of this sender's clock and state. A
+  /// new run from this generation on succeeds.
+  std::optional<uint64_t> get_retry_generation() const { return retry_generation_; }
+  const ConditionHistory& get_condition_history() const { return condition_history_; }
+  /// Indexed by MemberIndex.
+  const std::vector<MemberRecord>& get_members() const { return members_; }
+  /// Returns the events since the last call.
+  std::vector<MemberEvent> take_events() { return std::exchange(events_, {}); }
+
+ protected:
+  explicit SenderOperation(size_t member_count) : members_(member_count) {}
+
+  /// Generations count microseconds. One that is at most `elapsed` above this run's may belong to a run that began
+  /// later, and that run must win.
+  void allow_retry(uint64_t own_generation, uint64_t held_generation, Duration elapsed) {
+    // No reload of the displaced sender reaches the new generation, and its next run does not count as concurrent.
+    constexpr uint64_t kRetryDistance = std::chrono::microseconds(1h).count();
+    const uint64_t distance = held_generation - own_generation;
+    if (distance == 0 || distance > static_cast<uint64_t>(elapsed / 1us))
+      retry_generation_ = held_generation + kRetryDistance;
+  }
+
+  std::vector<MemberRecord> members_;
+  std::vector<MemberEvent> events_;
+  ConditionHistory condition_history_;
+  std::optional<Verdict> verdict_;
+  bool is_finished_ = false;
+
+ private:
+  std::optional<uint64_t> retry_generation_;
+};
+
+}  // namespace treecast

@@ -1,0 +1,195 @@
+#include "protocol/sender/withdrawal_session.h"
+
+#include <fmt/format.h>
+
+namespace treecast {
+namespace {
+
+constexpr Duration kCheckInterval = 10ms;
+/// The read ends without the absent members once nobody has answered for this long. Allows one retransmission.
+constexpr Duration kAnswerTimeout = 400ms;
+/// A member may still report an earlier storage error while it applies the new entry.
+constexpr Duration kFaultTimeout = 2s;
+
+}  // namespace
+
+WithdrawalSession::WithdrawalSession(Environment& environment, Inputs inputs, TimePoint now)
+    : SenderOperation(inputs.topology->roster.members.size()),
+      environment_(environment),
+      inputs_(std::move(inputs)),
+      start_time_(now) {
+  quorum_.start_vote(inputs_.label, nullptr);
+}
+
+void WithdrawalSession::handle_message(const Message& message, const Address& source_address, TimePoint now) {
+  quorum_.handle_message(message, source_address, now);
+  const auto* reply = std::get_if<VoteReply>(&message.body);
+  if (reply && reply->unfinished && reply->unfinished->value.generation > held_generation_ &&
+      reply->unfinished->value.transfer.get_slot_name() == quorum_.get_state().get_slot_name() &&
+      reply->unfinished->verify(Verifier({inputs_.signer.get_public_key()}))) {
+    held_generation_ = reply->unfinished->value.generation;
+  }
+}
+
+TimePoint WithdrawalSession::poll(TimePoint now) {
+  if (is_finished_) return kInfiniteFuture;
+  PollTimer timer(now);
+  quorum_.poll(timer);
+  if (!timer.renew_if_due(check_time_, kCheckInterval)) return timer.get_next_deadline();
+  if (!has_added_entry_ && has_read_records(now)) {
+    if (const auto refusal = inputs_.label.empty() ? check_retirement() : check_revocation()) {
+      fail(*refusal, now);
+      verdict_->is_usage_error = true;
+    } else {
+      inputs_.label.empty() ? add_retirement(now) : add_revocation();
+      has_added_entry_ = true;
+      quorum_.poll(timer);
+    }
+  }
+  if (!verdict_) update_members(now);
+  if (const auto& deadline = inputs_.policy.deadline; !verdict_ && deadline && now - start_time_ >= *deadline) {
+    fail(fmt::format("--deadline of {:g} s passed before every member had confirmed", to_seconds(*deadline)), now);
+  }
+  is_finished_ = verdict_.has_value();
+  return timer.get_next_deadline();
+}
+
+bool WithdrawalSession::eject_member(MemberIndex member) {
+  return !verdict_ && !members_.at(member).is_ejected() &&
+         eject_members({{member, EjectionReason::kOperator, "ejected by an operator"}});
+}
+
+bool WithdrawalSession::has_read_records(TimePoint now) {
+  if (const uint64_t count = quorum_.get_answered_voters().count_values(); count > answered_count_) {
+    answered_count_ = count;
+    answer_time_ = now;
+  }
+  return quorum_.contains_all(quorum_.get_answered_voters()) || now - answer_time_ >= kAnswerTimeout;
+}
+
+// A few members that have missed a rollback must not prevent the revocation, which closes their gates too.
+std::optional<std::string> WithdrawalSession::check_revocation() const {
+  const DesiredState& state = quorum_.get_state();
+  if (state.is_revoked(inputs_.label)) return std::nullopt;
+  const size_t current_count = std::ranges::count_if(
+      quorum_.get_answers(), [](const VotePoller::Answer& answer) { return answer.reply && answer.reply->is_current; });
+  const Announcement* fleet = state.find_fleet_announcement();
+  if (2 * current_count > quorum_.get_answers().size() || (fleet && fleet->transfer.version == inputs_.label)) {
+    return fmt::format("cannot revoke version {:?}, which is the current one; roll back or send another first",
+                       inputs_.label);
+  }
+  const RangeSet free_voters =
+      quorum_.find_voters([](const Vote& vote) { return vote.has_label_vote && !vote.checksum; });
+  if (inputs_.is_known_locally || !quorum_.contains_all(free_voters)) return std::nullopt;
+  return fmt::format("cannot revoke version {:?}: no member keeps it, and --state-dir has not sent it", inputs_.label);
+}
+
+std::optional<std::string> WithdrawalSession::check_retirement() const {
+  const DesiredState& state = quorum_.get_state();
+  const bool has_holder = std::ranges::any_of(quorum_.get_answers(), [](const VotePoller::Answer& answer) {
+    return answer.reply && answer.reply->has_dataset;
+  });
+  if (!has_holder && state.empty() && !inputs_.is_known_locally) {
+    return fmt::format("cannot retire dataset {:?}: no member that answers holds it, and --state-dir has not sent it",
+                       state.name);
+  }
+  if (quorum_.is_majority({{0, members_.size()}})) return std::nullopt;
+  return fmt::format("cannot retire dataset {:?}: --roster lacks a majority of the roster that it was sent to",
+                     state.name);
+}
+
+void WithdrawalSession::add_revocation() {
+  const DesiredState& state = quorum_.get_state();
+  // The contents are those of the signed binding of the highest rank, or else those that most members report.
+  LabelBinding binding;
+  uint64_t holder_count = 0;
+  for (const Vote& vote : quorum_.get_votes()) {
+    if (!vote.checksum || vote.members.count_values() <= holder_count) continue;
+    holder_count = vote.members.count_values();
+    binding.checksum = *vote.checksum;
+  }
+  std::optional<Signed<LabelBinding>> highest;
+  for (const LabelEntry& entry : state.labels) {
+    if (entry.label == inputs_.label && outranks(entry, highest)) highest = entry;
+  }
+  if (highest) binding = highest->value;
+  if (binding.state == BindingState::kRevoked) return;
+  // The same contents may be the fleet's version under another label.
+  const Announcement* fleet = state.find_fleet_announcement();
+  if (fleet && fleet->binding && fleet->binding->value.has_contents(binding.checksum, binding.content_hashes))
+    binding = {};
+  binding.label_hash = TransferIdentity{.name = state.name, .version = inputs_.label}.compute_label_hash();
+  binding.state = BindingState::kRevoked;
+  binding.generation = inputs_.generation;
+  quorum_.get_record().add_entries(
+      {.labels = {{Signed<LabelBinding>::create(binding, inputs_.signer), inputs_.label}}});
+}
+
+void WithdrawalSession::add_retirement(TimePoint now) {
+  const DesiredState& state = quorum_.get_state();
+  const uint64_t generation =
+      std::max({held_generation_, state.get_min_generation(),
+                state.announcements.empty() ? 0 : state.announcements.front().value.generation});
+  if (generation >= inputs_.generation) {
+    allow_retry(inputs_.generation, generation, now - start_time_);
+    return fail(
+        fmt::format("a newer sender has taken over: the members hold generation {}, and this sender has generation {}",
+                    generation, inputs_.generation),
+        now);
+  }
+  quorum_.get_record().add_decision(DecisionKind::kRetirement, inputs_.generation,
+                                    ObjectReference::compute(inputs_.topology->encoded_roster),
+                                    inputs_.topology->parameters);
+}
+
+void WithdrawalSession::update_members(TimePoint now) {
+  const RangeSet confirmed_members = has_added_entry_ ? quorum_.find_voters(&Vote::is_durable) : RangeSet();
+  std::vector<Fault> faults;
+  size_t awaited_count = 0;
+  for (MemberIndex member = 0; member < members_.size(); ++member) {
+    MemberRecord& record = members_[member];
+    if (record.published_time || record.is_ejected()) continue;
+    const VotePoller::Answer& answer = quorum_.get_answers()[member];
+    if (answer.reply && !std::exchange(record.last_seen_time, answer.contact_time)) {
+      events_.push_back({MemberEvent::Kind::kJoined, member});
+    }
+    if (confirmed_members.contains_value(member)) {
+      record.published_time = now;
+      events_.push_back({MemberEvent::Kind::kPublished, member});
+    } else if (answer.reply && answer.reply->fault &&
+               now - (answered_count_ > 0 ? answer_time_ : start_time_) >= kFaultTimeout) {
+      faults.push_back({member, answer.reply->fault->reason, answer.reply->fault->detail});
+    } else if (now - answer.contact_time >= inputs_.policy.eject_after) {
+      faults.push_back({member, record.was_seen() ? EjectionReason::kUnreachable : EjectionReason::kNeverSeen,
+                        fmt::format("no reply from {} for {:g} s", roster_.members[member].address.to_string(),
+                                    to_seconds(inputs_.policy.eject_after))});
+    } else {
+      ++awaited_count;
+    }
+  }
+  if (!eject_members(faults)) {
+    fail(fmt::format("ejecting {} more member(s) would exceed --max-ejected ({}); the first is {}: {}: {}",
+                     faults.size(), inputs_.policy.max_ejected_count, roster_.members[faults.front().member].name,
+                     to_string(faults.front().reason), faults.front().detail),
+         now);
+  } else if (ejected_count_ == members_.size()) {
+    fail("every member was ejected", now);
+  } else if (awaited_count == 0) {
+    verdict_ = Verdict{.is_delivered = true, .time = now};
+  }
+}
+
+bool WithdrawalSession::eject_members(const std::vector<Fault>& faults) {
+  if (ejected_count_ + faults.size() > inputs_.policy.max_ejected_count) return false;
+  for (const Fault& fault : faults) {
+    const std::string& name = roster_.members[fault.member].name;
+    ++ejected_count_;
+    members_[fault.member].notice = Notice{.member_name = name, .reason = fault.reason, .detail = fault.detail};
+    events_.push_back({MemberEvent::Kind::kEjected, fault.member});
+    environment_.write_log(LogLevel::kWarning, fmt::format("{}: ejected {}: {}: {}", quorum_.get_state().name, name,
+                                                           to_string(fault.reason), fault.detail));
+  }
+  return true;
+}
+
+}  // namespace treecast

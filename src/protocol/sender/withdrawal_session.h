@@ -1,0 +1,53 @@
+#pragma once
+
+#include "protocol/sender/sender_operation.h"
+#include "protocol/sender/sender_policy.h"
+#include "protocol/state/roster_quorum.h"
+
+namespace treecast {
+
+/// One run of `revoke` or `retire`. It needs no majority, because absent members get the record from their neighbours.
+///
+///   read the members' records --> add the entry --> every remaining member has applied and stored it --> verdict
+class WithdrawalSession final : public SenderOperation {
+ public:
+  struct Inputs {
+    std::string label;  ///< Empty to retire the dataset.
+    uint64_t generation = 0;
+    SenderPolicy policy;
+    std::shared_ptr<const Topology> topology;  ///< That of `quorum`.
+    const Signer& signer;
+    RosterQuorum& quorum;
+    bool is_known_locally = false;  ///< The sender's state has sent the label, or without one the dataset.
+  };
+
+  WithdrawalSession(Environment& environment, Inputs inputs, TimePoint now);
+
+  void handle_message(const Message& message, const Address& source_address, TimePoint now) override;
+  TimePoint poll(TimePoint now) override;
+  bool eject_member(MemberIndex member) override;
+
+ private:
+  bool has_read_records(TimePoint now);
+  std::optional<std::string> check_revocation() const;
+  std::optional<std::string> check_retirement() const;
+  void add_revocation();
+  void add_retirement(TimePoint now);
+  void update_members(TimePoint now);
+  bool eject_members(const std::vector<Fault>& faults);
+  void fail(std::string failure, TimePoint now) { verdict_ = Verdict{.failure = std::move(failure), .time = now}; }
+
+  Environment& environment_;
+  const Inputs inputs_;
+  RosterQuorum& quorum_ = inputs_.quorum;
+  const Roster& roster_ = inputs_.topology->roster;
+  const TimePoint start_time_;
+  TimePoint check_time_ = kInfinitePast;
+  uint64_t answered_count_ = 0;
+  TimePoint answer_time_ = kInfiniteFuture;  ///< When answered_count_ last rose.
+  uint64_t held_generation_ = 0;             ///< The latest of the members' transfers.
+  bool has_added_entry_ = false;
+  size_t ejected_count_ = 0;
+};
+
+}  // namespace treecast

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <list>
+
+#include "protocol/objects/object_fetcher.h"
+
+namespace treecast {
+
+struct FetchedObject {
+  ObjectReference reference;
+  Address supplier;
+  Bytes bytes;  ///< Match the reference.
+};
+
+/// Fetches the records and rosters that nodes name by their digests. A failed fetch is dropped silently.
+class DigestFetcher {
+ public:
+  explicit DigestFetcher(Environment& environment) : environment_(environment) {}
+
+  /// Does nothing if the object is being fetched, or too many are.
+  void start_fetch(const ObjectReference& reference, const Address& supplier, TimePoint now);
+  std::vector<FetchedObject> poll(PollTimer& timer);
+
+ private:
+  struct Fetch {
+    FetchedObject object;
+    std::optional<ObjectFetcher> fetcher;
+  };
+
+  Environment& environment_;
+  std::list<Fetch> fetches_;
+};
+
+/// Answers `message`, an ObjectQuery, with `object`. Returns false if that is null.
+bool supply_object(Environment& environment, const Bytes* object, const Message& message,
+                   const Address& source_address);
+
+}  // namespace treecast

@@ -1,0 +1,222 @@
+#include "protocol/state/roster_quorum.h"
+
+#include "protocol/backoff.h"
+
+namespace treecast {
+namespace {
+
+constexpr Duration kMinExchangeInterval = 20ms;
+constexpr Duration kMaxExchangeInterval = 320ms;
+/// Per exchange and distinct vote. The members pass the record on to each other.
+constexpr uint64_t kMaxOfferCount = 8;
+/// The time for an announcement to reach the members, and for their votes to return.
+constexpr Duration kReportTimeout = 500ms;
+constexpr Duration kRosterWriteTimeout = 1s;
+
+}  // namespace
+
+RosterQuorum::RosterQuorum(Environment& environment, const Inputs& inputs)
+    : environment_(environment),
+      find_neighbour_budget_(inputs.find_neighbour_budget),
+      record_(environment, inputs.signer, inputs.earlier_keys, inputs.stored),
+      topology_(inputs.topology),
+      roster_(record_.add_roster(topology_->encoded_roster)),
+      is_forced_(inputs.is_forced) {}
+
+void RosterQuorum::start_vote(const std::string& label, const Topology* reporting) {
+  label_ = label;
+  voters_ = {};
+  polled_voters_ = empty_voters_ = {};
+  if (reporting) voters_.add_roster(record_.add_roster(reporting->encoded_roster), reporting->roster, true);
+  const bool was_changing_roster = is_changing_roster_;
+  set_roster(topology_);
+  is_changing_roster_ = was_changing_roster;
+}
+
+void RosterQuorum::set_roster(std::shared_ptr<const Topology> topology) {
+  topology_ = std::move(topology);
+  roster_ = record_.add_roster(topology_->encoded_roster);
+  is_changing_roster_ = true;
+  votes_.clear();
+  majority_time_ = kInfiniteFuture;
+  restart_poller(voters_.add_roster(roster_, topology_->roster, true));
+  count_votes(kInfiniteFuture);
+}
+
+// As in Paxos, only the proposal of the highest generation may become final, so that a concurrent one sees it.
+void RosterQuorum::advance_roster_change(uint64_t generation, PollTimer& timer) {
+  if (!is_changing_roster_) {
+    if (is_writing_roster(timer.now) && is_majority(find_voters(&Vote::is_durable))) roster_write_deadline_ = timer.now;
+    return;
+  }
+  if (!has_read_majority(timer.now)) return;
+  const std::vector<ObjectReference> rosters = get_state().list_voting_rosters();
+  const Decision* found = get_state().find_latest_roster();
+  const Decision latest = found ? *found : Decision();
+  const uint64_t next_generation = std::max(generation, latest.generation + 2);
+  if (latest.roster == roster_ && rosters.size() == 1) {
+    is_changing_roster_ = is_forced_ = false;
+    return;
+  }
+  if (is_forced_) {
+    record_.add_decision(DecisionKind::kRoster, next_generation, roster_, topology_->parameters);
+  } else if (latest.roster != roster_) {
+    if (const Announcement* fleet = get_state().find_fleet_announcement(); !found && !rosters.empty()) {
+      record_.add_decision(DecisionKind::kProposedRoster, 1, fleet->roster, fleet->plan);
+    }
+    record_.add_decision(DecisionKind::kProposedRoster, next_generation, roster_, topology_->parameters);
+  } else if (is_majority(find_voters(&Vote::is_durable))) {
+    record_.add_decision(DecisionKind::kRoster, latest.generation, roster_, latest.plan);
+  } else {
+    return;
+  }
+  roster_write_deadline_ = timer.now + kRosterWriteTimeout;
+  report_deadline_ = kInfinitePast;
+  count_votes(timer.now);
+  timer.schedule(timer.now);
+}
+
+void RosterQuorum::add_announcement(const Signed<Announcement>& announcement, TimePoint now) {
+  const DesiredState entries = DesiredState::from_announcement(announcement);
+  if (entries.empty()) return;
+  if (is_majority(find_voters(&Vote::is_durable))) report_deadline_ = now + kReportTimeout;
+  record_.add_entries(entries);
+  count_votes(now);
+}
+
+void RosterQuorum::record_votes(std::span<const Vote> votes, TimePoint now) {
+  for (const Vote& added : votes) {
+    const auto same = std::ranges::find(votes_, added.get_key(), &Vote::get_key);
+    if (same != votes_.end() && !outranks(added.binding, same->binding) &&
+        std::ranges::all_of(added.members.get_ranges(), [&](Range range) { return same->members.contains(range); })) {
+      continue;
+    }
+    Vote vote = added;
+    vote.members.erase({voters_.get_voters().size(), std::numeric_limits<uint64_t>::max()});
+    if (vote.members.empty()) continue;
+    if (vote.state.size == 0) empty_voters_.insert_all(vote.members);
+    if (same == votes_.end()) {
+      exchange_time_ = std::min(exchange_time_, now);
+    } else {
+      vote.members.insert_all(same->members);
+      if (!outranks(vote.binding, same->binding)) vote.binding = same->binding;
+    }
+    for (Vote& other : votes_) other.members.erase_all(vote.members);
+    std::erase_if(votes_, [](const Vote& other) { return other.members.empty(); });
+    votes_.push_back(std::move(vote));
+    ++vote_revision_;
+  }
+}
+
+void RosterQuorum::handle_message(const Message& message, const Address& source_address, TimePoint now) {
+  record_.handle_message(message, source_address, now);
+  const auto* reply = std::get_if<VoteReply>(&message.body);
+  if (const auto vote = reply && poller_ ? poller_->handle_reply(*reply, now) : std::nullopt)
+    record_votes({&*vote, 1}, now);
+}
+
+void RosterQuorum::poll(PollTimer& timer) {
+  record_.poll(timer);
+  if (counted_revision_ != record_.get_revision() + vote_revision_) count_votes(timer.now);
+  if (std::exchange(exchanged_revision_, record_.get_revision()) != record_.get_revision()) {
+    exchange_count_ = 0;
+    exchange_time_ = timer.now;
+  }
+  if (timer.renew_if_due(exchange_time_,
+                         compute_backoff(kMinExchangeInterval, kMaxExchangeInterval, exchange_count_))) {
+    ++exchange_count_;
+    exchange_records(timer.now);
+    timer.schedule(timer.now);
+  }
+  poller_->poll(timer);
+}
+
+RangeSet RosterQuorum::find_voters(const std::function<bool(const Vote&)>& predicate) const {
+  RangeSet voters;
+  for (const Vote& vote : counted_votes_) {
+    if (predicate(vote)) voters.insert_all(vote.members);
+  }
+  return voters;
+}
+
+bool RosterQuorum::is_majority(const RangeSet& voters) const {
+  return std::ranges::all_of(required_rosters_,
+                             [&](const auto& roster) { return voters_.is_majority(roster, voters); });
+}
+
+bool RosterQuorum::contains_all(const RangeSet& voters) const {
+  return std::ranges::all_of(required_rosters_,
+                             [&](const auto& roster) { return voters_.contains_all(roster, voters); });
+}
+
+std::string RosterQuorum::describe_shortfall(const RangeSet& voters, std::string_view purpose) const {
+  for (const ObjectReference& roster : required_rosters_) {
+    if (roster == roster_ || voters_.is_majority(roster, voters) || !voters_.is_majority(roster_, voters)) continue;
+    return "in the previous roster, " + voters_.describe_count(roster, voters, purpose) +
+           "; if its other members are gone for good, use --force-roster";
+  }
+  return voters_.describe_count(roster_, voters, purpose);
+}
+
+bool RosterQuorum::has_read_majority(TimePoint now) const {
+  if (!is_majority(answered_voters_)) return false;
+  RangeSet informed_voters = answered_voters_;
+  informed_voters.erase_all(empty_voters_);
+  return is_majority(informed_voters) || contains_all(answered_voters_) || now >= majority_time_ + kAbsentVoterTimeout;
+}
+
+std::optional<Roster> RosterQuorum::find_stream_roster() const {
+  const Announcement* latest = get_state().find_fleet_announcement();
+  if (is_forced_ || latest == nullptr || latest->roster.size == 0) return topology_->roster;
+  std::optional<Roster> roster = record_.find_roster(latest->roster);
+  if (!roster) return std::nullopt;
+  for (Member& member : roster->members) {
+    if (const auto index = topology_->roster.find_member(member.name))
+      member.address = topology_->roster.members[*index].address;
+  }
+  return roster;
+}
+
+void RosterQuorum::restart_poller(const RangeSet& added_voters) {
+  polled_voters_.insert_all(added_voters);
+  poller_.emplace(environment_, voters_, polled_voters_,
+                  VoteRequest{.kind = get_state().kind, .name = get_state().name, .label = label_},
+                  polled_voters_.empty() ? NeighbourBudget() : find_neighbour_budget_({voters_.get_voters()}));
+}
+
+void RosterQuorum::count_votes(TimePoint now) {
+  counted_revision_ = record_.get_revision() + vote_revision_;
+  required_rosters_ = {roster_};
+  for (const ObjectReference& reference : get_state().list_voting_rosters()) {
+    if (reference != roster_ && !is_forced_) required_rosters_.push_back(reference);
+    const std::optional<Roster> roster = voters_.has_roster(reference) ? std::nullopt : record_.find_roster(reference);
+    const RangeSet added_voters = roster ? voters_.add_roster(reference, *roster, false) : RangeSet();
+    if (!added_voters.empty()) restart_poller(added_voters);
+  }
+  counted_votes_.clear();
+  for (const Vote& vote : votes_) {
+    const DesiredState* state = record_.find_merged_record(vote.state);
+    if (state == nullptr) continue;
+    counted_votes_.emplace_back(vote).is_durable = vote.is_durable && state->find_missing_entries(get_state()).empty();
+  }
+  answered_voters_ = find_voters([](const Vote&) { return true; });
+  majority_time_ = is_majority(answered_voters_) ? std::min(majority_time_, now) : kInfiniteFuture;
+}
+
+void RosterQuorum::exchange_records(TimePoint now) {
+  for (const Vote& vote : votes_) record_.fetch_record(vote.state, select_address(vote.members), now);
+  for (const Vote& vote : counted_votes_) {
+    if (vote.is_durable || (polled_voters_.empty() && now < report_deadline_)) continue;
+    for (uint64_t count = std::min(kMaxOfferCount, vote.members.count_values()); count > 0; --count) {
+      record_.send_offer(select_address(vote.members));
+    }
+  }
+  poller_->repeat_queries(find_voters(&Vote::is_durable), now);
+}
+
+const Address& RosterQuorum::select_address(const RangeSet& voters) const {
+  const Range range = voters.get_ranges()[environment_.generate_random() % voters.get_ranges().size()];
+  return voters_.get_voters()[range.begin + environment_.generate_random() % range.size()].address;
+}
+
+}  // namespace treecast

@@ -1,0 +1,109 @@
+#pragma once
+
+#include "protocol/state/sender_record.h"
+#include "protocol/state/vote_poller.h"
+
+namespace treecast {
+
+/// Reads and writes a DesiredState at the members, for one run of a sender, and counts majorities in the run's roster
+/// and in every roster that the record names. A vote counts only once its record has been merged.
+///
+/// It also changes the record's roster, by joint consensus:
+///
+///   read from all majorities --> propose the roster --> all majorities store the whole record --> the roster is final
+class RosterQuorum {
+ public:
+  /// How long a read waits for the last members, if its majority may have lost its disks.
+  static constexpr Duration kAbsentVoterTimeout = 5s;
+
+  struct Inputs {
+    StoredSenderRecord stored;                 ///< Its state has the kind and the name.
+    std::shared_ptr<const Topology> topology;  ///< Of the whole roster.
+    const Signer& signer;
+    std::vector<PublicKey> earlier_keys;
+    bool is_forced = false;  ///< --force-roster.
+    /// Only called for a roster whose members are polled.
+    std::function<NeighbourBudget(const Roster&)> find_neighbour_budget = [](const Roster&) {
+      return NeighbourBudget();
+    };
+  };
+
+  RosterQuorum(Environment& environment, const Inputs& inputs);
+  RosterQuorum(const RosterQuorum&) = delete;
+  RosterQuorum& operator=(const RosterQuorum&) = delete;
+
+  /// Forgets all votes. The members of `reporting`, if it is set, vote in their reports, and the others are polled.
+  /// Voter indexes equal the member indexes of `reporting`, or else of the whole roster.
+  void start_vote(const std::string& label, const Topology* reporting);
+  /// Makes `topology` the run's roster, and starts the change to it.
+  void set_roster(std::shared_ptr<const Topology> topology);
+  /// Takes the next step of that change. `generation` is the run's.
+  void advance_roster_change(uint64_t generation, PollTimer& timer);
+  /// Adds the entries that the reporting members learn from `announcement` itself.
+  void add_announcement(const Signed<Announcement>& announcement, TimePoint now);
+  void record_votes(std::span<const Vote> votes, TimePoint now);
+  void handle_message(const Message& message, const Address& source_address, TimePoint now);
+  void poll(PollTimer& timer);
+
+  SenderRecord& get_record() { return record_; }
+  const DesiredState& get_state() const { return record_.get_state(); }
+  /// Increases whenever the record or get_votes() changes.
+  uint64_t get_revision() const { return counted_revision_; }
+  /// The votes that count, with voter indexes. A vote is durable only if its record has all entries of the sender's.
+  const std::vector<Vote>& get_votes() const { return counted_votes_; }
+  const std::vector<VotePoller::Answer>& get_answers() const { return poller_->get_answers(); }
+  RangeSet find_voters(const std::function<bool(const Vote&)>& predicate) const;
+  bool is_majority(const RangeSet& voters) const;
+  bool contains_all(const RangeSet& voters) const;
+  /// Names the first roster of which `voters` is no majority.
+  std::string describe_shortfall(const RangeSet& voters, std::string_view purpose) const;
+  /// The voters whose records have been merged.
+  const RangeSet& get_answered_voters() const { return answered_voters_; }
+  /// True once the merged records hold every entry that a majority has stored.
+  bool has_read_majority(TimePoint now) const;
+  /// The members that have confirmed a stream's latest bytes, at their newest addresses. Returns nullopt while that
+  /// roster is unknown. With --force-roster, or without a stream, returns the run's roster.
+  std::optional<Roster> find_stream_roster() const;
+  bool is_roster_final() const { return !is_changing_roster_; }
+  /// True while the record names another roster, which this run has yet to replace.
+  bool awaits_other_roster() const { return is_changing_roster_ && required_rosters_.size() > 1; }
+  /// True for at most a second after a step of the roster change, while a majority lacks it.
+  bool is_writing_roster(TimePoint now) const { return now < roster_write_deadline_; }
+
+ private:
+  void restart_poller(const RangeSet& added_voters);
+  void count_votes(TimePoint now);
+  void exchange_records(TimePoint now);
+  const Address& select_address(const RangeSet& voters) const;
+
+  Environment& environment_;
+  const std::function<NeighbourBudget(const Roster&)> find_neighbour_budget_;
+  SenderRecord record_;
+  std::shared_ptr<const Topology> topology_;
+  ObjectReference roster_;
+  bool is_forced_;
+  bool is_changing_roster_ = true;
+  TimePoint roster_write_deadline_ = kInfinitePast;
+
+  std::string label_;
+  VoterList voters_;
+  RangeSet polled_voters_;
+  std::optional<VotePoller> poller_;
+  std::vector<Vote> votes_;  ///< Partitions the voters by their latest vote.
+  RangeSet empty_voters_;    ///< Have reported a record without entries.
+  uint64_t vote_revision_ = 0;
+
+  // The results of count_votes().
+  uint64_t counted_revision_ = 0;
+  std::vector<ObjectReference> required_rosters_;
+  std::vector<Vote> counted_votes_;
+  RangeSet answered_voters_;
+  TimePoint majority_time_ = kInfiniteFuture;
+
+  uint64_t exchanged_revision_ = 0;
+  uint32_t exchange_count_ = 0;
+  TimePoint exchange_time_ = kInfinitePast;
+  TimePoint report_deadline_ = kInfinitePast;  ///< Until then, reporting members need no offer.
+};
+
+}  // namespace treecast

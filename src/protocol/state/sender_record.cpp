@@ -1,0 +1,127 @@
+#include "protocol/state/sender_record.h"
+
+namespace treecast {
+namespace {
+
+/// A stream's sender runs for months. Members' records that it forgets are fetched again.
+constexpr size_t kMaxMergedRecordCount = 256;
+
+}  // namespace
+
+SenderRecord::SenderRecord(Environment& environment, const Signer& signer, std::vector<PublicKey> earlier_keys,
+                           const StoredSenderRecord& stored)
+    : environment_(environment),
+      signer_(signer),
+      trusted_keys_(std::move(earlier_keys)),
+      copy_(environment, {stored.state.kind, stored.state.name}),
+      fetcher_(environment) {
+  trusted_keys_.insert(trusted_keys_.begin(), signer.get_public_key());
+  add_entries(stored.key == signer.get_public_key() ? stored.state : sign_with_current_key(stored.state));
+  for (const Bytes& roster : stored.encoded_rosters) add_roster(roster);
+}
+
+void SenderRecord::add_entries(const DesiredState& entries) {
+  if (!copy_.merge(entries)) return;
+  if (merged_records_.size() >= kMaxMergedRecordCount) merged_records_ = {{ObjectReference(), DesiredState()}};
+  merged_records_[copy_.get_reference()] = get_state();
+  ++revision_;
+}
+
+void SenderRecord::add_decision(DecisionKind kind, uint64_t generation, const ObjectReference& roster,
+                                const PlanParameters& plan) {
+  add_entries({.decisions = {
+                   Signed<Decision>::create({get_state().get_slot_name(), kind, generation, roster, plan}, signer_)}});
+}
+
+ObjectReference SenderRecord::add_roster(const Bytes& encoded_roster) {
+  ++revision_;
+  return encoded_rosters_.try_emplace(ObjectReference::compute(encoded_roster), encoded_roster).first->first;
+}
+
+void SenderRecord::fetch_record(const ObjectReference& reference, const Address& address, TimePoint now) {
+  const DesiredState* merged = find_merged_record(reference);
+  if (merged == nullptr) return fetcher_.start_fetch(reference, address, now);
+  for (const ObjectReference& roster : list_needed_rosters()) {
+    const auto names_roster = [&](const auto& entry) { return entry.value.roster == roster; };
+    const bool is_named = std::ranges::any_of(merged->decisions, names_roster) ||
+                          std::ranges::any_of(merged->announcements, names_roster);
+    if (is_named && !encoded_rosters_.contains(roster)) fetcher_.start_fetch(roster, address, now);
+  }
+}
+
+void SenderRecord::handle_message(const Message& message, const Address& source_address, TimePoint now) {
+  if (const auto* offer = std::get_if<StateOffer>(&message.body)) {
+    if (offer->kind == get_state().kind && offer->name == get_state().name)
+      fetch_record(offer->state, source_address, now);
+  }
+  const auto* query = std::get_if<ObjectQuery>(&message.body);
+  if (query == nullptr) return;
+  const Bytes* object = copy_.find_encoding(query->object.digest);
+  for (const auto& [reference, bytes] : encoded_rosters_) {
+    if (reference.digest == query->object.digest) object = &bytes;
+  }
+  supply_object(environment_, object, message, source_address);
+}
+
+void SenderRecord::poll(PollTimer& timer) {
+  for (const FetchedObject& object : fetcher_.poll(timer)) {
+    timer.schedule(timer.now);
+    if (std::ranges::count(list_needed_rosters(), object.reference) > 0) {
+      add_roster(object.bytes);
+      continue;
+    }
+    const std::optional<DesiredState> fetched = decode_tagged<DesiredState>(object.bytes);
+    if (!fetched || fetched->get_slot_name() != get_state().get_slot_name()) continue;
+    DesiredState added = get_state().find_missing_entries(*fetched);
+    added.remove_invalid_entries(Verifier(trusted_keys_));
+    add_entries(trusted_keys_.size() > 1 ? sign_with_current_key(std::move(added)) : added);
+    merged_records_[object.reference] = *fetched;
+    ++revision_;
+    fetch_record(object.reference, object.supplier, timer.now);
+  }
+}
+
+const DesiredState* SenderRecord::find_merged_record(const ObjectReference& reference) const {
+  const auto entry = merged_records_.find(reference);
+  return entry == merged_records_.end() ? nullptr : &entry->second;
+}
+
+std::optional<Roster> SenderRecord::find_roster(const ObjectReference& reference) const {
+  const auto entry = encoded_rosters_.find(reference);
+  return entry == encoded_rosters_.end() ? std::nullopt : decode_roster(entry->second);
+}
+
+std::vector<ObjectReference> SenderRecord::list_needed_rosters() const {
+  std::vector<ObjectReference> rosters = get_state().list_voting_rosters();
+  const Announcement* latest = get_state().find_fleet_announcement();
+  if (latest && get_state().kind == TransferKind::kStream && latest->roster.size > 0 &&
+      std::ranges::count(rosters, latest->roster) == 0) {
+    rosters.push_back(latest->roster);
+  }
+  return rosters;
+}
+
+StoredSenderRecord SenderRecord::build_stored_record() const {
+  StoredSenderRecord stored{.state = get_state(), .key = signer_.get_public_key()};
+  for (const ObjectReference& roster : list_needed_rosters()) {
+    if (encoded_rosters_.contains(roster)) stored.encoded_rosters.push_back(encoded_rosters_.at(roster));
+  }
+  return stored;
+}
+
+// The next generation makes members replace the earlier copy. An announcement is useless without the key of its frames.
+DesiredState SenderRecord::sign_with_current_key(DesiredState entries) const {
+  const Verifier verifier({signer_.get_public_key()});
+  const auto sign_again = [&]<typename T>(Signed<T>& entry) {
+    if (entry.format != SignedFormat::kTagged || entry.verify(verifier)) return;
+    T value = entry.value;
+    ++value.generation;
+    entry = Signed<T>::create(value, signer_);
+  };
+  std::ranges::for_each(entries.decisions, sign_again);
+  std::ranges::for_each(entries.labels, sign_again);
+  entries.remove_invalid_entries(verifier);
+  return entries;
+}
+
+}  // namespace treecast

@@ -1,0 +1,186 @@
+#include "protocol/state/state_follower.h"
+
+#include <set>
+
+namespace treecast {
+namespace {
+
+constexpr size_t kMaxMergedReferenceCount = 8;
+constexpr Duration kSaveRetryInterval = 1s;
+
+}  // namespace
+
+StateFollower::StateFollower(const Inputs& inputs, DesiredState stored)
+    : inputs_(inputs), copy_(inputs.environment, std::move(stored)) {
+  remove_untrusted_entries();
+}
+
+void StateFollower::add_announcement(const Signed<Announcement>& announcement) {
+  const ObjectReference previous = copy_.get_reference();
+  if (!copy_.merge(DesiredState::from_announcement(announcement))) return;
+  record_change(previous);
+  // The transfer itself reaches only the selected members.
+  if (announcement.value.scope == TransferScope::kPartial) urgent_offer_count_ = kMaxMemberCount;
+}
+
+void StateFollower::remove_untrusted_entries() {
+  DesiredState trusted = get_state();
+  std::vector<LabelEntry> labels = std::exchange(trusted.labels, {});
+  trusted.remove_invalid_entries(inputs_.verifier);
+  // An untrusted binding does harm only by outranking the others, so the check ends at the first trusted one.
+  bool is_trusted = false;
+  for (LabelEntry& entry : labels) {
+    is_trusted = is_trusted || (!entry.is_revocation() && entry.verify(inputs_.verifier));
+    if (is_trusted || entry.is_revocation()) trusted.labels.push_back(std::move(entry));
+  }
+  copy_.assign(std::move(trusted));
+  record_change({});
+  merged_references_.clear();
+}
+
+void StateFollower::handle_offer(const StateOffer& offer, const Address& source_address, TimePoint now) {
+  if (std::ranges::any_of(rosters_, [](const auto& entry) { return !entry.second.load->topology; })) {
+    roster_supplier_ = source_address;
+  }
+  if (offer.state == copy_.get_reference()) return;
+  if (std::ranges::count(merged_references_, offer.state) == 0) fetcher_.start_fetch(offer.state, source_address, now);
+  if (!offer.is_reply) copy_.send_offer(source_address, /*is_reply=*/true);
+}
+
+const Bytes* StateFollower::find_object(const Digest& digest) const {
+  for (const auto& [reference, roster] : rosters_) {
+    if (reference.digest == digest && roster.load->topology) return &roster.load->topology->encoded_roster;
+  }
+  return copy_.find_encoding(digest);
+}
+
+bool StateFollower::poll(Duration offer_interval, PollTimer& timer) {
+  if (is_loading_) finish_loading();
+  if (roster_supplier_ && !is_loading_) {
+    for (const auto& [reference, roster] : rosters_) {
+      if (!roster.load->topology) fetcher_.start_fetch(reference, *roster_supplier_, timer.now);
+    }
+    roster_supplier_.reset();
+  }
+  for (const FetchedObject& object : fetcher_.poll(timer)) {
+    accept_object(object);
+    timer.schedule(timer.now);
+  }
+  if (!neighbours_.empty() && !is_loading_) {
+    size_t offer_count = std::min(std::exchange(urgent_offer_count_, 0), neighbours_.size());
+    if (timer.is_due(offer_time_)) {
+      offer_count = std::max<size_t>(offer_count, 1);
+      // Rounding lets many names share one wake-up.
+      offer_time_ = std::chrono::floor<std::chrono::seconds>(timer.now + offer_interval);
+      timer.schedule(offer_time_);
+    }
+    for (; offer_count > 0; --offer_count) copy_.send_offer(neighbours_[next_neighbour_index_++ % neighbours_.size()]);
+  }
+  const bool is_unfinished = stored_versions_ && (stored_versions_->error || stored_versions_->has_held_version);
+  if (is_unfinished && timer.renew_if_due(retry_time_, kSaveRetryInterval)) request_save();
+  return !is_loading_ && std::exchange(has_changed_, false);
+}
+
+void StateFollower::save_state(VersionGoal goal) {
+  std::vector<Signature> labels;
+  for (const LabelEntry& entry : get_state().labels) {
+    labels.push_back(entry.signature);
+    if (std::ranges::count(applied_labels_, entry.signature) == 0) goal.new_labels.push_back(entry);
+  }
+  for (const Signed<Announcement>& entry : get_state().announcements) {
+    uint64_t& generation = goal.generations[entry.value.transfer.id];
+    generation = std::max(generation, entry.value.generation);
+  }
+  // A retirement takes effect only once the member knows whether its roster lists it.
+  const Signed<Decision>* retirement = get_state().find_retirement();
+  const bool is_complete = !retirement || goal.retirement_generation > 0 || !get_state().announcements.empty() ||
+                           rosters_.at(retirement->value.roster).load->topology;
+  const ObjectReference reference = is_complete ? copy_.get_reference() : ObjectReference();
+  is_saving_ = true;
+  inputs_.store.save_state(get_state(), std::move(goal), [this, labels, reference](StoredVersions versions) {
+    if (!versions.error) {
+      applied_labels_ = labels;
+      durable_reference_ = reference;
+    }
+    stored_versions_ = std::move(versions);
+    is_saving_ = false;
+    has_changed_ = true;
+  });
+}
+
+std::optional<MemberIndex> StateFollower::find_own_index(const ObjectReference& roster) const {
+  const auto entry = rosters_.find(roster);
+  return entry != rosters_.end() ? entry->second.self : std::nullopt;
+}
+
+Vote StateFollower::get_vote() const {
+  return {.state = copy_.get_reference(), .is_durable = durable_reference_ == copy_.get_reference()};
+}
+
+void StateFollower::record_change(const ObjectReference& previous) {
+  record_merged(previous);
+  const std::map<ObjectReference, KnownRoster> earlier = std::exchange(rosters_, {});
+  const auto add_roster = [&](const auto& entry) {
+    const Announcement announcement{.roster = entry.value.roster, .plan = entry.value.plan};
+    const auto known = earlier.find(announcement.roster);
+    if (known != earlier.end() && (known->second.load->topology || known->second.load->is_pending)) {
+      rosters_.insert(*known);
+    } else if (!rosters_.contains(announcement.roster)) {
+      rosters_[announcement.roster] = {announcement, inputs_.store.load_roster(announcement, std::nullopt)};
+    }
+  };
+  std::ranges::for_each(get_state().announcements, add_roster);
+  std::ranges::for_each(get_state().decisions, add_roster);
+  is_loading_ = true;
+}
+
+void StateFollower::record_merged(const ObjectReference& reference) {
+  merged_references_.push_back(reference);
+  if (merged_references_.size() > kMaxMergedReferenceCount) merged_references_.pop_front();
+}
+
+void StateFollower::accept_object(const FetchedObject& object) {
+  if (const auto roster = rosters_.find(object.reference); roster != rosters_.end()) {
+    roster->second.load = inputs_.store.load_roster(roster->second.announcement, object.bytes);
+    is_loading_ = true;
+    urgent_offer_count_ = kMaxMemberCount;
+    return;
+  }
+  record_merged(object.reference);
+  const std::optional<DesiredState> fetched = decode_tagged<DesiredState>(object.bytes);
+  if (!fetched || fetched->get_slot_name() != get_state().get_slot_name()) return;
+  DesiredState added = get_state().find_missing_entries(*fetched);
+  added.remove_invalid_entries(inputs_.verifier);
+  const ObjectReference previous = copy_.get_reference();
+  if (!copy_.merge(added)) return;
+  record_change(previous);
+  roster_supplier_ = object.supplier;
+  urgent_offer_count_ = kMaxMemberCount;
+}
+
+// The neighbours are at doubling distances in each roster, so some stay reachable when a host, rack or site is down.
+void StateFollower::finish_loading() {
+  if (std::ranges::any_of(rosters_, [](const auto& entry) { return entry.second.load->is_pending; })) return;
+  is_loading_ = false;
+  request_save();
+  std::vector<ObjectReference> fleets = get_state().list_voting_rosters();
+  if (!get_state().announcements.empty()) {
+    fleets.push_back(get_state().announcements.back().value.roster);
+  } else if (const Signed<Decision>* retirement = get_state().find_retirement()) {
+    fleets.push_back(retirement->value.roster);
+  }
+  std::set<Address> addresses;
+  for (auto& [reference, roster] : rosters_) {
+    if (!roster.load->topology) continue;
+    const std::vector<Member>& members = roster.load->topology->roster.members;
+    roster.self = inputs_.name.find_member(roster.load->topology->roster);
+    if (!roster.self || std::ranges::count(fleets, reference) == 0) continue;
+    for (size_t distance = 1; distance < members.size(); distance *= 2) {
+      addresses.insert(members[(*roster.self + distance) % members.size()].address);
+      addresses.insert(members[(*roster.self + members.size() - distance) % members.size()].address);
+    }
+  }
+  neighbours_.assign(addresses.begin(), addresses.end());
+}
+
+}  // namespace treecast

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <deque>
+
+#include "protocol/receiver/receiver_name.h"
+#include "protocol/state/digest_fetcher.h"
+#include "protocol/state/state_copy.h"
+#include "protocol/state/state_store.h"
+
+namespace treecast {
+
+/// A member's copy of one DesiredState. Exchanges it with the member's neighbours, keeps the rosters that it names,
+/// and has it applied to the disk and stored.
+class StateFollower {
+ public:
+  struct Inputs {
+    Environment& environment;
+    const ReceiverName& name;
+    const Verifier& verifier;
+    StateStore& store;
+  };
+
+  StateFollower(const Inputs& inputs, DesiredState stored);
+  StateFollower(const StateFollower&) = delete;
+  StateFollower& operator=(const StateFollower&) = delete;
+
+  /// `announcement` must be verified.
+  void add_announcement(const Signed<Announcement>& announcement);
+  /// Keeps revocations, which outlive their key.
+  void remove_untrusted_entries();
+  void handle_offer(const StateOffer& offer, const Address& source_address, TimePoint now);
+  /// Returns the encoded record or roster with this digest, or nullptr.
+  const Bytes* find_object(const Digest& digest) const;
+  void send_offer(const Address& address) const { copy_.send_offer(address); }
+  /// Returns true if the results of the functions below may have changed.
+  bool poll(Duration offer_interval, PollTimer& timer);
+  /// Completes `goal` with the record's labels and generations, applies it and stores the record.
+  void save_state(VersionGoal goal);
+
+  const DesiredState& get_state() const { return copy_.get_state(); }
+  /// Returns nullopt while the roster is unknown, and if it lacks this member.
+  std::optional<MemberIndex> find_own_index(const ObjectReference& roster) const;
+  /// Unset until the first save_state() has finished.
+  const std::optional<StoredVersions>& get_stored_versions() const { return stored_versions_; }
+  /// True once, if the record or a roster has changed or a retry is due, and no save is pending.
+  bool take_save_request() { return !is_saving_ && !is_loading_ && std::exchange(needs_save_, false); }
+  void request_save() { needs_save_ = has_changed_ = true; }
+  /// Has no members and no label.
+  Vote get_vote() const;
+
+ private:
+  struct KnownRoster {
+    Announcement announcement;  ///< Names the roster and its plan.
+    std::shared_ptr<const TopologyLoad> load;
+    std::optional<MemberIndex> self;
+  };
+
+  void record_change(const ObjectReference& previous);
+  void record_merged(const ObjectReference& reference);
+  void accept_object(const FetchedObject& object);
+  void finish_loading();
+
+  const Inputs inputs_;
+  StateCopy copy_;
+  DigestFetcher fetcher_{inputs_.environment};
+  std::deque<ObjectReference> merged_references_;  ///< Recent records that have nothing new for this member.
+  std::map<ObjectReference, KnownRoster> rosters_;
+  std::optional<Address> roster_supplier_;
+  bool is_loading_ = false;
+
+  std::vector<Address> neighbours_;
+  size_t next_neighbour_index_ = inputs_.environment.generate_random();
+  size_t urgent_offer_count_ = 3;  ///< A member that starts asks several neighbours, because some may be down.
+  TimePoint offer_time_ = kInfinitePast;
+
+  bool has_changed_ = true;
+  bool needs_save_ = true;
+  bool is_saving_ = false;
+  ObjectReference durable_reference_;
+  std::vector<Signature> applied_labels_;
+  std::optional<StoredVersions> stored_versions_;
+  TimePoint retry_time_ = kInfinitePast;
+};
+
+}  // namespace treecast

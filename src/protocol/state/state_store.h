@@ -1,0 +1,63 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "protocol/log_store.h"
+#include "wire/desired_state.h"
+
+namespace treecast {
+
+/// What a dataset's record requires of one member's stored versions.
+struct VersionGoal {
+  struct Target {
+    TransferIdentity transfer;
+    uint64_t generation = 0;
+
+    bool operator==(const Target&) const = default;
+  };
+
+  std::vector<LabelEntry> new_labels;
+  /// The newest first. The first that is stored becomes current, unless the current version has a later generation.
+  std::vector<Target> targets;
+  /// The latest generations of announced transfers. A stored version has the one of its publication.
+  std::map<TransferId, uint64_t> generations;
+  uint64_t retirement_generation = 0;  ///< Zero if no retirement applies to this member.
+  /// The labels of the running transfers. Without any, a retirement also removes the dataset's directory.
+  std::vector<std::string> running_labels;
+
+  bool operator==(const VersionGoal&) const = default;
+};
+
+/// The stored versions after a VersionGoal was applied.
+struct StoredVersions {
+  std::optional<VersionGoal::Target> current;
+  std::vector<TransferId> transfer_ids;
+  bool has_held_version = false;     ///< A job holds a retired version, so the goal must be applied again later.
+  std::optional<std::string> error;  ///< Set if the goal is not applied, or the record is not durable.
+};
+
+struct LocalLabel {
+  std::optional<LabelState> state;  ///< Unset if the member abstains.
+  bool is_current = false;
+  bool has_dataset = false;
+};
+
+/// A receiver's desired-state records. Callbacks run later, on the event loop.
+class StateStore {
+ public:
+  virtual ~StateStore() = default;
+
+  /// Called once, at start-up; may block.
+  virtual std::vector<DesiredState> load_states() = 0;
+  /// Applies `goal`, and then makes `state` durable. One call per name may be pending.
+  virtual void save_state(DesiredState state, VersionGoal goal, std::function<void(StoredVersions)> callback) = 0;
+  /// `label` may be empty.
+  virtual void load_label(const std::string& dataset, const std::string& label,
+                          std::function<void(LocalLabel)> callback) = 0;
+  /// Like ReplicaStore::load_topology(), for the roster and the plan of `announcement`.
+  virtual std::shared_ptr<const TopologyLoad> load_roster(const Announcement& announcement,
+                                                          std::optional<Bytes> fetched_roster) = 0;
+};
+
+}  // namespace treecast

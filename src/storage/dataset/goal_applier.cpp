@@ -1,0 +1,76 @@
+#include "storage/dataset/goal_applier.h"
+
+#include "storage/dataset/version_cleaner.h"
+#include "storage/dataset/version_publisher.h"
+#include "storage/fs/file_operations.h"
+
+namespace treecast {
+
+GoalApplier::GoalApplier(FileSystem& file_system, const Path& data_directory, const std::string& name, VersionGoal goal)
+    : file_system_(file_system), data_directory_(data_directory), name_(name), goal_(std::move(goal)) {}
+
+bool GoalApplier::withdraw_versions() const {
+  for (const LabelEntry& entry : goal_.new_labels) get_register(entry.label).withdraw_contradicted_version(entry);
+  if (goal_.retirement_generation == 0) return false;
+  std::vector<std::string> labels = file_system_.list_directory(layout_.get_versions_directory());
+  std::erase_if(labels, [&](const std::string& label) {
+    if (!is_valid_label(label)) return true;
+    const std::optional<PublishedVersion> version = catalog_.find_version(name_, label);
+    return version ? get_generation(version->record) >= goal_.retirement_generation
+                   : std::ranges::count(goal_.running_labels, label) > 0;
+  });
+  for (const std::string& label : labels) get_register(label).withdraw_version();
+  VersionCleaner cleaner(file_system_, data_directory_, {.name = name_});
+  bool has_held_version = false;
+  for (const std::string& label : labels) {
+    cleaner.retire_version(label);
+    has_held_version |= file_system_.get_status(layout_.get_version_directory(label)).has_value();
+  }
+  if (!goal_.running_labels.empty()) return has_held_version;
+  cleaner.retire_logs(0);
+  return has_held_version || !file_system_.list_directory(layout_.get_logs_directory()).empty();
+}
+
+void GoalApplier::switch_current_version() const {
+  const std::optional<PublishedVersion> current = catalog_.find_version(name_, std::nullopt);
+  for (const VersionGoal::Target& target : goal_.targets) {
+    const auto version = catalog_.find_usable_version(name_, target.transfer.version);
+    if (!version || version->record.transfer.id != target.transfer.id) continue;
+    const bool is_restored = version->is_current && version->record.sequence_number == 0;
+    if (current && !is_restored && get_generation(current->record) >= target.generation) return;
+    // The record of the current version is damaged, and its transfer is going to restore it.
+    const auto is_current = [&](const std::string& label) { return catalog_.is_current(name_, label); };
+    if (!current && std::ranges::any_of(goal_.running_labels, is_current)) return;
+    VersionRecord record = version->record;
+    record.generation = std::max(record.generation, target.generation);
+    return VersionPublisher(file_system_, data_directory_, record.transfer).activate_version(record, std::nullopt);
+  }
+}
+
+void GoalApplier::store_bindings() const {
+  for (const LabelEntry& entry : goal_.new_labels) get_register(entry.label).apply_binding(entry);
+}
+
+void GoalApplier::remove_empty_dataset() const {
+  if (goal_.retirement_generation > 0 && goal_.running_labels.empty() &&
+      file_system_.list_directory(layout_.get_versions_directory()).empty() &&
+      file_system_.list_directory(layout_.get_logs_directory()).empty()) {
+    remove_recursively(file_system_, layout_.get_root());
+  }
+}
+
+StoredVersions GoalApplier::list_stored_versions() const {
+  StoredVersions versions;
+  for (const PublishedVersion& version : catalog_.list_versions(name_)) {
+    versions.transfer_ids.push_back(version.record.transfer.id);
+    if (version.is_current) versions.current = {version.record.transfer, get_generation(version.record)};
+  }
+  return versions;
+}
+
+uint64_t GoalApplier::get_generation(const VersionRecord& record) const {
+  const auto announced = goal_.generations.find(record.transfer.id);
+  return std::max(record.generation, announced == goal_.generations.end() ? 0 : announced->second);
+}
+
+}  // namespace treecast

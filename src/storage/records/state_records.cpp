@@ -1,0 +1,149 @@
+#include "storage/records/state_records.h"
+
+#include "storage/dataset/goal_applier.h"
+#include "storage/dataset/state_file.h"
+#include "storage/dataset/trash_collector.h"
+#include "storage/fs/io_error.h"
+
+namespace treecast {
+namespace {
+
+/// An unreadable file is treated like a damaged one, so that it cannot keep the receiver from starting.
+template <typename T>
+std::optional<T> try_load_record(FileSystem& file_system, const Path& path) try {
+  return load_record<T>(file_system, path);
+} catch (const IoError&) {
+  return std::nullopt;
+}
+
+}  // namespace
+
+/// One call of save_state(). Its jobs run one after another.
+struct StateRecords::Update {
+  DesiredState state;
+  GoalApplier applier;
+  TrashCollector trash_collector;
+  std::function<void(StoredVersions)> callback;
+  StoredVersions versions;
+  std::optional<std::string> first_error;
+
+  /// A failed step does not prevent the later ones, which may free the space that it lacked.
+  void run_step(const auto& step) try { step(); } catch (const Error& error) {
+    if (!first_error) first_error = error.what();
+  }
+};
+
+StateRecords::StateRecords(FileSystem& file_system, Path data_directory, const Executors& executors,
+                           TransferRecords transfers)
+    : file_system_(file_system),
+      data_directory_(std::move(data_directory)),
+      executors_(executors),
+      transfers_(std::move(transfers)) {}
+
+std::vector<DesiredState> StateRecords::load_all() const {
+  std::map<std::string, DesiredState> states;
+  const Path directory = get_state_directory(data_directory_);
+  for (const std::string& slot_name : file_system_.list_directory(directory)) {
+    const auto state = try_load_record<DesiredState>(file_system_, directory / slot_name);
+    if (state && state->get_slot_name() == slot_name) states[slot_name] = *state;
+  }
+  for (const std::string& name : file_system_.list_directory(data_directory_ / "bindings")) {
+    DesiredState bindings{.name = name};
+    if (!is_valid_label(name) || !states.try_emplace(bindings.get_slot_name(), bindings).second) continue;
+    for (const std::string& label : file_system_.list_directory(data_directory_ / "bindings" / name)) {
+      const auto binding =
+          try_load_record<Signed<LabelBinding>>(file_system_, data_directory_ / "bindings" / name / label);
+      if (binding && is_valid_label(label)) bindings.labels.push_back({*binding, label});
+    }
+    states[bindings.get_slot_name()].merge(bindings);
+  }
+  for (const StoredTransfer& transfer : transfers_.load_all()) {
+    const Signed<Announcement>& announcement = transfer.announcement;
+    Signed<Decision> retirement{{}, announcement.bytes, announcement.signature, SignedFormat::kVersion1};
+    if (retirement.finish_decoding() != DecodeStatus::kOk) continue;
+    DesiredState& state = states[retirement.value.slot_name];
+    state.name = announcement.value.transfer.name;
+    state.merge({.decisions = {retirement}});
+  }
+  std::vector<DesiredState> result;
+  result.reserve(states.size());
+  for (auto& entry : states) result.push_back(std::move(entry.second));
+  return result;
+}
+
+void StateRecords::save_state(DesiredState state, VersionGoal goal, std::function<void(StoredVersions)> callback) {
+  const std::string name = state.name;
+  const std::shared_ptr<Update> update(new Update{std::move(state),
+                                                  {file_system_, data_directory_, name, std::move(goal)},
+                                                  {file_system_, {data_directory_, name}},
+                                                  std::move(callback)});
+  update->state.kind == TransferKind::kStream ? write_record(update) : apply_goal(update);
+}
+
+void StateRecords::apply_goal(const std::shared_ptr<Update>& update) {
+  const uint64_t retirement_generation = update->applier.get_goal().retirement_generation;
+  const auto apply = [update, retirement_generation, transfers = transfers_] {
+    bool has_held_version = false;
+    if (retirement_generation > 0) {
+      update->run_step([&] { transfers.remove_transfer({.name = update->state.name}, retirement_generation); });
+    }
+    update->run_step([&] { has_held_version = update->applier.withdraw_versions(); });
+    update->run_step([&] { update->applier.switch_current_version(); });
+    update->run_step([&] { update->applier.store_bindings(); });
+    update->run_step([&] { update->versions = update->applier.list_stored_versions(); });
+    update->versions.has_held_version = has_held_version;
+  };
+  jobs_.submit(executors_.sync, apply, [this, update, retirement_generation] {
+    if (retirement_generation == 0) return write_record(update);
+    // The pending writes of a retired transfer finish first.
+    jobs_.submit(
+        executors_.write, [] {}, [this, update] { empty_trash(update); });
+  });
+}
+
+void StateRecords::empty_trash(const std::shared_ptr<Update>& update) {
+  const auto remove_dataset = [update] { update->run_step([&] { update->applier.remove_empty_dataset(); }); };
+  jobs_.submit(
+      executors_.background, [update] { return update->trash_collector.delete_batch(); },
+      [this, update, remove_dataset](bool has_more) {
+        if (has_more) return empty_trash(update);
+        jobs_.submit(executors_.sync, remove_dataset, [this, update] { write_record(update); });
+      });
+}
+
+// Not on the sync executor, where it would delay the publication that follows a commit.
+void StateRecords::write_record(const std::shared_ptr<Update>& update) {
+  const auto write = [update, &file_system = file_system_, directory = get_state_directory(data_directory_)] {
+    update->run_step([&] {
+      const Path path = directory / update->state.get_slot_name();
+      const Bytes bytes = encode_record(update->state);
+      if (update->state.empty()) return;
+      if (read_file(file_system, path) == bytes) return file_system.sync_directory(directory);
+      if (!file_system.get_status(path)) create_directories(file_system, directory);
+      replace_file(file_system, path, bytes);
+    });
+  };
+  jobs_.submit(executors_.background, write, [update] {
+    update->versions.error = update->first_error;
+    update->callback(update->versions);
+  });
+}
+
+void StateRecords::load_label(const std::string& dataset, const std::string& label,
+                              std::function<void(LocalLabel)> callback) {
+  const auto load = [&file_system = file_system_, directory = data_directory_, dataset, label] {
+    LocalLabel result;
+    try {
+      result.has_dataset = file_system.get_status(DatasetLayout(directory, dataset).get_root()).has_value();
+      if (label.empty()) return result;
+      result.is_current = Catalog(file_system, directory).is_current(dataset, label);
+      result.state = LabelRegister(file_system, directory, dataset, label).apply_binding(std::nullopt);
+    } catch (const Error&) {
+      // The member abstains.
+    }
+    return result;
+  };
+  jobs_.submit(executors_.sync, load, std::move(callback));
+}
+
+}  // namespace treecast

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "protocol/state/state_store.h"
+#include "storage/common/job_scope.h"
+#include "storage/records/transfer_records.h"
+
+namespace treecast {
+
+/// A receiver's desired-state records on disk. See StateStore for the functions.
+class StateRecords {
+ public:
+  StateRecords(FileSystem& file_system, Path data_directory, const Executors& executors, TransferRecords transfers);
+
+  /// A record that is damaged, or that an earlier release did not write, is rebuilt from the stored bindings.
+  std::vector<DesiredState> load_all() const;
+  void save_state(DesiredState state, VersionGoal goal, std::function<void(StoredVersions)> callback);
+  void load_label(const std::string& dataset, const std::string& label, std::function<void(LocalLabel)> callback);
+
+ private:
+  struct Update;
+
+  void apply_goal(const std::shared_ptr<Update>& update);
+  void empty_trash(const std::shared_ptr<Update>& update);
+  void write_record(const std::shared_ptr<Update>& update);
+
+  FileSystem& file_system_;
+  const Path data_directory_;
+  const Executors executors_;
+  const TransferRecords transfers_;
+  JobScope jobs_{[](const std::exception_ptr&) {}};
+};
+
+}  // namespace treecast

@@ -1,0 +1,80 @@
+#pragma once
+
+// The desired-state record of a dataset or stream. docs/desired-state.md explains it.
+
+#include "wire/announcement.h"
+
+namespace treecast {
+
+enum class DecisionKind : uint8_t {
+  kProposedRoster,  ///< Majorities are counted in `roster` as well.
+  kRoster,          ///< `roster` replaces all rosters of lower generations.
+  kRetirement,      ///< The members of `roster` remove the versions of lower generations.
+  kMaxValue = kRetirement
+};
+
+struct Decision {
+  static constexpr std::string_view kSignatureContext = "treecast decision 2";
+  /// Release 0.2.0 signed a retirement as an announcement without a version label.
+  static constexpr std::string_view kVersion1SignatureContext = Announcement::kSignatureContext;
+
+  std::string slot_name;
+  DecisionKind kind = DecisionKind::kProposedRoster;
+  uint64_t generation = 0;
+  ObjectReference roster;
+  PlanParameters plan;  ///< Lets a member share the Topology of its transfer.
+
+  bool decode_version1(ByteView bytes);
+  void visit_fields(auto& visit) { visit(slot_name, kind, generation, roster, plan); }
+};
+
+struct LabelEntry : Signed<LabelBinding> {
+  std::string label;  ///< Unsigned; LabelBinding::label_hash authenticates it.
+
+  bool is_revocation() const { return value.state == BindingState::kRevoked; }
+  bool operator==(const LabelEntry& other) const { return signature == other.signature; }
+  void visit_fields(auto& visit) { visit(bytes, signature, format, label); }
+};
+
+/// A set of entries, each signed by a sender. Merging takes the union and drops the entries that others replace, so its
+/// result depends on neither order nor repetition. Each list is sorted, the newest entry first.
+struct DesiredState {
+  static constexpr size_t kMaxCanaryCount = 16;
+  /// Members keep older bindings in their LabelRegister. Revocations have no limit.
+  static constexpr size_t kMaxBindingCount = 64;
+
+  TransferKind kind = TransferKind::kDataset;
+  std::string name;
+  /// A dataset's concluded canaries, followed by its fleet-wide version. A stream's latest announcement.
+  std::vector<Signed<Announcement>> announcements;
+  std::vector<Signed<Decision>> decisions;
+  std::vector<LabelEntry> labels;
+
+  /// Returns the entries that `announcement` implies, which may be none.
+  static DesiredState from_announcement(const Signed<Announcement>& announcement);
+
+  /// The entries of `other` must be authentic.
+  void merge(const DesiredState& other);
+  /// Returns the entries of `other` that this record neither has nor replaces, whichever key has signed them.
+  DesiredState find_missing_entries(DesiredState other) const;
+  /// Removes the entries of other names, and those that `verifier` does not accept.
+  void remove_invalid_entries(const Verifier& verifier);
+
+  bool empty() const { return announcements.empty() && decisions.empty() && labels.empty(); }
+  std::string get_slot_name() const { return TransferIdentity{.kind = kind, .name = name}.get_slot_name(); }
+  const Announcement* find_fleet_announcement() const;
+  const Signed<Decision>* find_retirement() const;
+  /// The roster decision of the highest generation.
+  const Decision* find_latest_roster() const;
+  /// The rosters in each of which a majority is counted.
+  std::vector<ObjectReference> list_voting_rosters() const;
+  bool is_revoked(const std::string& label) const;
+  /// A dataset's announcements of lower generations are superseded for every member.
+  uint64_t get_min_generation() const;
+  /// True if the label of `announcement` was revoked, or was committed to other contents later.
+  bool is_withdrawn(const Announcement& announcement) const;
+
+  void visit_fields(auto& visit) { visit(kind, name, announcements, decisions, labels); }
+};
+
+}  // namespace treecast

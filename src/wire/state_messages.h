@@ -1,0 +1,43 @@
+#pragma once
+
+// The messages about a DesiredState. They belong to no transfer.
+
+#include "wire/name_hash.h"
+#include "wire/summary.h"
+
+namespace treecast {
+
+/// "My record has this digest." The recipient fetches the record unless it has merged it before.
+struct StateOffer {
+  TransferKind kind = TransferKind::kDataset;
+  std::string name;
+  ObjectReference state;
+  bool is_reply = false;
+
+  void visit_fields(auto& visit) { visit(kind, name, state, is_reply); }
+};
+
+/// Sender to a member whose vote no report carries.
+struct VoteRequest {
+  uint64_t token = 0;
+  TransferKind kind = TransferKind::kDataset;
+  std::string name;
+  std::string label;  ///< May be empty.
+  NameHash recipient_name;
+
+  void visit_fields(auto& visit) { visit(Fixed{token}, kind, name, label, recipient_name); }
+};
+
+struct VoteReply {
+  uint64_t token = 0;
+  std::optional<Vote> vote;    ///< Without members. Unset if the member has another name.
+  std::optional<Fault> fault;  ///< The member has another name, or cannot apply or store its record.
+  bool is_current = false;     ///< The label is that of the member's current version.
+  bool has_dataset = false;
+  /// For a request without a label: the member's latest announcement, if its record lacks it.
+  std::optional<Signed<Announcement>> unfinished;
+
+  void visit_fields(auto& visit) { visit(Fixed{token}, vote, fault, is_current, has_dataset, unfinished); }
+};
+
+}  // namespace treecast

@@ -1,0 +1,376 @@
+"""No later command, absence or roster change undoes an operator's decision about a dataset."""
+
+import time
+
+import pytest
+from support import DATASET, generate_source, probe_gate, push_dataset, start_slow_push, wait_for_version
+
+from tools.testbed.datasets import hash_files, invert_bytes
+from tools.testbed.nodes import run_treecast
+from tools.testbed.polling import wait_until
+from tools.testbed.processes import get_binary_path
+from tools.testbed.removal import remove_path
+from tools.testbed.spec import DataPath
+
+EJECT_SOON = ("--eject-after", "3s")
+# Exceeds the 5 s for which a sender with a majority waits for the other members.
+DEADLINE = ("--deadline", "9s")
+REFUSAL_EXIT_CODES = (1, 2)
+
+
+@pytest.fixture
+def start_fleet(start_cluster):
+    def start(receiver_count=3, kept_version_count=5):
+        options = ("--keep-versions", str(kept_version_count))
+        return start_cluster(receiver_count, data_path=DataPath.LOOPBACK, receiver_options=options)
+
+    return start
+
+
+def generate_small_source(cluster, seed):
+    return generate_source(cluster, 50_000, seed)
+
+
+def push_versions(cluster, count):
+    """Delivers v1, v2, ... to the whole roster, and returns their sources."""
+    sources = [generate_small_source(cluster, number) for number in range(1, count + 1)]
+    for number, source in enumerate(sources, 1):
+        cluster.start_send(source, DATASET, "--version", f"v{number}").wait_for_report()
+    return sources
+
+
+def start_operation(cluster, command, *options, state_name="state"):
+    arguments = [command, "--dataset", DATASET, *options]
+    return cluster.start_sender(DATASET, arguments, state_directory=cluster.directory / state_name)
+
+
+def run_operation(cluster, command, *options, state_name="state", expected_exit_code=0):
+    return start_operation(cluster, command, *options, state_name=state_name).wait_for_report(expected_exit_code, 60)
+
+
+def start_reload(cluster, sender, members):
+    cluster.write_roster(members)
+    command = [get_binary_path(), "reload", DATASET, "--state-dir", sender.state_directory]
+    return cluster.start_process("reload", command)
+
+
+def select_members(*receivers):
+    return [word for receiver in receivers for word in ("--only", f"name={receiver.name}")]
+
+
+def kill_receivers(receivers):
+    for receiver in receivers:
+        receiver.kill()
+
+
+def wipe_receivers(cluster, receivers):
+    kill_receivers(receivers)
+    for receiver in receivers:
+        remove_path(receiver.data_directory)
+    cluster.start_receivers(receivers)
+
+
+def get_current_label(receiver):
+    directory = receiver.get_current_directory(DATASET)
+    return directory.resolve().name if directory.exists() else None
+
+
+def wait_for_current_label(receiver, label):
+    wait_until(lambda: get_current_label(receiver) == label, f"the current version of {receiver.name} is {label}", 30)
+
+
+def wait_for_closed_gate(receiver, label):
+    wait_until(lambda: probe_gate(receiver, label) == 1, f"{receiver.name} has closed the gate of {label}", 30)
+
+
+def test_removing_absent_holders_from_the_roster_does_not_free_their_label(start_fleet):
+    cluster = start_fleet(5)
+    holders, others = cluster.receivers[:3], cluster.receivers[3:]
+    push_versions(cluster, 1)
+    kill_receivers(others)
+    source, other_source = generate_small_source(cluster, 2), generate_small_source(cluster, 3)
+    run_operation(cluster, "send", source, "--version", "v2", *EJECT_SOON, expected_exit_code=3)
+    kill_receivers(holders)
+    cluster.start_receivers(others)
+    sender = start_operation(cluster, "send", other_source, "--version", "v2", *DEADLINE, state_name="other-state")
+    wait_until(sender.get_status, "the sender is running")
+
+    start_reload(cluster, sender, [holders[-1], *others])
+
+    assert sender.wait_for_exit(60) == 1
+    assert [probe_gate(receiver, "v2") for receiver in others] == [1, 1]
+    cluster.start_receivers(holders)
+    cluster.write_roster(cluster.receivers)
+    push_dataset(cluster, source, "--version", "v2")
+
+
+def test_inventory_fails_if_the_expected_label_has_two_checksums(start_fleet):
+    cluster = start_fleet(2)
+    for seed, receiver in enumerate(cluster.receivers):
+        cluster.write_roster([receiver])
+        source = generate_small_source(cluster, seed)
+        run_operation(cluster, "send", source, "--version", "v1", state_name=f"state-{seed}")
+    cluster.write_roster(cluster.receivers)
+    options = ("--roster", cluster.roster_path, "--key", cluster.key_directory / "receiver.key")
+
+    assert run_treecast("inventory", DATASET, *options, "--expect", "v1").returncode == 1
+
+
+def test_files_of_a_held_version_stay_until_the_job_ends_although_its_label_is_rebound(start_fleet):
+    cluster = start_fleet()
+    *others, holder = cluster.receivers
+    (source,) = push_versions(cluster, 1)
+    released = cluster.directory / "released"
+    script = f'echo "$TREECAST_PATH"; until [ -e {released} ]; do sleep 0.1; done'
+    command = [get_binary_path(), "wait", DATASET, "--version", "v1", "--data-dir", holder.data_directory]
+    job = cluster.start_process("job", [*command, "--", "sh", "-c", script])
+    held_directory = cluster.directory / wait_until(job.read_output, "the job holds v1").strip()
+    holder.kill()
+    wipe_receivers(cluster, others)
+    other_source = generate_small_source(cluster, 2)
+    options = (other_source, "--version", "v1", *EJECT_SOON)
+    checksum = run_operation(cluster, "send", *options, state_name="other-state", expected_exit_code=3)["checksum"]
+
+    cluster.start_receivers([holder])
+
+    gate_options = ("wait", DATASET, "--checksum", checksum, "--timeout")
+    holder.run_command(*gate_options, "5s")
+    assert hash_files(held_directory) == hash_files(source)
+    wait_until(lambda: probe_gate(holder, "v1") in (1, 3), "the holder, which was ejected, has closed its gate")
+    released.touch()
+    assert holder.run_command(*gate_options, "60s").returncode == 0
+    assert cluster.find_wrong_copies(other_source, DATASET) == {}
+
+
+@pytest.mark.parametrize("command, expected_label", [("send", "v4"), ("rollback", "v1"), ("retire", None)])
+def test_reload_does_not_revive_a_superseded_sender(start_fleet, command, expected_label):
+    cluster = start_fleet(4)
+    push_versions(cluster, 2)
+    old_sender, _ = start_slow_push(cluster, 5, "--version", "v3", seed=3)
+    old_sender.pause()
+    options = ["--version", expected_label] if expected_label else []
+    options += [generate_small_source(cluster, 4)] if command == "send" else []
+    run_operation(cluster, command, *options, state_name="other-state")
+    kill_receivers(cluster.receivers)
+    old_sender.resume()
+
+    reload = start_reload(cluster, old_sender, cluster.receivers[:-1])
+    deadline = time.monotonic() + 3  # `reload` may wait for the members.
+    wait_until(lambda: not reload.is_running() or time.monotonic() > deadline, "the sender has read the roster")
+    cluster.start_receivers()
+
+    assert "a newer sender has taken over" in old_sender.wait_for_report(1, 60)["error"]
+    for receiver in cluster.receivers:
+        assert (get_current_label(receiver), probe_gate(receiver, "v3")) == (expected_label, 1)
+
+
+def cancel_push(cluster):
+    sender, _ = start_slow_push(cluster, 20, "--version", "v3", seed=3)
+    run_treecast("cancel", DATASET, "--state-dir", sender.state_directory).check_returncode()
+    sender.wait_for_report(1)
+
+
+def push_conflicting_version(cluster):
+    options = (generate_small_source(cluster, 3), "--version", "v2")
+    assert start_operation(cluster, "send", *options, state_name="other-state").wait_for_exit(60) in REFUSAL_EXIT_CODES
+
+
+def push_canary(cluster):
+    options = ("--version", "v3", *select_members(cluster.receivers[0]))
+    run_operation(cluster, "send", generate_small_source(cluster, 3), *options)
+
+
+@pytest.mark.parametrize("run_later_push", [cancel_push, push_conflicting_version, push_canary])
+@pytest.mark.parametrize("command, expected_label", [("rollback", "v1"), ("retire", None)])
+def test_later_push_does_not_hide_a_decision_from_absent_members(start_fleet, command, expected_label, run_later_push):
+    cluster = start_fleet()
+    _, wiped, absent = cluster.receivers
+    push_versions(cluster, 2)
+    absent.kill()
+    options = ["--version", expected_label] if expected_label else []
+    run_operation(cluster, command, *options, *EJECT_SOON, expected_exit_code=3)
+    run_later_push(cluster)
+
+    wipe_receivers(cluster, [wiped])
+    cluster.start_receivers([absent])
+
+    for receiver in (absent, wiped):
+        wait_for_current_label(receiver, expected_label)
+        (wait_for_version if expected_label else wait_for_closed_gate)(receiver, "v1")
+
+
+def test_retirement_reaches_a_member_that_also_missed_the_next_push(start_fleet):
+    cluster = start_fleet()
+    absent = cluster.receivers[-1]
+    push_versions(cluster, 2)
+    absent.kill()
+    run_operation(cluster, "retire", *EJECT_SOON, expected_exit_code=3)
+    source = generate_small_source(cluster, 3)
+    run_operation(cluster, "send", source, "--version", "v3", *EJECT_SOON, expected_exit_code=3)
+
+    cluster.start_receivers([absent])
+
+    wait_for_version(absent, "v3")
+    assert (probe_gate(absent, "v1"), probe_gate(absent, "v2")) == (1, 1)
+
+
+def test_revocation_reaches_a_member_that_was_off_the_roster(start_fleet):
+    cluster = start_fleet()
+    *others, returning = cluster.receivers
+    push_versions(cluster, 2)
+    returning.kill()
+    cluster.write_roster(others)
+    run_operation(cluster, "revoke", "--version", "v1")
+    cluster.write_roster(cluster.receivers)
+    cluster.start_receivers([returning])
+
+    push_dataset(cluster, generate_small_source(cluster, 3), "--version", "v3")
+
+    assert (probe_gate(returning, "v1"), probe_gate(returning, "v2")) == (1, 0)
+
+
+def push_and_revoke_canary(cluster, *options):
+    """Sends a canary to the first member, and revokes it from another state directory. Returns its source and label."""
+    source = generate_small_source(cluster, 2)
+    label = run_operation(cluster, "send", source, *options, *select_members(cluster.receivers[0]))["version"]
+    run_operation(cluster, "revoke", "--version", label, state_name="other-state")
+    return source, label
+
+
+@pytest.mark.parametrize("command", ["send", "rollback"])
+def test_new_members_do_not_publish_a_generated_label_that_another_sender_revoked(start_fleet, command):
+    cluster = start_fleet(5)
+    cluster.write_roster(cluster.receivers[:3])
+    push_versions(cluster, 1)
+    source, label = push_and_revoke_canary(cluster)
+    cluster.write_roster(cluster.receivers)
+
+    options = [source] if command == "send" else ["--version", label]
+    sender = start_operation(cluster, command, *options, *EJECT_SOON)
+
+    exit_code = sender.wait_for_exit(60)
+    assert [probe_gate(receiver, label) for receiver in cluster.receivers] == [1] * 5
+    assert exit_code in REFUSAL_EXIT_CODES and "revoked" in sender.read_log()
+
+
+@pytest.mark.parametrize("label_options", [(), ("--version", "v2")])
+def test_member_returns_to_the_fleet_wide_version_when_its_canary_is_revoked(start_fleet, label_options):
+    cluster = start_fleet()
+    canary = cluster.receivers[0]
+    (source,) = push_versions(cluster, 1)
+
+    _, label = push_and_revoke_canary(cluster, *label_options)
+
+    assert probe_gate(canary, label) == 1
+    wait_for_current_label(canary, "v1")
+    assert cluster.find_wrong_copies(source, DATASET) == {}
+
+
+@pytest.mark.parametrize("state_name, label_options", [("state", ("--version", "v3")), ("other-state", ())])
+def test_revoked_content_needs_allow_revoked_under_any_label(start_fleet, state_name, label_options):
+    cluster = start_fleet()
+    _, bad_source = push_versions(cluster, 2)
+    run_operation(cluster, "rollback", "--version", "v1")
+    run_operation(cluster, "revoke", "--version", "v2")
+
+    sender = start_operation(cluster, "send", bad_source, *label_options, state_name=state_name)
+
+    assert sender.wait_for_exit(60) == 2 and "--allow-revoked" in sender.read_log()
+    assert [get_current_label(receiver) for receiver in cluster.receivers] == ["v1"] * 3
+    sender = start_operation(cluster, "send", bad_source, "--version", "v2", "--allow-revoked", state_name=state_name)
+    assert sender.wait_for_exit(60) in REFUSAL_EXIT_CODES
+    report = run_operation(cluster, "send", bad_source, *label_options, "--allow-revoked", state_name=state_name)
+    wipe_receivers(cluster, cluster.receivers[:1])
+    for receiver in cluster.receivers:
+        wait_for_version(receiver, report["version"])
+        assert probe_gate(receiver, "v2") == 1
+
+
+@pytest.mark.parametrize("is_wiped", [False, True])
+def test_canaries_can_be_rolled_back_to_the_fleet_wide_version(start_fleet, is_wiped):
+    cluster = start_fleet(kept_version_count=2)
+    canary = cluster.receivers[0]
+    (source,) = push_versions(cluster, 1)
+    for number in (2, 3):
+        options = ("--version", f"v{number}", *select_members(canary))
+        run_operation(cluster, "send", generate_small_source(cluster, number), *options)
+    if is_wiped:
+        wipe_receivers(cluster, [canary])
+    else:
+        assert probe_gate(canary, "v1") == 0
+
+    report = run_operation(cluster, "rollback", "--version", "v1", *select_members(canary), "--eject-after", "20s")
+
+    assert report["delivered"] == [canary.name] and cluster.find_wrong_copies(source, DATASET) == {}
+
+
+def test_member_with_a_damaged_vote_abstains(start_fleet):
+    cluster = start_fleet()
+    canary, voter, absent = cluster.receivers
+    absent.kill()
+    source = generate_small_source(cluster, 1)
+    run_operation(cluster, "send", source, "--version", "v1", *select_members(canary))
+    kill_receivers([canary, voter])
+    for path in voter.data_directory.rglob("*"):
+        if path.is_file() and path.stat().st_size > 0:
+            invert_bytes(path, path.stat().st_size // 2)
+    cluster.start_receivers([voter, absent])
+
+    options = (generate_small_source(cluster, 2), "--version", "v1", *DEADLINE)
+    run_operation(cluster, "send", *options, state_name="other-state", expected_exit_code=1)
+
+    assert (probe_gate(voter, "v1"), probe_gate(absent, "v1")) == (1, 1)
+    cluster.start_receivers([canary])
+    push_dataset(cluster, source, "--version", "v1")
+
+
+@pytest.mark.parametrize("label_options", [(), ("--version", "v0")])
+def test_refused_rollback_leaves_the_current_version_available_to_a_wiped_member(start_fleet, label_options):
+    cluster = start_fleet()
+    label = push_dataset(cluster, generate_small_source(cluster, 0), *label_options)["version"]
+    push_versions(cluster, 1)
+    run_operation(cluster, "revoke", "--version", label, state_name="other-state")
+
+    sender = start_operation(cluster, "rollback", "--version", label)
+
+    assert sender.wait_for_exit(60) in REFUSAL_EXIT_CODES and "revoked" in sender.read_log()
+    wipe_receivers(cluster, cluster.receivers[:1])
+    wait_for_current_label(cluster.receivers[0], "v1")
+
+
+@pytest.mark.parametrize("label_options", [(), ("--version", "v0")])
+def test_rollback_without_a_majority_does_not_restore_a_revoked_version(start_fleet, label_options):
+    cluster = start_fleet()
+    *others, uninformed = cluster.receivers
+    label = push_dataset(cluster, generate_small_source(cluster, 0), *label_options)["version"]
+    push_versions(cluster, 1)
+    uninformed.kill()
+    run_operation(cluster, "revoke", "--version", label, *EJECT_SOON, state_name="other-state", expected_exit_code=3)
+    kill_receivers(others)
+    cluster.start_receivers([uninformed])
+
+    sender = start_operation(cluster, "rollback", "--version", label, *DEADLINE)
+
+    assert (sender.wait_for_exit(60), get_current_label(uninformed)) == (1, "v1")
+    cluster.start_receivers(others)
+    wait_for_closed_gate(uninformed, label)
+    assert [get_current_label(receiver) for receiver in cluster.receivers] == ["v1"] * 3
+
+
+@pytest.mark.parametrize("command, label", [("send", "v3"), ("rollback", "v1")])
+def test_roster_without_a_majority_of_the_previous_one_needs_force_roster(start_fleet, command, label):
+    cluster = start_fleet(5)
+    lost, survivors = cluster.receivers[:3], cluster.receivers[3:]
+    push_versions(cluster, 2)
+    kill_receivers(lost)
+    cluster.write_roster(survivors)
+    options = ["--version", label] + ([generate_small_source(cluster, 3)] if command == "send" else [])
+
+    sender = start_operation(cluster, command, *options, "--deadline", "4s")
+
+    assert sender.wait_for_exit(60) == 1 and "--force-roster" in sender.read_log()
+    assert [get_current_label(receiver) for receiver in survivors] == ["v2"] * 2
+    assert run_operation(cluster, command, *options, "--force-roster")["forced_roster"] is True
+    assert [get_current_label(receiver) for receiver in survivors] == [label] * 2
+    options = [generate_small_source(cluster, 4), "--version", "v4"]
+    assert not run_operation(cluster, "send", *options, state_name="other-state").get("forced_roster")
