@@ -2,6 +2,7 @@
 #include <iostream>
 
 #include "sim/fuzz/fuzz_command.h"
+#include "sim/scale/decisions_command.h"
 #include "sim/scale/run_command.h"
 #include "sim/score/score_command.h"
 
@@ -11,6 +12,7 @@ int main(int argc, char** argv) {
   application.require_subcommand(1);
   int exit_code = 0;
   treecast::sim::add_run_command(application, exit_code);
+  treecast::sim::add_decisions_command(application, exit_code);
   treecast::sim::add_score_command(application, exit_code);
   treecast::sim::add_fuzz_command(application, exit_code);
   try {

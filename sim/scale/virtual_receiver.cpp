@@ -46,6 +46,9 @@ class VirtualReplica final : public VirtualLogReader<Replica> {
   }
   void save_announcement(const Signed<Announcement>& announcement) override {
     disk_.transfer->announcement = announcement;
+    if (const auto& binding = announcement.value.binding) {
+      status_.label = {binding->value.checksum, binding, binding->value.is_final()};
+    }
   }
   void save_notice(const Signed<Notice>& notice) override { disk_.transfer->notice = notice; }
 

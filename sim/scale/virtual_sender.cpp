@@ -14,6 +14,7 @@ Announcement build_announcement(Cluster& cluster, const VirtualSenderOptions& op
                            .version = "1"};
   announcement.transfer.has_generated_label = true;
   announcement.generation = generation;
+  announcement.scope = TransferScope::kFleet;
   return cluster.complete_announcement(announcement, cluster.get_sender());
 }
 
