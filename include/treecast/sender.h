@@ -79,6 +79,21 @@ struct DatasetInput {
   bool allows_revoked = false;        ///< Accepts a source that has the contents of a revoked version.
 };
 
+struct PreviewedFile {
+  std::string path;
+  uint64_t bytes = 0;
+  uint64_t reused_bytes = 0;  ///< Of `bytes`: those that an earlier version has, or that repeat within this one.
+};
+
+/// What a push would send.
+struct SendPreview {
+  std::string version;
+  std::string checksum;     ///< In hexadecimal.
+  bool is_resumed = false;  ///< The members may already hold some or all of the bytes to send.
+  size_t member_count = 0;
+  std::vector<PreviewedFile> files;
+};
+
 struct StreamInput {
   std::string name;
   int descriptor = 0;  ///< Read until end of file. The caller keeps ownership.
@@ -103,6 +118,8 @@ class Sender {
   ~Sender();
 
   SendReport send_dataset(const DatasetInput& input);
+  /// Reads the whole source and asks the members what they keep, but changes nothing. Throws UsageError or Error.
+  SendPreview preview_dataset(const DatasetInput& input);
   SendReport send_stream(const StreamInput& input);
   /// Makes a recently delivered version current again, from the receivers' own copies.
   SendReport roll_back_dataset(const std::string& name, const std::string& version);

@@ -8,6 +8,7 @@
 #include "cli/signal_handler.h"
 #include "runtime/input_file.h"
 #include "runtime/json_codec.h"
+#include "runtime/scratch_directory.h"
 
 namespace treecast {
 namespace {
@@ -115,7 +116,7 @@ int run_demo(DemoOptions options) {
   options.cluster.site_count = std::min(options.cluster.site_count, options.cluster.receiver_count);
   if (options.work_directory.empty()) options.work_directory = fs::temp_directory_path();
 
-  const ScratchDirectory directory(options.work_directory);
+  const ScratchDirectory directory(options.work_directory / "treecast-demo");
   const fs::path source = prepare_source(options, directory.get_path());
   print_cluster_description(options.cluster);
   LocalCluster cluster(options.cluster, directory.get_path());

@@ -1,8 +1,40 @@
+#include <fmt/format.h>
+
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "cli/send_runner.h"
+#include "cli/signal_handler.h"
+#include "treecast/logging.h"
 
 namespace treecast {
+namespace {
+
+std::string format_preview(const std::string& name, const SendPreview& preview) {
+  std::string text = fmt::format("{:>14} {:>14}  FILE\n", "SENT BYTES", "REUSED BYTES");
+  uint64_t size = 0;
+  uint64_t reused_size = 0;
+  for (const PreviewedFile& file : preview.files) {
+    text +=
+        fmt::format("{:>14} {:>14}  {}\n", file.bytes - file.reused_bytes, file.reused_bytes, escape_text(file.path));
+    size += file.bytes;
+    reused_size += file.reused_bytes;
+  }
+  return text +
+         fmt::format(
+             "dry run: dataset {} version {}, {} files, {} to {} members ({}{} to send, {} reused), checksum {}\n",
+             name, preview.version, preview.files.size(), format_size(size), preview.member_count,
+             preview.is_resumed ? "resumed, so at most " : "", format_size(size - reused_size),
+             format_size(reused_size), preview.checksum);
+}
+
+int run_preview(const SenderOptions& options, const DatasetInput& input) {
+  Sender sender(options);
+  const ScopedSignalHandler signal_handler([&sender](int) { sender.stop(); }, {SIGINT, SIGTERM, SIGHUP});
+  print_output(format_preview(input.name, sender.preview_dataset(input)));
+  return kExitSuccess;
+}
+
+}  // namespace
 
 void add_send_command(CLI::App& application) {
   CLI::App& command = *application.add_subcommand("send", "Push a file or directory to every receiver of a roster");
@@ -29,8 +61,14 @@ void add_send_command(CLI::App& application) {
   command.add_flag("--allow-revoked", input->allows_revoked, "Accept a source that has a revoked version's contents");
   command.add_flag("--ignore-parent-modes", input->ignores_parent_modes,
                    "Also admit the users whom only a parent directory of the source denies");
-  add_send_action(
+  const std::shared_ptr<const SenderOptions> options = add_send_action(
       command, [input](Sender& sender) { return sender.send_dataset(*input); }, /*has_selectors=*/true);
+  command
+      .add_flag_callback(
+          "--dry-run",
+          [&command, options, input] { set_command_action(command, [=] { return run_preview(*options, *input); }); },
+          "Print the files and bytes that would be sent and reused, and change nothing")
+      ->configurable(false);
 }
 
 }  // namespace treecast

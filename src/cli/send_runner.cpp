@@ -56,7 +56,7 @@ int run_send(SendArguments arguments, const SendFunction& send) {
 
 }  // namespace
 
-void add_send_action(CLI::App& command, SendFunction send, bool has_selectors) {
+std::shared_ptr<const SenderOptions> add_send_action(CLI::App& command, SendFunction send, bool has_selectors) {
   const auto arguments = std::make_shared<SendArguments>();
   add_sender_options(command, arguments->options);
   if (has_selectors) {
@@ -69,6 +69,7 @@ void add_send_action(CLI::App& command, SendFunction send, bool has_selectors) {
   }
   add_file_option(command, "--events", arguments->events_file, "Append a JSON line per member event; - is stdout");
   set_command_action(command, [arguments, send_input = std::move(send)] { return run_send(*arguments, send_input); });
+  return {arguments, &arguments->options};
 }
 
 }  // namespace treecast

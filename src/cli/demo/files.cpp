@@ -8,8 +8,7 @@
 
 #include "cli/demo/interruption.h"
 #include "crypto/random.h"
-#include "storage/fs/file_operations.h"
-#include "storage/fs/posix_file_system.h"
+#include "treecast/error.h"
 
 namespace treecast {
 namespace {
@@ -36,22 +35,6 @@ bool have_equal_contents(const fs::path& first_path, const fs::path& second_path
 }
 
 }  // namespace
-
-ScratchDirectory::ScratchDirectory(const fs::path& parent_directory) {
-  std::string path = fs::absolute(parent_directory) / "treecast-demo-XXXXXX";
-  if (mkdtemp(path.data()) == nullptr) {
-    throw UsageError(fmt::format("cannot create a directory in {}: {}", parent_directory.c_str(), strerror(errno)));
-  }
-  path_ = path;
-}
-
-ScratchDirectory::~ScratchDirectory() {
-  try {
-    remove_recursively(get_posix_file_system(), path_);
-  } catch (const Error& error) {
-    fmt::print(stderr, "treecast: cannot delete {}: {}\n", path_.c_str(), error.what());
-  }
-}
 
 void append_to_file(const fs::path& path, std::string_view contents) {
   std::ofstream file(path, std::ios::binary | std::ios::app);

@@ -8,20 +8,6 @@
 
 namespace treecast {
 
-/// A new directory of mode 0700, deleted with its contents on destruction.
-class ScratchDirectory {
- public:
-  explicit ScratchDirectory(const std::filesystem::path& parent_directory);
-  ScratchDirectory(const ScratchDirectory&) = delete;
-  ScratchDirectory& operator=(const ScratchDirectory&) = delete;
-  ~ScratchDirectory();
-
-  const std::filesystem::path& get_path() const { return path_; }
-
- private:
-  std::filesystem::path path_;
-};
-
 /// Creates `path` if it does not exist.
 void append_to_file(const std::filesystem::path& path, std::string_view contents);
 void generate_random_file(const std::filesystem::path& path, uint64_t byte_count);

@@ -1,3 +1,5 @@
+#include "runtime/sender/dataset_input.h"
+
 #include <fmt/core.h>
 
 #include <utility>
@@ -16,22 +18,6 @@ constexpr Duration kStallMargin = 10s;
 constexpr Duration kPushSurveyTimeout = 500ms;
 constexpr Duration kRollbackSurveyTimeout = 2s;
 constexpr size_t kMaxSupplierCount = 3;
-
-DatasetRequest create_dataset_request(const DatasetInput& input) {
-  // A colon in a directory name would break search paths such as PATH.
-  std::string timestamp = format_timestamp(std::chrono::system_clock::now());
-  std::erase_if(timestamp, [](char character) { return character == ':' || character == '-'; });
-  SourceOptions options{input.exclude_lists, input.copies_links,
-                        input.ignores_parent_modes ? AccessRules::kWithoutParentModes : AccessRules::kWithParentModes};
-  options.exclude_lists.push_back(input.exclude_patterns);
-  return {.source_path = input.path,
-          .version = input.version.empty() ? std::nullopt : std::optional(input.version),
-          .default_version = timestamp,
-          .source_options = std::move(options),
-          .allows_shrink = input.allows_shrink,
-          .log_warning = [](const std::string& message) { write_log(LogSeverity::kWarning, message); },
-          .allows_revoked = input.allows_revoked};
-}
 
 std::optional<KeptLog> get_published_version(const MemberHistory& history) {
   return history.get_published_log() ? std::optional(history.get_published_log()->log) : std::nullopt;
@@ -99,7 +85,7 @@ class PushInput final : public DatasetSendInput {
       // The first answer may have arrived after the transfer was opened.
       request_.previous_version = get_published_version(history_);
       if (request_.previous_version) check_source_size(store_, request_, source_.get_manifest());
-      base_ids_ = start_imports();
+      base_ids_ = start_base_imports(history_, *store_.get_transfer());
     }
     return now;
   }
@@ -107,17 +93,6 @@ class PushInput final : public DatasetSendInput {
   bool allows_revoked_contents() const override { return request_.allows_revoked; }
 
  private:
-  std::vector<TransferId> start_imports() {
-    const TransferRecord& record = *store_.get_transfer();
-    std::vector<TransferId> ids;
-    for (const std::optional<CommonLog>& base : {history_.get_published_log(), history_.get_unfinished_log()}) {
-      if (!base || base->log.identity.id == record.identity.id) continue;
-      history_.start_import(*base, record.configuration_digest);
-      ids.push_back(base->log.identity.id);
-    }
-    return ids;
-  }
-
   DatasetRequest request_;
   const SenderStore& store_;
   MemberHistory& history_;
@@ -169,12 +144,37 @@ class RollbackSendInput final : public DatasetSendInput {
 
 }  // namespace
 
+DatasetRequest create_dataset_request(const DatasetInput& input, const MemberHistory& history) {
+  // A colon in a directory name would break search paths such as PATH.
+  std::string timestamp = format_timestamp(std::chrono::system_clock::now());
+  std::erase_if(timestamp, [](char character) { return character == ':' || character == '-'; });
+  SourceOptions options{input.exclude_lists, input.copies_links,
+                        input.ignores_parent_modes ? AccessRules::kWithoutParentModes : AccessRules::kWithParentModes};
+  options.exclude_lists.push_back(input.exclude_patterns);
+  return {.source_path = input.path,
+          .version = input.version.empty() ? std::nullopt : std::optional(input.version),
+          .default_version = timestamp,
+          .source_options = std::move(options),
+          .allows_shrink = input.allows_shrink,
+          .log_warning = [](const std::string& message) { write_log(LogSeverity::kWarning, message); },
+          .previous_version = get_published_version(history),
+          .allows_revoked = input.allows_revoked};
+}
+
+std::vector<TransferId> start_base_imports(MemberHistory& history, const TransferRecord& record) {
+  std::vector<TransferId> ids;
+  for (const std::optional<CommonLog>& base : {history.get_published_log(), history.get_unfinished_log()}) {
+    if (!base || base->log.identity.id == record.identity.id) continue;
+    history.start_import(*base, record.configuration_digest);
+    ids.push_back(base->log.identity.id);
+  }
+  return ids;
+}
+
 std::unique_ptr<SendInput> open_dataset_input(const DatasetInput& input, const InputContext& context) {
   context.history.start_survey(std::nullopt);
   context.history.wait_until_idle(TimePoint::clock::now() + kPushSurveyTimeout);
-  DatasetRequest request = create_dataset_request(input);
-  request.previous_version = get_published_version(context.history);
-  return std::make_unique<PushInput>(std::move(request), context);
+  return std::make_unique<PushInput>(create_dataset_request(input, context.history), context);
 }
 
 std::unique_ptr<SendInput> open_rollback_input(const std::string& version, const InputContext& context) {

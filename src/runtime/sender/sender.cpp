@@ -1,5 +1,6 @@
 #include "treecast/sender.h"
 
+#include "runtime/sender/send_preview.h"
 #include "runtime/sender/send_run.h"
 
 namespace treecast {
@@ -24,6 +25,10 @@ Sender::~Sender() = default;
 
 SendReport Sender::send_dataset(const DatasetInput& input) {
   return implementation_->send(TransferKind::kDataset, input.name, std::bind_front(open_dataset_input, input));
+}
+
+SendPreview Sender::preview_dataset(const DatasetInput& input) {
+  return preview_push(implementation_->options, input, implementation_->stop_event);
 }
 
 SendReport Sender::roll_back_dataset(const std::string& name, const std::string& version) {

@@ -1,0 +1,142 @@
+// Produces a push's log in a temporary copy of the sender's state, and announces nothing.
+
+#include "runtime/sender/send_preview.h"
+
+#include <fmt/format.h>
+
+#include "crypto/random.h"
+#include "runtime/log.h"
+#include "runtime/naming.h"
+#include "runtime/scratch_directory.h"
+#include "runtime/sender/dataset_input.h"
+#include "runtime/sender/send_archive.h"
+#include "storage/fs/posix_file_system.h"
+
+namespace treecast {
+namespace {
+
+constexpr Duration kSurveyTimeout = 2s;
+constexpr uint64_t kReadAheadSize = 64 * kMiB;
+
+/// A push only reads the logs of earlier transfers, so links replace those large files.
+void copy_state(const SenderStateSummary& state, const Path& destination) {
+  const Path current_directory = get_transfer_directory(state.directory, state.record.identity.id);
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(state.directory)) {
+    const Path directory = entry.path().parent_path();
+    if (!entry.is_regular_file() || directory.filename() == "reports") continue;
+    const Path target = destination / entry.path().lexically_relative(state.directory);
+    create_directories(target.parent_path());
+    std::error_code error;
+    if (directory.parent_path() == current_directory.parent_path() && directory != current_directory &&
+        exists(directory / "summary")) {
+      create_symlink(absolute(entry.path()), target, error);
+    } else {
+      copy_file(entry.path(), target, error);
+    }
+    // A running sender renames its temporary files.
+    if (!error || error == std::errc::no_such_file_or_directory) continue;
+    throw Error(fmt::format("cannot copy {:?} to {:?}: {}", entry.path().string(), target.string(), error.message()));
+  }
+}
+
+SendConfiguration redirect_configuration(SendConfiguration configuration, const std::string& name,
+                                         const Path& scratch_directory) {
+  for (const SenderStateSummary& state : list_sender_states(get_posix_file_system(), configuration.state_directory)) {
+    if (state.record.identity.kind != TransferKind::kDataset || state.record.identity.name != name) continue;
+    copy_state(state, scratch_directory / state.directory.lexically_relative(configuration.state_directory));
+  }
+  configuration.state_directory = scratch_directory;
+  configuration.endpoint.listen_address.port = 0;  // A running sender may have the port.
+  return configuration;
+}
+
+std::vector<PreviewedFile> list_files(const DatasetSource& source) {
+  RangeSet reused_content;
+  for (const Range& range : source.get_reusable().get_ranges()) {
+    reused_content.insert({source.get_content_offset(range.begin), source.get_content_offset(range.end)});
+  }
+  std::vector<PreviewedFile> files;
+  for (const ManifestEntry& entry : source.get_manifest().entries) {
+    if (entry.type != EntryType::kFile) continue;
+    files.push_back(
+        {entry.path, entry.size, reused_content.count_values({entry.content_offset, entry.get_content_end()})});
+  }
+  return files;
+}
+
+class PreviewRun final : private PacketSink {
+ public:
+  PreviewRun(SendConfiguration configuration, const std::string& name)
+      : configuration_(std::move(configuration)),
+        signer_(configuration_.key.signing_seed),
+        archive_(configuration_.state_directory, TransferKind::kDataset, name),
+        runtime_(configuration_.endpoint, {derive_receiver_key(configuration_.key)}, *this),
+        history_(runtime_, configuration_, archive_.get_store()) {}
+
+  SendPreview preview_input(const DatasetInput& input, const StopEvent& stop_event) {
+    const bool has_answer = survey_members();
+    const SenderTransfer<DatasetSource> transfer = open_dataset_transfer(
+        archive_.get_store(), {runtime_.get_workers().get_executors(), signer_, generate_random<TransferId>()},
+        create_dataset_request(input, history_));
+    const TransferRecord& record = archive_.get_store().get_transfer().value();
+    const std::vector<TransferId> base_ids = has_answer ? start_base_imports(history_, record) : record.list_base_ids();
+    history_.wait_until_idle(kInfiniteFuture);
+    transfer.source->start_production(base_ids);
+    const Digest checksum = produce_log(*transfer.source, stop_event);
+    for (const LabelEntry& entry : archive_.get_record().state.labels) {
+      if (input.allows_revoked || !entry.is_revocation()) continue;
+      if (!entry.value.has_contents(checksum, transfer.source->get_status().content_hashes)) continue;
+      throw UsageError(fmt::format("the source has the contents of the revoked version {}, so it needs --allow-revoked",
+                                   entry.label));
+    }
+    return {transfer.identity.version, format_digest(checksum), transfer.is_resumed,
+            configuration_.topology->roster.members.size(), list_files(*transfer.source)};
+  }
+
+ private:
+  void handle_message(const Message& message, const Address&, TimePoint now) override {
+    history_.handle_message(message, now);
+  }
+
+  /// Returns false after kSurveyTimeout.
+  bool survey_members() {
+    history_.start_survey(std::nullopt);
+    history_.wait_until_idle(TimePoint::clock::now() + kSurveyTimeout);
+    if (history_.is_idle()) return true;
+    history_.cancel_survey();
+    write_log(LogSeverity::kWarning, "the members do not answer; assuming that they hold what this sender last sent");
+    return false;
+  }
+
+  /// Returns the checksum.
+  Digest produce_log(DatasetSource& source, const StopEvent& stop_event) {
+    const SourceStatus& status = source.get_status();
+    runtime_.run_until(stop_event, [&](TimePoint) {
+      source.set_cache_begin(status.produced_end);
+      source.set_read_ahead_end(status.produced_end + kReadAheadSize);
+      return status.final_digest || status.error ? std::nullopt : std::optional(kInfiniteFuture);
+    });
+    runtime_.get_workers().stop();
+    if (!status.final_digest) throw Error(status.error.value_or("interrupted"));
+    return *status.final_digest;
+  }
+
+  const SendConfiguration configuration_;
+  const Signer signer_;
+  SendArchive archive_;
+  NodeRuntime runtime_;
+  MemberHistory history_;
+};
+
+}  // namespace
+
+SendPreview preview_push(const SenderOptions& options, const DatasetInput& input, const StopEvent& stop_event) try {
+  const ScratchDirectory directory(std::filesystem::temp_directory_path() / "treecast-dry-run");
+  return PreviewRun(redirect_configuration(resolve_send_configuration(options), input.name, directory.get_path()),
+                    input.name)
+      .preview_input(input, stop_event);
+} catch (const std::filesystem::filesystem_error& error) {
+  throw Error(error.what());
+}
+
+}  // namespace treecast
