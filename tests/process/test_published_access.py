@@ -125,6 +125,35 @@ def test_label_cannot_keep_access_that_a_parent_has_since_withdrawn(start_cluste
     push_dataset(cluster, source, "--version", "v1", "--ignore-parent-modes")
 
 
+# labels/v1 in the state directory, after each release had sent the source of the next test.
+STORED_LABELS = {
+    "0.1.0": "5443523160cf92b9403a67993eab4f33f2922efb520d38434dd6bade81de3f05252d5481606d1336"
+    "29d99de02c6e71622ea7107e9819510191670dc3537c1977768be67eea67c6bad2",
+    "0.2.0": "544352326c4c7ac6440a203ca9cea629d7a9737e2c7b18ad5eb5fc19af9c18ebe8ac1b40e37f906c"
+    "abbad41220fce5b509e9de7b6408e48761995add2b70302469617f51e318e12a6c64b910a8",
+}
+
+
+@pytest.mark.parametrize("release, mode", [("0.1.0", 0o750), ("0.2.0", 0o755)])
+def test_label_of_an_earlier_release_accepts_its_unchanged_source(start_cluster, release, mode):
+    cluster = start_cluster(1, data_path=DataPath.LOOPBACK)
+    source, label_path = cluster.directory / "home/ref", cluster.directory / "state/datasets" / DATASET / "labels/v1"
+    for path, content in (source / "data", b"content"), (label_path, bytes.fromhex(STORED_LABELS[release])):
+        path.parent.mkdir(parents=True)
+        path.write_bytes(content)
+        path.chmod(0o644)
+    source.chmod(mode)
+    source.parent.chmod(0o700)
+    assert cluster.start_send(source, DATASET, "--version", "v1").wait_for_exit(60) == 2
+
+    os.utime(source / "data", (0, 0))
+    sender = cluster.start_send(source, DATASET, "--version", "v1")
+    sender.wait_for_report()
+    assert "keeps the permissions that an earlier release sent" in sender.read_log()
+    push_dataset(cluster, source, "--version", "v2")
+    assert get_version_directory(cluster.receivers[0], "v2").stat().st_mode & 0o777 == 0o500
+
+
 def test_gate_of_each_group_covers_its_directories(start_cluster):
     cluster = start_cluster(1)
     receiver, source = cluster.receivers[0], cluster.directory / "source"
