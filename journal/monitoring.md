@@ -56,3 +56,17 @@ rest from the last 15 s plus that read-ahead. The estimate is still wrong when a
 
 On 4 cores, 1,000 receivers starved the browser and the test timed out, with 8 stripes and with 1. With 2 stripes on an idle 32-core
 machine it passed in 20, 22 and 23 s. `make test` therefore runs it alone, and skips it below 16 cores.
+
+## Which version is the latest
+
+The monitor expected the last version that its own state directory had delivered, and accepted that of any later run. When 18 of 20
+members published a version and the push then failed, it showed "20 of 20 up to date", as it did for a canary. A rollback from another
+state directory made every member outdated, and a take-over left `TreecastSendFailed` firing for good.
+
+| Option | Result |
+| --- | --- |
+| Replay the stored reports, with the members that each selected | Not built: it cannot see another sender |
+| Expect the most common version | Wrong whenever a minority holds the newer one |
+| Members report the generation of their latest transfer and of their fleet-wide version; the highest wins | Chosen. The sender's reports matter only if every holder is unreachable |
+
+Members outside a canary have a state of their own. Counting them as outdated would raise an alert for every canary that lasts 15 minutes.

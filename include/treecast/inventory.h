@@ -32,6 +32,10 @@ struct DatasetInventory {
   std::vector<VersionInventory> versions;  ///< The kept versions, oldest first.
   std::string transfer_version;            ///< The label of the latest transfer, which may be unfinished, or empty.
   std::string transfer_state;              ///< Its TransferStatus::state, or empty.
+  uint64_t transfer_generation = 0;        ///< See TransferStatus.
+  bool transfer_partial = false;
+  std::optional<std::string> fleet_version;  ///< Last delivered to the whole roster. Unset after a retirement.
+  uint64_t fleet_generation = 0;             ///< Of that delivery or retirement.
 };
 
 struct StreamInventory {
@@ -39,6 +43,7 @@ struct StreamInventory {
   std::string state;  ///< See TransferStatus::state.
   uint64_t durable_offset = 0;
   std::optional<std::string> base;  ///< "DATASET@LABEL".
+  uint64_t generation = 0;          ///< See TransferStatus.
 };
 
 struct MemberInventory {
@@ -51,6 +56,7 @@ struct MemberInventory {
   std::optional<std::string> software_version;
   std::vector<DatasetInventory> datasets;
   std::vector<StreamInventory> streams;
+  std::vector<DatasetInventory> retired_datasets;  ///< Those of which no version remains.
 };
 
 struct FleetInventory {

@@ -32,6 +32,8 @@ struct TransferStatus {
   bool lagging = false;
   std::optional<std::string> base;  ///< Of a stream: "DATASET@LABEL".
   bool cancelled = false;           ///< The state is "failed" because the sender withdrew the transfer.
+  uint64_t generation = 0;          ///< Orders the runs of all senders.
+  bool partial = false;             ///< The run has --only.
 };
 
 /// The latest on-complete hook of a dataset, if it did not succeed.

@@ -71,6 +71,7 @@ groups:
           last_over_time(treecast_send_ejected_members[1h]) > 0
           unless (time() - treecast_send_last_delivery_timestamp_seconds > 3600
                   and ignoring (state) treecast_send_state{state="delivered_with_ejections"})
+          unless ignoring (state) treecast_send_state{state="superseded"}
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} members are ejected from {{ $labels.name }}. The report lists the reasons."

@@ -132,7 +132,10 @@ tests:
       - {series: 'treecast_send_racks_in_relay{name="grch38"}', values: 1+0x20}
       - {series: 'treecast_send_state{name="retried", state="failed"}', values: 1 1 stale}
       - {series: 'treecast_send_state{name="healthy", state="delivered"}', values: 1+0x20}
+      - {series: 'treecast_send_state{name="taken-over", state="superseded"}', values: 1+0x20}
+      - {series: 'treecast_send_ejected_members{name="taken-over"}', values: 1+0x20}
     alert_rule_test:
+      - {alertname: TreecastMembersEjected, eval_time: 5m, exp_alerts: []}
       - {alertname: TreecastSendStalled, eval_time: 5m, exp_alerts: []}
       - {alertname: TreecastRacksInRelay, eval_time: 5m, exp_alerts: []}
       - {alertname: TreecastSendFailed, eval_time: 1m, exp_alerts: []}

@@ -24,7 +24,8 @@ NLOHMANN_JSON_SERIALIZE_ENUM(SendResult, {{SendResult::kFailed, "failed"},
 // A status that an earlier release stored lacks the later fields, which get their defaults.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TransferStatus, kind, name, version, state, durable_offset,
                                                 reused_bytes, parents, children, ejection_reason, detail,
-                                                relayed_stripes, rate_bps, limit_cause, lagging, base, cancelled)
+                                                relayed_stripes, rate_bps, limit_cause, lagging, base, cancelled,
+                                                generation, partial)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FailedHook, dataset, version, detail, will_rerun)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReceiverStatus, name, running, transfers, warnings, counters,
                                                 failed_hooks)
@@ -56,10 +57,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SendReport, result, error, kind,
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SendEvent, time, event, dataset, version, member, reason, elapsed_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VersionInventory, version, checksum, gate_open)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatasetInventory, name, current, checksum, gate_open, versions, transfer_version,
-                                   transfer_state)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StreamInventory, name, state, durable_offset, base)
+                                   transfer_state, transfer_generation, transfer_partial, fleet_version,
+                                   fleet_generation)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StreamInventory, name, state, durable_offset, base, generation)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberInventory, name, address, site, rack, reachable, error, software_version,
-                                   datasets, streams)
+                                   datasets, streams, retired_datasets)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FleetInventory, duration_s, members)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DoctorFinding, problem, detail)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberDiagnosis, name, address, site, rack, findings, software_version, round_trip_s,

@@ -24,8 +24,15 @@ struct InventoryEntry {
   std::string transfer_state;
   uint64_t durable_offset = 0;
   std::optional<std::string> base;
+  uint64_t transfer_generation = 0;
+  bool is_transfer_partial = false;
+  std::optional<std::string> fleet_label;
+  uint64_t fleet_generation = 0;
 
-  void visit_fields(auto& visit) { visit(name, versions, transfer_label, transfer_state, durable_offset, base); }
+  void visit_fields(auto& visit) {
+    visit(name, versions, transfer_label, transfer_state, durable_offset, base, transfer_generation,
+          is_transfer_partial, fleet_label, fleet_generation);
+  }
 };
 
 /// What a member held at one moment after the first request of a query.
@@ -34,8 +41,9 @@ struct Inventory {
   std::string error;  ///< Empty unless the member could not read its data directory.
   std::vector<InventoryEntry> datasets;
   std::vector<InventoryEntry> streams;
+  std::vector<InventoryEntry> retired_datasets;
 
-  void visit_fields(auto& visit) { visit(member_name, error, datasets, streams); }
+  void visit_fields(auto& visit) { visit(member_name, error, datasets, streams, retired_datasets); }
 };
 
 /// Asks for a part of the encoded Inventory.

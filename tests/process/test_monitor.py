@@ -14,7 +14,8 @@ from operations_support import (
     start_monitor,
     start_receivers_with_hostile_name,
 )
-from support import DATASET, generate_source, push_dataset, start_slow_push
+from support import DATASET, MB, generate_source, push_dataset, start_slow_push, wait_for_version
+from tools.testbed.datasets import write_seeded_file
 from tools.testbed.nodes import run_treecast
 from tools.testbed.polling import wait_until
 from tools.testbed.spec import DataPath
@@ -80,9 +81,95 @@ def test_member_that_answers_without_the_latest_version_is_outdated(cluster):
     cluster.start_send(generate_source(cluster, seed=2), DATASET, *options).wait_for_report()
     wait_for_metric(address, "inventory_outdated_members", 2, name=DATASET)
 
-    # Without the sender's state, the most common version counts as the latest.
     _, address = start_monitor(cluster, "--state-dir", cluster.directory / "missing")
-    wait_for_metric(address, "inventory_outdated_members", 1, name=DATASET)
+    wait_for_metric(address, "inventory_outdated_members", 2, name=DATASET)
+
+
+def test_failed_push_that_some_members_published_outdates_the_others(cluster, browser):
+    push_dataset(cluster, generate_source(cluster), "--version", "v1")
+    *others, failing = cluster.receivers
+    failing.kill()
+    failing.start(wrapper=["sh", "-c", 'trap "" XFSZ; exec prlimit --fsize=1000000 "$@"', "sh"])
+    failing.wait_until_ready()
+    failing.process.pause()
+    source = write_seeded_file(cluster.directory / "large", 2 * MB, seed=2)
+    sender = cluster.start_send(source, DATASET, "--version", "v2", "--max-ejected", 0)
+    for receiver in others:
+        wait_for_version(receiver, "v2")
+    failing.process.resume()
+    sender.wait_for_report(1)
+
+    _, address = start_monitor(cluster)
+    browser.get(f"http://{address}/")
+    wait_for_text(browser, "#holders", "up to date")
+    assert get_texts(browser, "#holders") == ["2 of 3 up to date"]
+    assert get_texts(browser, "#versions td") == ["v2", "2", "up to date", "v1", "1", "outdated"]
+    assert get_texts(browser, "#outdated a") == [failing.name] and get_texts(browser, "#notices .failed")
+    assert [read_metric(address, "inventory_version_members", version=label) for label in ("v1", "v2")] == [1, 2]
+    browser.find_element(By.LINK_TEXT, "v1").click()
+    wait_until(lambda: get_texts(browser, "#search-results a") == [failing.name], "the holder of v1 is listed")
+
+
+def test_canary_is_counted_apart_and_the_search_finds_unselected_members(cluster, browser):
+    selected, unselected, _ = cluster.receivers
+    push_dataset(cluster, generate_source(cluster), "--version", "v1")
+    _, address = start_monitor(cluster)
+    wait_for_metric(address, "inventory_members", 3)
+    selected.process.pause()
+    options = ["--version", "v2", "--only", f"name={selected.name}"]
+    sender = cluster.start_send(generate_source(cluster, seed=2), DATASET, *options)
+    browser.get(f"http://{address}/")
+    wait_for_text(browser, "#state", "sending")
+    found_names = search_members(browser, unselected.name)
+    selected.process.resume()
+    sender.wait_for_report()
+
+    wait_for_text(browser, "#holders", "1 of 3 on canary v2")
+    assert found_names == [unselected.name]
+    assert get_texts(browser, "#versions td") == ["v1", "2", "not selected", "v2", "1", "up to date"]
+    wait_for_text(browser, "#notices", "Delivered to 1 of 1 members; 2 not selected.")
+    assert read_metric(address, "inventory_outdated_members") == 0 and browser.get_log("browser") == []
+
+
+def test_failed_revocation_is_the_verdict_until_it_is_repeated(cluster, browser):
+    for seed in 1, 2:
+        push_dataset(cluster, generate_source(cluster, seed=seed), "--version", f"v{seed}")
+    cluster.receivers[-1].kill()
+    arguments = ["revoke", "--dataset", DATASET, "--version", "v1"]
+    cluster.start_sender(DATASET, [*arguments, "--deadline", "1s"]).wait_for_report(1)
+    _, address = start_monitor(cluster)
+    browser.get(f"http://{address}/")
+    assert read_metric(address, "send_state", state="failed") == 1
+    wait_for_text(browser, "#notices .failed", "Revoke failed: ")
+    cluster.receivers[-1].start()
+    cluster.start_sender(DATASET, arguments).wait_for_report()
+    wait_for_text(browser, "#notices .delivered", "3 of 3")
+
+
+def test_runs_of_another_sender_set_the_latest_version(cluster):
+    for seed in 1, 2:
+        push_dataset(cluster, generate_source(cluster, seed=seed), "--version", f"v{seed}")
+    start_slow_push(cluster, 60, seed=3)[0].kill()
+    for arguments in ["rollback", "--version", "v1"], ["retire"]:
+        arguments += ["--dataset", DATASET]
+        cluster.start_sender(DATASET, arguments, state_directory=cluster.directory / "other-state").wait_for_report()
+        _, address = start_monitor(cluster)
+        wait_for_metric(address, "send_state", 1, state="superseded")
+        wait_for_metric(address, "inventory_outdated_members", 0)
+
+
+def test_page_stays_on_a_push_after_its_verdict_beside_a_stream(cluster, browser):
+    stream, _ = cluster.start_stream("updates")
+    cluster.receivers[0].process.pause()
+    sender = cluster.start_send(generate_source(cluster), DATASET)
+    wait_until(lambda: sender.get_status() and stream.get_status(), "both senders are running")
+    _, address = start_monitor(cluster)
+    browser.get(f"http://{address}/")
+    wait_for_text(browser, "#title", DATASET)
+    cluster.receivers[0].process.resume()
+    sender.wait_for_report()
+    wait_for_text(browser, "#verdicts", "delivered")
+    assert DATASET in browser.title
 
 
 def test_canary_rollback_revocation_and_retirement_outdate_nobody(cluster, browser):
@@ -98,7 +185,8 @@ def test_canary_rollback_revocation_and_retirement_outdate_nobody(cluster, brows
         _, address = start_monitor(cluster)  # A new one has no inventory from before the operation.
         browser.get(f"http://{address}/")
         wait_for_text(browser, "#notices", notice)
-        wait_for_text(browser, "#holders", "3 of 3 up to date")
+        wait_for_text(browser, "#holders", "1 of 3 on canary" if "--only" in arguments else "3 of 3 up to date")
+        wait_for_text(browser, "#holders-detail", "0 outdated")
     assert get_texts(browser, "#verdicts b") == ["retired", "revoked", "restored", "delivered", "delivered"]
     assert read_metric(address, "send_last_delivery_timestamp_seconds") is None
 

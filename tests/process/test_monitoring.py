@@ -5,18 +5,21 @@ import json
 import os
 import re
 import subprocess
+from urllib.parse import urlencode
 
+import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from operations_support import (
     HOSTILE_TEXT,
     open_url,
+    read_metric,
     reserve_address,
     run_doctor,
     start_monitor,
     start_receivers_with_hostile_name,
 )
-from support import DATASET, check_delivery, generate_source, push_dataset, start_slow_push, wait_for_version
+from support import DATASET, MB, check_delivery, generate_source, push_dataset, start_slow_push, wait_for_version
 from tools.testbed.nodes import run_treecast
 from tools.testbed.polling import wait_until
 from tools.testbed.processes import REPOSITORY_ROOT
@@ -79,6 +82,36 @@ def test_prometheus_scrapes_a_push_and_raises_alerts(create_cluster):
     assert set(re.findall(r"treecast_\w+", RULES_PATH.read_text())) <= set(query_api("label/__name__/values"))
     for address in sender_address, monitor_address, receiver_addresses[0]:
         subprocess.run(["promtool", "check", "metrics"], input=open_url(address, "/metrics").read(), check=True)
+
+
+@pytest.mark.parametrize("is_sender_killed", [False, True])
+def test_refused_conflict_and_take_over_raise_no_alert(create_cluster, is_sender_killed):
+    cluster = create_cluster(1, data_path=DataPath.LOOPBACK)
+    receiver, receiver_address = cluster.receivers[0], reserve_address(cluster)
+    receiver.start("--metrics", receiver_address)
+    other_state = cluster.directory / "other-state"
+    push_dataset(cluster, generate_source(cluster), "--version", "v1")
+    arguments = ["send", generate_source(cluster, 80 * MB, seed=2), "--dataset", DATASET, "--version", "v1"]
+    cluster.start_sender(DATASET, arguments, state_directory=other_state).wait_for_report(1)
+
+    sender, sender_input = cluster.start_stream("updates")
+    sender_input.write(b"record")
+    wait_until(lambda: receiver.get_transfer("updates").get("durable_offset"), "the record is stored")
+    if is_sender_killed:
+        sender.kill()
+    arguments = ["stream", "updates", "--take-over", "--input-offset", "spooled"]
+    cluster.start_sender("updates", [*arguments, "--", "echo"], state_directory=other_state).wait_for_report()
+    assert sender.wait_for_exit(60) != 0
+    restarted_sender = cluster.start_sender("updates", ["stream", "updates", "--input-offset", "spooled", "--", "true"])
+    assert restarted_sender.wait_for_exit(60) != 0
+
+    _, address = start_monitor(cluster)
+    wait_until(lambda: read_metric(address, "inventory_members"), "the monitor has an inventory")
+    query_api = start_prometheus(cluster, {"treecast-receiver": [receiver_address], "treecast-monitor": [address]})
+    wait_until(lambda: query_api("query?query=sum(up)==2").get("result"), "both targets are scraped")
+    rules = {rule["name"]: rule["query"] for group in query_api("rules")["groups"] for rule in group["rules"]}
+    for name in "TreecastTransferIncomplete", "TreecastSendFailed", "TreecastMembersOutdated":
+        assert query_api("query?" + urlencode({"query": rules[name]}))["result"] == [], name
 
 
 def test_status_and_progress_name_the_limit_and_the_slowest_member(cluster):

@@ -91,7 +91,7 @@ def test_page_with_5000_members_stays_small_and_searchable(create_cluster, brows
     wait_for_text(browser, "#members", "0 of 5,000 joined")
     for row in rows[:20]:
         eject_member(sender, row["name"])
-    wait_for_text(browser, "#ejections", "and 8 more")
+    wait_until(lambda: len(get_texts(browser, "#ejections a")) == 20, "all ejections are listed")
     assert len(get_texts(browser, ".rack")) == 125 and len(browser.find_elements(By.CSS_SELECTOR, "*")) < 1000
 
     select_member(browser, "4321", "an4321")
@@ -99,6 +99,9 @@ def test_page_with_5000_members_stays_small_and_searchable(create_cluster, brows
     browser.find_elements(By.CLASS_NAME, "rack")[-1].click()
     wait_for_text(browser, "#search-results", "an4999")
     assert get_texts(browser, "#search-results a") == [row["name"] for row in rows[-40:]]
+    assert len(search_members(browser, "site2")) == 100
+    browser.find_element(By.CSS_SELECTOR, "#search-results button").click()
+    assert len(get_texts(browser, "#search-results a")) == 1000
     assert browser.get_log("browser") == []
 
 

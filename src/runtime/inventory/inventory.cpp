@@ -45,8 +45,13 @@ class InventoryClient final : private PacketSink {
 };
 
 DatasetInventory convert_dataset(const InventoryEntry& entry) {
-  DatasetInventory dataset{
-      .name = entry.name, .transfer_version = entry.transfer_label, .transfer_state = entry.transfer_state};
+  DatasetInventory dataset{.name = entry.name,
+                           .transfer_version = entry.transfer_label,
+                           .transfer_state = entry.transfer_state,
+                           .transfer_generation = entry.transfer_generation,
+                           .transfer_partial = entry.is_transfer_partial,
+                           .fleet_version = entry.fleet_label,
+                           .fleet_generation = entry.fleet_generation};
   for (const InventoryVersion& version : entry.versions) {
     dataset.versions.push_back({version.label, format_digest(version.checksum), version.is_gate_open});
     if (!version.is_current) continue;
@@ -73,8 +78,10 @@ MemberInventory convert_result(const Roster& roster, MemberIndex index, const In
   output.reachable = !output.error;
   if (!output.reachable) return output;
   std::ranges::transform(inventory.datasets, std::back_inserter(output.datasets), convert_dataset);
+  std::ranges::transform(inventory.retired_datasets, std::back_inserter(output.retired_datasets), convert_dataset);
   for (const InventoryEntry& stream : inventory.streams) {
-    output.streams.push_back({stream.name, stream.transfer_state, stream.durable_offset, stream.base});
+    output.streams.push_back(
+        {stream.name, stream.transfer_state, stream.durable_offset, stream.base, stream.transfer_generation});
   }
   return output;
 }

@@ -2,6 +2,7 @@
 
 #include "runtime/naming.h"
 #include "storage/dataset/catalog.h"
+#include "storage/dataset/state_file.h"
 #include "storage/fs/posix_file_system.h"
 #include "treecast/data_directory.h"
 #include "treecast/error.h"
@@ -19,6 +20,24 @@ std::vector<InventoryVersion> list_versions(const Catalog& catalog, DatasetQuery
   return versions;
 }
 
+/// Sets the fleet-wide version of each of `datasets`, and returns the retired datasets of which nothing else remains.
+std::vector<InventoryEntry> read_desired_states(const Path& data_directory, const std::string& name,
+                                                std::map<std::string, InventoryEntry>& datasets) {
+  std::vector<InventoryEntry> retired_datasets;
+  for (const std::string& slot_name : get_posix_file_system().list_directory(get_state_directory(data_directory))) {
+    const std::optional<DesiredState> state = load_state_file(get_posix_file_system(), data_directory, slot_name);
+    if (!state || slot_name != TransferIdentity{.name = name.empty() ? state->name : name}.get_slot_name()) continue;
+    const Announcement* fleet = state->find_fleet_announcement();
+    if (const auto dataset = datasets.find(state->name); dataset != datasets.end()) {
+      dataset->second.fleet_generation = state->get_min_generation();
+      if (fleet) dataset->second.fleet_label = fleet->transfer.version;
+    } else if (!fleet && state->find_retirement()) {
+      retired_datasets.push_back({.name = state->name, .fleet_generation = state->get_min_generation()});
+    }
+  }
+  return retired_datasets;
+}
+
 }  // namespace
 
 Inventory collect_local_inventory(const std::filesystem::path& data_directory, const ReceiverStatus& status,
@@ -30,7 +49,10 @@ Inventory collect_local_inventory(const std::filesystem::path& data_directory, c
     if (!is_selected(transfer.name)) continue;
     const bool is_stream = transfer.kind == get_kind_name(TransferKind::kStream);
     InventoryEntry& entry = is_stream ? inventory.streams.emplace_back() : datasets[transfer.name];
-    entry = {transfer.name, {}, transfer.version, transfer.state, transfer.durable_offset, transfer.base};
+    entry = {transfer.name,           {},
+             transfer.version,        transfer.state,
+             transfer.durable_offset, transfer.base,
+             transfer.generation,     transfer.partial};
   }
   try {
     const Catalog catalog(get_posix_file_system(), data_directory);
@@ -39,6 +61,7 @@ Inventory collect_local_inventory(const std::filesystem::path& data_directory, c
       datasets[dataset].name = dataset;
       datasets[dataset].versions = list_versions(catalog, {.data_directory = data_directory, .name = dataset});
     }
+    inventory.retired_datasets = read_desired_states(data_directory, name, datasets);
   } catch (const Error& error) {
     return {status.name, error.what()};
   }

@@ -1,7 +1,5 @@
 #include "runtime/monitor/coverage.h"
 
-#include <set>
-
 namespace treecast {
 namespace {
 
@@ -10,11 +8,18 @@ const auto* find_entry(const auto& entries, const std::string& name) {
   return entry == entries.end() ? nullptr : &*entry;
 }
 
+/// Returns an empty entry if the member knows no such dataset.
+const DatasetInventory& get_dataset(const MemberInventory& member, const std::string& name) {
+  static const DatasetInventory no_dataset;
+  const DatasetInventory* dataset = find_entry(member.datasets, name);
+  if (dataset == nullptr) dataset = find_entry(member.retired_datasets, name);
+  return dataset != nullptr ? *dataset : no_dataset;
+}
+
 std::optional<std::string> find_most_common_version(const FleetInventory& inventory, const std::string& name) {
   std::map<std::string, size_t, std::greater<>> counts;
   for (const MemberInventory& member : inventory.members) {
-    const DatasetInventory* dataset = find_entry(member.datasets, name);
-    if (dataset != nullptr && dataset->current) ++counts[*dataset->current];
+    if (const std::optional<std::string>& current = get_dataset(member, name).current) ++counts[*current];
   }
   if (counts.empty()) return std::nullopt;
   return std::ranges::max_element(counts, {}, [](const auto& entry) { return entry.second; })->first;
@@ -33,12 +38,37 @@ std::vector<Holding> list_holdings(const FleetInventory& inventory, const auto& 
   return holdings;
 }
 
-Coverage compute_retirement_coverage(const FleetInventory& inventory, const std::string& name) {
-  return {std::nullopt, list_holdings(inventory, [&](const MemberInventory& member) {
-            const DatasetInventory* dataset = find_entry(member.datasets, name);
-            const bool is_retired = dataset == nullptr || !dataset->gate_open;
-            return create_holding(is_retired, is_retired ? "retired" : "not retired");
-          })};
+/// The version that a run makes current.
+struct Target {
+  uint64_t generation = 0;
+  std::optional<std::string> version;  ///< Unset for a retirement.
+
+  bool operator<(const Target& other) const { return generation < other.generation; }
+};
+
+/// The member's latest transfer, if it is published and its `transfer_partial` equals `is_partial`.
+Target get_published_target(const DatasetInventory& dataset, bool is_partial) {
+  const bool is_published = dataset.transfer_state == "complete" && dataset.current == dataset.transfer_version;
+  if (!is_published || dataset.transfer_partial != is_partial) return {};
+  return {dataset.transfer_generation, dataset.current};
+}
+
+Target get_fleet_target(const DatasetInventory& dataset) {
+  return std::max(Target{dataset.fleet_generation, dataset.fleet_version}, get_published_target(dataset, false));
+}
+
+Holding classify_dataset(const DatasetInventory& dataset, const Target& fleet, const Target& latest) {
+  const bool is_retired = !fleet.version && fleet.generation > 0;
+  std::string detail = dataset.current.value_or("no version");
+  if (dataset.current && !dataset.gate_open) detail += ", gate closed";
+  if (is_retired && !dataset.gate_open) detail = "retired";
+  const std::optional<std::string> open_version = dataset.gate_open ? dataset.current : std::nullopt;
+  if (open_version == latest.version) return create_holding(open_version || is_retired, detail);
+  const bool has_canary = dataset.transfer_partial && dataset.transfer_generation > fleet.generation;
+  const bool is_selected = !(fleet < latest) || (has_canary && dataset.transfer_version == latest.version &&
+                                                 dataset.transfer_state != "complete");
+  const bool has_own_target = open_version == fleet.version || (has_canary && open_version == dataset.transfer_version);
+  return {!is_selected && has_own_target ? Holding::State::kNotSelected : Holding::State::kOutdated, detail};
 }
 
 }  // namespace
@@ -49,24 +79,21 @@ size_t Coverage::count_members(Holding::State state) const {
 
 Coverage compute_dataset_coverage(const FleetInventory& inventory, const std::string& inventory_time,
                                   const std::string& name, const TransferHistory* history) {
-  if (history != nullptr && history->state.record.is_retired()) return compute_retirement_coverage(inventory, name);
-  std::optional<std::string> version = find_most_common_version(inventory, name);
-  std::set<std::string> later_versions;
-  if (history != nullptr) {
-    for (const VerdictSummary& verdict : history->verdicts) {
-      if (publishes_version(verdict.operation)) later_versions.insert(verdict.version);
-      if (!verdict.sets_fleet_version() || verdict.finished_at > inventory_time) continue;
-      version = verdict.version;
-      later_versions.clear();
-    }
-    if (publishes_version(history->status.operation)) later_versions.insert(history->status.version);
+  Target fleet{0, find_most_common_version(inventory, name)};  // Release 0.2.0 reports no generations.
+  Target latest;
+  for (const MemberInventory& member : inventory.members) {
+    const DatasetInventory& dataset = get_dataset(member, name);
+    fleet = std::max(fleet, get_fleet_target(dataset));
+    latest = std::max(latest, get_published_target(dataset, true));
   }
-  return {version, list_holdings(inventory, [&](const MemberInventory& member) {
-            const DatasetInventory* dataset = find_entry(member.datasets, name);
-            if (dataset == nullptr || !dataset->current) return create_holding(false, "no version");
-            if (!dataset->gate_open) return create_holding(false, *dataset->current + ", gate closed");
-            return create_holding(dataset->current == version || later_versions.contains(*dataset->current),
-                                  *dataset->current);
+  for (const VerdictSummary& verdict : history ? std::span(history->verdicts) : std::span<const VerdictSummary>()) {
+    if (verdict.finished_at > inventory_time) continue;
+    if (verdict.sets_fleet_version()) fleet = std::max(fleet, {verdict.generation, verdict.version});
+    if (verdict.operation == "retire" && verdict.delivered_count > 0) fleet = std::max(fleet, {verdict.generation});
+  }
+  latest = std::max(fleet, latest);
+  return {latest.version, list_holdings(inventory, [&](const MemberInventory& member) {
+            return classify_dataset(get_dataset(member, name), fleet, latest);
           })};
 }
 
@@ -74,8 +101,23 @@ Coverage compute_stream_coverage(const FleetInventory& inventory, const std::str
   return {std::nullopt, list_holdings(inventory, [&](const MemberInventory& member) {
             const StreamInventory* stream = find_entry(member.streams, name);
             if (stream == nullptr) return create_holding(false, "no data");
-            return create_holding(stream->state == "receiving" || stream->state == "complete", stream->state);
+            return create_holding(stream->state == "receiving" || stream->state == "complete",
+                                  stream->base ? stream->state + ", base " + *stream->base : stream->state);
           })};
+}
+
+bool is_run_superseded(const FleetInventory& inventory, const TransferHistory& history) {
+  const SendStatus& status = history.status;
+  if ((status.state != "failed" && status.state != "interrupted") || status.operation == "revoke") return false;
+  const auto follows_later_run = [&](const MemberInventory& member) {
+    if (status.kind == "stream") {
+      const StreamInventory* stream = find_entry(member.streams, status.name);
+      return stream != nullptr && stream->generation > history.generation;
+    }
+    return get_fleet_target(get_dataset(member, status.name)).generation > history.generation;
+  };
+  return 2 * std::ranges::count_if(inventory.members, follows_later_run) >
+         std::ranges::count(inventory.members, true, &MemberInventory::reachable);
 }
 
 }  // namespace treecast

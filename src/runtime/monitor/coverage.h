@@ -7,7 +7,8 @@ namespace treecast {
 
 /// What one member holds of a dataset or stream.
 struct Holding {
-  enum class State : uint8_t { kUpToDate, kOutdated, kUnreachable };
+  /// kNotSelected lacks the latest version only because that is a canary for other members.
+  enum class State : uint8_t { kUpToDate, kNotSelected, kOutdated, kUnreachable };
 
   State state = State::kUnreachable;
   std::string detail;  ///< The member's current version, its stream's state, or why it is unreachable.
@@ -15,18 +16,21 @@ struct Holding {
 
 /// How much of the fleet is up to date with one dataset or stream.
 struct Coverage {
-  std::optional<std::string> version;  ///< The dataset version that every member should have.
+  std::optional<std::string> version;  ///< The dataset's latest version, which may be a canary.
   std::vector<Holding> holdings;       ///< In the order of the inventory's members.
 
   size_t count_members(Holding::State state) const;
 };
 
-/// Expects the version that was last delivered to the whole roster before `inventory_time` (RFC 3339, UTC), and also
-/// accepts that of any later run. Without such a delivery, expects the most common version. `history` may be null.
+/// The latest version is that of the newest run, from any state directory, that some member has published or that
+/// `history` shows as delivered before `inventory_time` (RFC 3339, UTC). `history` may be null.
 Coverage compute_dataset_coverage(const FleetInventory& inventory, const std::string& inventory_time,
                                   const std::string& name, const TransferHistory* history);
 
 /// A member is up to date while it receives the stream, or once it has all of it.
 Coverage compute_stream_coverage(const FleetInventory& inventory, const std::string& name);
+
+/// True if the latest run of `history` did not deliver, and most reachable members follow another sender's later run.
+bool is_run_superseded(const FleetInventory& inventory, const TransferHistory& history);
 
 }  // namespace treecast

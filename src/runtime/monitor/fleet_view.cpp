@@ -12,6 +12,7 @@ namespace treecast {
 using nlohmann::json;
 
 NLOHMANN_JSON_SERIALIZE_ENUM(Holding::State, {{Holding::State::kUpToDate, "up_to_date"},
+                                              {Holding::State::kNotSelected, "not_selected"},
                                               {Holding::State::kOutdated, "outdated"},
                                               {Holding::State::kUnreachable, "unreachable"}})
 
@@ -23,6 +24,7 @@ static void to_json(json& document, const VerdictSummary& verdict) {
               {"finished_at", verdict.finished_at},
               {"duration_s", verdict.duration_s},
               {"delivered_count", verdict.delivered_count},
+              {"not_selected_count", verdict.not_selected_count},
               {"member_count", verdict.member_count}};
 }
 
@@ -60,6 +62,19 @@ void add_history_metrics(const TransferHistory& history, const MetricLabels& lab
                     labels, parse_timestamp(delivery->finished_at));
 }
 
+void add_version_metrics(const FleetInventory& inventory, MetricSet& metrics) {
+  std::map<std::pair<std::string, std::string>, size_t> counts;
+  for (const MemberInventory& member : inventory.members) {
+    for (const DatasetInventory& dataset : member.datasets) {
+      if (dataset.current && dataset.gate_open) ++counts[{dataset.name, *dataset.current}];
+    }
+  }
+  for (const auto& [key, count] : counts) {
+    metrics.add_gauge("inventory_version_members", "Members that have this current version, with an open gate",
+                      {{"kind", "dataset"}, {"name", key.first}, {"version", key.second}}, count);
+  }
+}
+
 }  // namespace
 
 FleetView::FleetView(std::vector<TransferHistory> histories, std::shared_ptr<const InventorySample> inventory,
@@ -67,6 +82,7 @@ FleetView::FleetView(std::vector<TransferHistory> histories, std::shared_ptr<con
     : inventory_(std::move(inventory)), errors_(std::move(errors)) {
   for (TransferHistory& history : histories) {
     Transfer& transfer = add_transfer(history.status.kind, history.status.name);
+    if (inventory_ && is_run_superseded(inventory_->fleet, history)) history.status.state = "superseded";
     transfer.history = std::move(history);
   }
   if (!inventory_) return;
@@ -107,12 +123,15 @@ std::string FleetView::format_overview(const std::string& key) const {
     if (transfer_key == key) overview["selected"] = key;
     if (!inventory_) continue;
     const Coverage coverage = compute_coverage(transfer);
-    entry["outdated_count"] = coverage.holdings.size() - coverage.count_members(Holding::State::kUpToDate);
+    entry["outdated_count"] =
+        coverage.count_members(Holding::State::kOutdated) + coverage.count_members(Holding::State::kUnreachable);
     if (transfer_key == key) overview["inventory"] = describe_inventory(*inventory_, coverage);
   }
   if (const TransferHistory* history = find_history(key)) {
-    const bool lacks_members = history->status.members.size() < history->status.member_count;
+    const bool lacks_members =
+        history->status.members.size() < history->status.member_count && history->status.operation != "revoke";
     overview["status"] = json::parse(format_json(lacks_members ? query_send_status(history->state) : history->status));
+    if (history->status.state == "superseded") overview["status"]["state"] = history->status.state;
     overview["verdicts"] = history->verdicts;
   }
   return overview.dump(-1, ' ', false, json::error_handler_t::replace);
@@ -126,6 +145,7 @@ std::string FleetView::format_metrics() const {
     metrics.add_gauge("inventory_members", "Members of the roster", {}, members.size());
     metrics.add_gauge("inventory_unreachable_members", "Members that did not answer", {},
                       std::ranges::count(members, false, &MemberInventory::reachable));
+    add_version_metrics(inventory_->fleet, metrics);
   }
   for (const auto& [key, transfer] : transfers_) {
     const MetricLabels labels{{"kind", transfer.kind}, {"name", transfer.name}};

@@ -17,11 +17,12 @@ struct VerdictSummary {
   size_t delivered_count = 0;
   size_t member_count = 0;
   std::string operation;
-  bool is_partial = false;  ///< --only left members out.
+  size_t not_selected_count = 0;
+  uint64_t generation = 0;
 
   /// True if every member of the roster should have `version` as its current one afterwards.
   bool sets_fleet_version() const {
-    return result != SendResult::kFailed && !is_partial && publishes_version(operation);
+    return result != SendResult::kFailed && not_selected_count == 0 && publishes_version(operation);
   }
 };
 
@@ -30,6 +31,7 @@ struct TransferHistory {
   SenderStateSummary state;
   SendStatus status;                     ///< Of the latest run. Without its members once it has ended.
   std::vector<VerdictSummary> verdicts;  ///< Oldest first.
+  uint64_t generation = 0;               ///< Of the latest run.
 };
 
 /// Reads a state directory repeatedly, and parses each report and each final status only once.

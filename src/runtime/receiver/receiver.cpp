@@ -70,23 +70,25 @@ std::vector<std::string> list_member_names(const TransferSnapshot& snapshot, con
 
 TransferStatus convert_snapshot(const TransferSnapshot& snapshot) {
   const TransferIdentity& transfer = snapshot.announcement.transfer;
-  return {.kind = get_kind_name(transfer.kind),
-          .name = transfer.name,
-          .version = transfer.version,
-          .state = std::string(to_string(snapshot.state)),
-          .durable_offset = snapshot.replica.durable_content_size,
-          .reused_bytes = snapshot.replica.reused_byte_count,
-          .parents = list_member_names(snapshot, snapshot.parents),
-          .children = list_member_names(snapshot, snapshot.children),
-          .ejection_reason = get_reason_name(snapshot.ejection_reason),
-          .detail = snapshot.detail,
-          .relayed_stripes = snapshot.relayed_stripe_count,
-          .rate_bps = snapshot.receive_rate.bits_per_second,
-          .limit_cause = std::string(to_string(snapshot.cause)),
-          .lagging = snapshot.is_lagging,
-          .base = transfer.base.empty() ? std::nullopt : std::optional(transfer.base),
-          .cancelled =
-              snapshot.state == TransferState::kFailed && snapshot.replica.is_aborted(snapshot.announcement.phase)};
+  return {
+      .kind = get_kind_name(transfer.kind),
+      .name = transfer.name,
+      .version = transfer.version,
+      .state = std::string(to_string(snapshot.state)),
+      .durable_offset = snapshot.replica.durable_content_size,
+      .reused_bytes = snapshot.replica.reused_byte_count,
+      .parents = list_member_names(snapshot, snapshot.parents),
+      .children = list_member_names(snapshot, snapshot.children),
+      .ejection_reason = get_reason_name(snapshot.ejection_reason),
+      .detail = snapshot.detail,
+      .relayed_stripes = snapshot.relayed_stripe_count,
+      .rate_bps = snapshot.receive_rate.bits_per_second,
+      .limit_cause = std::string(to_string(snapshot.cause)),
+      .lagging = snapshot.is_lagging,
+      .base = transfer.base.empty() ? std::nullopt : std::optional(transfer.base),
+      .cancelled = snapshot.state == TransferState::kFailed && snapshot.replica.is_aborted(snapshot.announcement.phase),
+      .generation = snapshot.announcement.generation,
+      .partial = !snapshot.announcement.is_fleet_wide()};
 }
 
 /// An ejected member may still be catching up.

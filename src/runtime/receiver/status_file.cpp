@@ -25,7 +25,9 @@ std::string format_stored_status(const ReceiverStatus& status) {
                                 .ejection_reason = transfer.ejection_reason,
                                 .detail = transfer.detail,
                                 .base = transfer.base,
-                                .cancelled = transfer.cancelled});
+                                .cancelled = transfer.cancelled,
+                                .generation = transfer.generation,
+                                .partial = transfer.partial});
   }
   return format_json(stored);
 }

@@ -45,12 +45,18 @@ export function setContent(elementId, ...children) {
   [...element.querySelectorAll("a")].find(link => link.href === focused.href)?.focus({preventScroll: true});
 }
 
-/** Shows up to `maxRowCount` of `items`. `getCells(item)` returns each cell as a node, a string or an array of them. */
-export function setRows(elementId, items, maxRowCount, getCells) {
+/**
+ * Shows up to `initialRowCount` of `items`, or all if the element has the class "expanded".
+ * `getCells(item)` returns each cell as a node, a string or an array of them.
+ */
+export function setRows(elementId, items, initialRowCount, getCells) {
+  const maxRowCount = document.getElementById(elementId).classList.contains("expanded") ? Infinity : initialRowCount;
   const createRow = (cells, colSpan) =>
     createElement("tr", {}, ...cells.map(cell => createElement("td", {colSpan}, ...[cell].flat())));
   const rows = items.slice(0, maxRowCount).map(item => createRow(getCells(item), 1));
-  if (items.length > maxRowCount) rows.push(createRow([`and ${items.length - maxRowCount} more`], 3));
+  if (items.length > maxRowCount) {
+    rows.push(createRow([createElement("button", {}, `Show ${items.length - maxRowCount} more`)], 3));
+  }
   if (items.length === 0) rows.push(createRow(["none"], 3));
   setContent(elementId, ...rows);
 }

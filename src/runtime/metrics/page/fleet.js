@@ -1,11 +1,11 @@
 // The parts that only a monitor serves: all transfers, their verdicts and the inventory.
 
-import {createElement, setContent, setRows} from "./dom.js";
-import {formatCount, formatDuration, formatName, formatRunState, formatTime} from "./format.js";
+import {createElement, createLink, setContent, setRows} from "./dom.js";
+import {formatCount, formatDuration, formatHolding, formatName, formatRunState, formatTime} from "./format.js";
 
 export function renderTransfers(transfers, selectedKey) {
   setContent("transfers", ...transfers.map(({key, state, outdated_count: outdatedCount}) => {
-    const isSettled = state === "unknown" || state.startsWith("delivered");
+    const isSettled = ["unknown", "superseded"].includes(state) || state.startsWith("delivered");
     const [kind, name] = key.split("/");
     const summary = outdatedCount ? `${formatCount(outdatedCount)} missing` : "";
     const details = [kind === "stream" && kind, isSettled ? summary : formatName(state)].filter(Boolean);
@@ -28,10 +28,24 @@ export function renderVerdicts(verdicts) {
   ]);
 }
 
-export function renderHolders(inventory) {
-  const countState = state => formatCount(inventory.members.filter(member => member.state === state).length);
-  setContent("holders", `${countState("up_to_date")} of ${formatCount(inventory.members.length)} up to date`);
-  setContent("holders-detail", `${countState("outdated")} outdated, ${countState("unreachable")} unreachable`);
-  const expectation = inventory.version ? `have version ${inventory.version} or a later one` : "are up to date";
-  setContent("inventory-title", `Inventory of ${Math.floor(inventory.age_s)} s ago: members that ${expectation}`);
+export function renderHolders({members, version, age_s: age}) {
+  const countState = state => members.filter(member => member.state === state).length;
+  const formatState = state => `${formatCount(countState(state))} ${formatName(state)}`;
+  const isCanary = countState("not_selected") > 0;
+  const holders = `${formatCount(countState("up_to_date"))} of ${formatCount(members.length)}`;
+  setContent("holders", `${holders} ${isCanary ? `on canary ${version}` : "up to date"}`);
+  const states = [...(isCanary ? ["not_selected"] : []), "outdated", "unreachable"];
+  setContent("holders-detail", states.map(formatState).join(", "));
+  const expectation = version ? `have version ${version}` : "are up to date";
+  setContent("inventory-title", `Inventory of ${Math.floor(age)} s ago: members that ${expectation}`);
+}
+
+export function renderVersionCounts({members}) {
+  const groups = Map.groupBy(members, member => member.state === "unreachable" ? member.state : formatHolding(member));
+  const rows = [...groups].sort(([, left], [, right]) => right.length - left.length);
+  setRows("versions", rows, Infinity, ([search, group]) => [
+    createLink({search}, group[0].state === "unreachable" ? "unknown" : group[0].detail),
+    formatCount(group.length),
+    createElement("b", {className: group[0].state}, formatName(group[0].state)),
+  ]);
 }

@@ -36,6 +36,7 @@ const OPERATION_WORDS = {
 /** Returns a run's state or result in the words of its operation. */
 export function formatRunState(state, operation = "send") {
   const [activity, outcome] = OPERATION_WORDS[operation];
+  if (state === "failed" && operation !== "send") return `${operation} failed`;
   return formatName(state).replace("sending", activity).replace("delivered", outcome);
 }
 

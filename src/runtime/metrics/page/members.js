@@ -4,27 +4,32 @@
 import {createLink, createMemberLink, setContent, setRows} from "./dom.js";
 import {formatHolding, formatMemberState, formatName, formatRack} from "./format.js";
 
-const MAX_LIST_ROW_COUNT = 12;
-const MAX_SEARCH_ROW_COUNT = 100;
+const INITIAL_ROW_COUNT = 100;
 
 export const listRunEntries = status =>
   status.members.map(member => ({...member, description: formatMemberState(member, status)}));
 export const listInventoryEntries = inventory =>
   inventory.members.map(member => ({...member, description: formatHolding(member)}));
 
-function setMemberRows(elementId, entries, maxRowCount = MAX_LIST_ROW_COUNT) {
+/** Appends the inventory's entries of the members that the run does not address. */
+export function mergeEntries(runEntries, inventoryEntries) {
+  const names = new Set(runEntries.map(entry => entry.name));
+  return [...runEntries, ...inventoryEntries.filter(entry => !names.has(entry.name))];
+}
+
+function setMemberRows(elementId, entries) {
   const getCells = entry => [createMemberLink(entry.name), formatRack(entry), entry.description];
-  setRows(elementId, entries, maxRowCount, getCells);
+  setRows(elementId, entries, INITIAL_ROW_COUNT, getCells);
 }
 
 export function renderRunLists(status, entries) {
   setMemberRows("slowest", status.slowest.map(name => entries.find(entry => entry.name === name)));
   setMemberRows("ejections", entries.filter(entry => entry.state === "ejected"));
-  setRows("relay", status.racks_in_relay, MAX_LIST_ROW_COUNT, rack => [createLink({search: rack}, rack)]);
+  setRows("relay", status.racks_in_relay, INITIAL_ROW_COUNT, rack => [createLink({search: rack}, rack)]);
 }
 
 export function renderOutdatedList(entries) {
-  setMemberRows("outdated", entries.filter(entry => entry.state !== "up_to_date"));
+  setMemberRows("outdated", entries.filter(entry => ["outdated", "unreachable"].includes(entry.state)));
 }
 
 /** `query` is a whole "SITE/RACK", or else a part of a name, address, site, rack, state or description. */
@@ -38,7 +43,7 @@ function findEntries(entries, query) {
 }
 
 export function renderSearch(entries, query) {
-  if (query) setMemberRows("search-results", findEntries(entries, query), MAX_SEARCH_ROW_COUNT);
+  if (query) setMemberRows("search-results", findEntries(entries, query));
   else setContent("search-results");
 }
 
@@ -53,6 +58,7 @@ export function renderSelection(entries, trees, name) {
   const details = [entry.address, formatRack(entry), entry.description, software];
   setContent("selection-detail", details.filter(Boolean).join(" · "));
   if (!trees) return;
+  if (index >= trees.addresses.length) return setRows("trees", [], Infinity);
   const createIndexLink = memberIndex => createMemberLink(entries[memberIndex].name);
   setRows("trees", [...trees.parents.entries()], Infinity, ([stripe, parents]) => [
     stripe,

@@ -1,10 +1,10 @@
 // Polls overview.json, and renders the page from the latest reply. A sender's reply has only `status`.
 
 import {setContent} from "./dom.js";
-import {renderHolders, renderTransfers, renderVerdicts} from "./fleet.js";
+import {renderHolders, renderTransfers, renderVerdicts, renderVersionCounts} from "./fleet.js";
 import {formatRunState} from "./format.js";
 import {
-  listInventoryEntries, listRunEntries, renderOutdatedList, renderRunLists, renderSearch, renderSelection,
+  listInventoryEntries, listRunEntries, mergeEntries, renderOutdatedList, renderRunLists, renderSearch, renderSelection,
 } from "./members.js";
 import {RateChart} from "./rate_chart.js";
 import {renderInventoryByRack, renderProgressByRack} from "./sites.js";
@@ -39,16 +39,17 @@ function createStaleNotice() {
 }
 
 function renderHeader() {
-  const {status, selected, errors = []} = overview;
+  const {status, selected, verdicts, errors = []} = overview;
   const name = status ? `${status.kind} ${status.name}${status.version && `, version ${status.version}`}`
                       : selected?.replace("/", " ");
   document.title = name ? `treecast: ${name}` : "treecast";
   setContent("title", document.title);
+  document.getElementById("status-link").href = `status.json${location.search}`;
   const state = isStale() ? "no_reply" : status?.state ?? "unknown";
   document.body.classList.toggle("stale", isStale());
   document.getElementById("state").className = state;
   setContent("state", state === "unknown" ? "no sender state" : formatRunState(state, status?.operation));
-  const notice = isStale() ? createStaleNotice() : status && createRunNotice(status);
+  const notice = isStale() ? createStaleNotice() : status && createRunNotice(status, verdicts?.at(-1));
   setContent("notices", ...(notice ? [notice] : []), ...errors.map(error => createNotice("failed", error)));
 }
 
@@ -86,18 +87,25 @@ function renderPage() {
   }
   if (inventory) {
     renderHolders(inventory);
+    renderVersionCounts(inventory);
     renderInventoryByRack(inventory);
     renderOutdatedList(inventoryEntries);
   }
-  const entries = showsRunMembers ? runEntries : inventoryEntries;
+  const entries = mergeEntries(showsRunMembers ? runEntries : [], inventoryEntries);
   renderSearch(entries, searchInput.value);
   renderSelection(entries, parts.trees ? trees : null, getFragmentParameter("member"));
+}
+
+/** Puts `key` into the URL, because the monitor's default transfer changes with each start and verdict. */
+function pinTransfer(key) {
+  history.replaceState(null, "", `?${new URLSearchParams({transfer: key})}${location.hash}`);
 }
 
 async function refreshOverview() {
   try {
     overview = await fetchJson("overview.json");
     replyTime = Date.now();
+    if (overview.selected && !location.search) pinTransfer(overview.selected);
     if (overview.status) chart.addStatus(overview.status);
     // The roster, and so the trees, can change during a run.
     if (overview.status?.state === "sending" && getFragmentParameter("member")) trees = await fetchJson("trees.json");
@@ -116,13 +124,17 @@ function showFragment() {
   document.getElementById(sectionId).scrollIntoView({block: "nearest"});
 }
 
-document.getElementById("status-link").href = `status.json${location.search}`;
 searchInput.value = getFragmentParameter("search") ?? "";
 searchInput.addEventListener("input", renderPage);
 window.addEventListener("hashchange", showFragment);
 // A link to the current fragment causes no hashchange event.
 document.addEventListener("click", event => {
   if (event.target.closest("a[href^='#']")?.href === location.href) showFragment();
+});
+document.addEventListener("click", event => {
+  if (!event.target.matches("table button")) return;
+  event.target.closest("table").classList.add("expanded");
+  renderPage();
 });
 setInterval(() => isStale() && renderPage(), REFRESH_INTERVAL_MS);
 refreshOverview();

@@ -61,7 +61,7 @@ export function renderInventoryByRack(inventory) {
     const count = members.filter(member => member.state === "up_to_date").length;
     const fault = ["unreachable", "outdated"].find(state => members.some(member => member.state === state));
     const label = `${formatCount(count)}/${formatCount(members.length)}`;
-    return {label, progress: `${count * 100 / members.length}%`, className: fault ?? "complete"};
+    return {label, progress: `${count * 100 / members.length}%`, className: fault ?? (count ? "complete" : "not_selected")};
   };
   renderSites("inventory", inventory.members, {summarize, getState: member => member.state, labelLength: 5});
 }

@@ -41,12 +41,14 @@ export function renderSummary(status) {
 export const createNotice = (className, title, ...details) =>
   createElement("p", {className}, createElement("b", {}, title), " ", ...details);
 
-function describeVerdict(status) {
+function describeVerdict(status, verdict) {
   const members = `${formatCount(status.complete_count)} of ${formatCount(status.member_count)} members`;
-  if (status.state === "failed") return `Failed${status.error ? `: ${status.error}` : ""}.`;
+  const failures = {send: "Failed", rollback: "Rollback failed", revoke: "Revoke failed", retire: "Retire failed"};
+  if (status.state === "failed") return `${failures[status.operation]}${status.error ? `: ${status.error}` : ""}.`;
   const ejections = status.ejected_count ? `; ${formatCount(status.ejected_count)} ejected` : "";
   const outcomes = {send: "Delivered to", rollback: "Restored on", revoke: "Revoked on", retire: "Retired on"};
-  return `${outcomes[status.operation]} ${members}${ejections}.`;
+  const others = verdict?.not_selected_count ? `; ${formatCount(verdict.not_selected_count)} not selected` : "";
+  return `${outcomes[status.operation]} ${members}${ejections}${others}.`;
 }
 
 function createBufferNotice(status) {
@@ -59,17 +61,20 @@ function createBufferNotice(status) {
   return createNotice("degraded", title, consequence, ...slowest);
 }
 
-/** Returns the verdict, or a warning, or null. */
-export function createRunNotice(status) {
+/** Returns the verdict, or a warning, or null. Only a monitor has `verdict`, the latest stored one. */
+export function createRunNotice(status, verdict) {
   switch (status.state) {
     case "sending":
       return createBufferNotice(status);
     case "interrupted":
       return createNotice(status.state, "Interrupted.", "The sender stopped without a verdict. It can be resumed.");
+    case "superseded":
+      return createNotice(status.state, "Superseded.", "The members follow a later run of another sender.");
     case "unresponsive":
       return createNotice(status.state, "The sender does not answer.", "Its process is paused or overloaded.");
     default:
-      return createNotice(status.state, describeVerdict(status), `The run took ${formatDuration(status.elapsed_s)}`,
+      return createNotice(status.state, describeVerdict(status, verdict),
+                          `The run took ${formatDuration(status.elapsed_s)}`,
                           status.finished_at ? ` and ended at ${formatTime(status.finished_at)}.` : ".");
   }
 }
