@@ -24,6 +24,8 @@ struct ReceiverOptions {
   /// A shell command that runs asynchronously, at least once, after each dataset version is published.
   std::string completion_command;
   uint32_t kept_version_count = 2;
+  /// Without reflinks, versions share unchanged files through hard links, each of which changes the file's ctime.
+  bool uses_hard_links = true;
   uint64_t stream_spool_size = 16'000'000'000;
   /// Lets every local user read the streams, not only this process's user and group. Off because a reader can also have
   /// unread data deleted; turn it on if the host's users are trusted (journal/design-review.md).

@@ -50,6 +50,9 @@ void add_receive_command(CLI::App& application) {
   add_address_option(command, "--metrics", options->metrics_address, "Serve Prometheus metrics at /metrics");
   command.add_option("--keep-versions", options->kept_version_count, "Versions kept per dataset (default: 2)")
       ->type_name("N");
+  command.add_flag_callback(
+      "--no-hard-links", [options] { options->uses_hard_links = false; },
+      "Copy unchanged files, so that a push changes no ctime of a kept version");
   add_size_option(command, "--stream-spool", options->stream_spool_size, "Disk space per stream (default: 16GB)");
   command.add_flag("--public-streams", options->has_public_streams,
                    "Let all local users read streams, not only the receiver's group");

@@ -7,6 +7,8 @@
 //   FAULT_PENDING_ERRORS       names a directory. Each of its entries fails one sync of a file with the same name.
 //   FAULT_OVERLAY              makes every file system an overlayfs, whose syncfs reports no write-back error.
 //   FAULT_STALE_NAME           fails lstat and fopen of the entries with this name with ESTALE.
+//   FAULT_LINK_DENIED          fails link with EACCES, as a security module can.
+//   FAULT_SET_ID_DENIED        fails chmod with EPERM if the mode has a set-ID bit, as RestrictSUIDSGID does.
 
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -80,6 +82,15 @@ extern "C" FILE* fopen64(const char* path, const char* mode) {
   if (!is_stale(path)) return std::fopen(path, mode);
   errno = ESTALE;
   return nullptr;
+}
+
+extern "C" int link(const char* from, const char* to) noexcept {
+  return std::getenv("FAULT_LINK_DENIED") != nullptr ? fail_with(EACCES) : linkat(AT_FDCWD, from, AT_FDCWD, to, 0);
+}
+
+extern "C" int chmod(const char* path, mode_t mode) noexcept {
+  if (std::getenv("FAULT_SET_ID_DENIED") != nullptr && (mode & (S_ISUID | S_ISGID)) != 0) return fail_with(EPERM);
+  return fchmodat(AT_FDCWD, path, mode, 0);
 }
 
 extern "C" int fsync(int descriptor) { return run_sync_call(SYS_fsync, descriptor); }

@@ -4,27 +4,32 @@ import grp
 import itertools
 import os
 import random
+import shutil
 import struct
 import subprocess
 
 import pytest
 from installation import JOB_USER_ID, SERVICE_USER_ID
 from storage_support import copy_binary, get_version_directory, requires_root, run_as_user, start_as_service_user
-from support import DATASET, push_dataset
+from support import DATASET, MB, push_dataset, wait_for_version
 
 from tools.testbed.datasets import write_seeded_file
+from tools.testbed.polling import wait_until
 from tools.testbed.spec import DataPath
 
 pytestmark = requires_root
 UNNAMED_GROUP_ID = 4242
 
 
+def encode_acl(entries):
+    return struct.pack("<I", 2) + b"".join(struct.pack("<HHI", *entry) for entry in entries)
+
+
 def set_acl(path, named_user_id, named_user_bits, group_bits, other_bits):
     """Equals `setfacl -m u:ID:BITS`. The tags are those of linux/posix_acl.h."""
     entries = [(1, path.stat().st_mode >> 6 & 7, 0), (2, named_user_bits, named_user_id), (4, group_bits, 0)]
     entries += [(16, named_user_bits | group_bits, 0), (32, other_bits, 0)]
-    acl = struct.pack("<I", 2) + b"".join(struct.pack("<HHI", *entry) for entry in entries)
-    os.setxattr(path, "system.posix_acl_access", acl)
+    os.setxattr(path, "system.posix_acl_access", encode_acl(entries))
 
 
 def list_readable_files(cluster, directory, group_id):
@@ -173,3 +178,82 @@ def test_gate_of_each_group_covers_its_directories(start_cluster):
         assert run_as_user(cluster, *gate, group_id=group_id).returncode == 0
         (get_version_directory(receiver, "v1") / name / f"secret-of-{name}").write_bytes(bytes(100))
         assert run_as_user(cluster, *gate, group_id=group_id).returncode == 1
+
+
+def set_granting_acl(path, kind):
+    """Equals `setfacl -m u:JOB_USER_ID:rx`, but keeps the mode."""
+    mode = path.stat().st_mode
+    group_bits = mode >> 3 & 7
+    entries = [(1, mode >> 6 & 7, 0), (2, 5, JOB_USER_ID), (4, group_bits, 0), (16, group_bits, 0), (32, mode & 7, 0)]
+    os.setxattr(path, f"system.posix_acl_{kind}", encode_acl(entries))
+
+
+def generate_group_source(cluster):
+    source = cluster.directory / "source"
+    paths = [write_seeded_file(source / name, 100, name) for name in ("file", "cohort/secret-name")]
+    paths[0].write_text("secret-content")
+    for path, mode in ((paths[0], 0o640), (source / "cohort", 0o750)):
+        os.chown(path, 0, grp.getgrnam("users").gr_gid)
+        path.chmod(mode)
+    return source
+
+
+def read_as_job_user(cluster, directory):
+    return run_as_user(cluster, "find", directory, "-type", "f", "-print", "-exec", "cat", "{}", "+").stdout
+
+
+@pytest.mark.parametrize("inheritance", ["default-acl", "set-group-id"])
+def test_data_directory_passes_no_access_on(create_cluster, inheritance):
+    cluster = create_cluster(1, data_path=DataPath.LOOPBACK)
+    directory = cluster.receivers[0].data_directory
+    directory.mkdir(parents=True, exist_ok=True)
+    if inheritance == "default-acl":
+        set_granting_acl(directory, "default")
+    else:
+        os.chown(directory, 0, JOB_USER_ID)
+        directory.chmod(0o2755)
+    cluster.start_receivers()
+
+    push_dataset(cluster, generate_group_source(cluster))
+    sender, sender_input = cluster.start_stream("feed")
+    sender_input.write(b"secret-record")
+    sender_input.close()
+    sender.wait_for_report()
+
+    readable_bytes = read_as_job_user(cluster, directory)
+    assert DATASET.encode() in readable_bytes and b"secret" not in readable_bytes
+
+
+def test_start_removes_the_acls_of_kept_versions(start_cluster):
+    cluster = start_cluster(1, data_path=DataPath.LOOPBACK)
+    receiver, source = cluster.receivers[0], generate_group_source(cluster)
+    for version in ("v1", "v2"):
+        push_dataset(cluster, source, "--version", version)
+    receiver.kill()
+    for path in receiver.data_directory.glob("datasets/*/*/**/*"):
+        set_granting_acl(path, "access")
+    assert b"secret" in read_as_job_user(cluster, receiver.data_directory)
+
+    receiver.start()
+
+    for version in ("v1", "v2"):
+        wait_for_version(receiver, version)
+    wait_until(lambda: b"secret" not in read_as_job_user(cluster, receiver.data_directory), "no ACL is left")
+
+
+def test_entries_under_repair_are_private(start_cluster):
+    cluster = start_cluster(1, data_path=DataPath.LOOPBACK)
+    receiver, source = cluster.receivers[0], cluster.directory / "source"
+    write_seeded_file(source / "private", MB, 1).chmod(0o600)
+    write_seeded_file(source / "cohort/file", MB, 2).parent.chmod(0o700)
+    push_dataset(cluster, source, "--version", "v1")
+    receiver.kill()
+    copy = get_version_directory(receiver, "v1")
+    (copy / "private").unlink()
+    shutil.rmtree(copy / "cohort")
+
+    receiver.start()
+
+    wait_until((copy / "private").exists, "the repair has allocated the files")
+    assert list_readable_files(cluster, copy, JOB_USER_ID) == set()
+    assert run_as_user(cluster, "ls", copy / "cohort").returncode != 0

@@ -120,3 +120,24 @@ def test_corrupt_shared_block_is_repaired_or_closes_each_gate(create_cluster, fi
     wait_until(lambda: probe_gate(receiver, "v1") == probe_gate(receiver, "v2") == 1, "the other gates are closed")
     assert receiver.run_command("verify", DATASET, "--version", "v3").returncode == 0
     assert cluster.find_wrong_copies(source, DATASET) == {}
+
+
+@pytest.mark.parametrize("version", ["v1", "v2"])
+def test_files_that_another_process_has_linked_are_separated(start_cluster, version):
+    cluster = start_cluster(1, data_path=DataPath.LOOPBACK)
+    receiver, source = cluster.receivers[0], cluster.directory / "source"
+    for index in range(8):
+        os.utime(write_seeded_file(source / str(index), 1000, "equal"), (index, index))
+    for label in ("v1", "v2"):
+        push_dataset(cluster, source, "--version", label)
+    directory = get_version_directory(receiver, version)
+    directory.chmod(0o755)
+    for index in range(7):
+        (directory / str(index)).unlink()
+        os.link(directory / "7", directory / str(index))
+
+    for label in (version, "v1", "v2"):
+        wait_for_version(receiver, label)
+        paths = sorted(get_version_directory(receiver, label).iterdir())
+        assert [path.stat().st_mtime for path in paths] == list(range(8))
+    assert hash_files(directory) == hash_files(source)

@@ -180,6 +180,8 @@ void MemoryFileSystem::set_capacity(uint64_t byte_count) { disk_->capacity = byt
 
 void MemoryFileSystem::set_storage_sharing(StorageSharing sharing) { disk_->sharing = sharing; }
 
+void MemoryFileSystem::advance_clock(int64_t duration_ns) { disk_->clock_ns += duration_ns; }
+
 void MemoryFileSystem::corrupt_byte(const Path& path, uint64_t offset) {
   MemoryInode& inode = disk_->inodes.at(find_inode(*disk_, path));
   inode.visible.contents.at(offset) ^= 0xff;

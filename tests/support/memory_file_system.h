@@ -40,6 +40,8 @@ class MemoryFileSystem : public FileSystem {
   /// An operation that would raise the total size of all files above `byte_count` fails with ENOSPC.
   void set_capacity(uint64_t byte_count);
   void set_storage_sharing(StorageSharing sharing);
+  /// Advances the clock that supplies change times.
+  void advance_clock(int64_t duration_ns);
   /// Inverts one stored byte without changing the file's times. `offset` is below the file's size.
   void corrupt_byte(const Path& path, uint64_t offset);
   /// The paths of all regular files below `directory`, sorted.

@@ -11,7 +11,9 @@ _FORMAT_OPTIONS = {"ext4": ["-m", "0", "-b", "4096", "-E", "lazy_itable_init=0,l
 
 
 @contextlib.contextmanager
-def mount_loop_disk(directory: Path, image_path: Path, file_system: str, size_bytes: int) -> Iterator[Path]:
+def mount_loop_disk(
+    directory: Path, image_path: Path, file_system: str, size_bytes: int, mount_options: str = "defaults"
+) -> Iterator[Path]:
     """Formats a sparse image and mounts it at `directory`. Yields the path of the loop device."""
     directory.mkdir(parents=True, exist_ok=True)
     with contextlib.ExitStack() as resources:
@@ -22,7 +24,7 @@ def mount_loop_disk(directory: Path, image_path: Path, file_system: str, size_by
         attach_command = ["losetup", "--find", "--show", "--direct-io=on", str(image_path)]
         device = subprocess.run(attach_command, check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
         resources.callback(subprocess.check_call, ["losetup", "--detach", device])
-        subprocess.run(["mount", device, directory], check=True)
+        subprocess.run(["mount", "-o", mount_options, device, directory], check=True)
         resources.callback(subprocess.check_call, ["umount", "--lazy", directory])
         yield Path(device)
 

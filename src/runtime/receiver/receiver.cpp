@@ -111,6 +111,7 @@ class Receiver::Implementation final : private PacketSink {
         disk_store_(get_posix_file_system(), executors_, runtime_.get_key_ring().get_verifier(),
                     {.data_directory = options_.data_directory,
                      .kept_version_count = options_.kept_version_count,
+                     .uses_hard_links = options_.uses_hard_links,
                      .stream_spool_size = options_.stream_spool_size,
                      .has_public_streams = options_.has_public_streams}),
         keyed_store_(disk_store_, runtime_.get_key_ring()),

@@ -117,7 +117,7 @@ size_t ContentTree::count_stored_entries() const {
   return entry_count;
 }
 
-void ContentTree::restore_read_access() const {
+void ContentTree::prepare_repair() const {
   add_permissions(*file_system_, root_, 0500);
   std::string skipped_prefix = "/";
   for (const ManifestEntry& entry : manifest_->entries) {
@@ -126,8 +126,15 @@ void ContentTree::restore_read_access() const {
     const uint32_t read_mode = entry.mode & 0500;
     if (!status || status->type != get_file_type(entry.type)) {
       skipped_prefix = entry.path + "/";
-    } else if ((status->mode & read_mode) != read_mode) {
-      add_permissions(*file_system_, root_ / entry.path, read_mode);
+      continue;
+    }
+    if ((status->mode & read_mode) != read_mode) add_permissions(*file_system_, root_ / entry.path, read_mode);
+    if (entry.type == EntryType::kDirectory || status->link_count == 1 || compare_entry(entry, status)) continue;
+    if (has_published_access(entry, *status) && status->modification_time_ns == entry.modification_time_ns) continue;
+    if (entry.type == EntryType::kFile) {
+      break_hard_link(*this, entry, /*verified_size=*/0);
+    } else {
+      remove_differences({{TreeDifference::Kind::kWrongTarget, entry.path}});
     }
   }
 }
@@ -154,23 +161,28 @@ void ContentTree::create_entries() const {
     const ManifestEntry& entry = manifest_->entries[index];
     if ((entry.size > 0 && entry.size < kMinAllocatedFileSize) || !compare_entry(entry, get_status(index))) continue;
     if (entry.type == EntryType::kFile) open_for_writing(index)->allocate(entry.size);
-    if (entry.type == EntryType::kDirectory) file_system_->create_directory(get_path(index));
+    if (entry.type == EntryType::kDirectory) create_directory(entry);
     if (entry.type == EntryType::kSymlink) file_system_->create_symlink(entry.link_target, get_path(index));
   }
+}
+
+void ContentTree::create_directory(const ManifestEntry& entry) const {
+  if (file_system_->create_directory(root_ / entry.path)) file_system_->set_mode(root_ / entry.path, 0700);
 }
 
 std::unique_ptr<File> ContentTree::open_for_writing(size_t entry_index) const {
   const Path path = get_path(entry_index);
   try {
-    return file_system_->open_file(path, OpenMode::kWrite);
+    return file_system_->open_file(path, OpenMode::kWritePrivate);
   } catch (const Error&) {
     if (!add_permissions(*file_system_, path, 0600)) throw;
-    return file_system_->open_file(path, OpenMode::kWrite);
+    return file_system_->open_file(path, OpenMode::kWritePrivate);
   }
 }
 
 void ContentTree::apply_attributes(const ManifestEntry& entry, const Path& path, const FileStatus& status) const {
   if (entry.type != EntryType::kSymlink) {
+    file_system_->remove_acl(path);
     apply_group(entry.group_index, path, status);
     if (status.mode != entry.mode) file_system_->set_mode(path, entry.mode);
   }

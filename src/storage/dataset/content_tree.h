@@ -60,13 +60,16 @@ class ContentTree {
   /// The number of names in the root and in the manifest's directories.
   size_t count_stored_entries() const;
 
-  /// Gives the owner read access to each entry again, as find_differences() and verification require.
-  void restore_read_access() const;
+  /// Gives the owner read access to each entry again, as find_differences() and verification require. Also ends
+  /// the hard links of entries with wrong attributes, because apply_attributes() would change the other links too.
+  void prepare_repair() const;
   /// Removes extra and mismatched entries and the excess of long files, and makes their directories writable.
   void remove_differences(const std::vector<TreeDifference>& differences) const;
   /// Creates the missing directories, links and empty files, and allocates the large files. Small files are created
   /// when they are written.
   void create_entries() const;
+  /// Creates a missing directory. Like a new file, it admits only the owner until apply_attributes().
+  void create_directory(const ManifestEntry& entry) const;
   /// Creates the file if it is missing, and makes it writable if it is not. It must have no other hard link.
   std::unique_ptr<File> open_for_writing(size_t entry_index) const;
   /// Sets the entry's group, mode and modification time. `path` and `status` are the entry's.

@@ -4,24 +4,25 @@
 
 #include <utility>
 
+#include "storage/dataset/disk_space.h"
 #include "storage/dataset/entry_access.h"
 #include "storage/dataset/tree_seeder.h"
 #include "storage/dataset/version_checker.h"
 #include "storage/fs/file_operations.h"
-#include "storage/fs/io_error.h"
 #include "storage/fs/pieces.h"
 #include "storage/log/trailer.h"
 
 namespace treecast {
 
 DatasetSink::DatasetSink(FileSystem& file_system, const Path& data_directory, const TransferIdentity& transfer,
-                         Verifier verifier, std::optional<uint32_t> kept_version_count)
+                         Verifier verifier, std::optional<uint32_t> kept_version_count, bool uses_hard_links)
     : file_system_(file_system),
       data_directory_(data_directory),
       layout_(data_directory, transfer.name),
       transfer_(transfer),
       verifier_(std::move(verifier)),
       kept_version_count_(kept_version_count),
+      uses_hard_links_(uses_hard_links),
       frame_file_path_(DatasetLayout::get_frame_file_path(layout_.get_log_directory(transfer.id))),
       label_register_(file_system, data_directory, transfer.name, transfer.version),
       publisher_(file_system, data_directory, transfer, /*is_standby=*/!kept_version_count),
@@ -207,28 +208,30 @@ void DatasetSink::commit_manifest(ByteView section) {
 
 SeededContent DatasetSink::prepare_tree(const ContentTree& tree) {
   if (!is_installed_ && file_system_.list_directory(tree.get_root()).empty()) {
-    std::optional<ChunkPredictor> predictor = seed_tree(tree, bases_, seeded_byte_count_);
+    std::optional<ChunkPredictor> predictor = seed_tree(tree, bases_, uses_hard_links_, seeded_byte_count_);
     if (!predictor) return {};
-    SeededContent content = survey_tree(tree);
+    SeededContent content = find_seeded_ranges(tree);
     content.predict_chunks = std::move(*predictor);
     return content;
   }
-  tree.restore_read_access();
+  tree.prepare_repair();
   if (const std::vector<TreeDifference> differences = tree.find_differences(); !differences.empty()) {
     mark_damaged();
     tree.remove_differences(differences);
-    seed_tree(tree, bases_, seeded_byte_count_);
+    seed_tree(tree, bases_, uses_hard_links_, seeded_byte_count_);
   }
-  return survey_tree(tree);
+  return find_seeded_ranges(tree);
 }
 
 void DatasetSink::require_free_space(uint64_t required_size, uint64_t possible_size) {
-  const auto lacks_space = [&](uint64_t size) { return file_system_.get_free_space(layout_.get_root()) < size; };
-  if (!lacks_space(possible_size)) return;
+  const uint64_t inode_count = Range{get_tree().count_stored_entries(), manifest_->entries.size()}.size();
+  const auto is_nearly_full = [&] {
+    return is_disk_nearly_full(file_system_, layout_.get_root(), possible_size, inode_count);
+  };
+  if (!is_nearly_full()) return;
   if (kept_version_count_) cleaner_.retire_logs(0);
-  while (lacks_space(possible_size) && trash_collector_.delete_batch()) continue;
-  if (lacks_space(required_size))
-    throw_io_error(fmt::format("reserve {} bytes in", required_size), layout_.get_root(), ENOSPC);
+  while (is_nearly_full() && trash_collector_.delete_batch()) continue;
+  require_disk_space(file_system_, layout_.get_root(), required_size, inode_count);
 }
 
 void DatasetSink::finish_entries(uint64_t content_end) {

@@ -19,7 +19,7 @@ class DatasetSink final : public FrameSink {
  public:
   /// Does no I/O. A standby has no `kept_version_count`, and leaves `current`, old versions and logs in place.
   DatasetSink(FileSystem& file_system, const Path& data_directory, const TransferIdentity& transfer, Verifier verifier,
-              std::optional<uint32_t> kept_version_count);
+              std::optional<uint32_t> kept_version_count, bool uses_hard_links = true);
 
   StoredLog open() override;
   WriteResult write(const FrameHeader& header, std::span<const ByteView> pieces, Offset release_offset) override;
@@ -100,6 +100,7 @@ class DatasetSink final : public FrameSink {
   TransferIdentity transfer_;
   Verifier verifier_;
   std::optional<uint32_t> kept_version_count_;
+  bool uses_hard_links_;
   uint64_t generation_ = 0;  ///< This and the next are from the latest announcement.
   bool is_partial_ = false;
   Path frame_file_path_;

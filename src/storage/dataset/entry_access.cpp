@@ -73,6 +73,7 @@ std::optional<GroupIndex> find_metadata_readers(const Manifest& manifest, Metada
 
 void set_metadata_readers(FileSystem& file_system, const Path& path, const Manifest& manifest,
                           std::optional<GroupIndex> readers) {
+  file_system.remove_acl(path);
   if (readers == kNoGroup) return file_system.set_mode(path, 0644);
   const bool has_group = readers && file_system.try_set_group(path, manifest.groups[*readers].id);
   file_system.set_mode(path, has_group ? 0640 : 0600);

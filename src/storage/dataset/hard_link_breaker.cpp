@@ -54,6 +54,7 @@ bool break_hard_link(const ContentTree& tree, const ManifestEntry& entry, uint64
   while (tree.get_manifest().find_entry(copy_name)) copy_name += '~';
   const Path copy_path = tree.get_root() / copy_name;
   add_permissions(file_system, path.parent_path(), 0200);
+  remove_recursively(file_system, copy_path);
   const std::unique_ptr<File> source = file_system.open_file(path, OpenMode::kReadUncached);
   const bool is_complete =
       copy_contents(*source, *file_system.open_file(copy_path, OpenMode::kWritePrivate), entry.size, verified_size);

@@ -1,5 +1,6 @@
 #include "storage/dataset/link_journal.h"
 
+#include <deque>
 #include <mutex>
 
 #include "storage/fs/file_operations.h"
@@ -9,6 +10,8 @@ namespace {
 
 /// The next change time is unknown, so an interval is first announced to end this long after the announcement.
 constexpr uint64_t kAnnouncedDurationNs = 5'000'000'000;
+/// No link is changed with less than this time left before the announced end.
+constexpr uint64_t kMinRemainingTimeNs = kAnnouncedDurationNs / 2;
 
 struct LinkInterval {
   uint64_t inode = 0;
@@ -27,6 +30,12 @@ struct LinkRecord {
 /// Only the receiver appends, but from several threads.
 std::mutex append_mutex;
 
+/// Returns the change time that the file system gives to a change now.
+uint64_t read_file_system_clock(File& file) {
+  file.set_mode(file.get_status().mode);
+  return file.get_status().change_time_ns;
+}
+
 }  // namespace
 
 bool LinkJournal::is_unchanged_since(uint64_t time_ns, const FileStatus& status) {
@@ -40,7 +49,7 @@ void LinkJournal::change_links(std::span<const Path> paths, const std::function<
   const std::lock_guard lock(append_mutex);
   const std::unique_ptr<File> journal = open_for_appending();
   Intervals confirmed;
-  std::vector<size_t> indexes;
+  std::deque<std::pair<size_t, uint64_t>> pending;  // Indexes into `paths`, with their inodes.
   for (size_t index = 0; index < paths.size(); ++index) {
     const std::optional<FileStatus> status = file_system_.get_status(paths[index]);
     if (!status) continue;
@@ -49,18 +58,29 @@ void LinkJournal::change_links(std::span<const Path> paths, const std::function<
     const auto previous = intervals_.find(status->inode);
     const bool is_continued = previous != intervals_.end() && previous->second.contains(time_ns);
     confirmed[status->inode] = {is_continued ? previous->second.begin : time_ns, time_ns + 1};
-    indexes.push_back(index);
+    pending.emplace_back(index, status->inode);
   }
 
-  journal->set_mode(journal->get_status().mode);  // Reads the file system's clock.
-  const uint64_t deadline_ns = journal->get_status().change_time_ns + kAnnouncedDurationNs;
-  Intervals announced = confirmed;
-  for (auto& [inode, interval] : announced) interval.end = std::max(interval.end, deadline_ns);
-  append_record(*journal, announced);
-  journal->sync();
+  uint64_t deadline_ns = 0;
+  const auto extend_deadline = [&] {
+    // The duration doubles until it outlasts the sync.
+    for (uint64_t duration_ns = kAnnouncedDurationNs;; duration_ns *= 2) {
+      const uint64_t now_ns = read_file_system_clock(*journal);
+      if (now_ns + kMinRemainingTimeNs < deadline_ns) return;
+      deadline_ns = now_ns + duration_ns;
+      Intervals announced;
+      for (const auto& [index, inode] : pending) {
+        announced[inode] = {confirmed[inode].begin, std::max(confirmed[inode].end, deadline_ns)};
+      }
+      append_record(*journal, announced);
+      journal->sync();
+    }
+  };
 
   try {
-    for (const size_t index : indexes) {
+    for (; !pending.empty(); pending.pop_front()) {
+      extend_deadline();
+      const size_t index = pending.front().first;
       const std::unique_ptr<File> file = file_system_.open_file(paths[index], OpenMode::kStatus);
       const FileStatus status = file->get_status();
       change_link(index);

@@ -12,7 +12,7 @@ namespace treecast {
 /// See journal/shared-storage.md. Each thread uses its own object. Functions throw Error.
 class LinkJournal {
  public:
-  /// A batch of this many changes takes far less time than an announced interval lasts.
+  /// The changes that share one sync of the journal.
   static constexpr size_t kMaxBatchSize = 512;
 
   LinkJournal(FileSystem& file_system, Path path) : file_system_(file_system), path_(std::move(path)) {}

@@ -12,20 +12,6 @@
 namespace treecast {
 namespace {
 
-/// Release 0.1.0 published entries with the owner's write access and with the receiver's group. They stay so, because
-/// a change would close the gate and could lock out running jobs.
-void resolve_legacy_access(Manifest& manifest, uint32_t group_id) {
-  manifest.groups = {{.id = group_id}};
-  const auto resolve_access = [](uint16_t owner_mode, uint16_t& mode, GroupIndex& group_index) {
-    mode = (mode & 0755) | owner_mode;
-    group_index = depends_on_group(mode) ? 0 : kNoGroup;
-  };
-  resolve_access(0700, manifest.root_mode, manifest.root_group_index);
-  for (ManifestEntry& entry : manifest.entries) {
-    resolve_access(entry.type == EntryType::kDirectory ? 0500 : 0400, entry.mode, entry.group_index);
-  }
-}
-
 std::vector<Path> list_partial_paths(FileSystem& file_system, const Path& path) {
   std::vector<Path> paths;
   for (const std::string& name : file_system.list_directory(path.parent_path())) {
@@ -84,16 +70,14 @@ std::optional<StoredSnapshot> load_snapshot(FileSystem& file_system, const Path&
   const std::optional<FileStatus> status = file_system.get_status(path);
   std::optional<SnapshotRecord> record = load_record<SnapshotRecord>(file_system, path);
   std::optional<Manifest> manifest = record && status ? decode_manifest(record->encoded_manifest) : std::nullopt;
-  if (!manifest || manifest->entries.size() != record->change_times_ns.size() ||
-      manifest->groups.size() != record->group_ids.size()) {
-    return std::nullopt;
-  }
-  for (size_t index = 0; index < manifest->groups.size(); ++index)
+  if (!manifest || manifest->entries.size() != record->change_times_ns.size()) return std::nullopt;
+  record->group_ids.resize(manifest->groups.size(), status->group_id);
+  for (size_t index = 0; index < manifest->groups.size(); ++index) {
     manifest->groups[index].id = record->group_ids[index];
-  if (!record->has_published_modes) resolve_legacy_access(*manifest, status->group_id);
+  }
   const bool is_partial = path.has_extension();
   return StoredSnapshot{std::move(*manifest), std::move(record->change_times_ns), is_partial,
-                        record->has_published_modes || !is_partial};
+                        !is_partial || record->has_root_mode_if_partial};
 }
 
 std::vector<StoredSnapshot> load_readable_snapshots(FileSystem& file_system, const Path& path) {

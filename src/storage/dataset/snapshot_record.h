@@ -8,11 +8,11 @@ namespace treecast {
 struct SnapshotRecord {
   Bytes encoded_manifest;
   std::vector<uint64_t> change_times_ns;
-  std::vector<uint32_t> group_ids;
-  bool has_published_modes = false;  ///< Release 0.1.0 stored the source's modes.
+  std::vector<uint32_t> group_ids;  ///< For the manifest's groups. The default is the group of the record's file.
+  bool has_root_mode_if_partial = false;
 
   bool decode_version1(ByteView body);
-  void visit_fields(auto& visit) { visit(encoded_manifest, change_times_ns, group_ids, has_published_modes); }
+  void visit_fields(auto& visit) { visit(encoded_manifest, change_times_ns, group_ids, has_root_mode_if_partial); }
 };
 
 }  // namespace treecast

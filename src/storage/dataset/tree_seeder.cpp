@@ -14,13 +14,14 @@ std::pair<uint64_t, int64_t> get_size_and_time(const auto& file) { return {file.
 
 class TreeSeeder {
  public:
-  TreeSeeder(const ContentTree& tree, Path base_root, Manifest base)
+  TreeSeeder(const ContentTree& tree, Path base_root, Manifest base, bool can_link)
       : tree_(tree),
         file_system_(tree.get_file_system()),
         base_root_(std::move(base_root)),
         base_(std::move(base)),
         sorted_indexes_(base_.entries.size()),
-        is_linked_(base_.entries.size()) {
+        is_linked_(base_.entries.size()),
+        can_link_(can_link) {
     std::iota(sorted_indexes_.begin(), sorted_indexes_.end(), 0);
     std::ranges::sort(sorted_indexes_, {}, [this](size_t index) { return get_key(index); });
   }
@@ -28,7 +29,7 @@ class TreeSeeder {
   std::vector<InheritedFile> seed_entries(std::atomic<uint64_t>& seeded_byte_count) {
     for (const ManifestEntry& entry : tree_.get_manifest().entries) {
       seeded_byte_count += entry.size;
-      if (entry.type == EntryType::kDirectory) file_system_.create_directory(tree_.get_root() / entry.path);
+      if (entry.type == EntryType::kDirectory) tree_.create_directory(entry);
       if (entry.size == 0 || !(can_clone_ || can_link_)) continue;
       if (const ManifestEntry* predecessor = find_predecessor(entry)) seed_file(entry, *predecessor);
     }
@@ -69,7 +70,7 @@ class TreeSeeder {
     }
     // Within one version, no two entries share an inode.
     const size_t base_index = &predecessor - base_.entries.data();
-    if (!is_unchanged || !tree_.has_published_access(entry, *status) || is_linked_[base_index]) return;
+    if (!can_link_ || !is_unchanged || !tree_.has_published_access(entry, *status) || is_linked_[base_index]) return;
     is_linked_[base_index] = true;
     inherited_files_.push_back(inherited);
     link_sources_.push_back(std::move(source));
@@ -88,7 +89,8 @@ class TreeSeeder {
   void create_pending_links() {
     if (link_sources_.empty()) return;
     tree_.get_link_journal().change_links(link_sources_, [this](size_t index) {
-      can_link_ = can_link_ && file_system_.try_create_hard_link(link_sources_[index], link_targets_[index]);
+      // A file that cannot be linked is copied later.
+      std::ignore = file_system_.try_create_hard_link(link_sources_[index], link_targets_[index]);
     });
     link_sources_.clear();
     link_targets_.clear();
@@ -101,7 +103,7 @@ class TreeSeeder {
   std::vector<uint32_t> sorted_indexes_;  ///< Into base_.entries, by size and time.
   std::vector<bool> is_linked_;           ///< One per entry of base_.
   bool can_clone_ = true;
-  bool can_link_ = true;
+  const bool can_link_;
   std::vector<Path> link_sources_;
   std::vector<Path> link_targets_;
   std::vector<InheritedFile> inherited_files_;
@@ -116,11 +118,12 @@ std::optional<StoredSnapshot> find_base_snapshot(FileSystem& file_system, const 
 }  // namespace
 
 std::optional<ChunkPredictor> seed_tree(const ContentTree& tree, const std::vector<BaseVersion>& bases,
-                                        std::atomic<uint64_t>& seeded_byte_count) {
+                                        bool uses_hard_links, std::atomic<uint64_t>& seeded_byte_count) {
   for (const BaseVersion& base : bases) {
     if (std::optional<StoredSnapshot> snapshot = find_base_snapshot(tree.get_file_system(), base)) {
       std::vector<InheritedFile> files =
-          TreeSeeder(tree, base.content_directory, std::move(snapshot->manifest)).seed_entries(seeded_byte_count);
+          TreeSeeder(tree, base.content_directory, std::move(snapshot->manifest), uses_hard_links)
+              .seed_entries(seeded_byte_count);
       return create_chunk_predictor(tree.get_file_system(), DatasetLayout::get_frame_file_path(base.log_directory),
                                     std::move(files));
     }
@@ -128,7 +131,7 @@ std::optional<ChunkPredictor> seed_tree(const ContentTree& tree, const std::vect
   return std::nullopt;
 }
 
-SeededContent survey_tree(const ContentTree& tree) {
+SeededContent find_seeded_ranges(const ContentTree& tree) {
   SeededContent content;
   for (size_t index = 0; index < tree.get_manifest().entries.size(); ++index) {
     const ManifestEntry& entry = tree.get_manifest().entries[index];

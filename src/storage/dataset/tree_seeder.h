@@ -14,9 +14,9 @@ namespace treecast {
 /// that has a snapshot. `tree` has no entry of a wrong type. Returns nullopt if it did nothing, and otherwise a
 /// SeededContent::predict_chunks. Adds the size of each file that it examines to `seeded_byte_count`. Throws Error.
 std::optional<ChunkPredictor> seed_tree(const ContentTree& tree, const std::vector<BaseVersion>& bases,
-                                        std::atomic<uint64_t>& seeded_byte_count);
+                                        bool uses_hard_links, std::atomic<uint64_t>& seeded_byte_count);
 
 /// Describes the files that `tree` has now. Throws Error.
-SeededContent survey_tree(const ContentTree& tree);
+SeededContent find_seeded_ranges(const ContentTree& tree);
 
 }  // namespace treecast

@@ -69,6 +69,7 @@ void TreeSnapshot::finish_entry(size_t entry_index) {
 void TreeSnapshot::finish_open_file(size_t entry_index, File& file) {
   const ManifestEntry& entry = tree_.get_manifest().entries[entry_index];
   if (entry.group_index != kNoGroup) return record_entry(entry_index, file.get_status());
+  tree_.get_file_system().remove_acl(tree_.get_path(entry_index));
   file.set_mode(entry.mode);
   file.set_modification_time(entry.modification_time_ns);
   record_entry(entry_index, file.get_status());

@@ -23,7 +23,7 @@ class TreeSnapshot {
   void unshare_entry(size_t entry_index, uint64_t verified_size);
   /// Applies the attributes of a complete entry, and records it. Throws like require_unchanged_entry().
   void finish_entry(size_t entry_index);
-  /// The same without path look-ups, for a `file` that was just written whole. finish_entry() then skips the entry.
+  /// The same with fewer path look-ups, for a `file` that was just written whole. finish_entry() then skips the entry.
   void finish_open_file(size_t entry_index, File& file);
   /// Throws StoredDataChangedError if an entry changed, is missing or is extra.
   void require_unchanged_tree() const;
@@ -39,7 +39,6 @@ class TreeSnapshot {
   /// See StoredSnapshot for the arguments.
   std::optional<Path> find_change(bool is_partial, bool has_root_mode) const;
   std::optional<Path> find_extra_child(const std::string& prefix) const;
-  void save_file(FileSystem& file_system, const Path& path, uint32_t mode) const;
   bool has_recorded_time(size_t entry_index, const std::optional<FileStatus>& status) const;
   /// Also compares the entry, which is complete, with the manifest.
   bool is_entry_changed(size_t entry_index) const;

@@ -67,7 +67,9 @@ class VersionAuditor::Audit {
 
   /// Returns the next step.
   Step load_metadata() {
-    const bool is_changed = TreeSnapshot::find_changed_path(file_system_, data_directory_, version_).has_value();
+    // If the entries have inherited an ACL, so has the root.
+    const bool is_changed = file_system_.has_acl(version_.directory) ||
+                            TreeSnapshot::find_changed_path(file_system_, data_directory_, version_).has_value();
     if (!is_changed && scope_ != Scope::kAllVersions) return Step::kFinished;
     is_damaged_ = !checker_.emplace(file_system_, data_directory_, version_).get_tree();
     return is_changed && !is_damaged_ ? Step::kRestoreTree : Step::kCheckContent;
@@ -77,9 +79,9 @@ class VersionAuditor::Audit {
   bool restore_tree() {
     const ContentTree tree = create_published_tree(file_system_, get_layout(), get_transfer().id, version_.directory,
                                                    checker_->get_tree()->get_manifest());
-    tree.restore_read_access();
+    tree.prepare_repair();
     tree.remove_differences(tree.find_differences());
-    if (survey_tree(tree).all.count_values() < tree.get_manifest().get_content_size()) return false;
+    if (find_seeded_ranges(tree).all.count_values() < tree.get_manifest().get_content_size()) return false;
     tree.create_entries();
     // Recorded before the files are read, so that a change during the audit closes the gate.
     snapshot_.emplace(tree);
@@ -93,6 +95,7 @@ class VersionAuditor::Audit {
     if (is_damaged_) {
       Catalog(file_system_, data_directory_).mark_damaged(get_transfer().name, get_transfer().version);
     } else if (snapshot_) {
+      file_system_.remove_acl(DatasetLayout::get_frame_file_path(get_layout().get_log_directory(get_transfer().id)));
       snapshot_->save(get_layout().get_snapshot_path(get_transfer().id));
     }
   }

@@ -116,9 +116,11 @@ void VersionCleaner::retire_unless_held(const Path& path, const Path& lock_path)
   const std::unique_ptr<File> directory =
       file_system_.get_status(lock_path) ? file_system_.open_file(lock_path, OpenMode::kRead) : nullptr;
   if (directory && (directory->has_record_lock() || !directory->try_lock(LockMode::kExclusive))) return;
-  file_system_.create_directory(layout_.get_trash_directory());
+  const Path trash = layout_.get_trash_directory();
+  // On a full disk, `path` itself becomes the trash directory.
+  const bool has_trash = try_action([&] { file_system_.create_directory(trash); });
   add_permissions(file_system_, path, 0200);  // Moving a directory changes its ".." entry.
-  file_system_.rename(path, layout_.get_trash_directory() / std::to_string(status->inode));
+  file_system_.rename(path, has_trash ? trash / std::to_string(status->inode) : trash);
 }
 
 }  // namespace treecast

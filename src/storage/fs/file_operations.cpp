@@ -36,7 +36,14 @@ void create_directories(FileSystem& file_system, const Path& path) {
 void set_directory_permissions(FileSystem& file_system, const Path& path, uint32_t permissions) {
   const std::optional<FileStatus> status = file_system.get_status(path);
   if (!status) throw_io_error("set the mode of", path, ENOENT);
-  if ((status->mode & 0777) != permissions) file_system.set_mode(path, (status->mode & ~0777U) | permissions);
+  file_system.remove_acl(path);
+  if ((status->mode & 0777) == permissions) return;
+  try {
+    file_system.set_mode(path, (status->mode & ~0777U) | permissions);
+  } catch (const IoError& error) {
+    if (error.error_number != EPERM) throw;
+    file_system.set_mode(path, permissions);  // systemd's RestrictSUIDSGID refuses every mode with a set-ID bit.
+  }
 }
 
 bool add_permissions(FileSystem& file_system, const Path& path, uint32_t mode) {

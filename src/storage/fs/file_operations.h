@@ -10,7 +10,8 @@ namespace treecast {
 
 /// Creates `path` and its missing ancestors, and makes their entries durable, also after an interrupted call.
 void create_directories(FileSystem& file_system, const Path& path);
-/// Sets the permission bits of a directory. Keeps its set-group-ID bit, through which new entries inherit the group.
+/// Sets the permission bits of a directory, and removes its ACL. If possible, keeps its set-group-ID bit, through which
+/// new entries inherit the group.
 void set_directory_permissions(FileSystem& file_system, const Path& path, uint32_t permissions);
 /// Adds the bits of `mode` to those of `path`, unless it is missing or a symbolic link. Returns true if that changed
 /// them.

@@ -56,6 +56,7 @@ class File {
   virtual void write(uint64_t offset, ByteView bytes) = 0;
   /// Writes the concatenation of `pieces`, which will not be read soon. Large writes bypass the page cache where the
   /// file system has direct I/O; they are copied through `aligned_buffer`, which consists of whole pages.
+  /// Long runs of zeros become holes.
   virtual void write_uncached(uint64_t offset, std::span<const ByteView> pieces, MutableByteView aligned_buffer) = 0;
   /// Extends a file that is shorter than `size` with zeros, and allocates disk space for them.
   virtual void allocate(uint64_t size) = 0;
@@ -110,6 +111,10 @@ class FileSystem {
   virtual std::string read_symlink(const Path& path) = 0;
   /// The bytes that can still be allocated on the file system that holds `path`.
   virtual uint64_t get_free_space(const Path& path) = 0;
+  /// The number of entries that can still be created there.
+  virtual uint64_t get_free_inode_count(const Path& /*path*/) { return std::numeric_limits<uint64_t>::max(); }
+  /// True if `path` has an access ACL, which may admit users whom its mode denies. Follows a symbolic link.
+  virtual bool has_acl(const Path& /*path*/) { return false; }
   /// The permission bits of `path` that admit no further user if a copy lacks its ACL. Follows a symbolic link.
   virtual uint32_t read_acl_mode_mask(const Path& /*path*/) { return 0777; }
   /// Queries the host's group database.
@@ -125,10 +130,10 @@ class FileSystem {
   /// Returns false if `path` exists. The parent must exist.
   virtual bool create_directory(const Path& path) = 0;
   virtual void create_symlink(const std::string& target, const Path& path) = 0;
-  /// Creates `to` as a hard link of `from`. Returns false if the file system does not allow that.
+  /// Creates `to` as a hard link of `from`. Returns false if that is refused for any reason.
   [[nodiscard]] virtual bool try_create_hard_link(const Path& from, const Path& to) = 0;
   /// Creates `to`, with mode 0600, as a reflink of `from`: a separate file that shares its blocks until they are
-  /// written. Returns false if the file system has no reflinks.
+  /// written. Returns false if the file system refuses the reflink.
   [[nodiscard]] virtual bool try_clone_file(const Path& from, const Path& to) = 0;
   /// Atomically replaces `to`, which must not be a non-empty directory.
   virtual void rename(const Path& from, const Path& to) = 0;
@@ -138,6 +143,9 @@ class FileSystem {
   virtual void remove(const Path& path) = 0;
   /// `path` must not be a symbolic link.
   virtual void set_mode(const Path& path, uint32_t mode) = 0;
+  /// Removes the access ACL, which a new entry inherits from its directory's default ACL. Changes nothing if there is
+  /// none. `path` must not be a symbolic link.
+  virtual void remove_acl(const Path& /*path*/) {}
   /// Returns false if this process may not assign the group.
   [[nodiscard]] virtual bool try_set_group(const Path& path, uint32_t group_id) = 0;
   /// Does not follow a final symbolic link.

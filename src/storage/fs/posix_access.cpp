@@ -31,7 +31,7 @@ std::optional<Group> find_group(const auto& look_up, const auto& key) {
 }
 
 std::vector<posix_acl_xattr_entry> read_acl(const Path& path) {
-  if (getxattr(path.c_str(), kAclAttributeName, nullptr, 0) < 0 && (errno == ENODATA || errno == ENOTSUP)) return {};
+  if (!has_posix_acl(path)) return {};
   Bytes bytes(XATTR_SIZE_MAX);
   const ssize_t size = getxattr(path.c_str(), kAclAttributeName, bytes.data(), bytes.size());
   constexpr ssize_t kHeaderSize = sizeof(posix_acl_xattr_header);
@@ -51,6 +51,16 @@ std::optional<std::string> find_posix_group_name(uint32_t group_id) {
 std::optional<uint32_t> find_posix_group_id(const std::string& name) {
   const std::optional<Group> entry = find_group(getgrnam_r, name.c_str());
   return entry ? std::optional(entry->id) : std::nullopt;
+}
+
+bool has_posix_acl(const Path& path) {
+  if (getxattr(path.c_str(), kAclAttributeName, nullptr, 0) >= 0) return true;
+  if (errno != ENODATA && errno != ENOTSUP) throw_io_error("read the ACL of", path, errno);
+  return false;
+}
+
+void remove_posix_acl(const Path& path) {
+  if (has_posix_acl(path)) check_io_result(removexattr(path.c_str(), kAclAttributeName), "remove the ACL of", path);
 }
 
 // acl(5): the mode's group bits are the mask, not the owning group's permissions. A named entry can also deny what the

@@ -8,6 +8,8 @@ namespace treecast {
 
 std::optional<std::string> find_posix_group_name(uint32_t group_id);
 std::optional<uint32_t> find_posix_group_id(const std::string& name);
+bool has_posix_acl(const Path& path);
+void remove_posix_acl(const Path& path);
 uint32_t read_posix_acl_mode_mask(const Path& path);
 
 }  // namespace treecast

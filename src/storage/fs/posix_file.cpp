@@ -9,6 +9,7 @@
 #include <chrono>
 
 #include "base/non_temporal_copy.h"
+#include "storage/fs/holes.h"
 #include "storage/fs/io_error.h"
 #include "storage/fs/mapped_memory.h"
 #include "storage/fs/pieces.h"
@@ -34,6 +35,12 @@ int open_descriptor(const Path& path, int flags, mode_t creation_mode) {
   const int descriptor = open(path.c_str(), flags | O_CLOEXEC | O_NONBLOCK, creation_mode);
   if (descriptor >= 0 || errno != EWOULDBLOCK) return descriptor;
   return TEMP_FAILURE_RETRY(open(path.c_str(), flags | O_CLOEXEC, creation_mode));
+}
+
+bool has_direct_alignment(int descriptor) {
+  struct statx status {};
+  return statx(descriptor, "", AT_EMPTY_PATH, STATX_DIOALIGN, &status) == 0 && status.stx_dio_offset_align != 0 &&
+         status.stx_dio_offset_align <= kDirectAlignment;
 }
 
 FileType convert_type(mode_t mode) {
@@ -82,9 +89,21 @@ FileStatus PosixFile::get_status() {
   return convert_status(status);
 }
 
+// ext4 with data=journal, and Btrfs for compressed or inline extents, accept O_DIRECT and then use the page cache.
+// statx() reports an alignment only for a file with true direct I/O, since Linux 6.1. XFS never falls back for reads.
 void PosixFile::bypass_cache_for_reads() {
-  if (is_memory_backed()) return;
-  read_method_ = fcntl(descriptor_, F_SETFL, O_DIRECT) == 0 ? ReadMethod::kDirect : ReadMethod::kEvicted;
+  const uint32_t type = get_file_system_type();
+  if (type == TMPFS_MAGIC) return;
+  reads_directly_ = fcntl(descriptor_, F_SETFL, O_DIRECT) == 0;
+  evicts_before_reads_ = !reads_directly_ || (type != XFS_SUPER_MAGIC && !has_direct_alignment(descriptor_));
+}
+
+void PosixFile::evict_range(uint64_t offset, uint64_t size) const {
+  // The kernel keeps a folio that is dirty or lies only partly in the range.
+  const uint64_t begin = offset - offset % kHugePageSize;
+  sync_file_range(descriptor_, begin, size + 2 * kHugePageSize, kWriteAndWaitFlags);
+  posix_fadvise(descriptor_, begin, size + 2 * kHugePageSize, POSIX_FADV_DONTNEED);
+  posix_fadvise(descriptor_, 0, 0, POSIX_FADV_RANDOM);  // The next read would evict the read-ahead.
 }
 
 std::optional<size_t> PosixFile::read_direct(uint64_t offset, MutableByteView output) {
@@ -106,14 +125,13 @@ std::optional<size_t> PosixFile::read_direct(uint64_t offset, MutableByteView ou
 }
 
 size_t PosixFile::read(uint64_t offset, MutableByteView output) {
-  if (read_method_ == ReadMethod::kDirect) {
+  if (evicts_before_reads_) evict_range(offset, output.size());
+  if (reads_directly_) {
     if (const std::optional<size_t> count = read_direct(offset, output)) return *count;
     check_io_result(fcntl(descriptor_, F_SETFL, 0), "end direct I/O on", path_);
-    read_method_ = ReadMethod::kEvicted;
-  }
-  // The kernel keeps a folio that lies only partly in the range.
-  if (read_method_ == ReadMethod::kEvicted) {
-    posix_fadvise(descriptor_, offset - offset % kHugePageSize, output.size() + 2 * kHugePageSize, POSIX_FADV_DONTNEED);
+    evicts_before_reads_ = true;
+    reads_directly_ = false;
+    evict_range(offset, output.size());
   }
   size_t total = 0;
   while (total < output.size()) {
@@ -131,9 +149,36 @@ void PosixFile::write(uint64_t offset, ByteView bytes) {
   }
 }
 
+void PosixFile::write_uncached(uint64_t offset, std::span<const ByteView> pieces, MutableByteView aligned_buffer) {
+  const std::lock_guard lock(direct_mutex_);
+  Range rest{offset, offset + count_bytes(pieces)};
+  const auto write_until = [&](uint64_t end) {
+    write_dense(rest.begin, slice_pieces(pieces, {rest.begin - offset, end - offset}), aligned_buffer);
+  };
+  for (const Range hole : find_holes(offset, pieces)) {
+    if (!try_punch_hole(hole)) break;
+    write_until(hole.begin);
+    rest.begin = hole.end;
+    if (rest.empty() && get_status().size < rest.end) resize(rest.end);
+  }
+  write_until(rest.end);
+}
+
+bool PosixFile::try_punch_hole(Range hole) {
+  // Only whole blocks are freed, so the hole grows to the block boundaries if the file has zeros there.
+  const auto holds_zeros = [this](uint64_t offset, size_t size) {
+    Bytes bytes(size);
+    read(offset, bytes);
+    return is_zero_block(bytes);
+  };
+  if (const size_t size = hole.begin % kHoleBlockSize; holds_zeros(hole.begin - size, size)) hole.begin -= size;
+  if (const size_t size = -hole.end % kHoleBlockSize; holds_zeros(hole.end, size)) hole.end += size;
+  return fallocate(descriptor_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, hole.begin, hole.size()) == 0;
+}
+
 // Whole pages are written directly, and the partial pages at both ends through the page cache. The kernel keeps both
 // coherent, provided that no other write to the file is concurrent; see journal/direct-io.md.
-void PosixFile::write_uncached(uint64_t offset, std::span<const ByteView> pieces, MutableByteView aligned_buffer) {
+void PosixFile::write_dense(uint64_t offset, std::span<const ByteView> pieces, MutableByteView aligned_buffer) {
   const auto write_buffered = [&](Range range) {
     for (const ByteView piece : slice_pieces(pieces, range)) {
       write(offset + range.begin, piece);
@@ -141,7 +186,6 @@ void PosixFile::write_uncached(uint64_t offset, std::span<const ByteView> pieces
     }
   };
   const uint64_t size = count_bytes(pieces);
-  const std::lock_guard lock(direct_mutex_);
   if (size < kMinDirectSize || !prepare_direct_io()) return write_buffered({0, size});
 
   const Range aligned{-offset % kDirectAlignment, size - (offset + size) % kDirectAlignment};
@@ -222,9 +266,11 @@ bool PosixFile::prepare_direct_io() {
     // The file may have been renamed or unlinked since it was opened.
     const std::string link = fmt::format("/proc/self/fd/{}", descriptor_);
     // tmpfs accepts O_DIRECT since Linux 6.6, but the aligned copy would gain nothing there.
-    direct_descriptor_ = is_memory_backed() ? -1 : open(link.c_str(), O_WRONLY | O_DIRECT | O_CLOEXEC);
+    direct_descriptor_ = is_memory_backed() ? -1 : open(link.c_str(), O_WRONLY | O_CLOEXEC);
+    // An open() that refuses O_DIRECT raises IN_CLOSE_WRITE, which detect_other_writer() would report.
+    has_direct_writes_ = direct_descriptor_ >= 0 && fcntl(*direct_descriptor_, F_SETFL, O_DIRECT) == 0;
   }
-  return direct_descriptor_ >= 0;
+  return has_direct_writes_;
 }
 
 void PosixFile::write_direct(uint64_t offset, ByteView bytes) {

@@ -1,13 +1,19 @@
 #pragma once
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <atomic>
 #include <mutex>
 
+#include "base/range_set.h"
 #include "storage/fs/file_system.h"
 
 namespace treecast {
+
+/// Makes sync_file_range() write back every dirty page of its range, and wait for them.
+constexpr unsigned kWriteAndWaitFlags =
+    SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
 
 FileStatus convert_status(const struct stat& status);
 /// The argument of utimensat() that sets only the modification time.
@@ -44,10 +50,11 @@ class PosixFile final : public File {
   bool has_record_lock() override;
 
  private:
-  /// kEvicted is for a file system without direct I/O.
-  enum class ReadMethod : uint8_t { kCached, kDirect, kEvicted };
-
   bool is_memory_backed() const;
+  void evict_range(uint64_t offset, uint64_t size) const;
+  /// Returns false if the caller has to write the zeros.
+  bool try_punch_hole(Range hole);
+  void write_dense(uint64_t offset, std::span<const ByteView> pieces, MutableByteView aligned_buffer);
   /// Returns nullopt if the device needs a larger alignment.
   std::optional<size_t> read_direct(uint64_t offset, MutableByteView output);
   /// Opens direct_descriptor_ on the first call. Returns false if the file system has no direct I/O.
@@ -57,9 +64,11 @@ class PosixFile final : public File {
 
   Path path_;
   int descriptor_;
-  std::atomic<ReadMethod> read_method_ = ReadMethod::kCached;
-  std::mutex direct_mutex_;               ///< Guards direct_descriptor_.
-  std::optional<int> direct_descriptor_;  ///< Negative if direct I/O is unavailable.
+  std::atomic<bool> reads_directly_ = false;
+  std::atomic<bool> evicts_before_reads_ = false;
+  std::mutex direct_mutex_;               ///< Guards the members below.
+  std::optional<int> direct_descriptor_;  ///< Negative if it could not be opened.
+  bool has_direct_writes_ = false;
 };
 
 }  // namespace treecast

@@ -21,9 +21,10 @@ namespace {
 
 bool is_missing_error(int error_number) { return error_number == ENOENT || error_number == ENOTDIR; }
 
-bool is_unsupported_error(int error_number) {
-  return std::ranges::count(std::array{EOPNOTSUPP, ENOSYS, ENOTTY, EINVAL, EXDEV, EPERM, EMLINK, EAGAIN},
-                            error_number) > 0;
+struct statvfs get_file_system_status(const Path& path) {
+  struct statvfs status {};
+  check_io_result(statvfs(path.c_str(), &status), "stat the file system of", path);
+  return status;
 }
 
 /// An inotify watch for IN_CLOSE_WRITE on a file. Reports nothing if the user's inotify limits are reached.
@@ -92,12 +93,18 @@ class PosixFileSystem final : public FileSystem {
   }
 
   uint64_t get_free_space(const Path& path) override {
-    struct statvfs status {};
-    check_io_result(statvfs(path.c_str(), &status), "stat the file system of", path);
+    const auto status = get_file_system_status(path);
     // A file system without a size limit, such as ramfs, reports no blocks at all.
     return status.f_blocks == 0 ? std::numeric_limits<uint64_t>::max() : uint64_t{status.f_bavail} * status.f_frsize;
   }
 
+  uint64_t get_free_inode_count(const Path& path) override {
+    const auto status = get_file_system_status(path);
+    return status.f_files == 0 ? std::numeric_limits<uint64_t>::max() : status.f_favail;
+  }
+
+  bool has_acl(const Path& path) override { return has_posix_acl(path); }
+  void remove_acl(const Path& path) override { remove_posix_acl(path); }
   uint32_t read_acl_mode_mask(const Path& path) override { return read_posix_acl_mode_mask(path); }
   std::optional<std::string> find_group_name(uint32_t group_id) override { return find_posix_group_name(group_id); }
   std::optional<uint32_t> find_group_id(const std::string& name) override { return find_posix_group_id(name); }
@@ -120,19 +127,13 @@ class PosixFileSystem final : public FileSystem {
     check_io_result(symlink(target.c_str(), path.c_str()), "create the link", path);
   }
 
-  bool try_create_hard_link(const Path& from, const Path& to) override {
-    if (link(from.c_str(), to.c_str()) == 0) return true;
-    if (!is_unsupported_error(errno)) throw_io_error("create the hard link", to, errno);
-    return false;
-  }
+  bool try_create_hard_link(const Path& from, const Path& to) override { return link(from.c_str(), to.c_str()) == 0; }
 
   bool try_clone_file(const Path& from, const Path& to) override {
     const PosixFile source(from, O_RDONLY);
     const PosixFile target(to, O_WRONLY | O_CREAT | O_EXCL);
     if (TEMP_FAILURE_RETRY(ioctl(target.get_descriptor(), FICLONE, source.get_descriptor())) == 0) return true;
-    const int error_number = errno;
     remove(to);
-    if (!is_unsupported_error(error_number)) throw_io_error("create the reflink", to, error_number);
     return false;
   }
 

@@ -51,8 +51,7 @@ bool PosixWriteTracker::expose_writes(const Path& path) {
   }
   const WriterPresence presence = probe_writers(file, type);
   if (presence == WriterPresence::kAbsent) return true;
-  constexpr unsigned kFlags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
-  check_io_result(sync_file_range(file.get_descriptor(), 0, 0, kFlags), "write back", path);
+  check_io_result(sync_file_range(file.get_descriptor(), 0, 0, kWriteAndWaitFlags), "write back", path);
   // A write(2) in progress has already updated the times.
   return presence != WriterPresence::kPresent;
 }

@@ -40,9 +40,4 @@ struct FrameBuilder {
   uint64_t get_max_chained_frame_size() const;
 };
 
-/// The size of the result of FrameBuilder::build_frames() without a checksum.
-constexpr uint64_t compute_framed_size(uint64_t payload_size, uint32_t max_payload_size) {
-  return payload_size + (payload_size + max_payload_size - 1) / max_payload_size * compute_header_size(1);
-}
-
 }  // namespace treecast

@@ -4,6 +4,7 @@
 
 #include "storage/dataset/catalog.h"
 #include "storage/dataset/snapshot_record.h"
+#include "storage/log/manifest.h"
 #include "storage/records/transfer_records.h"
 #include "storage/source/notice_journal.h"
 #include "storage/source/source_history.h"
@@ -72,11 +73,30 @@ struct Version {
   }
 };
 
+/// Release 0.1.0 published entries with the owner's write access and with the receiver's group. They stay so, because
+/// a change would close the gate and could lock out running jobs.
+void resolve_legacy_access(Manifest& manifest) {
+  manifest.groups = {ManifestGroup{}};
+  const auto resolve_access = [](uint16_t owner_mode, uint16_t& mode, GroupIndex& group_index) {
+    mode = (mode & 0755) | owner_mode;
+    group_index = depends_on_group(mode) ? 0 : kNoGroup;
+  };
+  resolve_access(0700, manifest.root_mode, manifest.root_group_index);
+  for (ManifestEntry& entry : manifest.entries) {
+    resolve_access(entry.type == EntryType::kDirectory ? 0500 : 0400, entry.mode, entry.group_index);
+  }
+}
+
 struct Snapshot {
   Bytes encoded_manifest;
   std::vector<uint64_t> change_times_ns;
 
-  SnapshotRecord convert() const { return {.encoded_manifest = encoded_manifest, .change_times_ns = change_times_ns}; }
+  SnapshotRecord convert() const {
+    std::optional<Manifest> manifest = decode_manifest(encoded_manifest);
+    if (!manifest) return {};
+    resolve_legacy_access(*manifest);
+    return {.encoded_manifest = encode_manifest(*manifest), .change_times_ns = change_times_ns};
+  }
   void visit_fields(auto& visit) { visit(encoded_manifest, change_times_ns); }
 };
 

@@ -105,6 +105,16 @@ bool DiskReplica::may_publish() const {
           (label && label->is_final && label->checksum == pipeline_->get_checksum()));
 }
 
+bool DiskReplica::yields_space_to(const Announcement& other) const {
+  const TransferIdentity& transfer = get_transfer();
+  if (!records_ || transfer.kind != TransferKind::kDataset) return false;
+  if (transfer.get_slot_name() == other.transfer.get_slot_name()) return false;
+  // The order keeps two failed replicas from deleting each other's files at every retry.
+  const bool has_lower_priority =
+      other.transfer.kind == TransferKind::kStream || other.generation > announcement_.value.generation;
+  return context_.status.is_aborted(announcement_.value.phase) || (context_.status.failure && has_lower_priority);
+}
+
 void DiskReplica::start_file_check() {
   ++pending_file_check_count_;
   jobs_.submit(

@@ -26,6 +26,10 @@ class DiskReplica final : public Replica {
   void load_label(const std::string& dataset);
   /// True if this replica re-verifies and publishes `transfer`.
   bool is_publishing(const TransferIdentity& transfer) const;
+  const TransferIdentity& get_transfer() const { return context_.transfer; }
+  /// True if this replica's staged files may be deleted for `other`. Call restart_verification() after that.
+  bool yields_space_to(const Announcement& other) const;
+  void restart_verification();
 
   const RangeSet& get_available() const override { return context_.window.get_available(); }
   bool prefetch(Range range) override;
@@ -53,7 +57,6 @@ class DiskReplica final : public Replica {
   /// True if no pipeline is going to read stored bytes, and so find reported damage by itself.
   bool is_verification_finished() const;
   void start_file_check();
-  void restart_verification();
   void handle_read_error(Range range);
   void handle_job_error(const std::exception_ptr& error);
   void collect_garbage();

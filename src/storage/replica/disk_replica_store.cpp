@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "storage/dataset/dataset_sink.h"
+#include "storage/dataset/disk_space.h"
 #include "storage/replica/disk_replica.h"
 #include "storage/stream/stream_sink.h"
 
@@ -52,12 +53,14 @@ void DiskReplicaStore::save_state(DesiredState state, VersionGoal goal, std::fun
 }
 
 std::unique_ptr<Replica> DiskReplicaStore::open_replica(const Signed<Announcement>& announcement) {
+  reclaim_space(announcement.value);
   return create_replica(announcement, create_sink(announcement.value), records_);
 }
 
 std::unique_ptr<Replica> DiskReplicaStore::open_standby(const Signed<Announcement>& announcement) {
-  auto sink = std::make_shared<DatasetSink>(file_system_, options_.data_directory, announcement.value.transfer,
-                                            get_frame_verifier(announcement.value), std::nullopt);
+  auto sink =
+      std::make_shared<DatasetSink>(file_system_, options_.data_directory, announcement.value.transfer,
+                                    get_frame_verifier(announcement.value), std::nullopt, options_.uses_hard_links);
   return create_replica(announcement, std::move(sink), std::nullopt);
 }
 
@@ -75,11 +78,41 @@ std::unique_ptr<Replica> DiskReplicaStore::create_replica(const Signed<Announcem
 
 TimePoint DiskReplicaStore::poll(TimePoint now) {
   auditor_.resume_deferred_audits();
+  failed_transfer_ids_.clear();
   TimePoint deadline = kInfiniteFuture;
   for (const std::weak_ptr<DiskReplica>& entry : replicas_) {
-    if (const auto replica = entry.lock()) deadline = std::min(deadline, replica->poll(now));
+    const auto replica = entry.lock();
+    if (!replica) continue;
+    deadline = std::min(deadline, replica->poll(now));
+    if (replica->get_status().failure) failed_transfer_ids_.insert(replica->get_transfer().id);
   }
   return deadline;
+}
+
+// The sync executor runs this before the new replica's first write, which a full disk would refuse.
+void DiskReplicaStore::reclaim_space(const Announcement& announcement) {
+  const TransferIdentity& transfer = announcement.transfer;
+  std::vector<TransferIdentity> kept_transfers;
+  if (transfer.kind == TransferKind::kDataset) kept_transfers.push_back(transfer);
+  std::vector<std::weak_ptr<DiskReplica>> abandoned;
+  for (const std::weak_ptr<DiskReplica>& entry : replicas_) {
+    const auto replica = entry.lock();
+    if (!replica || !replica->yields_space_to(announcement)) continue;
+    abandoned.push_back(entry);
+    kept_transfers.push_back({.name = replica->get_transfer().name});
+  }
+  // A quota, or a dataset above the free space, shows only as the failure of the previous attempt.
+  const bool has_failed = failed_transfer_ids_.contains(transfer.id);
+  const auto reclaim = [&file_system = file_system_, directory = options_.data_directory, kept_transfers, has_failed] {
+    if (!has_failed && !is_disk_nearly_full(file_system, directory)) return false;
+    for (const TransferIdentity& kept : kept_transfers) delete_abandoned_logs(file_system, directory, kept);
+    return true;
+  };
+  reclaim_jobs_.submit(executors_.sync, reclaim, [abandoned](bool has_reclaimed) {
+    for (const std::weak_ptr<DiskReplica>& entry : abandoned) {
+      if (const auto replica = entry.lock(); replica && has_reclaimed) replica->restart_verification();
+    }
+  });
 }
 
 void DiskReplicaStore::check_damage_marks() {
@@ -114,7 +147,8 @@ std::shared_ptr<FrameSink> DiskReplicaStore::create_sink(const Announcement& ann
                                         options_.has_public_streams, announcement.take_overs);
   }
   return std::make_shared<DatasetSink>(file_system_, options_.data_directory, transfer,
-                                       get_frame_verifier(announcement), options_.kept_version_count);
+                                       get_frame_verifier(announcement), options_.kept_version_count,
+                                       options_.uses_hard_links);
 }
 
 }  // namespace treecast

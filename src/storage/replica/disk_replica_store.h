@@ -18,6 +18,7 @@ class DiskReplica;
 struct ReplicaStoreOptions {
   Path data_directory;
   uint32_t kept_version_count = 2;              ///< Per dataset, the current version included. At least 1.
+  bool uses_hard_links = true;                  ///< See ReceiverOptions.
   uint64_t stream_spool_size = 16'000'000'000;  ///< Per stream.
   bool has_public_streams = false;              ///< See ReceiverOptions.
 };
@@ -65,6 +66,8 @@ class DiskReplicaStore final : public ReplicaStore, public StateStore {
  private:
   std::unique_ptr<Replica> create_replica(const Signed<Announcement>& announcement, std::shared_ptr<FrameSink> sink,
                                           const std::optional<TransferRecords>& records);
+  /// If the announced transfer may lack space, deletes the staged files of abandoned transfers in the background.
+  void reclaim_space(const Announcement& announcement);
   VersionAuditor::ReplicaState get_replica_state(const TransferIdentity& transfer) const;
   std::shared_ptr<FrameSink> create_sink(const Announcement& announcement) const;
   Verifier get_frame_verifier(const Announcement& announcement) const {
@@ -82,6 +85,8 @@ class DiskReplicaStore final : public ReplicaStore, public StateStore {
   std::vector<std::weak_ptr<DiskReplica>> replicas_;
   VersionAuditor auditor_;
   bool has_state_change_ = false;
+  std::set<TransferId> failed_transfer_ids_;                 ///< At the last poll().
+  JobScope reclaim_jobs_{[](const std::exception_ptr&) {}};  ///< The replicas report a failing disk.
 };
 
 }  // namespace treecast

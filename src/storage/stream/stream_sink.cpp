@@ -15,6 +15,16 @@ namespace {
 /// 512 MiB and about 16,000 signatures. See journal/stream-spool.md.
 constexpr ptrdiff_t kReverifiedSegmentCount = 8;
 
+/// The set-group-ID bit of `path` selects the group that reads the streams, so it must not be inherited.
+void create_streams_directory(FileSystem& file_system, const Path& path) {
+  if (file_system.get_status(path)) return;
+  const Path temporary_path = path.parent_path() / ".streams.tmp";
+  create_directories(file_system, temporary_path);
+  file_system.set_mode(temporary_path,
+                       file_system.open_file(temporary_path, OpenMode::kStatus)->get_status().mode & 0777);
+  file_system.rename(temporary_path, path);
+}
+
 }  // namespace
 
 StreamSink::StreamSink(FileSystem& file_system, const Path& data_directory, const TransferIdentity& transfer,
@@ -30,6 +40,7 @@ StreamSink::StreamSink(FileSystem& file_system, const Path& data_directory, cons
       ahead_frames_(file_system, spool_.get_files().get_directory() / "ahead", capacity) {}
 
 StoredLog StreamSink::open() {
+  create_streams_directory(file_system_, spool_.get_files().get_directory().parent_path());
   create_directories(file_system_, spool_.get_files().get_directory());
   set_directory_permissions(file_system_, spool_.get_files().get_directory(), is_public_ ? 0755 : 0750);
   spool_.get_files().create_mark_directory();

@@ -72,7 +72,7 @@ TEST_F(FrameTest, OnlyTheLastFrameEndsASection) {
   for (const size_t size : {1, 39, 40, 41, 120}) {
     LogPosition position;
     const Bytes log = builder_.build_frames(FrameKind::kRoster, generate_bytes(size, 1), position);
-    EXPECT_EQ(log.size(), compute_framed_size(size, 40));
+    EXPECT_EQ(log.size(), size + (size + 39) / 40 * compute_header_size(1));
     EXPECT_EQ(extract_section(log, FrameKind::kRoster), generate_bytes(size, 1));
     for (const FrameHeader& header : verify_log(log, 9)) {
       EXPECT_EQ(header.is_section_end, header.get_log_end() == log.size());

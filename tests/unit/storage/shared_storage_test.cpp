@@ -110,6 +110,22 @@ TEST_F(SharedStorageTest, LinkingHidesNoEarlierOrLaterChange) {
   EXPECT_FALSE(passes_gate(file_system_, "v2"));
 }
 
+TEST_F(SharedStorageTest, SlowSyncsAndLinksLeaveTheGateOpen) {
+  constexpr int64_t kDelayNs = 12'000'000'000;
+  process_.receive(transfer_);
+  file_system_.set_fault_injector([&](FileOperation operation, const Path&) {
+    if (operation == FileOperation::kSync) file_system_.advance_clock(kDelayNs);
+    return false;
+  });
+  const std::vector<Path> paths{get_path("v1"), kVersionDirectory / "index/build.sh"};
+  LinkJournal(file_system_, "/data/datasets/genome/links").change_links(paths, [&](size_t index) {
+    EXPECT_TRUE(file_system_.try_create_hard_link(paths[index], "/link" + std::to_string(index)));
+    EXPECT_TRUE(passes_gate(file_system_, "v1"));
+    file_system_.advance_clock(kDelayNs);
+  });
+  EXPECT_TRUE(file_system_.get_status("/link1") && passes_gate(file_system_, "v1"));
+}
+
 TEST_F(SharedStorageTest, RepairNeverWritesThroughASharedInode) {
   process_.receive(transfer_);
   process_.receive(second_, second_.content_ranges);

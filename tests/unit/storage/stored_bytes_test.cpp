@@ -95,7 +95,7 @@ TEST(StoredBytesTest, ReceiverRecords) {
       "000000000000000022200400000000000000000000000000000000000000000000000000000000000000280530063807");
   expect_stored_bytes(
       SnapshotRecord{
-          .encoded_manifest = {1}, .change_times_ns = {2, 3}, .group_ids = {4, 5}, .has_published_modes = true},
+          .encoded_manifest = {1}, .change_times_ns = {2, 3}, .group_ids = {4, 5}, .has_root_mode_if_partial = true},
       "54435232dea77f850d0a010112020203180418052001");
   expect_stored_bytes(StreamHistory{.entries = {{.transfer_id = 1, .base = "a", .name_reuse = NameReuse::kOtherBase}}},
                       "54435232699ad167100a0e0901000000000000001201611801");
