@@ -13,8 +13,9 @@ struct StateOffer {
   std::string name;
   ObjectReference state;
   bool is_reply = false;
+  uint8_t dscp = 0;
 
-  void visit_fields(auto& visit) { visit(kind, name, state, is_reply); }
+  void visit_fields(auto& visit) { visit(kind, name, state, is_reply, dscp); }
 };
 
 /// Sender to a member whose vote no report carries.
@@ -24,8 +25,9 @@ struct VoteRequest {
   std::string name;
   std::string label;  ///< May be empty.
   NameHash recipient_name;
+  uint8_t dscp = 0;  ///< For the reply.
 
-  void visit_fields(auto& visit) { visit(Fixed{token}, kind, name, label, recipient_name); }
+  void visit_fields(auto& visit) { visit(Fixed{token}, kind, name, label, recipient_name, dscp); }
 };
 
 struct VoteReply {

@@ -9,7 +9,8 @@ constexpr size_t kMaxFetchCount = 8;
 
 }  // namespace
 
-void DigestFetcher::start_fetch(const ObjectReference& reference, const Address& supplier, TimePoint now) {
+void DigestFetcher::start_fetch(const ObjectReference& reference, const Address& supplier, uint8_t dscp,
+                                TimePoint now) {
   if (reference.size == 0 || reference.size > kMaxEncodedRosterSize || fetches_.size() == kMaxFetchCount ||
       std::ranges::any_of(fetches_, [&](const auto& fetch) { return fetch.object.reference == reference; })) {
     return;
@@ -21,6 +22,7 @@ void DigestFetcher::start_fetch(const ObjectReference& reference, const Address&
                         ObjectFetcher::Inputs{.object = ObjectId::from_reference(reference),
                                               .range = {0, reference.size},
                                               .supplier = supplier,
+                                              .channel = {.dscp = dscp},
                                               .max_packet_size = kMinPacketSize},
                         now);
 }

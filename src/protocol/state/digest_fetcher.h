@@ -18,7 +18,7 @@ class DigestFetcher {
   explicit DigestFetcher(Environment& environment) : environment_(environment) {}
 
   /// Does nothing if the object is being fetched, or too many are.
-  void start_fetch(const ObjectReference& reference, const Address& supplier, TimePoint now);
+  void start_fetch(const ObjectReference& reference, const Address& supplier, uint8_t dscp, TimePoint now);
   std::vector<FetchedObject> poll(PollTimer& timer);
 
  private:

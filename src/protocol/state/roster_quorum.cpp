@@ -21,7 +21,9 @@ RosterQuorum::RosterQuorum(Environment& environment, const Inputs& inputs)
       record_(environment, inputs.signer, inputs.earlier_keys, inputs.stored),
       topology_(inputs.topology),
       roster_(record_.add_roster(topology_->encoded_roster)),
-      is_forced_(inputs.is_forced) {}
+      is_forced_(inputs.is_forced) {
+  record_.set_dscp(inputs.dscp);
+}
 
 void RosterQuorum::start_vote(const std::string& label, const Topology* reporting) {
   label_ = label;
@@ -179,9 +181,10 @@ std::optional<Roster> RosterQuorum::find_stream_roster() const {
 
 void RosterQuorum::restart_poller(const RangeSet& added_voters) {
   polled_voters_.insert_all(added_voters);
-  poller_.emplace(environment_, voters_, polled_voters_,
-                  VoteRequest{.kind = get_state().kind, .name = get_state().name, .label = label_},
-                  polled_voters_.empty() ? NeighbourBudget() : find_neighbour_budget_({voters_.get_voters()}));
+  poller_.emplace(
+      environment_, voters_, polled_voters_,
+      VoteRequest{.kind = get_state().kind, .name = get_state().name, .label = label_, .dscp = record_.get_dscp()},
+      polled_voters_.empty() ? NeighbourBudget() : find_neighbour_budget_({voters_.get_voters()}));
 }
 
 void RosterQuorum::count_votes(TimePoint now) {

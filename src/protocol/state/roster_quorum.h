@@ -22,6 +22,7 @@ class RosterQuorum {
     const Signer& signer;
     std::vector<PublicKey> earlier_keys;
     bool is_forced = false;  ///< --force-roster.
+    uint8_t dscp = 0;
     /// Only called for a roster whose members are polled.
     std::function<NeighbourBudget(const Roster&)> find_neighbour_budget = [](const Roster&) {
       return NeighbourBudget();

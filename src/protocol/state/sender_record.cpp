@@ -40,12 +40,12 @@ ObjectReference SenderRecord::add_roster(const Bytes& encoded_roster) {
 
 void SenderRecord::fetch_record(const ObjectReference& reference, const Address& address, TimePoint now) {
   const DesiredState* merged = find_merged_record(reference);
-  if (merged == nullptr) return fetcher_.start_fetch(reference, address, now);
+  if (merged == nullptr) return fetcher_.start_fetch(reference, address, copy_.dscp, now);
   for (const ObjectReference& roster : list_needed_rosters()) {
     const auto names_roster = [&](const auto& entry) { return entry.value.roster == roster; };
     const bool is_named = std::ranges::any_of(merged->decisions, names_roster) ||
                           std::ranges::any_of(merged->announcements, names_roster);
-    if (is_named && !encoded_rosters_.contains(roster)) fetcher_.start_fetch(roster, address, now);
+    if (is_named && !encoded_rosters_.contains(roster)) fetcher_.start_fetch(roster, address, copy_.dscp, now);
   }
 }
 

@@ -21,6 +21,8 @@ class SenderRecord {
   SenderRecord(Environment& environment, const Signer& signer, std::vector<PublicKey> earlier_keys,
                const StoredSenderRecord& stored);
 
+  void set_dscp(uint8_t dscp) { copy_.dscp = dscp; }
+  uint8_t get_dscp() const { return copy_.dscp; }
   void add_entries(const DesiredState& entries);
   void add_decision(DecisionKind kind, uint64_t generation, const ObjectReference& roster, const PlanParameters& plan);
   ObjectReference add_roster(const Bytes& encoded_roster);

@@ -38,13 +38,13 @@ class StateCopy {
   }
   void send_offer(const Address& address, bool is_reply = false) const {
     if (state_.empty() || address == Address{}) return;
-    environment_.transport.send_message({.address = address, .channel = {.dscp = get_dscp()}},
-                                        {StateOffer{state_.kind, state_.name, get_reference(), is_reply}});
+    environment_.transport.send_message({.address = address, .channel = {.dscp = dscp}},
+                                        {StateOffer{state_.kind, state_.name, get_reference(), is_reply, dscp}});
   }
 
- private:
-  uint8_t get_dscp() const { return state_.announcements.empty() ? 0 : state_.announcements.front().value.dscp; }
+  uint8_t dscp = 0;  ///< For the messages about this record: that of the latest run.
 
+ private:
   Environment& environment_;
   DesiredState state_;
   /// The previous one stays, for the fetches that are in progress.

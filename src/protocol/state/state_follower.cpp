@@ -16,6 +16,7 @@ StateFollower::StateFollower(const Inputs& inputs, DesiredState stored)
 }
 
 void StateFollower::add_announcement(const Signed<Announcement>& announcement) {
+  copy_.dscp = announcement.value.dscp;
   const ObjectReference previous = copy_.get_reference();
   if (!copy_.merge(DesiredState::from_announcement(announcement))) return;
   record_change(previous);
@@ -39,11 +40,13 @@ void StateFollower::remove_untrusted_entries() {
 }
 
 void StateFollower::handle_offer(const StateOffer& offer, const Address& source_address, TimePoint now) {
+  if (get_state().empty()) copy_.dscp = offer.dscp;
   if (std::ranges::any_of(rosters_, [](const auto& entry) { return !entry.second.load->topology; })) {
     roster_supplier_ = source_address;
   }
   if (offer.state == copy_.get_reference()) return;
-  if (std::ranges::count(merged_references_, offer.state) == 0) fetcher_.start_fetch(offer.state, source_address, now);
+  if (std::ranges::count(merged_references_, offer.state) == 0)
+    fetcher_.start_fetch(offer.state, source_address, copy_.dscp, now);
   if (!offer.is_reply) copy_.send_offer(source_address, /*is_reply=*/true);
 }
 
@@ -58,7 +61,7 @@ bool StateFollower::poll(Duration offer_interval, PollTimer& timer) {
   if (is_loading_) finish_loading();
   if (roster_supplier_ && !is_loading_) {
     for (const auto& [reference, roster] : rosters_) {
-      if (!roster.load->topology) fetcher_.start_fetch(reference, *roster_supplier_, timer.now);
+      if (!roster.load->topology) fetcher_.start_fetch(reference, *roster_supplier_, copy_.dscp, timer.now);
     }
     roster_supplier_.reset();
   }

@@ -36,7 +36,8 @@ void VotePoller::poll(PollTimer& timer) {
     VoteRequest request = request_;
     request.token += *index;
     request.recipient_name = NameHash::compute(voter.name);
-    environment_.transport.send_message({.address = voter.address}, {std::move(request), 0, kSenderIndex});
+    environment_.transport.send_message({.address = voter.address, .channel = {.dscp = request_.dscp}},
+                                        {std::move(request), 0, kSenderIndex});
   }
 }
 

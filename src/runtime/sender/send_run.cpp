@@ -50,8 +50,9 @@ SendRun::SendRun(const SenderOptions& options, TransferKind kind, const std::str
       archive_(configuration_.state_directory, kind, name),
       runtime_(configuration_.endpoint, {derive_receiver_key(configuration_.key)}, *this),
       exchange_(runtime_, configuration_, stop_event),
-      quorum_(runtime_.get_environment(), {archive_.get_record(), configuration_.whole_topology, signer_,
-                                           configuration_.earlier_keys, options.forces_roster, find_neighbour_budget}),
+      quorum_(runtime_.get_environment(),
+              {archive_.get_record(), configuration_.whole_topology, signer_, configuration_.earlier_keys,
+               options.forces_roster, configuration_.announcement.dscp, find_neighbour_budget}),
       forces_roster_(options.forces_roster),
       http_server_(configuration_.metrics_address
                        ? std::make_unique<SenderHttpServer>(*configuration_.metrics_address, archive_.get_directory())
