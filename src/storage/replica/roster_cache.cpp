@@ -23,13 +23,14 @@ Bytes RosterCache::Files::read_roster(const Announcement& announcement) const {
   }
 }
 
-void RosterCache::Files::save_roster(const ObjectReference& roster, ByteView bytes) const {
+void RosterCache::Files::save_roster(const ObjectReference& roster, ByteView bytes,
+                                     std::vector<ObjectReference> used_rosters) const {
   const Path directory = get_path(roster).parent_path();
   create_directories(file_system, directory);
   replace_file(file_system, get_path(roster), bytes, 0600);
-  std::set<Path> used_paths{get_path(roster)};
-  for (const ObjectReference& used : TransferRecords(file_system, data_directory).list_rosters())
-    used_paths.insert(get_path(used));
+  std::ranges::copy(TransferRecords(file_system, data_directory).list_rosters(), std::back_inserter(used_rosters));
+  std::set<Path> used_paths;
+  for (const ObjectReference& used : used_rosters) used_paths.insert(get_path(used));
   for (const std::string& name : file_system.list_directory(directory)) {
     if (!used_paths.contains(directory / name)) file_system.remove(directory / name);
   }
@@ -62,10 +63,16 @@ std::shared_ptr<const TopologyLoad> RosterCache::load_topology(const Announcemen
       [this, load, roster, is_fetched](const std::shared_ptr<const Topology>& topology) {
         *load = {.is_pending = false, .topology = topology};
         if (!topology || !is_fetched) return;
+        // Each roster that a desired-state record names stays loaded, even before that record is stored.
+        std::vector<ObjectReference> used_rosters;
+        for (const Entry& entry : entries_) used_rosters.push_back(entry.roster);
         // This executor also publishes, so a member that has published can supply the roster after a power loss.
         jobs_.submit(
             executors_.sync,
-            [files = files_, roster, topology] { files.save_roster(roster, topology->encoded_roster); }, [] {});
+            [files = files_, roster, topology, used_rosters] {
+              files.save_roster(roster, topology->encoded_roster, used_rosters);
+            },
+            [] {});
       });
   return load;
 }

@@ -30,7 +30,7 @@ class RosterCache {
     Path get_path(const ObjectReference& roster) const;
     Bytes read_roster(const Announcement& announcement) const;
     /// Also deletes the rosters that no stored announcement refers to.
-    void save_roster(const ObjectReference& roster, ByteView bytes) const;
+    void save_roster(const ObjectReference& roster, ByteView bytes, std::vector<ObjectReference> used_rosters) const;
   };
 
   Files files_;
