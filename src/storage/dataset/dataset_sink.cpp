@@ -331,8 +331,7 @@ void DatasetSink::publish() {
   }
   publisher_.activate_version(write_state_.record, write_state_.repaired_mark_size);
   if (kept_version_count_) {
-    // A canary never displaces the fleet-wide version.
-    cleaner_.retire_versions(std::max(*kept_version_count_, is_partial_ ? 2U : 1U));
+    cleaner_.retire_versions(*kept_version_count_, is_partial_);
     cleaner_.retire_logs(0);
   }
   const std::lock_guard lock(location_mutex_);

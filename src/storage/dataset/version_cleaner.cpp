@@ -30,10 +30,11 @@ VersionCleaner::VersionCleaner(FileSystem& file_system, const Path& data_directo
       layout_(data_directory, transfer.name),
       transfer_(transfer) {}
 
-void VersionCleaner::retire_versions(uint32_t kept_count) {
+void VersionCleaner::retire_versions(uint32_t kept_count, bool is_partial) {
   try_action([&] {
     const auto state = load_state_file(file_system_, data_directory_, transfer_.get_slot_name());
     const bool has_fleet_version = state && !state->announcements.empty();
+    if (is_partial) kept_count = std::max(kept_count, may_lack_verdict(state.value_or(DesiredState())) ? 3U : 2U);
     std::multimap<uint64_t, std::string, std::greater<>> older_labels;
     for (const std::string& label : file_system_.list_directory(layout_.get_versions_directory())) {
       if (!is_valid_label(label) || label == transfer_.version) continue;
@@ -47,6 +48,15 @@ void VersionCleaner::retire_versions(uint32_t kept_count) {
       if (++version_count > kept_count) retire_version(entry.second);
     }
   });
+}
+
+bool VersionCleaner::may_lack_verdict(const DesiredState& state) const {
+  const auto is_other_transfer = [&](const auto& entry) { return entry.value.transfer.id != transfer_.id; };
+  const auto latest = std::ranges::find_if(state.announcements, is_other_transfer);
+  return latest != state.announcements.end() &&
+         std::ranges::any_of(catalog_.list_versions(transfer_.name), [&](const PublishedVersion& version) {
+           return version.record.transfer.id != transfer_.id && version.record.generation > latest->value.generation;
+         });
 }
 
 void VersionCleaner::retire_version(const std::string& label) {

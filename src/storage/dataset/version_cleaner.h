@@ -3,6 +3,7 @@
 #include "storage/dataset/catalog.h"
 #include "storage/dataset/chunk_index.h"
 #include "storage/dataset/dataset_layout.h"
+#include "wire/desired_state.h"
 
 namespace treecast {
 
@@ -15,7 +16,8 @@ class VersionCleaner {
 
   /// Retires all but `kept_count` versions, unless a job holds them. The current version is kept first, then the
   /// fleet-wide one, then the newest others.
-  void retire_versions(uint32_t kept_count);
+  /// A canary (`is_partial`) never displaces the fleet-wide version, or one that may have become it.
+  void retire_versions(uint32_t kept_count, bool is_partial = false);
   /// Does nothing if a job holds the version. Throws Error.
   void retire_version(const std::string& label);
   /// Retires the logs that belong to no version, except the `kept_count` abandoned transfers with the most frames.
@@ -24,6 +26,8 @@ class VersionCleaner {
   std::vector<BaseVersion> list_bases() const;
 
  private:
+  /// True if another stored version is newer than every other verdict in `state`.
+  bool may_lack_verdict(const DesiredState& state) const;
   /// The log directories that belong neither to a version nor to the current transfer, the largest first.
   std::vector<Path> list_abandoned_logs() const;
   /// Moves `path` to the trash, unless a job holds `lock_path`.
