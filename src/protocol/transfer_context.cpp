@@ -32,7 +32,7 @@ void TransferContext::count_sent_bytes(uint64_t repair_size, uint64_t relay_size
 }
 
 void TransferContext::send_offer(MemberIndex member, bool is_unreported) const {
-  send(member, Offer{signed_announcement, member, NameHash::compute(get_name(member)), is_unreported});
+  send(member, Offer{signed_announcement, member, NameHash::compute(get_name(member)), is_unreported, sender.tick});
 }
 
 Destination TransferContext::get_group_destination() const {

@@ -28,8 +28,9 @@ struct Offer {
   MemberIndex recipient = 0;
   NameHash recipient_name;
   bool is_unreported = false;  ///< Set by the sender if no recent report has named the recipient.
+  uint64_t sender_tick = 0;    ///< The latest that the origin knows.
 
-  void visit_fields(auto& visit) { visit(announcement, recipient, recipient_name, is_unreported); }
+  void visit_fields(auto& visit) { visit(announcement, recipient, recipient_name, is_unreported, sender_tick); }
 };
 
 /// Answers an offer for another name, or one that a later generation has fenced.

@@ -56,6 +56,13 @@ bool TransferSlot::accept_offer(const Offer& offer, MemberIndex origin, const Ad
     refuse_offer(context_, offer, std::nullopt, source_address);
     return false;
   }
+  if (latest_ && !main_ && offer.announcement.signature == latest_->signature &&
+      offered.phase == TransferPhase::kActive && offer.sender_tick > sender_tick_) {
+    adopt_announcement(*latest_, now);  // Its sender is back.
+    sender_tick_ = offer.sender_tick;
+    reconciled_inputs_.reset();
+    return true;
+  }
   if (latest_ && offered.get_revision() <= latest_->value.get_revision()) {
     const bool is_fenced =
         offered.generation < latest_->value.generation || offered.transfer != latest_->value.transfer;
@@ -121,6 +128,7 @@ void TransferSlot::adopt_announcement(const Signed<Announcement>& announcement, 
       main_ != nullptr && latest_->value.transfer == offered.transfer && latest_->value.log_key == offered.log_key;
   if (!is_same_transfer || latest_->value.generation != offered.generation) {
     contact_time_ = now;
+    sender_tick_ = 0;
     context_.environment.write_log(
         LogLevel::kInfo,
         fmt::format("{}: {} version \"{}\" from {}", offered.transfer.name, is_same_transfer ? "resuming" : "receiving",
@@ -139,7 +147,7 @@ void TransferSlot::adopt_announcement(const Signed<Announcement>& announcement, 
 bool TransferSlot::poll_sender_contact(PollTimer& timer) {
   if (main_ == nullptr || latest_->value.phase != TransferPhase::kActive) return false;
   const uint64_t tick = main_->get_context() ? main_->get_context()->sender.tick : 0;
-  if (std::exchange(sender_tick_, tick) < tick) contact_time_ = timer.now;
+  if (std::exchange(sender_tick_, std::max(sender_tick_, tick)) < tick) contact_time_ = timer.now;
   return !timer.is_due(contact_time_ + kContactTimeout);
 }
 
@@ -155,9 +163,9 @@ void TransferSlot::reconcile_dataset(bool has_sender, TimePoint now) {
   }
   VersionGoal goal{.retirement_generation = find_retirement_generation()};
   if (latest_ && latest_->value.generation < goal.retirement_generation) latest_.reset();
-  // A cancelled run of a version that the record names gives way to the run that delivered it.
+  // A cancelled or abandoned run of a version that the record names gives way to the run that delivered it.
   if (!latest_ || state.is_withdrawn(latest_->value) ||
-      (latest_->value.phase == TransferPhase::kCancelled && is_target(latest_->value))) {
+      (latest_->value.phase != TransferPhase::kConcluded && !has_sender && is_target(latest_->value))) {
     stop_transfers([&](const HeldTransfer& transfer) { return &transfer == main_; }, now);
   }
 

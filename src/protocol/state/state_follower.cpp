@@ -96,7 +96,7 @@ void StateFollower::save_state(VersionGoal goal) {
   }
   // A retirement takes effect only once the member knows whether its roster lists it.
   const Signed<Decision>* retirement = get_state().find_retirement();
-  const bool is_complete = !retirement || goal.retirement_generation > 0 || !get_state().announcements.empty() ||
+  const bool is_complete = !retirement || goal.retirement_generation > 0 || get_state().find_fleet_announcement() ||
                            rosters_.at(retirement->value.roster).load->topology;
   const ObjectReference reference = is_complete ? copy_.get_reference() : ObjectReference();
   is_saving_ = true;
