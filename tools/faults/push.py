@@ -3,7 +3,7 @@
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
-from tools.faults.recorder import take_fingerprint, was_any_file_written
+from tools.faults.recorder import was_any_file_written
 from tools.faults.stored_data import measure_copy_prefix, measure_frame_file_prefix
 from tools.faults.transfer import RecordedTransfer
 from tools.faults.trial import Trial
@@ -92,9 +92,9 @@ class Push(RecordedTransfer):
         for receiver in receivers:
             self.trial.check_condition(self.probe_gate(receiver) == 0, f"{receiver.name}: P3: the job gate is closed")
             initial_fingerprint = self.recorder.members[receiver.name].fingerprint_at_completion
-            fingerprint = take_fingerprint(receiver.get_current_directory(self.name))
+            directory = receiver.get_current_directory(self.name)
             self.trial.check_condition(
-                initial_fingerprint is None or not was_any_file_written(initial_fingerprint, fingerprint),
+                initial_fingerprint is None or not was_any_file_written(initial_fingerprint, directory),
                 f"{receiver.name}: P2: files were written after the dataset was reported complete",
             )
         for name, files in self.cluster.find_wrong_copies(self._source, self.name, receivers).items():

@@ -5,7 +5,13 @@ import os
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-Fingerprint = dict[str, os.stat_result]  # By relative path.
+
+class FileState(NamedTuple):
+    status: os.stat_result
+    digest: str | None  # Only for a file with several hard links.
+
+
+Fingerprint = dict[str, FileState]  # By relative path.
 
 
 class ReceiverSample(NamedTuple):

@@ -9,8 +9,9 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from tools.faults.record import Fingerprint, MemberRecord, MemberSample, ReceiverSample
+from tools.faults.record import FileState, Fingerprint, MemberRecord, MemberSample, ReceiverSample
 from tools.testbed.cluster import Cluster
+from tools.testbed.hashing import hash_files
 from tools.testbed.nodes import Receiver, Sender, find_transfer
 
 _MIN_INTERVAL_S = 0.1
@@ -18,23 +19,33 @@ _MAX_QUERIES_PER_S = 1000
 _QUERY_TIMEOUT_S = 2
 
 
+def _read_file_state(path: Path) -> FileState:
+    status = path.stat()
+    return FileState(status, hash_files(path).get(path.name) if status.st_nlink > 1 else None)
+
+
 def take_fingerprint(directory: Path) -> Fingerprint:
     """Returns {} if `directory` does not exist, or loses a file meanwhile."""
     try:
-        files = {path: path.stat() for path in directory.rglob("*") if path.is_file()}
+        paths = [path for path in directory.rglob("*") if path.is_file()]
+        return {str(path.relative_to(directory)): _read_file_state(path) for path in paths}
     except FileNotFoundError:
         return {}
-    return {str(path.relative_to(directory)): stat for path, stat in files.items()}
 
 
-def was_any_file_written(before: Fingerprint, after: Fingerprint) -> bool:
-    def was_written(old: os.stat_result, new: os.stat_result) -> bool:
-        # Deleting an older version removes hard links, which advances the change time.
-        has_unexplained_change = old.st_ctime_ns != new.st_ctime_ns and new.st_nlink >= old.st_nlink
-        fields = ("st_ino", "st_size", "st_mode", "st_mtime_ns")
-        return has_unexplained_change or any(getattr(old, name) != getattr(new, name) for name in fields)
+def was_any_file_written(before: Fingerprint, directory: Path) -> bool:
+    after = take_fingerprint(directory)
 
-    return before.keys() != after.keys() or any(was_written(before[name], after[name]) for name in before)
+    def was_written(name: str) -> bool:
+        old, new = before[name].status, after[name].status
+        if any(getattr(old, field) != getattr(new, field) for field in ("st_ino", "st_size", "st_mode", "st_mtime_ns")):
+            return True
+        # Deleting an older version removes hard links, which advances the change time and would hide a write.
+        if new.st_nlink < old.st_nlink:
+            return before[name].digest != hash_files(directory / name).get(Path(name).name)
+        return old.st_ctime_ns != new.st_ctime_ns
+
+    return before.keys() != after.keys() or any(map(was_written, before))
 
 
 class Recorder:
