@@ -11,9 +11,3 @@ set_target_properties(treecast-sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT
 
 add_test(NAME sim_fuzz COMMAND treecast-sim fuzz --seeds 1..500 --jobs 8)
 set_tests_properties(sim_fuzz PROPERTIES PROCESSORS 8)
-# The only holder of a stream's released data has read errors while an emptied member requests it.
-add_test(NAME sim_fuzz_transient_read_error COMMAND treecast-sim fuzz --seed 3593)
-add_test(NAME sim_fuzz_transient_read_error_in_a_stream COMMAND treecast-sim fuzz --seed 605)
-add_test(NAME sim_fuzz_refetched_segment COMMAND treecast-sim fuzz --seed 51645)
-add_test(NAME sim_fuzz_intermittent_parent COMMAND treecast-sim fuzz --seed 12672)
-add_test(NAME sim_fuzz_ejected_root COMMAND treecast-sim fuzz --seed 38485)

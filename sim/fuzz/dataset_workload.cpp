@@ -108,7 +108,7 @@ SenderTransfer<SenderSource> DatasetWorkload::open_transfer(SenderStore& state, 
   const auto version = context_.options.has_generated_labels ? std::nullopt : std::optional(label);
   auto transfer = open_dataset_transfer(state, request, {get_source_directory(index), version, label});
   transfer.source->start_production(state.get_transfer()->list_base_ids());
-  return {transfer.identity, transfer.is_resumed, std::move(transfer.source), std::move(transfer.journal)};
+  return upcast_transfer(std::move(transfer));
 }
 
 void DatasetWorkload::run_applications() {

@@ -48,6 +48,7 @@ void FaultInjector::schedule_host_losses(uint32_t loss_count, Duration period) {
   for (uint32_t index = 0; index < loss_count; ++index) {
     actions_.emplace(TimePoint(from_seconds(to_seconds(period) * random_.draw_fraction())), [this] {
       if (random_.draw_boolean(0.2)) return start_fork();
+      if (random_.draw_boolean(0.15)) return start_minority_take_over();
       if (random_.draw_boolean(0.5)) return draw_workload().destroy_sender();
       Machine& machine = world_.get_receiver(draw_member());
       log_fault(machine, "reimaged");
@@ -81,6 +82,25 @@ void FaultInjector::start_fork() {
     apply_to_receivers(all_members, &Machine::start);
     machine.kill();
     actions_.emplace(world_.get_time() + random_.draw_duration(3s, 15s), [&machine] { machine.start(); });
+  });
+}
+
+void FaultInjector::start_minority_take_over() {
+  Machine& machine = world_.get_receiver(draw_member());
+  log_fault(machine, "kill, and later the only member in the roster of a take-over");
+  machine.kill();
+  actions_.emplace(world_.get_time() + 3s, [this, &machine] {
+    Workload& workload = draw_workload();
+    const bool was_running = workload.get_session() != nullptr;
+    workload.destroy_sender();
+    machine.start();
+    if (!was_running || workload.get_session()) return;
+    RangeSet omitted_nodes{{0, cluster_.get_receiver_count()}};
+    omitted_nodes.erase(get_node_range(machine));
+    end_time_ = world_.get_time() + random_.draw_duration(3s, 15s);
+    mark_unhealthy({0, cluster_.get_receiver_count()});
+    workload.change_roster(omitted_nodes);
+    actions_.emplace(end_time_, [&workload] { workload.change_roster({}); });
   });
 }
 

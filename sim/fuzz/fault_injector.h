@@ -40,6 +40,8 @@ class FaultInjector {
 
   /// Lets one member get ahead of all others, and then destroys the sender while that member is down.
   void start_fork();
+  /// Lets one member fall behind, and then has the stream taken over with a roster of only that member.
+  void start_minority_take_over();
   void start_random_fault();
   Callback isolate_nodes(Range nodes);
   Outage draw_outage();

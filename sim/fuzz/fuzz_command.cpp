@@ -13,12 +13,12 @@ struct FuzzOptions {
   std::optional<uint64_t> seed;
   std::pair<uint64_t, uint64_t> seeds{1, 100};
   uint32_t job_count = std::max(std::thread::hardware_concurrency(), 1U);
-  SeedOutput output;
+  SeedOptions seed_options;
 };
 
 int replay_seed(const FuzzOptions& options) {
   try {
-    run_seed(*options.seed, options.output);
+    run_seed(*options.seed, options.seed_options);
   } catch (const Violation& violation) {
     fmt::print("seed {}: {}\n", *options.seed, violation.what());
     return 1;
@@ -30,7 +30,7 @@ int replay_seed(const FuzzOptions& options) {
 int search_seeds(const FuzzOptions& options) {
   const Range seeds{options.seeds.first, options.seeds.second + 1};
   if (seeds.empty()) throw CLI::ValidationError("--seeds", "FIRST exceeds LAST");
-  const uint64_t failure_count = run_seeds(seeds, options.job_count);
+  const uint64_t failure_count = run_seeds(seeds, options.job_count, options.seed_options);
   fmt::print("{} of {} seeds failed\n", failure_count, seeds.size());
   return failure_count == 0 ? 0 : 1;
 }
@@ -43,8 +43,10 @@ void add_fuzz_command(CLI::App& application, int& exit_code) {
   CLI::Option* seed = command.add_option("--seed", options->seed, "Run one seed in this process");
   command.add_option("--seeds", options->seeds, "FIRST..LAST (1..100)")->delimiter('.')->excludes(seed);
   command.add_option("--jobs", options->job_count, "Parallel processes (one per core)")->check(CLI::Range(1, 1024));
-  command.add_flag("--verbose", options->output.is_verbose, "Print the configuration, faults and logs")->needs(seed);
-  command.add_option("--trace", options->output.traced_nodes, "Print these nodes' packets")
+  command.add_flag("--only-operator", options->seed_options.runs_only_operator, "Run only the operator's commands");
+  command.add_flag("--verbose", options->seed_options.is_verbose, "Print the configuration, faults and logs")
+      ->needs(seed);
+  command.add_option("--trace", options->seed_options.traced_nodes, "Print these nodes' packets")
       ->delimiter(',')
       ->needs(seed);
   command.callback(

@@ -69,8 +69,7 @@ SenderTransfer<SenderSource> RivalWorkload::open_transfer(SenderStore& state, co
   const uint64_t label = context_.have_faults_ended ? 0 : context_.random.draw_integer(0, 3);
   auto transfer = open_dataset_transfer(state, request, {get_source_path(content_index_), std::to_string(label)});
   transfer.source->start_production(state.get_transfer()->list_base_ids());
-  return {transfer.identity, transfer.is_resumed, std::move(transfer.source), std::move(transfer.journal),
-          transfer.known_binding};
+  return upcast_transfer(std::move(transfer));
 }
 
 void RivalWorkload::run_applications() {

@@ -7,6 +7,7 @@
 
 #include "sim/core/child_processes.h"
 #include "sim/fuzz/fault_injector.h"
+#include "sim/fuzz/random_operator.h"
 #include "sim/fuzz/random_options.h"
 #include "sim/fuzz/violation.h"
 
@@ -92,10 +93,10 @@ void check_no_send_failed(World& world) {
   }
 }
 
-int run_child(uint64_t seed) {
+int run_child(const SeedOptions& seed_options, uint64_t seed) {
   alarm(kSeedTimeoutSeconds);
   try {
-    run_seed(seed, {});
+    run_seed(seed, seed_options);
   } catch (const std::exception& error) {
     fmt::print("seed {}: {}\n", seed, error.what());
     return 1;
@@ -105,7 +106,7 @@ int run_child(uint64_t seed) {
 
 }  // namespace
 
-CursorCountsByKind run_seed(uint64_t seed, const SeedOutput& output) {
+CursorCountsByKind run_seed(uint64_t seed, const SeedOptions& seed_options) {
   Random random(seed);
   const Duration transfer_duration = random.draw_duration(500ms, 3s);
   const bool fails_heads_only = random.draw_boolean(0.2);
@@ -116,11 +117,15 @@ CursorCountsByKind run_seed(uint64_t seed, const SeedOutput& output) {
   const bool has_permanent_fault = fails_heads_only && fault_count == 0 && options.cluster.receiver_count > 1;
   // One of two members may be no majority.
   options.has_generated_labels |= has_permanent_fault && options.cluster.receiver_count == 2;
-  options.cluster.node.traced_nodes = output.traced_nodes;
-  if (output.is_verbose) {
+  options.cluster.node.traced_nodes = seed_options.traced_nodes;
+  if (seed_options.is_verbose) {
     options.cluster.node.log_level = LogLevel::kDebug;
     fmt::print(stderr, "{}\n", describe_options(options));
   }
+
+  Random operator_random(~seed);
+  run_random_operator(options, operator_random);
+  if (seed_options.runs_only_operator) return {};
 
   World world(options);
   FaultInjector injector(world, random, fails_heads_only);
@@ -136,9 +141,9 @@ CursorCountsByKind run_seed(uint64_t seed, const SeedOutput& output) {
                                                              : CursorCountsByKind{};
 }
 
-uint64_t run_seeds(Range seeds, uint32_t job_count) {
+uint64_t run_seeds(Range seeds, uint32_t job_count, const SeedOptions& seed_options) {
   uint64_t failure_count = 0;
-  run_in_child_processes(seeds, job_count, run_child, [&](uint64_t seed, int status) {
+  run_in_child_processes(seeds, job_count, std::bind_front(run_child, seed_options), [&](uint64_t seed, int status) {
     if (WIFSIGNALED(status)) fmt::print("seed {}: signal: {}\n", seed, strsignal(WTERMSIG(status)));
     failure_count += status != 0;
   });

@@ -7,17 +7,18 @@
 
 namespace treecast::sim {
 
-struct SeedOutput {
+struct SeedOptions {
   bool is_verbose = false;  ///< Prints the configuration, the faults and the nodes' logs to stderr.
   std::set<NodeIndex> traced_nodes;
+  bool runs_only_operator = false;  ///< Skips the worlds that follow the operator's.
 };
 
 /// Runs the world and the faults that `seed` selects, then demands completion. Throws Violation.
 /// Returns the counts of the seed's world with long transfers, if it has one.
-CursorCountsByKind run_seed(uint64_t seed, const SeedOutput& output);
+CursorCountsByKind run_seed(uint64_t seed, const SeedOptions& seed_options);
 
 /// Runs each seed in a child process, so that an abort or an endless loop is reported with its seed. Prints one line
 /// for each failure, and returns their count.
-uint64_t run_seeds(Range seeds, uint32_t job_count);
+uint64_t run_seeds(Range seeds, uint32_t job_count, const SeedOptions& seed_options);
 
 }  // namespace treecast::sim

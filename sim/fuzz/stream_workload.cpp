@@ -20,21 +20,23 @@ class StreamWorkload::TakeOverProcess final : public Process {
         state_(owner.get_sender_machine().file_system, kStateDirectory, TransferKind::kStream, owner.name_),
         importer_(state_, {executors_.get_executors(), cluster_.get_signer(), 0, owner.context_.options.frames},
                   {owner.context_.options.stream_buffer_size}),
-        session_(node.get_environment(),
-                 {owner.name_, cluster_.get_topology()->roster, cluster_.get_signer(), importer_, node.get_address(),
-                  owner.context_.options.policy.eject_after,
-                  static_cast<uint64_t>(node.get_virtual_time().time_since_epoch() / 1us)},
-                 node.get_local_time()) {}
+        quorum_(node.get_environment(),
+                {{{TransferKind::kStream, owner.name_}}, owner.get_topology(), cluster_.get_signer()}) {
+    quorum_.start_vote("", nullptr);
+  }
 
-  void handle_message(const Message& message, const Address&, TimePoint now) override {
-    if (!finish) session_.handle_message(message, now);
+  void handle_message(const Message& message, const Address& source_address, TimePoint now) override {
+    if (finish) return;
+    quorum_.handle_message(message, source_address, now);
+    if (session_) session_->handle_message(message, now);
   }
 
   TimePoint poll(TimePoint now) override {
     PollTimer timer(now);
     Machine& machine = owner_.get_sender_machine();
     try {
-      if (finish || !session_.poll(timer)) return timer.get_next_deadline();
+      if (!finish && !session_) read_record(timer);
+      if (finish || !session_ || !session_->poll(timer)) return timer.get_next_deadline();
       const TransferId id = state_.get_transfer()->identity.id;
       const FrameHeader header =
           find_last_header({machine.file_system, get_transfer_directory(state_.get_directory(), id), id}, {}).value();
@@ -53,13 +55,29 @@ class StreamWorkload::TakeOverProcess final : public Process {
   Callback finish;  ///< Set once the process has ended. Call it after the process is destroyed.
 
  private:
+  void read_record(PollTimer& timer) {
+    const Duration timeout = owner_.context_.options.policy.eject_after;
+    quorum_.poll(timer);
+    if (quorum_.has_read_majority(timer.now)) roster_ = quorum_.find_stream_roster();
+    if (!roster_ && timer.is_due(start_time_ + timeout)) throw Error("--take-over needs a majority of the members");
+    if (!roster_) return;
+    const uint64_t generation_floor = node_.get_virtual_time().time_since_epoch() / 1us;
+    session_.emplace(node_.get_environment(),
+                     TakeOverSession::Inputs{owner_.name_, *roster_, cluster_.get_signer(), importer_,
+                                             node_.get_address(), timeout, generation_floor},
+                     timer.now);
+  }
+
   Node& node_;
   StreamWorkload& owner_;
   Cluster& cluster_;
   VirtualExecutors executors_;
   SenderStore state_;
   StreamImporter importer_;
-  TakeOverSession session_;
+  RosterQuorum quorum_;
+  const TimePoint start_time_ = node_.get_local_time();
+  std::optional<Roster> roster_;
+  std::optional<TakeOverSession> session_;
 };
 
 StreamWorkload::StreamWorkload(const WorkloadContext& context)
@@ -123,7 +141,7 @@ SenderTransfer<SenderSource> StreamWorkload::open_transfer(SenderStore& state, c
   appended_offset_ = spooled_offset_ - context_.random.draw_integer(0, std::min<uint64_t>(spooled_offset_, 5000));
   is_input_closed_ = false;
   auto transfer = open_stream_transfer(state, request, {context_.options.stream_buffer_size, appended_offset_});
-  return {transfer.identity, transfer.is_resumed, std::move(transfer.source), std::move(transfer.journal)};
+  return upcast_transfer(std::move(transfer));
 }
 
 TimePoint StreamWorkload::poll_source(SenderSource& source, TimePoint now) {
@@ -133,7 +151,29 @@ TimePoint StreamWorkload::poll_source(SenderSource& source, TimePoint now) {
   }
   if (appended_offset_ == branches_.back().size() && !std::exchange(is_input_closed_, true)) stream.finish();
   spooled_offset_ = std::max(spooled_offset_, stream.get_spooled_offset());
+  record_confirmed_offset(stream);
   return stream.poll(now);
+}
+
+void StreamWorkload::record_confirmed_offset(const SenderSource& source) {
+  if (const uint64_t count = count_data_losses(); std::exchange(data_loss_count_, count) != count)
+    confirmed_offset_ = 0;
+  std::vector<Offset> ends;
+  for (NodeIndex node = 0; node < consumers_.size(); ++node) {
+    if (context_.receivers[node].get_data_loss_count() == 0) ends.push_back(get_record(node).confirmed_end);
+  }
+  std::ranges::sort(ends, std::greater());
+  const size_t median_index = consumers_.size() / 2;
+  if (get_session()->get_members().size() < consumers_.size())
+    confirmed_offset_ = 0;
+  else if (median_index < ends.size())
+    confirmed_offset_ = std::max(confirmed_offset_, source.get_content_offset(ends[median_index]));
+}
+
+uint64_t StreamWorkload::count_data_losses() const {
+  uint64_t count = 0;
+  for (const Machine& machine : context_.receivers) count += machine.get_data_loss_count();
+  return count;
 }
 
 void StreamWorkload::run_applications() {
@@ -203,6 +243,9 @@ void StreamWorkload::abandon_stream() {
 
 void StreamWorkload::finish_take_over(const FrameHeader& last_header) {
   const uint64_t offset = last_header.get_content_end();
+  if (offset < confirmed_offset_ && data_loss_count_ == count_data_losses()) {
+    throw Violation("take-over: it continues at offset {}, but a majority had confirmed {}", offset, confirmed_offset_);
+  }
   needs_take_over_ = false;
   spooled_offset_ = offset;
   // A take-over that no majority has learned of may be undone by the next one.

@@ -25,6 +25,8 @@ class StreamWorkload final : public Workload {
   void start_sender() override;
 
   void run_producer();
+  void record_confirmed_offset(const SenderSource& source);
+  uint64_t count_data_losses() const;
   /// The operator resets a member that holds an abandoned branch.
   void reset_forked_member(MemberIndex member);
   /// A take-over has found no frame.
@@ -40,6 +42,10 @@ class StreamWorkload final : public Workload {
   uint64_t produced_offset_ = 0;
   uint64_t appended_offset_ = 0;
   uint64_t spooled_offset_ = 0;
+  /// The content offset that a majority of the whole cluster has confirmed since count_data_losses() became
+  /// data_loss_count_. Zero after a run with a smaller roster, whose majority may lack those bytes.
+  uint64_t confirmed_offset_ = 0;
+  uint64_t data_loss_count_ = 0;
   bool is_input_closed_ = false;
   TimePoint next_burst_time_;
   std::deque<StreamConsumer> consumers_;

@@ -143,6 +143,10 @@ void Workload::change_roster(const RangeSet& omitted_nodes) {
   }
 }
 
+bool Workload::eject_member(MemberIndex member) {
+  return sender_.get_node().get_process<SenderProcess>()->session->eject_member(member);
+}
+
 const MemberRecord& Workload::get_record(NodeIndex node) const {
   return sender_.get_node().get_process<SenderProcess>()->nodes.get_record(*get_session(), node);
 }

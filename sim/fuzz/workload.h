@@ -25,6 +25,12 @@ struct RunTopologies {
   std::shared_ptr<const Topology> voters;
 };
 
+template <typename Source>
+SenderTransfer<SenderSource> upcast_transfer(SenderTransfer<Source> transfer) {
+  return {transfer.identity,      transfer.is_resumed, std::move(transfer.source), std::move(transfer.journal),
+          transfer.known_binding, transfer.log_key,    transfer.is_label_reused};
+}
+
 /// The sender of a dataset or a stream, the operator who repeats a failed send, and the applications at the receivers.
 class Workload : public DiskReader {
  public:
@@ -44,7 +50,8 @@ class Workload : public DiskReader {
   void change_sender_address();
   /// Edits the roster file, and reloads it if the sender is running.
   void change_roster(const RangeSet& omitted_nodes);
-  /// Requires a running sender.
+  /// These two functions require a running sender.
+  bool eject_member(MemberIndex member);
   const MemberRecord& get_record(NodeIndex node) const;
   /// Returns nullptr while the sender is down.
   const SenderSession* get_session() const;
@@ -73,6 +80,8 @@ class Workload : public DiskReader {
   bool cancel_send();
   void delay_next_run(Duration delay) { retry_time_ = context_.cluster.get_time() + delay; }
 
+  /// Of the roster file, which a running sender may not have loaded.
+  const std::shared_ptr<const Topology>& get_topology() const { return topology_; }
   std::string describe_sender() const;
   /// Returns nullopt if the receiver is down or has no transfer of this workload.
   std::optional<TransferSnapshot> find_snapshot(MemberIndex member) const;

@@ -45,7 +45,11 @@ TEST(Scenario, LargeRosterOnSlowLinksDoesNotOverloadTheSender) {
   scenario.transfer.cluster.receiver_count = 30'000;
   scenario.transfer.cluster.host_link.rate = Rate::from_mbit(50);
   scenario.transfer.sender.announcement.max_packet_size = 9000;
-  EXPECT_LT(run_scenario(scenario)["sender"]["packets_received_per_s"]["max_1s"], 200);
+  const Json result = run_scenario(scenario);
+  EXPECT_LT(result["sender"]["packets_received_per_s"]["max_1s"], 200);
+  // Only a member that has the roster and a parent reports, and only a registration that arrives is admitted.
+  EXPECT_GT(result["counters"]["reports_sent"], 1000) << result;
+  EXPECT_GT(result["messages_sent"]["Admission"], 50) << result;
 }
 
 TEST(Scenario, FewRunningMembersOfALargeRosterReachTheSender) {

@@ -1,0 +1,188 @@
+#include "sim/fuzz/command_process.h"
+
+#include "protocol/sender/withdrawal_session.h"
+#include "storage/dataset/catalog.h"
+#include "storage/fs/file_operations.h"
+#include "storage/source/dataset_transfer.h"
+#include "storage/source/rollback_transfer.h"
+#include "storage/source/source_history.h"
+
+namespace treecast::sim {
+namespace {
+
+constexpr Duration kReloadTimeout = 10s;
+constexpr char kRecordFileName[] = "desired-state";
+
+StoredSenderRecord load_desired_state(const SenderStore& state) {
+  return load_record<StoredSenderRecord>(state.get_file_system(), state.get_directory() / kRecordFileName)
+      .value_or(StoredSenderRecord{{state.get_kind(), state.get_name()}});
+}
+
+}  // namespace
+
+CommandProcess::CommandProcess(Node& node, World& world, Machine& machine, Command command, const Path& source_path)
+    : node_(node),
+      world_(world),
+      command_(std::move(command)),
+      executors_(node, machine.max_job_latency),
+      state_(machine.file_system, kStateDirectory, TransferKind::kDataset, kDatasetName),
+      quorum_(node.get_environment(), {.stored = load_desired_state(state_),
+                                       .topology = build_topology(command_.roster),
+                                       .signer = world.get_cluster().get_signer(),
+                                       .is_forced = command_.forces_roster}),
+      transfer_(open_transfer(source_path)) {
+  start_operation(world.get_time().time_since_epoch() / 1us);
+}
+
+void CommandProcess::handle_message(const Message& message, const Address& source_address, TimePoint now) {
+  if (!is_finished()) operation_->handle_message(message, source_address, now);
+}
+
+TimePoint CommandProcess::poll(TimePoint now) {
+  if (is_finished()) return kInfiniteFuture;
+  if (reloaded_roster_ && !operation_->get_verdict()) poll_reload(now);
+  const TimePoint deadline = operation_->poll(now);
+  operation_->take_events();
+  if (const std::optional<uint64_t> generation = operation_->get_retry_generation()) {
+    start_operation(*generation);
+    return now;
+  }
+  if (quorum_.is_roster_final() && quorum_.get_state().list_voting_rosters() != stored_rosters_) save_desired_state();
+  return std::min(deadline, now + 200ms);
+}
+
+void CommandProcess::cancel() {
+  if (session_ && !session_->get_verdict()) session_->cancel(node_.get_local_time());
+}
+
+bool CommandProcess::request_reload(NodeSet roster) {
+  if (!session_ || reloaded_roster_ || roster == command_.roster) return false;
+  if ((roster & command_.selection.value_or(roster)).none()) return false;
+  quorum_.set_roster(build_topology(roster));
+  reloaded_roster_ = roster;
+  reload_deadline_ = node_.get_local_time() + kReloadTimeout;
+  return true;
+}
+
+void CommandProcess::store_outcome() {
+  const Verdict& verdict = *operation_->get_verdict();
+  if (verdict.is_usage_error && !session_) return;
+  save_desired_state();
+  if (command_.kind == CommandKind::kRevoke) {
+    for (const LabelEntry& entry : quorum_.get_state().labels) {
+      if (entry.is_revocation() && entry.label == command_.label) save_conflicting_binding(state_, entry.label, entry);
+    }
+    return;
+  }
+  if (command_.kind == CommandKind::kRetire) state_.begin_transfer({.identity = transfer_.identity});
+  if (verdict.is_delivered) {
+    state_.record_outcome(TransferOutcome::kDelivered, command_.get_targets() != command_.roster);
+  } else if (verdict.conflicting_binding) {
+    record_label_conflict(state_, *verdict.conflicting_binding);
+  } else if (verdict.is_state_stale) {
+    state_.record_outcome(TransferOutcome::kCancelled);
+  }
+}
+
+std::optional<CommandResult> CommandProcess::get_result() const {
+  const std::optional<Verdict>& verdict = operation_->get_verdict();
+  if (!verdict) return std::nullopt;
+  CommandResult result{verdict->is_delivered, verdict->is_usage_error, verdict->failure, command_.roster};
+  const NodeMap nodes(world_.get_cluster(), *topology_);
+  for (MemberIndex member = 0; member < operation_->get_members().size(); ++member) {
+    const MemberRecord& record = operation_->get_members()[member];
+    result.confirmed_nodes[nodes.get_node(member)] = record.published_time && !record.is_ejected();
+  }
+  result.confirmed_nodes &= command_.get_targets();
+  return result;
+}
+
+SenderTransfer<SenderSource> CommandProcess::open_transfer(const Path& source_path) {
+  if (!command_.is_publication()) return {.identity = {.name = kDatasetName, .version = command_.label}};
+  const TransferRequest request{executors_.get_executors(), world_.get_cluster().get_signer(),
+                                node_.get_random().draw_bits(), world_.get_options().frames};
+  if (command_.kind == CommandKind::kRollback) {
+    return upcast_transfer(open_rollback_transfer(state_, request, command_.label, std::nullopt));
+  }
+  const auto version = command_.has_generated_label ? std::nullopt : std::optional(command_.label);
+  auto transfer = open_dataset_transfer(state_, request, {source_path, version, command_.label});
+  transfer.source->start_production(state_.get_transfer()->list_base_ids());
+  return upcast_transfer(std::move(transfer));
+}
+
+void CommandProcess::start_operation(uint64_t generation_floor,
+                                     const std::optional<SenderSession::Handover>& handover) {
+  const Cluster& cluster = world_.get_cluster();
+  const uint64_t generation = state_.advance_generation(generation_floor);
+  SenderPolicy policy = world_.get_options().policy;
+  policy.max_ejected_count = command_.get_targets().count() - 1;
+  policy.allows_revoked_contents = command_.allows_revoked;
+  const NodeSet suppliers = find_suppliers();
+  operation_.reset();
+  topology_ = build_topology(command_.get_targets() | suppliers);
+  if (!command_.is_publication()) {
+    const bool is_known_locally =
+        command_.label.empty()
+            ? state_.get_transfer().has_value()
+            : load_sent_label(state_.get_file_system(), state_.get_directory(), command_.label).has_value();
+    operation_ =
+        std::make_unique<WithdrawalSession>(node_.get_environment(),
+                                            WithdrawalSession::Inputs{command_.label, generation, policy, topology_,
+                                                                      cluster.get_signer(), quorum_, is_known_locally},
+                                            node_.get_local_time());
+    return;
+  }
+  Announcement announcement = world_.get_options().announcement;
+  announcement.transfer = transfer_.identity;
+  announcement.generation = generation;
+  announcement.is_label_reused = transfer_.is_label_reused;
+  announcement.scope = command_.selection ? TransferScope::kPartial : TransferScope::kFleet;
+  const NodeMap nodes(cluster, *topology_);
+  for (MemberIndex member = 0; member < topology_->roster.members.size(); ++member) {
+    if (suppliers[nodes.get_node(member)]) announcement.suppliers.insert_value(member);
+  }
+  auto session = std::make_unique<SenderSession>(
+      node_.get_environment(),
+      SenderSession::Inputs{cluster.complete_announcement(announcement, node_), policy, topology_, cluster.get_signer(),
+                            *transfer_.source, *transfer_.journal, quorum_, transfer_.known_binding},
+      node_.get_local_time(), handover);
+  session_ = session.get();
+  operation_ = std::move(session);
+}
+
+void CommandProcess::poll_reload(TimePoint now) {
+  if (!quorum_.is_roster_final()) {
+    if (now < reload_deadline_) return;
+    quorum_.set_roster(build_topology(command_.roster));
+    reloaded_roster_.reset();
+  } else if (const std::optional<SenderSession::Handover> handover = session_->prepare_handover()) {
+    command_.roster = *std::exchange(reloaded_roster_, std::nullopt);
+    start_operation(0, handover);
+  }
+}
+
+void CommandProcess::save_desired_state() {
+  stored_rosters_ = quorum_.get_state().list_voting_rosters();
+  save_record(state_.get_file_system(), state_.get_directory() / kRecordFileName,
+              quorum_.get_record().build_stored_record());
+}
+
+NodeSet CommandProcess::find_suppliers() const {
+  NodeSet nodes = command_.kind == CommandKind::kRollback ? command_.roster & ~command_.get_targets() : NodeSet();
+  for (size_t node = 0; node < nodes.size(); ++node) {
+    nodes[node] = nodes[node] && world_.get_receiver(node).can_run_applications() &&
+                  Catalog(world_.get_receiver(node).file_system, kDataDirectory)
+                      .find_usable_version(kDatasetName, command_.label);
+  }
+  return nodes;
+}
+
+std::shared_ptr<const Topology> CommandProcess::build_topology(NodeSet nodes) const {
+  RangeSet omitted_nodes;
+  for (size_t node = 0; node < nodes.size(); ++node) {
+    if (!nodes[node]) omitted_nodes.insert_value(node);
+  }
+  return build_subset_topology(world_.get_cluster(), omitted_nodes);
+}
+
+}  // namespace treecast::sim

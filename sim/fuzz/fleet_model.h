@@ -1,0 +1,87 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "sim/fuzz/operator_command.h"
+
+namespace treecast::sim {
+
+/// What jobs see on one member.
+struct MemberView {
+  std::optional<std::string> current_label;
+  std::map<std::string, uint32_t> open_gates;  ///< Content ids by label.
+
+  bool operator==(const MemberView&) const = default;
+};
+
+/// What the manual promises about one dataset, given only the operator's commands, their reports and the faults. It
+/// uses no production code. Commands take effect in the order of their starts. docs/simulator.md lists the rules and
+/// their exemptions. The check and finish functions throw Violation.
+class FleetModel {
+ public:
+  explicit FleetModel(size_t node_count) : members_(node_count) {}
+
+  /// Returns the command's index. `command.label` is the label that the sender has selected.
+  size_t start_command(const Command& command, NodeSet reachable_nodes);
+  void record_reload(size_t index, NodeSet roster);
+  void finish_command(size_t index, const CommandResult& result);
+  /// The running senders may fail to reach `nodes` from now on.
+  void record_outage(NodeSet nodes);
+  void record_wipe(size_t node);
+
+  /// Checks the rules that hold at all times, and stores `view`.
+  void check_view(size_t node, const MemberView& view);
+  /// For a time without senders and outages: describes a decision that a member does not follow yet. If there is none,
+  /// returns an empty string, and check_view() holds the members to those decisions from then on.
+  std::string settle_decisions();
+  const MemberView& get_view(size_t node) const { return members_[node].view; }
+
+ private:
+  using IndexSet = std::set<size_t, std::greater<>>;
+
+  struct Run {
+    Command command;
+    NodeSet reachable_nodes;          ///< For the whole run.
+    std::vector<NodeSet> rosters;     ///< The initial one, and that of each reload, even if it was refused.
+    size_t quorum_loss_count = 0;     ///< At the start.
+    std::optional<size_t> end_index;  ///< The number of commands that had started when this one ended.
+    NodeSet confirmed_nodes;
+    bool is_delivered = false;
+    bool is_usage_error = false;
+    bool has_majority = false;  ///< A majority of every roster that may be in force has confirmed it.
+  };
+  struct Member {
+    MemberView view;
+    IndexSet known_indexes;  ///< The delivered commands that it has confirmed or followed since its last wipe.
+    size_t wipe_index = 0;   ///< The number of commands that had started at its last wipe.
+  };
+
+  void check_gate(size_t node, const std::string& label, uint32_t content_id);
+  /// True if the sender of the command `index` cannot have missed the delivered command `earlier_index`.
+  bool must_know(size_t index, size_t earlier_index) const;
+  /// Returns the revocation because of which the command `index` must be refused.
+  std::optional<size_t> find_blocking_revocation(size_t index) const;
+  bool revokes_content(size_t revocation_index, uint32_t content_id) const;
+  /// True if `label` may have been revoked, or bound to other contents.
+  bool may_be_withdrawn(const std::string& label) const;
+  std::string describe_forbidden_gate(size_t node, const IndexSet& known_indexes) const;
+  /// Returns an empty string if the current version of `node` is the result of the command `index` or a later one.
+  std::string describe_stale_current(size_t node, size_t index, bool is_settled) const;
+  /// Returns the latest command that `node` must follow with the knowledge and the data of `connected_nodes`.
+  std::optional<size_t> find_due_command(size_t node, const IndexSet& known_indexes, NodeSet connected_nodes) const;
+  /// The rosters of the latest delivered command that satisfies `predicate`, and of all that had not ended before it.
+  std::vector<NodeSet> list_rosters_since(bool (*predicate)(const Command&)) const;
+  std::string describe_run(size_t index) const;
+
+  std::vector<Member> members_;
+  std::vector<Run> runs_;
+  std::map<std::string, std::set<uint32_t>> published_content_ids_;  ///< By label.
+  size_t quorum_loss_count_ = 0;  ///< Wipes and uses of --force-roster, after which two majorities may be disjoint.
+};
+
+std::string describe_command(const Command& command);
+std::string describe_nodes(NodeSet nodes);
+
+}  // namespace treecast::sim

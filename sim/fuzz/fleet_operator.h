@@ -1,0 +1,66 @@
+#pragma once
+
+#include "sim/fuzz/fleet_model.h"
+#include "sim/fuzz/world.h"
+
+namespace treecast::sim {
+
+class CommandProcess;
+
+/// Runs commands on two sender hosts with separate state directories, injects faults, and compares every member with a
+/// FleetModel at each step. The run functions throw Violation.
+class FleetOperator {
+ public:
+  static constexpr size_t kHostCount = 2;
+
+  explicit FleetOperator(const WorldOptions& options);
+
+  /// Requires an idle host. Returns the label that the sender has selected, or nullopt if it exits at once.
+  std::optional<std::string> start_command(size_t host, Command command);
+  bool is_running(size_t host) const { return get_process(host) != nullptr; }
+  /// These three functions have no effect on an idle host.
+  void cancel_command(size_t host);
+  void kill_command(size_t host);
+  void reload_roster(size_t host, NodeSet roster);
+
+  void set_host_isolated(size_t host, bool is_isolated);
+  /// Starts the receivers of `nodes`, and cuts the power of all others.
+  void set_running_nodes(NodeSet nodes);
+  void wipe_member(size_t node);
+
+  void run_for(Duration duration);
+  void run_until_exit(size_t host);
+  /// Ends all outages, and demands that the commands exit and that the members follow the decisions.
+  void run_until_settled();
+
+  NodeSet get_all_nodes() const { return (1U << world_.get_options().cluster.receiver_count) - 1; }
+  World& get_world() { return world_; }
+  const MemberView& get_view(size_t node) const { return model_.get_view(node); }
+  NodeSet get_running_nodes() const { return running_nodes_; }
+  /// Of the latest command that `host` has finished.
+  const CommandResult& get_result(size_t host) const { return hosts_[host].result; }
+
+ private:
+  struct Host {
+    Host(Node& node, Duration max_job_latency) : machine(node, max_job_latency) {}
+
+    Machine machine;
+    std::optional<size_t> command_index;  ///< Set until the model has the command's result.
+    CommandResult result;
+    std::vector<Callback> partition_removals;
+  };
+
+  void run_step();
+  void check_members();
+  void record_result(Host& host, const CommandResult& result);
+  void write_log(const std::string& text) const;
+  CommandProcess* get_process(size_t host) const;
+
+  World world_;
+  FleetModel model_;
+  std::deque<Host> hosts_;
+  NodeSet running_nodes_ = get_all_nodes();
+  uint64_t step_count_ = 0;
+};
+
+}  // namespace treecast::sim

@@ -1,0 +1,91 @@
+// Schedules that the fault finder has found. They are scripted, because a seed's schedule changes with the code.
+
+#include "scripted_tree.h"
+#include "storage/fs/file_operations.h"
+
+namespace treecast::sim {
+namespace {
+
+bool is_complete(World& world, MemberIndex member) {
+  const std::vector<TransferSnapshot> snapshots = get_snapshots(world.get_cluster().get_node(member));
+  return !snapshots.empty() && snapshots[0].state == TransferState::kComplete;
+}
+
+/// Returns the number of ejected members.
+size_t run_until_delivered(World& world) {
+  const Workload& workload = *world.get_workloads().front();
+  world.run_until([&] { return !workload.get_deliveries().empty(); });
+  return std::ranges::count_if(workload.get_deliveries()[0], &MemberRecord::is_ejected);
+}
+
+TEST(Regression, OnlyHolderServesReleasedBytesAgainAfterAReadError) {
+  World world({.cluster = {.receiver_count = 2}, .version_count = 0, .stream_size = 100'000});
+  world.run_to_completion();
+  world.run_for(10s);  // The holder frees its buffers.
+  Machine& holder = world.get_receiver(0);
+  holder.set_error_probability(FileOperation::kRead, 1);
+  world.get_receiver(1).replace_disk({});
+  world.get_receiver(1).start();
+  world.run_for(10s);
+  ASSERT_FALSE(is_complete(world, 1));
+
+  holder.set_error_probability(FileOperation::kRead, 0);
+
+  world.run_until([&] { return is_complete(world, 1); });
+}
+
+TEST(Regression, ReaderMarksASegmentThatWasReplacedWhileItWasOpen) {
+  World world({.cluster = {.receiver_count = 1},
+               .version_count = 0,
+               .stream_size = 600'000,
+               .stream_buffer_size = 100'000,
+               .stream_spool_size = 200'000});
+  world.run_for(3s);
+  Machine& machine = world.get_receiver(0);
+  machine.kill();
+  for (const Path& path : machine.file_system.list_files_recursively(kDataDirectory)) {
+    if (path.string().find(".segment.") == std::string::npos) continue;
+    replace_file(machine.file_system, path, read_file(machine.file_system, path).value());
+  }
+  machine.start();
+
+  EXPECT_EQ(run_until_delivered(world), 0U);
+}
+
+TEST(Regression, WindowOfAnEjectedRootDoesNotStopAStream) {
+  World world({.cluster = {.receiver_count = 3, .plan = {.stripe_count = 1, .max_children = 2}},
+               .policy = {.max_ejected_count = 1},
+               .version_count = 0,
+               .stream_size = 1'000'000});
+  const auto roots = world.get_cluster().get_topology()->plan.get_children(0, kSenderIndex);
+  ASSERT_EQ(roots.size(), 1U);
+  world.run_for(2s);
+  world.get_receiver(roots[0]).unhealthy_until = kInfiniteFuture;
+  world.add_send_filter([&, flow_limit = kMaxOffset](Transmission& transmission) mutable {
+    auto* message = transmission.source == roots[0] ? std::get_if<Message>(&transmission.content) : nullptr;
+    auto* request = message ? std::get_if<Request>(&message->body) : nullptr;
+    if (request && request->flow_limit > 0)
+      request->flow_limit = flow_limit = std::min(flow_limit, request->flow_limit);
+    return true;
+  });
+
+  ASSERT_TRUE(world.get_workloads().front()->eject_member(roots[0]));
+
+  EXPECT_EQ(run_until_delivered(world), 1U);
+}
+
+TEST(Regression, SenderAtItsAdoptionLimitAcceptsTheReportsOfACutOffMember) {
+  World world({.cluster = {.receiver_count = 7, .plan = {.stripe_count = 1, .max_children = 2}},
+               .policy = {.eject_after = 10s, .max_ejected_count = 3},
+               .dataset_size = 1'500'000});
+  world.run_for(2s);
+  for (MemberIndex member = 0; member < 7; ++member) {
+    if (!world.get_cluster().get_topology()->plan.get_children(0, member).empty()) continue;
+    world.get_cluster().get_network().add_partition({Range::from_value(member)}, {{0, 7}});
+  }
+
+  EXPECT_EQ(run_until_delivered(world), 0U);
+}
+
+}  // namespace
+}  // namespace treecast::sim
