@@ -97,6 +97,10 @@ void HeldTransfer::restart(const Signed<Announcement>& announcement, bool reopen
         is_standby_ ? context_.replicas.open_standby(announcement) : context_.replicas.open_replica(announcement);
     reopen_time_ = kInfiniteFuture;
   }
+  load_roster();
+}
+
+void HeldTransfer::load_roster() {
   roster_fetcher_ = std::make_unique<RosterFetcher>(context_.environment, context_.replicas, announcement_);
 }
 

@@ -34,6 +34,8 @@ class HeldTransfer {
   void poll(size_t name_count, PollTimer& timer);
   /// Call before destroying a transfer that the process outlives.
   void stop_session(TimePoint now);
+  /// Looks for the roster in the cache, and otherwise fetches it. Requires that no session runs.
+  void load_roster();
 
   const Signed<Announcement>& get_announcement() const { return announcement_; }
   TransferId get_id() const { return announcement_.value.transfer.id; }

@@ -247,6 +247,8 @@ void TransferSlot::select_standbys(const Announcements& targets, TimePoint now) 
   for (const auto& [id, announcement] : selected) {
     if (HeldTransfer* transfer = find_transfer(id)) {
       transfer->follow_announcement(*announcement, now);
+      // The member that offered the transfer may have left it, while the record has brought its roster.
+      if (!transfer->get_context() && follower_.find_own_index(announcement->value.roster)) transfer->load_roster();
     } else {
       transfers_.emplace_back(context_, vote_, StoredTransfer{*announcement}, /*is_standby=*/true, now);
     }

@@ -91,6 +91,8 @@ void StateFollower::save_state(VersionGoal goal) {
     if (std::ranges::count(applied_labels_, entry.signature) == 0) goal.new_labels.push_back(entry);
   }
   for (const Signed<Announcement>& entry : get_state().announcements) {
+    const std::optional<MemberIndex> self = find_own_index(entry.value.roster);
+    if (!entry.value.is_fleet_wide() && (!self || entry.value.suppliers.contains_value(*self))) continue;
     uint64_t& generation = goal.generations[entry.value.transfer.id];
     generation = std::max(generation, entry.value.generation);
   }
