@@ -102,7 +102,8 @@ std::string FleetModel::settle_decisions() {
     if (text.empty() && due_index) text = describe_stale_current(node, *due_index, true);
     if (!text.empty()) return text;
     for (const size_t index : known_indexes) {
-      if (index == due_index || !runs_[index].command.is_publication())
+      if ((index == due_index && members_[node].view.current_label == runs_[index].command.label) ||
+          !runs_[index].command.is_publication())
         settled_members[node].known_indexes.insert(index);
     }
   }
@@ -238,10 +239,13 @@ std::optional<size_t> FleetModel::find_due_command(size_t node, const IndexSet& 
     has_withdrawn_canary |= may_be_withdrawn(command.label);
     if (has_withdrawn_canary && command.selection) continue;
     NodeSet suppliers = connected_nodes & command.get_targets();
-    for (size_t later_index = index; command.selection && later_index < runs_.size(); ++later_index) {
+    for (size_t later_index = index; later_index < runs_.size(); ++later_index) {
       const Command& later = runs_[later_index].command;
-      if (runs_[later_index].is_delivered && later.label == command.label && !later.get_targets()[node])
-        suppliers &= ~later.get_targets();
+      // A holder serves a label through the transfer that published it last, and a canary to its latest members.
+      const bool is_due = runs_[later_index].is_delivered && later.get_targets()[node];
+      const bool replaces_transfer =
+          later.kind == CommandKind::kSend || (command.selection && runs_[later_index].is_delivered);
+      if (later.label == command.label && replaces_transfer && !is_due) suppliers &= ~later.get_targets();
     }
     bool is_available = command.kind == CommandKind::kRetire;
     for (size_t holder = 0; holder < members_.size(); ++holder) {

@@ -36,9 +36,11 @@ class Operator : public testing::Test {
 TEST_F(Operator, FleetRosterSurvivesCanariesAndAPowerCutOfAllMembers) {
   deliver_command(create_send(1));
   deliver_command(create_send(2, 0b001));
-  deliver_command(create_send(3, 0b010));
+  deliver_command(create_send(3, 0b001));
   deliver_command(create_send(4, 0b011));
+  fleet.run_for(2s);
   fleet.set_running_nodes({});
+  fleet.wipe_member(1);
   fleet.wipe_member(2);
 
   fleet.run_until_settled();
@@ -68,10 +70,27 @@ TEST_F(Operator, RollbackToTheFleetVersionContinuesAfterItsSenderWasCutOff) {
   fleet.set_host_isolated(0, true);
   fleet.run_for(10s);
 
-  fleet.run_until_settled();
+  fleet.set_host_isolated(0, false);
+  fleet.set_running_nodes(0b011);
+  fleet.run_until_exit(0);
 
   EXPECT_EQ(fleet.get_result(0).confirmed_nodes, 0b001) << fleet.get_result(0).failure;
   EXPECT_EQ(fleet.get_view(0).current_label, "v1");
+}
+
+TEST_F(Operator, RollbackOfOtherMembersDoesNotHoldAnAbsentMemberBack) {
+  deliver_command(create_send(1));
+  fleet.set_running_nodes(0b011);
+  deliver_command(create_send(2));
+  deliver_command(create_rollback("v1", 0b001));
+  fleet.set_running_nodes(0b100);
+  fleet.start_command(0, {CommandKind::kSend, "v3", false, 3, kAllNodes, 0b100});
+  fleet.run_for(2s);
+  fleet.cancel_command(0);
+
+  fleet.run_until_settled();
+
+  EXPECT_EQ(fleet.get_view(2).current_label, "v2");
 }
 
 TEST_F(Operator, CanaryKeepsAFleetVersionWhoseVerdictItsMemberHasMissed) {

@@ -2,6 +2,7 @@
 
 #include "scripted_tree.h"
 #include "storage/fs/file_operations.h"
+#include "storage/stream/spool_reader.h"
 
 namespace treecast::sim {
 namespace {
@@ -35,21 +36,26 @@ TEST(Regression, OnlyHolderServesReleasedBytesAgainAfterAReadError) {
 }
 
 TEST(Regression, ReaderMarksASegmentThatWasReplacedWhileItWasOpen) {
-  World world({.cluster = {.receiver_count = 1},
-               .version_count = 0,
-               .stream_size = 600'000,
-               .stream_buffer_size = 100'000,
-               .stream_spool_size = 200'000});
-  world.run_for(3s);
-  Machine& machine = world.get_receiver(0);
-  machine.kill();
-  for (const Path& path : machine.file_system.list_files_recursively(kDataDirectory)) {
-    if (path.string().find(".segment.") == std::string::npos) continue;
-    replace_file(machine.file_system, path, read_file(machine.file_system, path).value());
-  }
-  machine.start();
+  World world(
+      {.cluster = {.receiver_count = 1}, .version_count = 0, .stream_size = 100'000, .stream_spool_size = 200'000});
+  world.run_to_completion();
+  MemoryFileSystem& disk = world.get_receiver(0).file_system;
+  const auto list_paths = [&](std::string_view infix) {
+    std::vector<Path> paths = disk.list_files_recursively(kDataDirectory);
+    std::erase_if(paths, [&](const Path& path) { return path.string().find(infix) == std::string::npos; });
+    return paths;
+  };
+  const std::vector<Path> expected_marks = list_paths(".read.");
+  ASSERT_GE(expected_marks.size(), 2U);
+  for (const Path& path : expected_marks) disk.remove(path);
+  SpoolReader reader(disk, kDataDirectory, "stream", {});
+  ASSERT_EQ(reader.read().state, SpoolReadState::kData);
 
-  EXPECT_EQ(run_until_delivered(world), 0U);
+  for (const Path& path : list_paths(".segment.")) replace_file(disk, path, read_file(disk, path).value());
+  while (reader.read().state == SpoolReadState::kData) {
+  }
+
+  EXPECT_EQ(list_paths(".read."), expected_marks);
 }
 
 TEST(Regression, WindowOfAnEjectedRootDoesNotStopAStream) {
