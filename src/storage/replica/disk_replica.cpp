@@ -45,14 +45,13 @@ ReplicaFailure convert_to_failure(const std::exception_ptr& exception) {
 DiskReplica::DiskReplica(PipelineContext context, const Signed<Announcement>& announcement,
                          std::optional<TransferRecords> records, Verifier announcement_verifier)
     : context_(std::move(context)),
-      announcement_(announcement),
       records_(std::move(records)),
       announcement_verifier_(std::move(announcement_verifier)),
       read_cache_(context_.executors.read, kReadCacheSize, create_loader(context_.sink),
                   [this](Range range, const std::string&) { handle_read_error(range); }),
       jobs_([this](const std::exception_ptr& error) { handle_job_error(error); }),
       self_(this, [](DiskReplica*) {}) {
-  load_label(context_.transfer.name);
+  read_label(announcement.value);
   save_announcement(announcement);
   open_sink();
 }
@@ -191,8 +190,10 @@ void DiskReplica::save_announcement(const Signed<Announcement>& announcement) {
 }
 
 void DiskReplica::load_label(const std::string& dataset) {
-  if (context_.transfer.name != dataset) return;
-  Announcement announcement = announcement_.value;
+  if (context_.transfer.name == dataset) read_label(announcement_.value);
+}
+
+void DiskReplica::read_label(Announcement announcement) {
   announcement.binding.reset();
   apply_announcement(announcement);
 }

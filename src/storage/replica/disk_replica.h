@@ -49,6 +49,7 @@ class DiskReplica final : public Replica {
   void save_notice(const Signed<Notice>& notice) override;
 
  private:
+  void read_label(Announcement announcement);
   void apply_announcement(const Announcement& announcement);
   /// Requires pipeline_.
   bool may_publish() const;
