@@ -50,6 +50,25 @@ TEST_P(FileSystemTest, UncachedWritesNeedNoAlignment) {
   EXPECT_TRUE(read_file(file_system_, root_ / "file") == bytes);
 }
 
+TEST_P(FileSystemTest, RunsOfZerosReplaceExactlyTheirBytes) {
+  std::mt19937 random(1);
+  const MappedMemory aligned_buffer(kMiB);
+  const std::unique_ptr<File> file = file_system_.open_file(root_ / "file", OpenMode::kWrite);
+  Bytes expected;
+  for (size_t index = 0; index < 60; ++index) {
+    Bytes bytes;
+    for (int run_index = 0; run_index < 3; ++run_index)
+      bytes.resize(bytes.size() + 1 + random() % 100'000, random() % 2);
+    const size_t offset = random() % (expected.size() + 1);
+    const size_t split = random() % bytes.size();
+    file->write_uncached(offset, Pieces{ByteView(bytes).first(split), ByteView(bytes).subspan(split)},
+                         aligned_buffer.get_bytes());
+    expected.resize(std::max(expected.size(), offset + bytes.size()));
+    std::ranges::copy(bytes, &expected[offset]);
+    ASSERT_TRUE(read_file(file_system_, root_ / "file") == expected) << index;
+  }
+}
+
 TEST_P(FileSystemTest, RefusesToWriteThroughALink) {
   file_system_.create_symlink("target", root_ / "link");
   EXPECT_THROW(file_system_.open_file(root_ / "link", OpenMode::kWrite), Error);
