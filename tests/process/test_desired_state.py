@@ -251,6 +251,7 @@ def test_new_members_do_not_publish_a_generated_label_that_another_sender_revoke
     exit_code = sender.wait_for_exit(60)
     assert [probe_gate(receiver, label) for receiver in cluster.receivers] == [1] * 5
     assert exit_code in REFUSAL_EXIT_CODES and "revoked" in sender.read_log()
+    assert exit_code == 2 or sender.read_report()["ejected"] == []
 
 
 @pytest.mark.parametrize("label_options", [(), ("--version", "v2")])

@@ -3,7 +3,6 @@
 import dataclasses
 import functools
 import json
-import os
 import threading
 import time
 from collections.abc import Callable

@@ -49,6 +49,7 @@ void GoalApplier::switch_current_version() const {
 
 void GoalApplier::store_bindings() const {
   for (const LabelEntry& entry : goal_.new_labels) get_register(entry.label).apply_binding(entry);
+  if (goal_.retirement_generation > 0) store_generations();
 }
 
 void GoalApplier::remove_empty_dataset() const {
@@ -66,6 +67,16 @@ StoredVersions GoalApplier::list_stored_versions() const {
     if (version.is_current) versions.current = {version.record.transfer, get_generation(version.record)};
   }
   return versions;
+}
+
+void GoalApplier::store_generations() const {
+  for (PublishedVersion& version : catalog_.list_versions(name_)) {
+    VersionRecord& record = version.record;
+    if (record.generation >= goal_.retirement_generation || get_generation(record) < goal_.retirement_generation)
+      continue;
+    record.generation = get_generation(record);
+    save_record(file_system_, layout_.get_record_path(record.transfer.version), record);
+  }
 }
 
 uint64_t GoalApplier::get_generation(const VersionRecord& record) const {

@@ -175,7 +175,7 @@ void DiskReplica::save_announcement(const Signed<Announcement>& announcement) {
       announcement.value.generation == announcement_.value.generation && announcement.value.needs_label_votes();
   announcement_ = announcement;
   context_.status.predecessor.reset();
-  if (!records_) return;
+  if (!records_) return load_label(context_.transfer.name);  // A standby's sink needs the generation, too.
   apply_announcement(announcement.value);
   if (adds_only_proposal) return;
   const auto save = [records = *records_, announcement] {

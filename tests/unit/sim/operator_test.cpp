@@ -17,10 +17,10 @@ class Operator : public testing::Test {
   static Command create_rollback(std::string label, std::optional<NodeSet> selection = std::nullopt) {
     return {.kind = CommandKind::kRollback, .label = std::move(label), .roster = kAllNodes, .selection = selection};
   }
-  void deliver_command(const Command& command) {
-    fleet.start_command(0, command);
-    fleet.run_until_exit(0);
-    ASSERT_TRUE(fleet.get_result(0).is_delivered) << fleet.get_result(0).failure;
+  void deliver_command(const Command& command, size_t host = 0) {
+    fleet.start_command(host, command);
+    fleet.run_until_exit(host);
+    ASSERT_TRUE(fleet.get_result(host).is_delivered) << fleet.get_result(host).failure;
   }
   /// Drops the messages that satisfy `predicate`, until the test ends.
   void drop_messages(std::function<bool(const Message&, const Transmission&)> predicate) {
@@ -91,6 +91,34 @@ TEST_F(Operator, RollbackOfOtherMembersDoesNotHoldAnAbsentMemberBack) {
   fleet.run_until_settled();
 
   EXPECT_EQ(fleet.get_view(2).current_label, "v2");
+}
+
+TEST_F(Operator, VersionRestoredAfterARetirementStaysUntilTheNextOneArrives) {
+  deliver_command(create_send(1));
+  fleet.set_running_nodes(0b001);
+  deliver_command({.kind = CommandKind::kRetire, .roster = kAllNodes}, 1);
+  fleet.set_running_nodes(0b110);
+  deliver_command(create_rollback("v1"));
+  fleet.run_until_settled();
+  fleet.run_for(5s);
+  fleet.set_running_nodes(0b011);
+  deliver_command(create_send(2));
+
+  fleet.run_until_settled();
+
+  EXPECT_TRUE(fleet.get_view(2).open_gates.contains("v1"));
+}
+
+TEST_F(Operator, RetirementIsNotConfirmedByAMemberThatALaterOneOmits) {
+  deliver_command(create_send(1));
+  fleet.set_running_nodes(0b011);
+  fleet.start_command(0, {.kind = CommandKind::kRetire, .roster = kAllNodes});
+  fleet.run_for(2s);
+  deliver_command({.kind = CommandKind::kRetire, .roster = 0b011}, 1);
+
+  fleet.run_until_settled();
+
+  EXPECT_TRUE(!fleet.get_result(0).is_delivered || fleet.get_view(2).open_gates.empty());
 }
 
 TEST_F(Operator, CanaryKeepsAFleetVersionWhoseVerdictItsMemberHasMissed) {

@@ -1,0 +1,67 @@
+# The operator in the fault finder
+
+All figures are simulated.
+
+## The problem
+
+Release 0.2.0 passed its seeds, yet a superseded sender could undo a rollback and a revoked version could return. The fault
+finder ran only `send` and `stream`, and checked bytes and verdicts. It never checked which version should be current.
+
+## The design
+
+An exact model would have to predict which members publish a cancelled push, and so would repeat the implementation. `FleetModel`
+instead knows only commands, reports and faults. For each member it keeps the commands that the member has confirmed, and allows
+any result of the latest of them or of a later one. It was written from the design and the manual, and first run on 0.2.0.
+
+## What it finds in 0.2.0
+
+The model of that run was an earlier one, without the corrections listed below. A temporary driver ran 0.2.0's sessions. Only
+a seed's first violation counts, and the rows are classified by message; I replayed a few. 567 of the seeds 1 to 3,000 failed.
+
+| Fault | Check | Seeds | First seeds |
+| --- | --- | --- | --- |
+| A smaller roster gives a label a second content | `label` | 2 | 1438, 1484 |
+| A superseded sender or a stale transfer undoes a later command | `undone`, `reopened` | 45 | 40, 92, 143 |
+| An absent or wiped member does not get the right version | `missed` | 219 | 17, 25, 27 |
+| A member misses a revocation or retirement | `missed` | 109 | 11, 117, 136 |
+| A revoked label is delivered or published | `republished` | 5 | 380, 404, 1579 |
+| Revoked contents are published, or another case of the above | `republished` | 29 | |
+| Canaries delete the fleet-wide version | `removed` | 158 | |
+| A take-over with a small roster rewrites confirmed bytes | `take-over` | 8 of 400, in the stream world | 23, 81, 86 |
+
+Independent draws gave `undone` or `reopened` in only 5 of 2,000 seeds. Three correlated draws, added together, raised that rate
+sixfold: cut one sender off and run the other; start exactly the stopped members; set the roster to the running members.
+
+## What it found in the desired-state record
+
+At first about 1.5% of the seeds failed.
+
+| Fault | Fix |
+| --- | --- |
+| Saving a canary's roster deleted the fleet's from the cache. After a power cut of all members, nobody had it | Loaded rosters stay |
+| After a failed rollback to a recorded version, holders stayed in its generation and served nobody | Without a sender they return to the recorded run. An offer with a later tick resumes the other |
+| A member that had missed a verdict deleted that version for a canary | It keeps one more version |
+| Another member's `rollback --only` made an absent member's old version count as the newest | Only entries that list the member count |
+| A member confirmed a retirement before it had that roster, or after a later retirement omitted it | It waits; the earlier `retire` fails as superseded |
+| A version fetched by a standby was stored with generation 0, so `current` could go back | The sink gets the generation |
+| A version restored after a retirement was deleted when the next verdict replaced its entry | Its generation is stored |
+| A transfer waited for ever for a roster that the record had brought | It looks in the cache again |
+
+## Where the model was wrong
+
+- It returned the members of a revoked canary to the previous canary. The design says the fleet-wide version.
+- It called a version removed that the member had not fetched yet.
+- It held a member to a version although only a killed `retire` explained its state.
+
+## What it exempts, although the product could do better
+
+- Revoking a label does not block its contents if the fleet-wide version has the same.
+- A holder serves a label only through the transfer that published it last. After a failed `send` of the same label from another
+  host, or the same canary with another `--only`, an absent member may need the command again.
+
+It does not exempt a verdict that no running member receives, so such seeds still fail.
+
+## Regression seeds
+
+Six seeds were tests, and at least two passed with their fixes removed. Four scripted schedules replace them. Seed 92875 tested an
+adoption rule that no longer exists. The fix for seed 605, re-verification of a stalled member before the verdict, has no script.
