@@ -59,9 +59,12 @@ At first about 1.5% of the seeds failed.
 - A holder serves a label only through the transfer that published it last. After a failed `send` of the same label from another
   host, or the same canary with another `--only`, an absent member may need the command again.
 
-It does not exempt a verdict that no running member receives, so such seeds still fail.
+It does not exempt a verdict that no running member receives, so such seeds still fail. Two other kinds remain. A member
+can lose a version that `rollback --only` restored, if it learns of an earlier retirement only with the next canary. A member that
+has missed a fleet-wide verdict, but knows that of a later canary, can still delete the fleet-wide version.
 
 ## Regression seeds
 
-Six seeds were tests, and at least two passed with their fixes removed. Four scripted schedules replace them. Seed 92875 tested an
+Six seeds were tests, and at least two passed with their fixes removed. Four scripted schedules replace them, and each fails
+with its fix removed. Seed 92875 tested an
 adoption rule that no longer exists. The fix for seed 605, re-verification of a stalled member before the verdict, has no script.

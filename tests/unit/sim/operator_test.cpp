@@ -65,6 +65,9 @@ TEST_F(Operator, RollbackToTheFleetVersionContinuesAfterItsSenderWasCutOff) {
   deliver_command(create_send(1));
   deliver_command(create_send(2, 0b001));
   fleet.set_running_nodes(0b001);
+  drop_messages([this, end_time = fleet.get_world().get_time() + 3s](const Message& message, const Transmission&) {
+    return std::holds_alternative<Report>(message.body) && fleet.get_world().get_time() < end_time;
+  });
   fleet.start_command(0, create_rollback("v1", 0b001));
   fleet.run_for(2s);
   fleet.set_host_isolated(0, true);
