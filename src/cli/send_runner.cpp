@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "cli/commands.h"
+#include "cli/hang_up_detector.h"
 #include "cli/options.h"
 #include "cli/progress_display.h"
 #include "cli/sender_options.h"
@@ -15,6 +16,7 @@ namespace {
 struct SendArguments {
   SenderOptions options;
   std::filesystem::path events_file;
+  bool reads_stdin = false;
 };
 
 void write_event(std::ostream& output, const SendEvent& event) {
@@ -23,12 +25,15 @@ void write_event(std::ostream& output, const SendEvent& event) {
   if (!output) std::cerr << "treecast: cannot write --events: " << std::strerror(errno) << "\n";
 }
 
-SendReport send_with_progress(SenderOptions options, const SendFunction& send) {
+SendReport send_with_progress(SenderOptions options, bool reads_stdin, const SendFunction& send) {
   ProgressDisplay display;
   options.on_progress = std::bind_front(&ProgressDisplay::update, &display);
   Sender sender(std::move(options));
+  const HangUpDetector hang_up(reads_stdin);
   const ScopedSignalHandler signal_handler(
-      [&sender](int signal_number) { signal_number == SIGHUP ? sender.reload_roster() : sender.stop(); },
+      [&](int signal_number) {
+        signal_number == SIGHUP && !hang_up.has_lost_input() ? sender.reload_roster() : sender.stop();
+      },
       {SIGINT, SIGTERM, SIGHUP});
   return send(sender);
 }
@@ -47,7 +52,7 @@ int run_send(SendArguments arguments, const SendFunction& send) {
     arguments.options.on_event = std::bind_front(write_event, std::ref(events_file));
   }
 
-  const SendReport report = send_with_progress(arguments.options, send);
+  const SendReport report = send_with_progress(arguments.options, arguments.reads_stdin, send);
   std::cerr << format_problems(report);
   (has_events_on_stdout ? std::cerr : std::cout) << format_result_line(report);
   if (report.result == SendResult::kFailed) return kExitFailure;
@@ -58,6 +63,7 @@ int run_send(SendArguments arguments, const SendFunction& send) {
 
 std::shared_ptr<const SenderOptions> add_send_action(CLI::App& command, SendFunction send, bool has_selectors) {
   const auto arguments = std::make_shared<SendArguments>();
+  arguments->reads_stdin = command.get_name() == "stream";
   add_sender_options(command, arguments->options);
   if (has_selectors) {
     command
