@@ -103,13 +103,16 @@ TimePoint SenderSession::poll(TimePoint now) {
     const std::vector<MemberIndex> changed_members = membership_.apply_durable_notices();
     for (const MemberIndex member : changed_members) notice_sender_.enqueue(member);
     const bool is_tick_due = timer.is_due(tick_time_ + kTickInterval);
+    const bool are_records_due = is_tick_due || !changed_members.empty() || timer.is_due(ledger_.get_update_time());
+    if (are_records_due) ledger_.update_records(now);
     if (is_tick_due) {
       advance_tick(now);
       apply_policy(now);
       inviter_.offer_to_next_member(now);
       timer.schedule(now + kTickInterval);
     }
-    if (std::exchange(has_new_report_, false) || is_tick_due || !changed_members.empty()) process_reports(now);
+    if (std::exchange(has_new_report_, false) || is_tick_due) process_reports(now);
+    if (are_records_due) release_confirmed_data(now);
     if (std::exchange(is_rate_stale_, false))
       governor_.update(statistics_, ejection_policy_.get_feedback_silence(), now);
     if (std::optional<std::string> failure = find_failure(now)) fail(std::move(*failure), now);
@@ -304,7 +307,6 @@ void SenderSession::process_reports(TimePoint now) {
     transmitter_.set_spool_window(spool_window);
   }
   is_rate_stale_ = true;
-  release_confirmed_data(now);
 }
 
 void SenderSession::advance_tick(TimePoint now) {
