@@ -42,6 +42,11 @@ class Fetcher {
   uint32_t get_packet_size() const;
   /// True if the path from a parent does not carry the transfer's packet size.
   bool has_small_path() const;
+  /// The packet size that the member asks of the group. Less than the standard size costs all members, so a lost probe
+  /// is not enough for that: the group's packets must have failed to arrive.
+  uint32_t get_group_packet_size() const {
+    return std::max(get_packet_size(), is_group_oversized_ ? 0 : kStandardPacketSize);
+  }
   bool is_data_expired() const;
   /// See ProgressMonitor.
   bool is_slow() const { return progress_.is_slow() && needs_data(); }
@@ -71,6 +76,7 @@ class Fetcher {
   std::vector<Uplink> live_uplinks_;
   std::vector<Uplink> backfill_uplinks_;        ///< Empty without a hole.
   std::map<StripeIndex, Uplink> peer_uplinks_;  ///< For the group's stripes whose parent is in another site.
+  bool is_group_oversized_ = false;
   TimePoint sample_time_;
   TimePoint log_time_ = kInfinitePast;
   uint64_t arrived_size_ = 0;  ///< Since sample_time_.

@@ -101,6 +101,10 @@ RateEstimate GroupListener::get_estimate() const {
   return total;
 }
 
+bool GroupListener::is_data_blocked() const {
+  return std::ranges::any_of(sources_, [](const auto& entry) { return entry.second.is_data_blocked; });
+}
+
 bool GroupListener::is_path_overloaded() const {
   return std::ranges::any_of(sources_, [](const auto& entry) { return entry.second.estimator.is_overloaded(); });
 }

@@ -34,6 +34,8 @@ class GroupListener {
   double get_loss() const;
   /// The sum over the sources whose data arrives.
   RateEstimate get_estimate() const;
+  /// True if a source's beacons arrive and its data does not.
+  bool is_data_blocked() const;
   /// True if a source keeps sending far more than its path to this member passes.
   bool is_path_overloaded() const;
 

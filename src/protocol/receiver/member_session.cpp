@@ -174,7 +174,7 @@ void MemberSession::handle_skip(const Skip& skip) {
 }
 
 void MemberSession::poll_gateways(PollTimer& timer) {
-  for (auto& [stripe, gateway] : gateways_) gateway.poll(replica_, fetcher_.get_packet_size(), timer);
+  for (auto& [stripe, gateway] : gateways_) gateway.poll(replica_, fetcher_.get_group_packet_size(), timer);
   if (context_.get_announcement().group.kind == GroupKind::kNone || timer.now < gateway_check_time_) return;
   gateway_check_time_ = timer.now + 20ms;
   const std::vector<Uplink>& uplinks = fetcher_.get_uplinks();
@@ -242,7 +242,7 @@ Summary MemberSession::build_own_summary(TimePoint now) const {
   if (!is_ejected() && status.spool_state == SpoolState::kWritable) {
     summary.statistics->rates.push_back({estimate.rate, 1, context_.self, estimate.cause});
   }
-  summary.statistics->min_packet_size = fetcher_.get_packet_size();
+  summary.statistics->min_packet_size = fetcher_.get_group_packet_size();
   const auto add_condition = [&](Condition condition, bool is_true) {
     if (is_true) summary.conditions.push_back({{Range::from_value(context_.self)}, condition});
   };
