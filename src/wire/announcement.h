@@ -167,6 +167,7 @@ struct Announcement {
   std::optional<PublicKey> log_key;
   TransferScope scope = TransferScope::kUnspecified;
   bool is_label_reused = false;  ///< An earlier run generated the label, so it may have been revoked since.
+  bool allows_revoked = false;   ///< Members may publish contents that were revoked under another label.
   RangeSet suppliers;            ///< Members that only serve their kept copy, in a rollback with --only.
 
   /// Returns a copy with the roster and the plan of `topology`.
@@ -192,7 +193,7 @@ struct Announcement {
   void visit_fields(auto& visit) {
     visit(transfer, generation, phase, sender_address, group, dscp, max_packet_size, run_size, max_rate, max_site_rate,
           catch_up_rate, min_rate, rate_window_ms, binding, roster, plan, take_overs, is_fenced, retired_keys, log_key,
-          scope, is_label_reused, suppliers);
+          scope, is_label_reused, suppliers, allows_revoked);
   }
 };
 

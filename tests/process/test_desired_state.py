@@ -375,3 +375,41 @@ def test_roster_without_a_majority_of_the_previous_one_needs_force_roster(start_
     assert [get_current_label(receiver) for receiver in survivors] == [label] * 2
     options = [generate_small_source(cluster, 4), "--version", "v4"]
     assert not run_operation(cluster, "send", *options, state_name="other-state").get("forced_roster")
+
+
+def test_revocation_needs_the_answers_of_a_majority(start_fleet):
+    cluster = start_fleet()
+    *others, uninformed = cluster.receivers
+    push_versions(cluster, 2)
+    uninformed.kill()
+    run_operation(cluster, "rollback", "--version", "v1", *EJECT_SOON, expected_exit_code=3)
+    kill_receivers(others)
+    cluster.start_receivers([uninformed])
+
+    options = ("--version", "v1", "--max-ejected", "2", *EJECT_SOON)
+    report = run_operation(cluster, "revoke", *options, state_name="other-state", expected_exit_code=1)
+
+    assert "nothing was revoked" in report["error"]
+    cluster.start_receivers(others)
+    wait_for_current_label(uninformed, "v1")
+
+
+def test_revoked_contents_that_a_minority_publishes_do_not_spread(start_fleet):
+    cluster = start_fleet()
+    *others, uninformed = cluster.receivers
+    _, bad_source = push_versions(cluster, 2)
+    run_operation(cluster, "rollback", "--version", "v1")
+    uninformed.kill()
+    run_operation(cluster, "revoke", "--version", "v2", *EJECT_SOON, expected_exit_code=3)
+    kill_receivers(others)
+    cluster.start_receivers([uninformed])
+    report = run_operation(cluster, "send", bad_source, *EJECT_SOON, state_name="other-state", expected_exit_code=1)
+    assert get_current_label(uninformed) == report["version"]
+
+    cluster.start_receivers(others)
+
+    wait_for_current_label(uninformed, "v1")
+    for receiver in others:
+        wait_until(lambda: "which was revoked" in receiver.process.read_log(), "the member has refused the contents")
+    assert [get_current_label(receiver) for receiver in cluster.receivers] == ["v1"] * 3
+    assert all(probe_gate(receiver, report["version"]) != 0 for receiver in cluster.receivers)

@@ -23,6 +23,7 @@ constexpr double kSpoolWindowQuantile = 0.25;
 
 Signed<Announcement> sign_announcement(const SenderSession::Inputs& inputs) {
   Announcement announcement = inputs.announcement.with_topology(*inputs.topology);
+  announcement.allows_revoked = inputs.policy.allows_revoked_contents;
   inputs.source.complete_announcement(announcement);
   return Signed<Announcement>::create(std::move(announcement), inputs.signer);
 }

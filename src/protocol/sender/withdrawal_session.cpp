@@ -69,6 +69,15 @@ bool WithdrawalSession::has_read_records(TimePoint now) {
     answered_count_ = count;
     answer_time_ = now;
   }
+  // A minority may not know that the label has become the fleet's version, and a revocation cannot be undone.
+  if (!inputs_.label.empty() && !quorum_.get_state().is_revoked(inputs_.label) && !quorum_.has_read_majority(now)) {
+    if (now - start_time_ >= std::max(inputs_.policy.eject_after, RosterQuorum::kAbsentVoterTimeout + kFaultTimeout)) {
+      fail("nothing was revoked, because no majority has answered: " +
+               quorum_.describe_shortfall(quorum_.get_answered_voters(), "`revoke`"),
+           now);
+    }
+    return false;
+  }
   return quorum_.contains_all(quorum_.get_answered_voters()) || now - answer_time_ >= kAnswerTimeout;
 }
 

@@ -6,7 +6,7 @@
 
 namespace treecast {
 
-/// One run of `revoke` or `retire`. It needs no majority, because absent members get the record from their neighbours.
+/// One run of `revoke` or `retire`. Absent members get the record from their neighbours.
 ///
 ///   read the members' records --> add the entry --> every remaining member has applied and stored it --> verdict
 class WithdrawalSession final : public SenderOperation {

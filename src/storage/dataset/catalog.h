@@ -14,11 +14,13 @@ struct VersionRecord {
   Offset log_size = 0;
   uint64_t content_size = 0;
   uint64_t file_count = 0;
-  uint64_t generation = 0;  ///< Of the announcement at the publication. Zero before release 0.3.0.
+  uint64_t generation = 0;      ///< Of the announcement at the publication. Zero before release 0.3.0.
+  bool allows_revoked = false;  ///< See Announcement.
 
   bool decode_version1(ByteView body);
   void visit_fields(auto& visit) {
-    visit(transfer, sequence_number, checksum, manifest_checksum, log_size, content_size, file_count, generation);
+    visit(transfer, sequence_number, checksum, manifest_checksum, log_size, content_size, file_count, generation,
+          allows_revoked);
   }
 };
 

@@ -6,6 +6,7 @@
 
 #include "storage/dataset/disk_space.h"
 #include "storage/dataset/entry_access.h"
+#include "storage/dataset/state_file.h"
 #include "storage/dataset/tree_seeder.h"
 #include "storage/dataset/version_checker.h"
 #include "storage/fs/file_operations.h"
@@ -308,12 +309,21 @@ void DatasetSink::discard_unsynced_frames(uint64_t first_position) {
 
 std::optional<LabelState> DatasetSink::apply_announcement(const Announcement& announcement) {
   generation_ = announcement.generation;
+  allows_revoked_ = announcement.allows_revoked;
   is_partial_ = announcement.scope == TransferScope::kPartial;
   return label_register_.apply_binding(announcement.binding);
 }
 
 void DatasetSink::publish() {
   write_state_.record.generation = generation_;
+  write_state_.record.allows_revoked = allows_revoked_;
+  // A sender that reaches only a minority may not know the revocation.
+  const auto state = load_state_file(file_system_, data_directory_, transfer_.get_slot_name()).value_or(DesiredState());
+  for (const LabelEntry& entry : state.labels) {
+    if (!revokes_contents(entry, write_state_.record)) continue;
+    throw VersionConflictError(
+        fmt::format("version {} has the contents of version {}, which was revoked", transfer_.version, entry.label));
+  }
   label_register_.check_publication(write_state_.record.checksum);
   get_snapshot().require_unchanged_tree();
   get_snapshot().save(layout_.get_snapshot_path(transfer_.id));

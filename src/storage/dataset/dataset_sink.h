@@ -101,8 +101,9 @@ class DatasetSink final : public FrameSink {
   Verifier verifier_;
   std::optional<uint32_t> kept_version_count_;
   bool uses_hard_links_;
-  uint64_t generation_ = 0;  ///< This and the next are from the latest announcement.
+  uint64_t generation_ = 0;  ///< This and the next two are from the latest announcement.
   bool is_partial_ = false;
+  bool allows_revoked_ = false;
   Path frame_file_path_;
   LabelRegister label_register_;
   VersionPublisher publisher_;

@@ -1,5 +1,6 @@
 #include "storage/dataset/goal_applier.h"
 
+#include "storage/dataset/state_file.h"
 #include "storage/dataset/version_cleaner.h"
 #include "storage/dataset/version_publisher.h"
 #include "storage/fs/file_operations.h"
@@ -11,6 +12,12 @@ GoalApplier::GoalApplier(FileSystem& file_system, const Path& data_directory, co
 
 bool GoalApplier::withdraw_versions() const {
   for (const LabelEntry& entry : goal_.new_labels) get_register(entry.label).withdraw_contradicted_version(entry);
+  for (const LabelEntry& entry : goal_.new_labels) {
+    if (!entry.is_revocation()) continue;
+    for (const PublishedVersion& version : catalog_.list_versions(name_)) {
+      if (revokes_contents(entry, version.record)) get_register(version.record.transfer.version).withdraw_version();
+    }
+  }
   if (goal_.retirement_generation == 0) return false;
   std::vector<std::string> labels = file_system_.list_directory(layout_.get_versions_directory());
   std::erase_if(labels, [&](const std::string& label) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "storage/dataset/catalog.h"
 #include "storage/fs/file_operations.h"
 #include "wire/desired_state.h"
 
@@ -11,6 +12,12 @@ inline Path get_state_directory(const Path& data_directory) { return data_direct
 inline std::optional<DesiredState> load_state_file(FileSystem& file_system, const Path& data_directory,
                                                    const std::string& slot_name) {
   return load_record<DesiredState>(file_system, get_state_directory(data_directory) / slot_name);
+}
+
+/// True if `version` was sent after `entry` had revoked its contents.
+inline bool revokes_contents(const LabelEntry& entry, const VersionRecord& version) {
+  return entry.is_revocation() && entry.value.checksum == version.checksum &&
+         entry.value.generation < version.generation && !version.allows_revoked;
 }
 
 }  // namespace treecast
