@@ -27,6 +27,12 @@ None of the alternatives below was built. They were rejected by counterexample o
   current only with the commit of the run that asks for it.
 - A proposal now reaches every member, so "other contents after a minority accepted the first" is always a conflict. It used to be
   delivered if every member answered.
+- `revoke` first needed no majority. An independent check showed that a minority which had missed a rollback then let it revoke the fleet's
+  version. It now reads a majority.
+- Only the sender checked for revoked contents. A push to an uninformed minority spread to the members that held the revocation. Members
+  now check before they publish, and withdraw such a version when they learn of the revocation.
+- Initializing `DiskReplica::announcement_` in the constructor made the first announcement look like a mere proposal, so it was not stored.
+  The full-disk test found it.
 
 ## Cost
 

@@ -51,7 +51,9 @@ TimePoint WithdrawalSession::poll(TimePoint now) {
       !verdict_ && has_added_entry_ && inputs_.label.empty() && retirement->value.generation != inputs_.generation) {
     fail("a newer sender has taken over: the members hold a later retirement", now);
   }
-  if (!verdict_) update_members(now);
+  if (!verdict_ && (has_added_entry_ || inputs_.label.empty() || quorum_.get_state().is_revoked(inputs_.label))) {
+    update_members(now);
+  }
   if (const auto& deadline = inputs_.policy.deadline; !verdict_ && deadline && now - start_time_ >= *deadline) {
     fail(fmt::format("--deadline of {:g} s passed before every member had confirmed", to_seconds(*deadline)), now);
   }
