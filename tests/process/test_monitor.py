@@ -195,7 +195,9 @@ def test_page_lists_streams_and_keeps_names_as_text(create_cluster, browser):
     cluster = create_cluster(data_path=DataPath.LOOPBACK)
     start_receivers_with_hostile_name(cluster)
     cluster.start_send(generate_source(cluster), DATASET).wait_for_report()
-    cluster.start_stream("updates")
+    stream_sender, _ = cluster.start_stream("updates")
+    # The page stays on the transfer that it shows first.
+    wait_until(stream_sender.get_status, "the stream is running")
     _, address = start_monitor(cluster)
     browser.get(f"http://{address}/")
     wait_for_text(browser, "#buffer", " of 2 GB")
