@@ -1,5 +1,7 @@
 """The decisions that release 0.2.0 stored keep their meaning. generate_stored_release.py lists them."""
 
+import subprocess
+
 import pytest
 from stored_release import StoredCluster
 from support import check_delivery, get_ejections
@@ -41,8 +43,13 @@ def identify_source(cluster, gate):
     """Returns the name of the source that equals the directory that `gate` printed, or None if it is closed."""
     if gate.returncode != 0:
         return None
-    digests = hash_files(cluster.directory / gate.stdout.strip())
-    return next(name for name in ("v1", "v2") if hash_files(cluster.get_source(name)) == digests)
+    try:
+        digests = hash_files(cluster.directory / gate.stdout.strip())
+        return next(name for name in ("v1", "v2") if hash_files(cluster.get_source(name)) == digests)
+    except (OSError, StopIteration):
+        # Nothing holds the version, so a retirement may delete it, but only after closing its gate.
+        assert subprocess.run(gate.args, capture_output=True).returncode != 0
+        return None
 
 
 def list_open_versions(cluster, receiver, dataset):

@@ -18,7 +18,7 @@ class StateRecordsTest : public ReplicaFixture {
     Process process(disk);
     std::optional<StoredVersions> result;
     process.get_store().save_state({.name = "genome", .decisions = {{}}}, goal,
-                                   [&](StoredVersions versions) { result = versions; });
+                                   [&](const StoredVersions& versions) { result = versions; });
     process.run_jobs();
     EXPECT_FALSE(result.value().error);
   }
