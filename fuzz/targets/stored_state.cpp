@@ -14,10 +14,12 @@ void check_records(ByteView body) {
 
 std::vector<Bytes> generate_seeds() {
   const TransferIdentity identity{.name = "genome", .version = "v1"};
+  Bytes positional_record(sizeof(TransferId));
+  Encoder{positional_record}(identity.kind, identity.name, identity.version, std::array<uint8_t, 73>{});
   return {wrap_record(Bytes(20)),
           encode_tagged(TransferRecord{identity}),
           encode_tagged(VersionRecord{identity}),
-          encode(VersionRecord{identity}),
+          positional_record,
           encode_tagged(NoticeBatch{{{}, {}}}),
           encode_tagged(ReceiverTransferRecord{{{.bytes = encode_tagged(Announcement{identity})}}})};
 }
