@@ -29,9 +29,30 @@ The frames at the first missing offset are always admitted, so the pool cannot d
 
 | Member | Meaning |
 | --- | --- |
-| `set_buffer_capacity(size)` | The pool's size. The live and the back-fill window together must fit it. 96 MiB unless rate x base round-trip time needs more |
+| `set_buffer_capacity(size)` | The pool's size. The live and the back-fill window together must fit it. 112 MiB unless rate x round-trip time (at most 150 ms) needs more |
 | `get_stored()` | Bytes that need no RAM. A window covers its size in bytes that are neither stored nor skipped |
 | `write()` | Returns the bytes that it took. Refused bytes stay missing |
 | `set_live_cursor()` | As before. A move drops only incomplete frames |
 | `ReplicaStatus::backlog_size` | Buffered bytes of complete frames that await hashing or writing. Excludes holes, and reused or re-verified bytes |
 | `consumed_end`, `live_range`, `durable_end` | As before |
+
+## Measurements
+
+540 MB at a forced 600 Mbit/s, to a rack of ten receivers on one core. Other jobs loaded the machine. The first two rows
+alternated on 12 CPUs. The other three ran at the same time on 4 CPUs each, and rotated between them.
+
+| Store | Verdict (s) | The rack's CPU (s/GB) | Peak memory (MiB) | Copies into the site |
+| --- | --- | --- | --- | --- |
+| 3522a35 | 26.7, 25.1, 20.3 | 4.7, 4.5, 3.7 | 341 to 357 | |
+| Any order, scanning every byte behind a missing header | 35.1, 33.4, 33.7 | 6.2, 6.0, 6.0 | 118 to 125 | |
+| The old store, shortly before this change | 27.6, 28.0, 31.4 | 5.1, 5.0, 5.6 | 257 to 342 | 1.36 to 1.41 |
+| Any order, scanning with `memchr` and only under memory pressure. Kept | 24.6, 24.3, 24.8 | 4.4, 4.4, 4.5 | 115 to 118 | 1.32 to 1.63 |
+| The same, but stored frames count towards the window | 22.0, 26.3, 24.5 | 4.1, 4.7, 4.5 | 115 to 132 | 1.40 to 1.53 |
+
+## Mistakes, and what remains
+
+- The header scan was estimated at 0.04 s/GB, and took 15% of the rack's core. Its stripes are probably far apart, so that
+  most bytes arrive before the preceding header.
+- The rack changed parents 2.3 times as often as with the old store (one run, before the scan was fixed). A parent is unfit
+  when it trails by a third of the window, which fell from 140 to 84 MiB; that is the likely cause.
+- `count_ranges_below` fell from 17% to 7% of that core. `RangeSet` is still a vector.
