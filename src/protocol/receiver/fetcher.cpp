@@ -103,7 +103,7 @@ void Fetcher::poll(bool is_background, bool is_dormant, PollTimer& timer) {
     move_live_cursor();
     select_peers();
   }
-  set_uplinks_open(backfill_uplinks_, BindingRole::kBackfill, replica_.get_status().live_range.has_value());
+  set_uplinks_open(backfill_uplinks_, BindingRole::kBackfill, !window_.get_backfill_window().empty());
   detect_discards();
   group_.set_joined(context_.is_active() && !is_lagging() && !context_.sender.is_group_suspended, timer.now);
   group_.poll(timer.now);
