@@ -202,8 +202,7 @@ void Node::send_message(const Destination& destination, const Message& message) 
 bool Node::send_data(const Destination& destination, const DataHeader& header, uint64_t size, uint32_t payload_size,
                      LogReader& log) {
   TREECAST_CHECK(size > 0 && log.get_available().contains({header.offset, header.offset + size}));
-  remove_departed_sends();
-  if (queued_send_size_ > options_.send_buffer_size) {
+  if (get_queued_size() > options_.send_buffer_size) {
     // Linux reports a socket as writable once half of its buffer is free.
     if (!std::exchange(is_send_blocked_, true)) {
       schedule(queued_sends_[queued_sends_.size() / 2].departure_time, [this] { is_send_blocked_ = false; });
@@ -253,22 +252,22 @@ void Node::send_transmission(const Destination& destination, std::shared_ptr<Tra
   if (const auto* message = std::get_if<Message>(&transmission->content))
     ++counters_.messages_sent[message->body.index()];
   trace_batch("send", {transmission, 0, wire_sizes.count});
-  remove_departed_sends();
   const LinkModel& uplink = domain_.parent->uplink.model;
   const Duration previous_delay = uplink.get_queue_delay(get_virtual_time());
   network_.send(std::move(transmission));
   if (const Duration delay = uplink.get_queue_delay(get_virtual_time()); delay > previous_delay) {
     queued_sends_.push_back(
         {get_virtual_time() + delay, uplink.get_parameters().rate.get_byte_count(delay - previous_delay)});
-    queued_send_size_ += queued_sends_.back().size;
+    queued_send_size_ = get_queued_size() + queued_sends_.back().size;
   }
 }
 
-void Node::remove_departed_sends() {
+uint64_t Node::get_queued_size() const {
   while (!queued_sends_.empty() && queued_sends_.front().departure_time <= get_virtual_time()) {
     queued_send_size_ -= queued_sends_.front().size;
     queued_sends_.pop_front();
   }
+  return queued_send_size_;
 }
 
 void Node::join_group(const Channel& channel) {

@@ -125,6 +125,7 @@ class Node final : private Transport {
     uint64_t size = 0;
   };
 
+  uint64_t get_queued_size() const override;
   void send_message(const Destination& destination, const Message& message) override;
   bool send_data(const Destination& destination, const DataHeader& header, uint64_t size, uint32_t payload_size,
                  LogReader& log) override;
@@ -132,7 +133,6 @@ class Node final : private Transport {
   void leave_group(const Channel& channel) override;
 
   void send_transmission(const Destination& destination, std::shared_ptr<Transmission> transmission);
-  void remove_departed_sends();
   void dispatch_batch(const PacketBatch& batch, TimePoint local_time);
   void trace_batch(std::string_view direction, const PacketBatch& batch) const;
   void print_line(std::string_view text) const;
@@ -171,8 +171,8 @@ class Node final : private Transport {
   Policer group_policer_;
   bool is_paused_ = false;
   bool is_send_blocked_ = false;
-  std::deque<QueuedSend> queued_sends_;
-  uint64_t queued_send_size_ = 0;
+  mutable std::deque<QueuedSend> queued_sends_;  ///< get_queued_size() removes the departed ones.
+  mutable uint64_t queued_send_size_ = 0;
   std::vector<Callback> deferred_callbacks_;
   uint64_t buffered_byte_count_ = 0;
 };

@@ -48,6 +48,7 @@ class Endpoint {
   [[nodiscard]] MutableByteView allocate_data(const Destination& destination, uint32_t size, uint32_t segment_size);
   /// Sends what is queued. Call before each sleep. Returns the time by which it must be called again.
   TimePoint flush(TimePoint now);
+  uint64_t get_queued_size() const { return socket_.get_queued_size(); }
   /// True if a socket was not read to its end since the last call.
   bool take_unread_flag() { return reader_.take_unread_flag(); }
 

@@ -3,7 +3,9 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/filter.h>
+#include <linux/sockios.h>
 #include <netinet/udp.h>
+#include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -185,6 +187,12 @@ bool UdpSocket::send_without_gso(const OutgoingBatch& batch) {
   }
   ++counters_.gso_failures;
   return true;
+}
+
+uint64_t UdpSocket::get_queued_size() const {
+  int size = 0;
+  check_system_call(ioctl(get_descriptor(), SIOCOUTQ, &size), "SIOCOUTQ");
+  return size;
 }
 
 void UdpSocket::join_group(uint32_t interface_index, const std::optional<Address>& source) {

@@ -73,6 +73,8 @@ class UdpSocket {
   /// buffer, or wait for the interface under QueueRetryPolicy. A batch that fails for another reason is
   /// counted and consumed. Thread-safe unless the socket sends to groups.
   [[nodiscard]] size_t send_batches(std::span<const OutgoingBatch> batches);
+  /// The memory of the sent packets that the interface has not yet transmitted.
+  uint64_t get_queued_size() const;
 
   /// Joins the group that the socket is bound to, until it closes. `source` selects source-specific multicast.
   /// An `interface_index` of 0 leaves the choice to the routing table. Throws Error.

@@ -65,9 +65,9 @@ struct TransferContext {
 constexpr uint32_t kMaxMtuProbeCount = 6;
 
 /// The size of group packets, given the smallest packet size that members have confirmed. Members whose paths carry
-/// less than the standard size receive by relay, and do not shrink everyone's packets.
+/// less than IPv6's minimum MTU receive by relay.
 inline uint32_t compute_group_packet_size(const Announcement& announcement, uint32_t min_packet_size) {
-  return std::min(announcement.max_packet_size, std::max(min_packet_size, kStandardPacketSize));
+  return std::min(announcement.max_packet_size, std::max(min_packet_size, 1280U));
 }
 
 /// The bytes left for the lists of a control message on a path that carries IP packets of `packet_size` bytes.

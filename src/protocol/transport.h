@@ -24,6 +24,8 @@ class Transport {
   /// timestamp header.timestamp + i. Returns false, having sent nothing, if the socket buffer is full.
   [[nodiscard]] virtual bool send_data(const Destination& destination, const DataHeader& header, uint64_t size,
                                        uint32_t payload_size, LogReader& log) = 0;
+  /// The bytes that this node has sent and that still wait in its own host.
+  virtual uint64_t get_queued_size() const { return 0; }
   /// Calls alternate for each transfer. A failure to join is logged, and the member then receives by relay.
   virtual void join_group(const Channel& channel) = 0;
   virtual void leave_group(const Channel& channel) = 0;

@@ -75,7 +75,7 @@ struct Request {
   /// The latest timestamp received on this binding. Bytes sent up to it and still missing were lost.
   Timestamp echoed_timestamp = 0;
   Rate rate;                 ///< The parent paces this binding at this rate.
-  Rate path_limit;           ///< The rate that the child's network paths carry, over all stripes.
+  Rate path_limit;           ///< What the child's paths carry over all stripes, if they are congested.
   uint32_t packet_size = 0;  ///< The largest IP packet that arrived on this binding.
   Offset needed_offset = 0;  ///< The lowest log offset of the stripe that the child lacks.
   Offset flow_limit = 0;     ///< The sender should not pass this offset. Zero if the child needs no data.

@@ -95,7 +95,10 @@ const auto& find_quantile(const auto& buckets, double quantile) {
 
 /// Advisory figures. Release and the verdict never depend on them.
 struct SubtreeStatistics {
-  std::vector<RateBucket> rates;                 ///< Ascending.
+  /// Congestion: each member counts with the median of what the paths into its rack permit. Ascending.
+  std::vector<RateBucket> path_limits;
+  std::vector<RateBucket> rack_path_limits;      ///< Of single members, until the summary leaves their rack.
+  std::vector<RateBucket> capacities;            ///< The members' service rates. Ascending.
   std::vector<SpoolWindowBucket> spool_windows;  ///< Ascending.
   uint32_t min_packet_size = kMaxPacketSize;
   uint32_t baseless_member_count = 0;  ///< Members that hold no chunks of another version.
@@ -103,7 +106,8 @@ struct SubtreeStatistics {
   uint64_t relay_bytes_sent = 0;
 
   void visit_fields(auto& visit) {
-    visit(rates, spool_windows, min_packet_size, baseless_member_count, repair_bytes_sent, relay_bytes_sent);
+    visit(path_limits, rack_path_limits, capacities, spool_windows, min_packet_size, baseless_member_count,
+          repair_bytes_sent, relay_bytes_sent);
   }
 };
 

@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <tuple>
+#include <utility>
 
 #include "base/check.h"
 
@@ -9,7 +10,7 @@ namespace treecast {
 namespace {
 
 constexpr size_t kMaxClaimCount = 12;
-constexpr size_t kMaxBucketCount = 10;
+constexpr size_t kMaxBucketCount = 6;
 /// The others are reported once these are acknowledged.
 constexpr size_t kMaxRegistrationCount = 800;
 constexpr size_t kMaxFaultCount = 24;
@@ -77,9 +78,14 @@ void compact_histogram(std::vector<Bucket>& buckets, auto get_value) {
       [](Bucket& lower, const Bucket& upper) { lower.member_count += upper.member_count; });
 }
 
-void compact_statistics(SubtreeStatistics& statistics) {
+void compact_rates(std::vector<RateBucket>& rates) {
   // Adding 1 prevents a division by zero.
-  compact_histogram(statistics.rates, [](const RateBucket& bucket) { return bucket.rate + Rate{1}; });
+  compact_histogram(rates, [](const RateBucket& bucket) { return bucket.rate + Rate{1}; });
+}
+
+void compact_statistics(SubtreeStatistics& statistics) {
+  for (auto* rates : {&statistics.path_limits, &statistics.rack_path_limits, &statistics.capacities})
+    compact_rates(*rates);
   compact_histogram(statistics.spool_windows,
                     [](const SpoolWindowBucket& bucket) { return static_cast<double>(bucket.size) + 1; });
 }
@@ -150,7 +156,9 @@ void merge_summary(Summary& summary, const Summary& other) {
   }
   if (!other.statistics) return;
   SubtreeStatistics& statistics = summary.statistics ? *summary.statistics : summary.statistics.emplace();
-  append_all(statistics.rates, other.statistics->rates);
+  append_all(statistics.path_limits, other.statistics->path_limits);
+  append_all(statistics.rack_path_limits, other.statistics->rack_path_limits);
+  append_all(statistics.capacities, other.statistics->capacities);
   append_all(statistics.spool_windows, other.statistics->spool_windows);
   statistics.min_packet_size = std::min(statistics.min_packet_size, other.statistics->min_packet_size);
   statistics.baseless_member_count += other.statistics->baseless_member_count;
@@ -163,6 +171,14 @@ void compact_summary(Summary& summary, uint64_t offset_tolerance) {
   compact_claims(summary.claims, offset_tolerance);
   if (summary.statistics) compact_statistics(*summary.statistics);
   summary.faults.resize(std::min(summary.faults.size(), kMaxFaultCount));
+}
+
+void close_rack(SubtreeStatistics& statistics) {
+  std::vector<RateBucket> limits = std::exchange(statistics.rack_path_limits, {});
+  std::ranges::stable_sort(limits, {}, &RateBucket::rate);
+  for (const RateBucket& bucket : limits) {
+    statistics.path_limits.emplace_back(find_quantile(limits, 0.5)).member_count = bucket.member_count;
+  }
 }
 
 std::vector<Summary> split_summary(Summary summary, size_t capacity) {

@@ -13,6 +13,10 @@ void merge_summary(Summary& summary, const Summary& other);
 /// Bounds the size of a merged summary. Claims whose offsets differ by at most `offset_tolerance` share a tier.
 void compact_summary(Summary& summary, uint64_t offset_tolerance);
 
+/// Moves rack_path_limits to path_limits, each member at their median. A queue delays the members behind it together,
+/// whereas their pauses and random losses are independent.
+void close_rack(SubtreeStatistics& statistics);
+
 /// Splits a summary into at least one part, each of about `capacity` encoded bytes at most.
 std::vector<Summary> split_summary(Summary summary, size_t capacity);
 

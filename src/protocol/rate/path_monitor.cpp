@@ -9,8 +9,6 @@ namespace {
 constexpr Duration kDriftPeriod = 1s;
 constexpr Duration kMaxDelayChange = 3s;
 constexpr Duration kMaxReorderingExtent = 80ms;
-/// A sample is longer where the delay varies, because that distorts its arrival interval.
-constexpr Duration kMinSampleInterval = 30ms;
 constexpr uint32_t kMinSampleBatchCount = 6;
 constexpr Duration kMinOutageTime = 200ms;
 constexpr int kAveragedBatchCount = 16;

@@ -5,6 +5,9 @@
 
 namespace treecast {
 
+/// A sample is longer where the delay varies, because that distorts its arrival interval.
+constexpr Duration kMinSampleInterval = 30ms;
+
 /// What a path did with the batches between two points in its traffic.
 struct PathSample {
   Duration send_interval{};     ///< By the source's clock. Positive.

@@ -16,17 +16,12 @@ constexpr double kRampFactor = 1.5;
 constexpr Duration kBackfillDelayTarget = 500us;
 constexpr Duration kSourceDelayTarget = 1ms;
 constexpr Duration kRelayDelayTarget = 6ms;
-constexpr Duration kStreamDelayTarget = 15ms;
+constexpr Duration kStreamDelayTarget = 25ms;
 /// An episode of the sender's own paths lasts until the queue is nearly empty, as far as jitter lets that be seen.
-constexpr Duration kMaxHysteresis = 2ms;
+constexpr Duration kMaxHysteresis = 4ms;
 constexpr double kMaxDrainShare = 0.25;
 /// Added over an episode's first second, because a queue that lasts is being refilled by other traffic.
 constexpr double kYieldShare = 0.15;
-
-constexpr double kMinHeadroom = 0.005;
-constexpr double kMaxHeadroom = 1.5;
-constexpr Duration kHeadroomDoublingTime = 120ms;
-constexpr Duration kHeadroomHalvingTime = 25ms;
 
 /// Assumed until it is measured, so that a lossy path starts as fast as a clean one.
 constexpr double kInitialRandomLoss = 0.05;
@@ -39,22 +34,24 @@ constexpr double kOverloadShare = 0.85;
 constexpr Duration kOverloadDelay = 250ms;
 /// Any other queue takes a path to no less than this share of its peak, so that a loss-based flow cannot starve it.
 constexpr double kMinPeakShare = 0.5;
-constexpr double kPeakGrowthPerSecond = 0.03;
+/// Behind such a queue the peak may be far below the capacity, so the path ignores the queue once in each interval.
+constexpr Duration kPeakProbeInterval = 30s;
+constexpr Duration kPeakProbeTime = 2s;
 /// An overload lowers the peak gradually, because a pause of the host looks like a short one.
 constexpr Duration kPeakDecayPeriod = 1s;
 
-/// Each sample moves the estimate towards the fair rate, by at most kMaxDrainShare, or upwards into a queue by this.
+/// Each sample moves the estimate towards the fair rate, by at most kMaxDrainShare, or upwards into a short queue by
+/// this.
 constexpr double kMaxCongestedBalance = 1.1;
 constexpr double kBalanceExponent = 0.7;
 
 }  // namespace
 
-RateEstimator::RateEstimator(TrafficClass traffic_class, double share)
+RateEstimator::RateEstimator(TrafficClass traffic_class, double share, Rate initial_rate)
     : traffic_class_(traffic_class),
       share_(share),
-      estimate_{kInitialRate * share},
-      headroom_(kMaxHeadroom),
-      gain_(1 + kMaxHeadroom),
+      estimate_{initial_rate * share},
+      signal_{estimate_.rate * (1 / (1 + ProbeHeadroom::kMaxShare))},
       random_loss_(kInitialRandomLoss),
       max_random_loss_(kInitialRandomLoss),
       low_loss_rate_(estimate_.rate) {}
@@ -70,10 +67,11 @@ void RateEstimator::add_sample(const PathSample& sample, uint32_t packet_size, R
 
   const double fair_factor =
       fair_rate.is_zero() ? 1 : std::pow(fair_rate / (delivered_rate_ + Rate{1}), kBalanceExponent);
-  const double balance = std::clamp(fair_factor, 1 / (1 + kMaxDrainShare), 1 + kMaxDrainShare);
+  const double balance = std::clamp(fair_factor, 1 / (1 + kMaxDrainShare),
+                                    get_passed_rate() < sent_rate_ * kOverloadShare ? 1 : 1 + kMaxDrainShare);
   if (is_lossy || (has_queue && should_yield)) {
     decrease_rate(sample, delay_target, is_lossy ? RateLimitCause::kLoss : RateLimitCause::kQueueing,
-                  std::min(balance, kMaxCongestedBalance));
+                  std::min(balance, sample.queueing_delay > 2 * delay_target ? 1 : kMaxCongestedBalance));
   } else {
     increase_rate(sample.arrival_interval, balance);
   }
@@ -83,12 +81,7 @@ void RateEstimator::add_sample(const PathSample& sample, uint32_t packet_size, R
 
 void RateEstimator::change_path(TrafficClass traffic_class, bool may_be_faster) {
   traffic_class_ = traffic_class;
-  if (may_be_faster) headroom_ = std::max(headroom_, kMaxDrainShare);
-}
-
-void RateEstimator::assume_rate(Rate rate) {
-  *this = RateEstimator(traffic_class_, share_);
-  estimate_.rate = std::max(rate, kLowestRate) * share_;
+  if (may_be_faster) headroom_.raise_to(kMaxDrainShare);
 }
 
 void RateEstimator::update_averages(const PathSample& sample) {
@@ -140,23 +133,23 @@ bool RateEstimator::update_peak(const PathSample& sample, bool has_queue, bool i
   const Rate passed_rate = get_passed_rate();
   sustained_rate_ = update_average(sustained_rate_, passed_rate, sample.arrival_interval, kLongPeriod);
   const bool is_overloaded = passed_rate < sent_rate_ * kOverloadShare || sample.queueing_delay > kOverloadDelay;
-  const bool has_ramp_ended = peak_rate_.is_zero() && passed_rate < sustained_rate_ * kRampFactor;
+  const bool has_ramp_ended = passed_rate < sustained_rate_ * kRampFactor;
   if (has_queue && is_overloaded && !is_lossy && !peak_rate_.is_zero()) {
     const Duration interval = std::min(sample.arrival_interval, sample.send_interval);
     peak_rate_ = sustained_rate_ = update_average(peak_rate_, passed_rate, interval, kPeakDecayPeriod);
     return true;
   }
-  if (is_lossy || (has_queue && (is_overloaded || has_ramp_ended))) peak_rate_ = sustained_rate_ = passed_rate;
+  if (is_lossy) peak_rate_ = sustained_rate_ = passed_rate;
+  // A token bucket passes more than its rate at first, so the first peak is the sustained rate.
+  if (has_queue && peak_rate_.is_zero() && (is_overloaded || has_ramp_ended)) peak_rate_ = sustained_rate_;
   if (peak_rate_.is_zero()) return false;
 
   peak_rate_ = std::max(peak_rate_, sustained_rate_);
   if (traffic_class_ == TrafficClass::kBackfill) return true;
-  // Behind other traffic's queue, the peak may be far below the capacity. It rises until an overload corrects it.
-  if (has_queue && passed_rate < peak_rate_ * std::sqrt(kMinPeakShare)) {
-    peak_rate_ =
-        std::min(peak_rate_ * (1 + kPeakGrowthPerSecond * to_seconds(sample.arrival_interval)), kUnlimitedRate);
-  }
-  return passed_rate > peak_rate_ * kMinPeakShare;
+  if (has_queue) queue_time_ += sample.arrival_interval;
+  const bool has_drained_near_peak = congested_time_ > 0s && !has_queue && passed_rate > peak_rate_ * kOverloadShare;
+  if (has_drained_near_peak || queue_time_ > 2 * kPeakProbeTime) queue_time_ = -kPeakProbeInterval;
+  return is_overloaded || (passed_rate > peak_rate_ * kMinPeakShare && queue_time_ < kPeakProbeTime);
 }
 
 void RateEstimator::decrease_rate(const PathSample& sample, Duration delay_target, RateLimitCause cause,
@@ -164,27 +157,23 @@ void RateEstimator::decrease_rate(const PathSample& sample, Duration delay_targe
   if (congested_time_ == 0s) episode_rate_ = get_passed_rate();
   congested_time_ += sample.arrival_interval;
   const Duration excess_delay = std::max<Duration>(sample.queueing_delay - delay_target / 2, 0s);
-  double drain_share = to_seconds(excess_delay) / to_seconds(kLongPeriod) + kMinHeadroom +
+  double drain_share = to_seconds(excess_delay) / to_seconds(kLongPeriod) + ProbeHeadroom::kMinShare +
                        kYieldShare * std::pow(std::min(to_seconds(congested_time_), 1.0), 2);
   // Going well below the passed rate tests whether the tolerated loss is random.
   if (cause == RateLimitCause::kLoss) drain_share += get_tolerated_loss() / 2 + 2 * kLossMargin;
   const Rate rate = get_passed_rate() * (1 - std::min(drain_share, kMaxDrainShare));
   const Rate min_rate = traffic_class_ == TrafficClass::kBackfill ? kProgressRate : kLowestRate;
   estimate_ = {std::max(rate * balance, min_rate * share_), cause};
-  gain_ = rate / (sent_rate_ + Rate{1});
-  const Duration interval = std::min(sample.arrival_interval, kHeadroomDoublingTime);
-  headroom_ = std::max(headroom_ / std::exp2(to_seconds(interval) / to_seconds(kHeadroomHalvingTime)), kMinHeadroom);
+  signal_ = {rate, cause};
+  headroom_.update(/*is_congested=*/true, sample.arrival_interval);
 }
 
 void RateEstimator::increase_rate(Duration interval, double balance) {
   congested_time_ = {};
-  const Rate rate = std::min(sent_rate_, get_passed_rate()) * (balance + headroom_);
-  estimate_.rate = std::min(std::max(rate, estimate_.rate), kUnlimitedRate);
-  gain_ = 1 + headroom_;
-  headroom_ *= std::exp2(std::min(to_seconds(interval) / to_seconds(kHeadroomDoublingTime), 1.0));
-  if (headroom_ < kMaxHeadroom) return;
-  headroom_ = kMaxHeadroom;
-  estimate_.cause = RateLimitCause::kProbing;
+  signal_ = {std::min(sent_rate_, get_passed_rate())};
+  estimate_.rate = std::min(std::max(signal_.rate * (balance + headroom_.get_share()), estimate_.rate), kUnlimitedRate);
+  headroom_.update(/*is_congested=*/false, interval);
+  if (headroom_.get_share() == ProbeHeadroom::kMaxShare) estimate_.cause = RateLimitCause::kProbing;
 }
 
 }  // namespace treecast

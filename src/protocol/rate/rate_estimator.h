@@ -3,6 +3,7 @@
 #include "protocol/rate/leaky_timer.h"
 #include "protocol/rate/pacer.h"
 #include "protocol/rate/path_monitor.h"
+#include "protocol/rate/probe_headroom.h"
 #include "wire/summary.h"
 
 namespace treecast {
@@ -10,6 +11,10 @@ namespace treecast {
 struct RateEstimate {
   Rate rate = kInitialRate;
   RateLimitCause cause = RateLimitCause::kProbing;
+
+  bool is_congested() const { return cause != RateLimitCause::kProbing; }
+  /// For a path's signal: the highest rate that the path permits, which for an uncongested one includes a probe.
+  Rate get_limit() const { return is_congested() ? rate : rate * (1 + ProbeHeadroom::kMaxShare); }
 };
 
 /// On a shared link, a path yields to those of later classes, because they tolerate a longer queue.
@@ -25,29 +30,27 @@ enum class TrafficClass : uint8_t {
 ///
 ///   probing --a standing queue, or more loss than at lower rates--> congested --neither--> probing
 ///
-/// While probing, the estimate is the sent rate plus a headroom that doubles steadily, like Copa's velocity. While
+/// While probing, the estimate is the sent rate plus a ProbeHeadroom. While
 /// congested, it is the delivered rate less what drains the queue, as in Google Congestion Control, and the headroom
 /// shrinks. Both start from a measured rate, so delayed or repeated feedback does not compound.
 class RateEstimator {
  public:
-  /// `share` is the part of a transfer that the path carries.
-  RateEstimator(TrafficClass traffic_class, double share);
+  /// The path carries `share` of a transfer, and starts with that share of `initial_rate`.
+  RateEstimator(TrafficClass traffic_class, double share, Rate initial_rate = kInitialRate);
 
   /// `fair_rate` is the goodput that would keep the path level with the member's other paths, or zero if there are
   /// none.
   void add_sample(const PathSample& sample, uint32_t packet_size, Rate fair_rate = {});
   /// Continues from the present estimate on another path.
   void change_path(TrafficClass traffic_class, bool may_be_faster);
-  /// Starts anew at the path's share of `rate`, which another path to the member has delivered.
-  void assume_rate(Rate rate);
 
   const RateEstimate& get_estimate() const { return estimate_; }
-  /// The estimate less the loss that the path has at any rate.
-  Rate get_goodput() const { return estimate_.rate * (1 - get_tolerated_loss()); }
+  /// The latest measurement, without headroom or `fair_rate`: the rate that passes the bottleneck, less what drains its
+  /// queue if it is congested.
+  const RateEstimate& get_signal() const { return signal_; }
+  double get_tolerated_loss() const { return std::min(loss_, random_loss_); }
   Rate get_sent_rate() const { return sent_rate_; }
   Rate get_delivered_rate() const { return delivered_rate_; }
-  /// The factor by which the path alone, without `fair_rate`, would have the sent rate changed.
-  double get_gain() const { return gain_; }
   /// True if the source has kept sending far more than the path passes.
   bool is_overloaded() const { return overload_.get_duration() >= kMaxOverloadTime; }
 
@@ -62,15 +65,14 @@ class RateEstimator {
   bool update_peak(const PathSample& sample, bool has_queue, bool is_lossy);
   void decrease_rate(const PathSample& sample, Duration delay_target, RateLimitCause cause, double balance);
   void increase_rate(Duration interval, double balance);
-  double get_tolerated_loss() const { return std::min(loss_, random_loss_); }
   /// What passed the bottleneck, before or after random loss.
   Rate get_passed_rate() const { return delivered_rate_ * (1 / (1 - get_tolerated_loss())); }
 
   TrafficClass traffic_class_;
   double share_;
   RateEstimate estimate_;
-  double headroom_;
-  double gain_;
+  RateEstimate signal_;
+  ProbeHeadroom headroom_;
   Duration congested_time_{};  ///< Of the current episode.
 
   // Moving averages over averaged_time_.
@@ -85,6 +87,7 @@ class RateEstimator {
   Rate low_loss_rate_;  ///< The latest sent rate at which the loss was low.
   double excess_gap_count_ = 0;
   LeakyTimer overload_{kMaxOverloadTime, /*leak_divisor=*/1};
+  Duration queue_time_{};  ///< Advances behind a queue. The peak is probed from kPeakProbeTime on.
   Rate sustained_rate_;
   Rate peak_rate_;  ///< The highest sustained rate since the latest overload. Zero during the start-up.
 };

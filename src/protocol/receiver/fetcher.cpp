@@ -12,8 +12,6 @@ constexpr Duration kSampleInterval = 50ms;
 constexpr double kCatchUpHeadroom = 1.25;
 /// The share of the network limit that repairs may use although the group's data takes all of it.
 constexpr double kRepairShare = 0.3;
-/// All stripes need the same rate, but a congested one can take some from the others.
-constexpr double kMaxStripeImbalance = 1.3;
 /// Positions in the log that differ by less than this share of the window count as level.
 constexpr double kLevelWindowShare = 0.35;
 
@@ -105,6 +103,7 @@ void Fetcher::poll(bool is_background, bool is_dormant, PollTimer& timer) {
   }
   set_uplinks_open(backfill_uplinks_, BindingRole::kBackfill, replica_.get_status().live_range.has_value());
   detect_discards();
+  is_group_oversized_ = (is_group_oversized_ || group_.is_data_blocked()) && get_packet_size() < kStandardPacketSize;
   group_.set_joined(context_.is_active() && !is_lagging() && !context_.sender.is_group_suspended, timer.now);
   group_.poll(timer.now);
   poll_uplinks(is_background, is_dormant, timer);
@@ -129,12 +128,15 @@ Offset Fetcher::find_leading_end(BindingRole role) const {
   return next == received.begin() ? 0 : std::prev(next)->end;
 }
 
-RateEstimate Fetcher::get_estimate() const {
-  const RateEstimate network = estimate_network_limit();
+RateEstimate Fetcher::get_capacity() const {
   const RateEstimate& backlog = progress_.get_backlog_limit();
-  if (network.rate <= backlog.rate) return network;
   const bool is_own_path = backlog.cause == RateLimitCause::kUpstream && is_slow();
-  return {backlog.rate, is_own_path ? std::max(network.cause, RateLimitCause::kQueueing) : backlog.cause};
+  return {backlog.rate, is_own_path ? std::max(get_path_signal().cause, RateLimitCause::kQueueing) : backlog.cause};
+}
+
+RateLimitCause Fetcher::get_limit_cause() const {
+  const RateEstimate path = get_path_signal();
+  return path.get_limit() <= get_capacity().rate ? path.cause : get_capacity().cause;
 }
 
 uint32_t Fetcher::get_packet_size() const {
@@ -210,16 +212,16 @@ void Fetcher::sample_progress(TimePoint now) {
   if (sample.arrived_size > 0 && now - log_time_ >= 5 * kSampleInterval) {
     log_time_ = now;
     context_.write_log(LogLevel::kDebug,
-                       "goodput {:.0f}, sender {:.0f}, path limit {:.0f}, estimate {:.0f} Mbit/s ({}); {} kB missing, "
+                       "goodput {:.0f}, sender {:.0f}, path {:.0f}, capacity {:.0f} Mbit/s ({}); {} kB missing, "
                        "{} kB obtainable, {} kB unstored, {} kB behind",
-                       get_goodput().to_mbit(), sample.sender_rate.to_mbit(), estimate_network_limit().rate.to_mbit(),
-                       get_estimate().rate.to_mbit(), to_string(get_estimate().cause), sample.missing_size / 1000,
+                       get_goodput().to_mbit(), sample.sender_rate.to_mbit(), get_path_signal().rate.to_mbit(),
+                       get_capacity().rate.to_mbit(), to_string(get_limit_cause()), sample.missing_size / 1000,
                        sample.obtainable_size / 1000, sample.unstored_size / 1000, sample.distance / 1000);
   }
   if (!is_lagging() || was_lagging) return;
   ++context_.environment.counters.group_leaves;
   context_.write_log(LogLevel::kInfo, "{} bytes behind the sender; catching up through the tree (limit: {})",
-                     sample.distance, to_string(get_estimate().cause));
+                     sample.distance, to_string(get_limit_cause()));
 }
 
 void Fetcher::select_peers() {
@@ -256,25 +258,28 @@ void Fetcher::move_live_cursor() {
   }
 }
 
-RateEstimate Fetcher::estimate_network_limit() const {
-  RateEstimate limit = group_.get_estimate();
-  Rate min_rate = kUnlimitedRate;
+// One congested path shows a slow parent. A quarter of them together show a link that the sender's rate overloads.
+RateEstimate Fetcher::get_path_signal() const {
+  RateEstimate total{Rate{}};
+  size_t congested_count = 0;
   for (StripeIndex stripe = 0; stripe < live_uplinks_.size(); ++stripe) {
-    if (group_.is_receiving(stripe)) continue;
-    const RateEstimator& estimator = live_uplinks_[stripe].get_estimator();
-    limit = {limit.rate + estimator.get_goodput(), std::max(limit.cause, estimator.get_estimate().cause)};
-    if (estimator.get_estimate().cause != RateLimitCause::kProbing)
-      min_rate = std::min(min_rate, estimator.get_goodput() * context_.layout.get_stripe_count());
+    const RateEstimator& relay = live_uplinks_[stripe].get_estimator();
+    const bool is_relay = !group_.is_receiving(stripe);
+    const RateEstimate signal = is_relay ? relay.get_signal() : group_.get_signal(stripe);
+    // A relay path also carries the repairs of its own loss.
+    total = {total.rate + signal.rate * (is_relay ? 1 - relay.get_tolerated_loss() : 1),
+             std::max(total.cause, signal.cause)};
+    congested_count += signal.is_congested() ? 1 : 0;
   }
-  limit.rate = std::min(limit.rate, min_rate * kMaxStripeImbalance);
-  return limit;
+  return 4 * congested_count >= live_uplinks_.size() ? total : RateEstimate{total.rate};
 }
 
 void Fetcher::poll_uplinks(bool is_background, bool is_dormant, PollTimer& timer) {
   const ReplicaStatus& status = replica_.get_status();
   const Announcement& announcement = context_.get_announcement();
   const double stripe_share = 1.0 / context_.layout.get_stripe_count();
-  const Rate network_limit = estimate_network_limit().rate;
+  const RateEstimate path = get_path_signal();
+  const Rate network_limit = path.is_congested() ? path.rate : std::max(path.rate * 1.5, kInitialRate);
   const Rate cap =
       std::min(announcement.max_rate * kCatchUpHeadroom, is_background ? announcement.catch_up_rate : kUnlimitedRate);
   const Rate live_rate = std::min(context_.sender.rate, cap);
@@ -285,7 +290,8 @@ void Fetcher::poll_uplinks(bool is_background, bool is_dormant, PollTimer& timer
                       .literal_end = skipped_end_,
                       .leading_end = find_leading_end(BindingRole::kLive),
                       .margin = static_cast<uint64_t>(static_cast<double>(window_.get_size()) * kLevelWindowShare),
-                      .path_limit = network_limit,
+                      .path_rate = path.rate,
+                      .path_limit = path.is_congested() ? path.rate : kUnlimitedRate,
                       .is_slow = is_slow(),
                       .is_lagging = is_lagging(),
                       .is_dormant = is_dormant};

@@ -35,13 +35,21 @@ class Fetcher {
   Range get_live_window() const { return window_.get_live_window(); }
   /// See HeadState::leading_end.
   Offset find_leading_end(BindingRole role) const;
-  /// The rate that the member asks of the sender.
-  RateEstimate get_estimate() const;
+  /// The signals of the paths that bring live data, together. See RateEstimator.
+  RateEstimate get_path_signal() const;
+  /// The rate at which the member works off a backlog. Unlimited without one.
+  RateEstimate get_capacity() const;
+  RateLimitCause get_limit_cause() const;
   Rate get_goodput() const { return progress_.get_goodput(); }
   /// The packet size that all of the member's parents have confirmed.
   uint32_t get_packet_size() const;
   /// True if the path from a parent does not carry the transfer's packet size.
   bool has_small_path() const;
+  /// The packet size that the member asks of the group. Less than the standard size costs all members, so a lost probe
+  /// is not enough for that: the group's packets must have failed to arrive.
+  uint32_t get_group_packet_size() const {
+    return std::max(get_packet_size(), is_group_oversized_ ? 0 : kStandardPacketSize);
+  }
   bool is_data_expired() const;
   /// See ProgressMonitor.
   bool is_slow() const { return progress_.is_slow() && needs_data(); }
@@ -59,8 +67,6 @@ class Fetcher {
   void sample_progress(TimePoint now);
   void select_peers();
   void move_live_cursor();
-  /// What the paths that bring live data can carry together.
-  RateEstimate estimate_network_limit() const;
   void poll_uplinks(bool is_background, bool is_dormant, PollTimer& timer);
 
   const TransferContext& context_;
@@ -71,6 +77,7 @@ class Fetcher {
   std::vector<Uplink> live_uplinks_;
   std::vector<Uplink> backfill_uplinks_;        ///< Empty without a hole.
   std::map<StripeIndex, Uplink> peer_uplinks_;  ///< For the group's stripes whose parent is in another site.
+  bool is_group_oversized_ = false;
   TimePoint sample_time_;
   TimePoint log_time_ = kInfinitePast;
   uint64_t arrived_size_ = 0;  ///< Since sample_time_.

@@ -91,14 +91,17 @@ double GroupListener::get_loss() const {
   return source == sources_.end() ? 0 : source->second.monitor.get_loss();
 }
 
-RateEstimate GroupListener::get_estimate() const {
-  RateEstimate total{Rate{}};
+RateEstimate GroupListener::get_signal(StripeIndex stripe) const {
   for (const auto& [path_tag, source] : sources_) {
-    const RateEstimate& estimate = source.estimator.get_estimate();
-    if (source.is_data_blocked || source.beacon.active_stripes == 0) continue;
-    total = {total.rate + estimate.rate, std::max(total.cause, estimate.cause)};
+    if (source.is_data_blocked || (source.beacon.active_stripes >> stripe & 1) == 0) continue;
+    const RateEstimate& signal = source.estimator.get_signal();
+    return {signal.rate * (1.0 / std::popcount(source.beacon.active_stripes)), signal.cause};
   }
-  return total;
+  return {Rate{}};
+}
+
+bool GroupListener::is_data_blocked() const {
+  return std::ranges::any_of(sources_, [](const auto& entry) { return entry.second.is_data_blocked; });
 }
 
 bool GroupListener::is_path_overloaded() const {

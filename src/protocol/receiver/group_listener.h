@@ -32,8 +32,10 @@ class GroupListener {
   Duration get_reordering_delay() const;
   /// Of the sender's packets.
   double get_loss() const;
-  /// The sum over the sources whose data arrives.
-  RateEstimate get_estimate() const;
+  /// The stripe's share of the signal of its source's path. See RateEstimator.
+  RateEstimate get_signal(StripeIndex stripe) const;
+  /// True if a source's beacons arrive and its data does not.
+  bool is_data_blocked() const;
   /// True if a source keeps sending far more than its path to this member passes.
   bool is_path_overloaded() const;
 

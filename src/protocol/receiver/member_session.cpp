@@ -120,7 +120,7 @@ TransferSnapshot MemberSession::get_snapshot(TimePoint now) const {
       build_transfer_snapshot(context_.get_announcement(), replica_.get_status(), notice_, now - contact_time_);
   snapshot.topology = context_.topology;
   snapshot.receive_rate = fetcher_.needs_data() ? fetcher_.get_goodput() : Rate{};
-  snapshot.cause = is_awaiting_release() ? RateLimitCause::kSpoolWindow : fetcher_.get_estimate().cause;
+  snapshot.cause = is_awaiting_release() ? RateLimitCause::kSpoolWindow : fetcher_.get_limit_cause();
   snapshot.is_lagging = fetcher_.is_lagging();
 
   std::set<MemberIndex> parents;
@@ -174,7 +174,7 @@ void MemberSession::handle_skip(const Skip& skip) {
 }
 
 void MemberSession::poll_gateways(PollTimer& timer) {
-  for (auto& [stripe, gateway] : gateways_) gateway.poll(replica_, fetcher_.get_packet_size(), timer);
+  for (auto& [stripe, gateway] : gateways_) gateway.poll(replica_, fetcher_.get_group_packet_size(), timer);
   if (context_.get_announcement().group.kind == GroupKind::kNone || timer.now < gateway_check_time_) return;
   gateway_check_time_ = timer.now + 20ms;
   const std::vector<Uplink>& uplinks = fetcher_.get_uplinks();
@@ -195,7 +195,7 @@ void MemberSession::poll_reports(PollTimer& timer) {
   if (!context_.is_active()) return close_report_uplink();
   if (!report_uplink_) report_uplink_.emplace(context_, replica_.get_received(), 0, BindingRole::kReport);
   report_uplink_->poll({.is_dormant = is_dormant(timer.now)}, timer);
-  reporter_.update_rate(fetcher_.get_estimate().rate);
+  reporter_.update_rate(std::min(fetcher_.get_path_signal().get_limit(), fetcher_.get_capacity().rate));
   const ParentBinding& binding = report_uplink_->get_binding();
   if (!reporter_.is_due(binding, is_dormant(timer.now), timer)) return;
 
@@ -208,6 +208,7 @@ void MemberSession::poll_reports(PollTimer& timer) {
                      status.spool_state == SpoolState::kWritable && fetcher_.is_slow(), timer.now);
   Summary summary = build_own_summary(timer.now);
   merge_summary(summary, collect_child_summaries(binding, timer.now));
+  if (compute_distance(context_, binding.get_parent()) > Distance::kRack) close_rack(*summary.statistics);
   reporter_.send(std::move(summary), binding, timer);
 }
 
@@ -236,13 +237,15 @@ Summary MemberSession::build_own_summary(TimePoint now) const {
   }
   if (!fetcher_.needs_data()) return summary;
 
-  const RateEstimate estimate = fetcher_.get_estimate();
   const ReplicaStatus& status = replica_.get_status();
   if (!is_ejected() && status.spool_window) summary.statistics->spool_windows.push_back({*status.spool_window, 1});
   if (!is_ejected() && status.spool_state == SpoolState::kWritable) {
-    summary.statistics->rates.push_back({estimate.rate, 1, context_.self, estimate.cause});
+    const RateEstimate path = fetcher_.get_path_signal();
+    const RateEstimate capacity = fetcher_.get_capacity();
+    summary.statistics->rack_path_limits.push_back({path.get_limit(), 1, context_.self, path.cause});
+    summary.statistics->capacities.push_back({capacity.rate, 1, context_.self, capacity.cause});
   }
-  summary.statistics->min_packet_size = fetcher_.get_packet_size();
+  summary.statistics->min_packet_size = fetcher_.get_group_packet_size();
   const auto add_condition = [&](Condition condition, bool is_true) {
     if (is_true) summary.conditions.push_back({{Range::from_value(context_.self)}, condition});
   };
@@ -290,7 +293,7 @@ std::optional<Fault> MemberSession::find_fault(TimePoint now) const {
   if (const std::optional<Rate>& rate = rate_floor_.get_violation()) {
     return Fault{context_.self, EjectionReason::kBelowRateFloor,
                  fmt::format("{:.1f} Mbit/s is below --min-rate {:.1f} Mbit/s (limit: {})", rate->to_mbit(),
-                             announcement.min_rate.to_mbit(), to_string(fetcher_.get_estimate().cause))};
+                             announcement.min_rate.to_mbit(), to_string(fetcher_.get_limit_cause()))};
   }
   return std::nullopt;
 }

@@ -14,6 +14,8 @@ constexpr Duration kMaxLag = 3 * kTargetBacklog;
 /// A member that needs this long for what its parents and its own RAM hold is slow.
 constexpr Duration kSlowBacklog = 1s;
 constexpr Duration kGoodputPeriod = 300ms;
+/// With a short backlog, progress shows the supply and the repair of holes more than the service rate.
+constexpr Duration kCapacityPeriod = 3s;
 constexpr Duration kPeakMemory = 12s;
 /// A slow member that reaches this share of the sender's rate keeps its children, whose moves would overload others.
 constexpr double kMinHeadShare = 0.7;
@@ -47,8 +49,8 @@ void ProgressMonitor::add_sample(const ProgressSample& sample) {
 // Bytes that some stripes lack count only once they fill half of the window. A sender that slowed down earlier would
 // hide a slow parent from its children. Bytes in transit count half, because a deep tree holds many without a queue.
 void ProgressMonitor::update_backlog_limit(const ProgressSample& sample, double progress_size, uint64_t target_size) {
-  progress_rate_ =
-      update_average(progress_rate_, progress_size / to_seconds(sample.interval), sample.interval, kGoodputPeriod);
+  progress_rate_ = update_average(progress_rate_, progress_size / to_seconds(sample.interval), sample.interval,
+                                  is_slow_ ? kGoodputPeriod : kCapacityPeriod);
   const uint64_t backlog_size =
       std::max(std::max(sample.obtainable_size, sample.transit_size / 2) + sample.unstored_size,
                Range{sample.window_size / 2, sample.distance}.size());

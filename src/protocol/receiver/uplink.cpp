@@ -66,8 +66,9 @@ void Uplink::handle_data(const DataHeader& header, uint64_t size, TimePoint now)
   const Rate measured_rate = estimator_.get_sent_rate() * context_.layout.get_stripe_count();
   const Rate rate =
       std::clamp(context_.sender.rate, measured_rate * (1 - kRateNoise), measured_rate * (1 + kRateNoise));
-  const bool is_probing = estimator_.get_estimate().cause == RateLimitCause::kProbing;
-  sender_limit_ = std::max(rate * estimator_.get_gain(), is_probing ? sender_limit_ : Rate{});
+  const RateEstimate& signal = estimator_.get_signal();
+  sender_limit_ =
+      signal.is_congested() ? rate * (signal.rate / (estimator_.get_sent_rate() + Rate{1})) : kUnlimitedRate;
 }
 
 bool Uplink::handle_heartbeat(const Heartbeat& heartbeat, MemberIndex origin, TimePoint now) {
@@ -103,10 +104,14 @@ void Uplink::handle_offer(MemberIndex origin) {
 }
 
 void Uplink::poll(const StripeDemand& demand, PollTimer& timer) {
-  if (demand.is_relay && !demand_.is_relay && !demand_.path_limit.is_zero())
-    estimator_.assume_rate(std::min(demand_.path_limit, std::max(context_.sender.rate, kProgressRate)));
+  // What the group has delivered is the best guess for a path that now replaces it.
+  if (demand.is_relay && !demand_.is_relay && !demand_.path_rate.is_zero()) {
+    estimator_ = {get_traffic_class(), 1.0 / context_.layout.get_stripe_count(),
+                  std::max(demand_.path_rate, kLowestRate)};
+    sender_limit_ = kUnlimitedRate;
+  }
   demand_ = demand;
-  if (demand.is_relay && binding_.get_parent() == kSenderIndex && !sender_limit_.is_zero())
+  if (demand.is_relay && binding_.get_parent() == kSenderIndex)
     demand_.path_limit = std::min(demand.path_limit, sender_limit_);
   // Each request is a chance to check the parent, so only a search needs a timer of its own.
   if (timer.now >= check_time_ && role_ != BindingRole::kPeer) check_parent(timer.now);
@@ -223,7 +228,7 @@ void Uplink::rebind(MemberIndex parent) {
   binding_ = ParentBinding(context_, parent, token);
   binding_.assume_round_trip_time(round_trip_time);
   estimator_.change_path(get_traffic_class(), !demand_.is_slow);
-  sender_limit_ = {};
+  sender_limit_ = kUnlimitedRate;
   expedite_request();
   scheduled_request_.reset();
   data_silence_ = {};
@@ -275,8 +280,10 @@ Duration Uplink::compute_request_spacing(TimePoint now) const {
   const Duration min_spacing = binding_.get_parent() == kSenderIndex
                                    ? Duration(1s) * std::max(stripe_count, 2U) / kSenderRequestRate
                                    : kMinRequestInterval;
-  const Duration data_time = std::max(demand_.path_limit, kLowestRate)
-                                 .get_transmission_time(kPacketsPerRequest * kStandardPacketSize * stripe_count);
+  const Duration data_time =
+      std::max(
+          {demand_.path_rate, std::min(demand_.path_limit, estimator_.get_estimate().rate * stripe_count), kLowestRate})
+          .get_transmission_time(kPacketsPerRequest * kStandardPacketSize * stripe_count);
   return std::max({min_spacing, role_ == BindingRole::kReport ? 0s : std::min(data_time, kQuietInterval),
                    binding_.get_round_trip_time() / 3, binding_.get_silence(now) / 2});
 }

@@ -16,6 +16,7 @@ struct StripeDemand {
   Rate max_rate;
   Rate min_rate;    ///< Keeps one congested path from stalling a member whose other stripes deliver.
   Rate fair_rate;   ///< See RateEstimator::add_sample().
+  Rate path_rate;   ///< What passes all of the member's live paths.
   Rate path_limit;  ///< See Request.
   bool is_relay = false;
   bool is_slow = false;
@@ -105,7 +106,7 @@ class Uplink {
   StripeDemand requested_demand_;
   Rate requested_rate_;
   /// The sender's rate that this path allows. The sender's link carries all stripes, so the sender paces them together.
-  Rate sender_limit_;
+  Rate sender_limit_ = kUnlimitedRate;
   TimePoint first_request_time_ = kInfiniteFuture;
   TimePoint request_time_ = kInfinitePast;
   Duration request_spacing_{};  ///< From request_time_ to the next request, if a change calls for one.

@@ -1,6 +1,14 @@
 #include "protocol/sender/claim_ledger.h"
 
+#include <utility>
+
 namespace treecast {
+namespace {
+
+/// A pass over the records takes about a hundredth of this for each member.
+constexpr Duration kUpdateIntervalPerMember = 1us;
+
+}  // namespace
 
 void ClaimLedger::apply_summary(const Summary& summary, std::span<const BranchMatch> branches,
                                 const std::optional<Digest>& final_digest, TimePoint now) {
@@ -9,25 +17,45 @@ void ClaimLedger::apply_summary(const Summary& summary, std::span<const BranchMa
   }
   for (size_t index = 0; index < summary.claims.size(); ++index) {
     const Claim& claim = summary.claims[index];
-    apply_claim(claim, branches[index], final_digest && claim.published_digest == final_digest, now);
+    PendingClaim added{.durable_end = branches[index] == BranchMatch::kSame ? claim.durable_end : 0,
+                       .epoch = claim.epoch,
+                       .is_publication = final_digest && claim.published_digest == final_digest,
+                       .arrival_time = now,
+                       .members = claim.members};
+    added.members.erase({members_.size(), std::numeric_limits<uint64_t>::max()});
+    joined_members_.insert_all(added.members);
+    for (PendingClaim& earlier : pending_claims_) {
+      if (earlier.durable_end <= added.durable_end && earlier.epoch <= added.epoch &&
+          (added.is_publication || !earlier.is_publication))
+        earlier.members.erase_all(added.members);
+    }
+    std::erase_if(pending_claims_, [](const PendingClaim& earlier) { return earlier.members.empty(); });
+    pending_claims_.push_back(std::move(added));
   }
 }
 
-void ClaimLedger::record_contact(MemberRecord& record, TimePoint now) {
-  if (!record.last_seen_time) ++joined_count_;
-  record.last_seen_time = now;
+TimePoint ClaimLedger::get_update_time() const {
+  return pending_claims_.empty() ? kInfiniteFuture : update_time_ + kUpdateIntervalPerMember * std::ssize(members_);
+}
+
+void ClaimLedger::update_records(TimePoint now) {
+  for (const PendingClaim& claim : std::exchange(pending_claims_, {})) apply_claim(claim);
+  update_time_ = now;
 }
 
 void ClaimLedger::apply_registration(const Registration& registration, TimePoint now) {
   MemberRecord& record = members_[registration.member];
   std::optional<Incarnation>& incarnation = incarnations_[registration.member];
-  record_contact(record, now);
+  joined_members_.insert_value(registration.member);
+  record.last_seen_time = now;
   record.first_offset = std::max(record.first_offset, registration.first_offset);
+  if (incarnation && incarnation->identifier == registration.incarnation) return;
+  for (PendingClaim& claim : pending_claims_) claim.members.erase(Range::from_value(registration.member));
   if (!incarnation) {
     // Members claim only after an admission in this generation, so no earlier claim can exist.
     incarnation = Incarnation{registration.incarnation, 0};
     if (!record.was_seen_before_reload) events_.push_back({MemberEvent::Kind::kJoined, registration.member});
-  } else if (incarnation->identifier != registration.incarnation) {
+  } else {
     incarnation = Incarnation{registration.incarnation, ++epoch_};
     record.confirmed_end = 0;
     record.published_time.reset();
@@ -35,15 +63,15 @@ void ClaimLedger::apply_registration(const Registration& registration, TimePoint
   }
 }
 
-void ClaimLedger::apply_claim(const Claim& claim, BranchMatch branch, bool is_publication, TimePoint now) {
+void ClaimLedger::apply_claim(const PendingClaim& claim) {
   for (const Range range : claim.members.get_ranges()) {
-    for (uint64_t member = range.begin; member < std::min<uint64_t>(range.end, members_.size()); ++member) {
+    for (uint64_t member = range.begin; member < range.end; ++member) {
       MemberRecord& record = members_[member];
-      record_contact(record, now);
+      record.last_seen_time = std::max(record.last_seen_time, std::optional(claim.arrival_time));
       if (!incarnations_[member] || claim.epoch < incarnations_[member]->first_epoch) continue;
-      if (branch == BranchMatch::kSame) record.confirmed_end = std::max(record.confirmed_end, claim.durable_end);
-      if (is_publication && !record.published_time) {
-        record.published_time = now;
+      record.confirmed_end = std::max(record.confirmed_end, claim.durable_end);
+      if (claim.is_publication && !record.published_time) {
+        record.published_time = claim.arrival_time;
         events_.push_back({MemberEvent::Kind::kPublished, static_cast<MemberIndex>(member)});
       }
     }

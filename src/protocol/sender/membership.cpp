@@ -9,29 +9,30 @@ Membership::Membership(const TransferContext& context, MembershipJournal& journa
     sequence_number_ = std::max(sequence_number_, notice.sequence_number);
     const std::optional<MemberIndex> member = context.topology->roster.find_member(notice.member_name);
     if (!member) continue;
-    ejected_members_.erase(Range::from_value(*member));
-    if (notice.reason) ejected_members_.insert_value(*member);
+    ejected_members_.erase(*member);
+    if (notice.reason) ejected_members_.insert(*member);
   }
 }
 
 bool Membership::eject(const Fault& fault) {
   if (is_pending(fault.member)) return true;
   if (!can_eject({fault})) return false;
-  ejected_members_.insert_value(fault.member);
+  ejected_members_.insert(fault.member);
   append_notice(fault.member, fault.reason, fault.detail.substr(0, kMaxDetailSize));
   return true;
 }
 
 bool Membership::can_eject(const std::vector<Fault>& faults) const {
-  RangeSet ejected_members = ejected_members_;
-  uint64_t added_count = 0;
-  for (const Fault& fault : faults) added_count += ejected_members.insert(Range::from_value(fault.member));
-  return added_count == 0 || ejected_members.count_values() <= max_ejected_count_;
+  RangeSet added_members;
+  for (const Fault& fault : faults) {
+    if (!ejected_members_.contains(fault.member)) added_members.insert_value(fault.member);
+  }
+  return added_members.empty() || ejected_members_.size() + added_members.count_values() <= max_ejected_count_;
 }
 
 void Membership::readmit(MemberIndex member) {
   if (is_pending(member)) return;
-  ejected_members_.erase(Range::from_value(member));
+  ejected_members_.erase(member);
   append_notice(member, std::nullopt, "");
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "protocol/sender/sender_status.h"
 #include "protocol/transfer_context.h"
 
@@ -38,7 +40,7 @@ class Membership {
   std::vector<MemberRecord>& members_;
   std::vector<MemberEvent>& events_;
   uint32_t max_ejected_count_;
-  RangeSet ejected_members_;  ///< Pending decisions included.
+  std::set<MemberIndex> ejected_members_;  ///< Pending decisions included.
   RangeSet pending_members_;
   size_t notice_count_ = journal_.get_durable_notices().size();  ///< Pending decisions included.
   size_t applied_count_ = 0;

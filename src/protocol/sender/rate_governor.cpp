@@ -1,6 +1,6 @@
 #include "protocol/sender/rate_governor.h"
 
-#include "protocol/sender/root_limits.h"
+#include <utility>
 
 namespace treecast {
 namespace {
@@ -9,41 +9,64 @@ namespace {
 constexpr Duration kBreakerSilence = 2s;
 constexpr size_t kMinRootCount = 3;
 constexpr double kFollowedQuantile = 0.25;
-/// The sender slows by up to kMaxConcession for this quantile of the members that reach kMinMinorityShare of its rate.
+/// The sender slows by up to kMaxRateReduction for this quantile of the members that reach kMinMinorityShare of its
+/// rate.
 constexpr double kMinorityQuantile = 0.1;
 constexpr double kMinMinorityShare = 0.7;
-constexpr double kMaxConcession = 0.1;
+constexpr double kMaxRateReduction = 0.1;
+
+/// The inverse of RateEstimate::get_limit().
+Rate get_passed_rate(const RateBucket& bucket) {
+  return bucket.rate * (bucket.cause == RateLimitCause::kProbing ? 1 / (1 + ProbeHeadroom::kMaxShare) : 1);
+}
 
 }  // namespace
 
-const RateBucket& select_followed_bucket(const std::vector<RateBucket>& rates) {
-  const Rate threshold = find_quantile(rates, 0.5).rate * (1.0 / 3);
+const RateBucket& select_followed_bucket(const std::vector<RateBucket>& rates, Rate usual_rate) {
+  const Rate threshold = std::min(find_quantile(rates, 0.5).rate, usual_rate) * (1.0 / 3);
   const auto first =
       std::find_if(rates.begin(), rates.end(), [&](const auto& bucket) { return bucket.rate >= threshold; });
   return find_quantile(std::span(first, rates.end()), kFollowedQuantile);
 }
 
-// Reports from a deep tree take a second, and longer through a congested root. The roots' own requests reveal a
-// bottleneck that most members share at once.
-void RateGovernor::apply_root_limits(TimePoint now) {
-  std::vector<RootLimit> roots = list_root_limits(head_.get_bindings(), members_, now);
-  if (roots.size() < kMinRootCount) return;
-  std::ranges::stable_sort(roots, {}, &RootLimit::path_limit);
-  const RootLimit& root = roots[roots.size() / 2];
-  const Rate limit = std::max(root.path_limit, kLowestRate);
-  if (limit < decision_.rate)
-    decision_ = {limit, decision_.cause == RateLimitCause::kLoss ? decision_.cause : RateLimitCause::kQueueing,
-                 root.member};
+void RateGovernor::follow_signals(const SubtreeStatistics& statistics, std::vector<RootLimit>& roots, TimePoint now) {
+  const RateBucket& path = select_followed_bucket(statistics.path_limits);
+  const RateBucket& capacity =
+      select_followed_bucket(statistics.capacities, find_quantile(statistics.path_limits, 0.5).rate);
+  Decision limit = describe_bucket(capacity, capacity.rate);
+  const auto apply_signal = [&](const Decision& signal) {
+    if (signal.cause != RateLimitCause::kProbing && signal.rate < limit.rate) limit = signal;
+  };
+  apply_signal(describe_bucket(path, path.rate));
+  apply_signal({send_queue_.get_signal().rate, send_queue_.get_signal().cause});
+  // Reports from a deep tree take a second, and longer through a congested root. The roots' own requests reveal a
+  // bottleneck that most members share at once.
+  if (roots.size() >= kMinRootCount) {
+    std::ranges::stable_sort(roots, {}, &RootLimit::path_limit);
+    const RootLimit& root = roots[roots.size() / 2];
+    apply_signal({root.path_limit, std::max(path.cause, RateLimitCause::kQueueing), root.member});
+  }
+
+  // A source that has little to send lowers what members receive, which must not lower the rate.
+  const Rate probed_rate = std::max(followed_.rate, get_passed_rate(path) * (1 + headroom_.get_share()));
+  const bool is_limited = limit.rate <= probed_rate;
+  headroom_.update(is_limited && limit.rate < capacity.rate, now - std::exchange(update_time_, now));
+  if (is_limited) {
+    followed_ = limit;
+  } else if (headroom_.get_share() == ProbeHeadroom::kMaxShare) {
+    followed_ = {};
+  }
+  followed_.rate = std::max(std::min(limit.rate, probed_rate), kLowestRate);
 }
 
 // A minority that is nearly as fast as the others would otherwise fall behind, and need a second copy of the data.
-void RateGovernor::apply_minority_limit(const std::vector<RateBucket>& rates) {
-  const auto first = std::ranges::lower_bound(rates, decision_.rate * kMinMinorityShare, {}, &RateBucket::rate);
+void RateGovernor::apply_minority_limit(const std::vector<RateBucket>& rates, Rate majority_rate) {
+  const auto first = std::ranges::lower_bound(rates, majority_rate * kMinMinorityShare, {}, &RateBucket::rate);
   if (first == rates.end()) return;
   const RateBucket& bucket = find_quantile(std::span(first, rates.end()), kMinorityQuantile);
   const Rate rate =
-      std::max({bucket.rate, decision_.rate * (1 - kMaxConcession), context_.get_announcement().min_rate});
-  if (rate < decision_.rate) decision_ = describe_bucket(bucket, rate);
+      std::max({bucket.rate, majority_rate * (1 - kMaxRateReduction), context_.get_announcement().min_rate});
+  if (bucket.cause != RateLimitCause::kProbing && rate < decision_.rate) decision_ = describe_bucket(bucket, rate);
 }
 
 RateGovernor::Decision RateGovernor::describe_bucket(const RateBucket& bucket, Rate rate) const {
@@ -51,14 +74,11 @@ RateGovernor::Decision RateGovernor::describe_bucket(const RateBucket& bucket, R
   return {rate, bucket.cause, is_member ? std::optional(bucket.slowest_member) : std::nullopt};
 }
 
-void RateGovernor::update(const SubtreeStatistics& statistics, Duration feedback_silence, TimePoint now) {
+void RateGovernor::update_pacing_rate(const SubtreeStatistics& statistics, std::vector<RootLimit> roots,
+                                      Duration feedback_silence, TimePoint now) {
   const Announcement& announcement = context_.get_announcement();
-  if (!statistics.rates.empty()) {
-    const RateBucket& bucket = select_followed_bucket(statistics.rates);
-    followed_ = describe_bucket(bucket, std::max(bucket.rate, kLowestRate));
-  }
+  if (!statistics.path_limits.empty() && !statistics.capacities.empty()) follow_signals(statistics, roots, now);
   decision_ = followed_;
-  apply_root_limits(now);
 
   // The circuit breaker of RFC 8084: the floor yields to lasting heavy loss, and without feedback the rate is cut.
   const bool is_floor_lossy = followed_.cause == RateLimitCause::kLoss && followed_.rate < announcement.min_rate * 0.7;
@@ -79,7 +99,9 @@ void RateGovernor::update(const SubtreeStatistics& statistics, Duration feedback
   const bool has_remote_site = context_.topology->roster.site_names.size() > 1;
   const Rate cap = std::min(announcement.max_rate, has_remote_site ? announcement.max_site_rate : kUnlimitedRate);
   if (decision_.rate > cap * payload_share) decision_ = {cap * payload_share + Rate{1}, RateLimitCause::kMaxRate};
-  apply_minority_limit(statistics.rates);
+  const Rate majority_rate = decision_.rate;
+  apply_minority_limit(statistics.path_limits, majority_rate);
+  apply_minority_limit(statistics.capacities, majority_rate);
   if (lacks_feedback) decision_ = {std::min(decision_.rate * 0.1 + Rate{1}, kLowestRate), RateLimitCause::kNoFeedback};
 }
 

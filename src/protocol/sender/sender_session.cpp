@@ -49,7 +49,7 @@ SenderSession::SenderSession(Environment& environment, const Inputs& inputs, Tim
       ejection_policy_(context_, policy_, members_, now),
       notice_sender_(context_, signer_, members_),
       inviter_(context_, members_, now),
-      governor_(context_, parent_role_.head, members_),
+      governor_(context_),
       transmitter_(context_, parent_role_.head, members_, source_),
       election_(context_, quorum_, signer_, source_.get_status(), inputs.known_binding),
       confirmed_end_(handover && context_.is_stream() ? handover->confirmed_end : source_.get_status().release_offset),
@@ -63,7 +63,7 @@ SenderSession::SenderSession(Environment& environment, const Inputs& inputs, Tim
   quorum_.add_announcement(context_.signed_announcement, now);
   context_.sender.tick = 1;
   context_.sender.release_offset = source_.get_status().release_offset;
-  governor_.update(statistics_, 0s, now);
+  governor_.update_pacing_rate(statistics_, {}, 0s, now);
   for (const MemberIndex member : membership_.apply_durable_notices()) notice_sender_.enqueue(member);
   membership_.record_roster_change();
   for (const std::string& name : handover.value_or(Handover()).seen_names) {
@@ -103,15 +103,21 @@ TimePoint SenderSession::poll(TimePoint now) {
     const std::vector<MemberIndex> changed_members = membership_.apply_durable_notices();
     for (const MemberIndex member : changed_members) notice_sender_.enqueue(member);
     const bool is_tick_due = timer.is_due(tick_time_ + kTickInterval);
+    const bool are_records_due = is_tick_due || !changed_members.empty() || timer.is_due(ledger_.get_update_time());
+    if (are_records_due) ledger_.update_records(now);
     if (is_tick_due) {
       advance_tick(now);
       apply_policy(now);
       inviter_.offer_to_next_member(now);
       timer.schedule(now + kTickInterval);
     }
-    if (std::exchange(has_new_report_, false) || is_tick_due || !changed_members.empty()) process_reports(now);
-    if (std::exchange(is_rate_stale_, false))
-      governor_.update(statistics_, ejection_policy_.get_feedback_silence(), now);
+    if (std::exchange(has_new_report_, false) || is_tick_due) process_reports(now);
+    if (are_records_due) release_confirmed_data(now);
+    governor_.sample_send_queue(transmitter_.get_sent_byte_count(), now);
+    if (std::exchange(is_rate_stale_, false)) {
+      governor_.update_pacing_rate(statistics_, list_root_limits(parent_role_.head.get_bindings(), members_, now),
+                                   ejection_policy_.get_feedback_silence(), now);
+    }
     if (std::optional<std::string> failure = find_failure(now)) fail(std::move(*failure), now);
   }
   if (!verdict_ && context_.get_announcement().needs_label_votes()) poll_election(timer);
@@ -304,7 +310,6 @@ void SenderSession::process_reports(TimePoint now) {
     transmitter_.set_spool_window(spool_window);
   }
   is_rate_stale_ = true;
-  release_confirmed_data(now);
 }
 
 void SenderSession::advance_tick(TimePoint now) {

@@ -15,6 +15,7 @@ class SealedTransport final : public Transport {
   SealedTransport(Endpoint& endpoint, EndpointOptions endpoint_options, KeyRing& key_ring, RuntimeCounters& counters)
       : endpoint_(endpoint), endpoint_options_(std::move(endpoint_options)), key_ring_(key_ring), counters_(counters) {}
 
+  uint64_t get_queued_size() const override { return endpoint_.get_queued_size(); }
   void send_message(const Destination& destination, const Message& message) override;
   bool send_data(const Destination& destination, const DataHeader& header, uint64_t size, uint32_t payload_size,
                  LogReader& log) override;

@@ -80,14 +80,29 @@ RC_GTEST_PROP(AggregationTest, RateBucketsKeepTheMemberCountAndTheLowestRate, ()
   for (MemberIndex member = 0; member < member_count; ++member) {
     const Rate rate = Rate::from_mbit(generate_integer(1, 1000));
     lowest_rate = std::min(lowest_rate, rate);
-    merge_summary(summary, {SubtreeStatistics{.rates = {{rate, 1, member}}}});
+    merge_summary(summary, {SubtreeStatistics{.capacities = {{rate, 1, member}}}});
   }
   compact_summary(summary, 0);
   uint32_t total_count = 0;
-  for (const RateBucket& bucket : summary.statistics->rates) total_count += bucket.member_count;
+  for (const RateBucket& bucket : summary.statistics->capacities) total_count += bucket.member_count;
   RC_ASSERT(total_count == member_count);
-  RC_ASSERT(summary.statistics->rates.front().rate == lowest_rate);
+  RC_ASSERT(summary.statistics->capacities.front().rate == lowest_rate);
   RC_ASSERT(encode_tagged(summary).size() < 200U);
+}
+
+TEST(CloseRackTest, OnlyWhatMostOfARackSeesCounts) {
+  for (const uint32_t congested_count : {4, 6}) {
+    SubtreeStatistics statistics{.path_limits = {{Rate{5}, 3}},
+                                 .rack_path_limits = {{Rate{250}, 10 - congested_count},
+                                                      {Rate{90}, congested_count, 7, RateLimitCause::kQueueing}}};
+    close_rack(statistics);
+    Summary summary{statistics};
+    compact_summary(summary, 0);
+    EXPECT_TRUE(summary.statistics->rack_path_limits.empty());
+    ASSERT_EQ(summary.statistics->path_limits.size(), 2U);
+    EXPECT_EQ(summary.statistics->path_limits[1].member_count, 10U);
+    EXPECT_EQ(summary.statistics->path_limits[1].rate, congested_count > 5 ? Rate{90} : Rate{250});
+  }
 }
 
 }  // namespace

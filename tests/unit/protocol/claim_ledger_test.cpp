@@ -15,6 +15,7 @@ struct ClaimLedgerTest : testing::Test {
   }
   void apply_claim(const Claim& claim, BranchMatch branch = BranchMatch::kSame) {
     ledger.apply_summary({.claims = {claim}}, {&branch, 1}, kDigest, {});
+    ledger.update_records({});
   }
 
   std::vector<MemberRecord> members{3};
@@ -30,6 +31,21 @@ TEST_F(ClaimLedgerTest, ClaimCountsOnlyForRegisteredMembersThatItNames) {
   EXPECT_EQ(members[1].confirmed_end, 500U);
   EXPECT_EQ(members[2].confirmed_end, 0U);
   EXPECT_EQ(ledger.get_joined_count(), 3U);
+}
+
+TEST_F(ClaimLedgerTest, WaitingClaimsKeepTheHighestOffsetAndEndWithTheIncarnation) {
+  for (const MemberIndex member : {0, 1, 2}) apply_registration({member, 7});
+  for (const Claim& claim : {Claim{{{0, 3}}, 500, 9, kDigest}, Claim{{{0, 1}}, 400, 9}, Claim{{{1, 2}}, 600, 9}}) {
+    ledger.apply_summary({.claims = {claim}}, std::array{BranchMatch::kSame}, kDigest, {});
+  }
+  apply_registration({2, 8});
+  ledger.update_records({});
+  EXPECT_EQ(members[0].confirmed_end, 500U);
+  EXPECT_EQ(members[1].confirmed_end, 600U);
+  EXPECT_TRUE(members[1].published_time);
+  EXPECT_EQ(members[2].confirmed_end, 0U);
+  EXPECT_FALSE(members[2].published_time);
+  EXPECT_EQ(ledger.get_update_time(), kInfiniteFuture);
 }
 
 TEST_F(ClaimLedgerTest, ClaimOfAnUnknownBranchShowsContactButConfirmsNothing) {

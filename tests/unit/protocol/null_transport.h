@@ -5,6 +5,11 @@
 namespace treecast {
 
 class NullTransport final : public Transport {
+ public:
+  uint64_t queued_size = 0;
+
+ private:
+  uint64_t get_queued_size() const override { return queued_size; }
   void send_message(const Destination&, const Message&) override {}
   bool send_data(const Destination&, const DataHeader&, uint64_t, uint32_t, LogReader&) override { return true; }
   void join_group(const Channel&) override {}
