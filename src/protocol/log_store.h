@@ -155,18 +155,22 @@ struct ReplicaStatus {
   }
 };
 
-/// A receiver's copy of a log. Bytes arrive in any order, and are verified and stored in log order from
-/// consumed_end and from the live cursor. May be destroyed at any time, with work pending.
+/// A receiver's copy of a log. Bytes arrive in any order, and each complete frame is verified and stored without
+/// waiting for earlier ones. May be destroyed at any time, with work pending.
 class Replica : public LogReader {
  public:
+  static constexpr uint64_t kDefaultBufferCapacity = 112 * kMiB;
+
   virtual const ReplicaStatus& get_status() const = 0;
   /// Bytes that need not be fetched: buffered, stored (re-verified or not), trimmed or skipped. The replica erases a
   /// range that fails verification or is not found locally, and the protocol then fetches it again.
   virtual const RangeSet& get_received() const = 0;
   /// The received bytes that need no RAM: stored, in any order and re-verified or not, or trimmed.
   virtual const RangeSet& get_stored() const = 0;
-  /// Buffers the bytes of `range` that are not yet received, and returns their count. The protocol bounds the
-  /// distance from consumed_end or live_range's end. `payload` is empty only with the simulator's virtual payloads.
+  /// Limits the RAM for all unstored bytes and the cache together.
+  virtual void set_buffer_capacity(uint64_t /*size*/) {}
+  /// Buffers the bytes of `range` that are not yet received, and returns their count. Bytes that do not fit
+  /// the buffer stay missing. `payload` is empty only with the simulator's virtual payloads.
   virtual uint64_t write(Range range, ByteView payload) = 0;
   /// Marks the missing bytes of `range` as received, to be filled from local chunks that have the signed digest.
   virtual void skip(Range range) = 0;
@@ -175,8 +179,8 @@ class Replica : public LogReader {
   /// Gives up a stream's missing bytes below `offset`, and returns the new first_offset. Returns nullopt, and does
   /// nothing, unless `header` is signed for `offset`.
   virtual std::optional<uint64_t> skip_to_frame(Offset /*offset*/, ByteView /*header*/) { return std::nullopt; }
-  /// Verifies and stores the frames from `frame_begin` on, without waiting for earlier ones. Moving the cursor, or
-  /// closing it with nullopt, soon erases the unstored bytes that it leaves behind from get_received(). The call is
+  /// Starts ReplicaStatus::live_range at `frame_begin`, and looks for a header there. Moving the cursor, or closing it
+  /// with nullopt, soon erases the incomplete frames that it leaves behind from get_received(). The call is
   /// refused until a dataset's manifest is stored. A `frame_begin` that is no frame boundary costs only time.
   virtual void set_live_cursor(std::optional<Offset> /*frame_begin*/) {}
   /// Stores a later announcement of the same transfer, and applies its binding. See ReplicaStatus::is_aborted().

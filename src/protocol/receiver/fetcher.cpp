@@ -186,6 +186,7 @@ void Fetcher::sample_progress(TimePoint now) {
   const auto [nearest, farthest] = std::ranges::minmax_element(live_uplinks_, {}, get_round_trip_time);
   // The sender overshoots while it probes.
   window_.resize(std::clamp(context_.sender.rate, get_goodput(), get_goodput() * 2), get_round_trip_time(*farthest));
+  replica_.set_buffer_capacity(window_.get_buffer_capacity());
 
   const RangeSet& received = replica_.get_received();
   const Range outstanding{get_live_window().begin, std::max(context_.sender.sent_end, received.get_upper_bound())};

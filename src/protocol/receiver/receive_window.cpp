@@ -7,10 +7,12 @@ namespace {
 
 /// A window covers a failover, as far as kUsualSizeLimit allows.
 constexpr Duration kFailoverDuration = 2500ms;
-constexpr uint64_t kUsualSizeLimit = 140 * kMiB;
+constexpr uint64_t kUsualSizeLimit = Replica::kDefaultBufferCapacity * 3 / 4;
 /// On fast links it exceeds that limit to cover storage's latency and the round trips of repeated repairs.
 constexpr Duration kStorageLatency = 150ms;
 constexpr int kRepairRoundTripCount = 6;
+/// A longer round trip is mostly the delay of an overloaded host, which more memory would only increase.
+constexpr Duration kMaxRoundTripTime = 150ms;
 constexpr uint64_t kMaxSize = 1024 * kMiB;
 constexpr uint64_t kMinRunCount = 96;
 
@@ -22,6 +24,7 @@ ReceiveWindow::ReceiveWindow(const Replica& replica, const ReuseMap& reuse_map, 
 }
 
 void ReceiveWindow::resize(Rate rate, Duration round_trip_time) {
+  round_trip_time = std::min(round_trip_time, kMaxRoundTripTime);
   const uint64_t failover_size = std::min(rate.get_byte_count(kFailoverDuration), kUsualSizeLimit);
   const uint64_t repair_size =
       std::min(rate.get_byte_count(kStorageLatency + kRepairRoundTripCount * round_trip_time), kMaxSize);
@@ -33,14 +36,21 @@ Range ReceiveWindow::get_live_window() const {
   const ReplicaStatus& status = replica_.get_status();
   const Offset begin = status.live_range ? status.live_range->end : status.consumed_end;
   TREECAST_CHECK(begin >= status.consumed_end);
-  return {begin, advance_offset(begin, size_)};
+  // The frames that are stored beyond a gap need no RAM.
+  uint64_t remaining_size = size_;
+  for (Range gap{begin, begin};; remaining_size -= reuse_map_.count_transmitted(gap)) {
+    gap = replica_.get_stored().find_first_gap({gap.end, kMaxOffset});
+    const Offset end = advance_offset(gap.begin, remaining_size);
+    if (end <= gap.end || gap.end == kMaxOffset) return {begin, end};
+  }
 }
 
 Range ReceiveWindow::get_backfill_window() const {
   const ReplicaStatus& status = replica_.get_status();
   if (!status.live_range) return {};
   TREECAST_CHECK(status.live_range->begin <= status.live_range->end);
-  return {status.consumed_end, std::min(advance_offset(status.consumed_end, size_), status.live_range->begin)};
+  const uint64_t size = std::min(size_, get_buffer_capacity() - size_);
+  return {status.consumed_end, std::min(advance_offset(status.consumed_end, size), status.live_range->begin)};
 }
 
 Range ReceiveWindow::find_acceptable(Range offsets) const {

@@ -23,7 +23,9 @@ class ReceiveWindow {
   /// Returns the part of `offsets` that may be buffered.
   Range find_acceptable(Range offsets) const;
 
-  /// The RAM of one window.
+  /// The RAM of both windows.
+  uint64_t get_buffer_capacity() const { return std::max(Replica::kDefaultBufferCapacity, size_ * 4 / 3); }
+  /// The RAM of the live window.
   uint64_t get_size() const { return size_; }
 
  private:

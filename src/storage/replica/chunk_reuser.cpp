@@ -5,10 +5,8 @@ namespace {
 
 constexpr size_t kMaxLookupFrameCount = 64;
 constexpr size_t kMaxLoadCount = 16;
-constexpr uint64_t kBatchSize = kMiB;
-constexpr uint64_t kReadAheadSize = 32 * kMiB;
-/// Above this size, the committed chunks are removed from the pending index.
-constexpr size_t kPendingIndexPruningSize = 128 * kKiB;
+/// Each time the index has grown by this many chunks, the committed ones are removed.
+constexpr size_t kIndexPruningStep = 64 * kKiB;
 /// The ChunkLocation::log_index of the log that is being received.
 constexpr size_t kOwnLogIndex = std::numeric_limits<size_t>::max();
 
@@ -28,12 +26,14 @@ struct Lookup {
   }
 };
 
-Lookup prepare_lookup(const FrameHeader& header, const RangeSet& unresolved) {
+Lookup prepare_lookup(const PendingFrame& frame, const RangeSet& absent) {
+  const FrameHeader& header = frame.header;
   Lookup lookup{header};
   Range range{0, header.get_payload_offset()};
   for (size_t index = 0; index < header.chunks.size(); ++index) {
     range = {range.end, range.end + header.chunks[index].size};
-    if (!unresolved.find_first_overlap(range).empty()) lookup.skipped_chunk_indexes.push_back(index);
+    if (frame.seeded.contains(range) || absent.find_first_overlap(range).empty()) continue;
+    lookup.skipped_chunk_indexes.push_back(index);
   }
   return lookup;
 }
@@ -41,52 +41,39 @@ Lookup prepare_lookup(const FrameHeader& header, const RangeSet& unresolved) {
 /// After a collision, the chunk fails verification and is fetched.
 uint64_t get_digest_prefix(const Chunk& chunk) { return load_little_endian<uint64_t>(chunk.digest.data()); }
 
-/// Requires a pending frame.
-uint64_t get_written_content_end(const FrameVerifier& verifier) {
-  return verifier.get_frames().front().header.content_offset;
-}
-
 }  // namespace
 
 bool ChunkReuser::Copy::try_extend(const Copy& next) {
-  if (next.range.begin != range.end ||
+  if (next.range.begin != range.end || next.source.begin != source.end ||
       next.location != ChunkLocation{location.log_index, location.content_offset + range.size()}) {
     return false;
   }
   range.end = next.range.end;
+  source.end = next.source.end;
   return true;
 }
 
-ChunkReuser::ChunkReuser(PipelineContext& context, const SeedVerifier& seed_verifier, LazyChunkBase base,
-                         JobScope::Observer observer)
-    : context_(context), seed_verifier_(seed_verifier), lazy_base_(std::move(base)), jobs_(std::move(observer)) {}
-
-void ChunkReuser::discard_skipped_metadata(FrameVerifier& verifier) {
-  const RangeSet& unresolved = context_.window.get_unresolved();
-  if (unresolved.empty()) return;
-  const auto discard_range = [&](Range bounds) {
-    for (Range range; !(range = unresolved.find_first_overlap(bounds)).empty();) context_.window.discard(range);
-  };
-  discard_range(verifier.get_next_header_range());
-  for (const PendingFrame& frame : verifier.get_frames()) {
-    if (frame.header.kind == FrameKind::kContent) return;
-    discard_range(frame.range);
+void ChunkReuser::start_jobs(Offset committed_end) {
+  if (!indexed_.empty() &&
+      (committed_end >= indexed_.get_upper_bound() || index_.size() > pruned_index_size_ + kIndexPruningStep)) {
+    std::erase_if(index_, [&](const auto& entry) { return entry.second.log_offset < committed_end; });
+    indexed_.erase({0, committed_end});
+    pruned_index_size_ = index_.size();
   }
-}
-
-void ChunkReuser::start_jobs(FrameVerifier& verifier) {
-  if (!is_lookup_pending_ && !context_.window.get_unresolved().empty()) start_lookup(verifier);
-  while (load_count_ < kMaxLoadCount) {
-    const std::vector<Copy> batch = take_batch(verifier);
-    if (batch.empty()) return;
-    start_load(batch);
+  if (!is_lookup_pending_ && !frames_.get_ranges(FrameStage::kLookup).empty()) base_ ? start_lookup() : load_base();
+  const auto is_readable = [&](const Copy& copy) { return context_.window.get_verified().contains(copy.source); };
+  for (PendingFrame* frame = nullptr;
+       load_count_ < kMaxLoadCount && (frame = frames_.find_first_frame(FrameStage::kCopy));) {
+    const Offset begin = frame->range.begin;
+    if (!context_.window.may_fill(begin) || !std::ranges::all_of(copies_.at(begin), is_readable)) return;
+    start_load(*frame, copies_.extract(begin).mapped());
   }
 }
 
 void ChunkReuser::load_base() {
   is_lookup_pending_ = true;
   jobs_.submit(
-      context_.executors.background, [base = lazy_base_] { return base.get(); },
+      context_.executors.background, [sink = context_.sink] { return sink->load_base(); },
       [this](std::shared_ptr<const ChunkBase> base) {
         is_lookup_pending_ = false;
         base_ = std::move(base);
@@ -94,19 +81,14 @@ void ChunkReuser::load_base() {
 }
 
 // The write executor orders the look-up with commits. At its completion, each earlier frame was therefore either
-// searched by the sink or is still pending.
-void ChunkReuser::start_lookup(FrameVerifier& verifier) {
-  if (!base_) return load_base();
-  const LogWindow& window = context_.window;
+// searched by the sink or is still uncommitted.
+void ChunkReuser::start_lookup() {
   std::vector<Lookup> batch;
-  for (const PendingFrame& frame : verifier.get_frames()) {
-    if (batch.size() == kMaxLookupFrameCount) break;
-    if (window.get_unresolved().find_first_overlap(frame.range).empty()) continue;
-    if (!window.get_received().contains(frame.range)) continue;
-    if (seed_verifier_.is_pending(frame)) break;
-    batch.push_back(prepare_lookup(frame.header, window.get_unresolved()));
+  for (PendingFrame* frame = nullptr;
+       batch.size() < kMaxLookupFrameCount && (frame = frames_.find_first_frame(FrameStage::kLookup));) {
+    frames_.set_stage(*frame, FrameStage::kRunning);
+    batch.push_back(prepare_lookup(*frame, context_.window.get_absent()));
   }
-  if (batch.empty()) return;
   is_lookup_pending_ = true;
   jobs_.submit(
       context_.executors.write,
@@ -114,78 +96,72 @@ void ChunkReuser::start_lookup(FrameVerifier& verifier) {
         for (Lookup& lookup : lookups) lookup.locate_chunks(base.get(), *sink);
         return std::move(lookups);
       },
-      [this, &verifier](const std::vector<Lookup>& lookups) {
+      [this](const std::vector<Lookup>& lookups) {
         is_lookup_pending_ = false;
-        for (const Lookup& lookup : lookups) resolve_frame(verifier, lookup.header, lookup.locations);
+        for (const Lookup& lookup : lookups)
+          resolve_frame(*frames_.find_frame(lookup.header.log_offset), lookup.locations);
       });
 }
 
-void ChunkReuser::resolve_frame(FrameVerifier& verifier, const FrameHeader& header, const ChunkLocations& locations) {
+void ChunkReuser::resolve_frame(PendingFrame& frame, const ChunkLocations& locations) {
   LogWindow& window = context_.window;
-  Range chunk_range{0, header.get_payload_offset()};
-  for (size_t index = 0; index < header.chunks.size(); ++index) {
-    chunk_range = {chunk_range.end, chunk_range.end + header.chunks[index].size};
-    for (Range range; !(range = window.get_unresolved().find_first_overlap(chunk_range)).empty();) {
-      if (auto location =
-              locations[index] ? locations[index] : find_pending_chunk(verifier, header, header.chunks[index])) {
-        location->content_offset += range.begin - chunk_range.begin;
-        add_copy({range, *location});
-        window.mark_resolved(range);
+  std::vector<Copy> copies;
+  Range chunk_range{0, frame.header.get_payload_offset()};
+  for (size_t index = 0; index < frame.header.chunks.size(); ++index) {
+    const Chunk& chunk = frame.header.chunks[index];
+    chunk_range = {chunk_range.end, chunk_range.end + chunk.size};
+    if (frame.seeded.contains(chunk_range)) continue;
+    for (Range rest = chunk_range, range; !(range = window.get_absent().find_first_overlap(rest)).empty();
+         rest.begin = range.end) {
+      Copy copy{range};
+      if (locations[index]) {
+        copy.location = *locations[index];
+      } else if (const std::optional<IndexedChunk> source = find_uncommitted_chunk(frame, chunk)) {
+        copy = {range, {kOwnLogIndex, source->content_offset}, {source->log_offset, source->log_offset + chunk.size}};
       } else {
         window.discard(range);
+        continue;
       }
+      copy.location.content_offset += range.begin - chunk_range.begin;
+      if (copies.empty() || !copies.back().try_extend(copy)) copies.push_back(copy);
     }
+  }
+  // The look-up is repeated when the missing chunks have arrived, so that the others take no memory meanwhile.
+  if (!window.get_received().contains(frame.range)) return frames_.route_frame(frame);
+  copies_[frame.range.begin] = std::move(copies);
+  frames_.set_stage(frame, FrameStage::kCopy);
+}
+
+void ChunkReuser::index_stored_frame(const PendingFrame& frame) {
+  if (context_.transfer.kind == TransferKind::kDataset && index_.size() < 2 * kIndexPruningStep) index_frame(frame);
+}
+
+void ChunkReuser::index_frame(const PendingFrame& frame) {
+  if (indexed_.insert(frame.range) == 0 || frame.header.kind != FrameKind::kContent) return;
+  IndexedChunk position{frame.header.get_payload_offset(), frame.header.content_offset};
+  for (const Chunk& chunk : frame.header.chunks) {
+    IndexedChunk& first = index_.try_emplace(get_digest_prefix(chunk), position).first->second;
+    if (position.log_offset < first.log_offset) first = position;
+    position = {position.log_offset + chunk.size, position.content_offset + chunk.size};
   }
 }
 
-std::optional<ChunkLocation> ChunkReuser::find_pending_chunk(FrameVerifier& verifier, const FrameHeader& header,
-                                                             const Chunk& chunk) {
-  if (pending_index_end_ < header.log_offset) {
-    if (pending_index_.size() > kPendingIndexPruningSize) {
-      std::erase_if(pending_index_,
-                    [&](const auto& entry) { return entry.second < get_written_content_end(verifier); });
-    }
-    for (const PendingFrame& frame : verifier.get_frames()) {
-      if (frame.range.end <= pending_index_end_ || frame.header.kind != FrameKind::kContent) continue;
-      uint64_t content_offset = frame.header.content_offset;
-      for (const Chunk& pending : frame.header.chunks) {
-        pending_index_.try_emplace(get_digest_prefix(pending), content_offset);
-        content_offset += pending.size;
-      }
-      pending_index_end_ = frame.range.end;
-    }
+std::optional<ChunkReuser::IndexedChunk> ChunkReuser::find_uncommitted_chunk(const PendingFrame& frame,
+                                                                             const Chunk& chunk) {
+  for (Range rest{0, frame.range.begin}, pending; !(pending = frames_.get_ranges().find_first_overlap(rest)).empty();
+       rest.begin = pending.end) {
+    for (Range gap; !(gap = indexed_.find_first_gap(pending)).empty();) index_frame(*frames_.find_frame(gap.begin));
   }
-  const auto entry = pending_index_.find(get_digest_prefix(chunk));
-  if (entry == pending_index_.end() || entry->second + chunk.size > header.content_offset) return std::nullopt;
-  return ChunkLocation{kOwnLogIndex, entry->second};
+  const auto entry = index_.find(get_digest_prefix(chunk));
+  if (entry == index_.end() || entry->second.log_offset + chunk.size > frame.range.begin) return std::nullopt;
+  return entry->second;
 }
 
-void ChunkReuser::add_copy(const Copy& copy) {
-  const auto next = copies_.lower_bound(copy.range.begin);
-  if (next == copies_.begin() || !std::prev(next)->second.try_extend(copy)) copies_.emplace(copy.range.begin, copy);
-}
-
-std::vector<ChunkReuser::Copy> ChunkReuser::take_batch(const FrameVerifier& verifier) {
-  const Range bounds{verifier.get_begin(), verifier.get_begin() + kReadAheadSize};
-  std::vector<Copy> batch;
-  uint64_t batch_size = 0;
-  for (auto next = copies_.lower_bound(bounds.begin);
-       next != copies_.end() && next->first < bounds.end && batch_size < kBatchSize; next = copies_.erase(next)) {
-    const auto& [range, location] = next->second;
-    if (location.log_index == kOwnLogIndex &&
-        location.content_offset + range.size() > get_written_content_end(verifier)) {
-      break;
-    }
-    batch.push_back(next->second);
-    batch_size += range.size();
-  }
-  return batch;
-}
-
-void ChunkReuser::start_load(const std::vector<Copy>& batch) {
+void ChunkReuser::start_load(PendingFrame& frame, const std::vector<Copy>& copies) {
   std::vector<std::pair<ChunkLocation, PinnedRange>> targets;
-  targets.reserve(batch.size());
-  for (const Copy& copy : batch) targets.emplace_back(copy.location, context_.window.allocate_range(copy.range));
+  targets.reserve(copies.size());
+  for (const Copy& copy : copies) targets.emplace_back(copy.location, context_.window.start_fill(copy.range));
+  frames_.set_stage(frame, FrameStage::kRunning);
   ++load_count_;
   jobs_.submit(
       context_.executors.pool,
@@ -201,9 +177,10 @@ void ChunkReuser::start_load(const std::vector<Copy>& batch) {
           }
         }
       },
-      [this, batch] {
+      [this, &frame, copies] {
         --load_count_;
-        for (const Copy& copy : batch) context_.window.mark_resident(copy.range);
+        for (const Copy& copy : copies) context_.window.finish_fill(copy.range);
+        frames_.route_frame(frame);
       });
 }
 

@@ -1,59 +1,55 @@
 #pragma once
 
-#include <future>
 #include <unordered_map>
 
-#include "storage/replica/seed_verifier.h"
+#include "storage/replica/frame_table.h"
+#include "storage/replica/pipeline_context.h"
 
 namespace treecast {
-
-/// The result of FrameSink::load_base(), which the first get() computes.
-using LazyChunkBase = std::shared_future<std::shared_ptr<const ChunkBase>>;
 
 /// Copies the skipped chunks that are not seeded from other versions, or from earlier frames of the same log. Chunks
 /// are looked up as soon as their frame is received, so that the missing ones are fetched early, but are loaded into
 /// the window only shortly before they are needed.
 class ChunkReuser {
  public:
-  ChunkReuser(PipelineContext& context, const SeedVerifier& seed_verifier, LazyChunkBase base,
-              JobScope::Observer observer);
+  ChunkReuser(PipelineContext& context, FrameTable& frames, JobScope::Observer observer)
+      : context_(context), frames_(frames), jobs_(std::move(observer)) {}
 
-  /// Discards the skipped bytes of the verifier's next header and of the manifest, which no look-up can find.
-  void discard_skipped_metadata(FrameVerifier& verifier);
-  /// Starts to look up the skipped bytes of the verifier's frames, and to load the resolved ones at its beginning. The
-  /// first look-up starts indexing the base.
-  void start_jobs(FrameVerifier& verifier);
-  bool has_pending_jobs() const { return is_lookup_pending_ || load_count_ > 0; }
+  /// The first look-up starts indexing the base. The sink has committed the log below `committed_end`.
+  void start_jobs(Offset committed_end);
+  /// Keeps the chunks of a frame that is stored but not committed findable, up to a limit.
+  void index_stored_frame(const PendingFrame& frame);
 
  private:
   struct Copy {
     Range range;
     ChunkLocation location;
+    Range source;  ///< The log range that must be stored first; empty for a committed chunk or one of the base.
 
     /// Appends `next` if it continues this copy in both the log and the source.
     bool try_extend(const Copy& next);
   };
+  struct IndexedChunk {
+    Offset log_offset = 0;
+    uint64_t content_offset = 0;
+  };
 
   void load_base();
-  void start_lookup(FrameVerifier& verifier);
-  void resolve_frame(FrameVerifier& verifier, const FrameHeader& header, const ChunkLocations& locations);
-  /// Searches the uncommitted frames that precede `header`.
-  std::optional<ChunkLocation> find_pending_chunk(FrameVerifier& verifier, const FrameHeader& header,
-                                                  const Chunk& chunk);
-  void add_copy(const Copy& copy);
-  /// Removes and returns the first copies that are near the beginning of `verifier` and whose source can be read.
-  std::vector<Copy> take_batch(const FrameVerifier& verifier);
-  void start_load(const std::vector<Copy>& batch);
+  void start_lookup();
+  void resolve_frame(PendingFrame& frame, const ChunkLocations& locations);
+  void index_frame(const PendingFrame& frame);
+  /// Searches the uncommitted frames that precede `frame`.
+  std::optional<IndexedChunk> find_uncommitted_chunk(const PendingFrame& frame, const Chunk& chunk);
+  void start_load(PendingFrame& frame, const std::vector<Copy>& copies);
 
   PipelineContext& context_;
-  const SeedVerifier& seed_verifier_;
-  LazyChunkBase lazy_base_;
+  FrameTable& frames_;
   bool is_lookup_pending_ = false;                        ///< Also while the base is being indexed.
   std::optional<std::shared_ptr<const ChunkBase>> base_;  ///< Set once loaded; null if there is no base.
-  /// The first content offset of each digest prefix, for a range of recent frames that ends at pending_index_end_.
-  std::unordered_map<uint64_t, uint64_t> pending_index_;
-  Offset pending_index_end_ = 0;
-  std::map<Offset, Copy> copies_;  ///< By the start of their range.
+  std::unordered_map<uint64_t, IndexedChunk> index_;      ///< The first chunk of each digest prefix within indexed_.
+  RangeSet indexed_;
+  size_t pruned_index_size_ = 0;                ///< The size of index_ after the last removal of its committed chunks.
+  std::map<Offset, std::vector<Copy>> copies_;  ///< By the start of their frame, which is in FrameStage::kCopy.
   size_t load_count_ = 0;
   JobScope jobs_;
 };

@@ -129,7 +129,7 @@ void DiskReplica::start_file_check() {
 
 bool DiskReplica::prefetch(Range range) {
   bool is_cached = true;
-  for (Range gap; !(gap = context_.window.get_resident().find_first_gap(range)).empty(); range.begin = gap.end) {
+  for (Range gap; !(gap = context_.window.get_absent().find_first_overlap(range)).empty(); range.begin = gap.end) {
     is_read_cache_used_ = true;
     is_cached = read_cache_.prefetch(gap) && is_cached;
   }
@@ -138,7 +138,7 @@ bool DiskReplica::prefetch(Range range) {
 
 void DiskReplica::read(Offset offset, MutableByteView output) {
   for (Range rest{offset, offset + output.size()}; !rest.empty();) {
-    const Range gap = context_.window.get_resident().find_first_gap(rest);
+    const Range gap = context_.window.get_absent().find_first_overlap(rest);
     if (gap.empty()) return context_.window.read(rest.begin, output.last(rest.size()));
     context_.window.read(rest.begin, output.subspan(rest.begin - offset, gap.begin - rest.begin));
     read_cache_.read(gap.begin, output.subspan(gap.begin - offset, gap.size()));
@@ -238,7 +238,7 @@ void DiskReplica::start_pipeline(const StoredLog& log) {
 
 bool DiskReplica::is_verification_finished() const {
   if (context_.status.published_digest) return true;
-  return context_.transfer.kind == TransferKind::kStream && pipeline_ && context_.window.get_unloaded().empty();
+  return context_.transfer.kind == TransferKind::kStream && pipeline_ && !pipeline_->has_unloaded_bytes();
 }
 
 void DiskReplica::restart_verification() {

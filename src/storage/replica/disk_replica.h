@@ -40,6 +40,7 @@ class DiskReplica final : public Replica {
   const ReplicaStatus& get_status() const override { return context_.status; }
   const RangeSet& get_received() const override { return context_.window.get_received(); }
   const RangeSet& get_stored() const override { return context_.window.get_stored(); }
+  void set_buffer_capacity(uint64_t size) override { context_.window.set_capacity(size); }
   uint64_t write(Range range, ByteView payload) override { return pipeline_ ? pipeline_->write(range, payload) : 0; }
   void skip(Range range) override;
   LogExtent get_extent(uint64_t entry_margin) const override { return context_.sink->get_extent(entry_margin); }

@@ -25,15 +25,26 @@ FrameWriter::Result FrameWriter::write_batch(const std::vector<Frame>& frames, O
     ++result.frame_count;
   }
   sink_->flush();
+  uint64_t header_size = 0;
+  const auto commit_earlier_frames = [&] {
+    for (std::vector<FrameHeader> headers; header_size < UncommittedFrames::kMaxSpanHeaderSize &&
+                                           !(headers = uncommitted_.take_span(committed_end_, *sink_)).empty();) {
+      for (const FrameHeader& header : headers) {
+        commit_frame(header, {}, result);
+        header_size += header.get_header_size();
+      }
+    }
+  };
+  commit_earlier_frames();
   for (const Frame& frame : std::span(frames).first(result.frame_count)) {
     const Pieces pieces = frame.memory.get_pieces();
     if (frame.header.log_offset == committed_end_) {
       commit_frame(frame.header, pieces, result);
+      commit_earlier_frames();
     } else {
       uncommitted_.add_frame(frame.header, slice_pieces(pieces, {0, frame.header.get_header_size()}));
     }
   }
-  for (const FrameHeader& header : uncommitted_.take_span(committed_end_, *sink_)) commit_frame(header, {}, result);
   result.content_size = sink_->get_content_size();
   result.seeded_content = sink_->get_seeded_content();
   result.spool_window = sink_->get_spool_window();

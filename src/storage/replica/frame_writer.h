@@ -27,8 +27,8 @@ class FrameWriter {
 
   FrameWriter(std::shared_ptr<FrameSink> sink, Offset begin) : sink_(std::move(sink)), committed_end_(begin) {}
 
-  /// Writes the consecutive `frames` that are not stored, and commits them if they follow the last committed frame;
-  /// otherwise they must be content. Then commits some earlier batches' frames that no gap precedes any longer.
+  /// Writes the `frames` that are not stored, which are in log order, and commits those that follow the last committed
+  /// frame; the others must be content. Also commits some earlier batches' frames that no gap precedes any longer.
   /// Throws Error; after that, later calls throw without using the sink.
   Result write_batch(const std::vector<Frame>& frames, Offset release_offset);
 

@@ -1,38 +1,46 @@
 #include "storage/replica/log_window.h"
 
+#include <utility>
+
 #include "base/check.h"
 
 namespace treecast {
 namespace {
 
-constexpr uint64_t kMaxCacheSize = 48 * kMiB;
-/// The cache gives way when the receive window is nearly full.
-constexpr uint64_t kMaxBufferSize = 168 * kMiB;
 /// Repairs are requested within a few round trips. The limit makes the cache's size proportional to the rate.
 constexpr Duration kMaxCacheAge = 600ms;
-/// On a fast link, the sizes above cover less than a round trip, so recent blocks have a higher limit.
-constexpr Duration kMaxRecentAge = 150ms;
-constexpr uint64_t kMaxRecentCacheSize = 192 * kMiB;
+/// The bytes within this distance of the log's stored or verified prefix get memory even if the pool is full, so that
+/// the prefix always grows.
+constexpr uint64_t kReserveSize = 8 * kMiB;
 
 }  // namespace
 
 void LogWindow::reset(const StoredLog& log) {
-  const uint64_t reused_byte_count = reused_byte_count_;
-  *this = LogWindow();
-  reused_byte_count_ = reused_byte_count;
-  received_ = stored_ = unloaded_ = log.stored;
+  const LogWindow previous = std::exchange(*this, {});
+  reused_byte_count_ = previous.reused_byte_count_;
+  capacity_ = previous.capacity_;
+  received_ = stored_ = absent_ = log.stored;
   mark_trimmed(log.trimmed);
   available_.insert(log.verified_on_read);
+}
+
+Offset LogWindow::get_resident_end(Offset offset) const {
+  const Range received{offset, received_.get_contiguous_end(offset)};
+  const Range absent = absent_.find_first_overlap(received);
+  return absent.empty() ? received.end : absent.begin;
 }
 
 uint64_t LogWindow::write(Range range, ByteView payload) {
   TREECAST_CHECK(payload.size() == range.size());
   uint64_t new_byte_count = 0;
-  for (Range gap = received_.find_first_gap(range); !gap.empty();) {
+  for (Range rest = range, gap; !rest.empty() && !(gap = received_.find_first_gap(rest)).empty();
+       rest.begin = gap.end) {
+    if (!reclaim_memory() && !buffer_.is_allocated(gap) && gap.begin >= stored_.get_contiguous_end(0) + kReserveSize) {
+      break;
+    }
     buffer_.write(gap.begin, payload.subspan(gap.begin - range.begin, gap.size()), !skipped_.empty());
-    for (RangeSet* set : {&received_, &available_, &resident_}) set->insert(gap);
+    for (RangeSet* set : {&received_, &available_}) set->insert(gap);
     new_byte_count += gap.size();
-    gap = received_.find_first_gap({gap.end, range.end});
   }
   return new_byte_count;
 }
@@ -40,32 +48,48 @@ uint64_t LogWindow::write(Range range, ByteView payload) {
 void LogWindow::skip(Range range) {
   for (Range gap = received_.find_first_gap(range); !gap.empty();) {
     const Range accepted = rejected_.find_first_gap(gap);
-    for (RangeSet* set : {&received_, &skipped_, &unresolved_}) set->insert(accepted);
+    for (RangeSet* set : {&received_, &skipped_, &absent_}) set->insert(accepted);
     gap = received_.find_first_gap({accepted.empty() ? gap.end : accepted.end, range.end});
   }
 }
 
-void LogWindow::mark_unresolved(Range range) {
-  for (Range overlap; !(overlap = skipped_.find_first_overlap(range)).empty(); range.begin = overlap.end) {
-    unresolved_.insert(overlap);
-  }
-  unresolved_.erase_all(resident_);
+void LogWindow::read(Offset offset, MutableByteView output) const {
+  TREECAST_CHECK(is_resident({offset, offset + output.size()}));
+  buffer_.read(offset, output);
+}
+
+bool LogWindow::may_fill(Offset offset) const {
+  return !has_memory_pressure() || offset < verified_.get_contiguous_end(0) + kReserveSize;
+}
+
+PinnedRange LogWindow::start_fill(Range range) {
+  TREECAST_CHECK(absent_.contains(range) && filling_.find_first_overlap(range).empty());
+  filling_.insert(range);
+  reclaim_memory();
+  return buffer_.allocate_range(range);
+}
+
+void LogWindow::finish_fill(Range range) {
+  for (RangeSet* set : {&filling_, &absent_}) set->erase(range);
 }
 
 void LogWindow::mark_seeded(Range range) {
-  for (RangeSet* set : {&unresolved_, &resident_, &available_}) set->erase(range);
+  absent_.insert(range);
+  available_.erase(range);
 }
 
 void LogWindow::mark_verified(Range range) {
+  TREECAST_CHECK(received_.contains(range));
   reused_byte_count_ += skipped_.count_values(range);
   for (RangeSet* set : {&verified_, &stored_, &available_}) set->insert(range);
   for (RangeSet* set : {&skipped_, &rejected_}) set->erase(range);
+  buffer_.enqueue_blocks(range, eviction_time_);
 }
 
 void LogWindow::mark_trimmed(Range range) {
   if (range.empty()) return;
   trimmed_ = {range.begin, std::max(range.end, trimmed_.end)};
-  for (RangeSet* set : {&received_, &stored_, &verified_}) set->insert(range);
+  for (RangeSet* set : {&received_, &stored_, &verified_, &absent_}) set->insert(range);
   mark_unavailable(range);
 }
 
@@ -79,10 +103,7 @@ void LogWindow::mark_unreadable(Range range) {
   }
 }
 
-void LogWindow::restore_unreadable() {
-  for (const Range range : unreadable_.get_ranges()) available_.insert(range);
-  unreadable_ = {};
-}
+void LogWindow::restore_unreadable() { available_.insert_all(std::exchange(unreadable_, {})); }
 
 void LogWindow::discard(Range range) {
   for (Range overlap; !(overlap = skipped_.find_first_overlap(range)).empty(); skipped_.erase(overlap)) {
@@ -93,13 +114,15 @@ void LogWindow::discard(Range range) {
 }
 
 void LogWindow::drop(Range range) {
-  for (RangeSet* set : {&received_, &resident_, &stored_, &unloaded_, &skipped_, &unresolved_}) set->erase(range);
+  TREECAST_CHECK(verified_.find_first_overlap(range).empty() && filling_.find_first_overlap(range).empty());
+  for (RangeSet* set : {&received_, &absent_, &stored_, &skipped_}) set->erase(range);
   mark_unavailable(range);
+  buffer_.enqueue_blocks(range, eviction_time_);
 }
 
 ByteSource LogWindow::discard_suspect_bytes(Range range) {
   if (discard_overlap(range, stored_)) return ByteSource::kDisk;
-  if (discard_overlap(range, skipped_)) return ByteSource::kBase;
+  if (discard_skipped_bytes(range)) return ByteSource::kBase;
   discard(range);
   return ByteSource::kNetwork;
 }
@@ -110,28 +133,36 @@ bool LogWindow::discard_overlap(Range range, const RangeSet& set) {
   return has_overlap;
 }
 
-// A backlog of skipped frames has thousands of sparse blocks, which hold their unverified headers.
-void LogWindow::evict_cache(TimePoint now) { evict_blocks(now, verified_.get_upper_bound()); }
+void LogWindow::evict_cache(TimePoint now) {
+  eviction_time_ = now;
+  while (const BlockBuffer::QueuedBlock* const block = buffer_.find_oldest_block()) {
+    const bool is_useful = block->range.end > cache_begin_ && now - block->time < kMaxCacheAge;
+    if (is_useful && buffer_.get_queued_size() <= capacity_ / 2) return;
+    evict_oldest_block();
+  }
+}
 
-void LogWindow::evict_blocks(TimePoint now, Offset sparse_end) {
-  uint64_t cache_size = 0;
-  uint64_t buffer_size = 0;
-  buffer_.evict_blocks(now, sparse_end, [&](Range block, Duration age) {
-    buffer_size += block.size();
-    if (received_.count_values(block) > verified_.count_values(block)) return false;
-    cache_size += block.size();
-    const bool has_capacity = (age < kMaxRecentAge && cache_size <= kMaxRecentCacheSize) ||
-                              (cache_size <= kMaxCacheSize && buffer_size <= kMaxBufferSize);
-    if (has_capacity && block.end > cache_begin_ && age < kMaxCacheAge) return false;
-    resident_.erase(block);
-    return true;
-  });
+bool LogWindow::reclaim_memory() {
+  while (buffer_.get_size() >= capacity_ && buffer_.find_oldest_block()) evict_oldest_block();
+  return buffer_.get_size() < capacity_;
+}
+
+void LogWindow::evict_oldest_block() {
+  const Range block = buffer_.find_oldest_block()->range;
+  bool is_needed = !filling_.find_first_overlap(block).empty();
+  for (Range rest = block, gap; !is_needed && !(gap = verified_.find_first_gap(rest)).empty(); rest.begin = gap.end) {
+    is_needed = received_.count_values(gap) > absent_.count_values(gap);
+  }
+  buffer_.dequeue_block(/*should_free=*/!is_needed);
+  if (is_needed) return;
+  for (Range rest = block, part; !(part = verified_.find_first_overlap(rest)).empty(); rest.begin = part.end) {
+    absent_.insert(part);
+  }
 }
 
 bool LogWindow::free_idle_memory(TimePoint now) {
-  evict_blocks(now, kMaxOffset);
-  buffer_.shrink_pool();
-  return buffer_.get_allocated_size() > 0;
+  evict_cache(now);
+  return buffer_.shrink_pool(now);
 }
 
 }  // namespace treecast

@@ -8,31 +8,31 @@ namespace treecast {
 /// Where the bytes of a range came from.
 enum class ByteSource : uint8_t { kNetwork, kDisk, kBase };
 
-/// The state of every byte of a replica's log, and the RAM that holds some of them. Used on the event loop only.
+/// The state of every byte of a replica's log, and the memory pool that holds some of them. Used on the event loop
+/// only.
 ///
-///   missing --write--------------------------------------> resident --mark_verified--> verified
-///   missing --skip--> unresolved --mark_resolved--> ... --mark_resident--> resident
-///   unresolved or resident --mark_seeded--> ... --mark_verified--> verified
-///   reset ----------> unloaded ----mark_loading---> ... --mark_resident--> resident
+///   missing --write-----------------------------------------------> resident --mark_verified--> verified
+///   missing --skip--+--> absent --start_fill--> ... --finish_fill--> resident
+///   stored --reset--+    absent --mark_verified--> verified
 ///   any unverified state --drop or discard--> missing
 class LogWindow {
  public:
-  /// Forgets everything, and starts again from what a sink holds.
+  /// Forgets all bytes, and starts again from what a sink holds.
   void reset(const StoredLog& log);
 
   /// See Replica and LogReader.
   const RangeSet& get_received() const { return received_; }
   const RangeSet& get_available() const { return available_; }
-  /// Bytes in RAM, from any source.
-  const RangeSet& get_resident() const { return resident_; }
-  /// Bytes that the sink holds, re-verified or not, and trimmed bytes.
   const RangeSet& get_stored() const { return stored_; }
   /// Stored bytes that this process has verified, and trimmed bytes.
   const RangeSet& get_verified() const { return verified_; }
-  /// Stored bytes that nobody has started to load for re-verification.
-  const RangeSet& get_unloaded() const { return unloaded_; }
-  /// Skipped bytes that nobody has looked up in the base.
-  const RangeSet& get_unresolved() const { return unresolved_; }
+  /// Received bytes that are not in RAM.
+  const RangeSet& get_absent() const { return absent_; }
+  /// Unverified bytes that come from the base.
+  const RangeSet& get_skipped() const { return skipped_; }
+  /// The end of the contiguous bytes from `offset` on that are in RAM.
+  Offset get_resident_end(Offset offset) const;
+  bool is_resident(Range range) const { return get_resident_end(range.begin) >= range.end; }
   Range get_trimmed() const { return trimmed_; }
   /// See ReplicaStatus.
   Offset get_literal_end() const { return literal_end_; }
@@ -42,16 +42,14 @@ class LogWindow {
   uint64_t write(Range range, ByteView payload);
   void skip(Range range);
   /// Copies resident bytes.
-  void read(Offset offset, MutableByteView output) const { buffer_.read(offset, output); }
+  void read(Offset offset, MutableByteView output) const;
   PinnedRange pin_range(Range range) const { return buffer_.pin_range(range); }
-  PinnedRange allocate_range(Range range) { return buffer_.allocate_range(range); }
 
-  void mark_loading(Range range) { unloaded_.erase(range); }
-  void mark_resolved(Range range) { unresolved_.erase(range); }
-  /// Reverts mark_resolved() for the bytes of `range` that are not resident.
-  void mark_unresolved(Range range);
-  /// A job has filled the pinned memory of `range`.
-  void mark_resident(Range range) { resident_.insert(range); }
+  /// False if loading local bytes at `offset` would take memory that the network's bytes need.
+  bool may_fill(Offset offset) const;
+  /// Returns the memory that a job must fill with the absent `range`.
+  PinnedRange start_fill(Range range);
+  void finish_fill(Range range);
   /// The disk holds the right bytes for the received `range`, so those in RAM will not be verified.
   void mark_seeded(Range range);
   /// `range` is verified and the sink holds it.
@@ -61,13 +59,18 @@ class LogWindow {
   /// Makes `range` unavailable until restore_unreadable().
   void mark_unreadable(Range range);
   void restore_unreadable();
-  /// Makes `range` missing, so that the protocol fetches it. No job may be using its memory.
+  /// Makes the unverified `range` missing, so that the protocol fetches it. No job may be using its memory.
   void drop(Range range);
   /// Like drop(), and ignores further skips of the bytes that were skipped.
   void discard(Range range);
+  /// Returns true if `range` had skipped bytes.
+  bool discard_skipped_bytes(Range range) { return discard_overlap(range, skipped_); }
   /// Discards the bytes that probably made `range` fail verification: the local ones if there are any, else all.
   ByteSource discard_suspect_bytes(Range range);
 
+  void set_capacity(uint64_t size) { capacity_ = size; }
+  /// True if the bytes that cannot be evicted take more than a quarter of the capacity.
+  bool has_memory_pressure() const { return buffer_.get_size() - buffer_.get_queued_size() > capacity_ / 4; }
   void set_cache_begin(Offset offset) { cache_begin_ = offset; }
   /// Evicts verified bytes that are unlikely to be requested, or exceed the cache's limit.
   void evict_cache(TimePoint now);
@@ -75,8 +78,10 @@ class LogWindow {
   bool free_idle_memory(TimePoint now);
 
  private:
-  /// See BlockBuffer::evict_blocks() for `sparse_end`.
-  void evict_blocks(TimePoint now, Offset sparse_end);
+  /// Evicts cached blocks while the pool is full. Returns false if it still is.
+  bool reclaim_memory();
+  /// Frees the oldest queued block unless it has unverified bytes, whose verification or drop will queue it again.
+  void evict_oldest_block();
   /// Returns true if `range` overlaps `set`.
   bool discard_overlap(Range range, const RangeSet& set);
 
@@ -84,14 +89,15 @@ class LogWindow {
   RangeSet received_;
   RangeSet available_;
   RangeSet unreadable_;  ///< Would be available, had a read not failed.
-  RangeSet resident_;
+  RangeSet absent_;
+  RangeSet filling_;  ///< Absent bytes whose memory a job is filling.
   RangeSet stored_;
-  RangeSet unloaded_;
   RangeSet verified_;
-  RangeSet skipped_;  ///< Unverified bytes that come from the base.
-  RangeSet unresolved_;
+  RangeSet skipped_;
   RangeSet rejected_;  ///< Unverified bytes that the base could not supply. Further skips of them are ignored.
   Range trimmed_;
+  uint64_t capacity_ = Replica::kDefaultBufferCapacity;
+  TimePoint eviction_time_;  ///< Of the last evict_cache().
   Offset cache_begin_ = 0;
   Offset literal_end_ = 0;
   uint64_t reused_byte_count_ = 0;

@@ -5,11 +5,6 @@
 namespace treecast {
 namespace {
 
-constexpr uint64_t kMaxWriteBatchSize = 4 * kMiB;
-constexpr size_t kMaxWriteJobCount = 6;
-/// Bounds a job's duration when each chunk is a file of its own.
-constexpr size_t kMaxWriteBatchChunkCount = 1024;
-constexpr Duration kWriteRetryDelay = 100ms;
 /// A dataset's received bytes accumulate up to either limit before they wake the workers (journal/storage-cpu.md).
 constexpr uint64_t kMaxDeferredSize = 4 * kMiB;
 constexpr Duration kMaxDeferral = 60ms;
@@ -21,59 +16,74 @@ constexpr Offset kMinDeferredOffset = 32 * kMiB;
 ReplicaPipeline::ReplicaPipeline(PipelineContext& context, const StoredLog& log, ErrorHandler error_handler)
     : context_(context),
       error_handler_(std::move(error_handler)),
-      loader_(context, create_observer(), create_failure_handler()),
-      seed_verifier_(context, create_observer(), [this] { request_audit(); }),
-      cursors_(context, seed_verifier_, create_observer(), create_failure_handler()),
-      writer_(std::make_shared<FrameWriter>(context.sink, log.trimmed.end)),
+      frames_(context.window),
+      finder_(context.window, frames_, context.transfer.kind),
+      loader_(
+          context, log.stored, create_observer(), [this](Range range) { unrouted_.insert(range); },
+          create_failure_handler()),
+      verifier_(context, frames_, finder_, create_observer(), create_failure_handler()),
+      seed_verifier_(context, frames_, create_observer(), [this] { request_audit(); }),
+      reuser_(context, frames_, create_observer()),
       sync_scheduler_(context, create_observer()),
-      is_content_accessible_(context.transfer.kind == TransferKind::kStream),
+      write_scheduler_(context, frames_, sync_scheduler_, log.trimmed.end, create_observer(),
+                       [this](const PendingFrame& frame) {
+                         if (frame.range.end > sync_scheduler_.get_committed_end()) reuser_.index_stored_frame(frame);
+                       }),
       jobs_(create_observer()) {
   context_.window.reset(log);
+  if (context.transfer.kind == TransferKind::kStream) frames_.set_seeded_content(std::make_shared<SeededContent>());
+  finder_.add_boundary(log.trimmed.end, /*is_certain=*/true);
+  for (const Range range : log.stored.get_ranges()) {
+    for (const Offset offset : {range.begin, range.end}) finder_.add_boundary(offset, /*is_certain=*/false);
+  }
   sync_scheduler_.handle_commit(log.trimmed.end, log.trimmed_content_size, /*run_id=*/0);
   update_state();
 }
 
+ReplicaPipeline::~ReplicaPipeline() {
+  context_.status.live_range.reset();
+  context_.status.backlog_size = 0;
+}
+
 uint64_t ReplicaPipeline::write(Range range, ByteView payload) {
   const uint64_t new_byte_count = context_.window.write(range, payload);
-  const RangeSet& unresolved = context_.window.get_unresolved();
+  if (new_byte_count == 0) return 0;
+  unrouted_.insert(range);
   deferred_size_ += new_byte_count;
+  if (!verifier_.get_candidate_ranges().empty() && !frames_.get_ranges().contains(range)) {
+    unframed_size_ += new_byte_count;
+  }
   // A log is longer than its content, so the bytes that complete it are never deferred.
-  const Range deferrable{kMinDeferredOffset, content_size_};
-  const bool may_defer = deferrable.contains(context_.window.get_received().get_upper_bound()) && unresolved.empty();
+  const Range deferrable{kMinDeferredOffset, write_scheduler_.get_content_size()};
+  const bool may_defer = deferrable.contains(context_.window.get_received().get_upper_bound());
   if (!may_defer || deferred_size_ >= kMaxDeferredSize) has_changed_ = true;
   // The new bytes may reveal that the rest of their header was skipped.
-  const auto has_skipped_header = [&](const Cursor& cursor) {
-    return !unresolved.find_first_overlap(cursor.verifier.get_next_header_range()).empty();
-  };
-  if (!unresolved.empty() && std::ranges::any_of(cursors_.get_cursors(), has_skipped_header)) update_state();
+  if (!context_.window.get_skipped().empty()) update_state();
   return new_byte_count;
 }
 
 void ReplicaPipeline::skip(Range range) {
   context_.window.skip(range);
+  unrouted_.insert(range);
   update_state();
 }
 
 void ReplicaPipeline::set_live_cursor(std::optional<Offset> frame_begin) {
-  if (!is_content_accessible_ || frame_begin >= kMaxOffset) return;
-  cursors_.set_live_begin(frame_begin);
+  if (!frames_.get_seeded_content() || frame_begin >= kMaxOffset) return;
+  move_live_cursor(frame_begin);
   update_state();
 }
 
 TimePoint ReplicaPipeline::poll(TimePoint now, Offset release_offset, bool may_publish) {
   context_.status.seeded_byte_count = context_.sink->get_seeded_byte_count();
-  if (std::ranges::any_of(cursors_.get_cursors(), &Cursor::is_write_refused)) {
-    write_retry_time_ = std::min(write_retry_time_, now + kWriteRetryDelay);
-  }
-  if (now >= write_retry_time_) {
-    write_retry_time_ = kInfiniteFuture;
-    for (Cursor& cursor : cursors_.get_cursors()) cursor.is_write_refused = false;
-    has_changed_ = true;
-  }
-  if (std::exchange(should_evict_, false)) context_.window.evict_cache(now);
+  context_.window.evict_cache(now);
   if (deferred_size_ > 0) deferral_deadline_ = std::min(deferral_deadline_, now + kMaxDeferral);
-  // Frames that are not yet re-verified and durable must not be trimmed.
-  if (has_changed_ || now >= deferral_deadline_) start_jobs(std::min(release_offset, context_.status.durable_end));
+  if (has_changed_ || now >= std::min(deferral_deadline_, write_retry_time_)) {
+    start_jobs();
+    // Frames that are not yet re-verified and durable must not be trimmed.
+    write_retry_time_ = write_scheduler_.start_jobs(now, std::min(release_offset, context_.status.durable_end));
+    update_backlog_size();
+  }
   return std::min({write_retry_time_, deferral_deadline_, sync_scheduler_.start_jobs(now, may_publish)});
 }
 
@@ -101,136 +111,90 @@ void ReplicaPipeline::request_audit() {
 }
 
 void ReplicaPipeline::update_state() {
-  should_evict_ |= cursors_.place_cursors();
-  for (Cursor& cursor : cursors_.get_cursors()) {
-    if (cursor.is_active) cursor.reuser.discard_skipped_metadata(cursor.verifier);
-  }
-
+  route_new_bytes();
   const LogWindow& window = context_.window;
   ReplicaStatus& status = context_.status;
-  status.retained_begin = window.get_trimmed().end;
   status.consumed_end = window.get_stored().get_contiguous_end(0);
-  status.live_range = cursors_.get_live_range();
-  status.backlog_size = 0;
-  for (const Cursor& cursor : cursors_.get_cursors()) {
-    for (const PendingFrame& frame : cursor.verifier.get_frames()) {
-      if (frame.state == PendingFrame::State::kIncomplete || window.get_stored().contains(frame.range)) continue;
-      status.backlog_size += window.get_available().count_values(frame.range);
-    }
+  if (live_begin_ <= status.consumed_end) live_begin_.reset();
+  if (live_begin_ && !window.get_stored().contains_value(*live_begin_) && !finder_.has_boundary(*live_begin_)) {
+    const PendingFrame* const frame = frames_.find_frame(*live_begin_);
+    if (!frame || frame->range.begin != live_begin_) move_live_cursor(std::nullopt);
   }
+  drop_abandoned_bytes();
+  status.live_range.reset();
+  if (live_begin_) status.live_range = {*live_begin_, window.get_stored().get_contiguous_end(*live_begin_)};
+  status.retained_begin = window.get_trimmed().end;
   status.literal_end = window.get_literal_end();
   status.reused_byte_count = window.get_reused_byte_count();
+  if (verifier_.get_candidate_ranges().empty()) unframed_size_ = 0;
+  update_backlog_size();
   has_changed_ = true;
 }
 
-void ReplicaPipeline::start_jobs(Offset release_offset) {
+void ReplicaPipeline::route_new_bytes() {
+  for (const Range range : unrouted_.get_ranges()) {
+    frames_.route_frames(FrameStage::kIncomplete, range);
+    finder_.handle_new_bytes(range);
+  }
+  unrouted_.clear();
+}
+
+void ReplicaPipeline::move_live_cursor(std::optional<Offset> frame_begin) {
+  if (live_begin_) abandoned_.insert({*live_begin_, context_.window.get_received().get_upper_bound()});
+  live_begin_ = frame_begin;
+  if (!frame_begin) return;
+  abandoned_.erase({*frame_begin, kMaxOffset});
+  finder_.add_boundary(*frame_begin, /*is_certain=*/false);
+}
+
+void ReplicaPipeline::drop_abandoned_bytes() {
+  const auto has_unknown_frames = [&](Range range) {
+    return finder_.has_candidates(range) || !verifier_.get_candidate_ranges().find_first_overlap(range).empty();
+  };
+  if (abandoned_.empty() || std::ranges::any_of(abandoned_.get_ranges(), has_unknown_frames)) return;
+  RangeSet dropped = abandoned_;
+  for (Range bounds : abandoned_.get_ranges()) {
+    while (PendingFrame* const frame = frames_.find_first_frame(FrameStage::kIncomplete, bounds)) {
+      const Range range = frame->range;
+      for (const Range seeded : frame->seeded.get_ranges()) context_.window.drop(seeded);
+      frames_.remove_frame(*frame);
+      finder_.add_boundary(range.begin, /*is_certain=*/true);
+      dropped.insert(range);
+    }
+  }
+  abandoned_.clear();
+  dropped.erase_all(context_.window.get_stored());
+  dropped.erase_all(frames_.get_ranges());
+  for (const Range range : dropped.get_ranges()) context_.window.drop(range);
+}
+
+void ReplicaPipeline::update_backlog_size() {
+  uint64_t size = frames_.get_backlog_size() + unframed_size_;
+  for (const Range range : verifier_.get_candidate_ranges().get_ranges()) {
+    size += context_.window.get_available().count_values(range);
+  }
+  context_.status.backlog_size = size - std::min(size, write_scheduler_.count_blocked_bytes());
+}
+
+void ReplicaPipeline::start_jobs() {
   has_changed_ = false;
   deferred_size_ = 0;
   deferral_deadline_ = kInfiniteFuture;
-  for (Cursor& cursor : cursors_.get_cursors()) {
-    if (!cursor.is_active) continue;
-    seed_verifier_.start_jobs(cursor.verifier);
-    cursor.verifier.start_jobs();
-    if (is_content_accessible_ || &cursor == &cursors_.get_cursors().front()) {
-      loader_.start_jobs(cursor.verifier, is_content_accessible_);
-    }
-    if (!is_content_accessible_) continue;
-    cursor.reuser.start_jobs(cursor.verifier);
-  }
-  start_writes(release_offset);
+  route_new_bytes();
+  if (!loader_.is_finished()) loader_.start_jobs(find_readable_end());
+  seed_verifier_.start_jobs(sync_scheduler_.get_committed_content_size());
+  reuser_.start_jobs(sync_scheduler_.get_committed_end());
+  verifier_.start_jobs();
 }
 
-FrameWriter::Frame ReplicaPipeline::prepare_write(const PendingFrame& frame, bool is_stored) const {
-  FrameWriter::Frame result{.header = frame.header, .is_stored = is_stored};
-  if (!frame.seeded.empty()) result.unseeded = frame.get_unseeded_ranges();
-  const bool needs_payload =
-      is_stored ? frame.header.kind != FrameKind::kContent : !result.unseeded || !result.unseeded->empty();
-  result.memory = context_.window.pin_range(
-      {frame.range.begin, needs_payload ? frame.range.end : frame.header.get_payload_offset()});
-  return result;
-}
-
-std::vector<FrameWriter::Frame> ReplicaPipeline::collect_write_batch(const Cursor& cursor) const {
-  const bool is_in_order = cursor.verifier.get_begin() == sync_scheduler_.get_committed_end();
-  std::vector<FrameWriter::Frame> batch;
-  uint64_t batch_size = 0;
-  size_t chunk_count = 0;
-  for (const PendingFrame& frame : cursor.verifier.get_frames()) {
-    if (cursor.write_job_count > 0 && frame.range.end <= cursor.submitted_end) continue;
-    if (frame.state != PendingFrame::State::kVerified) break;
-    const bool is_content = frame.header.kind == FrameKind::kContent;
-    const bool is_stored = context_.window.get_stored().contains(frame.range);
-    if (is_content ? !is_content_accessible_ || seed_verifier_.is_pending(frame) : !is_in_order) break;
-    if (cursor.is_write_refused && !is_stored) break;
-    batch.push_back(prepare_write(frame, is_stored));
-    batch_size += frame.range.size();
-    chunk_count += frame.header.chunks.size();
-    // Committing a manifest can take long, and must precede the writes of content.
-    if (frame.header.is_section_end) break;
-    if (batch_size >= kMaxWriteBatchSize || chunk_count >= kMaxWriteBatchChunkCount) return batch;
+Offset ReplicaPipeline::find_readable_end() {
+  if (frames_.get_seeded_content()) return kMaxOffset;
+  Offset end = sync_scheduler_.get_committed_end();
+  while (const PendingFrame* const frame = frames_.find_frame(end)) {
+    end = frame->range.end;
+    if (frame->header.kind == FrameKind::kManifest && frame->header.is_section_end) return end;
   }
-  if (cursor.write_job_count > 0) batch.clear();  // A partial batch can grow until the pending job is finished.
-  return batch;
-}
-
-void ReplicaPipeline::start_writes(Offset release_offset) {
-  if (sync_scheduler_.is_backlogged()) return;
-  // Further jobs keep the write thread busy while the event loop completes the first. They must be certain to follow
-  // it in the log, which rules out a stream, whose spool may refuse frames.
-  const size_t max_job_count = context_.transfer.kind == TransferKind::kDataset ? kMaxWriteJobCount : 1;
-  for (Cursor& cursor : cursors_.get_cursors()) {
-    while (cursor.is_active && cursor.write_job_count < max_job_count) {
-      std::vector<FrameWriter::Frame> batch = collect_write_batch(cursor);
-      const size_t batch_size = batch.size();
-      if (batch_size == 0) break;
-      ++cursor.write_job_count;
-      cursor.submitted_end = batch.back().header.get_log_end();
-      jobs_.submit(
-          context_.executors.write,
-          [writer = writer_, frames = std::move(batch), release_offset] {
-            return writer->write_batch(frames, release_offset);
-          },
-          [this, &cursor, batch_size](const FrameWriter::Result& result) { finish_write(cursor, batch_size, result); });
-    }
-  }
-  if (is_commit_pending_ || !context_.window.get_verified().contains_value(sync_scheduler_.get_committed_end())) return;
-  is_commit_pending_ = true;
-  jobs_.submit(
-      context_.executors.write, [writer = writer_, release_offset] { return writer->write_batch({}, release_offset); },
-      [this](const FrameWriter::Result& result) {
-        is_commit_pending_ = false;
-        finish_commit(result);
-      });
-}
-
-void ReplicaPipeline::finish_write(Cursor& cursor, size_t batch_size, const FrameWriter::Result& result) {
-  --cursor.write_job_count;
-  cursor.is_write_refused = cursor.is_write_refused || result.frame_count < batch_size;
-  should_evict_ = true;
-  ReplicaStatus& status = context_.status;
-  std::deque<PendingFrame>& frames = cursor.verifier.get_frames();
-  for (size_t index = 0; index < result.frame_count; ++index, frames.pop_front()) {
-    if (frames.front().range.contains(status.consumed_end)) status.spool_state = SpoolState::kWritable;
-    context_.window.mark_verified(frames.front().range);
-    sync_scheduler_.handle_write(frames.front().range.size());
-  }
-  if (result.frame_count < batch_size && context_.window.get_stored().contains({0, cursor.verifier.get_begin()})) {
-    status.spool_state = result.is_spool_unread ? SpoolState::kUnread : SpoolState::kUnreleased;
-  }
-  context_.window.mark_trimmed(result.trimmed);
-  content_size_ = result.content_size;
-  seed_verifier_.set_content(result.seeded_content);
-  status.spool_window = result.spool_window;
-  finish_commit(result);
-}
-
-void ReplicaPipeline::finish_commit(const FrameWriter::Result& result) {
-  if (!result.last_committed) return;
-  const FrameHeader& header = *result.last_committed;
-  if (header.kind != FrameKind::kManifest || header.is_section_end) is_content_accessible_ = true;
-  seed_verifier_.handle_commit(header.get_content_end());
-  sync_scheduler_.handle_commit(header.get_log_end(), header.get_content_end(), header.run_id);
-  if (result.checksum) sync_scheduler_.set_checksum(*result.checksum);
+  return finder_.find_header_range(end).end;
 }
 
 }  // namespace treecast

@@ -1,19 +1,20 @@
 #pragma once
 
-#include "storage/replica/cursor_list.h"
-#include "storage/replica/frame_writer.h"
+#include "storage/replica/chunk_reuser.h"
+#include "storage/replica/seed_verifier.h"
 #include "storage/replica/stored_log_loader.h"
-#include "storage/replica/sync_scheduler.h"
+#include "storage/replica/write_scheduler.h"
 
 namespace treecast {
 
 /// One pass over a log, from an opened sink to publication:
 ///
 ///   network ---------+
-///   StoredLogLoader -+-> LogWindow -> FrameVerifier -> FrameWriter -> SyncScheduler
-///   ChunkReuser -----+                  SeedVerifier ------^
+///   StoredLogLoader -+-> LogWindow -> HeaderFinder -> FrameVerifier -> WriteScheduler -> SyncScheduler
+///   ChunkReuser -----+                                SeedVerifier ------^
 ///
-/// Each Cursor has a verifier and a reuser. Its frames are written at once, and committed when all earlier ones are.
+/// The stages take their frames from the FrameTable. A frame is stored as soon as it is complete, and committed when
+/// all earlier ones are.
 class ReplicaPipeline {
  public:
   /// Called with what a job threw. Must destroy the pipeline.
@@ -21,7 +22,7 @@ class ReplicaPipeline {
 
   /// Resets the context's window to `log`.
   ReplicaPipeline(PipelineContext& context, const StoredLog& log, ErrorHandler error_handler);
-  ~ReplicaPipeline() { context_.status.live_range.reset(); }
+  ~ReplicaPipeline();
 
   /// See Replica.
   uint64_t write(Range range, ByteView payload);
@@ -32,37 +33,41 @@ class ReplicaPipeline {
   TimePoint poll(TimePoint now, Offset release_offset, bool may_publish);
   /// Set once the whole log is committed.
   const std::optional<Digest>& get_checksum() const { return sync_scheduler_.get_checksum(); }
+  bool has_unloaded_bytes() const { return !loader_.is_finished(); }
 
  private:
   JobScope::Observer create_observer();
   FrameVerifier::FailureHandler create_failure_handler();
   void handle_verification_failure(ByteSource source);
   void request_audit();
-  /// Applies the consequences of a job's completion or of a skip to the window and the status.
+  /// Routes the frames and headers that have new bytes, and updates the status.
   void update_state();
-
-  void start_jobs(Offset release_offset);
-  FrameWriter::Frame prepare_write(const PendingFrame& frame, bool is_stored) const;
-  std::vector<FrameWriter::Frame> collect_write_batch(const Cursor& cursor) const;
-  void start_writes(Offset release_offset);
-  void finish_write(Cursor& cursor, size_t batch_size, const FrameWriter::Result& result);
-  void finish_commit(const FrameWriter::Result& result);
+  void route_new_bytes();
+  void move_live_cursor(std::optional<Offset> frame_begin);
+  void drop_abandoned_bytes();
+  void update_backlog_size();
+  void start_jobs();
+  /// The end of the stored bytes that the sink can read, which excludes the content until the manifest is committed.
+  Offset find_readable_end();
 
   PipelineContext& context_;
   ErrorHandler error_handler_;
+  FrameTable frames_;
+  HeaderFinder finder_;
   StoredLogLoader loader_;
+  FrameVerifier verifier_;
   SeedVerifier seed_verifier_;
-  CursorList cursors_;
-  std::shared_ptr<FrameWriter> writer_;
+  ChunkReuser reuser_;
   SyncScheduler sync_scheduler_;
+  WriteScheduler write_scheduler_;
 
-  bool has_changed_ = true;     ///< Since the last poll.
-  bool is_content_accessible_;  ///< The sink can read and write content frames.
+  std::optional<Offset> live_begin_;
+  RangeSet abandoned_;  ///< Left by the live cursor. Its incomplete frames are dropped once the others are found.
+  RangeSet unrouted_;   ///< The bytes that were received, loaded or skipped since route_new_bytes().
+  uint64_t unframed_size_ = 0;  ///< The bytes that were received outside all frames during the pending header check.
+  bool has_changed_ = true;     ///< Since the last start_jobs().
   bool is_damage_marked_ = false;
   bool is_audit_requested_ = false;
-  bool should_evict_ = false;
-  bool is_commit_pending_ = false;
-  uint64_t content_size_ = 0;   ///< See FrameSink::get_content_size().
   uint64_t deferred_size_ = 0;  ///< The bytes received since the last start_jobs().
   TimePoint deferral_deadline_ = kInfiniteFuture;
   TimePoint write_retry_time_ = kInfiniteFuture;

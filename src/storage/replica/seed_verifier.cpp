@@ -40,39 +40,36 @@ bool is_worth_reading(FrameSink& sink, const FrameHeader& header, const ChunkRun
 
 }  // namespace
 
-SeedVerifier::SeedVerifier(PipelineContext& context, JobScope::Observer observer,
+SeedVerifier::SeedVerifier(PipelineContext& context, FrameTable& frames, JobScope::Observer observer,
                            std::function<void()> mismatch_handler)
     : context_(context),
+      frames_(frames),
       mismatch_handler_(std::move(mismatch_handler)),
       prefetcher_(context, observer),
       jobs_(std::move(observer)) {}
 
-// An unchanged file is checked even if its bytes came from the network, because a write would end the sharing.
-bool SeedVerifier::is_pending(const PendingFrame& frame) const {
-  if (frame.seed_check != PendingFrame::Step::kNotStarted) return frame.seed_check == PendingFrame::Step::kRunning;
-  if (!content_ || frame.header.kind != FrameKind::kContent) return false;
-  const bool has_skips = !context_.window.get_unresolved().find_first_overlap(frame.range).empty();
-  const RangeSet& candidates = has_skips ? content_->all : content_->unchanged;
-  return !candidates.find_first_overlap(convert_to_content_range(frame.header, frame.get_payload_range())).empty() &&
-         !context_.window.get_stored().contains(frame.range);
-}
-
-void SeedVerifier::start_jobs(FrameVerifier& verifier) {
-  if (!content_ || content_->all.empty()) return;
-  const LogWindow& window = context_.window;
-  for (PendingFrame& frame : verifier.get_frames()) {
-    if (job_count_ + prefetcher_.get_job_count() == kMaxJobCount) break;
-    if (frame.seed_check != PendingFrame::Step::kNotStarted || frame.state == PendingFrame::State::kHashing) continue;
-    const Range range = frame.get_payload_range();
-    if (!prefetcher_.is_hashing({frame.header.content_offset, frame.header.get_content_end()}) && is_pending(frame) &&
-        window.get_resident().count_values(range) + window.get_unresolved().count_values(range) == range.size()) {
-      start_job(frame);
+void SeedVerifier::start_jobs(uint64_t committed_content_size) {
+  const SeededContent* const content = frames_.get_seeded_content();
+  if (!content || content->all.empty()) return;
+  prefetcher_.forget_chunks(committed_content_size);
+  for (const FrameStage stage : {FrameStage::kSeedCheck, FrameStage::kSkippedSeedCheck}) {
+    for (Range rest{0, kMaxOffset}; job_count_ + prefetcher_.get_job_count() < kMaxJobCount;) {
+      PendingFrame* const frame = frames_.find_first_frame(stage, rest);
+      if (!frame) break;
+      rest.begin = frame->range.end;
+      const Range content_range = convert_to_content_range(frame->header, frame->get_payload_range());
+      if (prefetcher_.is_hashing(content_range)) continue;
+      if (stage == FrameStage::kSkippedSeedCheck)
+        started_content_end_ = std::max(started_content_end_, content_range.end);
+      start_job(*frame);
     }
   }
-  prefetcher_.start_jobs(content_->predict_chunks, started_content_end_, kMaxJobCount - job_count_);
+  prefetcher_.start_jobs(content->predict_chunks, std::max(started_content_end_, committed_content_size),
+                         kMaxJobCount - job_count_);
 }
 
 void SeedVerifier::start_job(PendingFrame& frame) {
+  const SeededContent& content = *frames_.get_seeded_content();
   std::vector<ChunkRun> runs;
   RangeSet prefetched;
   Range content_range{0, frame.header.content_offset};
@@ -84,20 +81,17 @@ void SeedVerifier::start_job(PendingFrame& frame) {
       prefetched.insert(range);
       continue;
     }
-    const bool is_unchanged = content_->unchanged.contains(content_range);
-    const bool is_skipped = !context_.window.get_unresolved().find_first_overlap(range).empty();
-    if (!is_unchanged && !(is_skipped && content_->all.contains(content_range))) continue;
+    const bool is_unchanged = content.unchanged.contains(content_range);
+    const bool is_skipped = !context_.window.get_absent().find_first_overlap(range).empty();
+    if (!is_unchanged && !(is_skipped && content.all.contains(content_range))) continue;
     if (runs.empty() || runs.back().chunk_indexes.end != index) runs.push_back({{index, index}, range});
     runs.back().chunk_indexes.end = index + 1;
     runs.back().log_range.end = range.end;
     runs.back().is_unchanged |= is_unchanged;
   }
-  started_content_end_ = std::max(started_content_end_, content_range.end);
   if (runs.empty()) return finish_job(frame, std::move(prefetched));
   ++job_count_;
-  frame.seed_check = PendingFrame::Step::kRunning;
-  // The FrameVerifier must not discard bytes of the frame meanwhile.
-  if (frame.state == PendingFrame::State::kIncomplete) frame.state = PendingFrame::State::kHashing;
+  frames_.set_stage(frame, FrameStage::kRunning);
   jobs_.submit(
       context_.executors.pool,
       [sink = context_.sink, header = frame.header, chunk_runs = std::move(runs),
@@ -114,15 +108,14 @@ void SeedVerifier::start_job(PendingFrame& frame) {
 }
 
 void SeedVerifier::finish_job(PendingFrame& frame, RangeSet matches) {
-  frame.seed_check = PendingFrame::Step::kFinished;
+  frame.is_seed_checked = true;
   frame.seeded = std::move(matches);
   const RangeSet unseeded = frame.get_unseeded_ranges();
-  if (frame.state != PendingFrame::State::kVerified) {
-    for (const Range range : frame.seeded.get_ranges()) context_.window.mark_seeded(range);
-    frame.state = unseeded.empty() ? PendingFrame::State::kVerified : PendingFrame::State::kIncomplete;
-  }
+  for (const Range range : frame.seeded.get_ranges()) context_.window.mark_seeded(range);
+  frames_.route_frame(frame);
+  const RangeSet& unchanged = frames_.get_seeded_content()->unchanged;
   const auto is_unexpected = [&](Range range) {
-    return !content_->unchanged.find_first_overlap(convert_to_content_range(frame.header, range)).empty();
+    return !unchanged.find_first_overlap(convert_to_content_range(frame.header, range)).empty();
   };
   if (std::ranges::any_of(unseeded.get_ranges(), is_unexpected)) mismatch_handler_();
 }

@@ -8,16 +8,20 @@ namespace treecast {
 /// treats them like received bytes. Unreadable bytes are discarded.
 class StoredLogLoader {
  public:
-  StoredLogLoader(PipelineContext& context, JobScope::Observer observer, FrameVerifier::FailureHandler failure_handler);
+  StoredLogLoader(PipelineContext& context, RangeSet stored, JobScope::Observer observer,
+                  std::function<void(Range)> load_handler, FrameVerifier::FailureHandler failure_handler);
 
-  /// `is_content_readable` is false until the sink has the manifest.
-  void start_jobs(FrameVerifier& verifier, bool is_content_readable);
+  /// Starts to load bytes below `end`, as far as the window has memory.
+  void start_jobs(Offset end);
+  /// True once the last load has started.
+  bool is_finished() const { return unloaded_.empty(); }
 
  private:
-  Offset find_read_ahead_end(Offset begin) const;
   void start_load(Range range);
 
   PipelineContext& context_;
+  RangeSet unloaded_;
+  std::function<void(Range)> load_handler_;
   FrameVerifier::FailureHandler failure_handler_;
   size_t job_count_ = 0;
   JobScope jobs_;

@@ -10,12 +10,13 @@ class SyncScheduler {
  public:
   SyncScheduler(PipelineContext& context, JobScope::Observer observer);
 
-  /// The sink has written or re-verified `size` more bytes, committed or not.
+  /// The sink has written `size` more bytes, committed or not.
   void handle_write(uint64_t size) { unsynced_size_ += size; }
   /// The sink has committed the frames below `end`, which hold `content_size` bytes of content.
   /// See ReplicaStatus::durable_run_id for `run_id`.
   void handle_commit(Offset end, uint64_t content_size, uint64_t run_id);
   Offset get_committed_end() const { return committed_end_; }
+  uint64_t get_committed_content_size() const { return committed_content_size_; }
   /// The sink has committed the whole log.
   void set_checksum(const Digest& checksum) { checksum_ = checksum; }
   const std::optional<Digest>& get_checksum() const { return checksum_; }

@@ -5,9 +5,6 @@
 namespace treecast {
 namespace {
 
-/// Bounds the duration of one commit job: about 110 MiB of a dataset, or 7,000 small files.
-constexpr uint64_t kMaxSpanHeaderSize = 256 * kKiB;
-
 /// Returns no bytes if the header is unreadable.
 Bytes read_encoded_header(FrameSink& sink, Offset offset) {
   Bytes bytes(kFramePrefixSize);

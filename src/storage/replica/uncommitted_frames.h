@@ -11,6 +11,9 @@ namespace treecast {
 /// This class keeps only one digest for each span of consecutive headers, and reads them back from the sink.
 class UncommittedFrames {
  public:
+  /// Bounds the duration of one commit job: about 110 MiB of a dataset, or 7,000 small files.
+  static constexpr uint64_t kMaxSpanHeaderSize = 256 * kKiB;
+
   /// The concatenation of `encoded_header` is the signed form of `header`.
   void add_frame(const FrameHeader& header, std::span<const ByteView> encoded_header);
   /// Removes the span that starts at `begin`, if there is one, and returns its headers.

@@ -36,7 +36,9 @@ TEST_F(ReceiveWindowTest, SizeFollowsRateAndRoundTrip) {
   window.resize(Rate::from_mbit(80), 1ms);
   EXPECT_EQ(window.get_size(), 25'000'000);
   window.resize(Rate::from_mbit(1000), 80ms);
-  EXPECT_EQ(window.get_size(), 140 * kMiB);
+  EXPECT_EQ(window.get_size(), 84 * kMiB);
+  window.resize(Rate::from_mbit(550), 2s);
+  EXPECT_EQ(window.get_buffer_capacity(), 112 * kMiB);
   window.resize(Rate::from_mbit(10'000), 40ms);
   EXPECT_GT(window.get_size(), Rate::from_mbit(10'000).get_byte_count(6 * 40ms));
   window.resize(kUnlimitedRate, 1s);
@@ -62,6 +64,11 @@ TEST_F(ReceiveWindowTest, AcceptsBytesAtBothCursorsAndNoneBetween) {
   EXPECT_FALSE(is_acceptable(2'500'000));
   replica.status.consumed_end = 990'000;
   EXPECT_EQ(window.get_backfill_window().end, 1'000'000);
+}
+
+TEST_F(ReceiveWindowTest, FramesThatAreStoredBeyondAGapTakeNoWindow) {
+  replica.received = {{1000, 501'000}, {9'000'000, 10'000'000}};
+  EXPECT_EQ(window.get_live_window(), (Range{0, 596'000}));
 }
 
 TEST_F(ReceiveWindowTest, SkippedBytesTakeNoWindow) {

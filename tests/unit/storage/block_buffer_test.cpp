@@ -18,22 +18,20 @@ TEST(BlockBuffer, GrowingWindowFaultsInOnlyTheWrittenPages) {
   }
 }
 
-TEST(BlockBuffer, EvictionVisitsOnlyDenseBlocksAboveSparseEnd) {
+TEST(BlockBuffer, ReusesFreedBlocksUntilItIsIdle) {
   BlockBuffer buffer;
-  for (uint64_t index = 0; index < 6; ++index) {
-    buffer.write(index * BlockBuffer::kBlockSize, Bytes(1000, 1), /*is_sparse=*/index != 0 && index != 4);
-  }
-  const auto evict_blocks = [&](Offset sparse_end) {
-    std::vector<uint64_t> indexes;
-    buffer.evict_blocks(TimePoint{}, sparse_end, [&](Range block, Duration) {
-      indexes.push_back(block.begin / BlockBuffer::kBlockSize);
-      return true;
-    });
-    return indexes;
+  buffer.write(0, Bytes(1000, 1), /*is_sparse=*/false);
+  const auto free_blocks = [&] {
+    buffer.enqueue_blocks({0, kMaxOffset}, TimePoint{});
+    while (buffer.find_oldest_block()) buffer.dequeue_block(/*should_free=*/true);
   };
-  EXPECT_EQ(evict_blocks(BlockBuffer::kBlockSize + 1), (std::vector<uint64_t>{4, 1, 0}));
-  EXPECT_TRUE(evict_blocks(0).empty());
-  EXPECT_EQ(evict_blocks(kMaxOffset), (std::vector<uint64_t>{5, 3, 2}));
+  free_blocks();
+  EXPECT_EQ(buffer.get_size(), 0U);
+  EXPECT_TRUE(buffer.shrink_pool(TimePoint{}));
+  EXPECT_EQ(buffer.allocate_range({8 * kMiB, 8 * kMiB + 1}).pieces.front()[0], 1) << "the block is a new mapping";
+  free_blocks();
+  EXPECT_TRUE(buffer.shrink_pool(TimePoint{}));
+  EXPECT_FALSE(buffer.shrink_pool(TimePoint{}));
 }
 
 }  // namespace

@@ -49,7 +49,7 @@ TEST_F(LiveCursorTest, StoresAndServesFramesBeyondAGapButClaimsOnlyThePrefix) {
   expect_published(file_system_, transfer_);
 }
 
-TEST_F(LiveCursorTest, MovingOrClosingDropsOnlyUnstoredBytes) {
+TEST_F(LiveCursorTest, MovingOrClosingDropsOnlyIncompleteFrames) {
   Process process(file_system_);
   process.open_transfer(transfer_);
   process.receive_live_range({transfer_.get_frame_begin(3), transfer_.get_frame_begin(6) - 10});
@@ -61,7 +61,7 @@ TEST_F(LiveCursorTest, MovingOrClosingDropsOnlyUnstoredBytes) {
   EXPECT_EQ(process.get_status().live_range, get_frames(8, 10));
   process.get_replica().set_live_cursor(std::nullopt);
   EXPECT_FALSE(process.get_status().live_range);
-  const RangeSet expected{{0, transfer_.get_frame_begin(1)}, get_frames(3, 5), get_frames(8, 10)};
+  const RangeSet expected{{0, transfer_.get_frame_begin(1)}, get_frames(3, 5), get_frames(6, 10)};
   EXPECT_EQ(process.get_replica().get_received(), expected);
   EXPECT_EQ(process.get_replica().get_available(), expected);
   EXPECT_EQ(process.fetch_missing(), transfer_.log.size() - expected.count_values());

@@ -7,7 +7,8 @@ namespace {
 
 TEST(LogWindow, RestoresOnlyUnreadableBytesThatItStillHolds) {
   LogWindow window;
-  window.mark_verified({0, 100});
+  window.write({0, 100}, Bytes(100));
+  window.mark_verified({0, 70});
   window.mark_unreadable({0, 200});
   EXPECT_TRUE(window.get_available().empty());
 

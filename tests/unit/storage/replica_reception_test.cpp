@@ -57,6 +57,37 @@ TEST_F(ReplicaReceptionTest, GateStaysClosedWhileOneByteIsMissing) {
   EXPECT_TRUE(is_gate_open());
 }
 
+TEST_F(ReplicaReceptionTest, StoresTheFramesBehindALostHeaderButClaimsOnlyThePrefix) {
+  const Transfer transfer(Dataset().add_file("large", generate_bytes(3'000'000, 1)), 1, "v1", 100'000);
+  Process process(file_system_);
+  process.open_transfer(transfer);
+  process.get_replica().set_buffer_capacity(8 * kMiB);
+  const Offset lost_offset = transfer.get_frame_begin(1);
+  process.deliver({0, lost_offset});
+  process.deliver({lost_offset + 1, transfer.log.size()});
+  process.run_step();
+  EXPECT_GT(process.get_status().backlog_size, 2'500'000U);
+  process.run_until_idle();
+  const RangeSet expected{{0, lost_offset}, {transfer.get_frame_begin(2), transfer.content_ranges.get_upper_bound()}};
+  EXPECT_EQ(process.get_replica().get_stored(), expected);
+  EXPECT_EQ(process.get_status().durable_end, lost_offset);
+  EXPECT_LT(process.get_status().backlog_size, 1'000U);
+  EXPECT_EQ(process.fetch_missing(), 1U);
+  expect_published(file_system_, transfer);
+}
+
+TEST_F(ReplicaReceptionTest, FullBufferRefusesBytesExceptAtThePrefix) {
+  const Transfer transfer(Dataset().add_file("large", generate_bytes(14 * kMiB, 1)), 1, "v1", 100'000);
+  Process process(file_system_);
+  process.open_transfer(transfer);
+  process.get_replica().set_buffer_capacity(kMiB);
+  for (const Offset offset : {9 * kMiB, 11 * kMiB, 13 * kMiB, kMiB}) process.deliver(Range::from_value(offset));
+  EXPECT_EQ(process.get_replica().get_received(),
+            (RangeSet{Range::from_value(kMiB), Range::from_value(9 * kMiB), Range::from_value(11 * kMiB)}));
+  process.fetch_missing();
+  expect_published(file_system_, transfer);
+}
+
 TEST_F(ReplicaReceptionTest, RefetchesAfterCorruptionOfAnyByte) {
   const Transfer transfer(Dataset().add_file("small", generate_bytes(20, 1)));
   for (Offset offset = 0; offset < transfer.log.size(); ++offset) {
