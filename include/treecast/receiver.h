@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "treecast/error.h"
@@ -30,6 +31,8 @@ struct ReceiverOptions {
   /// Lets every local user read the streams, not only this process's user and group. Off because a reader can also have
   /// unread data deleted; turn it on if the host's users are trusted (journal/design-review.md).
   bool has_public_streams = false;
+  /// Beyond this size, a spool deletes confirmed data that no running reader needs. By default, unread data is kept.
+  std::optional<uint64_t> stream_retention_size;
 
   /// If set, called on the network thread every `watchdog_interval`, which proves that the thread is not blocked.
   std::function<void()> on_watchdog;

@@ -106,6 +106,9 @@ struct StreamInput {
   bool starts_at_spooled_offset = false;
   std::string base;         ///< "DATASET@LABEL", the dataset version that the stream updates. May be empty.
   bool takes_over = false;  ///< Continues the unfinished stream of a lost sender from the receivers' copies.
+  bool only_ends = false;   ///< Ends the unfinished stream at its spooled offset, and reads no input.
+  /// If the unfinished stream has another base than `base`, first ends and delivers it, and then starts a new one.
+  bool ends_previous = false;
 };
 
 /// Sends datasets and streams to a roster of running receivers, one at a time.

@@ -21,12 +21,13 @@ class EjectedError : public Error {
 enum class StreamStart {
   kOffset,    ///< At the offset that the constructor takes.
   kEarliest,  ///< At the oldest stored byte. Data before a gap counts only while it is unread.
-  kLatest,    ///< After the bytes that the receiver holds at the first read().
+  kLatest,    ///< After the bytes that the receiver holds at the first read(). Those count as read.
 };
 
 struct StreamReaderOptions {
   /// A StoredStream::transfer_id. If empty, the stream that is current when reading starts; read() then throws
   /// UsageError for a nonzero offset if another stream has had this name, or with `base` this name and base.
+  /// read() throws Error if a take-over that the ID does not name may have replaced the bytes below the offset.
   std::string transfer_id;
   /// Lets the receiver delete the bytes below the reader's first offset, as if they had been read. For a consumer that
   /// resumes: a receiver that lost its disk fetches those bytes again, and would keep them as unread.
@@ -63,7 +64,7 @@ class StreamReader {
   std::span<const uint8_t> read();
   /// The stream offset of the next byte.
   uint64_t get_offset() const;
-  /// Names the stream that the offsets refer to. Empty until read() has found it.
+  /// Names the stream that the offsets refer to. Empty until read() has found it. A take-over changes it.
   std::string get_transfer_id() const;
 
  private:

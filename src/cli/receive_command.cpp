@@ -54,6 +54,11 @@ void add_receive_command(CLI::App& application) {
       "--no-hard-links", [options] { options->uses_hard_links = false; },
       "Copy unchanged files, so that a push changes no ctime of a kept version");
   add_size_option(command, "--stream-spool", options->stream_spool_size, "Disk space per stream (default: 16GB)");
+  add_parsed_option(
+      command, "--stream-retention",
+      [options](const std::string& text) { options->stream_retention_size = parse_size(text); },
+      "Beyond this size, delete stream data that no running reader needs")
+      ->type_name("SIZE");
   command.add_flag("--public-streams", options->has_public_streams,
                    "Let all local users read streams, not only the receiver's group");
   set_command_action(command, [options] { return run_receiver(*options); });

@@ -27,6 +27,8 @@ void add_stream_command(CLI::App& application) {
   add_version_option(command, input->base, "The dataset version that the stream updates", "--base")
       ->type_name("DATASET@LABEL");
   command.add_flag("--take-over", input->takes_over, "Continue the stream of a lost sender from the receivers' copies");
+  command.add_flag("--end", input->only_ends, "End the stopped stream at its spooled offset, and read no input");
+  command.add_flag("--end-previous", input->ends_previous, "First end a stopped stream that has another --base");
   add_send_action(command, [input](Sender& sender) { return sender.send_stream(*input); });
 }
 

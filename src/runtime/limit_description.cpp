@@ -13,6 +13,7 @@ std::string describe_limit_cause(const std::string& cause) {
       {"min_rate", "members below --min-rate"},
       {"source", "the source"},
       {"buffer_full", "the full --buffer"},
+      {"spool_unread", "--stream-spool, full of data that no reader has read"},
       {"spool_window", "--stream-spool, full of data not yet confirmed"},
       {"majority", "waiting for a majority of the roster"},
       {"local_network", "this host's network"},

@@ -56,7 +56,8 @@ enum class RateLimitCause : uint8_t {
   kSpoolWindow,  ///< Stream spools are full of unreleased data. Also arises at a receiver.
   kMajority,     ///< Publication waits for a majority of the roster to accept the label.
   kLocalNetwork,
-  kUnknown,  ///< A cause that only a later release knows.
+  kSpoolUnread,  ///< A stream spool is full of data that no reader has read. Also arises at a receiver.
+  kUnknown,      ///< A cause that only a later release knows.
   kMaxValue = kUnknown
 };
 
@@ -113,6 +114,7 @@ enum class Condition : uint8_t {
   kSmallPackets,     ///< A path to the member carries less than the transfer's packet size.
   kDuplicateName,    ///< A host at another address also uses the member's name.
   kAwaitingRelease,  ///< The member's stream spool is full of unreleased data.
+  kSpoolUnread,      ///< The member's stream spool is full of data that no reader has read.
   kUnknown,          ///< A condition that only a later release knows.
   kMaxValue = kUnknown
 };

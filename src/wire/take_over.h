@@ -20,6 +20,8 @@ struct TakeOver {
   Offset offset = 0;
   uint64_t content_offset = 0;
 
+  /// Counts the take-overs of a stream name, interrupted ones included.
+  uint64_t get_term() const { return generation / kTermSize; }
   /// The low 32 bits of that sender's run ids.
   uint32_t get_branch_tag() const { return static_cast<uint32_t>(generation); }
   bool owns_run(uint64_t run_id) const { return static_cast<uint32_t>(run_id) == get_branch_tag(); }
@@ -28,11 +30,16 @@ struct TakeOver {
   void visit_fields(auto& visit) { visit(generation, offset, content_offset); }
 };
 
+constexpr size_t kMaxAnnouncedTakeOverCount = 4;
+
+inline uint64_t get_latest_term(std::span<const TakeOver> take_overs) {
+  return take_overs.empty() ? 0 : take_overs.back().get_term();
+}
+
 /// Keeps the offsets ascending, and only as many entries as fit an announcement.
 inline std::vector<TakeOver> append_take_over(std::vector<TakeOver> take_overs, TakeOver latest) {
-  constexpr size_t kMaxCount = 4;
   std::erase_if(take_overs, [&](const TakeOver& earlier) { return earlier.offset >= latest.offset; });
-  if (take_overs.size() >= kMaxCount) take_overs.erase(take_overs.begin());
+  if (take_overs.size() >= kMaxAnnouncedTakeOverCount) take_overs.erase(take_overs.begin());
   take_overs.push_back(latest);
   return take_overs;
 }

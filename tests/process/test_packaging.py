@@ -110,6 +110,7 @@ def test_stream_unit_resumes_its_producer(cluster):
     producer_path.chmod(0o755)
     (cluster.directory / "treecast.toml").symlink_to(PACKAGING_DIRECTORY / "treecast.toml")
     unit = (PACKAGING_DIRECTORY / "systemd/treecast-stream@.service").read_text()
+    unit = unit.replace("\\\n", " ").replace("$STREAM_OPTIONS", "--base=reference@1")
     command = re.search("^ExecStart=treecast (.*)", unit, re.M)[1].replace("%i", "updates")
     for exit_code in 1, 0:
         arguments = command.replace("/etc/treecast", str(cluster.directory)).split()

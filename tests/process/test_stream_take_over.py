@@ -114,6 +114,33 @@ def test_bytes_that_one_member_holds_are_kept_or_fail_that_member(cluster, is_re
         assert run_tail(cluster, receiver)[:2] == (0, content)
 
 
+def test_consumer_of_abandoned_bytes_fails_after_its_member_has_lost_its_disk(cluster):
+    ahead_receiver, *other_receivers = cluster.receivers
+    old_sender, sender_input = cluster.start_stream(STREAM_NAME)
+    write_and_wait(sender_input, b"ab", cluster.receivers, 2)
+    for receiver in other_receivers:
+        receiver.kill()
+    write_and_wait(sender_input, b"cd", [ahead_receiver], 4)
+    old_id = ahead_receiver.run_command("tail", STREAM_NAME, "--list").stdout.split()[0]
+    old_sender.kill()
+    ahead_receiver.kill()
+    cluster.start_receivers(other_receivers)
+    sender, sender_input = start_take_over(cluster, "--input-offset", 2)
+    write_and_wait(sender_input, b"CDEF", other_receivers, 6)
+    wipe_receiver(cluster, ahead_receiver)
+    sender_input.close()
+    sender.wait_for_report(timeout_s=60)
+
+    exit_code, output, log = run_tail(cluster, ahead_receiver, "--transfer", old_id, "--from-offset", 4)
+    assert (exit_code, output) == (1, b"")
+    assert "from offset 2 on" in log
+    assert run_tail(cluster, ahead_receiver, "--from-offset", 4)[:2] == (1, b"")
+    assert run_tail(cluster, ahead_receiver, "--transfer", old_id, "--from-offset", 2)[:2] == (0, b"CDEF")
+    new_id = ahead_receiver.run_command("tail", STREAM_NAME, "--list").stdout.split()[0]
+    assert run_tail(cluster, ahead_receiver, "--transfer", new_id, "--from-offset", 4)[:2] == (0, b"EF")
+    assert run_tail(cluster, other_receivers[0], "--transfer", old_id, "--from-offset", 4)[:2] == (0, b"EF")
+
+
 def test_take_over_without_a_majority_leaves_the_running_sender_alone(cluster):
     old_sender, sender_input = cluster.start_stream(STREAM_NAME)
     write_and_wait(sender_input, b"ab", cluster.receivers, 2)

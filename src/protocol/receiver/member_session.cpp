@@ -121,6 +121,7 @@ TransferSnapshot MemberSession::get_snapshot(TimePoint now) const {
   snapshot.topology = context_.topology;
   snapshot.receive_rate = fetcher_.needs_data() ? fetcher_.get_goodput() : Rate{};
   snapshot.cause = is_awaiting_release() ? RateLimitCause::kSpoolWindow : fetcher_.get_estimate().cause;
+  if (is_spool_unread()) snapshot.cause = RateLimitCause::kSpoolUnread;
   snapshot.is_lagging = fetcher_.is_lagging();
 
   std::set<MemberIndex> parents;
@@ -199,7 +200,7 @@ void MemberSession::poll_reports(PollTimer& timer) {
   const ParentBinding& binding = report_uplink_->get_binding();
   if (!reporter_.is_due(binding, is_dormant(timer.now), timer)) return;
 
-  spool_full_.update(status.spool_state == SpoolState::kUnread, timer.now);
+  spool_full_.update(is_spool_unread(), timer.now);
   // durable_end starts from zero and rises as stored bytes are re-verified, which counts as progress.
   // So do linking and verifying skipped bytes, which can continue long after the last skip has arrived.
   const uint64_t local_byte_count = status.seeded_byte_count + status.reused_byte_count;
@@ -249,6 +250,7 @@ Summary MemberSession::build_own_summary(TimePoint now) const {
   add_condition(Condition::kNoGroupData, fetcher_.get_group().is_silent(gateways_.size(), now));
   add_condition(Condition::kLagging, fetcher_.is_lagging());
   add_condition(Condition::kSmallPackets, fetcher_.has_small_path());
+  add_condition(Condition::kSpoolUnread, is_spool_unread());
   add_condition(Condition::kAwaitingRelease, is_awaiting_release());
   return summary;
 }

@@ -48,6 +48,7 @@ class MemberSession {
   Summary collect_child_summaries(const ParentBinding& binding, TimePoint now);
   Summary build_own_summary(TimePoint now) const;
   std::optional<HeadState> get_head_state(const Probe& probe, TimePoint now) const;
+  bool is_spool_unread() const { return replica_.get_status().spool_state == SpoolState::kUnread; }
   bool is_awaiting_release() const { return replica_.get_status().spool_state == SpoolState::kUnreleased; }
   std::optional<Fault> find_fault(TimePoint now) const;
   bool is_ejected() const { return notice_ && notice_->reason; }

@@ -46,8 +46,9 @@ void EjectionPolicy::record_faults(const std::vector<Fault>& faults, TimePoint n
 }
 
 void EjectionPolicy::record_conditions(const std::vector<ConditionSet>& conditions) {
-  members_awaiting_release_ = {};
+  members_awaiting_release_ = members_with_unread_spool_ = {};
   for (const ConditionSet& set : conditions) {
+    if (set.condition == Condition::kSpoolUnread) members_with_unread_spool_ = set.members;
     if (set.condition == Condition::kAwaitingRelease) members_awaiting_release_ = set.members;
   }
 }
@@ -152,7 +153,8 @@ void EjectionPolicy::evaluate_stream_buffer(const SourceStatus& source, Offset m
     } else if (policy_.ejects_lagging_members && timers.lag >= kBlockingLag &&
                timers.lag - timers.silence >= kMinReportedLag) {
       decisions.ejections.push_back(
-          {member, EjectionReason::kBelowRateFloor, "fell a whole --buffer behind the other members"});
+          {member, has_unread_spool(member) ? EjectionReason::kSpoolFull : EjectionReason::kBelowRateFloor,
+           "fell a whole --buffer behind the other members"});
     }
   }
 }
@@ -168,7 +170,7 @@ void EjectionPolicy::evaluate_readmissions(const SourceStatus& source, Offset ma
     }
     if (record.notice->reason != EjectionReason::kOperator && record.last_seen_time &&
         evaluation_time_ - *record.last_seen_time <= kMaxEvaluationGap && !faults_.contains(member) &&
-        record.confirmed_end >= source.release_offset &&
+        !has_unread_spool(member) && record.confirmed_end >= source.release_offset &&
         (record.confirmed_end > record.notice->durable_offset || source.buffer_usage < kNearlyFullUsage / 2)) {
       decisions.readmissions.push_back(member);
     }

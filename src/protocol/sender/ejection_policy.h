@@ -30,6 +30,7 @@ class EjectionPolicy {
   Decisions evaluate(SourceStatus source, TimePoint now);
   /// How long the sender has run without receiving a report.
   Duration get_feedback_silence() const { return feedback_silence_; }
+  bool has_unread_spool(MemberIndex member) const { return members_with_unread_spool_.contains_value(member); }
 
  private:
   struct MemberTimers {
@@ -59,6 +60,7 @@ class EjectionPolicy {
   std::vector<MemberTimers> timers_;
   std::map<MemberIndex, ReportedFault> faults_;
   RangeSet members_awaiting_release_;
+  RangeSet members_with_unread_spool_;
   uint64_t spool_window_ = kMaxOffset;
   TimePoint evaluation_time_;
   /// A silent member may hold the only copy of a rolled-back dataset, so kDataExpired ejects nobody before this time.

@@ -155,6 +155,11 @@ RateGovernor::Decision SenderSession::find_rate_limit() const {
   const RateGovernor::Decision& decision = governor_.get_decision();
   const SourceStatus& source = source_.get_status();
   if (election_.is_waiting_for_majority() || awaits_roster_change()) return {decision.rate, RateLimitCause::kMajority};
+  const bool is_blocked =
+      decision.cause == RateLimitCause::kStorage || transmitter_.is_spool_window_full() || source.buffer_usage >= 1;
+  if (is_blocked && slowest_member_ && ejection_policy_.has_unread_spool(*slowest_member_)) {
+    return {decision.rate, RateLimitCause::kSpoolUnread, slowest_member_};
+  }
   if (!transmitter_.is_idle() || decision.cause == RateLimitCause::kNoFeedback) return decision;
   if (transmitter_.is_spool_window_full()) return {decision.rate, RateLimitCause::kSpoolWindow, slowest_member_};
   if (source.final_digest) return decision;

@@ -3,14 +3,17 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <charconv>
 #include <utility>
 
 #include "runtime/client/directory_watcher.h"
 #include "runtime/client/receiver_query.h"
 #include "runtime/control/control_client.h"
+#include "runtime/log.h"
 #include "runtime/naming.h"
 #include "storage/fs/posix_file_system.h"
 #include "storage/stream/spool_reader.h"
+#include "storage/stream/stream_history.h"
 
 namespace treecast {
 namespace {
@@ -24,7 +27,17 @@ constexpr Duration kRepairTimeout = 20s;
 /// A reader that keeps up runs out of data after every frame. It loads the transfer's state only this often.
 constexpr Duration kStateLoadInterval = 200ms;
 
-std::string format_transfer_id(TransferId transfer_id) { return fmt::format("{:016x}", transfer_id); }
+/// A consumer stores this text with its offset. The suffix names the latest take-over that the offset accounts for.
+std::string format_transfer_id(TransferId transfer_id, uint64_t term) {
+  return term == 0 ? fmt::format("{:016x}", transfer_id) : fmt::format("{:016x}.{}", transfer_id, term);
+}
+
+uint64_t parse_term(std::string_view transfer_id) {
+  uint64_t term = 0;
+  const size_t separator = transfer_id.find('.');
+  if (separator != std::string_view::npos) std::from_chars(&transfer_id[separator] + 1, &transfer_id.back() + 1, term);
+  return term;
+}
 
 void require_spool_access(const Path& data_directory, const std::string& name) {
   const Path directory = get_spool_directory(data_directory, name);
@@ -37,7 +50,8 @@ void require_spool_access(const Path& data_directory, const std::string& name) {
 TransferId find_stored_transfer(const Path& data_directory, const std::string& name, const std::string& transfer_id) {
   require_spool_access(data_directory, name);
   for (const SpoolFiles& files : list_spools(get_posix_file_system(), get_spool_directory(data_directory, name))) {
-    if (format_transfer_id(files.get_transfer_id()) == transfer_id) return files.get_transfer_id();
+    if (format_transfer_id(files.get_transfer_id(), parse_term(transfer_id)) == transfer_id)
+      return files.get_transfer_id();
   }
   throw UsageError(fmt::format("{:?} holds no transfer {:?} of stream {}", data_directory.string(), transfer_id, name));
 }
@@ -59,8 +73,13 @@ std::optional<std::string> describe_final_state(const SpoolReadResult& result) {
 
 class StreamReader::Implementation {
  public:
-  Implementation(const std::filesystem::path& data_directory, const std::string& name, const SpoolReadOptions& options)
-      : data_directory_(data_directory), name_(name), spool_(get_posix_file_system(), data_directory, name, options) {}
+  Implementation(const std::filesystem::path& data_directory, const std::string& name, const SpoolReadOptions& options,
+                 uint64_t consumer_term)
+      : data_directory_(data_directory),
+        name_(name),
+        spool_(get_posix_file_system(), data_directory, name, options),
+        first_offset_(options.start == SpoolStart::kOffset ? options.offset : 0),
+        consumer_term_(consumer_term) {}
 
   ByteView read() {
     try {
@@ -72,7 +91,10 @@ class StreamReader::Implementation {
   }
 
   uint64_t get_offset() const { return spool_.get_offset(); }
-  std::optional<TransferId> get_transfer_id() const { return spool_.get_transfer_id(); }
+  std::string get_transfer_id() const {
+    const std::optional<TransferId> transfer_id = spool_.get_transfer_id();
+    return transfer_id ? format_transfer_id(*transfer_id, get_latest_term(spool_.get_take_overs())) : "";
+  }
 
  private:
   ByteView read_frame() {
@@ -84,12 +106,43 @@ class StreamReader::Implementation {
     next_state_load_time_ = TimePoint::clock::now() + kStateLoadInterval;
     while (true) {
       const SpoolReadResult result = spool_.read();
+      if (result.state != SpoolReadState::kAbandoned) check_first_offset();
       if (!result.data.empty() || result.state == SpoolReadState::kEnded) return result.data;
       if (const std::optional<std::string> cause = describe_final_state(result)) throw Error(describe_failure(*cause));
       if (result.state == SpoolReadState::kDamaged) request_repair();
       check_progress(result);
       watcher_.wait_for_change(spool_.get_watch_directory(), kStatusInterval);
     }
+  }
+
+  /// SpoolReader compares take-overs with stored frames. This covers the bytes that the consumer read from a lost disk.
+  void check_first_offset() {
+    const std::vector<TakeOver>& take_overs = spool_.get_take_overs();
+    const uint64_t latest_term = get_latest_term(take_overs);
+    if (first_offset_ == 0 || !spool_.get_transfer_id() || checked_term_ == latest_term) return;
+    const auto history = StreamHistory::load(get_posix_file_system(), get_history_path(spool_.get_watch_directory()));
+    const auto entry =
+        std::ranges::find(history.entries, *spool_.get_transfer_id(), &StreamHistory::Entry::transfer_id);
+    const uint64_t first_term = entry == history.entries.end() ? latest_term : entry->first_term;
+    const Range missed_terms{consumer_term_ + 1, first_term + 1};
+    // The announcement has dropped the oldest take-overs, whose offsets may be anywhere.
+    if (take_overs.size() == kMaxAnnouncedTakeOverCount &&
+        !missed_terms.intersect({0, take_overs.front().get_term()}).empty()) {
+      throw_missed_take_over(0);
+    }
+    for (const TakeOver& take_over : take_overs) {
+      const bool is_missed = missed_terms.contains(take_over.get_term()) ||
+                             take_over.get_term() > std::max(consumer_term_, checked_term_.value_or(latest_term));
+      if (is_missed && take_over.content_offset < first_offset_) throw_missed_take_over(take_over.content_offset);
+    }
+    checked_term_ = latest_term;
+  }
+
+  [[noreturn]] void throw_missed_take_over(uint64_t offset) const {
+    throw Error(describe_failure(
+        fmt::format("a take-over may have replaced the bytes that the consumer read from offset {} on. Roll the "
+                    "consumer back to that offset or, if it read them after the take-over, pass --transfer {}",
+                    offset, get_transfer_id())));
   }
 
   std::string describe_failure(std::string_view cause) const {
@@ -110,6 +163,13 @@ class StreamReader::Implementation {
     const TimePoint now = TimePoint::clock::now();
     std::optional<std::string> reason = get_reason_name(result.ejection_reason);
     if (now - progress_time_ < kStatusInterval) return;
+    if (result.state == SpoolReadState::kNotBegun && !std::exchange(has_logged_wait_, true)) {
+      write_log(LogSeverity::kInfo,
+                fmt::format("waiting for stream {}: {}", name_,
+                            spool_.load_current_transfer()
+                                ? "the current one has another --base"
+                                : describe_missing_transfer(data_directory_, TransferKind::kStream)));
+    }
     const TransferStatus transfer =
         find_transfer_status(data_directory_, TransferKind::kStream, name_).value_or(TransferStatus{});
     // A receiver whose disk has failed cannot store its notice.
@@ -125,6 +185,10 @@ class StreamReader::Implementation {
   std::filesystem::path data_directory_;
   std::string name_;
   SpoolReader spool_;
+  const uint64_t first_offset_;
+  const uint64_t consumer_term_;  ///< From StreamReaderOptions::transfer_id.
+  std::optional<uint64_t> checked_term_;
+  bool has_logged_wait_ = false;
   DirectoryWatcher watcher_;
   uint64_t receiver_offset_ = 0;
   TimePoint progress_time_;
@@ -140,9 +204,10 @@ std::vector<StoredStream> list_stored_streams(const std::filesystem::path& data_
   std::vector<StoredStream> streams;
   for (const SpoolFiles& files : list_spools(file_system, get_spool_directory(data_directory, name))) {
     const SpoolCheckpoint checkpoint = files.load_checkpoint();
-    streams.push_back({format_transfer_id(files.get_transfer_id()), find_earliest_offset(files, 0),
-                       checkpoint.synced_end.content_offset,
-                       current && current->announcement.value.transfer.id == files.get_transfer_id()});
+    const bool is_current = current && current->announcement.value.transfer.id == files.get_transfer_id();
+    const uint64_t term = is_current ? get_latest_term(current->announcement.value.take_overs) : 0;
+    streams.push_back({format_transfer_id(files.get_transfer_id(), term), find_earliest_offset(files, 0),
+                       checkpoint.synced_end.content_offset, is_current});
   }
   return streams;
 }
@@ -158,16 +223,14 @@ StreamReader::StreamReader(const std::filesystem::path& data_directory, const st
   if (!options.transfer_id.empty()) {
     spool_options.transfer_id = find_stored_transfer(data_directory, name, options.transfer_id);
   }
-  implementation_ = std::make_unique<Implementation>(data_directory, name, spool_options);
+  implementation_ =
+      std::make_unique<Implementation>(data_directory, name, spool_options, parse_term(options.transfer_id));
 }
 
 StreamReader::~StreamReader() = default;
 std::span<const uint8_t> StreamReader::read() { return implementation_->read(); }
 uint64_t StreamReader::get_offset() const { return implementation_->get_offset(); }
 
-std::string StreamReader::get_transfer_id() const {
-  const std::optional<TransferId> transfer_id = implementation_->get_transfer_id();
-  return transfer_id ? format_transfer_id(*transfer_id) : "";
-}
+std::string StreamReader::get_transfer_id() const { return implementation_->get_transfer_id(); }
 
 }  // namespace treecast

@@ -113,6 +113,7 @@ class Receiver::Implementation final : private PacketSink {
                      .kept_version_count = options_.kept_version_count,
                      .uses_hard_links = options_.uses_hard_links,
                      .stream_spool_size = options_.stream_spool_size,
+                     .stream_retention_size = options_.stream_retention_size,
                      .has_public_streams = options_.has_public_streams}),
         keyed_store_(disk_store_, runtime_.get_key_ring()),
         hook_runner_(options_, Catalog(get_posix_file_system(), options_.data_directory), executors_.background),

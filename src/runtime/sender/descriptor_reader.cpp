@@ -37,7 +37,9 @@ DescriptorReader::ReadResult DescriptorReader::fill_buffer() {
     const ssize_t size = read(descriptor_, buffer_.data() + result.size, buffer_.size() - result.size);
     if (size > 0) result.size += static_cast<size_t>(size);
     if (size < 0 && errno != EINTR && errno != EAGAIN) result.error = errno;
-    result.is_end_of_file = size == 0;
+    // A terminal that has hung up also reads as end of file, but fails every ioctl with EIO.
+    if (size == 0 && isatty(descriptor_) == 0 && errno == EIO) result.error = EIO;
+    result.is_end_of_file = size == 0 && result.error == 0;
   }
   return result;
 }

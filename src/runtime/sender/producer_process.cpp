@@ -18,13 +18,15 @@ constexpr Duration kTerminationTimeout = 5s;
 
 }  // namespace
 
-ProducerProcess::ProducerProcess(const std::vector<std::string>& command, uint64_t input_offset) {
+ProducerProcess::ProducerProcess(const std::vector<std::string>& command, uint64_t input_offset,
+                                 const std::string& base) {
   std::array<int, 2> pipe_ends{};
   check_system_call(pipe2(pipe_ends.data(), O_CLOEXEC), "pipe2");
   output_.emplace(pipe_ends[0], "pipe2");
   const Descriptor write_end(pipe_ends[1], "pipe2");
-  process_id_ = spawn_process(command, {{"TREECAST_INPUT_OFFSET", std::to_string(input_offset)}},
-                              {{STDOUT_FILENO, write_end.get()}});
+  process_id_ =
+      spawn_process(command, {{"TREECAST_INPUT_OFFSET", std::to_string(input_offset)}, {"TREECAST_STREAM_BASE", base}},
+                    {{STDOUT_FILENO, write_end.get()}});
 }
 
 ProducerProcess::~ProducerProcess() {

@@ -14,7 +14,7 @@ namespace treecast {
 class ProducerProcess {
  public:
   /// Passes `input_offset` as TREECAST_INPUT_OFFSET. Throws UsageError if the program cannot be started.
-  ProducerProcess(const std::vector<std::string>& command, uint64_t input_offset);
+  ProducerProcess(const std::vector<std::string>& command, uint64_t input_offset, const std::string& base);
   ProducerProcess(const ProducerProcess&) = delete;
   ProducerProcess& operator=(const ProducerProcess&) = delete;
   /// Stops a running process with SIGTERM, and after a timeout with SIGKILL.

@@ -58,6 +58,9 @@ struct InputContext {
   RosterQuorum& quorum;
 };
 
+/// Throws UsageError if the fields of `input` are invalid or contradict each other.
+void check_stream_input(const StreamInput& input);
+
 /// Resume or start a transfer. They block, and throw UsageError or Error.
 std::unique_ptr<SendInput> open_dataset_input(const DatasetInput& input, const InputContext& context);
 std::unique_ptr<SendInput> open_rollback_input(const std::string& version, const InputContext& context);

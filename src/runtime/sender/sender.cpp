@@ -47,8 +47,19 @@ SendReport Sender::retire_dataset(const std::string& name) {
 }
 
 SendReport Sender::send_stream(const StreamInput& input) {
-  return implementation_->send_to_whole_roster(TransferKind::kStream, input.name,
-                                               std::bind_front(open_stream_input, input));
+  bool is_previous = false;
+  const auto open_input = [&](const InputContext& context) {
+    const std::optional<TransferRecord>& stored = context.store.get_transfer();
+    is_previous = input.ends_previous && stored && stored->outcome == TransferOutcome::kUnfinished &&
+                  !input.base.empty() && input.base != stored->identity.base;
+    return open_stream_input(
+        is_previous ? StreamInput{.name = input.name, .buffer_size = input.buffer_size, .only_ends = true} : input,
+        context);
+  };
+  check_stream_input(input);
+  SendReport report = implementation_->send_to_whole_roster(TransferKind::kStream, input.name, open_input);
+  if (!is_previous || report.result == SendResult::kFailed) return report;
+  return implementation_->send_to_whole_roster(TransferKind::kStream, input.name, open_input);
 }
 
 void Sender::stop() { implementation_->stop_event.set(); }

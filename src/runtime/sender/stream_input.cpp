@@ -69,18 +69,19 @@ class StreamSendInput final : public SendInput {
   StreamSendInput(const StreamInput& input, const StreamRequest& stream, const InputContext& context)
       : source_(adopt_transfer(open_stream_transfer(context.store, context.request, stream))),
         buffer_size_(input.buffer_size),
-        producer_(input.command.empty()
-                      ? nullptr
-                      : std::make_unique<ProducerProcess>(input.command,
-                                                          input.input_offset.value_or(source_.get_spooled_offset()))),
+        only_ends_(input.only_ends),
+        producer_(input.command.empty() ? nullptr
+                                        : std::make_unique<ProducerProcess>(
+                                              input.command, input.input_offset.value_or(source_.get_spooled_offset()),
+                                              get_transfer().identity.base)),
         reader_(context.loop, producer_ ? producer_->get_output_descriptor() : input.descriptor) {}
 
   TimePoint poll(TimePoint now) override {
     PollTimer timer(now);
     const ByteView pending_bytes = reader_.get_pending_bytes();
-    reader_.consume(pending_bytes.empty() ? 0 : source_.append(pending_bytes));
+    if (!only_ends_) reader_.consume(pending_bytes.empty() ? 0 : source_.append(pending_bytes));
     const bool may_end = !producer_ || check_producer(timer);
-    if (may_end && reader_.is_finished() && !std::exchange(has_input_ended_, true))
+    if ((only_ends_ || (may_end && reader_.is_finished())) && !std::exchange(has_input_ended_, true))
       finish_time_ = now + kEndOfFileDelay;
     if (timer.is_due(finish_time_)) {
       source_.finish();
@@ -114,6 +115,7 @@ class StreamSendInput final : public SendInput {
 
   StreamSource& source_;
   const uint64_t buffer_size_;
+  const bool only_ends_;
   std::unique_ptr<ProducerProcess> producer_;  ///< Null if the input is a descriptor.
   DescriptorReader reader_;
   std::optional<int> exit_code_;
@@ -124,16 +126,28 @@ class StreamSendInput final : public SendInput {
 
 }  // namespace
 
-std::unique_ptr<SendInput> open_stream_input(const StreamInput& input, const InputContext& context) {
+void check_stream_input(const StreamInput& input) {
   check_stream_base(input.base);
   if (input.starts_at_spooled_offset && input.command.empty()) {
     throw UsageError("--input-offset spooled needs a COMMAND that starts at $TREECAST_INPUT_OFFSET");
   }
-  const StreamRequest stream{input.buffer_size, input.input_offset, input.starts_at_spooled_offset, input.base};
+  if (input.only_ends && (!input.command.empty() || input.input_offset)) {
+    throw UsageError("--end reads no input, so it takes neither a COMMAND nor --input-offset");
+  }
+  if (input.ends_previous && (input.only_ends || input.takes_over || input.input_offset > 0)) {
+    throw UsageError(
+        "--end-previous may start a new stream, so it excludes --end, --take-over and an --input-offset above 0");
+  }
+}
+
+std::unique_ptr<SendInput> open_stream_input(const StreamInput& input, const InputContext& context) {
+  const StreamRequest stream{input.buffer_size, input.input_offset, input.starts_at_spooled_offset || input.only_ends,
+                             input.base};
   const std::optional<TransferRecord>& stored = context.store.get_transfer();
   if (input.takes_over) {
     take_stream_over(stream, context);
   } else if (!stored || stored->outcome != TransferOutcome::kUnfinished) {
+    if (input.only_ends) throw UsageError(fmt::format("--end: --state-dir holds no unfinished stream {}", input.name));
     record_earlier_stream(context);
   }
   auto result = std::make_unique<StreamSendInput>(input, stream, context);

@@ -142,9 +142,9 @@ std::shared_ptr<FrameSink> DiskReplicaStore::create_sink(const Announcement& ann
   const TransferIdentity& transfer = announcement.transfer;
   TREECAST_CHECK(is_valid_label(transfer.name));
   if (transfer.kind == TransferKind::kStream) {
-    return std::make_shared<StreamSink>(file_system_, options_.data_directory, transfer,
-                                        get_frame_verifier(announcement), options_.stream_spool_size,
-                                        options_.has_public_streams, announcement.take_overs);
+    return std::make_shared<StreamSink>(
+        file_system_, options_.data_directory, transfer, get_frame_verifier(announcement), options_.stream_spool_size,
+        options_.has_public_streams, announcement.take_overs, options_.stream_retention_size);
   }
   return std::make_shared<DatasetSink>(file_system_, options_.data_directory, transfer,
                                        get_frame_verifier(announcement), options_.kept_version_count,

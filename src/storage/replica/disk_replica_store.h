@@ -17,10 +17,11 @@ class DiskReplica;
 
 struct ReplicaStoreOptions {
   Path data_directory;
-  uint32_t kept_version_count = 2;              ///< Per dataset, the current version included. At least 1.
-  bool uses_hard_links = true;                  ///< See ReceiverOptions.
-  uint64_t stream_spool_size = 16'000'000'000;  ///< Per stream.
-  bool has_public_streams = false;              ///< See ReceiverOptions.
+  uint32_t kept_version_count = 2;                ///< Per dataset, the current version included. At least 1.
+  bool uses_hard_links = true;                    ///< See ReceiverOptions.
+  uint64_t stream_spool_size = 16'000'000'000;    ///< Per stream.
+  std::optional<uint64_t> stream_retention_size;  ///< --stream-retention.
+  bool has_public_streams = false;                ///< See ReceiverOptions.
 };
 
 /// A receiver's data directory. Used on the event loop only. The caller ensures that one process uses the directory.

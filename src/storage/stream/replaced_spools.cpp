@@ -36,13 +36,13 @@ uint64_t ReplacedSpools::get_size() const {
   return size;
 }
 
-bool ReplacedSpools::trim_read_segment() {
+bool ReplacedSpools::trim_segment(bool keeps_unread) {
   for (auto spool = spools_.begin(); spool != spools_.end(); ++spool) {
     const SpoolFiles& files = spool->files;
     std::list<Segment>& segments = spool->segments;
     if (!segments.empty()) {
       const Segment oldest = segments.front();
-      const std::unique_ptr<File> lock = files.lock_consumed_segment(oldest.begin, oldest.end);
+      const std::unique_ptr<File> lock = files.lock_consumed_segment(oldest.begin, oldest.end, keeps_unread);
       if (!lock && oldest.end > oldest.begin.log_offset) continue;
       segments.pop_front();
       if (!segments.empty() && !oldest.is_detached) {

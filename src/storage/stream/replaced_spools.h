@@ -7,14 +7,14 @@
 namespace treecast {
 
 /// The spools of a stream's earlier transfers at a receiver, and the detached segments of the current one. They share
-/// the capacity with the current spool, and their unread segments are never deleted. Blocks and throws Error.
+/// the capacity with the current spool. Blocks and throws Error.
 class ReplacedSpools {
  public:
   ReplacedSpools(const SpoolFiles& current, uint64_t capacity);
 
   uint64_t get_size() const;
-  /// Deletes the oldest segment of one spool, if it was read, and returns false if there is no such segment.
-  bool trim_read_segment();
+  /// Deletes the oldest segment of one spool, or returns false. See SpoolFiles::lock_consumed_segment().
+  bool trim_segment(bool keeps_unread);
 
  private:
   struct Segment {

@@ -98,8 +98,8 @@ void SpoolFiles::remove_mark(const Path& path) const {
   }
 }
 
-std::unique_ptr<File> SpoolFiles::lock_consumed_segment(LogPosition begin, Offset end) const {
-  if (!has_mark(get_read_mark_path(end))) return nullptr;
+std::unique_ptr<File> SpoolFiles::lock_consumed_segment(LogPosition begin, Offset end, bool keeps_unread) const {
+  if (keeps_unread && !has_mark(get_read_mark_path(end))) return nullptr;
   std::unique_ptr<File> file = file_system_.open_file(get_segment_path(begin), OpenMode::kWrite);
   return file->try_lock(LockMode::kExclusive) ? std::move(file) : nullptr;
 }

@@ -69,8 +69,9 @@ class SpoolFiles {
   bool has_mark(const Path& path) const;
   /// Leaves a directory that a reader has created at `path` in place, if it cannot be removed.
   void remove_mark(const Path& path) const;
-  /// Locks a segment for deletion. Returns nullptr if it is unread, or a reader is in it; see SegmentCursor.
-  std::unique_ptr<File> lock_consumed_segment(LogPosition begin, Offset end) const;
+  /// Locks a segment for deletion. Returns nullptr if a reader is in it (see SegmentCursor), or if it is unread and
+  /// `keeps_unread`.
+  std::unique_ptr<File> lock_consumed_segment(LogPosition begin, Offset end, bool keeps_unread) const;
 
  private:
   std::string format_file_name(std::string_view suffix) const;

@@ -28,7 +28,10 @@ SpoolReader::SpoolReader(FileSystem& file_system, const Path& data_directory, co
       name_(name),
       spool_directory_(get_spool_directory(data_directory, name)),
       offset_(options.offset),
-      options_(options) {}
+      options_(options) {
+  // Otherwise the bytes before the latest offset would stay unread, and fill the spool.
+  options_.marks_skipped_as_read |= options.start == SpoolStart::kLatest;
+}
 
 SpoolReadResult SpoolReader::read() {
   if (const auto result = read_appended()) return *result;

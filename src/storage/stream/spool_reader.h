@@ -43,6 +43,7 @@ class SpoolReader {
   std::optional<TransferId> get_transfer_id() const {
     return files_ ? std::optional(files_->get_transfer_id()) : std::nullopt;
   }
+  const std::vector<TakeOver>& get_take_overs() const { return take_overs_; }
   /// New data creates or modifies a file in this directory, which does not exist before the stream begins. An
   /// ejection or a cancellation does not, so also call read() periodically.
   const Path& get_watch_directory() const { return spool_directory_; }

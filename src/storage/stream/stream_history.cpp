@@ -8,10 +8,11 @@ StreamHistory StreamHistory::load(FileSystem& file_system, const Path& path) {
   return load_record<StreamHistory>(file_system, path).value_or(StreamHistory{});
 }
 
-void StreamHistory::record_transfer(FileSystem& file_system, const Path& path, const TransferIdentity& transfer) {
+void StreamHistory::record_transfer(FileSystem& file_system, const Path& path, const TransferIdentity& transfer,
+                                    uint64_t first_term) {
   StreamHistory history = load(file_system, path);
   if (std::ranges::count(history.entries, transfer.id, &Entry::transfer_id) > 0) return;
-  history.entries.push_back({transfer.id, transfer.base, transfer.name_reuse});
+  history.entries.push_back({transfer.id, transfer.base, transfer.name_reuse, first_term});
   create_directories(file_system, path.parent_path());
   save_record(file_system, path, history);
 }

@@ -28,11 +28,13 @@ void create_streams_directory(FileSystem& file_system, const Path& path) {
 }  // namespace
 
 StreamSink::StreamSink(FileSystem& file_system, const Path& data_directory, const TransferIdentity& transfer,
-                       const Verifier& verifier, uint64_t capacity, bool is_public, std::vector<TakeOver> take_overs)
+                       const Verifier& verifier, uint64_t capacity, bool is_public, std::vector<TakeOver> take_overs,
+                       std::optional<uint64_t> retention_size)
     : file_system_(file_system),
       transfer_(transfer),
       take_overs_(std::move(take_overs)),
       capacity_(capacity),
+      retention_size_(retention_size),
       is_public_(is_public),
       verifier_(verifier),
       spool_({file_system, get_spool_directory(data_directory, transfer.name), transfer.id}, transfer.log_begin,
@@ -71,7 +73,7 @@ StoredLog StreamSink::open() {
 
 void StreamSink::record_history() const {
   const Path& directory = spool_.get_files().get_directory();
-  StreamHistory::record_transfer(file_system_, get_history_path(directory), transfer_);
+  StreamHistory::record_transfer(file_system_, get_history_path(directory), transfer_, get_latest_term(take_overs_));
   // Release 0.1.0 kept no history.
   for (const SpoolFiles& files : list_spools(file_system_, directory)) {
     StreamHistory::record_transfer(file_system_, get_history_path(directory), {.id = files.get_transfer_id()});
@@ -213,15 +215,18 @@ FrameSink::WriteResult StreamSink::trim_to_capacity(Offset end, Offset release_o
   const std::deque<LogPosition>& segments = spool_.get_segments();
   const SpoolFiles& files = spool_.get_files();
   WriteResult result;
-  while (replaced_spools_->get_size() + (end - segments.front().log_offset) > capacity_) {
+  const auto get_size = [&] { return replaced_spools_->get_size() + (end - segments.front().log_offset); };
+  const bool keeps_unread = !retention_size_;
+  while (get_size() > std::min(capacity_, retention_size_.value_or(capacity_))) {
     unread_replaced_size_ = 0;
-    if (replaced_spools_->trim_read_segment()) continue;
+    if (replaced_spools_->trim_segment(keeps_unread)) continue;
     unread_replaced_size_ = replaced_spools_->get_size();
     // The last segment is always writable, so that a frame larger than the capacity cannot block the stream.
     if (segments.size() == 1) break;
     const Offset segment_end = segments[1].log_offset;
     const bool is_released = segment_end <= release_offset;
-    const auto lock = is_released ? files.lock_consumed_segment(segments.front(), segment_end) : nullptr;
+    const auto lock = is_released ? files.lock_consumed_segment(segments.front(), segment_end, keeps_unread) : nullptr;
+    if (!lock && get_size() <= capacity_) break;
     result.is_unread = is_released && !lock;
     result.is_written = lock != nullptr;
     if (!result.is_written) break;

@@ -12,9 +12,10 @@ namespace treecast {
 class StreamSink final : public FrameSink {
  public:
   /// Unless `is_public`, users outside the group of the spool directory can neither read the stream nor create marks.
+  /// Beyond `retention_size`, unread segments are trimmed too.
   StreamSink(FileSystem& file_system, const Path& data_directory, const TransferIdentity& transfer,
-             const Verifier& verifier, uint64_t capacity, bool is_public = false,
-             std::vector<TakeOver> take_overs = {});
+             const Verifier& verifier, uint64_t capacity, bool is_public = false, std::vector<TakeOver> take_overs = {},
+             std::optional<uint64_t> retention_size = std::nullopt);
 
   StoredLog open() override;
   WriteResult write(const FrameHeader& header, std::span<const ByteView> pieces, Offset release_offset) override;
@@ -49,6 +50,7 @@ class StreamSink final : public FrameSink {
   const TransferIdentity transfer_;
   const std::vector<TakeOver> take_overs_;
   const uint64_t capacity_;
+  const std::optional<uint64_t> retention_size_;
   const bool is_public_;
   const Verifier verifier_;
   Spool spool_;

@@ -111,7 +111,8 @@ Path get_sender_history_path(const SenderStore& state) {
 void StreamRequest::check_base_of(const TransferIdentity& transfer) const {
   if (base.empty() || base == transfer.base) return;
   throw UsageError(
-      fmt::format("the unfinished stream {:?} has the base {:?}, not --base {}", transfer.name, transfer.base, base));
+      fmt::format("the unfinished stream {:?} has the base {:?}, not --base {}; --end-previous ends it first",
+                  transfer.name, transfer.base, base));
 }
 
 void record_stream(const SenderStore& state, const TransferIdentity& transfer) {

@@ -1,0 +1,14 @@
+# One fetcher for rosters, stream ranges and frame files
+
+Three transports copied a byte range from one node, with five message types and three retransmission schemes.
+
+| Question | Option | Result |
+| --- | --- | --- |
+| What carries the bytes? | Control messages | Not built. They get no back-pressure from the socket and no GSO, and 50,000 simulated members would need about 67 million of them |
+| | **Data packets under a random tag (chosen)** | What the roster already used |
+| How do replies find their fetcher? | Each owner forwards them | Six owners, on senders and receivers |
+| | **Fetchers register their tag with the node (chosen)** | One call in the runtime and one in the simulator |
+| Who gets an answer? | Any source address | A replayed query would direct 64 packets at a third party |
+| | **Roster addresses at once, others after a cookie (chosen)** | One more round trip for a sender |
+
+Two queries are outstanding, of up to 64 packets each. The gain in speed was not measured.
