@@ -41,12 +41,11 @@ Node::Node(Network& network, Domain& domain, Processor& processor, std::string n
 void Node::kill() {
   process_.reset();
   ++kill_count_;
-  for (const TransferId group : std::exchange(groups_, {})) network_.change_membership(get_index(), group, -1);
+  for (const auto& [group, is_paused] : std::exchange(groups_, {})) network_.change_membership(get_index(), group, -1);
   deadline_ = kInfiniteFuture;
   is_paused_ = is_send_blocked_ = false;
   deferred_callbacks_.clear();
-  received_batches_.clear();
-  buffered_byte_count_ = overflow_count_ = 0;
+  unicast_socket_ = group_socket_ = {};
 }
 
 void Node::resume() {
@@ -123,20 +122,27 @@ void Node::handle_timer() {
 void Node::run_turn() {
   is_turn_queued_ = false;
   if (!process_ || is_paused_) return;
-  const bool drains_socket = !processor_.is_modelled() || get_virtual_time() - turn_end_time_ > kDrainThreshold;
+  const bool reads_all = !processor_.is_modelled() || get_virtual_time() - turn_end_time_ > kDrainThreshold;
+  if (!is_group_paused()) read_socket(group_socket_, reads_all);
+  read_socket(unicast_socket_, reads_all);
+  poll_process();
+  if (unicast_socket_.size > 0 || (group_socket_.size > 0 && !is_group_paused())) set_deadline(turn_end_time_);
+}
+
+void Node::read_socket(Socket& socket, bool reads_all) {
   // Without a CPU model, only a pause delays reading.
   const TimePoint read_time = processor_.is_modelled() ? get_local_time() : local_resume_time_;
-  for (; !received_batches_.empty(); received_batches_.pop_front()) {
-    if (!drains_socket && turn_cost_ > processor_.get_slice_cost()) break;
-    const auto& [batch, metadata] = received_batches_.front();
+  const Duration max_cost = turn_cost_ + processor_.get_slice_cost();
+  while (!socket.batches.empty() && (reads_all || turn_cost_ <= max_cost)) {
+    const auto [batch, arrival_time] = std::move(socket.batches.front());
+    socket.batches.pop_front();
     const uint64_t wire_size = batch.get_wire_sizes().get_prefix_size(batch.count);
-    buffered_byte_count_ -= wire_size;
+    socket.size -= wire_size;
     turn_cost_ += processor_.get_options().receive_cost.compute_duration(wire_size, batch.count);
-    dispatch_batch(batch,
-                   options_.has_kernel_timestamps ? metadata.arrival_time : std::max(metadata.arrival_time, read_time));
+    environment_.input_delay = std::max(read_time, arrival_time) - arrival_time;
+    dispatch_batch(batch, arrival_time + environment_.input_delay);
   }
-  poll_process();
-  if (!received_batches_.empty()) set_deadline(turn_end_time_);
+  socket.is_draining &= !socket.batches.empty();
 }
 
 void Node::poll_process() {
@@ -153,21 +159,22 @@ void Node::poll_process() {
 
 void Node::receive_batch(const PacketBatch& batch) {
   if (!process_) return;
-  if (!is_paused_) request_poll();
+  const bool is_group = batch.transmission->scope != Destination::Scope::kUnicast;
+  Socket& socket = is_group ? group_socket_ : unicast_socket_;
+  const bool is_paused = is_paused_ || (is_group && is_group_paused());
+  if (!is_paused) request_poll();
   PacketBatch accepted = batch;
-  if (is_paused_ || processor_.is_modelled()) {
+  if (is_paused || processor_.is_modelled()) {
     // Linux accepts a datagram while the buffer is not full, whatever its size.
-    const uint64_t free_size = Range{buffered_byte_count_, options_.receive_buffer_size}.size();
+    const uint64_t free_size = socket.is_draining ? 0 : Range{socket.size, options_.receive_buffer_size}.size();
     const uint32_t packet_size = batch.transmission->wire_sizes.packet_size;
     accepted.count = std::min<uint64_t>(batch.count, (free_size + packet_size - 1) / packet_size);
   }
-  const uint32_t dropped_count = batch.count - accepted.count;
-  if (accepted.count > 0) {
-    buffered_byte_count_ += accepted.get_wire_sizes().get_prefix_size(accepted.count);
-    received_batches_.push_back({std::move(accepted), {get_local_time(), overflow_count_}});
-  }
-  overflow_count_ += dropped_count;
-  counters_.socket_overflow_packets += dropped_count;
+  counters_.socket_overflow_packets += batch.count - accepted.count;
+  socket.is_draining |= is_group && accepted.count < batch.count;
+  if (accepted.count == 0) return;
+  socket.size += accepted.get_wire_sizes().get_prefix_size(accepted.count);
+  socket.batches.push_back({std::move(accepted), get_local_time()});
 }
 
 void Node::dispatch_batch(const PacketBatch& batch, TimePoint local_time) {
@@ -272,13 +279,28 @@ void Node::remove_departed_sends() {
 }
 
 void Node::join_group(const Channel& channel) {
-  TREECAST_CHECK(groups_.insert(channel.id).second);
+  TREECAST_CHECK(groups_.try_emplace(channel.id).second);
   network_.change_membership(get_index(), channel.id, 1);
 }
 
 void Node::leave_group(const Channel& channel) {
   TREECAST_CHECK(groups_.erase(channel.id) == 1);
+  if (groups_.empty()) group_socket_ = {};
   network_.change_membership(get_index(), channel.id, -1);
+}
+
+void Node::set_group_paused(const Channel& channel, bool is_paused) {
+  groups_.at(channel.id) = is_paused;
+  local_resume_time_ = get_local_time();
+}
+
+TimePoint Node::get_group_backlog_time(const Channel& channel) const {
+  const bool has_backlog = !group_socket_.batches.empty() && groups_.contains(channel.id);
+  return has_backlog ? group_socket_.batches.front().arrival_time : kInfiniteFuture;
+}
+
+bool Node::is_group_paused() const {
+  return !groups_.empty() && std::ranges::all_of(groups_, [](const auto& entry) { return entry.second; });
 }
 
 }  // namespace treecast::sim

@@ -23,10 +23,7 @@ class Process {
 struct NodeOptions {
   /// Data packets carry bytes, and messages pass through encode() and decode().
   bool has_real_payloads = false;
-  /// Processes get each packet with its arrival time, as from SO_TIMESTAMPNS, instead of the time at which they read
-  /// it. Off because the runtime reads the clock itself. See journal/simulator-score.md.
-  bool has_kernel_timestamps = false;
-  /// In wire bytes. On a host without a CPU model, it limits only a paused process.
+  /// Of each socket, in wire bytes. On a host without a CPU model, it limits only a paused process or group.
   uint64_t receive_buffer_size = 4 * kMiB;
   uint64_t send_buffer_size = 4 * kMiB;  ///< send_data() fails while the host's uplink queues more of the node's bytes.
   Duration wakeup_latency = 20us;        ///< From a datagram or a completion to the poll that follows it.
@@ -52,12 +49,7 @@ struct NodeCounters {
   std::array<uint64_t, std::variant_size_v<MessageBody>> messages_sent{};  ///< By index in MessageBody.
 };
 
-struct PacketMetadata {
-  TimePoint arrival_time;       ///< On the node's clock, as from SO_TIMESTAMPNS.
-  uint64_t overflow_count = 0;  ///< Packets that the socket had dropped by then, as from SO_RXQ_OVFL.
-};
-
-/// A socket, a clock and an event loop, for one process at a time.
+/// Two sockets, a clock and an event loop, for one process at a time.
 class Node final : private Transport {
  public:
   Node(Network& network, Domain& domain, Processor& processor, std::string name, const Address& address,
@@ -106,8 +98,6 @@ class Node final : private Transport {
   void charge_allocation(uint64_t size) {
     turn_cost_ += processor_.get_options().allocation_cost.compute_duration(size, 1);
   }
-  /// What the kernel reports with the packets that the process is handling. Valid during its handle_*() calls.
-  const PacketMetadata& get_packet_metadata() const { return received_batches_.front().metadata; }
   Processor& get_processor() { return processor_; }
   Environment& get_environment() { return environment_; }
   Random& get_random() { return *random_; }
@@ -116,7 +106,12 @@ class Node final : private Transport {
  private:
   struct ReceivedBatch {
     PacketBatch batch;
-    PacketMetadata metadata;
+    TimePoint arrival_time;  ///< On the node's clock.
+  };
+  struct Socket {
+    std::deque<ReceivedBatch> batches;
+    uint64_t size = 0;
+    bool is_draining = false;  ///< See GroupSockets.
   };
 
   /// Bytes of this node in the queue of its host's uplink.
@@ -130,6 +125,9 @@ class Node final : private Transport {
                  LogReader& log) override;
   void join_group(const Channel& channel) override;
   void leave_group(const Channel& channel) override;
+  void set_group_paused(const Channel& channel, bool is_paused) override;
+  TimePoint get_group_backlog_time(const Channel& channel) const override;
+  bool is_group_paused() const;
 
   void send_transmission(const Destination& destination, std::shared_ptr<Transmission> transmission);
   void remove_departed_sends();
@@ -139,8 +137,9 @@ class Node final : private Transport {
   void request_poll();
   void set_deadline(TimePoint deadline);
   void handle_timer();
-  /// One turn of the event loop: reads the socket, then polls.
+  /// One turn of the event loop: reads the sockets, then polls.
   void run_turn();
+  void read_socket(Socket& socket, bool reads_all);
   void poll_process();
 
   Network& network_;
@@ -165,16 +164,15 @@ class Node final : private Transport {
   TimePoint turn_end_time_;
   Duration scheduling_delay_{};  ///< Of the next wake-up.
   TimePoint local_resume_time_;  ///< The end of the last pause.
-  std::deque<ReceivedBatch> received_batches_;
-  uint64_t overflow_count_ = 0;  ///< Of the current process's socket.
-  std::set<TransferId> groups_;
+  Socket unicast_socket_;
+  Socket group_socket_;
+  std::map<TransferId, bool> groups_;  ///< Whether each joined group is paused.
   Policer group_policer_;
   bool is_paused_ = false;
   bool is_send_blocked_ = false;
   std::deque<QueuedSend> queued_sends_;
   uint64_t queued_send_size_ = 0;
   std::vector<Callback> deferred_callbacks_;
-  uint64_t buffered_byte_count_ = 0;
 };
 
 }  // namespace treecast::sim

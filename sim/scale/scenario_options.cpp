@@ -94,8 +94,6 @@ void add_host_options(CLI::App& command, NodeOptions& node, VirtualDisk& disk) {
       "Delay from a packet to the next poll (20us)");
   add_parsed(command, "--coalesce", node.coalescing_interval, parse_duration,
              "Time for which a node collects packets before it polls (0s)");
-  command.add_flag("--kernel-timestamps", node.has_kernel_timestamps,
-                   "Pass each packet's arrival time to the protocol");
   add_parsed(command, "--clock-drift", node.max_clock_drift, parse_percentage, "Largest clock drift (0.005%)");
 }
 

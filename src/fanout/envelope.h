@@ -20,8 +20,9 @@ struct FanoutHello {
   uint64_t token = 0;
   bool is_wildcard = false;  ///< The endpoint listens on all addresses, so only its port identifies it.
   std::vector<TransferId> groups;
+  uint16_t group_port = 0;  ///< Receives the packets of `groups`, at the IP address that sent this envelope.
 
-  void visit_fields(auto& visit) { visit(Fixed{token}, is_wildcard, groups); }
+  void visit_fields(auto& visit) { visit(Fixed{token}, is_wildcard, groups, Fixed{group_port}); }
 };
 
 /// The reply to each FanoutHello.

@@ -50,7 +50,8 @@ FanoutClient::FanoutClient(const Address& daemon_address, const Address& local_a
   send_hello();
 }
 
-void FanoutClient::join_group(TransferId group) {
+void FanoutClient::join_group(TransferId group, uint16_t port) {
+  hello_.group_port = port;
   std::erase(hello_.groups, group);
   hello_.groups.push_back(group);
   send_hello();

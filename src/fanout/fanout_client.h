@@ -12,7 +12,7 @@ class FanoutClient final : public OverlayClient {
   /// Throws UsageError unless the daemon is on this machine and reachable from `local_address`.
   FanoutClient(const Address& daemon_address, const Address& local_address, SendQueue& send_queue);
 
-  void join_group(TransferId group) override;
+  void join_group(TransferId group, uint16_t port) override;
   void leave_group(TransferId group) override;
   TimePoint poll(TimePoint now) override;
   /// Unset until the daemon replies or has failed to for 5 s.

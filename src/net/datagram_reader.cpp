@@ -5,7 +5,6 @@
 #include <cstring>
 #include <utility>
 
-#include "base/time.h"
 #include "net/socket_address.h"
 
 namespace treecast {
@@ -16,17 +15,18 @@ constexpr size_t kBufferSize = 64 * kKiB;
 /// The caller answers no peer while it reads.
 constexpr Duration kMaxReadTime = 20ms;
 
-/// What a msghdr points to: the source, the buffer, and the GRO segment size and overflow count.
+/// What a msghdr points to: the source, the buffer, and the GRO segment size, overflow count and arrival time.
 struct MessageStorage {
   SocketAddress source;
   iovec buffer;
-  alignas(cmsghdr) std::array<uint8_t, 2 * CMSG_SPACE(sizeof(uint32_t))> control;
+  alignas(cmsghdr) std::array<uint8_t, 2 * CMSG_SPACE(sizeof(uint32_t)) + CMSG_SPACE(sizeof(timespec))> control;
 };
 
-std::optional<uint32_t> find_control_value(msghdr& message, int level, int type) {
+template <typename Value = uint32_t>
+std::optional<Value> find_control_value(msghdr& message, int level, int type) {
   for (cmsghdr* header = CMSG_FIRSTHDR(&message); header; header = CMSG_NXTHDR(&message, header)) {
     if (header->cmsg_level != level || header->cmsg_type != type) continue;
-    uint32_t value = 0;
+    Value value{};
     std::memcpy(&value, CMSG_DATA(header), sizeof value);
     return value;
   }
@@ -37,13 +37,15 @@ std::optional<uint32_t> find_control_value(msghdr& message, int level, int type)
 
 DatagramReader::DatagramReader() : buffers_(std::make_unique_for_overwrite<uint8_t[]>(kBufferCount * kBufferSize)) {}
 
-void DatagramReader::read_datagrams(UdpSocket& socket, const DatagramHandler& handler, int max_count) {
+std::optional<TimePoint> DatagramReader::read_datagrams(UdpSocket& socket, const DatagramHandler& handler,
+                                                        int max_count) {
   const TimePoint end_time = TimePoint::clock::now() + kMaxReadTime;
   for (int count = 0; count < max_count; count += kBufferCount) {
-    if (!read_batch(socket, handler)) return;
+    if (!read_batch(socket, handler)) return std::nullopt;
     if (TimePoint::clock::now() > end_time) break;
   }
   has_unread_datagrams_ = true;
+  return arrival_time_;
 }
 
 bool DatagramReader::read_batch(UdpSocket& socket, const DatagramHandler& handler) {
@@ -65,6 +67,8 @@ bool DatagramReader::read_batch(UdpSocket& socket, const DatagramHandler& handle
   // An ICMP error can enter the error queue just after UdpSocket has turned IP_RECVERR off. epoll reports it until
   // read.
   if (message_count < 0) recv(socket.get_descriptor(), nullptr, 0, MSG_ERRQUEUE);
+  const TimePoint now = TimePoint::clock::now();
+  const Duration system_time = std::chrono::system_clock::now().time_since_epoch();
   for (int index = 0; index < message_count; ++index) {
     msghdr& message = messages[index].msg_hdr;
     if (const auto overflow_count = find_control_value(message, SOL_SOCKET, SO_RXQ_OVFL)) {
@@ -74,6 +78,8 @@ bool DatagramReader::read_batch(UdpSocket& socket, const DatagramHandler& handle
       ++socket.counters_.truncated_datagrams;
       continue;
     }
+    const auto stamp = find_control_value<timespec>(message, SOL_SOCKET, SCM_TIMESTAMPNS);
+    arrival_time_ = stamp ? std::min(now, now - system_time + stamp->tv_sec * 1s + stamp->tv_nsec * 1ns) : now;
     const MutableByteView batch(&buffers_[index * kBufferSize], messages[index].msg_len);
     const uint32_t segment_size = find_control_value(message, IPPROTO_UDP, UDP_GRO).value_or(kBufferSize);
     dispatch_segments(storage[index].source.to_address(), batch, segment_size, handler);

@@ -33,12 +33,12 @@ Endpoint::Endpoint(EventLoop& loop, const EndpointOptions& options, OverlayFacto
       monitor_(loop, [this] { handle_network_change(); }),
       socket_({.address = options.listen_address, .on_send_error = post_to_loop(loop, on_send_error)}, counters_),
       send_queue_(socket_),
-      memberships_(loop, counters_, [this](UdpSocket& socket) { reader_.read_datagrams(socket, handler_); }) {
+      group_sockets_(loop, counters_, std::bind_front(&Endpoint::read_socket, this)) {
   if (!interface_name_.empty()) get_interface_index(interface_name_);
   if (options.fanout_address) {
     fanout_ = create_overlay(*options.fanout_address, socket_.get_local_address(), send_queue_);
   }
-  loop_.watch_descriptor(socket_.get_descriptor(), [this] { read_unicast_socket(); });
+  loop_.watch_descriptor(socket_.get_descriptor(), [this] { read_socket(socket_); });
 }
 
 Endpoint::~Endpoint() {
@@ -91,7 +91,8 @@ TimePoint Endpoint::flush(TimePoint now) {
 
 void Endpoint::join_group(const Channel& channel) {
   const Group& group = channel.group;
-  if (group.kind == GroupKind::kFanout && fanout_) fanout_->join_group(channel.id);
+  if (group.kind == GroupKind::kFanout && fanout_)
+    fanout_->join_group(channel.id, group_sockets_.join_group(channel.id, {Address{socket_.get_local_address().ip}}));
   if (!group.is_ip_multicast()) return;
   joined_groups_[channel.id] = channel;
   join_ip_group(channel);
@@ -101,14 +102,14 @@ void Endpoint::join_ip_group(const Channel& channel) {
   const Group& group = channel.group;
   const Address& local_address = socket_.get_local_address();
   if (is_wildcard_address(local_address) && local_address.port == group.address.port) socket_.share_port_with_groups();
-  MulticastChannel membership{.group = group.address, .interface_index = select_interface(channel)};
+  GroupAddress membership{.address = group.address, .interface_index = select_interface(channel)};
   if (group.kind == GroupKind::kSourceSpecificMulticast) membership.source = Address{channel.sender_address.ip};
-  memberships_.join_channel(channel.id, membership);
+  group_sockets_.join_group(channel.id, membership);
 }
 
 void Endpoint::leave_group(const Channel& channel) {
   if (fanout_) fanout_->leave_group(channel.id);
-  memberships_.leave_channel(channel.id);
+  group_sockets_.leave_group(channel.id);
   joined_groups_.erase(channel.id);
 }
 
@@ -117,7 +118,7 @@ void Endpoint::change_address(const Address& address) {
   send_queue_.flush_and_wait();
   loop_.unwatch_descriptor(socket_.get_descriptor());
   socket_.rebind(address);
-  loop_.watch_descriptor(socket_.get_descriptor(), [this] { read_unicast_socket(); });
+  loop_.watch_descriptor(socket_.get_descriptor(), [this] { read_socket(socket_); });
   handle_network_change();
 }
 
@@ -175,9 +176,9 @@ void Endpoint::send_deferred_messages() {
   }
 }
 
-void Endpoint::read_unicast_socket() {
-  reader_.read_datagrams(socket_, [this](const Address& source, MutableByteView datagram) {
-    silent_peer_sender_.record_arrival(source);
+std::optional<TimePoint> Endpoint::read_socket(UdpSocket& socket) {
+  return reader_.read_datagrams(socket, [&](const Address& source, MutableByteView datagram) {
+    if (&socket == &socket_) silent_peer_sender_.record_arrival(source);
     if (!fanout_) return handler_(source, datagram);
     fanout_->handle_datagram(source, datagram, handler_);
     send_deferred_messages();

@@ -6,7 +6,7 @@
 
 #include "net/datagram_reader.h"
 #include "net/event_loop.h"
-#include "net/multicast_memberships.h"
+#include "net/group_sockets.h"
 #include "net/network_monitor.h"
 #include "net/overlay_client.h"
 #include "net/silent_peer_sender.h"
@@ -50,12 +50,16 @@ class Endpoint {
   TimePoint flush(TimePoint now);
   /// True if a socket was not read to its end since the last call.
   bool take_unread_flag() { return reader_.take_unread_flag(); }
+  /// See DatagramReader.
+  TimePoint get_arrival_time() const { return reader_.get_arrival_time(); }
 
   /// Does nothing if the channel's kind of group is not available here. Throws Error if the kernel refuses.
   /// The group is joined again whenever another interface leads to it, also after a refusal.
   void join_group(const Channel& channel);
   /// Does nothing unless the transfer's group was joined.
   void leave_group(const Channel& channel);
+  /// Its subscribers are the channels' ids.
+  GroupSockets& get_group_sockets() { return group_sockets_; }
 
   /// Moves the unicast socket to `address`, unless it has a wildcard address. Throws Error.
   void change_address(const Address& address);
@@ -79,7 +83,7 @@ class Endpoint {
   SendOptions prepare_direct_send(const Destination& destination);
   uint32_t select_interface(const Channel& channel) const;
   void send_deferred_messages();
-  void read_unicast_socket();
+  std::optional<TimePoint> read_socket(UdpSocket& socket);
   void join_ip_group(const Channel& channel);
   void handle_network_change();
 
@@ -92,7 +96,7 @@ class Endpoint {
   SendQueue send_queue_;
   SilentPeerSender silent_peer_sender_{socket_};
   DatagramReader reader_;
-  MulticastMemberships memberships_;
+  GroupSockets group_sockets_;
   std::unique_ptr<OverlayClient> fanout_;
   std::optional<Address> multicast_route_target_;   ///< The sender address that selected the outgoing interface.
   std::vector<DeferredMessage> deferred_messages_;  ///< Held until the daemon says whether it carries unicast.

@@ -11,7 +11,8 @@ class OverlayClient {
  public:
   virtual ~OverlayClient() = default;
 
-  virtual void join_group(TransferId group) = 0;
+  /// The packets of all groups then arrive at the local `port`.
+  virtual void join_group(TransferId group, uint16_t port) = 0;
   virtual void leave_group(TransferId group) = 0;
   /// Queues the periodic messages that are due, and returns the time of the next.
   virtual TimePoint poll(TimePoint now) = 0;

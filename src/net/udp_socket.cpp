@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/filter.h>
+#include <linux/sock_diag.h>
 #include <netinet/udp.h>
 #include <unistd.h>
 
@@ -40,6 +41,7 @@ void configure_socket(int descriptor, const SocketOptions& options) {
   set_option(descriptor, SOL_SOCKET, SO_REUSEPORT, int{options.reuses_port || is_multicast_address(options.address)},
              "SO_REUSEPORT");
   set_option(descriptor, SOL_SOCKET, SO_RXQ_OVFL, 1, "SO_RXQ_OVFL");
+  set_option(descriptor, SOL_SOCKET, SO_TIMESTAMPNS, 1, "SO_TIMESTAMPNS");
   set_option_if_supported(descriptor, IPPROTO_UDP, UDP_GRO, 1, "UDP_GRO");
 
   // The PROBE mode sets don't-fragment and ignores the cached path MTU, which the protocol measures for itself.
@@ -238,6 +240,17 @@ void UdpSocket::set_multicast_interface(uint32_t interface_index) {
 // The kernel doubles a requested size, to allow for its own bookkeeping.
 uint32_t UdpSocket::get_receive_buffer_size() const {
   return get_socket_option(get_descriptor(), SOL_SOCKET, SO_RCVBUF) / 2;
+}
+
+void UdpSocket::set_receive_buffer_size(uint32_t size) {
+  request_buffer_size(get_descriptor(), SO_RCVBUFFORCE, SO_RCVBUF, size);
+}
+
+ReceiveQueue UdpSocket::get_receive_queue() const {
+  std::array<uint32_t, SK_MEMINFO_VARS> values{};
+  socklen_t size = sizeof values;
+  check_system_call(getsockopt(get_descriptor(), SOL_SOCKET, SO_MEMINFO, values.data(), &size), "SO_MEMINFO");
+  return {values[SK_MEMINFO_RMEM_ALLOC], values[SK_MEMINFO_DROPS]};
 }
 
 }  // namespace treecast

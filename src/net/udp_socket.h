@@ -63,6 +63,11 @@ struct SocketOptions {
   SendErrorHandler on_send_error;
 };
 
+struct ReceiveQueue {
+  uint32_t size = 0;        ///< Includes the kernel's overhead.
+  uint32_t drop_count = 0;  ///< Since the socket was opened.
+};
+
 /// A bound, non-blocking UDP socket with GRO enabled. DatagramReader reads from it.
 class UdpSocket {
  public:
@@ -91,6 +96,9 @@ class UdpSocket {
   const Address& get_local_address() const { return local_address_; }
   /// The size that the kernel granted, in the units of SocketOptions.
   uint32_t get_receive_buffer_size() const;
+  /// Keeps the queued datagrams. The kernel drops new ones while those exceed `size`.
+  void set_receive_buffer_size(uint32_t size);
+  ReceiveQueue get_receive_queue() const;
 
  private:
   friend class DatagramReader;

@@ -22,6 +22,7 @@ struct Environment {
   ObjectRouter object_router;
   std::optional<uint64_t> cookie_secret;       ///< See ObjectCookie.
   std::optional<std::string> network_failure;  ///< Set while this host's own link or address is unusable.
+  Duration input_delay{};  ///< How long the packet that is being handled, or was handled last, waited in its socket.
 };
 
 }  // namespace treecast

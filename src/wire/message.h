@@ -116,7 +116,7 @@ struct SenderState {
 
 /// What a node can do for a child, in one stripe.
 struct HeadState {
-  /// The node can serve all of the stripe in this log range: the one of its cursors that is nearest to the child's.
+  /// The node can serve the stripe in this log range, from the child's needed_offset on if that lies within it.
   Range available;
   Offset leading_end = 0;    ///< One past the highest offset that it holds at that cursor, in any stripe.
   bool is_attached = false;  ///< The node's reports have a working path to the sender.
@@ -197,9 +197,11 @@ struct Beacon {
   uint32_t active_stripes = 0;   ///< Bit mask of the stripes that it does send.
   Offset sent_end = 0;
   uint64_t sent_byte_count = 0;  ///< Payload sent to the group, by which members notice that none arrives.
+  Offset frame_begin = 0;        ///< See SenderState.
 
   void visit_fields(auto& visit) {
-    visit(generation, path_tag, Fixed{timestamp}, offered_stripes, active_stripes, sent_end, sent_byte_count);
+    visit(generation, path_tag, Fixed{timestamp}, offered_stripes, active_stripes, sent_end, sent_byte_count,
+          frame_begin);
   }
 };
 

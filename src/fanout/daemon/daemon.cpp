@@ -159,7 +159,7 @@ bool FanoutDaemon::handle_datagram(TimePoint now, const Address& source, Mutable
 
 bool FanoutDaemon::handle_hello(TimePoint now, const Address& source, const FanoutHello& hello) {
   if (hello.groups.size() > kMaxGroupCount) return false;
-  const LocalEndpoint* const endpoint = endpoints_.register_endpoint(now, source, hello.is_wildcard);
+  const LocalEndpoint* const endpoint = endpoints_.register_endpoint(now, source, hello);
   if (!endpoint) return false;
   if (endpoint->node != tree_.sender_node) set_groups(endpoint->node, hello.groups);
   outputs_.add_output(make_control_output(source, FanoutWelcome{hello.token, carries_unicast_}));
@@ -202,7 +202,7 @@ TimePoint FanoutDaemon::grant_credits(TimePoint now) {
 
 void FanoutDaemon::deliver_packets(NodeIndex node, const SharedBatch& batch, PacketMask mask) {
   const bool is_unicast = batch->route.scope == FanoutScope::kUnicast;
-  outputs_.add_output({is_unicast ? batch->route.destination : endpoints_.get_socket_address(node), batch, mask});
+  outputs_.add_output({is_unicast ? batch->route.destination : endpoints_.get_group_address(node), batch, mask});
 }
 
 void FanoutDaemon::set_groups(NodeIndex node, const std::vector<TransferId>& groups) {

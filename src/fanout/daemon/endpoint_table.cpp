@@ -12,7 +12,10 @@ constexpr size_t kMaxSenderCount = 4096;
 
 EndpointTable::EndpointTable(const Roster& roster, const LinkTree& tree, const std::vector<MemberIndex>& local_members,
                              const Address& machine_address)
-    : sender_node_(tree.sender_node), machine_address_(machine_address), socket_addresses_by_node_(tree.nodes.size()) {
+    : sender_node_(tree.sender_node),
+      machine_address_(machine_address),
+      socket_addresses_by_node_(tree.nodes.size()),
+      group_ports_by_node_(tree.nodes.size()) {
   for (const MemberIndex member : local_members) {
     const Address& address = roster.members[member].address;
     member_nodes_.emplace(address, tree.member_nodes[member]);
@@ -20,13 +23,15 @@ EndpointTable::EndpointTable(const Roster& roster, const LinkTree& tree, const s
   }
 }
 
-const LocalEndpoint* EndpointTable::register_endpoint(TimePoint now, const Address& socket_address, bool is_wildcard) {
+const LocalEndpoint* EndpointTable::register_endpoint(TimePoint now, const Address& socket_address,
+                                                      const FanoutHello& hello) {
   const bool is_full = endpoints_.size() >= member_nodes_.size() + kMaxSenderCount;
   if (!endpoints_.contains(socket_address) && (is_full || !is_local_address(socket_address))) return nullptr;
-  LocalEndpoint& endpoint = endpoints_[socket_address] = identify_endpoint(socket_address, is_wildcard);
+  LocalEndpoint& endpoint = endpoints_[socket_address] = identify_endpoint(socket_address, hello.is_wildcard);
   endpoint.last_hello_time = now;
   socket_addresses_[endpoint.public_address] = socket_address;
   socket_addresses_by_node_[endpoint.node] = socket_address;
+  group_ports_by_node_[endpoint.node] = hello.group_port;
   return &endpoint;
 }
 

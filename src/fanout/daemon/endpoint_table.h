@@ -5,6 +5,7 @@
 #include "base/address_hash.h"
 #include "base/time.h"
 #include "fanout/daemon/link_tree.h"
+#include "fanout/envelope.h"
 
 namespace treecast {
 
@@ -24,14 +25,16 @@ class EndpointTable {
                 const Address& machine_address);
 
   /// Adds or refreshes an endpoint. Returns null if it is on another machine, or if the table is full.
-  const LocalEndpoint* register_endpoint(TimePoint now, const Address& socket_address, bool is_wildcard);
+  const LocalEndpoint* register_endpoint(TimePoint now, const Address& socket_address, const FanoutHello& hello);
   /// Removes the silent endpoints, and returns the nodes of the receivers among them.
   std::vector<NodeIndex> expire_endpoints(TimePoint now);
 
   /// Accepts either address of an endpoint. Returns null if there is none.
   const LocalEndpoint* find_endpoint(const Address& address) const;
   /// Requires that the receiver at `node` has registered.
-  const Address& get_socket_address(NodeIndex node) const { return socket_addresses_by_node_[node]; }
+  Address get_group_address(NodeIndex node) const {
+    return {socket_addresses_by_node_[node].ip, group_ports_by_node_[node]};
+  }
   size_t get_endpoint_count() const { return endpoints_.size(); }
 
  private:
@@ -44,6 +47,7 @@ class EndpointTable {
   std::unordered_map<Address, LocalEndpoint, AddressHash> endpoints_;   ///< By socket address.
   std::unordered_map<Address, Address, AddressHash> socket_addresses_;  ///< By public address.
   std::vector<Address> socket_addresses_by_node_;
+  std::vector<uint16_t> group_ports_by_node_;
 };
 
 }  // namespace treecast

@@ -58,6 +58,7 @@ uint32_t GroupSource::get_payload_size(uint32_t min_packet_size) const {
 
 void GroupSource::send_beacon(TimePoint now) {
   beacon_.timestamp = timestamps_.allocate(now);
+  beacon_.frame_begin = context_.sender.frame_begin;
   context_.send_to_group(beacon_);
 }
 

@@ -25,7 +25,7 @@ Fetcher::Fetcher(const TransferContext& context, Replica& replica, TimePoint now
       group_(context),
       window_(replica, context.reuse_map, context.layout.get_run_size()),
       progress_(context.layout.get_run_size() * context.layout.get_stripe_count(),
-                context.get_announcement().group.kind != GroupKind::kNone),
+                context.get_announcement().group.kind != GroupKind::kNone, context.is_stream()),
       sample_time_(now),
       corrupt_frame_count_(replica.get_status().corrupt_frame_count) {}
 
@@ -100,14 +100,15 @@ void Fetcher::poll(bool is_background, bool is_dormant, PollTimer& timer) {
   set_uplinks_open(live_uplinks_, BindingRole::kLive, true);
   if (timer.now >= sample_time_ + kSampleInterval) {
     sample_progress(timer.now);
-    move_live_cursor();
+    move_live_cursor(timer.now);
     select_peers();
   }
   set_uplinks_open(backfill_uplinks_, BindingRole::kBackfill, replica_.get_status().live_range.has_value());
   detect_discards();
   is_group_oversized_ = (is_group_oversized_ || group_.is_data_blocked()) && get_packet_size() < kStandardPacketSize;
   group_.set_joined(context_.is_active() && !is_lagging() && !context_.sender.is_group_suspended, timer.now);
-  group_.poll(timer.now);
+  const ReplicaStatus& status = replica_.get_status();
+  group_.poll(status.backlog_size > window_.get_size() / 4 && status.spool_state == SpoolState::kWritable, timer.now);
   poll_uplinks(is_background, is_dormant, timer);
 }
 
@@ -200,11 +201,14 @@ void Fetcher::sample_progress(TimePoint now) {
       .sender_rate = context_.sender.rate,
       .round_trip_time = get_round_trip_time(*nearest),
       .is_group_path_overloaded = group_.is_path_overloaded(),
+      .group_delay = group_.get_backlog_delay(now),
       .window_size = window_.get_size(),
       .arrived_size = std::exchange(arrived_size_, 0),
       .distance = reuse_map.count_transmitted(outstanding),
       .missing_size = arrived.size() - received.count_values(arrived) + transit_size,
       .transit_size = transit_size,
+      .queued_size =
+          std::min(transit_size, reuse_map.count_transmitted({group_.get_sender_state(now).sent_end, outstanding.end})),
       .obtainable_size = compute_usual_backlog(live_uplinks_) * live_uplinks_.size(),
       .unstored_size = reuse_map.count_transmitted(
           {outstanding.begin + partial_frame_size, received.get_contiguous_end(outstanding.begin)})};
@@ -213,10 +217,11 @@ void Fetcher::sample_progress(TimePoint now) {
     log_time_ = now;
     context_.write_log(LogLevel::kDebug,
                        "goodput {:.0f}, sender {:.0f}, path limit {:.0f}, estimate {:.0f} Mbit/s ({}); {} kB missing, "
-                       "{} kB obtainable, {} kB unstored, {} kB behind",
+                       "{} kB queued, {} kB obtainable, {} kB unstored, {} kB behind",
                        get_goodput().to_mbit(), sample.sender_rate.to_mbit(), estimate_network_limit().rate.to_mbit(),
                        get_estimate().rate.to_mbit(), to_string(get_estimate().cause), sample.missing_size / 1000,
-                       sample.obtainable_size / 1000, sample.unstored_size / 1000, sample.distance / 1000);
+                       sample.queued_size / 1000, sample.obtainable_size / 1000, sample.unstored_size / 1000,
+                       sample.distance / 1000);
   }
   if (!is_lagging() || was_lagging) return;
   ++context_.environment.counters.group_leaves;
@@ -245,12 +250,12 @@ void Fetcher::select_peers() {
   }
 }
 
-void Fetcher::move_live_cursor() {
+void Fetcher::move_live_cursor(TimePoint now) {
   const ReplicaStatus& status = replica_.get_status();
-  const Offset frame_begin = context_.sender.frame_begin;
+  const Offset frame_begin = group_.get_sender_state(now).frame_begin;
   if (is_lagging() || !context_.is_active()) {
     if (status.live_range) replica_.set_live_cursor(std::nullopt);
-  } else if (progress_.is_late() && status.is_open &&
+  } else if (progress_.needs_backfill() && status.is_open &&
              context_.reuse_map.count_transmitted({get_live_window().begin, frame_begin}) > window_.get_size() / 4) {
     context_.write_log(LogLevel::kInfo, "continuing at log offset {}, and back-filling from {}", frame_begin,
                        status.consumed_end);
@@ -281,10 +286,13 @@ void Fetcher::poll_uplinks(bool is_background, bool is_dormant, PollTimer& timer
       std::min(announcement.max_rate * kCatchUpHeadroom, is_background ? announcement.catch_up_rate : kUnlimitedRate);
   const Rate live_rate = std::min(context_.sender.rate, cap);
   const Rate repair_limit = std::min(std::max(network_limit, progress_.get_peak_goodput()), cap);
-  const Rate repair_rate = std::max(repair_limit - live_rate, repair_limit * kRepairShare) * stripe_share;
+  const Rate repair_rate =
+      std::max(std::min(repair_limit - live_rate, progress_.get_spare_rate()), repair_limit * kRepairShare) *
+      stripe_share;
 
   StripeDemand demand{.window = status.is_open ? get_live_window() : Range{},
                       .literal_end = skipped_end_,
+                      .sent_end = group_.get_sender_state(timer.now).sent_end,
                       .leading_end = find_leading_end(BindingRole::kLive),
                       .margin = static_cast<uint64_t>(static_cast<double>(window_.get_size()) * kLevelWindowShare),
                       .path_limit = network_limit,
@@ -313,7 +321,8 @@ void Fetcher::poll_uplinks(bool is_background, bool is_dormant, PollTimer& timer
   demand.leading_end = find_leading_end(BindingRole::kBackfill);
   demand.is_relay = true;
   demand.repair_delay = {};
-  const StripeBalancer backfill_balancer(backfill_uplinks_, context_.layout.get_run_size(), {}, cap - live_rate, false);
+  const StripeBalancer backfill_balancer(backfill_uplinks_, context_.layout.get_run_size(), {},
+                                         std::min(cap - live_rate, progress_.get_spare_rate()), false);
   for (Uplink& uplink : backfill_uplinks_) {
     backfill_balancer.complete_demand(demand, uplink);
     uplink.poll(demand, timer);

@@ -63,7 +63,7 @@ class Fetcher {
   void detect_discards();
   void sample_progress(TimePoint now);
   void select_peers();
-  void move_live_cursor();
+  void move_live_cursor(TimePoint now);
   /// What the paths that bring live data can carry together.
   RateEstimate estimate_network_limit() const;
   void poll_uplinks(bool is_background, bool is_dormant, PollTimer& timer);

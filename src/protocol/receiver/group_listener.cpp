@@ -22,6 +22,7 @@ void GroupListener::set_joined(bool is_joined, TimePoint now) {
   const Announcement& announcement = context_.get_announcement();
   if (is_joined == is_joined_ || announcement.group.kind == GroupKind::kNone) return;
   is_joined_ = is_joined;
+  is_paused_ = false;
   join_time_ = now;
   renewal_time_ = now + kRenewalInterval;
   sources_.clear();
@@ -57,7 +58,7 @@ uint32_t GroupListener::handle_beacon(const Beacon& beacon, MemberIndex origin, 
       source.data_silence.update(source.undelivered_byte_count > min_blocked_size, now) >= kListeningTime;
   source.beacon = beacon;
   source.beacon_time = now;
-  source.monitor.record_message(beacon.timestamp, now);
+  source.monitor.record_message(beacon.timestamp, now - context_.environment.input_delay);
   renewal_time_ = now + kSourceTimeout;
   update_stripes();
   return source.is_data_blocked ? 0 : beacon.active_stripes;
@@ -66,24 +67,44 @@ uint32_t GroupListener::handle_beacon(const Beacon& beacon, MemberIndex origin, 
 void GroupListener::handle_data(const DataHeader& header, uint64_t size, TimePoint now) {
   const auto source = sources_.find(header.path_tag);
   if (source == sources_.end()) return;
-  source->second.monitor.record_data(header, size, now);
+  source->second.monitor.record_data(header, size, now - context_.environment.input_delay);
   if (const auto sample = source->second.monitor.take_sample())
     source->second.estimator.add_sample(*sample, context_.get_announcement().max_packet_size);
   source->second.undelivered_byte_count = 0;
   source->second.has_new_data = true;
 }
 
-void GroupListener::poll(TimePoint now) {
-  if (std::erase_if(sources_, [&](const auto& entry) { return now - entry.second.beacon_time > kSourceTimeout; }) > 0) {
+void GroupListener::poll(bool is_paused, TimePoint now) {
+  if (is_joined_ && std::exchange(is_paused_, is_paused) != is_paused)
+    context_.environment.transport.set_group_paused(context_.get_announcement().get_channel(), is_paused);
+  const TimePoint read_time = now - get_backlog_delay(now);
+  if (std::erase_if(sources_,
+                    [&](const auto& entry) { return read_time - entry.second.beacon_time > kSourceTimeout; }) > 0) {
     update_stripes();
   }
   if (has_listened(now) && offered_stripes_ == 0) silence_time_ = now;
   // A switch that snoops IGMP without a querier forgets a member until it joins again.
-  if (is_joined_ && sources_.empty() && now >= renewal_time_) {
+  if (is_joined_ && !is_paused && sources_.empty() && read_time >= renewal_time_) {
     renewal_time_ = now + kRenewalInterval;
     context_.environment.transport.leave_group(context_.get_announcement().get_channel());
     context_.environment.transport.join_group(context_.get_announcement().get_channel());
   }
+}
+
+Duration GroupListener::get_backlog_delay(TimePoint now) const {
+  const Transport& transport = context_.environment.transport;
+  return now - std::min(now, transport.get_group_backlog_time(context_.get_announcement().get_channel()));
+}
+
+SenderState GroupListener::get_sender_state(TimePoint now) const {
+  SenderState sender = context_.sender;
+  if (received_stripes_ == 0 || get_backlog_delay(now) == 0s) return sender;
+  sender.sent_end = sender.frame_begin = 0;
+  for (const auto& [path_tag, source] : sources_) {
+    sender.sent_end = std::clamp(source.beacon.sent_end, sender.sent_end, kMaxOffset);
+    sender.frame_begin = std::clamp(source.beacon.frame_begin, sender.frame_begin, kMaxOffset);
+  }
+  return sender;
 }
 
 double GroupListener::get_loss() const {
@@ -137,7 +158,9 @@ Duration GroupListener::get_reordering_delay() const {
   return delay;
 }
 
-bool GroupListener::has_listened(TimePoint now) const { return is_joined_ && now - join_time_ >= kListeningTime; }
+bool GroupListener::has_listened(TimePoint now) const {
+  return is_joined_ && now - get_backlog_delay(now) - join_time_ >= kListeningTime;
+}
 
 void GroupListener::update_stripes() {
   offered_stripes_ = received_stripes_ = 0;

@@ -19,9 +19,14 @@ class GroupListener {
   /// Returns the stripes for which beacon.sent_end applies: none if the beacon is stale or not from their source.
   uint32_t handle_beacon(const Beacon& beacon, MemberIndex origin, TimePoint now);
   void handle_data(const DataHeader& header, uint64_t size, TimePoint now);
-  /// Expires silent sources, and renews the membership while the group is silent.
-  void poll(TimePoint now);
+  /// Expires silent sources, and renews the membership while the group is silent. While `is_paused`, the group's
+  /// packets stay in their socket.
+  void poll(bool is_paused, TimePoint now);
 
+  /// How long the group's oldest unread packet has waited.
+  Duration get_backlog_delay(TimePoint now) const;
+  /// The sender's state without the progress whose packets wait to be read, and so are neither lost nor late.
+  SenderState get_sender_state(TimePoint now) const;
   bool is_receiving(StripeIndex stripe) const { return (received_stripes_ >> stripe & 1) != 0; }
   GroupReception get_reception(StripeIndex stripe, MemberIndex parent, TimePoint now) const;
   /// True if the receiver has been a member for long enough to conclude that some stripe has no source that
@@ -57,6 +62,7 @@ class GroupListener {
 
   const TransferContext& context_;
   bool is_joined_ = false;
+  bool is_paused_ = false;
   TimePoint join_time_;
   TimePoint renewal_time_;
   TimePoint silence_time_ = kInfinitePast;

@@ -263,7 +263,8 @@ std::optional<HeadState> MemberSession::get_head_state(const Probe& probe, TimeP
   const Offset begin = is_live ? status.live_range->begin : find_served_begin(replica_);
   // Only a child whose base lacks skipped bytes waits for their verification here.
   const RangeSet& skipped = context_.select_reuse_map(probe.needed_offset, probe.literal_end).get_ranges();
-  Offset end = available.get_contiguous_end(begin);
+  Offset end = available.get_contiguous_end(
+      available.contains_value(probe.needed_offset) ? std::max(begin, probe.needed_offset) : begin);
   if (skipped.contains_value(end)) end = std::max(end, is_live ? status.live_range->end : status.consumed_end);
   do {
     end = context_.layout.find_first_missing(probe.stripe, available, skipped.get_contiguous_end(end));

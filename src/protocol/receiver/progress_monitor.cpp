@@ -17,14 +17,22 @@ constexpr Duration kGoodputPeriod = 300ms;
 constexpr Duration kPeakMemory = 12s;
 /// A slow member that reaches this share of the sender's rate keeps its children, whose moves would overload others.
 constexpr double kMinHeadShare = 0.7;
+/// A wait in the group's socket that is longer than this is a queue.
+constexpr Duration kInputDelayTarget = 20ms;
+/// An overloaded member stays in a dataset's group while it takes this share of the data: unicast would cost it more.
+constexpr double kMinOverloadedShare = 1.0 / 3;
 /// How much slower the sender should be for each further target's worth of backlog, and at most.
 constexpr double kDrainSharePerTarget = 0.15;
 constexpr double kMaxBacklogDrainShare = 0.1;
 
 }  // namespace
 
-ProgressMonitor::ProgressMonitor(uint64_t cycle_size, bool has_group)
-    : cycle_size_(cycle_size), has_group_(has_group), outage_time_(kMaxLag) {}
+ProgressMonitor::ProgressMonitor(uint64_t cycle_size, bool has_group, bool is_stream)
+    : cycle_size_(cycle_size),
+      has_group_(has_group),
+      is_stream_(is_stream),
+      overload_(kSlowBacklog, 1),
+      outage_time_(kMaxLag) {}
 
 void ProgressMonitor::add_sample(const ProgressSample& sample) {
   const Rate arrival_rate = Rate::from_bytes(sample.arrived_size, sample.interval);
@@ -38,11 +46,17 @@ void ProgressMonitor::add_sample(const ProgressSample& sample) {
   const double progress_size =
       static_cast<double>(sample.arrived_size) + previous_unstored_size - static_cast<double>(unstored_size_);
 
+  const bool has_queue = sample.group_delay > kInputDelayTarget;
+  overload_.update(has_queue, sample.interval);
+  spare_rate_ =
+      has_queue ? peak_goodput_ * (to_seconds(kInputDelayTarget) / to_seconds(sample.group_delay)) : kUnlimitedRate;
   update_backlog_limit(sample, progress_size, target_size);
   update_slowness(sample);
   update_deficit(sample, progress_size, target_size);
-  update_lateness(sample, target_size);
+  update_backfill_need(sample, target_size);
 }
+
+bool ProgressMonitor::is_overloaded() const { return overload_.get_duration() > kTargetBacklog; }
 
 // Bytes that some stripes lack count only once they fill half of the window. A sender that slowed down earlier would
 // hide a slow parent from its children. Bytes in transit count half, because a deep tree holds many without a queue.
@@ -69,22 +83,23 @@ void ProgressMonitor::update_backlog_limit(const ProgressSample& sample, double 
 void ProgressMonitor::update_slowness(const ProgressSample& sample) {
   // Heartbeats that wait in a long queue understate what the parents hold.
   const Duration staleness = std::max<Duration>(sample.round_trip_time - kTargetBacklog, 0s);
-  const uint64_t backlog_size =
-      sample.sender_rate.get_byte_count(staleness) + sample.obtainable_size + sample.unstored_size;
+  const uint64_t backlog_size = sample.sender_rate.get_byte_count(staleness) +
+                                std::max(sample.obtainable_size, sample.queued_size) + sample.unstored_size;
   const uint64_t limit = std::min(std::max(goodput_.get_byte_count(kSlowBacklog), cycle_size_), sample.window_size / 3);
-  is_slow_ = backlog_size > (is_slow_ ? limit / 2 : limit);
+  is_slow_ = backlog_size > (is_slow_ ? limit / 2 : limit) || (is_slow_ && is_overloaded());
   if (!sample.sender_rate.is_zero()) pace_ = sample.sender_rate;
   const bool keeps_pace =
       !pace_.is_zero() && progress_rate_ > kMinHeadShare * static_cast<double>(pace_.get_byte_count(1s));
-  is_slow_head_ = is_slow_ && (is_slow_head_ || !keeps_pace);
+  is_slow_head_ = is_slow_ && (is_slow_head_ || !keeps_pace || is_overloaded());
 }
 
 void ProgressMonitor::update_deficit(const ProgressSample& sample, double progress_size, uint64_t target_size) {
   if (sample.missing_size + sample.unstored_size <= target_size * 3 / 2) {
     deficit_ = is_lagging_ ? deficit_ - sample.interval : 0s;
   } else if ((sample.arrived_size > 0 || sample.unstored_size > 0) && !sample.sender_rate.is_zero()) {
+    const Rate required_rate = sample.sender_rate * (is_overloaded() && !is_stream_ ? kMinOverloadedShare : 1);
     const double progress_share =
-        progress_size / static_cast<double>(sample.sender_rate.get_byte_count(sample.interval) + 1);
+        progress_size / static_cast<double>(required_rate.get_byte_count(sample.interval) + 1);
     // A longer interval was a pause of this process.
     const double lost_seconds = to_seconds(std::min(sample.interval, kHeartbeatInterval)) * (1 - progress_share);
     deficit_ += from_seconds(std::clamp(lost_seconds, -to_seconds(kTargetBacklog), to_seconds(kTargetBacklog)));
@@ -97,7 +112,7 @@ void ProgressMonitor::update_deficit(const ProgressSample& sample, double progre
   is_lagging_ = (is_lagging_ || starts_lagging) && deficit_ > 0s;
 }
 
-void ProgressMonitor::update_lateness(const ProgressSample& sample, uint64_t target_size) {
+void ProgressMonitor::update_backfill_need(const ProgressSample& sample, uint64_t target_size) {
   const bool has_missed_much = sample.missing_size > target_size * (kMaxLag / kTargetBacklog);
   if (!has_missed_much && sample.arrived_size > 0) outage_time_ /= 2;
   if (sample.unstored_size == 0) {
@@ -105,7 +120,9 @@ void ProgressMonitor::update_lateness(const ProgressSample& sample, uint64_t tar
   }
   // A member that returns to the group has missed its data.
   outage_time_ = is_lagging_ && has_group_ ? kMaxLag : std::min<Duration>(outage_time_, 1min);
-  is_late_ = has_missed_much && !is_lagging_ && outage_time_ >= 2 * kTargetBacklog && !sample.sender_rate.is_zero();
+  const uint64_t lost_size = Range{sample.queued_size, sample.missing_size}.size();
+  const bool has_cause = is_overloaded() || (has_missed_much && outage_time_ >= 2 * kTargetBacklog);
+  needs_backfill_ = has_cause && lost_size > target_size && !is_lagging_ && !sample.sender_rate.is_zero();
 }
 
 }  // namespace treecast

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/rate/leaky_timer.h"
 #include "protocol/rate/rate_estimator.h"
 
 namespace treecast {
@@ -10,11 +11,13 @@ struct ProgressSample {
   Rate sender_rate;
   Duration round_trip_time{};  ///< To the nearest parent, so mostly the queues of the member's own link.
   bool is_group_path_overloaded = false;
+  Duration group_delay{};  ///< See GroupListener::get_backlog_delay().
   uint64_t window_size = 0;
   uint64_t arrived_size = 0;     ///< New bytes during the interval, at either cursor.
   uint64_t distance = 0;         ///< From the first unstored byte to the last sent one.
   uint64_t missing_size = 0;     ///< Sent and not received.
   uint64_t transit_size = 0;     ///< Sent after the last byte that has arrived.
+  uint64_t queued_size = 0;      ///< The part of missing_size that waits in the group's socket.
   uint64_t obtainable_size = 0;  ///< Requested from parents that hold it, as far as most stripes have such a backlog.
   uint64_t unstored_size = 0;    ///< Whole frames that wait for storage.
 };
@@ -24,7 +27,7 @@ struct ProgressSample {
 class ProgressMonitor {
  public:
   /// `cycle_size` is one run of each stripe, by which the stripes are out of step in any case.
-  ProgressMonitor(uint64_t cycle_size, bool has_group);
+  ProgressMonitor(uint64_t cycle_size, bool has_group, bool is_stream);
 
   void add_sample(const ProgressSample& sample);
 
@@ -32,23 +35,30 @@ class ProgressMonitor {
   Rate get_peak_goodput() const { return peak_goodput_; }
   /// The sender's rate at which the member's backlog would settle at its target.
   const RateEstimate& get_backlog_limit() const { return backlog_limit_; }
+  /// True if the group's packets arrive faster than the member's CPU or disk takes them.
+  bool is_overloaded() const;
+  /// What the member may fetch beside the group's data and the repairs of its losses.
+  Rate get_spare_rate() const { return spare_rate_; }
   /// True if the member is behind its own parents, so that its link, CPU or disk is the limit.
   bool is_slow() const { return is_slow_; }
   /// True if it is so slow that its children should leave.
   bool is_slow_head() const { return is_slow_head_; }
   /// True if the member has kept falling behind the sender although data arrived, wherever the limit is.
   bool is_lagging() const { return is_lagging_; }
-  /// True if the member could follow the sender, but has missed much, as after a late start, a pause or an outage.
-  bool is_late() const { return is_late_; }
+  /// True if the member could follow the sender, but has missed much, as after a late start, an outage or an overload.
+  bool needs_backfill() const { return needs_backfill_; }
 
  private:
   void update_backlog_limit(const ProgressSample& sample, double progress_size, uint64_t target_size);
   void update_slowness(const ProgressSample& sample);
   void update_deficit(const ProgressSample& sample, double progress_size, uint64_t target_size);
-  void update_lateness(const ProgressSample& sample, uint64_t target_size);
+  void update_backfill_need(const ProgressSample& sample, uint64_t target_size);
 
   uint64_t cycle_size_;
   bool has_group_;
+  bool is_stream_;
+  LeakyTimer overload_;  ///< The time for which the group's socket has had a queue.
+  Rate spare_rate_ = kUnlimitedRate;
   uint64_t unstored_size_ = 0;
   Rate pace_;  ///< The sender's rate when it last sent.
   Rate goodput_;
@@ -61,7 +71,7 @@ class ProgressMonitor {
   bool is_slow_ = false;
   bool is_slow_head_ = false;
   bool is_lagging_ = false;
-  bool is_late_ = false;
+  bool needs_backfill_ = false;
 };
 
 }  // namespace treecast

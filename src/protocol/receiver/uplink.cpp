@@ -181,7 +181,7 @@ ParentRequirement Uplink::build_requirement(TimePoint now) const {
           .reuse_map = &reuse_map,
           .stall_time = stall_.get_duration(now),
           .is_relay = demand_.is_relay && !demand_.is_slow,
-          .is_behind = reuse_map.count_transmitted({needed_offset, context_.sender.sent_end}) > demand_.margin ||
+          .is_behind = reuse_map.count_transmitted({needed_offset, demand_.sent_end}) > demand_.margin ||
                        !context_.is_active() || role_ == BindingRole::kBackfill,
           .is_slow = demand_.is_slow,
           .is_path_slow = is_path_slow(needed_offset),
@@ -193,13 +193,13 @@ void Uplink::check_parent(TimePoint now) {
   check_time_ = now + kParentCheckInterval;
   const Offset needed_offset = find_needed_offset();
   // After the verdict the whole log has been sent, wherever it ends.
-  const Offset sent_end =
-      std::max(context_.sender.sent_end, received_.get_upper_bound() + (context_.is_active() ? 0 : 1));
+  const Offset sent_end = std::max(demand_.sent_end, received_.get_upper_bound() + (context_.is_active() ? 0 : 1));
   const bool is_outstanding = needed_offset < std::min(demand_.window.end, sent_end);
   const Duration stall_time =
       stall_.update(std::exchange(checked_needed_offset_, needed_offset) == needed_offset && is_outstanding, now);
   // The parent's progress reveals gaps that a group with beacons but without data does not.
-  if (stall_time >= kDataTimeout && has_live_parent(now)) advance_expected_end(binding_.get_head_state().available.end);
+  if (stall_time >= kDataTimeout && has_live_parent(now))
+    advance_expected_end(std::min(binding_.get_head_state().available.end, sent_end));
 
   if (const std::optional<MemberIndex> parent = selector_.poll(binding_, build_requirement(now), now)) {
     ++context_.environment.counters.parent_changes;

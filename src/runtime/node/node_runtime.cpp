@@ -123,10 +123,11 @@ void NodeRuntime::wait_for_events(TimePoint earliest_time, TimePoint deadline) {
 
 void NodeRuntime::handle_datagram(const Address& source_address, MutableByteView datagram) {
   // The datagrams of a GRO batch are adjacent in memory. They arrived together, so they share one clock reading.
-  if (datagram.data() != datagram_end_) arrival_time_ = TimePoint::clock::now();
+  if (datagram.data() != datagram_end_) read_time_ = TimePoint::clock::now();
   datagram_end_ = datagram.data() + datagram.size();
-  turn_start_time_ = std::min(turn_start_time_, arrival_time_);
-  dispatcher_.dispatch_datagram(source_address, datagram, arrival_time_);
+  turn_start_time_ = std::min(turn_start_time_, read_time_);
+  environment_.input_delay = read_time_ - endpoint_.get_arrival_time();
+  dispatcher_.dispatch_datagram(source_address, datagram, read_time_);
   transport_.flush_messages();  // The next datagram can change the key of a reply.
 }
 

@@ -56,7 +56,7 @@ class NodeRuntime {
   Environment environment_;
   WakeupCoalescer coalescer_{endpoint_.get_socket().get_receive_buffer_size()};
   const uint8_t* datagram_end_ = nullptr;        ///< Of the latest datagram.
-  TimePoint arrival_time_;                       ///< Of the latest datagram.
+  TimePoint read_time_;                          ///< Of the latest datagram.
   TimePoint turn_start_time_ = kInfiniteFuture;  ///< Of the first datagram of the current turn.
 };
 

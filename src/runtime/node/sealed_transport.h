@@ -20,6 +20,12 @@ class SealedTransport final : public Transport {
                  LogReader& log) override;
   void join_group(const Channel& channel) override;
   void leave_group(const Channel& channel) override { endpoint_.leave_group(channel); }
+  void set_group_paused(const Channel& channel, bool is_paused) override {
+    endpoint_.get_group_sockets().set_paused(channel.id, is_paused);
+  }
+  TimePoint get_group_backlog_time(const Channel& channel) const override {
+    return endpoint_.get_group_sockets().get_backlog_time(channel.id);
+  }
   /// Queues the messages that wait for others to the same peer. Call it before Endpoint::flush().
   void flush_messages() { bundler_.flush_all(); }
 

@@ -15,14 +15,14 @@ constexpr uint32_t kPayloadSize = kWireSize - kDataWireOverhead;
 struct Recorder final : Process {
   struct Reception {
     TimePoint time;
-    PacketMetadata metadata;
+    TimePoint arrival_time;
   };
 
   explicit Recorder(Node& own_node) : node(own_node) {}
   void handle_message(const Message&, const Address&, TimePoint) override {}
   void handle_data(const DataHeader& header, uint64_t size, ByteView, TimePoint now) override {
     const Range packets{header.offset / kPayloadSize, (header.offset + size) / kPayloadSize};
-    receptions.push_back({now, node.get_packet_metadata()});
+    receptions.push_back({now, now - node.get_environment().input_delay});
     received_packets.insert(packets);
     last_virtual_time = node.get_virtual_time();
   }
@@ -175,7 +175,7 @@ TEST(SimulatedHost, PausesTakeTheirShareOfTheTimeAndDelayArrivals) {
   EXPECT_NEAR(to_seconds(end_time), 20, 1.5);
   const auto& receptions = cluster.get_recorder().receptions;
   const auto is_gap = [](const auto& first, const auto& second) {
-    return second.metadata.arrival_time - first.metadata.arrival_time > 45ms;
+    return second.arrival_time - first.arrival_time > 45ms;
   };
   EXPECT_NE(std::ranges::adjacent_find(receptions, is_gap), receptions.end());
 }
@@ -187,24 +187,20 @@ TEST(SimulatedHost, FullSocketDropsPacketsAndReportsTheirCount) {
     cluster.advance_time(10ms);
   }
   EXPECT_EQ(cluster.get_recorder().received_packets, (RangeSet{{0, 10}, {40, 41}}));
-  EXPECT_EQ(cluster.get_recorder().receptions.front().metadata.overflow_count, 0);
-  EXPECT_EQ(cluster.get_recorder().receptions.back().metadata.overflow_count, 30);
+  EXPECT_EQ(cluster.get_node(0).get_counters().socket_overflow_packets, 30);
 }
 
-TEST(SimulatedHost, SchedulingDelayShowsOnlyWithoutKernelTimestamps) {
-  for (const bool has_kernel_timestamps : {false, true}) {
-    constexpr int kPacketCount = 1000;
-    ModelCluster cluster("--cores 1 --scheduling-delay 2ms");
-    cluster.get_options().node.has_kernel_timestamps = has_kernel_timestamps;
-    for (int index = 0; index < kPacketCount; ++index) {
-      cluster.send_packets(1);
-      cluster.advance_time(50ms);
-    }
-    Duration total_delay{};
-    for (const auto& reception : cluster.get_recorder().receptions)
-      total_delay += reception.time - reception.metadata.arrival_time;
-    EXPECT_NEAR(to_seconds(total_delay) / kPacketCount, has_kernel_timestamps ? 0 : 0.002, 3e-4);
+TEST(SimulatedHost, SchedulingDelayShowsAsInputDelay) {
+  constexpr int kPacketCount = 1000;
+  ModelCluster cluster("--cores 1 --scheduling-delay 2ms");
+  for (int index = 0; index < kPacketCount; ++index) {
+    cluster.send_packets(1);
+    cluster.advance_time(50ms);
   }
+  Duration total_delay{};
+  for (const auto& reception : cluster.get_recorder().receptions)
+    total_delay += reception.time - reception.arrival_time;
+  EXPECT_NEAR(to_seconds(total_delay) / kPacketCount, 0.002, 3e-4);
 }
 
 TEST(SimulatorOptions, RejectsInvalidValues) {
