@@ -10,7 +10,7 @@
 namespace treecast::sim {
 namespace {
 
-/// A turn reads for one time slice. As in the runtime, it empties the socket if it is this late.
+/// A turn reads for one time slice. As in the runtime, it empties the unicast socket if it is this late.
 constexpr Duration kDrainThreshold = 100ms;
 constexpr Duration kGroupPolicerBurstDuration = 100ms;
 
@@ -123,7 +123,7 @@ void Node::run_turn() {
   is_turn_queued_ = false;
   if (!process_ || is_paused_) return;
   const bool reads_all = !processor_.is_modelled() || get_virtual_time() - turn_end_time_ > kDrainThreshold;
-  if (!is_group_paused()) read_socket(group_socket_, reads_all);
+  if (!is_group_paused()) read_socket(group_socket_, !processor_.is_modelled());
   read_socket(unicast_socket_, reads_all);
   poll_process();
   if (unicast_socket_.size > 0 || (group_socket_.size > 0 && !is_group_paused())) set_deadline(turn_end_time_);

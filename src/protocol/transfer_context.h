@@ -2,8 +2,10 @@
 
 #include <fmt/core.h>
 
+#include <map>
+
 #include "protocol/environment.h"
-#include "protocol/probe_limiter.h"
+#include "protocol/peer_monitor.h"
 #include "protocol/reuse_map.h"
 #include "protocol/stripe_layout.h"
 #include "protocol/timing.h"
@@ -26,7 +28,7 @@ struct TransferContext {
   SenderState sender{.generation = signed_announcement.value.generation};  ///< The latest known.
   ReuseMap reuse_map;
   mutable TransferCounters counters;
-  mutable ProbeLimiter probe_limiter;
+  mutable std::map<MemberIndex, PeerMonitor> peers;
 
   const Announcement& get_announcement() const { return signed_announcement.value; }
   bool is_stream() const { return get_announcement().transfer.kind == TransferKind::kStream; }

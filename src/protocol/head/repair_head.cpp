@@ -92,10 +92,14 @@ void RepairHead::send_batches(const ServedLog& log, PollTimer& timer) {
   size_t index = next_child_index_;
   for (size_t idle_count = 0; idle_count < bindings_.size();) {
     index %= bindings_.size();
-    const uint64_t size = bindings_[index++].send_batch(log, pacer_.get_ready_time(), timer);
+    const bool is_backfill = bindings_[index].get_request().role == BindingRole::kBackfill;
+    const TimePoint ready_time =
+        std::max(pacer_.get_ready_time(), is_backfill ? backfill_pacer_.get_ready_time() : kInfinitePast);
+    const uint64_t size = bindings_[index++].send_batch(log, ready_time, timer);
     idle_count = size == 0 ? idle_count + 1 : 0;
     if (size == 0) continue;
     next_child_index_ = index;
+    if (is_backfill) backfill_pacer_.record_transmission(size, backfill_rate_, timer.now);
     Rate total_rate;
     for (const ChildBinding& binding : bindings_) total_rate = total_rate + binding.get_rate();
     pacer_.record_transmission(size, total_rate * kPacingHeadroom, timer.now);

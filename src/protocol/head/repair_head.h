@@ -23,6 +23,8 @@ class RepairHead {
   void handle_unbind(const Unbind& unbind);
   /// Members for which `predicate` holds may exceed the adoption limit in the stripe that carries reports.
   void reserve_adoptions_for(MemberPredicate predicate) { has_reservation_ = std::move(predicate); }
+  /// Limits the sum of the back-fill bindings.
+  void set_backfill_rate(Rate rate) { backfill_rate_ = rate; }
   /// Call when this node receives bytes, so that it forwards those that children are waiting for.
   void handle_arrival(Range offsets);
   void poll(const ServedLog& log, PollTimer& timer);
@@ -55,6 +57,8 @@ class RepairHead {
   std::vector<ChildBinding> bindings_;
   std::vector<Token> foreign_bindings_;  ///< Parent tokens of the bindings requested from another address.
   Pacer pacer_;
+  Pacer backfill_pacer_;
+  Rate backfill_rate_ = kUnlimitedRate;
   size_t next_child_index_ = 0;
   TimePoint maintenance_time_ = kInfinitePast;
 };

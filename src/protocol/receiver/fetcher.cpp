@@ -14,6 +14,8 @@ constexpr double kCatchUpHeadroom = 1.25;
 constexpr double kRepairShare = 0.3;
 /// All stripes need the same rate, but a congested one can take some from the others.
 constexpr double kMaxStripeImbalance = 1.3;
+/// The backlog that storage has although it keeps up.
+constexpr uint64_t kStorageBatchSize = 8 * kMiB;
 /// Positions in the log that differ by less than this share of the window count as level.
 constexpr double kLevelWindowShare = 0.35;
 
@@ -108,7 +110,9 @@ void Fetcher::poll(bool is_background, bool is_dormant, PollTimer& timer) {
   is_group_oversized_ = (is_group_oversized_ || group_.is_data_blocked()) && get_packet_size() < kStandardPacketSize;
   group_.set_joined(context_.is_active() && !is_lagging() && !context_.sender.is_group_suspended, timer.now);
   const ReplicaStatus& status = replica_.get_status();
-  group_.poll(status.backlog_size > window_.get_size() / 4 && status.spool_state == SpoolState::kWritable, timer.now);
+  const uint64_t max_backlog_size =
+      std::min(window_.get_size() / 4, kStorageBatchSize + get_goodput().get_byte_count(kHeartbeatInterval));
+  group_.poll(status.backlog_size > max_backlog_size && status.spool_state == SpoolState::kWritable, timer.now);
   poll_uplinks(is_background, is_dormant, timer);
 }
 
@@ -320,6 +324,7 @@ void Fetcher::poll_uplinks(bool is_background, bool is_dormant, PollTimer& timer
   demand.window = window_.get_backfill_window();
   demand.leading_end = find_leading_end(BindingRole::kBackfill);
   demand.is_relay = true;
+  demand.is_slow |= progress_.get_spare_rate() < progress_.get_peak_goodput() * 4;
   demand.repair_delay = {};
   const StripeBalancer backfill_balancer(backfill_uplinks_, context_.layout.get_run_size(), {},
                                          std::min(cap - live_rate, progress_.get_spare_rate()), false);

@@ -38,6 +38,7 @@ class Fetcher {
   /// The rate that the member asks of the sender.
   RateEstimate get_estimate() const;
   Rate get_goodput() const { return progress_.get_goodput(); }
+  Rate get_spare_rate() const { return needs_data() ? progress_.get_spare_rate() : kUnlimitedRate; }
   /// The packet size that all of the member's parents have confirmed.
   uint32_t get_packet_size() const;
   /// True if the path from a parent does not carry the transfer's packet size.

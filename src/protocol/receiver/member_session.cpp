@@ -101,6 +101,7 @@ void MemberSession::poll(PollTimer& timer) {
   const bool is_background = !context_.is_active() || (is_ejected() && !context_.is_stream());
   fetcher_.poll(is_background, is_dormant(timer.now), timer);
   poll_gateways(timer);
+  parent_role_.head.set_backfill_rate(fetcher_.get_spare_rate());
   parent_role_.poll({replica_}, timer);
   poll_reports(timer);
 }

@@ -27,7 +27,7 @@ bool ParentBinding::handle_heartbeat(const Heartbeat& heartbeat, TimePoint now) 
   round_trip_time_ = std::max((round_trip_time_ * 3 + round_trip_time) / 4, Duration::zero());
   monitor_.record_message(heartbeat.timestamp, now);
   if (heartbeat.is_reply) {
-    silence_.update(false, now);
+    peer_->record_reply(now);
     reply_time_ = now;
     ++reply_count_;
   }
@@ -49,7 +49,8 @@ void ParentBinding::send_request(Request request, TimePoint now) {
   send(std::move(request));
   ++context_->environment.counters.requests_sent;
   // A parent does not answer a request that closely follows its last reply.
-  if (now - reply_time_ + round_trip_time_ >= kMinReplyInterval) silence_.update(true, now);
+  if (now - reply_time_ + round_trip_time_ >= kMinReplyInterval) peer_->record_request(now);
+  request_age_.update(true, now);
 }
 
 void ParentBinding::assume_round_trip_time(Duration round_trip_time) {

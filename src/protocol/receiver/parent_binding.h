@@ -5,6 +5,10 @@
 
 namespace treecast {
 
+constexpr Duration compute_silence_timeout(Duration round_trip_time) {
+  return 5 * kHeartbeatInterval + 2 * round_trip_time;
+}
+
 /// A child's end of the binding with one parent in one stripe: tokens, liveness and path measurements.
 class ParentBinding {
  public:
@@ -16,7 +20,7 @@ class ParentBinding {
   };
 
   ParentBinding(const TransferContext& context, MemberIndex parent, Token child_token)
-      : context_(&context), parent_(parent), child_token_(child_token) {}
+      : context_(&context), parent_(parent), peer_(&context.peers[parent]), child_token_(child_token) {}
 
   /// Returns false for a heartbeat that is stale or ends the binding.
   bool handle_heartbeat(const Heartbeat& heartbeat, TimePoint now);
@@ -40,14 +44,17 @@ class ParentBinding {
   bool is_packet_size_final() const { return reply_count_ >= kMaxMtuProbeCount; }
   Duration get_round_trip_time() const { return round_trip_time_; }
   Duration get_latest_round_trip_time() const { return latest_round_trip_time_; }
-  /// Time since the oldest request that no reply has followed.
-  Duration get_silence(TimePoint now) const { return silence_.get_duration(now); }
+  /// The parent's silence; in State::kRequested, the time since the first request.
+  Duration get_silence(TimePoint now) const {
+    return state_ == State::kRequested ? request_age_.get_duration(now) : peer_->get_silence(now);
+  }
   PathMonitor& get_monitor() { return monitor_; }
   const PathMonitor& get_monitor() const { return monitor_; }
 
  private:
   const TransferContext* context_;
   MemberIndex parent_;
+  PeerMonitor* peer_;
   Token child_token_;
   Token parent_token_ = 0;
   State state_ = State::kRequested;
@@ -60,7 +67,7 @@ class ParentBinding {
   TimePoint reply_time_ = kInfinitePast;
   Duration round_trip_time_{};
   Duration latest_round_trip_time_{};
-  ConditionTimer silence_;
+  ConditionTimer request_age_;
 };
 
 }  // namespace treecast

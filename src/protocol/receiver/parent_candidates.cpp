@@ -5,7 +5,7 @@
 namespace treecast {
 
 Distance compute_distance(const TransferContext& context, MemberIndex node) {
-  if (node == kSenderIndex) return Distance::kRemote;
+  if (node == kSenderIndex) return Distance::kSender;
   const Member& self = context.topology->roster.members[context.self];
   const Member& other = context.topology->roster.members[node];
   return static_cast<Distance>(int{self.host != other.host} + int{self.rack != other.rack} +
@@ -17,18 +17,21 @@ Fitness ParentRequirement::assess_head(const HeadState& head, Distance distance,
   using enum Fitness;
   // A predecessor cannot be waiting for the child, so it will find a source. Another node must have one already.
   if (!needed_offset)
-    return head.is_attached ? (is_out_of_order ? kPoor : kGood) : (is_out_of_order ? kUnusable : kPoor);
+    return head.is_attached ? (is_out_of_order ? kPoor : kGood) : (is_out_of_order ? kUnusable : kWaiting);
   const bool is_held = is_held_by(head);
+  if (is_parent && is_satisfied && !is_out_of_order) return kGood;
   if (*needed_offset < head.available.begin || (is_out_of_order && !is_held)) return kUnusable;
   // A node must be clearly better to become the parent than to stay it.
+  const bool is_ahead =
+      reuse_map->count_transmitted({*needed_offset, head.available.end}) > margin / (is_parent ? 4 : 2);
   const uint64_t tolerance = is_parent ? margin : margin / 2;
-  if (reuse_map->count_transmitted({*needed_offset, head.available.end}) > (is_parent ? margin / 4 : margin / 2) ||
-      (is_held && is_slow))
-    return kGood;
   const bool is_far_behind = reuse_map->count_transmitted({head.available.end, *needed_offset}) > tolerance ||
                              reuse_map->count_transmitted({head.leading_end, leading_end}) > tolerance;
-  const bool is_limiting = head.is_slow && is_relay && (distance != Distance::kHost || !is_striped);
-  return is_limiting || is_far_behind || (is_out_of_order && !(is_parent && is_behind)) ? kPoor : kGood;
+  // Members of one host are slow together, and each would bring its own copy across the host's link.
+  const bool is_limiting = head.is_slow && !is_slow && (distance != Distance::kHost || !is_striped);
+  if (is_ahead || (is_held && is_slow)) return kGood;
+  if (!is_limiting && !is_far_behind && (!is_out_of_order || (is_parent && is_behind))) return kGood;
+  return is_held ? kPoor : kWaiting;
 }
 
 std::vector<ParentCandidate> list_parent_candidates(const TransferContext& context, StripeIndex stripe) {

@@ -4,13 +4,18 @@
 
 namespace treecast {
 
-/// The smallest scope that holds both a member and another node. The sender counts as remote.
-enum class Distance : uint8_t { kHost, kRack, kSite, kRemote };
+/// The smallest scope that holds both a member and another node. The sender counts as the farthest.
+enum class Distance : uint8_t { kHost, kRack, kSite, kRemote, kSender };
 
 Distance compute_distance(const TransferContext& context, MemberIndex node);
 
 /// How well a node would serve a child, best first.
-enum class Fitness : uint8_t { kGood, kPoor, kUnusable };
+enum class Fitness : uint8_t {
+  kGood,
+  kPoor,     ///< It can serve the child now, but slowly or not for long.
+  kWaiting,  ///< It cannot serve the child yet, and is slow, far behind or cut off.
+  kUnusable,
+};
 
 /// What a child needs from the parent of one binding.
 struct ParentRequirement {
@@ -21,6 +26,7 @@ struct ParentRequirement {
   const ReuseMap* reuse_map = &kEmptyReuseMap;  ///< Measures the margin.
   Duration stall_time{};                        ///< How long needed_offset has been sent and has not arrived.
   bool is_relay = false;      ///< The child takes the whole stripe from its parent, at the sender's rate.
+  bool is_satisfied = false;  ///< The group has delivered all of the stripe so far, so any parent suffices.
   bool is_behind = false;     ///< needed_offset is more than a margin behind the sender.
   bool is_slow = false;       ///< The child is its own limit, so a faster parent would gain it nothing.
   bool is_path_slow = false;  ///< The present parent holds much that the child lacks, unlike its other parents.

@@ -7,11 +7,12 @@
 namespace treecast {
 namespace {
 
-constexpr Duration kSilenceTimeout = 500ms;
-/// Longer than a failover further up the tree.
+/// Longer than a failover further up the tree, during which the whole subtree receives nothing.
 constexpr Duration kStallTimeout = 1200ms;
-/// A stall or a lost path to the sender times out in a whole subtree at once. Its top gets this long to resolve it.
-constexpr Duration kSubtreeTimeout = 2500ms;
+/// Longer than the parent's own search after it has found its parent silent.
+constexpr Duration kUnfitTimeout = 600ms;
+/// A member whose parent is in its site crosses the site's link only after a stall of this length.
+constexpr Duration kSiteStallTimeout = 3 * kStallTimeout;
 /// A longer round trip is a queue. Also bounds the allowance of reports, which must fail over before an ejection.
 constexpr Duration kMaxRoundTripTime = 800ms;
 
@@ -22,27 +23,18 @@ constexpr size_t kNearCandidateCount = 6;
 constexpr Duration kMaxSearchInterval = 1600ms;
 constexpr Duration kHoldDownTime = 2000ms;
 constexpr Duration kMaxHoldDownTime = 30s;
-/// After a move from a slow path, the next one is tolerated for at most this long: well within the 10 s stall limit.
-constexpr Duration kMaxSlowPathTime = 4s;
 constexpr uint32_t kExpirySearchCount = 4;
-/// The members that probe the sender at first, if the whole fleet finds all of its predecessors silent.
-constexpr uint64_t kOrphanedProberCount = 128;
-/// The same if they are only slow or ejected. They still deliver, so this count does not grow.
-constexpr uint64_t kPoorParentProberCount = 64;
-
-Duration compute_delay_allowance(const ParentBinding& binding, BindingRole role) {
-  const Duration allowance = 2 * binding.get_round_trip_time();
-  return role == BindingRole::kReport ? std::min(allowance, kMaxRoundTripTime) : allowance;
-}
+/// The mean number of members that probe the sender, if all of them search in vain.
+constexpr uint64_t kSenderProberCount = 64;
 
 }  // namespace
 
 bool ParentSelector::handle_reply(const Heartbeat& heartbeat, MemberIndex origin, const ParentRequirement& requirement,
                                   TimePoint now) {
   if (heartbeat.child_token != probe_token_) return false;
-  context_.probe_limiter.record_reply(origin, now);
   const auto candidate = std::ranges::find(candidates_, origin, &ParentCandidate::node);
   if (candidate == candidates_.end()) return true;
+  context_.peers[origin].record_reply(now);
   if (candidate->first_probe_time && !candidate->reply)
     candidate->reply_delay = std::min(now - *candidate->first_probe_time, kMaxRoundTripTime);
   candidate->reply = heartbeat.head;
@@ -72,7 +64,8 @@ std::optional<MemberIndex> ParentSelector::poll(const ParentBinding& binding, co
   uint32_t& round_count = search_->round_count;
   if (is_answered) round_count += (kProbeRoundCount - round_count % kProbeRoundCount) % kProbeRoundCount;
   if (round_count > 0 && round_count % kProbeRoundCount == 0) {
-    const ParentCandidate& best = find_best_candidate(inputs);
+    const ParentCandidate& best =
+        *std::ranges::min_element(candidates_, {}, [&](const auto& entry) { return compute_cost(entry, inputs); });
     if (problem_ == Problem::kImprovable || get_fitness(best, inputs) == Fitness::kGood)
       return finish_search(best, inputs);
     if (round_count > kProbeRoundCount) return is_reply_expected(now) ? std::nullopt : finish_search(best, inputs);
@@ -86,40 +79,46 @@ bool ParentSelector::is_data_expired() const { return trimmed_search_count_ >= k
 ParentSelector::Problem ParentSelector::diagnose_parent(const Inputs& inputs) {
   using enum Problem;
   const auto& [binding, requirement, now] = inputs;
-  const Duration allowance = compute_delay_allowance(binding, role_);
-  const Duration unfit_time = unfitness_.update(parent_fitness_ != Fitness::kGood, now);
+  const Duration round_trip_time =
+      std::min(binding.get_round_trip_time(), role_ == BindingRole::kReport ? kMaxRoundTripTime / 2 : Duration::max());
+  // What the parent says of itself is as old as the queue in front of it is long.
+  const bool is_own_queue = requirement.is_slow && requirement.is_striped;
+  const bool is_stale = binding.get_latest_round_trip_time() > kMaxRoundTripTime && !is_own_queue;
+  const Duration unfit_time = unfitness_.update(parent_fitness_ != Fitness::kGood || is_stale, now);
   if (binding.get_state() == ParentBinding::State::kRefused ||
-      binding.get_silence(now) >= kSilenceTimeout + allowance) {
+      binding.get_silence(now) >= compute_silence_timeout(round_trip_time)) {
     return kSilent;
   }
   if (binding.get_state() != ParentBinding::State::kBound) return kNone;
   if (is_distrusted_) return kDistrusted;
-  if (requirement.stall_time >= kStallTimeout + 2 * allowance) return kStalled;
-  const bool awaits_ancestors = role_ == BindingRole::kReport && !is_parent_out_of_order_;
-  if (unfit_time > (awaits_ancestors ? kSubtreeTimeout : 0s)) return kUnfit;
-  // What the parent says of itself is as old as the queue in front of it is long.
-  const bool is_own_queue = requirement.is_slow && requirement.is_striped;
-  if (binding.get_latest_round_trip_time() > kMaxRoundTripTime && !is_own_queue) return kUnfit;
-  if (now >= slow_path_end_ && requirement.is_path_slow) return kSlowPath;
+  if (requirement.stall_time >= kStallTimeout + 4 * round_trip_time) return kStalled;
+  if (unfit_time > kUnfitTimeout || parent_fitness_ == Fitness::kUnusable) return kUnfit;
+  if (now < optional_move_time_) return kNone;
+  if (requirement.is_path_slow) return kSlowPath;
   return is_improvable(inputs) ? kImprovable : kNone;
 }
 
 bool ParentSelector::is_improvable(const Inputs& inputs) const {
   const MemberIndex parent = inputs.binding.get_parent();
   const MemberIndex self = context_.self;
-  if (parent != context_.topology->plan.get_parent(stripe_, self)) return true;
+  const MemberIndex planned_parent = context_.topology->plan.get_parent(stripe_, self);
+  const auto is_nearer = [&](MemberIndex other) {
+    return other < context_.get_member_count() &&
+           compute_distance(context_, other) < compute_distance(context_, parent);
+  };
   // Any nearer member may hold old bytes. The roster is sorted by location, so the nearest one is adjacent in it.
-  return inputs.requirement.is_behind && std::ranges::any_of(std::array{self - 1, self + 1}, [&](MemberIndex other) {
-           return other < context_.get_member_count() &&
-                  compute_distance(context_, other) < compute_distance(context_, parent);
-         });
+  if (inputs.requirement.is_behind && (is_nearer(self - 1) || is_nearer(self + 1))) return true;
+  // Repairs alone are too few to matter within a rack.
+  const bool is_light = !inputs.requirement.is_relay && !inputs.requirement.is_behind;
+  if (is_light && compute_distance(context_, parent) <= Distance::kRack) return false;
+  return is_nearer(planned_parent) || (parent != planned_parent && is_parent_overloaded(inputs));
 }
 
 bool ParentSelector::start_search(const Inputs& inputs) {
   if (inputs.now < search_time_) return false;
   // A parent's children see its overload together. About two leave at a time.
   if (problem_ == Problem::kSlowPath && draw_fraction() * inputs.binding.get_head_state().relay_count > 2) {
-    schedule_search(kSilenceTimeout, inputs.now);
+    schedule_search(kUnfitTimeout, inputs.now);
     return false;
   }
   if (candidates_.empty()) candidates_ = list_parent_candidates(context_, stripe_);
@@ -144,8 +143,6 @@ void ParentSelector::send_probes(const Inputs& inputs) {
   const Distance parent_distance = compute_distance(context_, parent);
   const bool is_wide = search_->round_count++ >= kProbeRoundCount;
   search_->probe_time = inputs.now;
-  const bool is_overloaded =
-      inputs.requirement.is_relay && compute_overload(inputs.binding.get_head_state().relay_count) > 0;
   std::array<size_t, 2> near_counts{};  // Of predecessors, and of out-of-order nodes.
   const auto should_probe = [&](const ParentCandidate& candidate) {
     if (&candidate == &candidates_.front()) return true;
@@ -153,29 +150,34 @@ void ParentSelector::send_probes(const Inputs& inputs) {
     if (is_wide) return true;
     if (candidate.is_out_of_order && !inputs.requirement.is_behind) return false;
     const bool may_be_better = problem_ != Problem::kImprovable || candidate.distance < parent_distance ||
-                               (candidate.distance == parent_distance && (is_overloaded || parent == kSenderIndex));
+                               (candidate.distance == parent_distance && is_parent_overloaded(inputs));
     return may_be_better && near_counts.at(candidate.is_out_of_order ? 1 : 0)++ < kNearCandidateCount;
   };
   for (ParentCandidate& candidate : candidates_) {
     if (candidate.node != parent && (should_probe(candidate) || candidate.first_probe_time) && !candidate.reply) {
       candidate.first_probe_time = candidate.first_probe_time.value_or(inputs.now);
-      if (!context_.probe_limiter.allow_probe(candidate.node, inputs.now)) continue;
+      if (!context_.peers[candidate.node].allow_probe(inputs.now)) continue;
       context_.send(candidate.node, Probe{stripe_, probe_token_, role_, inputs.requirement.needed_offset.value_or(0),
                                           inputs.requirement.literal_end});
     }
   }
 }
 
-// When the whole tree is cut off or stalled, only the members next to the root, and a few others, ask the sender.
+// However many members search, only those at the top of the remaining tree and kSenderProberCount others ask the
+// sender.
 bool ParentSelector::should_probe_sender(const Inputs& inputs) const {
   const auto sender = std::ranges::find(candidates_, kSenderIndex, &ParentCandidate::node);
   if (sender - candidates_.begin() <= 3 || (role_ == BindingRole::kReport && is_distrusted_)) return true;
+  // A stall or a lost path to the sender shows in a whole subtree, and only its top can resolve it.
   const bool is_subtree_problem = role_ == BindingRole::kReport || problem_ == Problem::kStalled;
   Fitness fitness = Fitness::kUnusable;
   for (const ParentCandidate& predecessor : std::span(candidates_.begin(), sender))
     fitness = std::min(fitness, is_subtree_problem ? predecessor.fitness : get_fitness(predecessor, inputs));
-  uint64_t prober_count = fitness == Fitness::kPoor && !is_subtree_problem ? kPoorParentProberCount : 3;
-  if (fitness == Fitness::kUnusable) prober_count = kOrphanedProberCount << std::min(failed_search_count_, 16U);
+  if (fitness != Fitness::kUnusable && is_subtree_problem) return false;
+  const bool reaches_any_node =
+      std::ranges::any_of(context_.peers, [&](const auto& peer) { return peer.second.has_recent_reply(inputs.now); });
+  const bool may_be_top = fitness == Fitness::kUnusable && reaches_any_node;
+  const uint64_t prober_count = kSenderProberCount << (may_be_top ? std::min(failed_search_count_ + 1, 16U) : 0);
   return context_.environment.generate_random() % context_.get_member_count() < prober_count;
 }
 
@@ -185,49 +187,42 @@ Fitness ParentSelector::get_fitness(const ParentCandidate& candidate, const Inpu
     const bool is_faulty = problem_ > Problem::kStalled ||
                            (problem_ == Problem::kStalled && requirement.is_held_by(binding.get_head_state()));
     if (is_faulty) return Fitness::kUnusable;
-    const bool is_overloaded =
-        problem_ == Problem::kSlowPath && compute_overload(binding.get_head_state().relay_count) > 0;
-    return problem_ == Problem::kImprovable || is_overloaded ? Fitness::kGood
-                                                             : std::max(parent_fitness_, Fitness::kPoor);
+    if (problem_ == Problem::kStalled) return std::max(parent_fitness_, Fitness::kWaiting);
+    const bool is_load_problem =
+        problem_ == Problem::kImprovable || (problem_ == Problem::kSlowPath && is_parent_overloaded(inputs));
+    return is_load_problem ? Fitness::kGood : std::max(parent_fitness_, Fitness::kPoor);
   }
-  if (problem_ == Problem::kStalled && candidate.reply && candidate.fitness != Fitness::kUnusable) {
+  Fitness fitness = candidate.fitness;
+  if (problem_ == Problem::kStalled && candidate.reply && fitness != Fitness::kUnusable) {
     const bool leaves_site =
-        candidate.distance > std::max(Distance::kSite, compute_distance(context_, binding.get_parent()));
-    const bool is_too_early = leaves_site && requirement.stall_time < kStallTimeout + kSubtreeTimeout;
-    if (is_too_early || !requirement.is_held_by(*candidate.reply)) return Fitness::kUnusable;
-    return now < candidate.hold_down_end ? Fitness::kPoor : Fitness::kGood;
+        candidate.distance > Distance::kSite && compute_distance(context_, binding.get_parent()) <= Distance::kSite;
+    const bool is_too_early = leaves_site && requirement.stall_time < kSiteStallTimeout;
+    fitness = is_too_early || !requirement.is_held_by(*candidate.reply) ? Fitness::kUnusable : Fitness::kGood;
   }
-  return now < candidate.hold_down_end ? std::max(candidate.fitness, Fitness::kPoor) : candidate.fitness;
+  return now < candidate.hold_down_end ? std::max(fitness, Fitness::kPoor) : fitness;
 }
 
-uint32_t ParentSelector::compute_overload(uint32_t relay_count) const {
+uint32_t ParentSelector::compute_overload(uint32_t relay_count, const Inputs& inputs) const {
   const PlanParameters& plan = context_.get_announcement().plan;
-  return relay_count - std::min(relay_count, std::max(plan.stripe_count, plan.max_children));
+  const uint32_t planned_count = std::max(plan.stripe_count, plan.max_children);
+  return inputs.requirement.is_relay ? relay_count - std::min(relay_count, planned_count) : 0;
 }
 
-const ParentCandidate& ParentSelector::find_best_candidate(const Inputs& inputs) const {
-  const auto compute_cost = [&](const ParentCandidate& candidate) {
-    const bool is_parent = candidate.node == inputs.binding.get_parent();
-    const bool is_planned = &candidate == &candidates_.front();
-    const Fitness fitness = get_fitness(candidate, inputs);
-    const HeadState head = is_parent ? inputs.binding.get_head_state() : candidate.reply.value_or(HeadState{});
-    // Among poor nodes, one that can serve the child now is better, and no other difference is worth a move.
-    const bool is_idle = fitness != Fitness::kGood &&
-                         !(role_ == BindingRole::kReport ? head.is_attached : inputs.requirement.is_held_by(head));
-    const bool is_lateral = fitness != Fitness::kGood && !is_parent;
-    // A member whose reports the sender lacks has no time to try a parent that works only now and then.
-    const bool is_direct = role_ == BindingRole::kReport && is_distrusted_ && candidate.node == kSenderIndex;
-    const uint32_t overload =
-        inputs.requirement.is_relay && !is_planned ? compute_overload(head.relay_count + (is_parent ? 0 : 1)) : 0;
-    // Fewer members can use a later node, so passing an overload on to it frees a slot for the others.
-    const bool frees_parent = overload > 0 && !is_parent && candidate.node != kSenderIndex &&
-                              inputs.binding.get_parent() != kSenderIndex &&
-                              context_.topology->plan.precedes(stripe_, inputs.binding.get_parent(), candidate.node);
-    return std::tuple(fitness, is_idle, is_lateral, !is_direct, fitness == Fitness::kGood ? 0 : candidate.fault_count,
-                      candidate.distance, head.is_slow, candidate.node == kSenderIndex && !is_planned, overload,
-                      !is_planned, !frees_parent, !is_parent);
-  };
-  return *std::ranges::min_element(candidates_, {}, compute_cost);
+ParentSelector::Cost ParentSelector::compute_cost(const ParentCandidate& candidate, const Inputs& inputs) const {
+  const MemberIndex parent = inputs.binding.get_parent();
+  const bool is_parent = candidate.node == parent;
+  const Fitness fitness = get_fitness(candidate, inputs);
+  // Among degraded nodes, neither distance nor load is worth a move.
+  if (fitness != Fitness::kGood) return {fitness, is_parent ? 0 : 1 + candidate.fault_count, candidate.distance};
+  // A member whose reports the sender lacks has no time to try a parent that works only now and then.
+  if (role_ == BindingRole::kReport && is_distrusted_ && candidate.node == kSenderIndex) return {};
+  const HeadState head = is_parent ? inputs.binding.get_head_state() : candidate.reply.value_or(HeadState{});
+  const uint32_t overload = compute_overload(head.relay_count + (is_parent ? 0 : 1), inputs);
+  // Fewer members can use a later node, so passing an overload on to it frees a slot for the others.
+  const bool frees_parent = overload > 0 && std::max(parent, candidate.node) != kSenderIndex &&
+                            context_.topology->plan.precedes(stripe_, parent, candidate.node);
+  const uint32_t load = 3 * overload + (frees_parent ? 0 : is_parent ? 1 : 2);
+  return {fitness, 1, candidate.distance, head.is_slow, &candidate == &candidates_.front() ? 0 : load};
 }
 
 std::optional<MemberIndex> ParentSelector::finish_search(const ParentCandidate& best, const Inputs& inputs) {
@@ -243,8 +238,6 @@ std::optional<MemberIndex> ParentSelector::finish_search(const ParentCandidate& 
   const Duration max_interval = inputs.requirement.is_dormant ? 4 * kMaxSearchInterval : kMaxSearchInterval;
   schedule_search(compute_backoff(2 * kHeartbeatInterval, max_interval, failed_search_count_++), inputs.now);
   if (selected == nullptr) return std::nullopt;
-  if (problem_ == Problem::kSlowPath)
-    slow_path_end_ = inputs.now + compute_backoff(kHoldDownTime, kMaxSlowPathTime, slow_path_count_++);
 
   constexpr std::array kPredicates{"",
                                    "is not the nearest or least loaded",
@@ -256,10 +249,11 @@ std::optional<MemberIndex> ParentSelector::finish_search(const ParentCandidate& 
   context_.write_log(LogLevel::kInfo, "{} stripe {}: binding to {} because {} {}", to_string(role_), stripe_,
                      context_.get_name(selected->node), context_.get_name(parent.node),
                      kPredicates.at(static_cast<size_t>(problem_)));
-  if (problem_ != Problem::kImprovable && problem_ != Problem::kUnfit) {
+  if (problem_ != Problem::kImprovable) {
     if (inputs.now - parent.hold_down_end > kMaxHoldDownTime) parent.fault_count = 0;
     parent.hold_down_end = inputs.now + compute_backoff(kHoldDownTime, kMaxHoldDownTime, parent.fault_count++);
   }
+  if (problem_ <= Problem::kSlowPath) optional_move_time_ = inputs.now + kHoldDownTime;
   is_parent_out_of_order_ = selected->is_out_of_order;
   parent_fitness_ = Fitness::kGood;
   return selected->node;

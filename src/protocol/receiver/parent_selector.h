@@ -40,6 +40,16 @@ class ParentSelector {
     TimePoint probe_time = kInfinitePast;
     uint32_t round_count = 0;
   };
+  /// Compared field by field. The first of equal candidates wins.
+  struct Cost {
+    Fitness fitness = Fitness::kGood;
+    uint32_t risk = 0;
+    Distance distance = Distance::kHost;
+    bool is_slow = false;
+    uint32_t load = 0;  ///< Rises with the relayed stripes beyond the plan's.
+
+    auto operator<=>(const Cost&) const = default;
+  };
   struct Inputs {
     const ParentBinding& binding;
     const ParentRequirement& requirement;
@@ -53,8 +63,11 @@ class ParentSelector {
   void send_probes(const Inputs& inputs);
   bool should_probe_sender(const Inputs& inputs) const;
   Fitness get_fitness(const ParentCandidate& candidate, const Inputs& inputs) const;
-  uint32_t compute_overload(uint32_t relay_count) const;
-  const ParentCandidate& find_best_candidate(const Inputs& inputs) const;
+  uint32_t compute_overload(uint32_t relay_count, const Inputs& inputs) const;
+  bool is_parent_overloaded(const Inputs& inputs) const {
+    return compute_overload(inputs.binding.get_head_state().relay_count, inputs) > 0;
+  }
+  Cost compute_cost(const ParentCandidate& candidate, const Inputs& inputs) const;
   std::optional<MemberIndex> finish_search(const ParentCandidate& best, const Inputs& inputs);
   void count_trimmed_search(const Inputs& inputs);
   void schedule_search(Duration interval, TimePoint now);
@@ -69,8 +82,7 @@ class ParentSelector {
   Fitness parent_fitness_ = Fitness::kGood;
   bool is_parent_out_of_order_ = false;
   bool is_distrusted_ = false;
-  TimePoint slow_path_end_ = kInfinitePast;
-  uint32_t slow_path_count_ = 0;
+  TimePoint optional_move_time_ = kInfinitePast;  ///< Before it, kImprovable and kSlowPath are ignored.
   ConditionTimer unfitness_;
 
   Problem problem_ = Problem::kNone;

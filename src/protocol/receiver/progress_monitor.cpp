@@ -1,5 +1,6 @@
 #include "protocol/receiver/progress_monitor.h"
 
+#include <cmath>
 #include <utility>
 
 #include "protocol/backoff.h"
@@ -19,7 +20,7 @@ constexpr Duration kPeakMemory = 12s;
 constexpr double kMinHeadShare = 0.7;
 /// A wait in the group's socket that is longer than this is a queue.
 constexpr Duration kInputDelayTarget = 20ms;
-/// An overloaded member stays in a dataset's group while it takes this share of the data: unicast would cost it more.
+/// An overloaded member stays in a dataset's group while its peak goodput is this share of the sender's rate.
 constexpr double kMinOverloadedShare = 1.0 / 3;
 /// How much slower the sender should be for each further target's worth of backlog, and at most.
 constexpr double kDrainSharePerTarget = 0.15;
@@ -31,7 +32,7 @@ ProgressMonitor::ProgressMonitor(uint64_t cycle_size, bool has_group, bool is_st
     : cycle_size_(cycle_size),
       has_group_(has_group),
       is_stream_(is_stream),
-      overload_(kSlowBacklog, 1),
+      overload_(kSlowBacklog, 4),
       outage_time_(kMaxLag) {}
 
 void ProgressMonitor::add_sample(const ProgressSample& sample) {
@@ -46,14 +47,23 @@ void ProgressMonitor::add_sample(const ProgressSample& sample) {
   const double progress_size =
       static_cast<double>(sample.arrived_size) + previous_unstored_size - static_cast<double>(unstored_size_);
 
-  const bool has_queue = sample.group_delay > kInputDelayTarget;
-  overload_.update(has_queue, sample.interval);
-  spare_rate_ =
-      has_queue ? peak_goodput_ * (to_seconds(kInputDelayTarget) / to_seconds(sample.group_delay)) : kUnlimitedRate;
+  update_overload(sample);
   update_backlog_limit(sample, progress_size, target_size);
   update_slowness(sample);
   update_deficit(sample, progress_size, target_size);
   update_backfill_need(sample, target_size);
+}
+
+// A byte costs both ends of a unicast path more than a byte from the group. Back-fill that displaced the group's data
+// would therefore cause more back-fill, so it yields quickly and returns slowly.
+void ProgressMonitor::update_overload(const ProgressSample& sample) {
+  const bool has_queue = sample.group_delay > kInputDelayTarget;
+  overload_.update(has_queue, sample.interval);
+  const double gain = std::exp2(to_seconds(std::min(sample.interval, kSlowBacklog)) /
+                                to_seconds(has_queue ? -kHeartbeatInterval : kMaxLag));
+  const Rate rate = std::min(spare_rate_, has_queue ? peak_goodput_ : kUnlimitedRate) * gain;
+  const Rate min_rate = sample.sender_rate.is_zero() ? kUnlimitedRate : kProgressRate + sample.sender_rate * 0.01;
+  spare_rate_ = std::min(std::max(rate, min_rate), kUnlimitedRate);
 }
 
 bool ProgressMonitor::is_overloaded() const { return overload_.get_duration() > kTargetBacklog; }
@@ -94,12 +104,17 @@ void ProgressMonitor::update_slowness(const ProgressSample& sample) {
 }
 
 void ProgressMonitor::update_deficit(const ProgressSample& sample, double progress_size, uint64_t target_size) {
+  const bool stays_in_group =
+      is_overloaded() && !is_stream_ && peak_goodput_ > sample.sender_rate * kMinOverloadedShare;
+  if (stays_in_group && !is_lagging_) {
+    deficit_ = {};
+    return;
+  }
   if (sample.missing_size + sample.unstored_size <= target_size * 3 / 2) {
     deficit_ = is_lagging_ ? deficit_ - sample.interval : 0s;
   } else if ((sample.arrived_size > 0 || sample.unstored_size > 0) && !sample.sender_rate.is_zero()) {
-    const Rate required_rate = sample.sender_rate * (is_overloaded() && !is_stream_ ? kMinOverloadedShare : 1);
     const double progress_share =
-        progress_size / static_cast<double>(required_rate.get_byte_count(sample.interval) + 1);
+        progress_size / static_cast<double>(sample.sender_rate.get_byte_count(sample.interval) + 1);
     // A longer interval was a pause of this process.
     const double lost_seconds = to_seconds(std::min(sample.interval, kHeartbeatInterval)) * (1 - progress_share);
     deficit_ += from_seconds(std::clamp(lost_seconds, -to_seconds(kTargetBacklog), to_seconds(kTargetBacklog)));
@@ -121,8 +136,8 @@ void ProgressMonitor::update_backfill_need(const ProgressSample& sample, uint64_
   // A member that returns to the group has missed its data.
   outage_time_ = is_lagging_ && has_group_ ? kMaxLag : std::min<Duration>(outage_time_, 1min);
   const uint64_t lost_size = Range{sample.queued_size, sample.missing_size}.size();
-  const bool has_cause = is_overloaded() || (has_missed_much && outage_time_ >= 2 * kTargetBacklog);
-  needs_backfill_ = has_cause && lost_size > target_size && !is_lagging_ && !sample.sender_rate.is_zero();
+  const bool had_outage = has_missed_much && outage_time_ >= 2 * kTargetBacklog && !sample.sender_rate.is_zero();
+  needs_backfill_ = (had_outage || is_overloaded()) && lost_size > target_size && !is_lagging_;
 }
 
 }  // namespace treecast

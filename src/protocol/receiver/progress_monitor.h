@@ -37,7 +37,7 @@ class ProgressMonitor {
   const RateEstimate& get_backlog_limit() const { return backlog_limit_; }
   /// True if the group's packets arrive faster than the member's CPU or disk takes them.
   bool is_overloaded() const;
-  /// What the member may fetch beside the group's data and the repairs of its losses.
+  /// The back-fill that the member can fetch, or serve, without delaying the group's data.
   Rate get_spare_rate() const { return spare_rate_; }
   /// True if the member is behind its own parents, so that its link, CPU or disk is the limit.
   bool is_slow() const { return is_slow_; }
@@ -50,6 +50,7 @@ class ProgressMonitor {
 
  private:
   void update_backlog_limit(const ProgressSample& sample, double progress_size, uint64_t target_size);
+  void update_overload(const ProgressSample& sample);
   void update_slowness(const ProgressSample& sample);
   void update_deficit(const ProgressSample& sample, double progress_size, uint64_t target_size);
   void update_backfill_need(const ProgressSample& sample, uint64_t target_size);

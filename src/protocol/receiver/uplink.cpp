@@ -118,7 +118,6 @@ void Uplink::poll(const StripeDemand& demand, PollTimer& timer) {
 
   const uint32_t datagram_count = send_request(*scheduled_request_, timer.now);
   request_time_ = timer.now;
-  first_request_time_ = std::min(first_request_time_, timer.now);
   request_spacing_ = std::min(compute_request_spacing(timer.now) * datagram_count, kMaxRenewalInterval);
   requested_demand_ = demand_;
   requested_rate_ = get_rate();
@@ -128,7 +127,7 @@ void Uplink::poll(const StripeDemand& demand, PollTimer& timer) {
 
 bool Uplink::has_live_parent(TimePoint now) const {
   return binding_.get_state() == ParentBinding::State::kBound &&
-         binding_.get_silence(now) < 5 * kHeartbeatInterval + 2 * binding_.get_round_trip_time();
+         binding_.get_silence(now) < compute_silence_timeout(binding_.get_round_trip_time());
 }
 
 bool Uplink::is_attached(TimePoint now) const {
@@ -181,6 +180,7 @@ ParentRequirement Uplink::build_requirement(TimePoint now) const {
           .reuse_map = &reuse_map,
           .stall_time = stall_.get_duration(now),
           .is_relay = demand_.is_relay && !demand_.is_slow,
+          .is_satisfied = !demand_.is_relay && needed_offset >= loss_detector_.get_expected_end(),
           .is_behind = reuse_map.count_transmitted({needed_offset, demand_.sent_end}) > demand_.margin ||
                        !context_.is_active() || role_ == BindingRole::kBackfill,
           .is_slow = demand_.is_slow,
@@ -267,7 +267,7 @@ Duration Uplink::get_renewal_interval(TimePoint now) const {
 
   if (stripe_ != 0 || binding_.get_state() != ParentBinding::State::kRequested) return interval;
   // The sender waits until the last member has joined, so the interval starts short and doubles.
-  return std::min(interval, std::max({kMinJoinInterval, 2 * round_trip_time, request_time_ - first_request_time_}));
+  return std::min(interval, std::max({kMinJoinInterval, 2 * round_trip_time, binding_.get_silence(request_time_)}));
 }
 
 Duration Uplink::compute_request_spacing(TimePoint now) const {
@@ -312,8 +312,9 @@ uint32_t Uplink::send_request(const ScheduledRequest& scheduled, TimePoint now) 
                   .is_group_policed = demand_.group_loss > 2 * binding_.get_monitor().get_loss() + 0.01,
                   .is_loss_limited = estimator_.get_estimate().cause == RateLimitCause::kLoss};
   if (context_.get_site(binding_.get_parent()) != context_.get_site(context_.self)) {
-    request.rate =
-        std::min(request.rate, context_.get_announcement().max_site_rate * (1.0 / context_.layout.get_stripe_count()));
+    const Rate cap = context_.get_announcement().max_site_rate;
+    const Rate live_rate = role_ == BindingRole::kBackfill ? context_.sender.rate : Rate{};
+    request.rate = std::min(request.rate, (cap - live_rate) * (1.0 / context_.layout.get_stripe_count()));
   }
   const size_t capacity = compute_list_capacity(binding_.get_packet_size());
   const bool is_bound = binding_.get_state() == ParentBinding::State::kBound;

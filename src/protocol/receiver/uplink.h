@@ -107,7 +107,6 @@ class Uplink {
   Rate requested_rate_;
   /// The sender's rate that this path allows. The sender's link carries all stripes, so the sender paces them together.
   Rate sender_limit_;
-  TimePoint first_request_time_ = kInfiniteFuture;
   TimePoint request_time_ = kInfinitePast;
   Duration request_spacing_{};  ///< From request_time_ to the next request, if a change calls for one.
 

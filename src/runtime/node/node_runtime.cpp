@@ -131,13 +131,13 @@ void NodeRuntime::handle_datagram(const Address& source_address, MutableByteView
   transport_.flush_messages();  // The next datagram can change the key of a reply.
 }
 
-// After a pause, the heartbeats and reports that prove the peers alive wait in the socket, behind data. They must be
-// handled before any timeout is evaluated. Nothing is stored or reported meanwhile, so this must end even if packets
-// arrive faster than they are handled.
+// After a pause, the heartbeats and reports that prove the peers alive wait in the unicast socket, behind data. They
+// must be handled before any timeout is evaluated. Nothing is stored or reported meanwhile, so this must end even if
+// packets arrive faster than they are handled.
 void NodeRuntime::drain_sockets() {
   for (const TimePoint end_time = TimePoint::clock::now() + kMaxDrainTime; TimePoint::clock::now() < end_time;) {
     wait_for_events(kInfinitePast, kInfinitePast);
-    if (!endpoint_.take_unread_flag()) return;
+    if (endpoint_.get_socket().get_receive_queue().size == 0) return;
   }
 }
 

@@ -138,7 +138,7 @@ TEST_P(UdpSocketPair, MessageCarriesItsDscpAndTtl) {
   ASSERT_EQ(recvmsg(receiver_->socket.get_descriptor(), &message, 0), 0);
   std::vector<int> values;
   for (cmsghdr* header = CMSG_FIRSTHDR(&message); header; header = CMSG_NXTHDR(&message, header)) {
-    values.push_back(*CMSG_DATA(header));
+    if (header->cmsg_level == level) values.push_back(*CMSG_DATA(header));
   }
   EXPECT_THAT(values, testing::UnorderedElementsAre(10 << 2, 7));
 }

@@ -128,6 +128,8 @@ TEST_F(ParentSelectorTest, LeavesAParentOnlyIfAllOfItsStripesTrail) {
   EXPECT_EQ(parent, get_planned_parent());
   states[parent] = kLevel;
   run_for(500ms);
+  EXPECT_EQ(parent, get_planned_parent());
+  run_for(500ms);
   EXPECT_NE(parent, get_planned_parent());
 }
 

@@ -77,13 +77,15 @@ TEST_F(ProgressMonitorTest, OverloadedMemberStaysInTheGroupAndBackfillsOnlyWhatI
   receive_for(2s, 0.5);
   EXPECT_TRUE(monitor.needs_backfill());
   EXPECT_FALSE(monitor.is_lagging());
-  EXPECT_LT(monitor.get_spare_rate(), kSenderRate * 0.02);
+  EXPECT_LT(monitor.get_spare_rate(), kSenderRate * 0.05);
 }
 
-TEST_F(ProgressMonitorTest, MemberThatTakesATenthOfTheGroupsDataLeavesIt) {
+TEST_F(ProgressMonitorTest, OnlyALastingSevereOverloadMakesAMemberLeaveTheGroup) {
   socket_size = kSenderRate.get_byte_count(2s);
   receive_for(2s, 1);
-  receive_for(2s, 0.1);
+  receive_for(5s, 0.1);
+  EXPECT_FALSE(monitor.is_lagging());
+  receive_for(15s, 0.1);
   EXPECT_TRUE(monitor.is_lagging());
 }
 
