@@ -1,7 +1,5 @@
 # Receivers under overload
 
-The design on this page ends at commit 14944cd, which is in the history but not in the tree. See unadopted-work.md.
-
 ## Problem
 
 Ten receivers on one CPU, offered 600 Mbit/s, took 20.9 s for 540 MB and grew to 365 MiB each. Their trace showed holes that stayed
