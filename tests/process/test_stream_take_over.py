@@ -114,7 +114,8 @@ def test_bytes_that_one_member_holds_are_kept_or_fail_that_member(cluster, is_re
         assert run_tail(cluster, receiver)[:2] == (0, content)
 
 
-def test_consumer_of_abandoned_bytes_fails_after_its_member_has_lost_its_disk(cluster):
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_consumer_of_abandoned_bytes_fails_after_its_member_has_lost_its_disk(cluster, is_replaced):
     ahead_receiver, *other_receivers = cluster.receivers
     old_sender, sender_input = cluster.start_stream(STREAM_NAME)
     write_and_wait(sender_input, b"ab", cluster.receivers, 2)
@@ -130,13 +131,17 @@ def test_consumer_of_abandoned_bytes_fails_after_its_member_has_lost_its_disk(cl
     wipe_receiver(cluster, ahead_receiver)
     sender_input.close()
     sender.wait_for_report(timeout_s=60)
+    assert run_tail(cluster, ahead_receiver, "--from-offset", 4)[:2] == (1, b"")
+    if is_replaced:
+        arguments = ["stream", STREAM_NAME, "--", "echo"]
+        cluster.start_sender(STREAM_NAME, arguments, state_directory=sender.state_directory).wait_for_report()
 
     exit_code, output, log = run_tail(cluster, ahead_receiver, "--transfer", old_id, "--from-offset", 4)
     assert (exit_code, output) == (1, b"")
     assert "from offset 2 on" in log
-    assert run_tail(cluster, ahead_receiver, "--from-offset", 4)[:2] == (1, b"")
     assert run_tail(cluster, ahead_receiver, "--transfer", old_id, "--from-offset", 2)[:2] == (0, b"CDEF")
-    new_id = ahead_receiver.run_command("tail", STREAM_NAME, "--list").stdout.split()[0]
+    new_id = f"{old_id}.1"
+    assert new_id in log and new_id in ahead_receiver.run_command("tail", STREAM_NAME, "--list").stdout.split()
     assert run_tail(cluster, ahead_receiver, "--transfer", new_id, "--from-offset", 4)[:2] == (0, b"EF")
     assert run_tail(cluster, other_receivers[0], "--transfer", old_id, "--from-offset", 4)[:2] == (0, b"EF")
 

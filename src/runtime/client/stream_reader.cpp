@@ -39,6 +39,15 @@ uint64_t parse_term(std::string_view transfer_id) {
   return term;
 }
 
+/// The frames on this disk cannot show whether these take-overs replaced bytes that a consumer read from another disk.
+/// Returns `announced` until the receiver has recorded the transfer.
+std::vector<TakeOver> load_early_take_overs(const Path& spool_directory, TransferId transfer_id,
+                                            const std::vector<TakeOver>& announced = {}) {
+  const auto history = StreamHistory::load(get_posix_file_system(), get_history_path(spool_directory));
+  const auto entry = std::ranges::find(history.entries, transfer_id, &StreamHistory::Entry::transfer_id);
+  return entry == history.entries.end() ? announced : entry->take_overs;
+}
+
 void require_spool_access(const Path& data_directory, const std::string& name) {
   const Path directory = get_spool_directory(data_directory, name);
   if (euidaccess(directory.c_str(), R_OK | X_OK) == 0 || errno != EACCES) return;
@@ -93,7 +102,9 @@ class StreamReader::Implementation {
   uint64_t get_offset() const { return spool_.get_offset(); }
   std::string get_transfer_id() const {
     const std::optional<TransferId> transfer_id = spool_.get_transfer_id();
-    return transfer_id ? format_transfer_id(*transfer_id, get_latest_term(spool_.get_take_overs())) : "";
+    return transfer_id
+               ? format_transfer_id(*transfer_id, std::max(early_term_, get_latest_term(spool_.get_take_overs())))
+               : "";
   }
 
  private:
@@ -117,25 +128,27 @@ class StreamReader::Implementation {
 
   /// SpoolReader compares take-overs with stored frames. This covers the bytes that the consumer read from a lost disk.
   void check_first_offset() {
-    const std::vector<TakeOver>& take_overs = spool_.get_take_overs();
-    const uint64_t latest_term = get_latest_term(take_overs);
-    if (first_offset_ == 0 || !spool_.get_transfer_id() || checked_term_ == latest_term) return;
-    const auto history = StreamHistory::load(get_posix_file_system(), get_history_path(spool_.get_watch_directory()));
-    const auto entry =
-        std::ranges::find(history.entries, *spool_.get_transfer_id(), &StreamHistory::Entry::transfer_id);
-    const uint64_t first_term = entry == history.entries.end() ? latest_term : entry->first_term;
-    const Range missed_terms{consumer_term_ + 1, first_term + 1};
-    // The announcement has dropped the oldest take-overs, whose offsets may be anywhere.
-    if (take_overs.size() == kMaxAnnouncedTakeOverCount &&
-        !missed_terms.intersect({0, take_overs.front().get_term()}).empty()) {
-      throw_missed_take_over(0);
+    if (!spool_.get_transfer_id()) return;
+    if (!checked_term_) {
+      const auto take_overs =
+          load_early_take_overs(spool_.get_watch_directory(), *spool_.get_transfer_id(), spool_.get_take_overs());
+      early_term_ = get_latest_term(take_overs);
+      // An announcement drops the oldest take-overs, whose offsets may be anywhere.
+      const bool has_dropped_take_over =
+          take_overs.size() == kMaxAnnouncedTakeOverCount && consumer_term_ + 1 < take_overs.front().get_term();
+      if (has_dropped_take_over && first_offset_ > 0) throw_missed_take_over(0);
+      check_take_overs(take_overs, consumer_term_);
+    } else {
+      check_take_overs(spool_.get_take_overs(), *checked_term_);
     }
+    checked_term_ = std::max(consumer_term_, get_latest_term(spool_.get_take_overs()));
+  }
+
+  void check_take_overs(std::span<const TakeOver> take_overs, uint64_t known_term) const {
     for (const TakeOver& take_over : take_overs) {
-      const bool is_missed = missed_terms.contains(take_over.get_term()) ||
-                             take_over.get_term() > std::max(consumer_term_, checked_term_.value_or(latest_term));
-      if (is_missed && take_over.content_offset < first_offset_) throw_missed_take_over(take_over.content_offset);
+      if (take_over.get_term() > known_term && take_over.content_offset < first_offset_)
+        throw_missed_take_over(take_over.content_offset);
     }
-    checked_term_ = latest_term;
   }
 
   [[noreturn]] void throw_missed_take_over(uint64_t offset) const {
@@ -187,6 +200,7 @@ class StreamReader::Implementation {
   SpoolReader spool_;
   const uint64_t first_offset_;
   const uint64_t consumer_term_;  ///< From StreamReaderOptions::transfer_id.
+  uint64_t early_term_ = 0;       ///< Of load_early_take_overs().
   std::optional<uint64_t> checked_term_;
   bool has_logged_wait_ = false;
   DirectoryWatcher watcher_;
@@ -205,7 +219,9 @@ std::vector<StoredStream> list_stored_streams(const std::filesystem::path& data_
   for (const SpoolFiles& files : list_spools(file_system, get_spool_directory(data_directory, name))) {
     const SpoolCheckpoint checkpoint = files.load_checkpoint();
     const bool is_current = current && current->announcement.value.transfer.id == files.get_transfer_id();
-    const uint64_t term = is_current ? get_latest_term(current->announcement.value.take_overs) : 0;
+    const uint64_t term =
+        get_latest_term(is_current ? current->announcement.value.take_overs
+                                   : load_early_take_overs(files.get_directory(), files.get_transfer_id()));
     streams.push_back({format_transfer_id(files.get_transfer_id(), term), find_earliest_offset(files, 0),
                        checkpoint.synced_end.content_offset, is_current});
   }

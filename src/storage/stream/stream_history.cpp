@@ -9,10 +9,10 @@ StreamHistory StreamHistory::load(FileSystem& file_system, const Path& path) {
 }
 
 void StreamHistory::record_transfer(FileSystem& file_system, const Path& path, const TransferIdentity& transfer,
-                                    uint64_t first_term) {
+                                    std::vector<TakeOver> take_overs) {
   StreamHistory history = load(file_system, path);
   if (std::ranges::count(history.entries, transfer.id, &Entry::transfer_id) > 0) return;
-  history.entries.push_back({transfer.id, transfer.base, transfer.name_reuse, first_term});
+  history.entries.push_back({transfer.id, transfer.base, transfer.name_reuse, std::move(take_overs)});
   create_directories(file_system, path.parent_path());
   save_record(file_system, path, history);
 }

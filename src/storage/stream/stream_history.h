@@ -11,9 +11,9 @@ struct StreamHistory {
     TransferId transfer_id = 0;
     std::string base;
     NameReuse name_reuse = NameReuse::kNone;
-    uint64_t first_term = 0;  ///< Of the latest take-over when a receiver's disk first stored the transfer.
+    std::vector<TakeOver> take_overs;  ///< Those that preceded the transfer's first frame on a receiver's disk.
 
-    void visit_fields(auto& visit) { visit(Fixed{transfer_id}, base, name_reuse, first_term); }
+    void visit_fields(auto& visit) { visit(Fixed{transfer_id}, base, name_reuse, take_overs); }
   };
 
   std::vector<Entry> entries;  ///< The oldest first.
@@ -22,7 +22,7 @@ struct StreamHistory {
   static StreamHistory load(FileSystem& file_system, const Path& path);
   /// Durably adds `transfer` to the history at `path`, unless it is there. Blocks and throws Error.
   static void record_transfer(FileSystem& file_system, const Path& path, const TransferIdentity& transfer,
-                              uint64_t first_term = 0);
+                              std::vector<TakeOver> take_overs = {});
 
   /// Combines transfer.name_reuse with what the other entries show.
   NameReuse find_name_reuse(const TransferIdentity& transfer) const;

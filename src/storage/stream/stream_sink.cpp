@@ -73,7 +73,7 @@ StoredLog StreamSink::open() {
 
 void StreamSink::record_history() const {
   const Path& directory = spool_.get_files().get_directory();
-  StreamHistory::record_transfer(file_system_, get_history_path(directory), transfer_, get_latest_term(take_overs_));
+  StreamHistory::record_transfer(file_system_, get_history_path(directory), transfer_, take_overs_);
   // Release 0.1.0 kept no history.
   for (const SpoolFiles& files : list_spools(file_system_, directory)) {
     StreamHistory::record_transfer(file_system_, get_history_path(directory), {.id = files.get_transfer_id()});
