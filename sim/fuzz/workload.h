@@ -73,8 +73,6 @@ class Workload : public DiskReader {
   virtual TimePoint poll_source(SenderSource& /*source*/, TimePoint /*now*/) { return kInfiniteFuture; }
   virtual void run_applications() = 0;
   virtual void start_sender();
-  /// Call when a sender continues the transfer without the earlier one's journal and release point.
-  void reset_checkers() { checkers_.clear(); }
 
   /// Returns false if the sender is not running or has a verdict.
   bool cancel_send();

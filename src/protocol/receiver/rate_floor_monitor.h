@@ -41,7 +41,6 @@ class RateFloorMonitor {
 
   /// The rate over the last window, if it was below the floor.
   const std::optional<Rate>& get_violation() const { return violation_; }
-  void clear_violation() { violation_.reset(); }
 
  private:
   static constexpr Duration kMaxUpdateGap = 1s;

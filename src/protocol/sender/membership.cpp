@@ -1,5 +1,7 @@
 #include "protocol/sender/membership.h"
 
+#include <utility>
+
 namespace treecast {
 
 Membership::Membership(const TransferContext& context, MembershipJournal& journal, std::vector<MemberRecord>& members,
@@ -62,17 +64,15 @@ void Membership::record_roster_change() {
   journal_.record_roster(topology.encoded_roster);
 }
 
-std::vector<MemberIndex> Membership::apply_durable_notices() {
-  std::vector<MemberIndex> changed_members;
+std::span<const Notice> Membership::apply_durable_notices() {
   const std::vector<Notice>& notices = journal_.get_durable_notices();
-  for (; applied_count_ < notices.size(); ++applied_count_) {
-    const Notice& notice = notices[applied_count_];
+  const auto new_notices = std::span(notices).subspan(std::exchange(applied_count_, notices.size()));
+  for (const Notice& notice : new_notices) {
     const std::optional<MemberIndex> member = context_.topology->roster.find_member(notice.member_name);
     if (!member) continue;
     MemberRecord& record = members_.at(*member);
     record.notice = notice;
     record.is_notice_acknowledged = false;
-    changed_members.push_back(*member);
     if (!is_pending(*member)) continue;  // A decision of an earlier run.
     pending_members_.erase(Range::from_value(*member));
     events_.push_back({notice.reason ? MemberEvent::Kind::kEjected : MemberEvent::Kind::kReadmitted, *member});
@@ -83,7 +83,7 @@ std::vector<MemberIndex> Membership::apply_durable_notices() {
       context_.write_log(LogLevel::kInfo, "readmitted {}", notice.member_name);
     }
   }
-  return changed_members;
+  return new_notices;
 }
 
 void Membership::append_notice(MemberIndex member, std::optional<EjectionReason> reason, std::string detail) {

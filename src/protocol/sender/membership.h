@@ -21,8 +21,8 @@ class Membership {
   /// Journals the removal of each member that only the previous roster lists. Readmits those that return to the
   /// roster, and a push's members that were absent at another address. Call once, after apply_durable_notices().
   void record_roster_change();
-  /// Applies the decisions that have become durable, and returns the members concerned.
-  std::vector<MemberIndex> apply_durable_notices();
+  /// Applies the decisions that have become durable, and returns them. The result is valid until the journal changes.
+  std::span<const Notice> apply_durable_notices();
 
   bool is_pending(MemberIndex member) const { return pending_members_.contains_value(member); }
   bool has_pending_decisions() const { return applied_count_ < notice_count_; }

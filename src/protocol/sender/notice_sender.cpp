@@ -1,5 +1,8 @@
 #include "protocol/sender/notice_sender.h"
 
+#include <utility>
+
+#include "protocol/backoff.h"
 #include "protocol/head/announcer.h"
 
 namespace treecast {
@@ -8,52 +11,67 @@ namespace {
 constexpr Duration kBatchInterval = 20ms;
 constexpr uint32_t kBatchSize = 8;
 constexpr size_t kNeighbourCopyCount = 4;
-
-bool is_recently_seen(const MemberRecord& record, TimePoint now) {
-  return record.last_seen_time && now - *record.last_seen_time < 2s;
-}
+constexpr Duration kMinRepeatInterval = 50ms;
+constexpr Duration kMaxRepeatInterval = 800ms;
+/// A removed receiver is often gone for good. It sends no reports, so a verdict awaits a fixed number of attempts.
+constexpr Duration kMaxRemovalInterval = 512 * kHeartbeatInterval;
+constexpr uint32_t kMinRemovalAttemptCount = 3;
 
 }  // namespace
 
+void NoticeSender::enqueue_notice(const Notice& notice) {
+  deliveries_.erase(std::exchange(sequence_numbers_[notice.member_name], notice.sequence_number));
+  removed_names_.erase(notice.member_name);
+  const std::optional<MemberIndex> member = context_.topology->roster.find_member(notice.member_name);
+  if (!member && !notice.address) return;
+  if (!member) removed_names_.insert(notice.member_name);
+  deliveries_[notice.sequence_number] = {{notice}, member};
+  schedule_.emplace(kInfinitePast, ~notice.sequence_number);
+}
+
 void NoticeSender::handle_acknowledgment(const NoticeAcknowledgment& acknowledgment, MemberIndex origin) {
-  MemberRecord& record = members_[origin];
-  if (!record.notice || record.notice->sequence_number != acknowledgment.sequence_number) return;
-  record.is_notice_acknowledged = true;
-  deliveries_.erase(origin);
+  const auto entry = deliveries_.find(acknowledgment.sequence_number);
+  if (entry == deliveries_.end() || entry->second.member.value_or(origin) != origin) return;
+  if (entry->second.member) members_[origin].is_notice_acknowledged = true;
+  deliveries_.erase(entry);
 }
 
 void NoticeSender::poll(PollTimer& timer) {
   if (deliveries_.empty() || !timer.renew_if_due(batch_time_, kBatchInterval)) return;
-  auto entry = deliveries_.upper_bound(last_member_);
-  for (size_t visited_count = 0, sent_count = 0; visited_count < deliveries_.size() && sent_count < kBatchSize;
-       ++visited_count, ++entry) {
-    if (entry == deliveries_.end()) entry = deliveries_.begin();
-    if (entry->second.next_time > timer.now) continue;
-    send_notice(entry->first, entry->second, timer.now);
-    last_member_ = entry->first;
+  for (uint32_t sent_count = 0; sent_count < kBatchSize && schedule_.begin()->first <= timer.now;) {
+    const auto [due_time, complement] = schedule_.extract(schedule_.begin()).value();
+    const auto entry = deliveries_.find(~complement);
+    if (entry == deliveries_.end() || entry->second.next_time != due_time) continue;
+    send_notice(entry->second, timer.now);
+    schedule_.emplace(entry->second.next_time, complement);
     ++sent_count;
   }
 }
 
 bool NoticeSender::are_notices_delivered(TimePoint now) const {
-  return std::none_of(deliveries_.begin(), deliveries_.end(), [&](const auto& entry) {
-    return entry.second.attempt_count == 0 || is_recently_seen(members_[entry.first], now);
+  return std::ranges::all_of(deliveries_, [&](const auto& entry) {
+    const Delivery& delivery = entry.second;
+    if (!delivery.member) return delivery.attempt_count >= kMinRemovalAttemptCount;
+    return delivery.attempt_count > 0 && members_[*delivery.member].last_seen_time <= now - 2s;
   });
 }
 
-void NoticeSender::send_notice(MemberIndex member, Delivery& delivery, TimePoint now) {
-  if (!delivery.notice) {
-    delivery.notice = Signed<Notice>::create(*members_[member].notice, signer_);
+void NoticeSender::send_notice(Delivery& delivery, TimePoint now) {
+  const bool is_first = delivery.attempt_count == 0;
+  if (is_first) delivery.notice = Signed<Notice>::create(delivery.notice.value, signer_);
+  const Duration max_interval = delivery.member ? kMaxRepeatInterval : kMaxRemovalInterval;
+  delivery.next_time = now + compute_backoff(kMinRepeatInterval, max_interval, delivery.attempt_count++);
+  if (!delivery.member) return context_.send(*delivery.notice.value.address, delivery.notice);
+  if (is_first) {
     // Neighbours are listed from the nearest to the most distant; some of each may have failed with the member.
-    const std::vector<MemberIndex> neighbours = find_neighbours(*context_.topology, member);
+    const std::vector<MemberIndex> neighbours = find_neighbours(*context_.topology, *delivery.member);
     for (size_t index = 0; index < neighbours.size(); ++index) {
       if (index < kNeighbourCopyCount || index + kNeighbourCopyCount >= neighbours.size()) {
-        context_.send(neighbours[index], *delivery.notice);
+        context_.send(neighbours[index], delivery.notice);
       }
     }
   }
-  context_.send(member, *delivery.notice);
-  delivery.next_time = now + 50ms * (1 << std::min(delivery.attempt_count++, 4U));
+  context_.send(*delivery.member, delivery.notice);
 }
 
 }  // namespace treecast

@@ -1,39 +1,48 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "protocol/sender/sender_status.h"
 #include "protocol/transfer_context.h"
 
 namespace treecast {
 
-/// Repeats each member's latest notice until it is acknowledged, and leaves copies with the member's neighbours.
-/// Notices are paced, so that their acknowledgments cannot implode.
+/// Repeats the latest notice for each member, and for each receiver that the roster no longer lists, until it
+/// is acknowledged. A member's neighbours get copies. Notices are paced, so that their acknowledgments cannot implode.
 class NoticeSender {
  public:
   NoticeSender(const TransferContext& context, const Signer& signer, std::vector<MemberRecord>& members)
       : context_(context), signer_(signer), members_(members) {}
 
-  void enqueue(MemberIndex member) { deliveries_[member] = {}; }
+  /// Replaces any earlier notice for the same receiver.
+  void enqueue_notice(const Notice& notice);
   void handle_acknowledgment(const NoticeAcknowledgment& acknowledgment, MemberIndex origin);
   void poll(PollTimer& timer);
   /// True if every notice has been sent, and acknowledged by each member that was seen in the last seconds.
   bool are_notices_delivered(TimePoint now) const;
+  /// Sorted. Includes those that earlier generations removed.
+  std::vector<std::string> list_removed_names() const { return {removed_names_.begin(), removed_names_.end()}; }
 
  private:
   struct Delivery {
-    std::optional<Signed<Notice>> notice;
+    Signed<Notice> notice;              ///< Signed at the first attempt.
+    std::optional<MemberIndex> member;  ///< Unset for a removed receiver.
     uint32_t attempt_count = 0;
     TimePoint next_time = kInfinitePast;
   };
 
-  void send_notice(MemberIndex member, Delivery& delivery, TimePoint now);
+  void send_notice(Delivery& delivery, TimePoint now);
 
   const TransferContext& context_;
   const Signer& signer_;
   std::vector<MemberRecord>& members_;
-  std::map<MemberIndex, Delivery> deliveries_;
-  MemberIndex last_member_ = 0;
+  std::map<std::string, uint64_t> sequence_numbers_;  ///< Of each receiver's latest notice.
+  std::set<std::string> removed_names_;
+  std::map<uint64_t, Delivery> deliveries_;  ///< By sequence number.
+  /// Times and complemented sequence numbers: the latest notices come first, because an earlier generation has probably
+  /// delivered the others. An entry counts only while its time is that of its delivery.
+  std::set<std::pair<TimePoint, uint64_t>> schedule_;
   TimePoint batch_time_ = kInfinitePast;
 };
 

@@ -65,7 +65,7 @@ SenderSession::SenderSession(Environment& environment, const Inputs& inputs, Tim
   context_.sender.tick = 1;
   context_.sender.release_offset = source_.get_status().release_offset;
   governor_.update(statistics_, 0s, now);
-  for (const MemberIndex member : membership_.apply_durable_notices()) notice_sender_.enqueue(member);
+  for (const Notice& notice : membership_.apply_durable_notices()) notice_sender_.enqueue_notice(notice);
   membership_.record_roster_change();
   for (const std::string& name : handover.value_or(Handover()).seen_names) {
     if (const auto member = context_.topology->roster.find_member(name))
@@ -76,13 +76,11 @@ SenderSession::SenderSession(Environment& environment, const Inputs& inputs, Tim
 void SenderSession::handle_message(const Message& message, const Address& source_address, TimePoint now) {
   if (message.transfer_id == 0) return quorum_.handle_message(message, source_address, now);
   if (message.transfer_id != context_.get_announcement().transfer.id) return;
-  const auto* acknowledgment = std::get_if<NoticeAcknowledgment>(&message.body);
-  if (acknowledgment != nullptr) removal_notifier_.handle_acknowledgment(*acknowledgment);
+  if (const auto* acknowledgment = std::get_if<NoticeAcknowledgment>(&message.body))
+    return notice_sender_.handle_acknowledgment(*acknowledgment, message.origin);
   if (message.origin >= members_.size()) return;
   if (const auto* report = std::get_if<Report>(&message.body)) {
     handle_report(*report, now);
-  } else if (acknowledgment != nullptr) {
-    notice_sender_.handle_acknowledgment(*acknowledgment, message.origin);
   } else if (const auto* query = std::get_if<ExtentQuery>(&message.body)) {
     answer_extent_query(*query, message.origin);
   } else {
@@ -101,10 +99,10 @@ TimePoint SenderSession::poll(TimePoint now) {
   if (!verdict_) check_desired_state(now);
   if (!verdict_) {
     quorum_.advance_roster_change(context_.sender.generation, timer);
-    const std::vector<MemberIndex> changed_members = membership_.apply_durable_notices();
-    for (const MemberIndex member : changed_members) notice_sender_.enqueue(member);
+    const std::span<const Notice> new_notices = membership_.apply_durable_notices();
+    for (const Notice& notice : new_notices) notice_sender_.enqueue_notice(notice);
     const bool is_tick_due = timer.is_due(tick_time_ + kTickInterval);
-    const bool are_records_due = is_tick_due || !changed_members.empty() || timer.is_due(ledger_.get_update_time());
+    const bool are_records_due = is_tick_due || !new_notices.empty() || timer.is_due(ledger_.get_update_time());
     if (are_records_due) ledger_.update_records(now);
     if (is_tick_due) {
       advance_tick(now);
@@ -121,7 +119,6 @@ TimePoint SenderSession::poll(TimePoint now) {
   if (!verdict_ && context_.get_announcement().needs_label_votes()) poll_election(timer);
   if (!verdict_) poll_fork_detector(timer);
   notice_sender_.poll(timer);
-  removal_notifier_.poll(timer);
   if (verdict_) {
     poll_after_verdict(timer);
   } else {
@@ -202,7 +199,7 @@ void SenderSession::handle_report(const Report& report, TimePoint now) {
   for (const MemberEvent& event : std::span(events_).subspan(first_event_index)) {
     // A restarted member may have lost the notice that it acknowledged.
     if (event.kind != MemberEvent::Kind::kPublished && members_[event.member].notice)
-      notice_sender_.enqueue(event.member);
+      notice_sender_.enqueue_notice(*members_[event.member].notice);
   }
   has_new_report_ = true;
 }
@@ -449,8 +446,7 @@ void SenderSession::poll_after_verdict(PollTimer& timer) {
                               request.revision < context_.get_announcement().get_revision();
                      });
   }
-  is_finished_ = (is_phase_known && notice_sender_.are_notices_delivered(timer.now) &&
-                  removal_notifier_.are_notices_delivered()) ||
+  is_finished_ = (is_phase_known && notice_sender_.are_notices_delivered(timer.now)) ||
                  timer.is_due(verdict_->time + kMaxLingerTime);
 }
 

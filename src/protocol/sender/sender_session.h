@@ -8,7 +8,6 @@
 #include "protocol/sender/membership.h"
 #include "protocol/sender/notice_sender.h"
 #include "protocol/sender/rate_governor.h"
-#include "protocol/sender/removal_notifier.h"
 #include "protocol/sender/sender_operation.h"
 #include "protocol/sender/transmitter.h"
 #include "protocol/stream/fork_detector.h"
@@ -52,7 +51,7 @@ class SenderSession final : public SenderOperation {
 
   const Announcement& get_announcement() const { return context_.get_announcement(); }
   SessionProgress get_progress() const override;
-  std::vector<std::string> list_removed_names() const { return removal_notifier_.list_removed_names(); }
+  std::vector<std::string> list_removed_names() const { return notice_sender_.list_removed_names(); }
   /// Returns nullopt after the verdict, and while a decision is on its way to the journal.
   std::optional<Handover> prepare_handover() const;
 
@@ -97,7 +96,6 @@ class SenderSession final : public SenderOperation {
   Membership membership_;
   EjectionPolicy ejection_policy_;
   NoticeSender notice_sender_;
-  RemovalNotifier removal_notifier_{context_, signer_, journal_};
   AbsentMemberInviter inviter_;
   RateGovernor governor_;
   Transmitter transmitter_;
