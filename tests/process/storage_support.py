@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 from installation import JOB_USER_ID, SERVICE_USER_ID, build_user_wrapper, transfer_ownership
-from support import DATASET, MB, skip_unless_mounting_is_allowed
+from support import MB, get_dataset_directory, skip_unless_mounting_is_allowed
 
 from tools.testbed.loop_disk import mount_loop_disk
 from tools.testbed.processes import get_binary_path
@@ -15,7 +15,7 @@ requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="running as another
 
 
 def get_version_directory(receiver, version):
-    return receiver.data_directory / "datasets" / DATASET / "versions" / version
+    return get_dataset_directory(receiver) / "versions" / version
 
 
 def mount_data_disk(cluster, receiver, file_system, size_bytes=320 * MB, mount_options="defaults"):

@@ -76,6 +76,7 @@ class StoredCluster(Cluster):
 
         An upgrade keeps both, but unpacking cannot. The edited records stay in the format of `release`.
         """
+        self.release = release
         subprocess.run(["tar", "-xpf", get_archive_path(release), "--no-same-owner", "-C", self.directory], check=True)
         if release == "0.1.0":
             return self._edit_version1_records()

@@ -60,6 +60,15 @@ def start_slow_push(cluster, duration_s, *options, seed=1):
     return sender, source
 
 
+def start_operation(cluster, command, *options, state_name="state"):
+    arguments = [command, "--dataset", DATASET, *options]
+    return cluster.start_sender(DATASET, arguments, state_directory=cluster.directory / state_name)
+
+
+def get_dataset_directory(receiver):
+    return receiver.data_directory / "datasets" / DATASET
+
+
 def write_roster(cluster, receivers):
     """Returns the path of a new roster file that lists only `receivers`."""
     names = [receiver.name for receiver in receivers]

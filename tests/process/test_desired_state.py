@@ -3,7 +3,15 @@
 import time
 
 import pytest
-from support import DATASET, generate_source, probe_gate, push_dataset, start_slow_push, wait_for_version
+from support import (
+    DATASET,
+    generate_source,
+    probe_gate,
+    push_dataset,
+    start_operation,
+    start_slow_push,
+    wait_for_version,
+)
 
 from tools.testbed.datasets import hash_files, invert_bytes
 from tools.testbed.nodes import run_treecast
@@ -37,11 +45,6 @@ def push_versions(cluster, count):
     for number, source in enumerate(sources, 1):
         cluster.start_send(source, DATASET, "--version", f"v{number}").wait_for_report()
     return sources
-
-
-def start_operation(cluster, command, *options, state_name="state"):
-    arguments = [command, "--dataset", DATASET, *options]
-    return cluster.start_sender(DATASET, arguments, state_directory=cluster.directory / state_name)
 
 
 def run_operation(cluster, command, *options, state_name="state", expected_exit_code=0):

@@ -6,6 +6,7 @@ from support import (
     DATASET,
     check_delivery,
     generate_source,
+    get_dataset_directory,
     probe_gate,
     push_dataset,
     start_slow_push,
@@ -14,10 +15,6 @@ from support import (
 
 from tools.testbed.datasets import invert_bytes, list_files_by_size
 from tools.testbed.removal import remove_path
-
-
-def get_dataset_directory(receiver):
-    return receiver.data_directory / "datasets" / DATASET
 
 
 def get_largest_file(receiver, version):

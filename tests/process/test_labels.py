@@ -175,6 +175,18 @@ def prepare_label_reuse(cluster, size):
     return source
 
 
+def check_original_contents(cluster, source):
+    """Members with empty disks may fetch the original v1 from its holder, but never publish the changed `source`."""
+    changed = source.read_bytes()
+    for receiver in cluster.receivers:
+        gate = run_gate(receiver, "--version", "v1")
+        if gate.returncode == 1 and receiver is not cluster.receivers[-1]:
+            continue
+        assert gate.returncode == 0
+        copy = (cluster.directory / gate.stdout.strip() / source.name).read_bytes()
+        assert copy == changed[:-1] + bytes([changed[-1] ^ 0xFF])
+
+
 @pytest.mark.parametrize("size", [1000, 5 * MB])
 def test_nobody_publishes_other_contents_while_a_holder_of_the_label_is_running(start_cluster, size):
     cluster = start_cluster(8)
@@ -184,7 +196,10 @@ def test_nobody_publishes_other_contents_while_a_holder_of_the_label_is_running(
     for _ in range(2):
         report = cluster.start_send(source, DATASET, "--version", "v1").wait_for_report(1)
         assert "version_conflict" in report["error"] and "different contents" in report["error"]
-        assert [probe_gate(receiver, "v1") for receiver in cluster.receivers] == [1] * 7 + [0]
+        check_original_contents(cluster, source)
+    for receiver in cluster.receivers:
+        wait_for_version(receiver, "v1")
+    check_original_contents(cluster, source)
 
 
 def test_majority_of_empty_disks_waits_for_a_briefly_paused_holder(cluster):
@@ -197,7 +212,7 @@ def test_majority_of_empty_disks_waits_for_a_briefly_paused_holder(cluster):
     time.sleep(3)
     holder.process.resume()
     assert "version_conflict" in sender.wait_for_report(1)["error"]
-    assert all(probe_gate(receiver, "v1") == 1 for receiver in other_receivers)
+    check_original_contents(cluster, source)
 
 
 def test_returning_holder_replaces_a_copy_that_contradicts_the_commit(cluster):
@@ -217,7 +232,7 @@ def test_returning_holder_replaces_a_copy_that_contradicts_the_commit(cluster):
 def test_holder_with_a_full_disk_prevents_publication_and_its_gate_stays_open(create_cluster):
     skip_unless_mounting_is_allowed()
     cluster = create_cluster()
-    *other_receivers, holder = cluster.receivers
+    holder = cluster.receivers[-1]
     cluster.resources.enter_context(mount_tmpfs(holder.data_directory, 8 * MB))
     cluster.start_receivers()
     source = prepare_label_reuse(cluster, MB)
@@ -225,12 +240,11 @@ def test_holder_with_a_full_disk_prevents_publication_and_its_gate_stays_open(cr
     cluster.start_receivers()
 
     assert "version_conflict" in cluster.start_send(source, DATASET, "--version", "v1").wait_for_report(1)["error"]
-    assert all(probe_gate(receiver, "v1") == 1 for receiver in other_receivers)
-    assert probe_gate(holder, "v1") == 0
+    check_original_contents(cluster, source)
 
 
 def test_sender_remembers_a_holder_that_has_stopped(cluster):
-    *other_receivers, holder = cluster.receivers
+    holder = cluster.receivers[-1]
     source = prepare_label_reuse(cluster, 1000)
     cluster.start_receivers()
     cluster.start_send(source, DATASET, "--version", "v1").wait_for_report(1)
@@ -239,7 +253,7 @@ def test_sender_remembers_a_holder_that_has_stopped(cluster):
     report = cluster.start_send(source, DATASET, "--version", "v1", "--eject-after", "3s").wait_for_report(1)
 
     assert "version_conflict" in report["error"]
-    assert all(probe_gate(receiver, "v1") == 1 for receiver in other_receivers)
+    check_original_contents(cluster, source)
 
 
 def test_holder_without_a_free_inode_closes_its_gate_after_the_sender_was_killed(create_cluster):

@@ -1,5 +1,6 @@
 
 import pytest
+from storage_support import get_version_directory
 from support import DATASET, MB, check_delivery, generate_source, get_ejections, push_dataset, wait_for_version
 
 from tools.testbed.polling import wait_until
@@ -17,10 +18,6 @@ def push_two_versions(cluster):
     report = push_dataset(cluster, first, "--version", "v1")
     push_dataset(cluster, second, "--version", "v2")
     return first.rename(cluster.directory / "moved"), second, report
-
-
-def get_version_directory(receiver, version):
-    return receiver.data_directory / "datasets" / DATASET / "versions" / version
 
 
 def corrupt_version(receiver, version):

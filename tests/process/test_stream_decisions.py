@@ -21,9 +21,10 @@ def test_hung_up_terminal_leaves_the_stream_resumable(start_cluster, trap):
     arguments = [get_binary_path(), "stream", STREAM_NAME, "--roster", cluster.roster_path, "--report", report_path]
     arguments += ["--key", cluster.key_directory / "sender.key", "--state-dir", state_directory]
     pipeline = f"({trap}printf ab; sleep 60 & wait) | {shlex.join(map(str, arguments))}"
+    command = ["env", "--default-signal=HUP", "setsid", "--ctty", "sh", "-c", pipeline]  # Also under nohup.
     controller, terminal = os.openpty()
     with open(controller, "rb"), open(terminal, "rb") as terminal_file:
-        shell = subprocess.Popen(["setsid", "--ctty", "sh", "-c", pipeline], stdin=terminal_file)
+        shell = subprocess.Popen(command, stdin=terminal_file)
         wait_for_offset(cluster.receivers[0], 2)
 
     shell.wait(30)
@@ -50,7 +51,9 @@ def test_take_over_counts_its_majority_in_the_roster_of_the_stream(start_cluster
     cluster.start_receivers([behind])
     cluster.write_roster([behind])
 
-    sender, _ = start_take_over(cluster, "--input-offset", 4, "--eject-after", "3s")
+    sender, sender_input = start_take_over(cluster, "--input-offset", 4, "--eject-after", "3s")
+    sender_input.write(b"XXXX")
+    sender_input.close()
     assert sender.wait_for_exit(30) == 1 and "previous roster, 1 of 3" in sender.read_log()
 
     cluster.start_receivers(holders)

@@ -11,9 +11,16 @@ from tools.testbed.polling import wait_until
 
 PUBLISHED_VERSIONS = [(name, label) for name in ("reference", "rolled-back") for label in ("v1", "v2")]
 PUBLISHED_VERSIONS.append(("cancelled", "v1"))
+STORED_NAMES = {"0.1.0": {"reference", "rolled-back", "cancelled", "interrupted", "finished", "unfinished"}}
+# The status omits the two datasets that the first receiver has retired.
+STORED_NAMES["0.2.0"] = STORED_NAMES["0.1.0"] | {
+    *("revoked", "recreated", "canary", "generated", "revoked-canary", "partial-rollback", "conflicted"),
+    *("proposed", "missed-rollback", "missed-revocation"),
+    *("replaced", "taken-over", "taken-over-ended"),
+}
 
 
-@pytest.fixture(params=["0.1.0", "0.2.0"])
+@pytest.fixture(params=STORED_NAMES)
 def cluster(request, tmp_path):
     with StoredCluster(tmp_path) as stored_cluster:
         stored_cluster.unpack_archive(request.param)
@@ -39,7 +46,7 @@ def check_stored_data(cluster):
     assert unfinished.stdout_pipe.read(len(STREAM_CONTENT)) == STREAM_CONTENT and unfinished.is_running()
     unfinished.kill()
     names = {transfer["name"] for transfer in receiver.read_stored_status()["transfers"]}
-    assert names >= {"reference", "rolled-back", "cancelled", "interrupted", "finished", "unfinished"}
+    assert names == STORED_NAMES[cluster.release]
 
 
 def test_gates_and_streams_stay_open_before_and_after_the_receiver_restarts(cluster):

@@ -6,8 +6,8 @@ import pytest
 from stored_release import StoredCluster
 from support import check_delivery, get_ejections
 
-from tools.testbed.datasets import hash_files
 from tools.testbed.polling import wait_until
+from tools.testbed.processes import get_binary_path
 from tools.testbed.removal import remove_path
 
 # For each dataset, the sources of the versions whose gates are open on each receiver, the current one first.
@@ -39,23 +39,25 @@ def run_gate(receiver, dataset, *options):
     return receiver.run_command("wait", dataset, "--timeout", "0s", *options)
 
 
-def identify_source(cluster, gate):
-    """Returns the name of the source that equals the directory that `gate` printed, or None if it is closed."""
-    if gate.returncode != 0:
-        return None
-    try:
-        digests = hash_files(cluster.directory / gate.stdout.strip())
-        return next(name for name in ("v1", "v2") if hash_files(cluster.get_source(name)) == digests)
-    except (OSError, StopIteration):
-        # Nothing holds the version, so a retirement may delete it, but only after closing its gate.
-        assert subprocess.run(gate.args, capture_output=True).returncode != 0
-        return None
+def compute_checksums(*command):
+    """Hashes the files in $TREECAST_PATH under the wrapper `command`. Returns None if that fails."""
+    script = 'cd "$TREECAST_PATH" && find . -type f -exec sha256sum {} + | sort'
+    result = subprocess.run([*command, "sh", "-c", script], capture_output=True)
+    return result.stdout if result.returncode == 0 else None
+
+
+def identify_source(cluster, receiver, dataset, *options):
+    """Returns the name of the source that equals the version, which a job holds meanwhile, or None if it is closed."""
+    gate = [get_binary_path(), "wait", dataset, "--data-dir", receiver.data_directory, "--timeout", "0s", *options]
+    sources = {compute_checksums("env", f"TREECAST_PATH={cluster.get_source(name)}"): name for name in ("v1", "v2")}
+    checksums = compute_checksums(*gate, "--")
+    return None if checksums is None else sources[checksums]
 
 
 def list_open_versions(cluster, receiver, dataset):
-    current = identify_source(cluster, run_gate(receiver, dataset, "--any-version"))
+    current = identify_source(cluster, receiver, dataset, "--any-version")
     directories = receiver.data_directory.glob(f"datasets/{dataset}/versions/*")
-    names = {identify_source(cluster, run_gate(receiver, dataset, "--version", path.name)) for path in directories}
+    names = {identify_source(cluster, receiver, dataset, "--version", path.name) for path in directories}
     return [current, *sorted(names - {current, None})] if names - {None} else []
 
 

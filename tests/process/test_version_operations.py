@@ -8,8 +8,10 @@ from support import (
     MB,
     check_delivery,
     generate_source,
+    get_dataset_directory,
     probe_gate,
     push_dataset,
+    start_operation,
     wait_for_version,
     write_roster,
 )
@@ -22,20 +24,11 @@ from tools.testbed.removal import remove_path
 from tools.testbed.spec import DataPath
 
 
-def start_operation(cluster, command, *options, state_name="state"):
-    arguments = [command, "--dataset", DATASET, *options]
-    return cluster.start_sender(DATASET, arguments, state_directory=cluster.directory / state_name)
-
-
 def push_versions(cluster, count):
     sources = [generate_source(cluster, seed=number) for number in range(1, count + 1)]
     for number, source in enumerate(sources, 1):
         push_dataset(cluster, source, "--version", f"v{number}")
     return sources
-
-
-def get_dataset_directory(receiver):
-    return receiver.data_directory / "datasets" / DATASET
 
 
 def list_change_times(receiver):
