@@ -59,9 +59,21 @@ At first about 1.5% of the seeds failed.
 - A holder serves a label only through the transfer that published it last. After a failed `send` of the same label from another
   host, or the same canary with another `--only`, an absent member may need the command again.
 
-It does not exempt a verdict that no running member receives, so such seeds still fail. Two other kinds remain. A member
-can lose a version that `rollback --only` restored, if it learns of an earlier retirement only with the next canary. A member that
-has missed a fleet-wide verdict, but knows that of a later canary, can still delete the fleet-wide version.
+## The last 0.05%
+
+| Fault | Fix |
+| --- | --- |
+| A member lost a restored version if an earlier retirement arrived with the next push | The version's record stores the latest generation that found it published |
+| A member that had missed a verdict deleted that version for a second canary, or for a failed push | It keeps the newest version that no known verdict explains |
+| A power cut just after the sender's exit erased the verdict from every member's RAM | The sender polls five members until most have stored it. Lingering until one child had the verdict in RAM was tried first, and was not enough |
+| A proposal spread without its roster, and its sender died. No later sender could count a majority | It enters a record only with its roster |
+| Two senders that both retried at "held + 1 h" displaced each other for ever | A retry adds whole hours to the start time |
+| A repeated `revoke` did not bar contents that the first had to exempt | It signs a second entry |
+| Two `rollback --only` to different versions shared one roster, so one entry replaced the other | The suppliers are part of the scope |
+| A roster fetch waited 1.5 s for each of two dead suppliers, and the stream ejected the member | It changes to another supplier after 0.5 s, then 1 s |
+
+The model was wrong twice more. It counted a command as followed by a member whose version had been current before that command.
+It also did not know that members withdraw a version which an uninformed sender delivered after the revocation of its contents.
 
 ## Regression seeds
 

@@ -65,6 +65,7 @@ void FleetModel::check_view(size_t node, const MemberView& view) {
     if (std::ranges::count(member.view.open_gates, gate) == 0) check_gate(node, gate.first, gate.second);
   }
   const MemberView previous_view = std::exchange(member.view, view);
+  if (view.current_label != previous_view.current_label) member.switch_index = runs_.size();
   if (const std::string text = describe_forbidden_gate(node, member.known_indexes); !text.empty()) {
     throw Violation("reopened: {}", text);
   }
@@ -102,7 +103,9 @@ std::string FleetModel::settle_decisions() {
     if (text.empty() && due_index) text = describe_stale_current(node, *due_index, true);
     if (!text.empty()) return text;
     for (const size_t index : known_indexes) {
-      if ((index == due_index && members_[node].view.current_label == runs_[index].command.label) ||
+      // A member whose version was current before the command may not have heard of that command yet.
+      if ((index == due_index && members_[node].switch_index > index &&
+           members_[node].view.current_label == runs_[index].command.label) ||
           !runs_[index].command.is_publication())
         settled_members[node].known_indexes.insert(index);
     }
@@ -185,11 +188,23 @@ bool FleetModel::revokes_content(size_t revocation_index, uint32_t content_id) c
   });
 }
 
+bool FleetModel::have_same_contents(const std::string& label, const std::string& other_label) const {
+  return std::ranges::any_of(runs_, [&](const Run& run) {
+    const uint32_t content_id = run.command.content_id;
+    const auto sends_other_label = [&](const Run& other) { return is_send_of(other.command, other_label, content_id); };
+    return is_send_of(run.command, label, content_id) && std::ranges::any_of(runs_, sends_other_label);
+  });
+}
+
 bool FleetModel::may_be_withdrawn(const std::string& label) const {
   const Run* first_send = nullptr;
+  bool has_revoked_contents = false;
   for (const Run& run : runs_) {
+    const bool is_revocation = run.command.kind == CommandKind::kRevoke && !run.is_usage_error;
+    has_revoked_contents |= is_revocation && have_same_contents(run.command.label, label);
     if (run.command.label != label) continue;
-    if (run.command.kind == CommandKind::kRevoke && !run.is_usage_error) return true;
+    if (is_revocation || (has_revoked_contents && run.command.is_publication() && !run.command.allows_revoked))
+      return true;
     if (run.command.kind != CommandKind::kSend) continue;
     if (!first_send) first_send = &run;
     if (run.command.content_id != first_send->command.content_id &&

@@ -54,8 +54,9 @@ class FleetModel {
   };
   struct Member {
     MemberView view;
-    IndexSet known_indexes;  ///< The delivered commands that it has confirmed or followed since its last wipe.
-    size_t wipe_index = 0;   ///< The number of commands that had started at its last wipe.
+    IndexSet known_indexes;   ///< The delivered commands that it has confirmed or followed since its last wipe.
+    size_t wipe_index = 0;    ///< The number of commands that had started at its last wipe.
+    size_t switch_index = 0;  ///< The same at the last change of its current version.
   };
 
   void check_gate(size_t node, const std::string& label, uint32_t content_id);
@@ -64,7 +65,8 @@ class FleetModel {
   /// Returns the revocation because of which the command `index` must be refused.
   std::optional<size_t> find_blocking_revocation(size_t index) const;
   bool revokes_content(size_t revocation_index, uint32_t content_id) const;
-  /// True if `label` may have been revoked, or bound to other contents.
+  bool have_same_contents(const std::string& label, const std::string& other_label) const;
+  /// True if `label` may have been revoked, published with revoked contents, or bound to other contents.
   bool may_be_withdrawn(const std::string& label) const;
   std::string describe_forbidden_gate(size_t node, const IndexSet& known_indexes) const;
   /// Returns an empty string if the current version of `node` is the result of the command `index` or a later one.

@@ -14,7 +14,8 @@ auto get_rank(const LabelBinding& binding) {
 
 // Each of these is transitive: true if `newer` replaces `older`, given that its rank is not lower.
 bool has_scope_of(const Announcement& newer, const Announcement& older) {
-  return newer.is_fleet_wide() || (!older.is_fleet_wide() && newer.roster == older.roster);
+  return newer.is_fleet_wide() ||
+         (!older.is_fleet_wide() && newer.roster == older.roster && newer.suppliers == older.suppliers);
 }
 
 bool has_scope_of(const Decision& newer, const Decision& older) {

@@ -28,6 +28,8 @@ class ObjectFetcher {
   bool poll(PollTimer& timer);
 
   bool is_complete() const { return received_.contains(inputs_.range); }
+  /// When the latest new byte arrived, or else the fetch started.
+  TimePoint get_progress_time() const { return progress_time_; }
   /// The offset of get_bytes().
   Offset get_begin() const { return inputs_.range.begin; }
   /// The received prefix of the range. Empty with the simulator's virtual payloads.

@@ -31,7 +31,10 @@ void RosterFetcher::poll(PollTimer& timer) {
                                 address, announcement.get_channel(), self, announcement.max_packet_size},
           timer.now);
     }
-    if (!fetcher_->poll(timer)) return;
+    if (!fetcher_->poll(timer)) {
+      if (suppliers_.size() == 1 || !timer.is_due(fetcher_->get_progress_time() + failover_timeout_)) return;
+      failover_timeout_ *= 2;
+    }
     if (fetcher_->is_complete()) load_ = store_.load_topology(announcement_, fetcher_->take_bytes());
     fetcher_.reset();
     suppliers_.erase(suppliers_.begin());

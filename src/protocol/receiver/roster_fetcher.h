@@ -24,6 +24,8 @@ class RosterFetcher {
   std::shared_ptr<const TopologyLoad> load_;
   std::vector<std::pair<Address, MemberIndex>> suppliers_;  ///< Each with this receiver's index in its offer.
   std::optional<ObjectFetcher> fetcher_;                    ///< From the first of suppliers_.
+  /// Without a new byte, if another supplier is known. It doubles, because the round trip time is unknown.
+  Duration failover_timeout_ = 500ms;
 };
 
 }  // namespace treecast

@@ -78,6 +78,7 @@ bool TransferSlot::accept_offer(const Offer& offer, MemberIndex origin, const Ad
   }
   if (is_supplier) {
     supplied_ = offer.announcement;
+    follower_.add_announcement(offer.announcement);
   } else {
     adopt_announcement(offer.announcement, now);
   }
@@ -85,9 +86,13 @@ bool TransferSlot::accept_offer(const Offer& offer, MemberIndex origin, const Ad
   return !is_supplier;
 }
 
-void TransferSlot::request_standby(TransferId id) {
+bool TransferSlot::is_stored(TransferId id) const {
   const std::optional<StoredVersions>& stored = follower_.get_stored_versions();
-  if (!stored || std::ranges::count(stored->transfer_ids, id) == 0) return;
+  return stored && std::ranges::count(stored->transfer_ids, id) > 0;
+}
+
+void TransferSlot::request_standby(TransferId id) {
+  if (!is_stored(id)) return;
   requested_id_ = id;
   reconciled_inputs_.reset();
 }
@@ -220,6 +225,16 @@ void TransferSlot::select_standbys(const Announcements& targets, TimePoint now) 
   const std::optional<StoredVersions>& stored = follower_.get_stored_versions();
   const bool is_main_useless = main_ == nullptr || main_->get_replica().get_status().is_aborted(latest_->value.phase);
   std::map<TransferId, const Signed<Announcement>*> selected;
+  // The suppliers of a rollback also serve it after its verdict.
+  for (const Signed<Announcement>& entry : follower_.get_state().announcements) {
+    if (supplied_ && supplied_->value.generation == entry.value.generation) supplied_ = entry;
+    const TransferId id = entry.value.transfer.id;
+    const std::optional<MemberIndex> self = follower_.find_own_index(entry.value.roster);
+    if (self && entry.value.suppliers.contains_value(*self) && !follower_.get_state().is_withdrawn(entry.value) &&
+        is_stored(id) && (id == requested_id_ || find_transfer(id) != nullptr)) {
+      selected.try_emplace(id, &entry);
+    }
+  }
   for (const Signed<Announcement>& target : targets) {
     const TransferId id = target.value.transfer.id;
     const bool is_behind =

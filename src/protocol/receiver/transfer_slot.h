@@ -43,6 +43,7 @@ class TransferSlot {
   /// The record's announcements that include this member, the newest first.
   Announcements list_targets() const;
   uint64_t find_retirement_generation() const;
+  bool is_stored(TransferId id) const;
   void select_standbys(const Announcements& targets, TimePoint now);
 
   const ReceiverContext& context_;

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "protocol/generation.h"
 #include "protocol/sender/sender_status.h"
 #include "wire/message.h"
 
@@ -34,14 +35,12 @@ class SenderOperation {
  protected:
   explicit SenderOperation(size_t member_count) : members_(member_count) {}
 
-  /// Generations count microseconds. One that is at most `elapsed` above this run's may belong to a run that began
+  /// A generation that is at most `elapsed` above this run's, modulo kGenerationPeriod, may belong to a run that began
   /// later, and that run must win.
   void allow_retry(uint64_t own_generation, uint64_t held_generation, Duration elapsed) {
-    // No reload of the displaced sender reaches the new generation, and its next run does not count as concurrent.
-    constexpr uint64_t kRetryDistance = std::chrono::microseconds(1h).count();
-    const uint64_t distance = held_generation - own_generation;
+    const uint64_t distance = (held_generation - own_generation) % kGenerationPeriod;
     if (distance == 0 || distance > static_cast<uint64_t>(elapsed / 1us))
-      retry_generation_ = held_generation + kRetryDistance;
+      retry_generation_ = raise_generation(own_generation, held_generation);
   }
 
   std::vector<MemberRecord> members_;

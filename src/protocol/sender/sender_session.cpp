@@ -224,7 +224,7 @@ void SenderSession::yield_to_newer_run(const Announcement& held, std::string_vie
   // A stream that another sender has continued or replaced must not displace that sender.
   const bool is_superseded = context_.is_stream() && (held.transfer == transfer || confirmed_end_ > transfer.log_begin);
   if (!transmitter_.is_started() && !has_handover_ && !is_superseded) {
-    allow_retry(context_.sender.generation, held.generation, now - start_time_);
+    allow_retry(context_.sender.generation, held.generation, quorum_.get_run_time(now));
   }
   fail(
       fmt::format("a newer sender has taken over: {} holds generation {} from {}, and this sender has generation {}",
@@ -392,6 +392,11 @@ void SenderSession::release_confirmed_data(TimePoint now) {
              announcement.transfer.has_generated_label ? election_.sign_binding(BindingState::kCommitted)
                                                        : announcement.binding,
              now);
+    std::vector<MemberIndex> confirmed_members;
+    for (MemberIndex member = 0; member < members_.size(); ++member) {
+      if (membership_.is_counted(member)) confirmed_members.push_back(member);
+    }
+    if (!context_.is_stream()) quorum_.poll_sample(confirmed_members);
   }
 }
 
@@ -446,8 +451,13 @@ void SenderSession::poll_after_verdict(PollTimer& timer) {
                               request.revision < context_.get_announcement().get_revision();
                      });
   }
-  is_finished_ = (is_phase_known && notice_sender_.are_notices_delivered(timer.now)) ||
+  const bool is_verdict_stored = quorum_.is_stored_by_sample();
+  is_finished_ = (is_phase_known && is_verdict_stored && notice_sender_.are_notices_delivered(timer.now)) ||
                  timer.is_due(verdict_->time + kMaxLingerTime);
+  if (is_finished_ && !is_verdict_stored && quorum_.find_voters(&Vote::is_durable).empty()) {
+    context_.write_log(LogLevel::kWarning,
+                       "no member has confirmed that it stored the verdict; absent members may need another `send`");
+  }
 }
 
 }  // namespace treecast

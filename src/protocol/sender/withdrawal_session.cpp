@@ -126,14 +126,20 @@ void WithdrawalSession::add_revocation() {
   }
   std::optional<Signed<LabelBinding>> highest;
   for (const LabelEntry& entry : state.labels) {
-    if (entry.label == inputs_.label && outranks(entry, highest)) highest = entry;
+    if (entry.label != inputs_.label) continue;
+    if (entry.is_revocation() && entry.value.checksum != Digest{}) return;
+    if (!entry.is_revocation() && outranks(entry, highest)) highest = entry;
   }
   if (highest) binding = highest->value;
-  if (binding.state == BindingState::kRevoked) return;
   // The same contents may be the fleet's version under another label.
   const Announcement* fleet = state.find_fleet_announcement();
   if (fleet && fleet->binding && fleet->binding->value.has_contents(binding.checksum, binding.content_hashes))
     binding = {};
+  // A repetition bars the contents that the first revocation had to exempt, once a majority shows another version.
+  if (state.is_revoked(inputs_.label) &&
+      (binding.checksum == Digest{} || !quorum_.is_majority(quorum_.get_answered_voters()))) {
+    return;
+  }
   binding.label_hash = TransferIdentity{.name = state.name, .version = inputs_.label}.compute_label_hash();
   binding.state = BindingState::kRevoked;
   binding.generation = inputs_.generation;
@@ -147,7 +153,7 @@ void WithdrawalSession::add_retirement(TimePoint now) {
       std::max({held_generation_, state.get_min_generation(),
                 state.announcements.empty() ? 0 : state.announcements.front().value.generation});
   if (generation >= inputs_.generation) {
-    allow_retry(inputs_.generation, generation, now - start_time_);
+    allow_retry(inputs_.generation, generation, quorum_.get_run_time(now));
     return fail(
         fmt::format("a newer sender has taken over: the members hold generation {}, and this sender has generation {}",
                     generation, inputs_.generation),

@@ -12,6 +12,7 @@ constexpr uint64_t kMaxOfferCount = 8;
 /// The time for an announcement to reach the members, and for their votes to return.
 constexpr Duration kReportTimeout = 500ms;
 constexpr Duration kRosterWriteTimeout = 1s;
+constexpr size_t kMaxSampleSize = 5;
 
 }  // namespace
 
@@ -28,7 +29,7 @@ RosterQuorum::RosterQuorum(Environment& environment, const Inputs& inputs)
 void RosterQuorum::start_vote(const std::string& label, const Topology* reporting) {
   label_ = label;
   voters_ = {};
-  polled_voters_ = empty_voters_ = {};
+  polled_voters_ = sampled_voters_ = empty_voters_ = {};
   if (reporting) voters_.add_roster(record_.add_roster(reporting->encoded_roster), reporting->roster, true);
   const bool was_changing_roster = is_changing_roster_;
   set_roster(topology_);
@@ -86,6 +87,12 @@ void RosterQuorum::add_announcement(const Signed<Announcement>& announcement, Ti
   count_votes(now);
 }
 
+void RosterQuorum::poll_sample(std::span<const MemberIndex> voters) {
+  for (size_t index = 0; index < kMaxSampleSize; ++index)
+    sampled_voters_.insert_value(voters[index * voters.size() / kMaxSampleSize]);
+  restart_poller(sampled_voters_);
+}
+
 void RosterQuorum::record_votes(std::span<const Vote> votes, TimePoint now) {
   for (const Vote& added : votes) {
     const auto same = std::ranges::find(votes_, added.get_key(), &Vote::get_key);
@@ -118,6 +125,7 @@ void RosterQuorum::handle_message(const Message& message, const Address& source_
 }
 
 void RosterQuorum::poll(PollTimer& timer) {
+  first_poll_time_ = std::min(first_poll_time_, timer.now);
   record_.poll(timer);
   if (counted_revision_ != record_.get_revision() + vote_revision_) count_votes(timer.now);
   if (std::exchange(exchanged_revision_, record_.get_revision()) != record_.get_revision()) {
@@ -165,6 +173,12 @@ bool RosterQuorum::has_read_majority(TimePoint now) const {
   RangeSet informed_voters = answered_voters_;
   informed_voters.erase_all(empty_voters_);
   return is_majority(informed_voters) || contains_all(answered_voters_) || now >= majority_time_ + kAbsentVoterTimeout;
+}
+
+bool RosterQuorum::is_stored_by_sample() const {
+  RangeSet pending_voters = sampled_voters_;
+  pending_voters.erase_all(find_voters(&Vote::is_durable));
+  return pending_voters.empty() || 2 * pending_voters.count_values() < sampled_voters_.count_values();
 }
 
 std::optional<Roster> RosterQuorum::find_stream_roster() const {

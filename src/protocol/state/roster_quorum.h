@@ -42,9 +42,13 @@ class RosterQuorum {
   void advance_roster_change(uint64_t generation, PollTimer& timer);
   /// Adds the entries that the reporting members learn from `announcement` itself.
   void add_announcement(const Signed<Announcement>& announcement, TimePoint now);
+  /// Also polls a few of `voters`, evenly spaced, because members send no reports after the verdict.
+  void poll_sample(std::span<const MemberIndex> voters);
   void record_votes(std::span<const Vote> votes, TimePoint now);
   void handle_message(const Message& message, const Address& source_address, TimePoint now);
   void poll(PollTimer& timer);
+  /// The time since the first poll(), which spans all sessions of the sender's run.
+  Duration get_run_time(TimePoint now) const { return now - std::min(first_poll_time_, now); }
 
   SenderRecord& get_record() { return record_; }
   const DesiredState& get_state() const { return record_.get_state(); }
@@ -65,6 +69,8 @@ class RosterQuorum {
   /// The members that have confirmed a stream's latest bytes, at their newest addresses. Returns nullopt while that
   /// roster is unknown. With --force-roster, or without a stream, returns the run's roster.
   std::optional<Roster> find_stream_roster() const;
+  /// True once most of that sample have stored the record, and without a sample.
+  bool is_stored_by_sample() const;
   bool is_roster_final() const { return !is_changing_roster_; }
   /// True while the record names another roster, which this run has yet to replace.
   bool awaits_other_roster() const { return is_changing_roster_ && required_rosters_.size() > 1; }
@@ -89,6 +95,7 @@ class RosterQuorum {
   std::string label_;
   VoterList voters_;
   RangeSet polled_voters_;
+  RangeSet sampled_voters_;
   std::optional<VotePoller> poller_;
   std::vector<Vote> votes_;  ///< Partitions the voters by their latest vote.
   RangeSet empty_voters_;    ///< Have reported a record without entries.
@@ -99,6 +106,7 @@ class RosterQuorum {
   std::vector<ObjectReference> required_rosters_;
   std::vector<Vote> counted_votes_;
   RangeSet answered_voters_;
+  TimePoint first_poll_time_ = kInfiniteFuture;
   TimePoint majority_time_ = kInfiniteFuture;
 
   uint64_t exchanged_revision_ = 0;

@@ -106,6 +106,10 @@ StoredSenderRecord SenderRecord::build_stored_record() const {
   for (const ObjectReference& roster : list_needed_rosters()) {
     if (encoded_rosters_.contains(roster)) stored.encoded_rosters.push_back(encoded_rosters_.at(roster));
   }
+  // The members that held such a proposal may be wiped before the next run. Otherwise that run reads it again.
+  std::erase_if(stored.state.decisions, [&](const Signed<Decision>& entry) {
+    return entry.value.kind == DecisionKind::kProposedRoster && !encoded_rosters_.contains(entry.value.roster);
+  });
   return stored;
 }
 

@@ -8,6 +8,15 @@ namespace {
 constexpr size_t kMaxMergedReferenceCount = 8;
 constexpr Duration kSaveRetryInterval = 1s;
 
+/// Moves the decisions that satisfy `predicate` from `state` to the result.
+DesiredState extract_decisions(DesiredState& state, const auto& predicate) {
+  DesiredState extracted;
+  for (Signed<Decision>& entry : std::exchange(state.decisions, {})) {
+    (predicate(entry.value) ? extracted : state).decisions.push_back(std::move(entry));
+  }
+  return extracted;
+}
+
 }  // namespace
 
 StateFollower::StateFollower(const Inputs& inputs, DesiredState stored)
@@ -35,6 +44,7 @@ void StateFollower::remove_untrusted_entries() {
     if (is_trusted || entry.is_revocation()) trusted.labels.push_back(std::move(entry));
   }
   copy_.assign(std::move(trusted));
+  pending_proposals_ = {};
   record_change({});
   merged_references_.clear();
 }
@@ -99,7 +109,7 @@ void StateFollower::save_state(VersionGoal goal) {
   // A retirement takes effect only once the member knows whether its roster lists it.
   const Signed<Decision>* retirement = get_state().find_retirement();
   const bool is_complete = !retirement || goal.retirement_generation > 0 || get_state().find_fleet_announcement() ||
-                           rosters_.at(retirement->value.roster).load->topology;
+                           has_roster(retirement->value.roster);
   const ObjectReference reference = is_complete ? copy_.get_reference() : ObjectReference();
   is_saving_ = true;
   inputs_.store.save_state(get_state(), std::move(goal), [this, labels, reference](StoredVersions versions) {
@@ -118,12 +128,17 @@ std::optional<MemberIndex> StateFollower::find_own_index(const ObjectReference& 
   return entry != rosters_.end() ? entry->second.self : std::nullopt;
 }
 
+bool StateFollower::has_roster(const ObjectReference& roster) const {
+  return rosters_.contains(roster) && rosters_.at(roster).load->topology;
+}
+
 Vote StateFollower::get_vote() const {
   return {.state = copy_.get_reference(), .is_durable = durable_reference_ == copy_.get_reference()};
 }
 
 void StateFollower::record_change(const ObjectReference& previous) {
   record_merged(previous);
+  pending_proposals_ = get_state().find_missing_entries(std::move(pending_proposals_));
   const std::map<ObjectReference, KnownRoster> earlier = std::exchange(rosters_, {});
   const auto add_roster = [&](const auto& entry) {
     const Announcement announcement{.roster = entry.value.roster, .plan = entry.value.plan};
@@ -136,6 +151,7 @@ void StateFollower::record_change(const ObjectReference& previous) {
   };
   std::ranges::for_each(get_state().announcements, add_roster);
   std::ranges::for_each(get_state().decisions, add_roster);
+  std::ranges::for_each(pending_proposals_.decisions, add_roster);
   is_loading_ = true;
 }
 
@@ -157,7 +173,11 @@ void StateFollower::accept_object(const FetchedObject& object) {
   DesiredState added = get_state().find_missing_entries(*fetched);
   added.remove_invalid_entries(inputs_.verifier);
   const ObjectReference previous = copy_.get_reference();
-  if (!copy_.merge(added)) return;
+  const DesiredState proposals = extract_decisions(added, [&](const Decision& decision) {
+    return decision.kind == DecisionKind::kProposedRoster && !has_roster(decision.roster);
+  });
+  pending_proposals_.merge(proposals);
+  if (!copy_.merge(added) && proposals.empty()) return;
   record_change(previous);
   roster_supplier_ = object.supplier;
   urgent_offer_count_ = kMaxMemberCount;
@@ -166,6 +186,9 @@ void StateFollower::accept_object(const FetchedObject& object) {
 // The neighbours are at doubling distances in each roster, so some stay reachable when a host, rack or site is down.
 void StateFollower::finish_loading() {
   if (std::ranges::any_of(rosters_, [](const auto& entry) { return entry.second.load->is_pending; })) return;
+  const ObjectReference previous = copy_.get_reference();
+  const auto is_ready = [&](const Decision& decision) { return has_roster(decision.roster); };
+  if (copy_.merge(extract_decisions(pending_proposals_, is_ready))) record_merged(previous);
   is_loading_ = false;
   request_save();
   std::vector<ObjectReference> fleets = get_state().list_voting_rosters();

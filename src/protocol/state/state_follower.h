@@ -55,6 +55,7 @@ class StateFollower {
     std::optional<MemberIndex> self;
   };
 
+  bool has_roster(const ObjectReference& roster) const;
   void record_change(const ObjectReference& previous);
   void record_merged(const ObjectReference& reference);
   void accept_object(const FetchedObject& object);
@@ -65,6 +66,8 @@ class StateFollower {
   DigestFetcher fetcher_{inputs_.environment};
   std::deque<ObjectReference> merged_references_;  ///< Recent records that have nothing new for this member.
   std::map<ObjectReference, KnownRoster> rosters_;
+  /// Enter the record only with their rosters, because every sender must count a majority in those.
+  DesiredState pending_proposals_;
   std::optional<Address> roster_supplier_;
   bool is_loading_ = false;
 

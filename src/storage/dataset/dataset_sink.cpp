@@ -45,7 +45,7 @@ StoredLog DatasetSink::open() {
   // Re-verification reads the headers through this descriptor.
   frame_file_->evict_cache(kMaxOffset);
   load_frame_index();
-  if (kept_version_count_) cleaner_.retire_logs(1);
+  if (kept_version_count_) cleaner_.retire_logs(1, is_partial_);
   bases_ = cleaner_.list_bases();
 
   StoredLog log{
@@ -342,7 +342,7 @@ void DatasetSink::publish() {
   publisher_.activate_version(write_state_.record, write_state_.repaired_mark_size);
   if (kept_version_count_) {
     cleaner_.retire_versions(*kept_version_count_, is_partial_);
-    cleaner_.retire_logs(0);
+    cleaner_.retire_logs(0, is_partial_);
   }
   const std::lock_guard lock(location_mutex_);
   manifest_.reset();

@@ -23,7 +23,8 @@ bool GoalApplier::withdraw_versions() const {
   std::erase_if(labels, [&](const std::string& label) {
     if (!is_valid_label(label)) return true;
     const std::optional<PublishedVersion> version = catalog_.find_version(name_, label);
-    return version ? get_generation(version->record) >= goal_.retirement_generation
+    return version ? std::max(get_generation(version->record), version->record.resumed_generation) >=
+                         goal_.retirement_generation
                    : std::ranges::count(goal_.running_labels, label) > 0;
   });
   for (const std::string& label : labels) get_register(label).withdraw_version();
@@ -56,7 +57,7 @@ void GoalApplier::switch_current_version() const {
 
 void GoalApplier::store_bindings() const {
   for (const LabelEntry& entry : goal_.new_labels) get_register(entry.label).apply_binding(entry);
-  if (goal_.retirement_generation > 0) store_generations();
+  store_generations();
 }
 
 void GoalApplier::remove_empty_dataset() const {
@@ -79,9 +80,8 @@ StoredVersions GoalApplier::list_stored_versions() const {
 void GoalApplier::store_generations() const {
   for (PublishedVersion& version : catalog_.list_versions(name_)) {
     VersionRecord& record = version.record;
-    if (record.generation >= goal_.retirement_generation || get_generation(record) < goal_.retirement_generation)
-      continue;
-    record.generation = get_generation(record);
+    if (get_generation(record) <= record.get_latest_generation()) continue;
+    record.resumed_generation = get_generation(record);
     save_record(file_system_, layout_.get_record_path(record.transfer.version), record);
   }
 }

@@ -22,7 +22,7 @@ class GoalApplier {
   StoredVersions list_stored_versions() const;
 
  private:
-  /// A version that was restored after the retirement must stay so when a later entry replaces its announcement.
+  /// An earlier retirement may arrive after a later entry has replaced the announcement that restored a version.
   void store_generations() const;
   LabelRegister get_register(const std::string& label) const { return {file_system_, data_directory_, name_, label}; }
   uint64_t get_generation(const VersionRecord& record) const;

@@ -21,6 +21,14 @@ bool try_action(const auto& action) {
   }
 }
 
+/// True if `version` may have become the fleet's through a verdict that `state` lacks.
+bool may_lack_verdict(const DesiredState& state, const VersionRecord& version) {
+  return version.get_latest_generation() > 0 && std::ranges::none_of(state.announcements, [&](const auto& entry) {
+           return entry.value.generation >= version.get_latest_generation() &&
+                  (entry.value.scope != TransferScope::kPartial || entry.value.transfer.id == version.transfer.id);
+         });
+}
+
 }  // namespace
 
 VersionCleaner::VersionCleaner(FileSystem& file_system, const Path& data_directory, const TransferIdentity& transfer)
@@ -32,31 +40,39 @@ VersionCleaner::VersionCleaner(FileSystem& file_system, const Path& data_directo
 
 void VersionCleaner::retire_versions(uint32_t kept_count, bool is_partial) {
   try_action([&] {
-    const auto state = load_state_file(file_system_, data_directory_, transfer_.get_slot_name());
-    const bool has_fleet_version = state && !state->announcements.empty();
-    if (is_partial) kept_count = std::max(kept_count, may_lack_verdict(state.value_or(DesiredState())) ? 3U : 2U);
-    std::multimap<uint64_t, std::string, std::greater<>> older_labels;
+    const DesiredState state = load_state();
+    std::set<std::string> kept_labels{transfer_.version};
+    std::multimap<uint64_t, VersionRecord, std::greater<>> other_versions;
     for (const std::string& label : file_system_.list_directory(layout_.get_versions_directory())) {
       if (!is_valid_label(label) || label == transfer_.version) continue;
       // A version whose record is damaged counts as the oldest.
-      const std::optional<PublishedVersion> version = catalog_.find_version(transfer_.name, label);
-      const bool is_fleet_version = has_fleet_version && state->announcements.back().value.transfer.version == label;
-      older_labels.emplace(version ? version->record.sequence_number + (is_fleet_version ? kMaxOffset : 0) : 0, label);
+      const VersionRecord record =
+          catalog_.find_version(transfer_.name, label).value_or(PublishedVersion{{{.version = label}}}).record;
+      other_versions.emplace(record.sequence_number, record);
     }
-    size_t version_count = 1;
-    for (const auto& entry : older_labels) {
-      if (++version_count > kept_count) retire_version(entry.second);
+    const auto keep_newest_version = [&](const auto& predicate) {
+      for (const auto& entry : other_versions) {
+        if (predicate(entry.second) && kept_labels.insert(entry.second.transfer.version).second) return;
+      }
+    };
+    if (is_partial) kept_count = std::max(kept_count, 2U);
+    if (kept_count > 1) {
+      keep_newest_version([&](const VersionRecord& record) {
+        return !state.announcements.empty() &&
+               state.announcements.back().value.transfer.version == record.transfer.version;
+      });
+      keep_newest_version([&](const VersionRecord& record) { return may_lack_verdict(state, record); });
+    }
+    for (const auto& entry : other_versions) {
+      const std::string& label = entry.second.transfer.version;
+      if (kept_labels.size() < kept_count) kept_labels.insert(label);
+      if (!kept_labels.contains(label)) retire_version(label);
     }
   });
 }
 
-bool VersionCleaner::may_lack_verdict(const DesiredState& state) const {
-  const auto is_other_transfer = [&](const auto& entry) { return entry.value.transfer.id != transfer_.id; };
-  const auto latest = std::ranges::find_if(state.announcements, is_other_transfer);
-  return latest != state.announcements.end() &&
-         std::ranges::any_of(catalog_.list_versions(transfer_.name), [&](const PublishedVersion& version) {
-           return version.record.transfer.id != transfer_.id && version.record.generation > latest->value.generation;
-         });
+DesiredState VersionCleaner::load_state() const {
+  return load_state_file(file_system_, data_directory_, transfer_.get_slot_name()).value_or(DesiredState());
 }
 
 void VersionCleaner::retire_version(const std::string& label) {
@@ -73,9 +89,12 @@ void VersionCleaner::retire_version(const std::string& label) {
   retire_unless_held(layout_.get_version_directory(label), layout_.get_version_directory(label));
 }
 
-void VersionCleaner::retire_logs(size_t kept_count) {
+void VersionCleaner::retire_logs(size_t kept_count, bool is_partial) {
   try_action([&] {
-    const std::vector<Path> logs = list_abandoned_logs();
+    std::vector<Path> logs = list_abandoned_logs();
+    const DesiredState state = is_partial ? load_state() : DesiredState();
+    if (const Announcement* fleet = state.find_fleet_announcement())
+      std::erase(logs, layout_.get_log_directory(fleet->transfer.id));
     // Otherwise a power loss could bring a retired version back without its log.
     if (logs.size() > kept_count) file_system_.sync_directory(layout_.get_versions_directory());
     for (size_t index = kept_count; index < logs.size(); ++index) {

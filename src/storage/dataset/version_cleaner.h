@@ -15,19 +15,19 @@ class VersionCleaner {
   VersionCleaner(FileSystem& file_system, const Path& data_directory, const TransferIdentity& transfer);
 
   /// Retires all but `kept_count` versions, unless a job holds them. The current version is kept first, then the
-  /// fleet-wide one, then the newest others.
-  /// A canary (`is_partial`) never displaces the fleet-wide version, or one that may have become it.
+  /// fleet-wide one, then the newest others. The newest version without a known verdict may be the fleet-wide one, and
+  /// is kept even beyond a `kept_count` of 2. A canary (`is_partial`) raises `kept_count` to 2.
   void retire_versions(uint32_t kept_count, bool is_partial = false);
   /// Does nothing if a job holds the version. Throws Error.
   void retire_version(const std::string& label);
   /// Retires the logs that belong to no version, except the `kept_count` abandoned transfers with the most frames.
-  void retire_logs(size_t kept_count);
+  /// A canary (`is_partial`) also keeps the log of the fleet-wide version, which a standby may be fetching.
+  void retire_logs(size_t kept_count, bool is_partial = false);
   /// The newest versions and the abandoned transfers, without the current transfer. Throws Error.
   std::vector<BaseVersion> list_bases() const;
 
  private:
-  /// True if another stored version is newer than every other verdict in `state`.
-  bool may_lack_verdict(const DesiredState& state) const;
+  DesiredState load_state() const;
   /// The log directories that belong neither to a version nor to the current transfer, the largest first.
   std::vector<Path> list_abandoned_logs() const;
   /// Moves `path` to the trash, unless a job holds `lock_path`.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "protocol/generation.h"
 #include "storage/fs/file_operations.h"
 #include "treecast/error.h"
 
@@ -44,7 +45,7 @@ uint64_t SenderStore::load_generation() const {
 }
 
 uint64_t SenderStore::advance_generation(uint64_t floor) {
-  const uint64_t generation = std::max(load_generation() + 1, floor);
+  const uint64_t generation = floor == 0 ? load_generation() + 1 : raise_generation(floor, load_generation());
   save_record(file_system_, directory_ / "generation", GenerationRecord{generation});
   return generation;
 }

@@ -2,7 +2,12 @@
 
 #include <gtest/gtest.h>
 
+#include "sim/core/roster_subset.h"
+#include "sim/fuzz/command_process.h"
 #include "sim/fuzz/fleet_operator.h"
+#include "storage/dataset/dataset_layout.h"
+#include "storage/dataset/state_file.h"
+#include "storage/fs/file_operations.h"
 
 namespace treecast::sim {
 namespace {
@@ -29,7 +34,22 @@ class Operator : public testing::Test {
       return message == nullptr || !predicate(*message, transmission);
     });
   }
+  /// Keeps verdicts and other members' records from `node` while `drops_verdicts` is set.
+  void drop_verdicts_to(NodeIndex node) {
+    drop_messages([this, node](const Message& message, const Transmission& transmission) {
+      const auto* offer = std::get_if<Offer>(&message.body);
+      return drops_verdicts && transmission.destination == node &&
+             (offer ? offer->announcement.value.phase == TransferPhase::kConcluded
+                    : std::holds_alternative<StateOffer>(message.body));
+    });
+  }
+  Digest compute_roster_digest(const RangeSet& omitted_nodes) {
+    return ObjectReference::compute(
+               build_subset_topology(fleet.get_world().get_cluster(), omitted_nodes)->encoded_roster)
+        .digest;
+  }
 
+  bool drops_verdicts = true;
   FleetOperator fleet{{.cluster = {.receiver_count = 3}, .policy = {.eject_after = 20s}, .dataset_size = 10'000}};
 };
 
@@ -126,16 +146,209 @@ TEST_F(Operator, RetirementIsNotConfirmedByAMemberThatALaterOneOmits) {
 
 TEST_F(Operator, CanaryKeepsAFleetVersionWhoseVerdictItsMemberHasMissed) {
   deliver_command(create_send(1));
-  drop_messages([](const Message& message, const Transmission& transmission) {
-    const auto* offer = std::get_if<Offer>(&message.body);
-    return transmission.destination == 0 && (offer ? offer->announcement.value.phase == TransferPhase::kConcluded
-                                                   : std::holds_alternative<StateOffer>(message.body));
-  });
+  drop_verdicts_to(0);
   deliver_command(create_send(2));
 
   deliver_command(create_send(3, 0b001));
 
   EXPECT_TRUE(fleet.get_view(0).open_gates.contains("v2"));
+}
+
+TEST_F(Operator, CanaryKeepsAFleetVersionWhoseVerdictItsMemberHasMissedBeforeAnotherCanary) {
+  deliver_command(create_send(1));
+  drop_verdicts_to(0);
+  deliver_command(create_send(2));
+  drop_messages([](const Message& message, const Transmission& transmission) {
+    return transmission.destination == 0 && std::holds_alternative<StateOffer>(message.body);
+  });
+  fleet.set_running_nodes(0b001);
+  drops_verdicts = false;
+  deliver_command(create_send(3, 0b001), 1);
+
+  deliver_command(create_send(4, 0b001), 1);
+
+  EXPECT_TRUE(fleet.get_view(0).open_gates.contains("v2"));
+}
+
+TEST_F(Operator, FailedPushKeepsAFleetVersionWhoseVerdictItsMemberHasMissed) {
+  deliver_command(create_send(1));
+  drop_verdicts_to(0);
+  deliver_command(create_send(2));
+  fleet.set_running_nodes(0b001);
+  fleet.start_command(1, create_send(3));
+  fleet.run_for(3s);
+
+  fleet.kill_command(1);
+
+  EXPECT_EQ(fleet.get_view(0).current_label, "v3");
+  EXPECT_TRUE(fleet.get_view(0).open_gates.contains("v2"));
+}
+
+TEST_F(Operator, RestoredVersionSurvivesAnEarlierRetirementThatArrivesWithTheNextPush) {
+  deliver_command(create_send(1));
+  fleet.set_running_nodes(0b001);
+  deliver_command({.kind = CommandKind::kRetire, .roster = kAllNodes}, 1);
+  fleet.set_running_nodes(0b110);
+  drop_verdicts_to(2);
+  deliver_command(create_rollback("v1", 0b100));
+  drops_verdicts = false;
+  fleet.set_running_nodes(0b100);
+
+  deliver_command(create_send(2, 0b100), 1);
+
+  EXPECT_TRUE(fleet.get_view(2).open_gates.contains("v1"));
+}
+
+TEST_F(Operator, RepeatedRevocationBarsContentsThatAreNoLongerTheFleetVersion) {
+  const Command revocation{.kind = CommandKind::kRevoke, .label = "v1", .roster = kAllNodes};
+  deliver_command({CommandKind::kSend, "v1", false, 1, kAllNodes});
+  deliver_command({CommandKind::kSend, "v2", false, 1, kAllNodes}, 1);
+  deliver_command(revocation);
+  deliver_command(create_send(3));
+  deliver_command(revocation);
+
+  fleet.start_command(0, {CommandKind::kSend, "v4", false, 1, kAllNodes});
+  fleet.run_until_exit(0);
+
+  EXPECT_TRUE(fleet.get_result(0).is_usage_error);
+}
+
+TEST_F(Operator, WipedMemberFetchesItsRollbackFromUnselectedHolders) {
+  deliver_command(create_send(1));
+  deliver_command(create_send(2));
+  deliver_command(create_rollback("v1", 0b100));
+  fleet.run_for(2s);
+
+  fleet.wipe_member(2);
+  fleet.run_for(20s);
+
+  EXPECT_EQ(fleet.get_view(2).current_label, "v1");
+}
+
+TEST_F(Operator, RollbackOfOneMemberOutlastsThatOfAnother) {
+  deliver_command(create_send(1));
+  deliver_command(create_send(2));
+  deliver_command(create_rollback("v1", 0b100));
+  deliver_command(create_rollback("v2", 0b010));
+  fleet.run_for(2s);
+
+  fleet.wipe_member(2);
+  fleet.run_for(20s);
+
+  EXPECT_EQ(fleet.get_view(2).current_label, "v1");
+}
+
+class SingleHolder : public Operator, public testing::WithParamInterface<std::tuple<size_t, bool>> {};
+
+TEST_P(SingleHolder, SuppliesARollback) {
+  const auto [holder, is_selected] = GetParam();
+  const NodeSet other_nodes = NodeSet(kAllNodes).reset(holder);
+  deliver_command(create_send(1));
+  deliver_command(create_send(2));
+  for (size_t node = 0; node < kAllNodes.count(); ++node) {
+    if (other_nodes[node]) fleet.wipe_member(node);
+  }
+
+  deliver_command(create_rollback("v1", is_selected ? std::nullopt : std::optional(other_nodes)));
+
+  EXPECT_EQ(fleet.get_result(0).confirmed_nodes, is_selected ? kAllNodes : other_nodes);
+}
+
+INSTANTIATE_TEST_SUITE_P(Operator, SingleHolder, testing::Combine(testing::Range<size_t>(0, 3), testing::Bool()));
+
+TEST_F(Operator, VerdictSurvivesAPowerCutAtTheSendersExit) {
+  FleetOperator slow_fleet{{.cluster = {.receiver_count = 3}, .max_job_latency = 100ms, .dataset_size = 10'000}};
+  slow_fleet.start_command(0, create_send(1));
+  slow_fleet.run_until_exit(0);
+
+  slow_fleet.set_running_nodes({});
+
+  size_t verdict_count = 0;
+  for (size_t node = 0; node < kAllNodes.count(); ++node) {
+    FileSystem& disk = slow_fleet.get_world().get_receiver(node).file_system;
+    const auto state = load_state_file(disk, kDataDirectory, TransferIdentity{.name = kDatasetName}.get_slot_name());
+    verdict_count += state && state->find_fleet_announcement();
+  }
+  EXPECT_GE(verdict_count, 2U);
+}
+
+TEST_F(Operator, StandbyKeepsItsPartialLogAcrossACanary) {
+  deliver_command(create_send(1));
+  fleet.set_running_nodes(0b011);
+  deliver_command(create_send(2));
+  FileSystem& disk = fleet.get_world().get_receiver(2).file_system;
+  const TransferId fleet_id = Catalog(fleet.get_world().get_receiver(0).file_system, kDataDirectory)
+                                  .find_version(kDatasetName, "v2")
+                                  ->record.transfer.id;
+  drop_messages([fleet_id](const Message& message, const Transmission&) {
+    return message.transfer_id == fleet_id && std::holds_alternative<Request>(message.body);
+  });
+  fleet.set_running_nodes(kAllNodes);
+  fleet.run_for(5s);
+  fleet.set_running_nodes(0b100);
+  const Path marker_path = DatasetLayout(kDataDirectory, kDatasetName).get_log_directory(fleet_id) / "marker";
+  replace_file(disk, marker_path, Bytes(1));
+
+  deliver_command(create_send(3, 0b100));
+
+  EXPECT_TRUE(disk.get_status(marker_path));
+}
+
+TEST_F(Operator, VersionThatAStandbyHasFetchedHasTheGenerationOfItsRun) {
+  deliver_command(create_send(1));
+  fleet.set_running_nodes(0b011);
+  deliver_command(create_send(2));
+  deliver_command(create_send(3, 0b101));
+  const auto get_generation = [&](size_t node) {
+    const Catalog catalog(fleet.get_world().get_receiver(node).file_system, kDataDirectory);
+    return catalog.find_version(kDatasetName, "v2").value().record.generation;
+  };
+
+  fleet.run_until_settled();
+  fleet.run_for(10s);
+
+  EXPECT_EQ(fleet.get_view(2).current_label, "v3");
+  EXPECT_EQ(get_generation(2), get_generation(1));
+}
+
+TEST_F(Operator, ProposalWhoseRosterNobodyHasDoesNotBlockOtherSenders) {
+  deliver_command(create_send(1));
+  const Digest digest = compute_roster_digest({{2, 3}});
+  drop_messages([digest](const Message& message, const Transmission&) {
+    const auto* query = std::get_if<ObjectQuery>(&message.body);
+    return query && query->object.digest == digest;
+  });
+  fleet.start_command(0, {CommandKind::kSend, "v2", false, 2, 0b011, 0b001});
+  fleet.run_for(2s);
+  fleet.kill_command(0);
+
+  deliver_command({CommandKind::kSend, "v3", false, 3, kAllNodes}, 1);
+}
+
+TEST_F(Operator, RosterFetchLeavesASilentSupplier) {
+  std::optional<NodeIndex> silent_node;
+  drop_messages([&](const Message& message, const Transmission& transmission) {
+    if (!std::holds_alternative<ObjectQuery>(message.body) || transmission.source != 2) return false;
+    if (!silent_node) silent_node = transmission.destination;
+    return message.transfer_id == 0 || transmission.destination == silent_node;
+  });
+  fleet.start_command(0, create_send(1));
+
+  fleet.run_for(1400ms);
+
+  EXPECT_EQ(fleet.get_view(2).current_label, "v1");
+}
+
+TEST_F(Operator, StandbyUsesARosterThatTheRecordBringsLater) {
+  deliver_command(create_send(1));
+  drop_messages([](const Message& message, const Transmission& transmission) {
+    return transmission.source == 2 && message.transfer_id != 0 && std::holds_alternative<ObjectQuery>(message.body);
+  });
+  fleet.wipe_member(2);
+
+  fleet.run_until_settled();
+
+  EXPECT_EQ(fleet.get_view(2).current_label, "v1");
 }
 
 }  // namespace

@@ -1,3 +1,4 @@
+#include "protocol/generation.h"
 #include "sender_fixture.h"
 #include "storage/fs/file_operations.h"
 
@@ -50,7 +51,8 @@ TEST_F(SenderStoreTest, InvalidLabelsAreRefused) {
 TEST_F(SenderStoreTest, GenerationIsDurableAndRespectsTheFloor) {
   EXPECT_EQ(sender_->store.advance_generation(0), 1u);
   EXPECT_EQ(restart_sender().store.advance_generation(100), 100u);
-  EXPECT_EQ(restart_sender().store.advance_generation(50), 101u);
+  EXPECT_EQ(restart_sender().store.advance_generation(0), 101u);
+  EXPECT_EQ(restart_sender().store.advance_generation(50), 50 + kGenerationPeriod);
 }
 
 TEST_F(SenderStoreTest, InterruptedSendResumesWithItsLabelAndEjections) {
