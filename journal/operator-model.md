@@ -70,6 +70,7 @@ At first about 1.5% of the seeds failed.
 | Two senders that both retried at "held + 1 h" displaced each other for ever | A retry adds whole hours to the start time |
 | A repeated `revoke` did not bar contents that the first had to exempt | It signs a second entry |
 | Two `rollback --only` to different versions shared one roster, so one entry replaced the other | The suppliers are part of the scope |
+| A supplier stayed in the generation of an abandoned rollback, so it neither served nor fetched the recorded run | It leaves once that sender is silent |
 | A roster fetch waited 1.5 s for each of two dead suppliers, and the stream ejected the member | It changes to another supplier after 0.5 s, then 1 s |
 
 The model was wrong twice more. It counted a command as followed by a member whose version had been current before that command.

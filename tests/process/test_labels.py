@@ -151,7 +151,7 @@ def test_one_members_unproven_label_cancels_nothing(create_cluster):
 
 
 def test_one_members_unproven_generation_is_not_adopted(create_cluster):
-    cluster = start_with_foreign_version(create_cluster, 2**62 - 4)
+    cluster = start_with_foreign_version(create_cluster, 2**62 - 2**32)
     sender = cluster.start_send(generate_source(cluster), DATASET, "--eject-after", "3s")
     sender.wait_for_exit()
     (report_path,) = sender.state_directory.glob(f"datasets/{DATASET}/reports/*.json")

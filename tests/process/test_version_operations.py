@@ -32,7 +32,10 @@ def push_versions(cluster, count):
 
 
 def list_change_times(receiver):
-    return {path: path.lstat().st_ctime_ns for path in get_dataset_directory(receiver).rglob("*")}
+    """Omits each version's record and its directory, because the record stores the generation of the latest run."""
+    directory = get_dataset_directory(receiver)
+    paths = set(directory.rglob("*")) - {*directory.glob("labels/*"), *directory.glob("labels/*/record")}
+    return {path: path.lstat().st_ctime_ns for path in paths}
 
 
 def wipe_receiver(receiver, *options):

@@ -33,7 +33,7 @@ void TransferSlot::stop_transfers(const auto& predicate, TimePoint now) {
 
 void TransferSlot::resume_stored_transfer(const StoredTransfer& stored, TimePoint now) {
   latest_ = stored.announcement;
-  contact_time_ = now;
+  main_contact_ = {now};
   follower_.add_announcement(*latest_);
   if (stored.predecessor && stored.predecessor->verify(context_.verifier))
     follower_.add_announcement(*stored.predecessor);
@@ -57,9 +57,9 @@ bool TransferSlot::accept_offer(const Offer& offer, MemberIndex origin, const Ad
     return false;
   }
   if (latest_ && !main_ && offer.announcement.signature == latest_->signature &&
-      offered.phase == TransferPhase::kActive && offer.sender_tick > sender_tick_) {
+      offered.phase == TransferPhase::kActive && offer.sender_tick > main_contact_.tick) {
     adopt_announcement(*latest_, now);  // Its sender is back.
-    sender_tick_ = offer.sender_tick;
+    main_contact_.tick = offer.sender_tick;
     reconciled_inputs_.reset();
     return true;
   }
@@ -71,13 +71,17 @@ bool TransferSlot::accept_offer(const Offer& offer, MemberIndex origin, const Ad
     return false;
   }
   const bool is_supplier = offered.suppliers.contains_value(offer.recipient);
-  if (is_supplier && supplied_ && offered.get_revision() <= supplied_->value.get_revision()) return is_running;
+  if (is_supplier && supplied_ && offered.get_revision() <= supplied_->value.get_revision()) {
+    if (offer.announcement.signature == supplied_->signature) supplied_contact_.record_tick(offer.sender_tick, now);
+    return is_running;
+  }
   if (!offered.is_valid() || !offer.announcement.verify(context_.verifier)) {
     ++context_.environment.counters.invalid_messages;
     return false;
   }
   if (is_supplier) {
     supplied_ = offer.announcement;
+    supplied_contact_ = {now, offer.sender_tick};
     follower_.add_announcement(offer.announcement);
   } else {
     adopt_announcement(offer.announcement, now);
@@ -98,12 +102,14 @@ void TransferSlot::request_standby(TransferId id) {
 }
 
 void TransferSlot::poll(size_t name_count, PollTimer& timer) {
-  const bool has_sender = poll_sender_contact(timer);
+  const bool has_sender = main_ && main_contact_.poll(latest_->value, main_, timer);
+  is_supplying_ =
+      supplied_ && supplied_contact_.poll(supplied_->value, find_transfer(supplied_->value.transfer.id), timer);
   const ReplicaStatus* status = main_ ? &main_->get_replica().get_status() : nullptr;
   const size_t published_count = std::ranges::count_if(transfers_, [](const HeldTransfer& transfer) {
     return transfer.get_replica().get_status().published_digest.has_value();
   });
-  const std::array<size_t, 4> inputs{has_sender, published_count, status && status->predecessor,
+  const std::array<size_t, 5> inputs{has_sender, is_supplying_, published_count, status && status->predecessor,
                                      status && status->is_aborted(latest_->value.phase)};
   const Duration offer_interval = std::max(kMinOfferInterval, static_cast<int64_t>(name_count) * kSharedOfferInterval);
   if (follower_.poll(offer_interval, timer) || inputs != reconciled_inputs_) {
@@ -132,8 +138,7 @@ void TransferSlot::adopt_announcement(const Signed<Announcement>& announcement, 
   const bool is_same_transfer =
       main_ != nullptr && latest_->value.transfer == offered.transfer && latest_->value.log_key == offered.log_key;
   if (!is_same_transfer || latest_->value.generation != offered.generation) {
-    contact_time_ = now;
-    sender_tick_ = 0;
+    main_contact_ = {now};
     context_.environment.write_log(
         LogLevel::kInfo,
         fmt::format("{}: {} version \"{}\" from {}", offered.transfer.name, is_same_transfer ? "resuming" : "receiving",
@@ -149,11 +154,16 @@ void TransferSlot::adopt_announcement(const Signed<Announcement>& announcement, 
   follower_.add_announcement(announcement);
 }
 
-bool TransferSlot::poll_sender_contact(PollTimer& timer) {
-  if (main_ == nullptr || latest_->value.phase != TransferPhase::kActive) return false;
-  const uint64_t tick = main_->get_context() ? main_->get_context()->sender.tick : 0;
-  if (std::exchange(sender_tick_, std::max(sender_tick_, tick)) < tick) contact_time_ = timer.now;
-  return !timer.is_due(contact_time_ + kContactTimeout);
+void TransferSlot::SenderContact::record_tick(uint64_t added_tick, TimePoint now) {
+  if (added_tick > tick) *this = {now, added_tick};
+}
+
+bool TransferSlot::SenderContact::poll(const Announcement& announcement, const HeldTransfer* transfer,
+                                       PollTimer& timer) {
+  if (announcement.phase != TransferPhase::kActive) return false;
+  const TransferContext* context = transfer ? transfer->get_context() : nullptr;
+  if (context && context->sender.generation == announcement.generation) record_tick(context->sender.tick, timer.now);
+  return !timer.is_due(time + kContactTimeout);
 }
 
 void TransferSlot::reconcile_dataset(bool has_sender, TimePoint now) {
@@ -253,7 +263,7 @@ void TransferSlot::select_standbys(const Announcements& targets, TimePoint now) 
       targets.back().value.transfer == latest_->value.transfer) {
     selected[main_->get_id()] = &targets.back();
   }
-  if (supplied_ && supplied_->value.phase == TransferPhase::kActive && latest_ &&
+  if (is_supplying_ && supplied_->value.phase == TransferPhase::kActive && latest_ &&
       supplied_->value.generation > latest_->value.generation &&
       !follower_.get_state().is_withdrawn(supplied_->value)) {
     selected[supplied_->value.transfer.id] = &*supplied_;

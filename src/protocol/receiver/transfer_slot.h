@@ -34,11 +34,18 @@ class TransferSlot {
 
  private:
   using Announcements = std::vector<Signed<Announcement>>;
+  /// The latest sign of life of one run's sender.
+  struct SenderContact {
+    TimePoint time;
+    uint64_t tick = 0;
+
+    void record_tick(uint64_t added_tick, TimePoint now);
+    /// True while `announcement` is active and its sender is heard. `transfer` may be null.
+    bool poll(const Announcement& announcement, const HeldTransfer* transfer, PollTimer& timer);
+  };
 
   void adopt_announcement(const Signed<Announcement>& announcement, TimePoint now);
   void stop_transfers(const auto& predicate, TimePoint now);
-  /// True while the main transfer is active and its sender is heard.
-  bool poll_sender_contact(PollTimer& timer);
   void reconcile_dataset(bool has_sender, TimePoint now);
   /// The record's announcements that include this member, the newest first.
   Announcements list_targets() const;
@@ -54,9 +61,10 @@ class TransferSlot {
   std::list<HeldTransfer> transfers_;
   HeldTransfer* main_ = nullptr;
   std::optional<TransferId> requested_id_;
-  uint64_t sender_tick_ = 0;
-  TimePoint contact_time_;
-  std::optional<std::array<size_t, 4>> reconciled_inputs_;  ///< Unset if reconciliation is due.
+  SenderContact main_contact_;
+  SenderContact supplied_contact_;
+  bool is_supplying_ = false;                               ///< The sender of supplied_ is heard.
+  std::optional<std::array<size_t, 5>> reconciled_inputs_;  ///< Unset if reconciliation is due.
   size_t published_count_ = 0;
   VersionGoal goal_;
 };

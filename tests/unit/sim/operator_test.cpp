@@ -238,6 +238,20 @@ TEST_F(Operator, RollbackOfOneMemberOutlastsThatOfAnother) {
   EXPECT_EQ(fleet.get_view(2).current_label, "v1");
 }
 
+TEST_F(Operator, SupplierOfAnAbandonedRollbackServesItsCanaryAgain) {
+  deliver_command(create_send(1));
+  fleet.set_running_nodes(0b011);
+  deliver_command(create_send(2, 0b101));
+  fleet.set_running_nodes(0b001);
+  fleet.start_command(0, create_rollback("v2", 0b010));
+  fleet.run_for(2s);
+  fleet.kill_command(0);
+
+  fleet.run_until_settled();
+
+  EXPECT_EQ(fleet.get_view(2).current_label, "v2");
+}
+
 class SingleHolder : public Operator, public testing::WithParamInterface<std::tuple<size_t, bool>> {};
 
 TEST_P(SingleHolder, SuppliesARollback) {
