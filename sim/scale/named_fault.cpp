@@ -138,6 +138,14 @@ NodeAction parse_action(const std::string& action, const std::string& value, Tar
   if (action == "heal") return call_once([&] { cluster.get_network().remove_partitions(); });
   if (action == "omit")
     return call_once(std::bind_front(omit_members, std::ref(transfer), target.nodes, parse_size(value)));
+  if (action == "read-rate") {
+    return [&, rate = parse_positive_rate(value)](Node& node) { transfer.disks.at(node.get_index()).read_rate = rate; };
+  }
+  if (action == "lose-base") {
+    return [&, share = parse_percentage(value)](Node& node) {
+      transfer.disks.at(node.get_index()).lost_base_share = share;
+    };
+  }
   if (action == "disk-rate") {
     return
         [&, rate = parse_positive_rate(value)](Node& node) { transfer.disks.at(node.get_index()).write_rate = rate; };

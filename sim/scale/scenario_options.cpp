@@ -84,6 +84,8 @@ void add_link_options(CLI::App& command, ClusterOptions& options) {
 
 void add_host_options(CLI::App& command, NodeOptions& node, VirtualDisk& disk) {
   add_parsed(command, "--disk-rate", disk.write_rate, parse_positive_rate, "Write rate of each disk (5gbit)");
+  add_parsed(command, "--read-rate", disk.read_rate, parse_positive_rate,
+             "Rate at which each disk verifies reused bytes (10gbit)");
   add_parsed(command, "--sync-latency", disk.sync_latency, parse_duration, "Duration of a sync (5ms)");
   add_parsed(command, "--sync-interval", disk.sync_interval, parse_duration, "Interval between syncs (100ms)");
   add_parsed(command, "--send-buffer", node.send_buffer_size, parse_size, "Socket send buffer (4MiB)");
@@ -120,6 +122,10 @@ void add_processor_options(CLI::App& command, ProcessorOptions& options) {
 void add_transfer_options(CLI::App& command, VirtualTransferOptions& options) {
   Announcement& announcement = options.sender.announcement;
   add_parsed(command, "--size", options.content_size, parse_size, "Size of the dataset or stream (100MB)");
+  add_parsed(command, "--changed", options.changed_share, parse_percentage,
+             "Share of the dataset that the receivers' version lacks (100%)");
+  add_parsed(command, "--source-rate", options.sender.read_rate, parse_positive_rate,
+             "Read rate of the sender's disk (unlimited)");
   add_parsed(command, "--stream-rate", options.sender.stream_rate, parse_positive_rate, "Send a stream at this rate");
   add_parsed(command, "--buffer", options.sender.stream_buffer_size, parse_size, "The stream's buffer (2GB)");
   add_count(command, "--stripes", options.cluster.plan.stripe_count, kMaxStripeCount, "Stripe count");

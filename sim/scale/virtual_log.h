@@ -13,7 +13,7 @@ struct VirtualLog {
   std::map<Digest, std::shared_ptr<const Topology>> topologies;  ///< All so far, by roster digest.
   Offset end = 0;
   uint64_t frame_size = 0;
-  RangeSet reusable;
+  RangeSet reusable;  ///< The payloads of the frames that an earlier version has too.
 
   void set_topology(const std::shared_ptr<const Topology>& next) {
     topology = topologies[ObjectReference::compute(next->encoded_roster).digest] = next;

@@ -8,38 +8,41 @@ namespace treecast::sim {
 namespace {
 
 /// Writes frames in the order of their completion at the disk's rate, and syncs them. Stored bytes need no
-/// re-verification.
+/// re-verification. The skipped bytes of written frames are verified in log order, at the disk's read rate.
 class VirtualReplica final : public VirtualLogReader<Replica> {
  public:
   VirtualReplica(Node& node, const VirtualLog& log, VirtualDisk& disk) : node_(node), log_(log), disk_(disk) {
     schedule(disk.sync_latency, [this] {
       status_.is_open = true;
+      status_.has_base = disk_.lost_base_share < 1;
+      available_.insert({0, disk_.durable_end});
       finish_write({0, disk_.durable_end});
       finish_sync(disk_.durable_end);
     });
   }
 
   const ReplicaStatus& get_status() const override { return status_; }
-  const RangeSet& get_received() const override { return available_; }
+  const RangeSet& get_received() const override { return received_; }
   const RangeSet& get_stored() const override { return written_; }
   uint64_t write(Range range, ByteView) override {
     TREECAST_CHECK(status_.is_open && range.end <= log_.end);
-    allocate_frame(range.begin);
-    const uint64_t new_byte_count = available_.insert(range);
-    if (new_byte_count == 0) return 0;
-    for (Offset begin = log_.round_down_to_frame(range.begin); begin < range.end; begin += log_.frame_size) {
-      const Range frame{begin, std::min(begin + log_.frame_size, log_.end)};
-      if (!available_.contains(frame) || complete_.insert(frame) == 0) continue;
-      status_.backlog_size += frame.size();
-      write_queue_.push_back(frame);
-      if (write_queue_.size() == 1) start_write();
-    }
-    return new_byte_count;
+    if (!log_.reusable.contains_value(log_.round_down_to_frame(range.begin) + log_.frame_size / 2))
+      allocate_frame(range.begin);
+    available_.insert(range);
+    return receive_range(range);
   }
-  void skip(Range range) override { status_.literal_end = std::max(status_.literal_end, range.end); }
+  void skip(Range range) override {
+    RangeSet skipped{range};
+    skipped.erase_all(received_);
+    unverified_.insert_all(skipped);
+    receive_range(range);
+  }
   void set_live_cursor(std::optional<Offset> frame_begin) override {
-    if (status_.live_range) available_.erase({status_.live_range->end, frame_begin.value_or(kMaxOffset)});
-    available_.insert_all(complete_);
+    if (status_.live_range) {
+      RangeSet dropped{{status_.live_range->end, frame_begin.value_or(kMaxOffset)}};
+      for (const RangeSet* kept : {&complete_, &unverified_}) dropped.erase_all(*kept);
+      for (RangeSet* set : {&received_, &available_}) set->erase_all(dropped);
+    }
     status_.live_range.reset();
     if (frame_begin) status_.live_range = Range{*frame_begin, *frame_begin};
     update_cursors();
@@ -78,11 +81,52 @@ class VirtualReplica final : public VirtualLogReader<Replica> {
     disk_.peak_memory_size += added_size;
   }
 
+  /// Queues the frames that `range` completes, and returns the count of its new bytes.
+  uint64_t receive_range(Range range) {
+    const uint64_t new_byte_count = received_.insert(range);
+    if (new_byte_count == 0) return 0;
+    for (Offset begin = log_.round_down_to_frame(range.begin); begin < range.end; begin += log_.frame_size) {
+      const Range frame{begin, std::min(begin + log_.frame_size, log_.end)};
+      if (!received_.contains(frame) || complete_.contains(frame)) continue;
+      const uint64_t size = Range{unverified_.count_values(frame), complete_.insert(frame)}.size();
+      status_.backlog_size += size;
+      write_queue_.emplace_back(frame, size);
+      if (write_queue_.size() == 1) start_write();
+    }
+    return new_byte_count;
+  }
+
+  void start_verification() {
+    Range range;
+    for (const Range written : written_.get_ranges()) {
+      if (range.empty()) range = unverified_.find_first_overlap(written);
+    }
+    if (range.empty() || std::exchange(is_verifying_, true)) return;
+    const uint64_t size = status_.has_base ? range.size() : 0;
+    node_.schedule_storage_job(size, disk_.read_rate.get_transmission_time(size),
+                               bind_to_lifetime([this, range] { finish_verification(range); }));
+  }
+
+  void finish_verification(Range range) {
+    is_verifying_ = false;
+    unverified_.erase(range);
+    if (node_.get_random().draw_boolean(disk_.lost_base_share)) {
+      for (RangeSet* set : {&received_, &available_, &complete_}) set->erase(range);
+      status_.rejected.insert(range);
+      status_.literal_end = std::max(status_.literal_end, range.end);
+    } else {
+      available_.insert(range);
+      status_.reused_byte_count += range.size();
+    }
+    start_verification();
+    schedule_sync();
+  }
+
   void start_write() {
-    const Range frame = write_queue_.front();
-    node_.schedule_storage_job(frame.size(), disk_.write_rate.get_transmission_time(frame.size()),
-                               bind_to_lifetime([this, frame] {
-                                 status_.backlog_size -= frame.size();
+    const uint64_t size = write_queue_.front().second;
+    node_.schedule_storage_job(size, disk_.write_rate.get_transmission_time(size),
+                               bind_to_lifetime([this, size, frame = write_queue_.front().first] {
+                                 status_.backlog_size -= size;
                                  write_queue_.pop_front();
                                  if (!write_queue_.empty()) start_write();
                                  finish_write(frame);
@@ -97,9 +141,23 @@ class VirtualReplica final : public VirtualLogReader<Replica> {
   }
 
   void finish_write(Range frames) {
-    for (RangeSet* set : {&written_, &complete_, &available_}) set->insert(frames);
+    for (RangeSet* set : {&written_, &complete_, &received_}) set->insert(frames);
+    status_.rejected.erase(frames);
     update_cursors();
-    if (status_.consumed_end == log_.end) return start_sync();
+    start_verification();
+    schedule_sync();
+  }
+
+  Offset find_verified_end() const {
+    Offset end = status_.consumed_end;
+    for (const RangeSet* set : {&unverified_, &status_.rejected}) {
+      if (!set->empty()) end = std::min(end, log_.round_down_to_frame(set->get_ranges().front().begin));
+    }
+    return end;
+  }
+
+  void schedule_sync() {
+    if (find_verified_end() == log_.end) return start_sync();
     if (std::exchange(is_sync_scheduled_, true)) return;
     schedule(std::max(last_sync_time_ + disk_.sync_interval - node_.get_virtual_time(), 0ns), [this] { start_sync(); });
   }
@@ -107,7 +165,7 @@ class VirtualReplica final : public VirtualLogReader<Replica> {
   void start_sync() {
     is_sync_scheduled_ = false;
     last_sync_time_ = node_.get_virtual_time();
-    schedule(disk_.sync_latency, [this, end = status_.consumed_end] { finish_sync(end); });
+    schedule(disk_.sync_latency, [this, end = find_verified_end()] { finish_sync(end); });
   }
 
   void finish_sync(Offset end) {
@@ -125,7 +183,10 @@ class VirtualReplica final : public VirtualLogReader<Replica> {
   RangeSet written_;
   std::set<Offset> buffered_frames_;  ///< Their begins. Released frames are removed only at a new peak.
   RangeSet complete_;                 ///< The frames that are written or queued.
-  std::deque<Range> write_queue_;     ///< The first frame is being written.
+  std::deque<std::pair<Range, uint64_t>> write_queue_;  ///< Frames and their sizes on disk. The first is being written.
+  RangeSet received_;
+  RangeSet unverified_;  ///< Skipped bytes.
+  bool is_verifying_ = false;
   bool is_sync_scheduled_ = false;
   TimePoint last_sync_time_ = kInfinitePast;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();

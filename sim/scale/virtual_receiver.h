@@ -10,6 +10,8 @@ namespace treecast::sim {
 /// A receiver's disk speed, and its state that survives a restart.
 struct VirtualDisk {
   Rate write_rate = Rate::from_mbit(5000);
+  Rate read_rate = Rate::from_mbit(10'000);  ///< At which reused bytes are verified.
+  double lost_base_share = 0;                ///< The share of the reusable frames that fail that verification.
   Duration sync_latency = 5ms;
   Duration sync_interval = 100ms;  ///< Between the starts of syncs, except for the last one.
 

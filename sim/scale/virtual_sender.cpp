@@ -5,6 +5,7 @@ namespace {
 
 constexpr TransferId kTransferId = 0x1122334455667788;
 constexpr Duration kJournalLatency = 5ms;
+constexpr uint64_t kFramesPerRead = 4;
 
 Announcement build_announcement(Cluster& cluster, const VirtualSenderOptions& options, uint64_t generation) {
   Announcement announcement = options.announcement;
@@ -28,8 +29,15 @@ VirtualSource::VirtualSource(Node& node, const VirtualLog& log, const VirtualSen
 }
 
 void VirtualSource::set_read_ahead_end(Offset offset) {
-  if (options_.stream_rate || status_.produced_end >= std::min(offset, log_.end)) return;
-  node_.schedule(node_.get_virtual_time(), [this, offset] { extend_log(offset + log_.frame_size - 1); });
+  if (options_.stream_rate || is_reading_ || status_.produced_end >= std::min(offset, log_.end)) return;
+  is_reading_ = options_.read_rate.has_value();
+  const uint64_t block_size = kFramesPerRead * log_.frame_size;
+  const Offset end = is_reading_ ? status_.produced_end + block_size : offset + log_.frame_size - 1;
+  const Duration delay = is_reading_ ? options_.read_rate->get_transmission_time(block_size) : 0s;
+  node_.schedule(node_.get_virtual_time() + delay, [this, end] {
+    is_reading_ = false;
+    extend_log(end);
+  });
 }
 
 void VirtualSource::release(Offset offset) {
@@ -49,6 +57,9 @@ void VirtualSource::produce_stream_frame() {
 
 void VirtualSource::extend_log(Offset end) {
   status_.produced_end = std::max(status_.produced_end, log_.round_down_to_frame(end));
+  for (Range range;
+       !(range = log_.reusable.find_first_overlap({reusable_.get_upper_bound(), status_.produced_end})).empty();)
+    reusable_.insert(range);
   available_ = {{status_.release_offset, status_.produced_end}};
   if (status_.produced_end == log_.end) status_.final_digest = VirtualLog::kDigest;
   if (options_.stream_rate) update_buffer_usage();

@@ -9,6 +9,7 @@ struct VirtualSenderOptions {
   Announcement announcement;  ///< The sender fills in the transfer, the generation and the addresses.
   SenderPolicy policy;
   std::optional<Rate> stream_rate;  ///< The producer's rate. Unset for a dataset.
+  std::optional<Rate> read_rate;    ///< Of a dataset. Unlimited if unset.
   uint64_t stream_buffer_size = 2'000'000'000;
 };
 
@@ -20,13 +21,14 @@ struct VirtualSenderDisk {
   Bytes recorded_roster;
 };
 
-/// A dataset that can be read at any rate, or a stream whose producer writes one frame at a time.
+/// A dataset, or a stream whose producer writes one frame at a time.
 class VirtualSource final : public VirtualLogReader<LogSource> {
  public:
   VirtualSource(Node& node, const VirtualLog& log, const VirtualSenderOptions& options, SourceStatus& status);
 
   const SourceStatus& get_status() const override { return status_; }
-  const RangeSet& get_reusable() const override { return log_.reusable; }
+  const RangeSet& get_reusable() const override { return has_base_ ? reusable_ : LogSource::get_reusable(); }
+  void set_has_base(bool has_base) override { has_base_ = has_base; }
   void set_read_ahead_end(Offset offset) override;
   Offset find_frame_begin(Offset offset) const override {
     return log_.round_down_to_frame(std::min(offset, log_.end - 1));
@@ -42,6 +44,9 @@ class VirtualSource final : public VirtualLogReader<LogSource> {
   const VirtualLog& log_;
   const VirtualSenderOptions& options_;
   SourceStatus& status_;
+  RangeSet reusable_;
+  bool has_base_ = true;
+  bool is_reading_ = false;
 };
 
 /// The production sender on a virtual source and journal.

@@ -11,6 +11,7 @@ struct VirtualTransferOptions {
   VirtualDisk disk;
   uint64_t content_size = 100'000'000;
   uint64_t dataset_frame_size = kMiB;
+  double changed_share = 1;  ///< Of a dataset, since the version that the receivers hold.
 };
 
 /// One transfer with virtual payloads on a cluster. All processes start at time zero.

@@ -133,7 +133,9 @@ struct ReplicaStatus {
   uint64_t durable_run_id = 0;
   uint64_t durable_content_size = 0;  ///< The content bytes below durable_end: the offset that users see.
   Offset literal_end = 0;             ///< The end of the highest skipped range that was not found locally.
-  uint64_t corrupt_frame_count = 0;   ///< Received frames that failed verification.
+  /// Skipped bytes that were not found locally, until they are written. They do not hold back either cursor.
+  RangeSet rejected;
+  uint64_t corrupt_frame_count = 0;  ///< Received frames that failed verification.
   uint64_t reused_byte_count = 0;
   uint64_t seeded_byte_count = 0;  ///< The size of the files that were examined for sharing with another version.
   bool has_base = false;           ///< The receiver holds chunks of another version of this dataset.

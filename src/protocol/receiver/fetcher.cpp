@@ -105,7 +105,7 @@ void Fetcher::poll(bool is_background, bool is_dormant, PollTimer& timer) {
     move_live_cursor(timer.now);
     select_peers();
   }
-  set_uplinks_open(backfill_uplinks_, BindingRole::kBackfill, replica_.get_status().live_range.has_value());
+  set_uplinks_open(backfill_uplinks_, BindingRole::kBackfill, !window_.get_backfill_window().empty());
   detect_discards();
   is_group_oversized_ = (is_group_oversized_ || group_.is_data_blocked()) && get_packet_size() < kStandardPacketSize;
   group_.set_joined(context_.is_active() && !is_lagging() && !context_.sender.is_group_suspended, timer.now);
