@@ -91,6 +91,19 @@ def fleet(tmp_path):
         fleet.run_command(ALL_HOSTS, "clean")
 
 
+def test_next_version_reuses_the_unchanged_files(fleet):
+    fleet.run_command(ALL_HOSTS, "start")
+    fleet.run_command([0], "generate 2MB --seed 1")
+    fleet.run_command([0], "push first --relay")
+    changed_bytes = int(fleet.run_command([0], "change --seed 2").split()[1])
+    assert 20_000 < changed_bytes <= 40_000
+    assert float(fleet.run_command([1], "time-read first")) >= 0
+    assert "no copy" in fleet.run_command([1], "time-read other", 1)
+    fleet.run_command([0], "push second --relay --dataset first")
+    fleet.run_command(ALL_HOSTS, "check second --dataset first")
+    assert fleet.summarize_run("second")["reused_bytes"] == 2_000_000 - changed_bytes
+
+
 def test_push_with_a_restarted_host_a_lost_host_and_a_congested_rack(fleet):
     assert fleet.run_command(ALL_HOSTS, "start --fanout") == ""
     fleet.run_command([0], "generate 16MB --seed 1")

@@ -21,6 +21,8 @@ _HANDLERS: dict[str, Callable[..., int | None]] = {
     "restore": links.restore_links,
     "measure": capacity.measure_capacity,
     "generate": datasets.generate_source,
+    "change": datasets.change_source,
+    "time-read": datasets.measure_read_time,
     "push": sender.push_source,
     "stream": sender.send_stream,
     "read-stream": streams.start_readers,
@@ -31,6 +33,7 @@ _HANDLERS: dict[str, Callable[..., int | None]] = {
 _TIMEOUTS_S = {
     "start": 15,
     "generate": 300,
+    "change": 300,
     "push": 480,
     "stream": 480,
     "read-stream": 900,
@@ -77,6 +80,12 @@ def _add_workload_options(parsers: Parsers) -> None:
     add_option("--seed", required=True)
     add_option("--files", type=parse_count, default=64)
 
+    parsers["change"].add_argument("--percent", type=float, default=2)
+    parsers["change"].add_argument("--seed", required=True)
+    parsers["time-read"].add_argument("dataset", type=parse_name, help="the name of the run that first pushed it")
+    for name in ("push", "check"):
+        parsers[name].add_argument("--dataset", type=parse_name, help="the earlier run whose next version this is")
+
     parsers["stream"].add_argument("rate", type=parse_rate)
     parsers["stream"].add_argument("duration", type=parse_seconds, help="seconds")
     for name in ("push", "stream"):
@@ -111,6 +120,8 @@ def parse_arguments(words: list[str]) -> argparse.Namespace:
     _add_summary_options(parsers["summarize"])
     separator_index = words.index("--") if "--" in words else len(words)
     arguments = parser.parse_args(words[:separator_index])
+    if "run" in arguments:
+        arguments.dataset = vars(arguments).get("dataset") or arguments.run
     arguments.pass_through = words[separator_index:][1:]
     if arguments.pass_through and arguments.command not in ("start", "push", "stream"):
         parser.error(f"{arguments.command} takes no options after --")

@@ -27,7 +27,7 @@ def _drop_empty_fields(record: Record) -> Record:
     return {name: value for name, value in record.items() if value}
 
 
-def _inspect_receiver(settings: Settings, run_name: str, name: str) -> Record:
+def _inspect_receiver(settings: Settings, run_name: str, dataset: str, name: str) -> Record:
     record: Record = {"usage": Daemon(settings, name).measure_usage()}
     record["reader"] = read_record(get_reader_path(settings, run_name, name))
     command = [str(settings.binary), "status", "--json", "--data-dir", str(settings.receivers_directory / name)]
@@ -35,7 +35,7 @@ def _inspect_receiver(settings: Settings, run_name: str, name: str) -> Record:
         status = json.loads(subprocess.check_output(command, stderr=subprocess.DEVNULL, timeout=_STATUS_TIMEOUT_S))
     except subprocess.SubprocessError as error:
         return record | {"counters": {}, "transfer": {}, "error": str(error)[-_MAX_LINE_LENGTH:]}
-    transfer: Record = next((entry for entry in status["transfers"] if entry["name"] == run_name), {})
+    transfer: Record = next((entry for entry in status["transfers"] if entry["name"] == dataset), {})
     transfer["parents"] = read_record(get_parents_path(settings, run_name)).get(name)
     transfer["child_count"] = len(transfer.pop("children", []))
     return record | {"counters": _drop_empty_fields(status["counters"]), "transfer": _drop_empty_fields(transfer)}
@@ -71,10 +71,10 @@ def check_host(settings: Settings, arguments: argparse.Namespace) -> None:
     with contextlib.suppress(TimeoutError):
         wait_until(lambda: not Daemon(settings, READERS_DAEMON).find_pid(), "the readers exit", _READER_TIMEOUT_S)
     names = settings.local_host.list_receivers()
-    receivers = {name: _inspect_receiver(settings, arguments.run, name) for name in names}
+    receivers = {name: _inspect_receiver(settings, arguments.run, arguments.dataset, name) for name in names}
     record = {"roster_digest": settings.hash_roster(), "receivers": receivers, "fanout": _inspect_fanout(settings)}
     for name, receiver in receivers.items():
-        copy_directory = settings.receivers_directory / name / "datasets" / arguments.run / "current"
+        copy_directory = settings.receivers_directory / name / "datasets" / arguments.dataset / "current"
         if receiver["reader"].get("exit_code") == 0:
             receiver["digest"] = receiver["reader"].pop("digest")
         elif copy_directory.exists():

@@ -58,7 +58,7 @@ def _monitor_sender(settings: Settings, arguments: argparse.Namespace, process: 
     deadline = time.monotonic() + arguments.timeout
     try:
         while time.monotonic() < deadline and not _wait_for_exit(process, arguments.interval):
-            for directory in (settings.run_directory / _STATE_DIRECTORY).glob(f"*/{arguments.run}"):
+            for directory in (settings.run_directory / _STATE_DIRECTORY).glob(f"*/{arguments.dataset}"):
                 if status := query_status(directory):
                     recorder.add_sample(status)
     finally:
@@ -102,7 +102,7 @@ def push_source(settings: Settings, arguments: argparse.Namespace) -> int:
     source_directory = settings.run_directory / SOURCE_DIRECTORY
     byte_count = sum((source_directory / path).stat().st_size for path in digests)
     source = {"bytes": byte_count, "digest": combine_digests(digests)}
-    process = _start_sender(settings, arguments, "send", source_directory, "--dataset", arguments.run)
+    process = _start_sender(settings, arguments, "send", source_directory, "--dataset", arguments.dataset)
     return _finish_run(settings, arguments.run, _monitor_sender(settings, arguments, process) | {"source": source})
 
 
