@@ -97,10 +97,7 @@ class VirtualReplica final : public VirtualLogReader<Replica> {
   }
 
   void start_verification() {
-    Range range;
-    for (const Range written : written_.get_ranges()) {
-      if (range.empty()) range = unverified_.find_first_overlap(written);
-    }
+    const Range range = unverified_.find_first_overlap({0, status_.consumed_end});
     if (range.empty() || std::exchange(is_verifying_, true)) return;
     const uint64_t size = status_.has_base ? range.size() : 0;
     node_.schedule_storage_job(size, disk_.read_rate.get_transmission_time(size),

@@ -97,7 +97,7 @@ FluidModel::FluidModel(VirtualTransfer& transfer, const RangeSet& members)
       cluster_(transfer.cluster),
       announcement_(transfer.options.sender.announcement),
       members_(members),
-      log_size_(static_cast<double>(transfer.log.end)) {
+      log_size_(static_cast<double>(transfer.log.end - transfer.log.reusable.count_values())) {
   const ClusterOptions& options = cluster_.get_options();
   const auto compute_byte_cost = [&](const CpuCost& cost, uint64_t payload_size, uint32_t overhead) {
     constexpr uint64_t kPacketCount = 1000;
@@ -262,6 +262,21 @@ LowerBound FluidModel::build_bound() const {
           ejectable_members_};
 }
 
+/// Each member reads the reusable bytes that it has, and receives the others.
+void include_reused_bytes(const VirtualTransfer& transfer, const RangeSet& members, LowerBound& bound) {
+  const uint64_t size = transfer.log.reusable.count_values();
+  for (MemberIndex member = 0; member < transfer.disks.size(); ++member) {
+    if (!members.contains_value(member) || bound.ejectable_members.contains_value(member)) continue;
+    const VirtualDisk& disk = transfer.disks[member];
+    const double seconds = std::max(
+        to_seconds(disk.read_rate.get_transmission_time(size)) * (1 - disk.lost_base_share),
+        to_seconds(transfer.options.cluster.host_link.rate.get_transmission_time(size)) * disk.lost_base_share);
+    if (seconds <= bound.completion_seconds) continue;
+    bound.verdict_seconds += seconds - std::exchange(bound.completion_seconds, seconds);
+    bound.bottleneck = fmt::format("n{} base", member);
+  }
+}
+
 }  // namespace
 
 LowerBound compute_lower_bound(const Scenario& scenario, const RangeSet& members) {
@@ -281,7 +296,9 @@ LowerBound compute_lower_bound(const Scenario& scenario, const RangeSet& members
     model.advance_time(to_seconds(step));
     now += step;
   }
-  return model.build_bound();
+  LowerBound bound = model.build_bound();
+  include_reused_bytes(transfer, members, bound);
+  return bound;
 }
 
 double compute_link_efficiency(const Link& link, const Announcement& announcement) {

@@ -28,7 +28,7 @@ constexpr double kMaxT1Seconds = 20;
 /// unspecified.
 class CaseGenerator {
  public:
-  CaseGenerator(uint64_t seed, const SizeLimits& limits) : random_(seed) {
+  CaseGenerator(uint64_t seed, const SizeLimits& limits, bool has_reuse) : random_(seed) {
     case_.name = std::to_string(seed);
     case_.arguments = fmt::format("{} --seed {}", kModelArguments, seed);
     draw_size(limits);
@@ -37,6 +37,7 @@ class CaseGenerator {
     draw_data_path();
     draw_impairments();
     draw_noise();
+    if (has_reuse) draw_bases();
   }
 
   const ScoreCase& get_case() const { return case_; }
@@ -88,6 +89,8 @@ class CaseGenerator {
   void draw_impairments();
   /// Adds what distorts measurements without lowering any capacity.
   void draw_noise();
+  /// Gives the members an earlier version, which some read slowly or lack in part or entirely.
+  void draw_bases();
 
   void add_slow_links();
   void add_slow_disks();
@@ -221,6 +224,26 @@ void CaseGenerator::draw_noise() {
   }
 }
 
+void CaseGenerator::draw_bases() {
+  add_arguments("--changed {}", draw_quantity(0.5, 30, "%"));
+  add_arguments("--source-rate {}", draw_rate(3, 30));
+  add_arguments("--read-rate {}", draw_rate(2, 10));
+  if (random_.draw_boolean(0.4)) {
+    case_.classes.emplace_back("slow-read");
+    for (const std::string& member : draw_members()) add_fault(0, "read-rate", member, draw_rate(0.7, 2));
+  }
+  if (random_.draw_boolean(0.4)) {
+    case_.classes.emplace_back("damaged-base");
+    for (const std::string& member : draw_members()) add_fault(0, "lose-base", member, draw_quantity(0.5, 30, "%"));
+  }
+  if (random_.draw_boolean(0.4)) {
+    case_.classes.emplace_back("no-base");
+    const bool is_rack_empty = rack_count_ > 2 && random_.draw_boolean(0.3);
+    for (const std::string& target : is_rack_empty ? std::vector{draw_rack()} : draw_members())
+      add_fault(0, "lose-base", target, "100%");
+  }
+}
+
 void CaseGenerator::add_slow_links() {
   for (const std::string& member : draw_members()) {
     const char* action = random_.draw_element({"link-rate", "link-rate", "input-link-rate", "output-link-rate"});
@@ -329,8 +352,8 @@ void CaseGenerator::add_tcp_flow() {
 
 }  // namespace
 
-ScoreCase draw_random_case(uint64_t seed, SizeClass size_class) {
-  return CaseGenerator(seed, kSizeLimits.at(static_cast<size_t>(size_class))).get_case();
+ScoreCase draw_random_case(uint64_t seed, SizeClass size_class, bool has_reuse) {
+  return CaseGenerator(seed, kSizeLimits.at(static_cast<size_t>(size_class)), has_reuse).get_case();
 }
 
 }  // namespace treecast::sim

@@ -18,7 +18,7 @@ struct ScoreCase {
 
 enum class SizeClass : uint8_t { kSmall, kFull, kLarge };
 
-ScoreCase draw_random_case(uint64_t seed, SizeClass size_class);
+ScoreCase draw_random_case(uint64_t seed, SizeClass size_class, bool has_reuse = false);
 /// Known weaknesses, and the counterparts of benchmarks and fault scenarios that run on real processes.
 std::vector<ScoreCase> list_named_cases();
 

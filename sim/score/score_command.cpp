@@ -24,6 +24,7 @@ struct ScoreOptions {
   std::optional<std::pair<uint64_t, uint64_t>> seed_range;
   std::vector<std::string> case_patterns;
   SizeClass size_class = SizeClass::kSmall;
+  bool has_reuse = false;
   uint32_t job_count = std::max(std::thread::hardware_concurrency(), 1U);
   double time_limit_factor = 4;
 };
@@ -62,7 +63,7 @@ std::vector<ScoreCase> select_cases(const ScoreOptions& options) {
   if (seeds.empty()) return {{"custom", std::string(kModelArguments)}};
   std::vector<ScoreCase> cases(seeds.size());
   std::ranges::transform(seeds, cases.begin(),
-                         [&](uint64_t seed) { return draw_random_case(seed, options.size_class); });
+                         [&](uint64_t seed) { return draw_random_case(seed, options.size_class, options.has_reuse); });
   return cases;
 }
 
@@ -117,6 +118,7 @@ void add_score_command(CLI::App& application, int& exit_code) {
       "Draw up to 500 members and 10gbit, instead of 48 and 1gbit");
   command.add_flag_callback(
       "--large", [options] { options->size_class = SizeClass::kLarge; }, "Draw 150 to 600 members");
+  command.add_flag("--reuse", options->has_reuse, "Give the members of random cases an earlier version");
   command.add_option("--case", options->case_patterns, "Named cases, as shell patterns; each runs once for each seed")
       ->delimiter(',');
   command.add_option("--jobs", options->job_count, "Parallel processes (one per core)")->check(CLI::Range(1, 1024));
