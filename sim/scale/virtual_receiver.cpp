@@ -109,7 +109,7 @@ class VirtualReplica final : public VirtualLogReader<Replica> {
     unverified_.erase(range);
     if (node_.get_random().draw_boolean(disk_.lost_base_share)) {
       for (RangeSet* set : {&received_, &available_, &complete_}) set->erase(range);
-      status_.rejected.insert(range);
+      rejected_.insert(range);
       status_.literal_end = std::max(status_.literal_end, range.end);
     } else {
       available_.insert(range);
@@ -139,7 +139,7 @@ class VirtualReplica final : public VirtualLogReader<Replica> {
 
   void finish_write(Range frames) {
     for (RangeSet* set : {&written_, &complete_, &received_}) set->insert(frames);
-    status_.rejected.erase(frames);
+    rejected_.erase(frames);
     update_cursors();
     start_verification();
     schedule_sync();
@@ -147,13 +147,14 @@ class VirtualReplica final : public VirtualLogReader<Replica> {
 
   Offset find_verified_end() const {
     Offset end = status_.consumed_end;
-    for (const RangeSet* set : {&unverified_, &status_.rejected}) {
+    for (const RangeSet* set : {&unverified_, &rejected_}) {
       if (!set->empty()) end = std::min(end, log_.round_down_to_frame(set->get_ranges().front().begin));
     }
     return end;
   }
 
   void schedule_sync() {
+    status_.rejected = {rejected_.find_first_overlap({0, kMaxOffset}).begin, rejected_.get_upper_bound()};
     if (find_verified_end() == log_.end) return start_sync();
     if (std::exchange(is_sync_scheduled_, true)) return;
     schedule(std::max(last_sync_time_ + disk_.sync_interval - node_.get_virtual_time(), 0ns), [this] { start_sync(); });
@@ -183,6 +184,7 @@ class VirtualReplica final : public VirtualLogReader<Replica> {
   std::deque<std::pair<Range, uint64_t>> write_queue_;  ///< Frames and their sizes on disk. The first is being written.
   RangeSet received_;
   RangeSet unverified_;  ///< Skipped bytes.
+  RangeSet rejected_;
   bool is_verifying_ = false;
   bool is_sync_scheduled_ = false;
   TimePoint last_sync_time_ = kInfinitePast;

@@ -133,8 +133,8 @@ struct ReplicaStatus {
   uint64_t durable_run_id = 0;
   uint64_t durable_content_size = 0;  ///< The content bytes below durable_end: the offset that users see.
   Offset literal_end = 0;             ///< The end of the highest skipped range that was not found locally.
-  /// Skipped bytes that were not found locally, until they are written. They do not hold back either cursor.
-  RangeSet rejected;
+  /// Spans the skipped bytes that were not found locally and are not yet written. They hold back neither cursor.
+  Range rejected;
   uint64_t corrupt_frame_count = 0;  ///< Received frames that failed verification.
   uint64_t reused_byte_count = 0;
   uint64_t seeded_byte_count = 0;  ///< The size of the files that were examined for sharing with another version.
@@ -167,7 +167,8 @@ class Replica : public LogReader {
   /// Bytes that need not be fetched: buffered, stored (re-verified or not), trimmed or skipped. The replica erases a
   /// range that fails verification or is not found locally, and the protocol then fetches it again.
   virtual const RangeSet& get_received() const = 0;
-  /// The received bytes that need no RAM: stored, in any order and re-verified or not, or trimmed.
+  /// The bytes that take no window: stored, in any order and re-verified or not, or trimmed. A stored frame's skipped
+  /// bytes count, even if they are rejected.
   virtual const RangeSet& get_stored() const = 0;
   /// Limits the RAM for all unstored bytes and the cache together.
   virtual void set_buffer_capacity(uint64_t /*size*/) {}

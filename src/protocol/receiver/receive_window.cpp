@@ -40,17 +40,20 @@ Range ReceiveWindow::get_live_window() const {
   uint64_t remaining_size = size_;
   for (Range gap{begin, begin};; remaining_size -= reuse_map_.count_transmitted(gap)) {
     gap = replica_.get_stored().find_first_gap({gap.end, kMaxOffset});
-    const Offset end = advance_offset(gap.begin, remaining_size);
+    const Offset end = reuse_map_.advance_offset(gap.begin, remaining_size);
     if (end <= gap.end || gap.end == kMaxOffset) return {begin, end};
   }
 }
 
 Range ReceiveWindow::get_backfill_window() const {
   const ReplicaStatus& status = replica_.get_status();
+  const uint64_t size = std::min(size_, get_buffer_capacity() - size_);
+  if (!status.rejected.empty() && status.rejected.begin < status.consumed_end)
+    return status.rejected.intersect({0, std::min(status.rejected.begin + size, status.consumed_end)});
   if (!status.live_range) return {};
   TREECAST_CHECK(status.live_range->begin <= status.live_range->end);
-  const uint64_t size = std::min(size_, get_buffer_capacity() - size_);
-  return {status.consumed_end, std::min(advance_offset(status.consumed_end, size), status.live_range->begin)};
+  return {status.consumed_end,
+          std::min(reuse_map_.advance_offset(status.consumed_end, size), status.live_range->begin)};
 }
 
 Range ReceiveWindow::find_acceptable(Range offsets) const {
@@ -59,12 +62,7 @@ Range ReceiveWindow::find_acceptable(Range offsets) const {
   const Range live = get_live_window();
   if (offsets.end <= get_backfill_window().end + margin) return offsets;
   if (offsets.begin >= live.begin && reuse_map_.count_transmitted({live.begin, offsets.end}) <= size_) return offsets;
-  return offsets.intersect({live.begin, advance_offset(live.end, margin)});
-}
-
-Offset ReceiveWindow::advance_offset(Offset offset, uint64_t size) const {
-  const uint64_t literal_size = Range{offset, replica_.get_status().literal_end}.size();
-  return size <= literal_size ? offset + size : reuse_map_.advance_offset(offset + literal_size, size - literal_size);
+  return offsets.intersect({live.begin, reuse_map_.advance_offset(live.end, margin)});
 }
 
 }  // namespace treecast

@@ -29,8 +29,6 @@ class ReceiveWindow {
   uint64_t get_size() const { return size_; }
 
  private:
-  Offset advance_offset(Offset offset, uint64_t size) const;
-
   const Replica& replica_;
   const ReuseMap& reuse_map_;
   const uint64_t min_size_;

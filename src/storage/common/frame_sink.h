@@ -38,8 +38,7 @@ class StoredDataChangedError : public Error {
 ///
 /// Functions run on executors, may block, and throw Error, which fails the replica. They form three groups. Calls
 /// within the first or the second group never overlap, but the groups run concurrently:
-///   1. write, write_unseeded, flush, commit, get_content_size, get_seeded_content, locate_committed_chunks,
-///      get_spool_window, mark_damaged
+///   1. write, write_unseeded, flush, commit, get_content_size, get_seeded_content, get_spool_window, mark_damaged
 ///   2. sync, publish
 ///   3. all others, which may also overlap each other
 /// open() overlaps only group 3, of this sink or of an earlier sink of the same name.
@@ -74,8 +73,8 @@ class FrameSink {
   virtual std::shared_ptr<const SeededContent> get_seeded_content() const { return nullptr; }
   /// Rises while the commit of the manifest links the files of another version. May be called on any thread.
   virtual uint64_t get_seeded_byte_count() const { return 0; }
-  /// Finds the chunks of `header` in the committed content of this log.
-  virtual ChunkLocations locate_committed_chunks(const FrameHeader& header) {
+  /// Finds the chunks of `header` in this log, of which all earlier frames must be written.
+  virtual ChunkLocations locate_stored_chunks(const FrameHeader& header) {
     return ChunkLocations(header.chunks.size());
   }
   /// See ReplicaStatus::spool_window.

@@ -43,12 +43,15 @@ OwnChunkIndex::OwnChunkIndex(std::shared_ptr<File> frame_file) : frame_file_(std
   locator_.add_log(frame_file_);
 }
 
-ChunkLocations OwnChunkIndex::locate_chunks(const FrameHeader& header, uint64_t end_position) {
+ChunkLocations OwnChunkIndex::locate_chunks(const FrameHeader& header) {
+  const std::lock_guard lock(mutex_);
+  const uint64_t end_position = FrameLocation(header).get_file_range().begin;
   const auto add_frame = [this](const FrameHeader& stored, ByteView) {
     if (stored.kind == FrameKind::kContent) locator_.add_frame(0, FrameLocation(stored).get_file_range().begin, stored);
   };
-  scan_frame_file(*frame_file_, add_frame, {std::exchange(indexed_size_, end_position), end_position});
-  return locator_.locate_chunks(header);
+  if (end_position > indexed_size_)
+    scan_frame_file(*frame_file_, add_frame, {std::exchange(indexed_size_, end_position), end_position});
+  return locator_.locate_chunks(header, end_position);
 }
 
 }  // namespace treecast

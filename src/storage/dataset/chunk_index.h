@@ -1,5 +1,7 @@
 #pragma once
 
+#include <mutex>
+
 #include "storage/common/local_content.h"
 #include "storage/dataset/content_tree.h"
 
@@ -32,10 +34,11 @@ class OwnChunkIndex {
  public:
   explicit OwnChunkIndex(std::shared_ptr<File> frame_file);
 
-  /// Searches the frames below `end_position` of the frame file, which is a frame boundary and never decreases.
-  ChunkLocations locate_chunks(const FrameHeader& header, uint64_t end_position);
+  /// Searches at least the frames that precede `header`. Thread-safe.
+  ChunkLocations locate_chunks(const FrameHeader& header);
 
  private:
+  std::mutex mutex_;
   std::shared_ptr<File> frame_file_;
   ChunkLocator locator_;
   uint64_t indexed_size_ = 0;

@@ -46,6 +46,7 @@ StoredLog DatasetSink::open() {
   frame_file_->evict_cache(kMaxOffset);
   load_frame_index();
   if (kept_version_count_) cleaner_.retire_logs(1, is_partial_);
+  own_index_.emplace(frame_file_);
   bases_ = cleaner_.list_bases();
 
   StoredLog log{
@@ -113,16 +114,18 @@ FrameSink::WriteResult DatasetSink::write(const FrameHeader& header, std::span<c
 void DatasetSink::write_unseeded(const FrameHeader& header, std::span<const ByteView> pieces,
                                  const RangeSet& unseeded) {
   mark_damaged();
+  UnflushedFrame frame{FrameLocation(header)};
   for (const Range range : unseeded.get_ranges()) {
     if (!write_state_.content_writer) {
       write_state_.content_writer = std::make_unique<ContentWriter>(get_snapshot(), *sync_group_);
     }
+    const auto [begin, end] = convert_to_content_range(header, range);
+    frame.entry_indexes.insert({manifest_->find_entry_index(begin), manifest_->find_entry_index(end - 1) + 1});
     write_state_.content_writer->write(
-        convert_to_content_range(header, range).begin,
-        slice_pieces(pieces, {range.begin - header.log_offset, range.end - header.log_offset}));
+        begin, slice_pieces(pieces, {range.begin - header.log_offset, range.end - header.log_offset}));
   }
-  UnflushedFrame& frame = write_state_.unflushed_frames.emplace_back(UnflushedFrame{FrameLocation(header)});
   append_pieces(slice_pieces(pieces, {0, frame.location.get_metadata_range().size()}), frame.metadata);
+  write_state_.unflushed_frames.push_back(std::move(frame));
 }
 
 // Content comes first, so that the sync which takes a frame's first_written_position also covers its content.
@@ -141,11 +144,7 @@ void DatasetSink::write_frame_metadata() {
     frame_file_->write(position, frame.metadata);
     frame_index_.insert(frame.location);
     // Frames beyond a gap are synced long before their commit.
-    if (const uint64_t size = frame.location.get_content_range().size(); size > 0) {
-      const uint64_t begin = frame.location.content_offset;
-      dirty_.entry_indexes.insert(
-          {manifest_->find_entry_index(begin), manifest_->find_entry_index(begin + size - 1) + 1});
-    }
+    dirty_.entry_indexes.insert_all(frame.entry_indexes);
   }
 }
 
@@ -258,7 +257,6 @@ void DatasetSink::commit_trailer(ByteView section) {
   }
   record.file_count = manifest_->count_files();
   write_state_.content_writer.reset();
-  write_state_.own_index.reset();
   finish_entries(record.content_size);
   for (size_t index = 0; index < manifest_->entries.size(); ++index) {
     if (manifest_->entries[index].type == EntryType::kDirectory) get_snapshot().finish_entry(index);
@@ -348,6 +346,7 @@ void DatasetSink::publish() {
   manifest_.reset();
   write_state_.snapshot.reset();
   write_state_.seeded_content.reset();
+  own_index_.reset();
   frame_file_.reset();
   sync_group_.reset();
 }
@@ -405,9 +404,9 @@ RangeSet DatasetSink::read_content(uint64_t content_offset, MutableByteView outp
       .read(content_offset, output, OpenMode::kReadUncached);
 }
 
-ChunkLocations DatasetSink::locate_committed_chunks(const FrameHeader& header) {
-  if (!write_state_.own_index) write_state_.own_index.emplace(frame_file_);
-  return write_state_.own_index->locate_chunks(header, write_state_.record.log_size - write_state_.record.content_size);
+ChunkLocations DatasetSink::locate_stored_chunks(const FrameHeader& header) {
+  const std::shared_lock lock(location_mutex_);
+  return own_index_ ? own_index_->locate_chunks(header) : ChunkLocations(header.chunks.size());
 }
 
 std::shared_ptr<const ChunkBase> DatasetSink::load_base() {

@@ -29,7 +29,7 @@ class DatasetSink final : public FrameSink {
   uint64_t get_content_size() const override { return manifest_ ? manifest_->get_content_size() : 0; }
   std::shared_ptr<const SeededContent> get_seeded_content() const override { return write_state_.seeded_content; }
   uint64_t get_seeded_byte_count() const override { return seeded_byte_count_; }
-  ChunkLocations locate_committed_chunks(const FrameHeader& header) override;
+  ChunkLocations locate_stored_chunks(const FrameHeader& header) override;
   void mark_damaged() override;
   void sync(Offset end, uint64_t content_size) override;
   void publish() override;
@@ -55,6 +55,7 @@ class DatasetSink final : public FrameSink {
   struct UnflushedFrame {
     FrameLocation location;
     Bytes metadata;
+    RangeSet entry_indexes;  ///< Of the files that were written.
   };
   /// Used by the first group of FrameSink's functions, and after the last of them by publish().
   struct WriteState {
@@ -63,7 +64,6 @@ class DatasetSink final : public FrameSink {
     size_t finished_entry_count = 0;
     std::optional<TreeSnapshot> snapshot;  ///< Set from the commit of the manifest until publish().
     std::shared_ptr<const SeededContent> seeded_content;
-    std::optional<OwnChunkIndex> own_index;
     std::unique_ptr<ContentWriter> content_writer;
     std::vector<UnflushedFrame> unflushed_frames;
     std::optional<uint64_t> repaired_mark_size;
@@ -117,6 +117,7 @@ class DatasetSink final : public FrameSink {
   /// functions need no lock to read them, because the pipeline orders them with every change.
   std::shared_mutex location_mutex_;
   std::shared_ptr<File> frame_file_;  ///< Null after publish(), so that an idle dataset has no descriptor.
+  std::optional<OwnChunkIndex> own_index_;
   Bytes encoded_manifest_;
   std::shared_ptr<const Manifest> manifest_;  ///< Null before it is committed and after publish().
   bool is_installed_ = false;

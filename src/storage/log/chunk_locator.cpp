@@ -58,12 +58,14 @@ void ChunkLocator::add_frame(size_t log_index, uint64_t file_offset, const Frame
   }
 }
 
-std::vector<std::optional<ChunkLocation>> ChunkLocator::locate_chunks(const FrameHeader& header) const {
+std::vector<std::optional<ChunkLocation>> ChunkLocator::locate_chunks(const FrameHeader& header,
+                                                                      uint64_t end_file_offset) const {
   ChunkSearch search(header.chunks);
   std::set<size_t> searched_frames;
   const auto search_frame = [&](size_t frame_index) {
     if (frame_index >= frames_.size() || !searched_frames.insert(frame_index).second) return;
     const Frame& frame = frames_[frame_index];
+    if (frame.file_offset >= end_file_offset) return;
     if (const std::optional<FrameHeader> stored = read_header(frame)) search.search_frame(frame.log_index, *stored);
   };
   for (size_t index = 0; index < header.chunks.size(); ++index) {

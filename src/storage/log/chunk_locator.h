@@ -26,8 +26,10 @@ class ChunkLocator {
   size_t add_log(std::shared_ptr<File> header_file);
   /// Adds the content frame whose header is at `file_offset`. Frames are added log by log, in log order.
   void add_frame(size_t log_index, uint64_t file_offset, const FrameHeader& header);
-  /// Returns one element for each chunk of `header`. Blocks. A stored header that is unreadable counts as empty.
-  std::vector<std::optional<ChunkLocation>> locate_chunks(const FrameHeader& header) const;
+  /// Returns one element for each chunk of `header`. Blocks. A stored header that is unreadable counts as empty,
+  /// as does one at or above `end_file_offset`.
+  std::vector<std::optional<ChunkLocation>> locate_chunks(const FrameHeader& header,
+                                                          uint64_t end_file_offset = kMaxOffset) const;
 
  private:
   /// Chunks are numbered from 1 in the order of their addition.

@@ -1,187 +1,180 @@
 #include "storage/replica/chunk_reuser.h"
 
+#include <fmt/core.h>
+
+#include <utility>
+
 namespace treecast {
 namespace {
 
-constexpr size_t kMaxLookupFrameCount = 64;
-constexpr size_t kMaxLoadCount = 16;
-/// Each time the index has grown by this many chunks, the committed ones are removed.
-constexpr size_t kIndexPruningStep = 64 * kKiB;
-/// The ChunkLocation::log_index of the log that is being received.
-constexpr size_t kOwnLogIndex = std::numeric_limits<size_t>::max();
-
-struct Lookup {
-  FrameHeader header;
-  std::vector<size_t> skipped_chunk_indexes;
-  ChunkLocations locations;
-
-  void locate_chunks(const ChunkBase* base, FrameSink& sink) {
-    locations = base ? base->locate_chunks(header) : ChunkLocations(header.chunks.size());
-    std::erase_if(skipped_chunk_indexes, [&](size_t index) { return locations[index].has_value(); });
-    if (skipped_chunk_indexes.empty()) return;
-    const ChunkLocations own_locations = sink.locate_committed_chunks(header);
-    for (const size_t index : skipped_chunk_indexes) {
-      if (own_locations[index]) locations[index] = {kOwnLogIndex, own_locations[index]->content_offset};
-    }
-  }
-};
-
-Lookup prepare_lookup(const PendingFrame& frame, const RangeSet& absent) {
-  const FrameHeader& header = frame.header;
-  Lookup lookup{header};
-  Range range{0, header.get_payload_offset()};
-  for (size_t index = 0; index < header.chunks.size(); ++index) {
-    range = {range.end, range.end + header.chunks[index].size};
-    if (frame.seeded.contains(range) || absent.find_first_overlap(range).empty()) continue;
-    lookup.skipped_chunk_indexes.push_back(index);
-  }
-  return lookup;
-}
-
-/// After a collision, the chunk fails verification and is fetched.
-uint64_t get_digest_prefix(const Chunk& chunk) { return load_little_endian<uint64_t>(chunk.digest.data()); }
+/// Per stage. Enough to keep the pool's threads and the disk's queue busy between turns of the event loop.
+constexpr size_t kMaxJobCount = 48;
 
 }  // namespace
 
-bool ChunkReuser::Copy::try_extend(const Copy& next) {
-  if (next.range.begin != range.end || next.source.begin != source.end ||
-      next.location != ChunkLocation{location.log_index, location.content_offset + range.size()}) {
-    return false;
-  }
-  range.end = next.range.end;
-  source.end = next.source.end;
-  return true;
-}
+ChunkReuser::ChunkReuser(PipelineContext& context, FrameTable& table, std::shared_ptr<FrameWriter> writer,
+                         SyncScheduler& sync_scheduler, const JobScope::Observer& observer,
+                         std::function<void(ByteSource)> failure_handler)
+    : context_(context),
+      table_(table),
+      writer_(std::move(writer)),
+      sync_scheduler_(sync_scheduler),
+      failure_handler_(std::move(failure_handler)),
+      base_(std::async(std::launch::deferred, [sink = context.sink] { return sink->load_base(); })),
+      prefetcher_(context, observer),
+      jobs_(observer) {}
 
-void ChunkReuser::start_jobs(Offset committed_end) {
-  if (!indexed_.empty() &&
-      (committed_end >= indexed_.get_upper_bound() || index_.size() > pruned_index_size_ + kIndexPruningStep)) {
-    std::erase_if(index_, [&](const auto& entry) { return entry.second.log_offset < committed_end; });
-    indexed_.erase({0, committed_end});
-    pruned_index_size_ = index_.size();
-  }
-  if (!is_lookup_pending_ && !frames_.get_ranges(FrameStage::kLookup).empty()) base_ ? start_lookup() : load_base();
-  const auto is_readable = [&](const Copy& copy) { return context_.window.get_verified().contains(copy.source); };
-  for (PendingFrame* frame = nullptr;
-       load_count_ < kMaxLoadCount && (frame = frames_.find_first_frame(FrameStage::kCopy));) {
-    const Offset begin = frame->range.begin;
-    if (!context_.window.may_fill(begin) || !std::ranges::all_of(copies_.at(begin), is_readable)) return;
-    start_load(*frame, copies_.extract(begin).mapped());
-  }
-}
-
-void ChunkReuser::load_base() {
-  is_lookup_pending_ = true;
-  jobs_.submit(
-      context_.executors.background, [sink = context_.sink] { return sink->load_base(); },
-      [this](std::shared_ptr<const ChunkBase> base) {
-        is_lookup_pending_ = false;
-        base_ = std::move(base);
-      });
-}
-
-// The write executor orders the look-up with commits. At its completion, each earlier frame was therefore either
-// searched by the sink or is still uncommitted.
-void ChunkReuser::start_lookup() {
-  std::vector<Lookup> batch;
-  for (PendingFrame* frame = nullptr;
-       batch.size() < kMaxLookupFrameCount && (frame = frames_.find_first_frame(FrameStage::kLookup));) {
-    frames_.set_stage(*frame, FrameStage::kRunning);
-    batch.push_back(prepare_lookup(*frame, context_.window.get_absent()));
-  }
-  is_lookup_pending_ = true;
-  jobs_.submit(
-      context_.executors.write,
-      [sink = context_.sink, base = *base_, lookups = std::move(batch)]() mutable {
-        for (Lookup& lookup : lookups) lookup.locate_chunks(base.get(), *sink);
-        return std::move(lookups);
-      },
-      [this](const std::vector<Lookup>& lookups) {
-        is_lookup_pending_ = false;
-        for (const Lookup& lookup : lookups)
-          resolve_frame(*frames_.find_frame(lookup.header.log_offset), lookup.locations);
-      });
-}
-
-void ChunkReuser::resolve_frame(PendingFrame& frame, const ChunkLocations& locations) {
+void ChunkReuser::take_frame(PendingFrame& pending) {
   LogWindow& window = context_.window;
-  std::vector<Copy> copies;
-  Range chunk_range{0, frame.header.get_payload_offset()};
-  for (size_t index = 0; index < frame.header.chunks.size(); ++index) {
-    const Chunk& chunk = frame.header.chunks[index];
-    chunk_range = {chunk_range.end, chunk_range.end + chunk.size};
-    if (frame.seeded.contains(chunk_range)) continue;
-    for (Range rest = chunk_range, range; !(range = window.get_absent().find_first_overlap(rest)).empty();
-         rest.begin = range.end) {
-      Copy copy{range};
-      if (locations[index]) {
-        copy.location = *locations[index];
-      } else if (const std::optional<IndexedChunk> source = find_uncommitted_chunk(frame, chunk)) {
-        copy = {range, {kOwnLogIndex, source->content_offset}, {source->log_offset, source->log_offset + chunk.size}};
-      } else {
-        window.discard(range);
-        continue;
-      }
-      copy.location.content_offset += range.begin - chunk_range.begin;
-      if (copies.empty() || !copies.back().try_extend(copy)) copies.push_back(copy);
+  const Range range = pending.range;
+  const Range payload = pending.get_payload_range();
+  Frame& frame = frames_[range.end] = {range, convert_to_content_range(pending.header, payload), {payload}};
+  if (!window.get_stored().find_first_overlap(range).empty()) frame.buffered_source = ByteSource::kDisk;
+  // A chunk is verified as a whole.
+  visit_chunks(pending.header, frame.unverified, [&](size_t, Range chunk) {
+    if (!window.get_skipped().contains(chunk) && !window.is_resident(chunk)) window.replace_with_skip(chunk);
+  });
+  table_.remove_frame(pending);
+  window.mark_taken(range);
+  unwritten_.insert(range.begin);
+  buffered_.queue.insert(range.end);
+}
+
+void ChunkReuser::handle_arrival(Range range) {
+  for (auto entry = frames_.upper_bound(range.begin);
+       entry != frames_.end() && entry->second.range.begin < range.end;) {
+    if (Frame& frame = (entry++)->second; frame.is_waiting) route_frame(frame);
+  }
+}
+
+void ChunkReuser::start_jobs() {
+  if (!table_.get_seeded_content() || sync_scheduler_.is_backlogged()) return;
+  for (PendingFrame* pending = nullptr;
+       unwritten_.size() < kMaxJobCount && (pending = table_.find_first_frame(FrameStage::kReuse));)
+    take_frame(*pending);
+  const uint64_t content_end = sync_scheduler_.get_committed_content_size();
+  prefetcher_.forget_chunks(content_end);
+  for (; !deferred_.empty() && deferred_.begin()->first <= content_end; deferred_.erase(deferred_.begin()))
+    skipped_.queue.insert(deferred_.begin()->second);
+  start_write();
+  start_stage(buffered_, kMaxOffset);
+  // A skipped chunk may repeat one of any earlier frame.
+  start_stage(skipped_, std::min(context_.status.consumed_end, unwritten_.empty() ? kMaxOffset : *unwritten_.begin()));
+  prefetcher_.start_jobs(table_.get_seeded_content()->predict_chunks, started_content_end_,
+                         kMaxJobCount - skipped_.job_count);
+}
+
+void ChunkReuser::route_frame(Frame& frame) {
+  const LogWindow& window = context_.window;
+  frame.is_waiting = !window.get_received().contains(frame.range);
+  if (frame.is_waiting) return;
+  if (frame.unverified.empty()) {
+    frames_.erase(Offset{frame.range.end});
+  } else if (!window.get_rejected().find_first_overlap(frame.range).empty()) {
+    buffered_.queue.insert(frame.range.end);
+  } else if (frame.awaited_content_end > sync_scheduler_.get_committed_content_size()) {
+    deferred_.emplace(frame.awaited_content_end, frame.range.end);
+  } else {
+    skipped_.queue.insert(frame.range.end);
+  }
+}
+
+void ChunkReuser::start_stage(Stage& stage, Offset end) {
+  for (; !stage.queue.empty() && stage.job_count < kMaxJobCount; ++stage.job_count) {
+    Frame& frame = frames_.at(*stage.queue.begin());
+    if (frame.range.end > end || (&stage == &skipped_ && prefetcher_.is_hashing(frame.content_range))) return;
+    stage.queue.erase(stage.queue.begin());
+    start_check(frame, stage);
+  }
+}
+
+void ChunkReuser::start_check(Frame& frame, Stage& stage) {
+  const LogWindow& window = context_.window;
+  const bool is_buffered = &stage == &buffered_;
+  Job job{&frame, &stage};
+  Bytes& bytes = job.check->bytes;
+  bytes.resize(frame.range.size() - frame.content_range.size());
+  const size_t header_size = bytes.size();
+  if (!frame.header_digest) window.read(frame.range.begin, bytes);
+  const RangeSet& candidates = is_buffered ? window.get_unwritten() : window.get_skipped();
+  for (Range rest : frame.unverified.get_ranges()) {
+    for (Range range; !(range = candidates.find_first_overlap(rest)).empty(); rest.begin = range.end) {
+      job.ranges.insert(range);
+      if (!is_buffered) continue;
+      bytes.resize(frame.range.size());
+      window.read(range.begin, std::span(bytes).subspan(range.begin - frame.range.begin, range.size()));
     }
   }
-  // The look-up is repeated when the missing chunks have arrived, so that the others take no memory meanwhile.
-  if (!window.get_received().contains(frame.range)) return frames_.route_frame(frame);
-  copies_[frame.range.begin] = std::move(copies);
-  frames_.set_stage(frame, FrameStage::kCopy);
-}
-
-void ChunkReuser::index_stored_frame(const PendingFrame& frame) {
-  if (context_.transfer.kind == TransferKind::kDataset && index_.size() < 2 * kIndexPruningStep) index_frame(frame);
-}
-
-void ChunkReuser::index_frame(const PendingFrame& frame) {
-  if (indexed_.insert(frame.range) == 0 || frame.header.kind != FrameKind::kContent) return;
-  IndexedChunk position{frame.header.get_payload_offset(), frame.header.content_offset};
-  for (const Chunk& chunk : frame.header.chunks) {
-    IndexedChunk& first = index_.try_emplace(get_digest_prefix(chunk), position).first->second;
-    if (position.log_offset < first.log_offset) first = position;
-    position = {position.log_offset + chunk.size, position.content_offset + chunk.size};
-  }
-}
-
-std::optional<ChunkReuser::IndexedChunk> ChunkReuser::find_uncommitted_chunk(const PendingFrame& frame,
-                                                                             const Chunk& chunk) {
-  for (Range rest{0, frame.range.begin}, pending; !(pending = frames_.get_ranges().find_first_overlap(rest)).empty();
-       rest.begin = pending.end) {
-    for (Range gap; !(gap = indexed_.find_first_gap(pending)).empty();) index_frame(*frames_.find_frame(gap.begin));
-  }
-  const auto entry = index_.find(get_digest_prefix(chunk));
-  if (entry == index_.end() || entry->second.log_offset + chunk.size > frame.range.begin) return std::nullopt;
-  return entry->second;
-}
-
-void ChunkReuser::start_load(PendingFrame& frame, const std::vector<Copy>& copies) {
-  std::vector<std::pair<ChunkLocation, PinnedRange>> targets;
-  targets.reserve(copies.size());
-  for (const Copy& copy : copies) targets.emplace_back(copy.location, context_.window.start_fill(copy.range));
-  frames_.set_stage(frame, FrameStage::kRunning);
-  ++load_count_;
+  job.check->pending = job.ranges;
+  const bool reads_disk =
+      !job.ranges.empty() &&
+      (!is_buffered || !table_.get_seeded_content()->unchanged.find_first_overlap(frame.content_range).empty());
+  if (reads_disk) started_content_end_ = std::max(started_content_end_, frame.content_range.end);
   jobs_.submit(
-      context_.executors.pool,
-      [sink = context_.sink, base = *base_, reads = std::move(targets)]() mutable {
-        for (auto& [location, memory] : reads) {
-          for (const MutableByteView piece : memory.pieces) {
-            if (location.log_index == kOwnLogIndex) {
-              sink->read_content(location.content_offset, piece);
-            } else {
-              base->read(location, piece);
-            }
-            location.content_offset += piece.size();
-          }
-        }
+      reads_disk ? context_.executors.pool : context_.executors.hash,
+      [check = job.check, sink = context_.sink, content = table_.get_seeded_content(), base = base_, is_buffered,
+       header_size, offset = frame.range.begin, digest = frame.header_digest,
+       committed_end = sync_scheduler_.get_committed_content_size(),
+       prefetched = prefetcher_.find_sequences(reads_disk ? frame.content_range : Range{})] {
+        const MutableByteView encoded_header = std::span(check->bytes).first(header_size);
+        if (digest && (!sink->read(offset, encoded_header).empty() || compute_sha256(encoded_header) != *digest))
+          throw StoredDataChangedError(fmt::format("the frame header at log offset {}", offset));
+        check->header = decode_frame_header(encoded_header).value();
+        for (const ChunkSequence& sequence : prefetched) check->match_chunks(sequence);
+        check->verify_in_place(*sink, is_buffered ? content->unchanged : content->all, content->unchanged);
+        if (is_buffered) return check->verify_buffered(check->pending);
+        if (!check->pending.empty() && base.get()) check->copy_from_base(*base.get());
+        if (!check->pending.empty()) check->copy_from_log(*sink, committed_end);
       },
-      [this, &frame, copies] {
-        --load_count_;
-        for (const Copy& copy : copies) context_.window.finish_fill(copy.range);
-        frames_.route_frame(frame);
+      [this, job] { write_queue_.push_back(job); });
+}
+
+void ChunkReuser::start_write() {
+  if (write_queue_.empty() || std::exchange(is_writing_, true)) return;
+  std::ranges::sort(write_queue_, {}, [](const Job& job) { return job.frame->range.begin; });
+  std::vector<FrameWriter::Frame> batch;
+  uint64_t written_size = 0;
+  for (const auto& [frame, stage, ranges, check] : write_queue_) {
+    frame->unverified.erase_all(ranges);
+    frame->unverified.insert_all(check->pending);
+    frame->unverified.insert_all(check->deferred);
+    batch.push_back({.header = check->header,
+                     .memory = {{check->bytes}, {check}},
+                     .is_stored = true,
+                     .is_verified = frame->unverified.empty()});
+    if (frame->header_digest && check->unwritten.empty()) continue;
+    batch.back().unseeded = check->unwritten;
+    written_size += check->header.get_header_size() + check->unwritten.count_values();
+  }
+  jobs_.submit(
+      context_.executors.write,
+      [writer = writer_, frames = std::move(batch)] { return writer->write_batch(frames, 0); },
+      [this, written_size, jobs = std::exchange(write_queue_, {})](const FrameWriter::Result& result) {
+        is_writing_ = false;
+        for (const Job& job : jobs) finish_job(job);
+        sync_scheduler_.handle_write(written_size);
+        if (const std::optional<FrameHeader>& header = result.last_committed)
+          sync_scheduler_.handle_commit(header->get_log_end(), header->get_content_end(), header->run_id);
       });
+}
+
+void ChunkReuser::finish_job(const Job& job) {
+  const auto& [frame, stage, ranges, check] = job;
+  LogWindow& window = context_.window;
+  --stage->job_count;
+  RangeSet verified = ranges;
+  verified.erase_all(frame->unverified);
+  if (unwritten_.erase(frame->range.begin) > 0) {
+    frame->header_digest = compute_sha256(ByteView(check->bytes).first(check->header.get_header_size()));
+    verified.insert({frame->range.begin, check->header.get_payload_offset()});
+  }
+  for (const Range range : verified.get_ranges()) window.mark_verified(range);
+  for (const Range range : check->pending.get_ranges()) window.reject(range);
+  if (check->has_found_damage) failure_handler_(ByteSource::kBase);
+  const ByteSource source = std::exchange(frame->buffered_source, ByteSource::kNetwork);
+  if (stage == &buffered_ && !check->pending.empty()) failure_handler_(source);
+  frame->awaited_content_end = std::max(frame->awaited_content_end, check->awaited_content_end);
+  route_frame(*frame);
 }
 
 }  // namespace treecast

@@ -1,56 +1,78 @@
 #pragma once
 
-#include <unordered_map>
+#include <set>
 
-#include "storage/replica/frame_table.h"
-#include "storage/replica/pipeline_context.h"
+#include "storage/replica/chunk_check.h"
+#include "storage/replica/seed_prefetcher.h"
+#include "storage/replica/write_scheduler.h"
 
 namespace treecast {
 
-/// Copies the skipped chunks that are not seeded from other versions, or from earlier frames of the same log. Chunks
-/// are looked up as soon as their frame is received, so that the missing ones are fetched early, but are loaded into
-/// the window only shortly before they are needed.
+/// Completes the content frames of which the disk may hold a part. Bytes from the network are verified and written
+/// first, so that they never wait in RAM for the skipped ones, which are then verified in place or copied.
+///
+///   buffered --written--> skipped --all found--> verified
+///      ^                  |     ^
+///      |             rejected   deferred, until the earlier content that it repeats is committed
+///      +----received------+
 class ChunkReuser {
  public:
-  ChunkReuser(PipelineContext& context, FrameTable& frames, JobScope::Observer observer)
-      : context_(context), frames_(frames), jobs_(std::move(observer)) {}
+  ChunkReuser(PipelineContext& context, FrameTable& table, std::shared_ptr<FrameWriter> writer,
+              SyncScheduler& sync_scheduler, const JobScope::Observer& observer,
+              std::function<void(ByteSource)> failure_handler);
 
-  /// The first look-up starts indexing the base. The sink has committed the log below `committed_end`.
-  void start_jobs(Offset committed_end);
-  /// Keeps the chunks of a frame that is stored but not committed findable, up to a limit.
-  void index_stored_frame(const PendingFrame& frame);
+  /// Call it for bytes from the network.
+  void handle_arrival(Range range);
+  /// Takes the frames of FrameStage::kReuse out of the table.
+  void start_jobs();
+  /// The begin of the first frame that is not verified yet, or kMaxOffset.
+  Offset get_begin() const { return frames_.empty() ? kMaxOffset : frames_.begin()->second.range.begin; }
 
  private:
-  struct Copy {
+  /// In one queue, in one job, or waiting for rejected bytes.
+  struct Frame {
     Range range;
-    ChunkLocation location;
-    Range source;  ///< The log range that must be stored first; empty for a committed chunk or one of the base.
-
-    /// Appends `next` if it continues this copy in both the log and the source.
-    bool try_extend(const Copy& next);
+    Range content_range;
+    RangeSet unverified;               ///< Whole chunks.
+    uint64_t awaited_content_end = 0;  ///< See ChunkCheck.
+    ByteSource buffered_source = ByteSource::kNetwork;
+    std::optional<Digest> header_digest;  ///< Set once the header is written.
+    bool is_waiting = false;              ///< For rejected bytes.
   };
-  struct IndexedChunk {
-    Offset log_offset = 0;
-    uint64_t content_offset = 0;
+  struct Stage {
+    std::set<Offset> queue;  ///< Keys of frames_.
+    size_t job_count = 0;    ///< Frames that are being checked or written.
+  };
+  struct Job {
+    Frame* frame = nullptr;
+    Stage* stage = nullptr;
+    RangeSet ranges;
+    std::shared_ptr<ChunkCheck> check = std::make_shared<ChunkCheck>();
   };
 
-  void load_base();
-  void start_lookup();
-  void resolve_frame(PendingFrame& frame, const ChunkLocations& locations);
-  void index_frame(const PendingFrame& frame);
-  /// Searches the uncommitted frames that precede `frame`.
-  std::optional<IndexedChunk> find_uncommitted_chunk(const PendingFrame& frame, const Chunk& chunk);
-  void start_load(PendingFrame& frame, const std::vector<Copy>& copies);
+  void take_frame(PendingFrame& pending);
+  void route_frame(Frame& frame);
+  /// Starts jobs for the queued frames that end at or below `end`.
+  void start_stage(Stage& stage, Offset end);
+  void start_check(Frame& frame, Stage& stage);
+  void start_write();
+  void finish_job(const Job& job);
 
   PipelineContext& context_;
-  FrameTable& frames_;
-  bool is_lookup_pending_ = false;                        ///< Also while the base is being indexed.
-  std::optional<std::shared_ptr<const ChunkBase>> base_;  ///< Set once loaded; null if there is no base.
-  std::unordered_map<uint64_t, IndexedChunk> index_;      ///< The first chunk of each digest prefix within indexed_.
-  RangeSet indexed_;
-  size_t pruned_index_size_ = 0;                ///< The size of index_ after the last removal of its committed chunks.
-  std::map<Offset, std::vector<Copy>> copies_;  ///< By the start of their frame, which is in FrameStage::kCopy.
-  size_t load_count_ = 0;
+  FrameTable& table_;
+  std::shared_ptr<FrameWriter> writer_;
+  SyncScheduler& sync_scheduler_;
+  std::function<void(ByteSource)> failure_handler_;
+  LazyChunkBase base_;
+  std::map<Offset, Frame> frames_;  ///< By the end of their range.
+  std::set<Offset> unwritten_;      ///< The begins of the frames whose headers are not written.
+  Stage buffered_;
+  Stage skipped_;
+  std::multimap<uint64_t, Offset> deferred_;  ///< By ChunkCheck::awaited_content_end.
+  std::vector<Job> write_queue_;
+  bool is_writing_ = false;
+  uint64_t started_content_end_ = 0;  ///< Of the highest frame whose chunks were looked for on the disk.
+  SeedPrefetcher prefetcher_;
   JobScope jobs_;
 };
 

@@ -8,7 +8,7 @@ using enum FrameStage;
 
 void FrameTable::set_seeded_content(std::shared_ptr<const SeededContent> content) {
   seeded_content_ = std::move(content);
-  for (const FrameStage stage : {kSeedCheck, kSkippedSeedCheck}) route_frames(stage, {0, kMaxOffset});
+  route_frames(kReuse, {0, kMaxOffset});
 }
 
 PendingFrame& FrameTable::add_frame(PendingFrame frame) {
@@ -39,26 +39,15 @@ PendingFrame* FrameTable::find_first_frame(FrameStage stage, Range bounds) {
 
 FrameStage FrameTable::select_stage(const PendingFrame& frame) const {
   if (!window_.get_received().contains(frame.range)) return kIncomplete;
-  // Skipped bytes are copied, and seeded ones are checked, only after the stored ones are loaded.
-  for (Range rest = frame.range, part; !(part = window_.get_stored().find_first_overlap(rest)).empty();
-       rest.begin = part.end) {
-    if (!frame.is_seed_checked && !window_.is_resident(part)) return kIncomplete;
-  }
-  const uint64_t absent_size = window_.get_absent().count_values(frame.range) - frame.seeded.count_values();
-  if (needs_seed_check(frame, absent_size > 0)) {
-    return absent_size == frame.get_payload_range().size() ? kSkippedSeedCheck : kSeedCheck;
-  }
-  if (absent_size > 0) return kLookup;
-  return frame.seeded.contains(frame.get_payload_range()) ? kWrite : kHash;
-}
-
-// An unchanged file is checked even if its bytes came from the network, because a write would end the sharing.
-bool FrameTable::needs_seed_check(const PendingFrame& frame, bool has_skips) const {
-  if (frame.is_seed_checked || frame.header.kind != FrameKind::kContent) return false;
-  if (!seeded_content_) return true;
-  const RangeSet& candidates = has_skips ? seeded_content_->all : seeded_content_->unchanged;
-  return !candidates.find_first_overlap(convert_to_content_range(frame.header, frame.get_payload_range())).empty() &&
-         !window_.get_stored().contains(frame.range);
+  const uint64_t skipped_size = window_.get_skipped().count_values(frame.range);
+  if (window_.get_absent().count_values(frame.range) > skipped_size) return kIncomplete;
+  if (skipped_size > 0) return kReuse;
+  if (frame.header.kind != FrameKind::kContent) return kHash;
+  if (!seeded_content_) return kReuse;
+  // An unchanged file is checked even if its bytes came from the network, because a write would end the sharing.
+  const Range content_range = convert_to_content_range(frame.header, frame.get_payload_range());
+  const bool is_unchanged = !seeded_content_->unchanged.find_first_overlap(content_range).empty();
+  return is_unchanged && !window_.get_stored().contains(frame.range) ? kReuse : kHash;
 }
 
 void FrameTable::set_stage(PendingFrame& frame, FrameStage stage) {
@@ -67,7 +56,7 @@ void FrameTable::set_stage(PendingFrame& frame, FrameStage stage) {
   frame.stage = stage;
   backlog_size_ -= frame.backlog_size;
   // Only the network's bytes are available before their verification.
-  const bool is_counted = stage != kIncomplete && stage != kSkippedSeedCheck;
+  const bool is_counted = stage != kIncomplete && !window_.get_skipped().contains(frame.get_payload_range());
   frame.backlog_size = is_counted ? window_.get_available().count_values(frame.range) : 0;
   backlog_size_ += frame.backlog_size;
 }

@@ -6,11 +6,8 @@ namespace treecast {
 
 /// What a frame waits for. Each stage but the first and the last is the ready queue of one kind of job.
 enum class FrameStage : uint8_t {
-  kIncomplete,        ///< Bytes from the network or from the StoredLogLoader.
-  kSeedCheck,         ///< The SeedVerifier; a part of the payload is in RAM.
-  kSkippedSeedCheck,  ///< The SeedVerifier; only the header is in RAM.
-  kLookup,            ///< The ChunkReuser, which locates the skipped chunks.
-  kCopy,              ///< The ChunkReuser, which loads them.
+  kIncomplete,  ///< Bytes from the network or from the StoredLogLoader.
+  kReuse,       ///< The ChunkReuser, or the commit of the manifest.
   kHash,
   kWrite,
   kRunning,  ///< The completion of a job.
@@ -21,16 +18,9 @@ struct PendingFrame {
   FrameHeader header;
   Range range;  ///< Header and payload.
   FrameStage stage = FrameStage::kIncomplete;
-  bool is_seed_checked = false;
-  RangeSet seeded;            ///< The chunks that the SeedVerifier found on the disk.
   uint64_t backlog_size = 0;  ///< This frame's share of FrameTable::get_backlog_size().
 
   Range get_payload_range() const { return {header.get_payload_offset(), range.end}; }
-  RangeSet get_unseeded_ranges() const {
-    RangeSet ranges{get_payload_range()};
-    ranges.erase_all(seeded);
-    return ranges;
-  }
 };
 
 /// The pending frames of a log, in any order, and the stage of each. References to a frame are valid until its removal.
@@ -39,7 +29,7 @@ class FrameTable {
   explicit FrameTable(LogWindow& window) : window_(window) {}
 
   /// Null until the sink can read and write content frames.
-  const SeededContent* get_seeded_content() const { return seeded_content_.get(); }
+  const std::shared_ptr<const SeededContent>& get_seeded_content() const { return seeded_content_; }
   void set_seeded_content(std::shared_ptr<const SeededContent> content);
 
   PendingFrame& add_frame(PendingFrame frame);
@@ -63,8 +53,6 @@ class FrameTable {
   void route_frames(FrameStage stage, Range bounds);
 
  private:
-  bool needs_seed_check(const PendingFrame& frame, bool has_skips) const;
-
   LogWindow& window_;
   std::shared_ptr<const SeededContent> seeded_content_;
   std::map<Offset, PendingFrame> frames_;  ///< By the end of their range.

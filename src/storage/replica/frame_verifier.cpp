@@ -62,7 +62,7 @@ bool FrameVerifier::start_job(Executor& executor) {
 
 void FrameVerifier::add_payload_check(const PendingFrame& frame, Job& job) const {
   const Range range = frame.get_payload_range();
-  job.payloads[frame.range.begin] = {range, frame.header.chunks, context_.window.pin_range(range), frame.seeded};
+  job.payloads[frame.range.begin] = {range, frame.header.chunks, context_.window.pin_range(range)};
   job.payload_size += range.size();
 }
 
@@ -74,7 +74,6 @@ void FrameVerifier::hash_payloads(std::map<Offset, PayloadCheck>& checks) {
     uint64_t offset = 0;
     for (const Chunk& chunk : check.chunks) {
       offset += chunk.size;
-      if (check.seeded.contains_value(check.range.begin + offset - 1)) continue;
       const Pieces pieces = slice_pieces(payload, {offset - chunk.size, offset});
       if (pieces.size() > 1) append_pieces(pieces, joined_chunks.emplace_back());
       inputs.push_back(pieces.size() > 1 ? joined_chunks.back() : pieces.front());
@@ -85,8 +84,7 @@ void FrameVerifier::hash_payloads(std::map<Offset, PayloadCheck>& checks) {
   for (auto& [frame_begin, check] : checks) {
     Offset offset = check.range.begin;
     for (const Chunk& chunk : check.chunks) {
-      if (!check.seeded.contains_value(offset) && *digest++ != chunk.digest)
-        check.failed.insert({offset, offset + chunk.size});
+      if (*digest++ != chunk.digest) check.failed.insert({offset, offset + chunk.size});
       offset += chunk.size;
     }
   }

@@ -24,7 +24,6 @@ class FrameVerifier {
     Range range;
     std::vector<Chunk> chunks;
     PinnedRange memory;
-    RangeSet seeded;
     RangeSet failed;
   };
   /// A payload is hashed together with its header if both are resident, which saves a hand-over between threads.

@@ -37,6 +37,7 @@ FrameWriter::Result FrameWriter::write_batch(const std::vector<Frame>& frames, O
   };
   commit_earlier_frames();
   for (const Frame& frame : std::span(frames).first(result.frame_count)) {
+    if (!frame.is_verified) continue;
     const Pieces pieces = frame.memory.get_pieces();
     if (frame.header.log_offset == committed_end_) {
       commit_frame(frame.header, pieces, result);

@@ -13,6 +13,7 @@ class FrameWriter {
     PinnedRange memory;                ///< The header, and the payload unless it is content that the sink holds.
     bool is_stored = false;            ///< The sink already holds the frame.
     std::optional<RangeSet> unseeded;  ///< Set if the sink holds a part; see FrameSink::write_unseeded().
+    bool is_verified = true;           ///< False if some chunks are not; the frame is then passed again.
   };
   struct Result {
     size_t frame_count = 0;  ///< Less than the batch's size if the spool is full.

@@ -40,6 +40,11 @@ uint64_t LogWindow::write(Range range, ByteView payload) {
     }
     buffer_.write(gap.begin, payload.subspan(gap.begin - range.begin, gap.size()), !skipped_.empty());
     for (RangeSet* set : {&received_, &available_}) set->insert(gap);
+    for (Range rest_of_gap = gap, part; !(part = verified_.find_first_overlap(rest_of_gap)).empty();
+         rest_of_gap.begin = part.end) {
+      unwritten_.insert(part);
+      absent_.erase(part);
+    }
     new_byte_count += gap.size();
   }
   return new_byte_count;
@@ -73,16 +78,27 @@ void LogWindow::finish_fill(Range range) {
   for (RangeSet* set : {&filling_, &absent_}) set->erase(range);
 }
 
-void LogWindow::mark_seeded(Range range) {
-  absent_.insert(range);
-  available_.erase(range);
+void LogWindow::replace_with_skip(Range range) {
+  for (RangeSet* set : {&available_, &rejected_}) set->erase(range);
+  for (RangeSet* set : {&skipped_, &absent_}) set->insert(range);
+}
+
+void LogWindow::mark_taken(Range frame) {
+  for (RangeSet* set : {&verified_, &stored_}) set->insert(frame);
+  for (Range range; !(range = absent_.find_first_gap(frame)).empty(); frame.begin = range.end) unwritten_.insert(range);
+}
+
+void LogWindow::reject(Range range) {
+  for (RangeSet* set : {&verified_, &unwritten_}) set->erase(range);
+  discard(range);
+  for (RangeSet* set : {&verified_, &stored_, &rejected_}) set->insert(range);
 }
 
 void LogWindow::mark_verified(Range range) {
   TREECAST_CHECK(received_.contains(range));
   reused_byte_count_ += skipped_.count_values(range);
   for (RangeSet* set : {&verified_, &stored_, &available_}) set->insert(range);
-  for (RangeSet* set : {&skipped_, &rejected_}) set->erase(range);
+  for (RangeSet* set : {&skipped_, &rejected_, &unwritten_}) set->erase(range);
   buffer_.enqueue_blocks(range, eviction_time_);
 }
 
@@ -122,7 +138,6 @@ void LogWindow::drop(Range range) {
 
 ByteSource LogWindow::discard_suspect_bytes(Range range) {
   if (discard_overlap(range, stored_)) return ByteSource::kDisk;
-  if (discard_skipped_bytes(range)) return ByteSource::kBase;
   discard(range);
   return ByteSource::kNetwork;
 }
@@ -149,7 +164,7 @@ bool LogWindow::reclaim_memory() {
 
 void LogWindow::evict_oldest_block() {
   const Range block = buffer_.find_oldest_block()->range;
-  bool is_needed = !filling_.find_first_overlap(block).empty();
+  bool is_needed = !filling_.find_first_overlap(block).empty() || !unwritten_.find_first_overlap(block).empty();
   for (Range rest = block, gap; !is_needed && !(gap = verified_.find_first_gap(rest)).empty(); rest.begin = gap.end) {
     is_needed = received_.count_values(gap) > absent_.count_values(gap);
   }

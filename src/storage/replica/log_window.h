@@ -12,8 +12,10 @@ enum class ByteSource : uint8_t { kNetwork, kDisk, kBase };
 /// only.
 ///
 ///   missing --write-----------------------------------------------> resident --mark_verified--> verified
-///   missing --skip--+--> absent --start_fill--> ... --finish_fill--> resident
-///   stored --reset--+    absent --mark_verified--> verified
+///   stored --reset--> absent --start_fill--> ... --finish_fill----> resident
+///   missing --skip--> absent and skipped
+///   resident or skipped --mark_taken--> taken by the ChunkReuser --mark_verified--> verified
+///   taken --reject--> rejected --write--> taken
 ///   any unverified state --drop or discard--> missing
 class LogWindow {
  public:
@@ -24,12 +26,16 @@ class LogWindow {
   const RangeSet& get_received() const { return received_; }
   const RangeSet& get_available() const { return available_; }
   const RangeSet& get_stored() const { return stored_; }
-  /// Stored bytes that this process has verified, and trimmed bytes.
+  /// Stored bytes that this process has verified, trimmed bytes and taken frames: no other frame overlaps them.
   const RangeSet& get_verified() const { return verified_; }
   /// Received bytes that are not in RAM.
   const RangeSet& get_absent() const { return absent_; }
   /// Unverified bytes that come from the base.
   const RangeSet& get_skipped() const { return skipped_; }
+  /// Unverified bytes that were not found locally. Further skips of them are ignored.
+  const RangeSet& get_rejected() const { return rejected_; }
+  /// The resident, unverified bytes of taken frames.
+  const RangeSet& get_unwritten() const { return unwritten_; }
   /// The end of the contiguous bytes from `offset` on that are in RAM.
   Offset get_resident_end(Offset offset) const;
   bool is_resident(Range range) const { return get_resident_end(range.begin) >= range.end; }
@@ -50,8 +56,11 @@ class LogWindow {
   /// Returns the memory that a job must fill with the absent `range`.
   PinnedRange start_fill(Range range);
   void finish_fill(Range range);
-  /// The disk holds the right bytes for the received `range`, so those in RAM will not be verified.
-  void mark_seeded(Range range);
+  void replace_with_skip(Range range);
+  /// `frame` counts as stored from now on. Its resident bytes stay in RAM until they are verified or rejected.
+  void mark_taken(Range frame);
+  /// Makes a part of a taken frame missing.
+  void reject(Range range);
   /// `range` is verified and the sink holds it.
   void mark_verified(Range range);
   void mark_trimmed(Range range);
@@ -94,7 +103,8 @@ class LogWindow {
   RangeSet stored_;
   RangeSet verified_;
   RangeSet skipped_;
-  RangeSet rejected_;  ///< Unverified bytes that the base could not supply. Further skips of them are ignored.
+  RangeSet rejected_;
+  RangeSet unwritten_;
   Range trimmed_;
   uint64_t capacity_ = Replica::kDefaultBufferCapacity;
   TimePoint eviction_time_;  ///< Of the last evict_cache().

@@ -22,13 +22,10 @@ ReplicaPipeline::ReplicaPipeline(PipelineContext& context, const StoredLog& log,
           context, log.stored, create_observer(), [this](Range range) { unrouted_.insert(range); },
           create_failure_handler()),
       verifier_(context, frames_, finder_, create_observer(), create_failure_handler()),
-      seed_verifier_(context, frames_, create_observer(), [this] { request_audit(); }),
-      reuser_(context, frames_, create_observer()),
       sync_scheduler_(context, create_observer()),
-      write_scheduler_(context, frames_, sync_scheduler_, log.trimmed.end, create_observer(),
-                       [this](const PendingFrame& frame) {
-                         if (frame.range.end > sync_scheduler_.get_committed_end()) reuser_.index_stored_frame(frame);
-                       }),
+      write_scheduler_(context, frames_, sync_scheduler_, log.trimmed.end, create_observer()),
+      reuser_(context, frames_, write_scheduler_.get_writer(), sync_scheduler_, create_observer(),
+              create_failure_handler()),
       jobs_(create_observer()) {
   context_.window.reset(log);
   if (context.transfer.kind == TransferKind::kStream) frames_.set_seeded_content(std::make_shared<SeededContent>());
@@ -81,7 +78,8 @@ TimePoint ReplicaPipeline::poll(TimePoint now, Offset release_offset, bool may_p
   if (has_changed_ || now >= std::min(deferral_deadline_, write_retry_time_)) {
     start_jobs();
     // Frames that are not yet re-verified and durable must not be trimmed.
-    write_retry_time_ = write_scheduler_.start_jobs(now, std::min(release_offset, context_.status.durable_end));
+    write_retry_time_ =
+        write_scheduler_.start_jobs(now, std::min(release_offset, context_.status.durable_end), reuser_.get_begin());
     update_backlog_size();
   }
   return std::min({write_retry_time_, deferral_deadline_, sync_scheduler_.start_jobs(now, may_publish)});
@@ -125,6 +123,8 @@ void ReplicaPipeline::update_state() {
   if (live_begin_) status.live_range = {*live_begin_, window.get_stored().get_contiguous_end(*live_begin_)};
   status.retained_begin = window.get_trimmed().end;
   status.literal_end = window.get_literal_end();
+  status.rejected = {window.get_rejected().find_first_overlap({0, kMaxOffset}).begin,
+                     window.get_rejected().get_upper_bound()};
   status.reused_byte_count = window.get_reused_byte_count();
   if (verifier_.get_candidate_ranges().empty()) unframed_size_ = 0;
   update_backlog_size();
@@ -135,6 +135,7 @@ void ReplicaPipeline::route_new_bytes() {
   for (const Range range : unrouted_.get_ranges()) {
     frames_.route_frames(FrameStage::kIncomplete, range);
     finder_.handle_new_bytes(range);
+    reuser_.handle_arrival(range);
   }
   unrouted_.clear();
 }
@@ -156,7 +157,6 @@ void ReplicaPipeline::drop_abandoned_bytes() {
   for (Range bounds : abandoned_.get_ranges()) {
     while (PendingFrame* const frame = frames_.find_first_frame(FrameStage::kIncomplete, bounds)) {
       const Range range = frame->range;
-      for (const Range seeded : frame->seeded.get_ranges()) context_.window.drop(seeded);
       frames_.remove_frame(*frame);
       finder_.add_boundary(range.begin, /*is_certain=*/true);
       dropped.insert(range);
@@ -182,8 +182,7 @@ void ReplicaPipeline::start_jobs() {
   deferral_deadline_ = kInfiniteFuture;
   route_new_bytes();
   if (!loader_.is_finished()) loader_.start_jobs(find_readable_end());
-  seed_verifier_.start_jobs(sync_scheduler_.get_committed_content_size());
-  reuser_.start_jobs(sync_scheduler_.get_committed_end());
+  reuser_.start_jobs();
   verifier_.start_jobs();
 }
 

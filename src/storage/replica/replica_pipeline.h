@@ -1,7 +1,7 @@
 #pragma once
 
 #include "storage/replica/chunk_reuser.h"
-#include "storage/replica/seed_verifier.h"
+#include "storage/replica/frame_verifier.h"
 #include "storage/replica/stored_log_loader.h"
 #include "storage/replica/write_scheduler.h"
 
@@ -11,7 +11,7 @@ namespace treecast {
 ///
 ///   network ---------+
 ///   StoredLogLoader -+-> LogWindow -> HeaderFinder -> FrameVerifier -> WriteScheduler -> SyncScheduler
-///   ChunkReuser -----+                                SeedVerifier ------^
+///                                                 +--> ChunkReuser ------------------------^
 ///
 /// The stages take their frames from the FrameTable. A frame is stored as soon as it is complete, and committed when
 /// all earlier ones are.
@@ -56,10 +56,9 @@ class ReplicaPipeline {
   HeaderFinder finder_;
   StoredLogLoader loader_;
   FrameVerifier verifier_;
-  SeedVerifier seed_verifier_;
-  ChunkReuser reuser_;
   SyncScheduler sync_scheduler_;
   WriteScheduler write_scheduler_;
+  ChunkReuser reuser_;
 
   std::optional<Offset> live_begin_;
   RangeSet abandoned_;  ///< Left by the live cursor. Its incomplete frames are dropped once the others are found.

@@ -8,18 +8,6 @@ constexpr size_t kMaxHashedChunkCount = 512 * kKiB;
 
 }  // namespace
 
-void hash_stored_chunks(FrameSink& sink, ChunkSequence& sequence) {
-  thread_local const MappedMemory buffer(kMaxFramePayloadSize);
-  const MutableByteView content = buffer.get_bytes().first(sequence.content_range.size());
-  const RangeSet unreadable = sink.read_content(sequence.content_range.begin, content);
-  hash_chunks(content, sequence.chunks);
-  Range range;
-  for (Chunk& chunk : sequence.chunks) {
-    range = {range.end, range.end + chunk.size};
-    if (!unreadable.find_first_overlap(range).empty()) chunk.digest = {};
-  }
-}
-
 void SeedPrefetcher::start_jobs(const ChunkPredictor& predict_chunks, uint64_t content_begin, size_t max_job_count) {
   for (; !predicted_.empty(); predicted_.pop_front()) {
     if (predicted_.front().content_range.begin < content_begin) continue;
@@ -53,15 +41,13 @@ void SeedPrefetcher::start_job(ChunkSequence sequence) {
       });
 }
 
-bool SeedPrefetcher::has_chunk(uint64_t content_offset, const Chunk& chunk) const {
-  const auto entry = hashed_.upper_bound(content_offset);
-  if (entry == hashed_.end()) return false;
-  uint64_t offset = entry->second.content_range.begin;
-  for (const Chunk& hashed : entry->second.chunks) {
-    if (offset >= content_offset) return offset == content_offset && hashed == chunk;
-    offset += hashed.size;
+std::vector<ChunkSequence> SeedPrefetcher::find_sequences(Range content_range) const {
+  std::vector<ChunkSequence> sequences;
+  for (auto entry = hashed_.upper_bound(content_range.begin);
+       entry != hashed_.end() && entry->second.content_range.begin < content_range.end; ++entry) {
+    sequences.push_back(entry->second);
   }
-  return false;
+  return sequences;
 }
 
 void SeedPrefetcher::forget_chunks(uint64_t content_end) {

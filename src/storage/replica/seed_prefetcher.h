@@ -2,12 +2,10 @@
 
 #include <deque>
 
+#include "storage/replica/chunk_check.h"
 #include "storage/replica/pipeline_context.h"
 
 namespace treecast {
-
-/// Sets the digests of `sequence` from what the sink's disk holds. An unreadable chunk gets an all-zero digest.
-void hash_stored_chunks(FrameSink& sink, ChunkSequence& sequence);
 
 /// Hashes unchanged files before their headers arrive, so that the disk stays busy while the network carries new bytes.
 /// It cuts them where the base version did; a wrong guess only costs a second read.
@@ -20,8 +18,8 @@ class SeedPrefetcher {
   /// Starts to hash content at or above `content_begin`, until `max_job_count` jobs are pending.
   void start_jobs(const ChunkPredictor& predict_chunks, uint64_t content_begin, size_t max_job_count);
   bool is_hashing(Range content_range) const { return !hashing_.find_first_overlap(content_range).empty(); }
-  /// True if the disk was found to hold `chunk` at `content_offset`.
-  bool has_chunk(uint64_t content_offset, const Chunk& chunk) const;
+  /// Returns what the disk was found to hold in and around `content_range`.
+  std::vector<ChunkSequence> find_sequences(Range content_range) const;
   void forget_chunks(uint64_t content_end);
 
  private:

@@ -13,15 +13,14 @@ constexpr Duration kRetryDelay = 100ms;
 }  // namespace
 
 WriteScheduler::WriteScheduler(PipelineContext& context, FrameTable& frames, SyncScheduler& sync_scheduler,
-                               Offset log_begin, JobScope::Observer observer, FrameHandler frame_handler)
+                               Offset log_begin, JobScope::Observer observer)
     : context_(context),
       frames_(frames),
       sync_scheduler_(sync_scheduler),
       writer_(std::make_shared<FrameWriter>(context.sink, log_begin)),
-      frame_handler_(std::move(frame_handler)),
       jobs_(std::move(observer)) {}
 
-TimePoint WriteScheduler::start_jobs(TimePoint now, Offset release_offset) {
+TimePoint WriteScheduler::start_jobs(TimePoint now, Offset release_offset, Offset commit_limit) {
   if (now >= retry_time_) refused_begin_ = kMaxOffset;
   retry_time_ = refused_begin_ == kMaxOffset ? kInfiniteFuture : std::min(retry_time_, now + kRetryDelay);
   // Each round submits the whole queue, so that no part of the log starves another. The next starts during the last
@@ -44,7 +43,8 @@ TimePoint WriteScheduler::start_jobs(TimePoint now, Offset release_offset) {
     if (is_stream()) return retry_time_;
   }
   // A partial batch can grow until the pending job is finished. An empty one commits frames that were stored earlier.
-  const bool can_commit = context_.window.get_verified().contains_value(sync_scheduler_.get_committed_end());
+  const bool can_commit = sync_scheduler_.get_committed_end() < commit_limit &&
+                          context_.window.get_verified().contains_value(sync_scheduler_.get_committed_end());
   if (is_idle && (!batch.frames.empty() || can_commit)) start_job(std::move(batch.frames), release_offset);
   return retry_time_;
 }
@@ -74,12 +74,11 @@ RangeSet WriteScheduler::select_frames() const {
 }
 
 uint64_t WriteScheduler::count_bytes_to_write(const PendingFrame& frame) const {
-  return context_.window.get_stored().contains(frame.range) ? 0 : frame.range.size() - frame.seeded.count_values();
+  return context_.window.get_stored().contains(frame.range) ? 0 : frame.range.size();
 }
 
 FrameWriter::Frame WriteScheduler::prepare_write(const PendingFrame& frame) const {
   FrameWriter::Frame result{.header = frame.header, .is_stored = context_.window.get_stored().contains(frame.range)};
-  if (!frame.seeded.empty()) result.unseeded = frame.get_unseeded_ranges();
   const bool needs_payload =
       frame.header.kind != FrameKind::kContent || count_bytes_to_write(frame) > frame.header.get_header_size();
   result.memory = context_.window.pin_range(
@@ -113,7 +112,6 @@ void WriteScheduler::finish_job(std::span<PendingFrame* const> frames, const Fra
     if (frame->range.contains(status.consumed_end)) status.spool_state = SpoolState::kWritable;
     sync_scheduler_.handle_write(count_bytes_to_write(*frame));
     context_.window.mark_verified(frame->range);
-    frame_handler_(*frame);
     frames_.remove_frame(*frame);
   }
   for (PendingFrame* frame : frames.subspan(result.frame_count)) {

@@ -12,14 +12,12 @@ namespace treecast {
 /// unless it continues the live range or memory is short. A manifest or trailer waits for the preceding commit.
 class WriteScheduler {
  public:
-  /// Called for a stored frame before its removal.
-  using FrameHandler = std::function<void(const PendingFrame& frame)>;
-
   WriteScheduler(PipelineContext& context, FrameTable& frames, SyncScheduler& sync_scheduler, Offset log_begin,
-                 JobScope::Observer observer, FrameHandler frame_handler);
+                 JobScope::Observer observer);
 
-  /// Returns the time at which to call again.
-  TimePoint start_jobs(TimePoint now, Offset release_offset);
+  /// Returns the time at which to call again. `commit_limit` is ChunkReuser::get_begin().
+  TimePoint start_jobs(TimePoint now, Offset release_offset, Offset commit_limit);
+  const std::shared_ptr<FrameWriter>& get_writer() const { return writer_; }
   /// The size of the verified frames that wait for missing bytes.
   uint64_t count_blocked_bytes() const;
   /// See FrameSink::get_content_size().
@@ -45,7 +43,6 @@ class WriteScheduler {
   FrameTable& frames_;
   SyncScheduler& sync_scheduler_;
   std::shared_ptr<FrameWriter> writer_;
-  FrameHandler frame_handler_;
   size_t job_count_ = 0;
   uint64_t content_size_ = 0;
   Offset refused_begin_ = kMaxOffset;  ///< The lowest frame for which the spool had no room, until retry_time_.

@@ -39,7 +39,7 @@ TEST_F(ReplicaReuseTest, FindsAllMissingChunksBeforeTheFirstIsFetched) {
   process.deliver(next_.get_range());
   process.run_until_idle();
   EXPECT_EQ(process.get_replica().get_received().count_values(), next_.log.size() - 1'500);
-  EXPECT_EQ(process.get_replica().get_available().count_values(), metadata_size_ + 9'000) << "nine frames are complete";
+  EXPECT_EQ(process.get_replica().get_available().count_values(), metadata_size_ + 10'000);
 }
 
 TEST_F(ReplicaReuseTest, FetchesTheCorruptChunkOfTheBase) {
