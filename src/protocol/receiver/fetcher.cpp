@@ -288,11 +288,16 @@ void Fetcher::poll_uplinks(bool is_background, bool is_dormant, PollTimer& timer
   const Rate network_limit = estimate_network_limit().rate;
   const Rate cap =
       std::min(announcement.max_rate * kCatchUpHeadroom, is_background ? announcement.catch_up_rate : kUnlimitedRate);
-  const Rate live_rate = std::min(context_.sender.rate, cap);
+  // The sender's rate may exceed catch_up_rate, which the two cursors then share.
+  const Rate live_rate = std::min(context_.sender.rate, is_background && !backfill_uplinks_.empty() ? cap * 0.5 : cap);
   const Rate repair_limit = std::min(std::max(network_limit, progress_.get_peak_goodput()), cap);
   const Rate repair_rate =
       std::max(std::min(repair_limit - live_rate, progress_.get_spare_rate()), repair_limit * kRepairShare) *
       stripe_share;
+
+  const Range unseen{replica_.get_received().get_upper_bound(), context_.sender.sent_end};
+  has_missed_group_ = !context_.is_stream() && context_.sender.rate.is_zero() &&
+                      (has_missed_group_ || context_.reuse_map.count_transmitted(unseen) > window_.get_size());
 
   StripeDemand demand{.window = status.is_open ? get_live_window() : Range{},
                       .literal_end = skipped_end_,
@@ -308,7 +313,7 @@ void Fetcher::poll_uplinks(bool is_background, bool is_dormant, PollTimer& timer
   for (StripeIndex stripe = 0; stripe < live_uplinks_.size(); ++stripe) {
     Uplink& uplink = live_uplinks_[stripe];
     live_balancer.complete_demand(demand, uplink);
-    demand.is_relay = !group_.is_receiving(stripe);
+    demand.is_relay = has_missed_group_ || !group_.is_receiving(stripe);
     if (!demand.is_relay) demand.max_rate = repair_rate;
     demand.reception = group_.get_reception(stripe, uplink.get_binding().get_parent(), timer.now);
     demand.group_loss = demand.is_relay ? 0 : group_.get_loss();

@@ -85,6 +85,8 @@ class Fetcher {
   uint64_t corrupt_frame_count_;
   Offset literal_end_ = 0;
   Offset skipped_end_ = 0;  ///< The end of the last range passed to Replica::skip().
+  /// The sender is idle, and was over a window ahead, as in a rollback. The group then gives no estimate for repairs.
+  bool has_missed_group_ = false;
 };
 
 }  // namespace treecast
