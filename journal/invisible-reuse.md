@@ -1,7 +1,5 @@
 # Reused bytes are invisible to the network
 
-Only the first half, commit 9566edd, is in the tree. The rest ends at commit 9a94511. See unadopted-work.md.
-
 ## Problem
 
 A relayed push of 45 MB with 20% repeats, into a site with one 2 Mbit/s member, took 20.4, 7.2 and 20.1 s with 0.2.0, and
