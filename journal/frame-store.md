@@ -1,7 +1,5 @@
 # The receiver's frame store
 
-The design on this page is commit f9e0baf, which is in the history but not in the tree. See unadopted-work.md.
-
 ## Problem
 
 A lab host that was briefly short of CPU grew from 60 to 590 MB per receiver, and stored almost nothing for 15 s.
@@ -18,7 +16,9 @@ cursor, the start of a stored range, and a header that a scan finds behind a los
 
 **One ready queue per stage.** A frame is in one stage. It is routed again only when its own bytes change or its job ends:
 
-    incomplete -> seed check -> look-up -> copy -> hash -> write -> stored -> committed, in log order
+    incomplete -> hash -> write -> stored -> committed, in log order
+
+Frames with skipped chunks first had three more stages here. They now go to the [`ChunkReuser`](invisible-reuse.md).
 
 Each queue is ordered by offset. A stage has a fixed number of jobs, so its batches grow with its queue.
 Stored frames are served at once. Only commits, syncs and claims follow log order.
