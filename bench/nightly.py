@@ -1,7 +1,7 @@
 """Times the pushes of successive nights to a receiver with its own disk, and counts what that disk reads and writes.
 
 The source is in memory, the link carries 1 Gbit/s, and the receiver's page cache is cold. Each copy is compared with
-the source. Prints one line for each push; R is the time to read the dataset once from the receiver's disk.
+the source. Prints one line for each push; R is the time to read and hash the receiver's copy once.
 """
 
 import argparse
@@ -80,8 +80,9 @@ class Testbed:
     def measure_read_time(self, label: str) -> None:
         self.wait_until_idle()
         copy = self.cluster.receivers[0].get_current_directory(DATASET_NAME)
-        self.read_seconds = nightly_data.time_direct_read(copy)
-        print(f"{self.binary}: {label} R: {self.read_seconds:.2f} s", flush=True)
+        unhashed_seconds = nightly_data.time_direct_read(copy, should_hash=False)
+        self.read_seconds = nightly_data.time_direct_read(copy, should_hash=True)
+        print(f"{self.binary}: {label} R: {self.read_seconds:.2f} s, {unhashed_seconds:.2f} s unhashed", flush=True)
 
     def measure_copy(self, label: str, create_copy: Callable[[], Path]) -> None:
         """The byte counts include the clean-up of old versions."""
@@ -103,7 +104,7 @@ class Testbed:
         usage = f"read {read_mb:.0f} MB, wrote {written_mb:.1f} MB, CPU {cpu_seconds:.1f} s"
         print(f"{self.binary}: {label}: {seconds:.2f} s{ratio}, {usage}", flush=True)
 
-    def measure_rsync(self, label: str) -> None:
+    def measure_rsync(self, label: str, *options: str) -> None:
         """Links to the current version, and removes the copy afterwards."""
         cluster, receiver = self.cluster, self.cluster.receivers[0]
         config_path, log_path = cluster.directory / "rsyncd.conf", cluster.log_directory / "rsyncd.log"
@@ -113,7 +114,7 @@ class Testbed:
         process = cluster.start_process("rsync", [*cluster.fabric.get_command_prefix(receiver.name), *daemon])
         wait_until(lambda: log_path.exists() and "listening" in log_path.read_text(), "rsync is ready")
         base = receiver.get_current_directory(DATASET_NAME).resolve().relative_to(receiver.data_directory)
-        client = ["rsync", "--archive", "--chmod=a-w", "--checksum", f"--link-dest=/{base}", f"{self.source}/"]
+        client = ["rsync", "--archive", "--chmod=a-w", *options, f"--link-dest=/{base}", f"{self.source}/"]
         client.append(f"rsync://{cluster.fabric.get_ip_address(receiver.name)}/copy/rsync")
 
         def create_copy() -> Path:
@@ -152,28 +153,45 @@ def measure_pushes(testbeds: list[Testbed], label: str, dataset: str = DATASET_N
         testbed.measure_copy(label, partial(testbed.push_source, dataset))
 
 
+def push_first_version(testbeds: list[Testbed]) -> None:
+    for testbed in testbeds:
+        testbed.limit_links(None)
+    for sender in [testbed.start_push(DATASET_NAME) for testbed in testbeds]:
+        sender.wait_for_report(timeout_s=TIMEOUT_SECONDS)
+    for testbed in testbeds:
+        testbed.limit_links(GBIT)
+
+
 def measure_changes(file_system: str, settings: Settings) -> None:
     changed_bytes = int(CHANGED_FRACTION * settings.size_bytes)
     with create_testbeds(file_system, settings) as testbeds:
         source = testbeds[0].source
         nightly_data.generate_large_dataset(source, settings.size_bytes, secrets.randbits(48))
-        for testbed in testbeds:
-            testbed.limit_links(None)
-        for sender in [testbed.start_push(DATASET_NAME) for testbed in testbeds]:
-            sender.wait_for_report(timeout_s=TIMEOUT_SECONDS)
-        for testbed in testbeds:
-            testbed.limit_links(GBIT)
-            testbed.measure_read_time(file_system)
+        push_first_version(testbeds)
         for _ in range(settings.run_count):
+            for testbed in testbeds:
+                testbed.measure_read_time(file_system)
             nightly_data.replace_whole_files(source, changed_bytes, secrets.randbits(48))
-            if file_system == "ext4":
-                testbeds[-1].measure_rsync("ext4 whole files, rsync")
+            testbeds[-1].measure_rsync(f"{file_system} whole files, rsync", "--checksum")
             measure_pushes(testbeds, f"{file_system} whole files")
             if file_system == "ext4":
                 measure_pushes(testbeds, "ext4 unchanged")
             else:
                 nightly_data.edit_largest_file(source, changed_bytes, secrets.randbits(48))
                 measure_pushes(testbeds, f"{file_system} inside a file")
+
+
+def measure_small_files(file_system: str, settings: Settings) -> None:
+    """The default --size gives 200,000 files."""
+    with create_testbeds(file_system, settings) as testbeds:
+        source = testbeds[0].source
+        size_bytes = nightly_data.generate_small_files(source, settings.size_bytes // 80_000, secrets.randbits(48))
+        push_first_version(testbeds)
+        for _ in range(settings.run_count):
+            nightly_data.replace_whole_files(source, int(CHANGED_FRACTION * size_bytes), secrets.randbits(48))
+            testbeds[-1].measure_rsync(f"{file_system} small files, rsync")
+            testbeds[-1].measure_rsync(f"{file_system} small files, rsync --checksum", "--checksum")
+            measure_pushes(testbeds, f"{file_system} small files")
 
 
 def measure_new_data(file_system: str, settings: Settings) -> None:
@@ -223,6 +241,7 @@ CASES: dict[str, Callable[[Settings], None]] = {
     "changes-xfs": partial(measure_changes, "xfs"),
     "new-ext4": partial(measure_new_data, "ext4"),
     "new-xfs": partial(measure_new_data, "xfs"),
+    "small-files": partial(measure_small_files, "ext4"),
     "dead-members": measure_dead_members,
 }
 

@@ -1,5 +1,6 @@
 """A large dataset, its changes between two nights, and measurements of the disk that holds a copy."""
 
+import hashlib
 import mmap
 import os
 import random
@@ -37,6 +38,17 @@ def generate_large_dataset(source: Path, size_bytes: int, seed: int) -> None:
         list(pool.map(write_block, _list_blocks(source)))
 
 
+def generate_small_files(source: Path, file_count: int, seed: int) -> int:
+    """Writes files of up to 8 kB, 1,000 to a directory. Returns their total size."""
+    generator = random.Random(seed)
+    total_bytes = 0
+    for index in range(file_count):
+        directory = source / f"directory{index // 1000:04}"
+        directory.mkdir(parents=True, exist_ok=True)
+        total_bytes += (directory / f"file{index:06}").write_bytes(generator.randbytes(generator.randint(1, 8000)))
+    return total_bytes
+
+
 def check_copy(source: Path, copy: Path) -> None:
     """Raises RuntimeError unless `copy` has the names, sizes and bytes of `source`."""
 
@@ -48,17 +60,21 @@ def check_copy(source: Path, copy: Path) -> None:
 
     def is_equal(block: tuple[Path, int]) -> bool:
         path, offset = block
-        return read_block(path, offset) == read_block(copy / path.name, offset)
+        return read_block(path, offset) == read_block(copy / path.relative_to(source), offset)
 
-    sizes = [{path.name: path.stat().st_size for path in directory.iterdir()} for directory in (source, copy)]
+    sizes = [
+        {path.relative_to(directory): path.stat().st_size for path in list_files_by_size(directory)}
+        for directory in (source, copy)
+    ]
     with ThreadPoolExecutor(_THREAD_COUNT) as pool:
         if sizes[0] != sizes[1] or not all(pool.map(is_equal, _list_blocks(source))):
             raise RuntimeError(f"{copy} differs from {source}")
 
 
 def replace_whole_files(source: Path, changed_bytes: int, seed: int) -> None:
-    """Gives new contents to the largest files that fit into `changed_bytes` together."""
-    for path in list_files_by_size(source):
+    """Gives new contents to random files that fit into `changed_bytes` together."""
+    paths = list_files_by_size(source)
+    for path in random.Random(seed).sample(paths, len(paths)):
         if 0 < (size := path.stat().st_size) <= changed_bytes:
             write_seeded_file(path, size, f"{seed}/{path.name}")
             changed_bytes -= size
@@ -81,8 +97,8 @@ def evict_cached_files(directory: Path) -> None:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
-def time_direct_read(directory: Path) -> float:
-    """Returns the seconds that parallel direct reads take for all files in `directory`."""
+def time_direct_read(directory: Path, should_hash: bool) -> float:
+    """Returns the seconds that parallel direct reads, and optionally SHA-256, take for all files in `directory`."""
     blocks = iter(_list_blocks(directory))
 
     def read_blocks(_: int) -> None:
@@ -90,7 +106,9 @@ def time_direct_read(directory: Path) -> float:
         buffer.madvise(mmap.MADV_HUGEPAGE)
         for path, offset in blocks:
             descriptor = os.open(path, os.O_RDONLY | os.O_DIRECT)
-            os.preadv(descriptor, [buffer], offset)
+            byte_count = os.preadv(descriptor, [buffer], offset)
+            if should_hash:
+                hashlib.sha256(memoryview(buffer)[:byte_count])
             os.close(descriptor)
 
     start_time = time.monotonic()

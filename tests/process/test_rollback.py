@@ -64,6 +64,21 @@ def test_missing_and_damaged_copies_are_fetched_from_the_only_holder(start_clust
     check_delivery(cluster, start_rollback(cluster, "v1"), first)
 
 
+def test_empty_member_fills_faster_than_the_initial_rate_of_an_idle_group(start_cluster):
+    cluster = start_cluster(4, data_path=DataPath.FANOUT)
+    first = generate_source(cluster, 100 * MB, 1)
+    push_dataset(cluster, first, "--version", "v1")
+    first = first.rename(cluster.directory / "moved")
+    push_dataset(cluster, generate_source(cluster, 3 * MB, 2), "--version", "v2", "--allow-shrink")
+    cluster.receivers[0].kill()
+    remove_path(cluster.receivers[0].data_directory)
+    cluster.receivers[0].start()
+
+    report = check_delivery(cluster, start_rollback(cluster, "v1"), first)
+
+    assert report["duration_s"] < 16  # The initial rate of 25 Mbit/s takes 32 s.
+
+
 def test_stopped_receiver_is_ejected_and_follows_after_its_restart(cluster):
     first, _, _ = push_two_versions(cluster)
     stopped = cluster.receivers[0]
