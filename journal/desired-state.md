@@ -31,6 +31,8 @@ None of the alternatives below was built. They were rejected by counterexample o
   version. It now reads a majority.
 - Only the sender checked for revoked contents. A push to an uninformed minority spread to the members that held the revocation. Members
   now check before they publish, and withdraw such a version when they learn of the revocation.
+- A stream that was resumed with another roster announced that roster while it waited for the change. A minority could then confirm the
+  stream, and a take-over would fence only that minority. The session now polls the members, and announces afterwards.
 - Initializing `DiskReplica::announcement_` in the constructor made the first announcement look like a mere proposal, so it was not stored.
   The full-disk test found it.
 

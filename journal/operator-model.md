@@ -71,6 +71,9 @@ At first about 1.5% of the seeds failed.
 | A repeated `revoke` did not bar contents that the first had to exempt | It signs a second entry |
 | Two `rollback --only` to different versions shared one roster, so one entry replaced the other | The suppliers are part of the scope |
 | A supplier stayed in the generation of an abandoned rollback, so it neither served nor fetched the recorded run | It leaves once that sender is silent |
+| A standby that changed to the recorded run still waited for the abandoned run's commit | Its replica gets the new announcement |
+| Members of a rollback to a canary served it in the canary's earlier selection | They do so only for the fleet's version |
+| A member that answered late with a generation ahead of the clock failed every repetition of a push | The sender stores that generation, because its next run is certainly later |
 | A roster fetch waited 1.5 s for each of two dead suppliers, and the stream ejected the member | It changes to another supplier after 0.5 s, then 1 s |
 
 The model was wrong twice more. It counted a command as followed by a member whose version had been current before that command.

@@ -68,7 +68,10 @@ DatasetWorkload::DatasetWorkload(const WorkloadContext& context)
 
 std::string DatasetWorkload::describe_pending_work() {
   if (has_data_to_send()) return describe_sender();
-  const std::string label = std::to_string(versions_.size() - 1);
+  // Without --version, a send of unchanged files resumes the abandoned version.
+  const bool is_resumed =
+      context_.options.has_generated_labels && versions_.at(std::stoul(sent_label_)) == versions_.back();
+  const std::string label = is_resumed ? sent_label_ : std::to_string(versions_.size() - 1);
   std::optional<MemberIndex> incomplete_member;
   bool has_intact_copy = false;
   bool has_roster = false;
@@ -107,6 +110,7 @@ SenderTransfer<SenderSource> DatasetWorkload::open_transfer(SenderStore& state, 
   const std::string label = std::to_string(index);
   const auto version = context_.options.has_generated_labels ? std::nullopt : std::optional(label);
   auto transfer = open_dataset_transfer(state, request, {get_source_directory(index), version, label});
+  sent_label_ = transfer.identity.version;
   transfer.source->start_production(state.get_transfer()->list_base_ids());
   return upcast_transfer(std::move(transfer));
 }

@@ -31,6 +31,7 @@ class DatasetWorkload final : public Workload {
   bool has_open_gate_with_wrong_contents(MemoryFileSystem& disk) const;
 
   std::vector<Files> versions_;
+  std::string sent_label_ = "0";  ///< Of the latest run.
   bool is_first_version_abandoned_ = false;
 };
 

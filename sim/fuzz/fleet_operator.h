@@ -35,6 +35,7 @@ class FleetOperator {
 
   NodeSet get_all_nodes() const { return (1U << world_.get_options().cluster.receiver_count) - 1; }
   World& get_world() { return world_; }
+  FileSystem& get_host_disk(size_t host) { return hosts_[host].machine.file_system; }
   const MemberView& get_view(size_t node) const { return model_.get_view(node); }
   NodeSet get_running_nodes() const { return running_nodes_; }
   /// Of the latest command that `host` has finished.

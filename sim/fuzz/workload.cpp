@@ -175,6 +175,7 @@ void Workload::finish_sender(SenderProcess& process) {
   const Verdict& verdict = *process.session->get_verdict();
   generation_floor_ = process.session->get_retry_generation().value_or(1);
   try {
+    if (verdict.superseding_generation) process.state.advance_generation(*verdict.superseding_generation);
     if (process.is_cancelled) {
       if (verdict.is_delivered) throw Violation("verdict: delivered, although the {} was cancelled", name_);
       process.state.record_outcome(TransferOutcome::kCancelled);

@@ -7,6 +7,7 @@ import subprocess
 import pytest
 
 from stream_support import STREAM_NAME, run_tail, wait_for_offset
+from test_desired_state import kill_receivers
 from test_stream_take_over import start_take_over, write_and_wait
 from tools.testbed.nodes import run_treecast
 from tools.testbed.polling import wait_until
@@ -64,3 +65,48 @@ def test_take_over_counts_its_majority_in_the_roster_of_the_stream(start_cluster
     sender_input.close()
     sender.wait_for_report(timeout_s=60)
     assert run_tail(cluster, behind)[:2] == (0, b"AAAABBBB")
+
+
+@pytest.mark.parametrize("options", [("--input-offset", 4), ("--end",)])
+def test_resumption_with_a_minority_roster_needs_force_roster(start_cluster, options):
+    cluster = start_cluster(5, data_path=DataPath.LOOPBACK)
+    sender, sender_input = cluster.start_stream(STREAM_NAME)
+    write_and_wait(sender_input, b"abcd", cluster.receivers, 4)
+    wait_until(lambda: sender.get_status().get("confirmed_offset") == 4, "the bytes are confirmed")
+    sender.terminate()
+    kill_receivers(cluster.receivers[:3])
+    cluster.write_roster(cluster.receivers[3:])
+
+    sender, sender_input = cluster.start_stream(STREAM_NAME, *options, "--deadline", "3s")
+    sender_input.close()
+
+    assert sender.wait_for_exit() == 1 and "--force-roster" in sender.read_log()
+    sender, _ = cluster.start_stream(STREAM_NAME, "--end", "--force-roster")
+    assert sender.wait_for_report()["forced_roster"]
+    assert run_tail(cluster, cluster.receivers[4])[:2] == (0, b"abcd")
+
+
+def test_refused_resumption_does_not_change_the_roster_that_a_take_over_fences(start_cluster):
+    cluster = start_cluster(5, data_path=DataPath.LOOPBACK)
+    holders, absent_receivers = cluster.receivers[:3], cluster.receivers[3:]
+    sender, sender_input = cluster.start_stream(STREAM_NAME)
+    size = 3_000_000
+    write_and_wait(sender_input, b"A" * size, cluster.receivers, size)
+    kill_receivers(absent_receivers)
+    for receiver in absent_receivers:
+        arguments = ["eject", STREAM_NAME, receiver.name, "--stream", "--state-dir", sender.state_directory]
+        run_treecast(*arguments).check_returncode()
+    write_and_wait(sender_input, b"BBBB", holders, size + 4)
+    wait_until(lambda: sender.get_status().get("confirmed_offset") == size + 4, "the bytes are confirmed")
+    sender.terminate()
+    kill_receivers(holders)
+    cluster.start_receivers(absent_receivers)
+    cluster.write_roster(absent_receivers)
+    sender, _ = cluster.start_stream(STREAM_NAME, "--input-offset", size + 4, "--deadline", "3s")
+    assert sender.wait_for_exit() == 1
+    cluster.start_receivers(holders)
+    cluster.write_roster(cluster.receivers)
+
+    start_take_over(cluster, "--end")[0].wait_for_report()
+
+    assert run_tail(cluster, absent_receivers[0])[:2] == (0, b"A" * size + b"BBBB")

@@ -33,6 +33,7 @@ void HeldTransfer::resume(const Signed<Announcement>& announcement, TimePoint no
 
 void HeldTransfer::follow_announcement(const Signed<Announcement>& announcement, TimePoint now) {
   if (announcement.value.get_revision() == announcement_.value.get_revision()) return;
+  if (is_standby_) replica_->save_announcement(announcement);  // A standby publishes by its latest run.
   if (announcement.value.generation != announcement_.value.generation) return restart(announcement, false, now);
   poll_limiter_.record_activity(now);
   announcement_ = announcement;

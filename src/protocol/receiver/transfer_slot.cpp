@@ -247,6 +247,9 @@ void TransferSlot::select_standbys(const Announcements& targets, TimePoint now) 
   }
   for (const Signed<Announcement>& target : targets) {
     const TransferId id = target.value.transfer.id;
+    // Of several selections for one version, the latest serves it.
+    const auto has_same_id = [&](const auto& other) { return other.value.transfer.id == id; };
+    if (!target.value.is_fleet_wide() && &*std::ranges::find_if(targets, has_same_id) != &target) continue;
     const bool is_behind =
         stored && (!stored->current || stored->current->generation < get_comparable_generation(target.value));
     const bool is_current = stored && stored->current && stored->current->transfer.id == id;
@@ -260,7 +263,7 @@ void TransferSlot::select_standbys(const Announcements& targets, TimePoint now) 
   if (main_) selected[main_->get_id()] = &*latest_;
   // After a rollback with --only to the fleet's version, the member serves and fetches it among the whole fleet again.
   if (main_ && latest_->value.phase == TransferPhase::kConcluded && !targets.empty() &&
-      targets.back().value.transfer == latest_->value.transfer) {
+      targets.back().value.is_fleet_wide() && targets.back().value.transfer == latest_->value.transfer) {
     selected[main_->get_id()] = &targets.back();
   }
   if (is_supplying_ && supplied_->value.phase == TransferPhase::kActive && latest_ &&

@@ -16,6 +16,7 @@ constexpr int kJoinRosterCount = 4;
 /// The label is proposed about this long before the last byte is sent.
 constexpr Duration kVoteLeadTime = 2s;
 constexpr Duration kTickInterval = 50ms;
+constexpr Duration kRosterWarningDelay = 1s;
 constexpr Duration kMaxLingerTime = 1s;
 constexpr Duration kMaxVerdictOfferTime = 200ms;
 /// Up to this fraction of the members may have a smaller spool window than the sender uses.
@@ -59,9 +60,7 @@ SenderSession::SenderSession(Environment& environment, const Inputs& inputs, Tim
   parent_role_.head.reserve_adoptions_for([this](MemberIndex member, TimePoint time) {
     return members_[member].last_seen_time && inviter_.is_unreported(member, time);
   });
-  const Announcement& announcement = context_.get_announcement();
-  quorum_.start_vote(announcement.transfer.version, context_.topology.get());
-  quorum_.add_announcement(context_.signed_announcement, now);
+  start_vote(now);
   context_.sender.tick = 1;
   context_.sender.release_offset = source_.get_status().release_offset;
   governor_.update(statistics_, 0s, now);
@@ -73,9 +72,26 @@ SenderSession::SenderSession(Environment& environment, const Inputs& inputs, Tim
   }
 }
 
+// The announcement names the roster that a take-over fences, so it must not precede the roster change.
+void SenderSession::start_vote(TimePoint now) {
+  const std::string& label = context_.get_announcement().transfer.version;
+  quorum_.start_vote(label, context_.topology.get());
+  is_announced_ = !awaits_roster_change();
+  is_announced_ ? quorum_.add_announcement(context_.signed_announcement, now) : quorum_.start_vote(label, nullptr);
+}
+
+void SenderSession::poll_before_announcement(PollTimer& timer) {
+  for (const Notice& notice : membership_.apply_durable_notices()) notice_sender_.enqueue_notice(notice);
+  if (std::optional<std::string> failure = find_failure(timer.now)) fail(std::move(*failure), timer.now);
+  if (!verdict_ && quorum_.is_roster_final() && !quorum_.is_writing_roster(timer.now)) start_vote(timer.now);
+  if (!verdict_) quorum_.advance_roster_change(context_.sender.generation, timer);
+  is_finished_ = verdict_.has_value();
+  timer.schedule(timer.now + kTickInterval);
+}
+
 void SenderSession::handle_message(const Message& message, const Address& source_address, TimePoint now) {
   if (message.transfer_id == 0) return quorum_.handle_message(message, source_address, now);
-  if (message.transfer_id != context_.get_announcement().transfer.id) return;
+  if (!is_announced_ || message.transfer_id != context_.get_announcement().transfer.id) return;
   if (const auto* acknowledgment = std::get_if<NoticeAcknowledgment>(&message.body))
     return notice_sender_.handle_acknowledgment(*acknowledgment, message.origin);
   if (message.origin >= members_.size()) return;
@@ -97,6 +113,13 @@ TimePoint SenderSession::poll(TimePoint now) {
   PollTimer timer(now);
   quorum_.poll(timer);
   if (!verdict_) check_desired_state(now);
+  if (awaits_roster_change() && timer.is_due(start_time_ + kRosterWarningDelay) &&
+      !std::exchange(has_logged_roster_wait_, true)) {
+    context_.write_log(LogLevel::kWarning, "waiting for a majority: {}",
+                       quorum_.describe_shortfall(quorum_.get_answered_voters(), "the roster change"));
+  }
+  if (!is_announced_) poll_before_announcement(timer);
+  if (!is_announced_) return timer.get_next_deadline();
   if (!verdict_) {
     quorum_.advance_roster_change(context_.sender.generation, timer);
     const std::span<const Notice> new_notices = membership_.apply_durable_notices();
@@ -111,7 +134,8 @@ TimePoint SenderSession::poll(TimePoint now) {
       timer.schedule(now + kTickInterval);
     }
     if (std::exchange(has_new_report_, false) || is_tick_due) process_reports(now);
-    if (are_records_due) release_confirmed_data(now);
+    // The members' records may still show that the roster has changed.
+    if (are_records_due && (!is_continued_stream_ || transmitter_.is_started())) release_confirmed_data(now);
     if (std::exchange(is_rate_stale_, false))
       governor_.update(statistics_, ejection_policy_.get_feedback_silence(), now);
     if (std::optional<std::string> failure = find_failure(now)) fail(std::move(*failure), now);
@@ -231,6 +255,7 @@ void SenderSession::yield_to_newer_run(const Announcement& held, std::string_vie
                   holder, held.generation, held.transfer.is_retirement() ? "`retire`" : held.sender_address.to_string(),
                   context_.sender.generation),
       now);
+  if (!context_.is_stream()) verdict_->superseding_generation = held.generation;
 }
 
 void SenderSession::check_desired_state(TimePoint now) {
@@ -352,12 +377,7 @@ void SenderSession::start_when_joined(PollTimer& timer) {
   if (transmitter_.is_started()) return;
   // The members' records come first, because they may revoke the contents.
   const bool have_all_joined = ledger_.get_joined_count() == members_.size() && quorum_.has_read_majority(timer.now);
-  if (!awaits_roster_change()) {
-    if (have_all_joined || timer.is_due(join_time_ + timeout)) transmitter_.start();
-  } else if (timer.is_due(join_time_ + timeout) && !std::exchange(has_logged_roster_wait_, true)) {
-    context_.write_log(LogLevel::kWarning, "waiting for a majority: {}",
-                       quorum_.describe_shortfall(quorum_.get_answered_voters(), "the roster change"));
-  }
+  if (!awaits_roster_change() && (have_all_joined || timer.is_due(join_time_ + timeout))) transmitter_.start();
 }
 
 void SenderSession::release_confirmed_data(TimePoint now) {
@@ -434,6 +454,7 @@ void SenderSession::announce(TransferPhase phase, const std::optional<Signed<Lab
   TREECAST_CHECK(announcement.get_revision() > context_.get_announcement().get_revision());
   context_.signed_announcement = Signed<Announcement>::create(std::move(announcement), signer_);
   if (!context_.is_active()) context_.sender.rate = {};
+  is_announced_ = true;
   parent_role_.announcer.restart();
   quorum_.add_announcement(context_.signed_announcement, now);
 }

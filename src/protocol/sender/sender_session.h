@@ -66,6 +66,8 @@ class SenderSession final : public SenderOperation {
   bool awaits_roster_change() const {
     return is_continued_stream_ && quorum_.awaits_other_roster() && !transmitter_.is_started();
   }
+  void start_vote(TimePoint now);
+  void poll_before_announcement(PollTimer& timer);
   void answer_extent_query(const ExtentQuery& query, MemberIndex origin) const;
   void poll_fork_detector(PollTimer& timer);
   void poll_election(PollTimer& timer);
@@ -113,6 +115,7 @@ class SenderSession final : public SenderOperation {
   TimePoint tick_time_;
   uint64_t tick_byte_count_ = 0;
   std::pair<uint64_t, bool> checked_state_;  ///< The record's revision, and whether the checksum was known.
+  bool is_announced_ = false;
   bool has_logged_roster_wait_ = false;
   bool has_unproven_refusal_ = false;
 };

@@ -37,6 +37,8 @@ struct Verdict {
   bool is_state_stale =
       false;  ///< The transfer is cancelled or contradicts the members' copies, and must not be resumed.
   std::optional<Signed<LabelBinding>> conflicting_binding;  ///< Set if this binding made the sender cancel the push.
+  /// Of the run that has superseded a push. The next push begins later than that run, so it must exceed this.
+  std::optional<uint64_t> superseding_generation;
 };
 
 struct SessionProgress {

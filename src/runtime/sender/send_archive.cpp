@@ -63,6 +63,7 @@ void SendArchive::end_run(const SendReport& report, const Verdict& verdict, cons
       }
       return store_.save_report(generation_, report_text);
     }
+    if (verdict.superseding_generation) store_.advance_generation(*verdict.superseding_generation);
     if (report.operation == "retire") store_.begin_transfer({.identity = {.name = store_.get_name()}});
     if (report.result != SendResult::kFailed) {
       store_.record_outcome(TransferOutcome::kDelivered, !report.not_selected.empty());

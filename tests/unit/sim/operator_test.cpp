@@ -252,6 +252,75 @@ TEST_F(Operator, SupplierOfAnAbandonedRollbackServesItsCanaryAgain) {
   EXPECT_EQ(fleet.get_view(2).current_label, "v2");
 }
 
+TEST_F(Operator, WipedSupplierOfAnAbandonedRollbackPublishesTheFleetVersion) {
+  deliver_command(create_send(1));
+  fleet.set_running_nodes(0b010);
+  fleet.start_command(1, create_send(2));
+  fleet.run_for(200ms);
+  fleet.cancel_command(1);
+  fleet.run_until_exit(1);
+  fleet.set_running_nodes(0b101);
+  drop_verdicts_to(2);
+  drop_messages(
+      [](const Message& message, const Transmission&) { return std::holds_alternative<Report>(message.body); });
+  fleet.start_command(0, create_rollback("v1", 0b001));
+  fleet.wipe_member(2);
+  fleet.set_running_nodes(kAllNodes);
+  fleet.run_for(10s);
+  fleet.kill_command(0);
+  drops_verdicts = false;
+
+  fleet.run_until_settled();
+
+  EXPECT_EQ(fleet.get_view(2).current_label, "v1");
+}
+
+TEST_F(Operator, RollbackToACanaryReachesAnAbsentMemberOfAnotherSelection) {
+  deliver_command(create_send(1, 0b001));
+  fleet.set_running_nodes(0b011);
+  deliver_command(create_rollback("v1", 0b101));
+
+  fleet.run_until_settled();
+
+  EXPECT_EQ(fleet.get_view(2).current_label, "v1");
+}
+
+TEST_F(Operator, StandbyServesTheLatestSelectionOfAVersion) {
+  deliver_command(create_send(1));
+  deliver_command(create_send(2, 0b001));
+  deliver_command(create_rollback("v2", 0b011));
+  fleet.start_command(1, create_send(3));
+  fleet.run_for(10ms);
+  fleet.cancel_command(1);
+  fleet.run_until_exit(1);
+  fleet.wipe_member(1);
+
+  fleet.run_until_settled();
+
+  EXPECT_EQ(fleet.get_view(1).current_label, "v2");
+}
+
+TEST_F(Operator, RepeatedSendExceedsAGenerationThatAMemberReportedLate) {
+  SenderStore(fleet.get_host_disk(1), kStateDirectory, TransferKind::kDataset, kDatasetName)
+      .advance_generation(5 * kGenerationPeriod);
+  fleet.set_running_nodes(0b100);
+  fleet.start_command(1, {CommandKind::kSend, "v1", false, 1, kAllNodes});
+  fleet.run_for(2s);
+  fleet.kill_command(1);
+  drop_messages([](const Message& message, const Transmission& transmission) {
+    return transmission.source == 2 && std::holds_alternative<Offer>(message.body);
+  });
+  for (uint32_t number = 2; number <= 3; ++number) {
+    fleet.set_running_nodes(0b011);
+    fleet.start_command(0, create_send(number));
+    fleet.run_for(1s);
+    fleet.set_running_nodes(kAllNodes);
+    fleet.run_until_exit(0);
+  }
+
+  EXPECT_TRUE(fleet.get_result(0).is_delivered) << fleet.get_result(0).failure;
+}
+
 class SingleHolder : public Operator, public testing::WithParamInterface<std::tuple<size_t, bool>> {};
 
 TEST_P(SingleHolder, SuppliesARollback) {
