@@ -12,3 +12,12 @@ Three transports copied a byte range from one node, with five message types and 
 | | **Roster addresses at once, others after a cookie (chosen)** | One more round trip for a sender |
 
 Two queries are outstanding, of up to 64 packets each. The gain in speed was not measured.
+
+## Pollers and notices
+
+| Merge | Result |
+| --- | --- |
+| Removal notices into `NoticeSender` | Done: one queue and one rate limit for acknowledgments, and 70 lines fewer |
+| `StreamSurvey` onto `FleetPoller` | It already uses it |
+| `KeptLogSurvey` onto `FleetPoller` | Not built. Its own loop has 7 lines. It precedes every push, retransmits after 100 ms instead of 300, and its sample grows |
+| `LateJoiner` onto `FleetPoller` | Not built. It renews answers that it already has, and asks the sender last, so the poller would replace 3 lines |

@@ -134,6 +134,10 @@ rest of the header, then the payload, and only then saw the next damaged header:
 `python3 -m bench.spool repair` zeroes 10 MiB and times `tail` to the end: 1.49, 1.58 and 1.73 s at add6029, against
 three runs of 6872f7f that were stopped after about 10 s. The default catch-up rate alone needs 0.42 s.
 
+With the frame store it takes 1.34, 1.43 and 1.45 s, alternating with 1.27, 1.30 and 1.51 s for 3522a35. A trace of one run shows
+that 9 MB arrive at 205 Mbit/s, the catch-up rate. The rest does not grow with the damage: 0.55 s until four stripes have left
+their planned parent, the sender, which had exited, and 0.3 s of slow start.
+
 ## `tail` into a pipe
 
 A pipe holds 64 KiB by default, so a frame of 1 MiB woke the consumer 16 times, and neither side worked while the other did.

@@ -115,6 +115,7 @@ inline void add_label_vote(Vote& vote, const std::optional<LabelState>& label) {
 struct ReplicaStatus {
   /// False until stored state is loaded and the announcement is durable. The protocol writes nothing before that.
   bool is_open = false;
+  bool is_loading = false;  ///< Bytes that an earlier session stored are being read from the disk.
   /// The end of the unverified frames that opening found, even after a failure; 0 if it could not look.
   std::optional<Offset> stored_end;
   Offset retained_begin = 0;  ///< A stream's trim point.

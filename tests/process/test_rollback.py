@@ -1,7 +1,16 @@
 
 import pytest
 from storage_support import get_version_directory
-from support import DATASET, MB, check_delivery, generate_source, get_ejections, push_dataset, wait_for_version
+from support import (
+    DATASET,
+    MB,
+    build_preload_wrapper,
+    check_delivery,
+    generate_source,
+    get_ejections,
+    push_dataset,
+    wait_for_version,
+)
 
 from tools.testbed.polling import wait_until
 from tools.testbed.removal import remove_path
@@ -77,6 +86,20 @@ def test_empty_member_fills_faster_than_the_initial_rate_of_an_idle_group(start_
     report = check_delivery(cluster, start_rollback(cluster, "v1"), first)
 
     assert report["duration_s"] < 16  # The initial rate of 25 Mbit/s takes 32 s.
+
+
+@pytest.mark.parametrize("is_one_wiped", [False, True])
+def test_holders_with_slow_disks_cause_no_ejection(cluster, system_call_faults, is_one_wiped):
+    first, _, _ = push_two_versions(cluster)
+    for receiver in cluster.receivers:
+        receiver.kill()
+        is_wiped = is_one_wiped and receiver is cluster.receivers[0]
+        if is_wiped:
+            remove_path(receiver.data_directory)
+        receiver.start(wrapper=build_preload_wrapper(system_call_faults, FAULT_SYNC_DELAY_MS=0 if is_wiped else 700))
+    for receiver in cluster.receivers:
+        receiver.wait_until_ready()
+    check_delivery(cluster, start_rollback(cluster, "v1"), first)
 
 
 def test_stopped_receiver_is_ejected_and_follows_after_its_restart(cluster):

@@ -283,7 +283,7 @@ std::optional<Fault> MemberSession::find_fault(TimePoint now) const {
     return Fault{context_.self, failure->reason, failure->detail};
   }
   if (!fetcher_.needs_data()) return std::nullopt;
-  if (fetcher_.is_data_expired()) {
+  if (fetcher_.is_data_expired() && replica_.get_status().is_open && !replica_.get_status().is_loading) {
     return Fault{
         context_.self, EjectionReason::kDataExpired,
         fmt::format("no reachable node retains content offset {}", replica_.get_status().durable_content_size)};

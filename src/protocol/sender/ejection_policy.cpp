@@ -13,7 +13,7 @@ constexpr int kOutageRewindFactor = 3;
 constexpr Duration kFaultLifetime = 2s;
 /// The least that a member gets to report after its absence from the previous push.
 constexpr Duration kAbsentMemberTimeout = 5s;
-/// How long the other members get to find a dataset at a member that reports again after a silence.
+/// How long the other members get to find a dataset at a member that was silent, or still read its disk.
 constexpr Duration kHolderSearchTimeout = 10s;
 /// How long a member may block a full stream buffer. Both exceed a failover, so that orphans are not ejected.
 constexpr Duration kBlockingSilence = 4s;
@@ -72,8 +72,10 @@ EjectionPolicy::Decisions EjectionPolicy::evaluate(SourceStatus source, TimePoin
   for (MemberIndex member = 0; member < members_.size(); ++member) {
     Duration& silence = timers_[member].silence;
     silence = members_[member].last_seen_time >= previous_time ? 0s : silence + elapsed;
-    if (!context_.is_stream() && !members_[member].is_ejected() && silence >= kFaultLifetime &&
-        silence < policy_.eject_after) {
+    if (faults_.contains(member)) faulted_members_.insert_value(member);
+    const bool may_become_holder =
+        silence >= kFaultLifetime || (!members_[member].published_time && !faulted_members_.contains_value(member));
+    if (!context_.is_stream() && !members_[member].is_ejected() && may_become_holder && silence < policy_.eject_after) {
       earliest_expiry_time_ = now + kHolderSearchTimeout;
     }
     const bool is_absent = silence >= policy_.eject_after || (ejects_unresolved && address_errors.contains(member));

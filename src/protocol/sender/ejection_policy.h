@@ -59,11 +59,12 @@ class EjectionPolicy {
   const std::vector<MemberRecord>& members_;
   std::vector<MemberTimers> timers_;
   std::map<MemberIndex, ReportedFault> faults_;
+  RangeSet faulted_members_;  ///< Have been in faults_ at any time.
   RangeSet members_awaiting_release_;
   RangeSet members_with_unread_spool_;
   uint64_t spool_window_ = kMaxOffset;
   TimePoint evaluation_time_;
-  /// A silent member may hold the only copy of a rolled-back dataset, so kDataExpired ejects nobody before this time.
+  /// A silent or unfinished member may hold the only copy for a rollback, so kDataExpired ejects nobody before this.
   TimePoint earliest_expiry_time_ = kInfinitePast;
   Duration feedback_silence_{};
 };

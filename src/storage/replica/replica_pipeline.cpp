@@ -40,6 +40,7 @@ ReplicaPipeline::ReplicaPipeline(PipelineContext& context, const StoredLog& log,
 ReplicaPipeline::~ReplicaPipeline() {
   context_.status.live_range.reset();
   context_.status.backlog_size = 0;
+  context_.status.is_loading = false;
 }
 
 uint64_t ReplicaPipeline::write(Range range, ByteView payload) {
@@ -182,6 +183,7 @@ void ReplicaPipeline::start_jobs() {
   deferral_deadline_ = kInfiniteFuture;
   route_new_bytes();
   if (!loader_.is_finished()) loader_.start_jobs(find_readable_end());
+  context_.status.is_loading = loader_.has_jobs();
   reuser_.start_jobs();
   verifier_.start_jobs();
 }

@@ -15,6 +15,7 @@ class StoredLogLoader {
   void start_jobs(Offset end);
   /// True once the last load has started.
   bool is_finished() const { return unloaded_.empty(); }
+  bool has_jobs() const { return job_count_ > 0; }
 
  private:
   void start_load(Range range);

@@ -68,6 +68,7 @@ TEST_F(EjectionPolicyTest, PreviouslyAbsentMemberIsEjectedOnceTheOthersAreDone) 
 }
 
 TEST_F(EjectionPolicyTest, DatasetDoesNotExpireWhileAPossibleHolderIsSilent) {
+  members[1].published_time = members[2].published_time = now;
   run_for(4s, 2);
   policy.record_faults({{0, EjectionReason::kDataExpired}}, now);
   EXPECT_THAT(run_for(500ms, 2).ejections, IsEmpty());
@@ -75,6 +76,20 @@ TEST_F(EjectionPolicyTest, DatasetDoesNotExpireWhileAPossibleHolderIsSilent) {
   run_for(10s, 3);
   policy.record_faults({{0, EjectionReason::kDataExpired}}, now);
   EXPECT_THAT(run_for(1s, 3).ejections, ElementsAre(match_fault(0, EjectionReason::kDataExpired)));
+}
+
+TEST_F(EjectionPolicyTest, DatasetDoesNotExpireWhileAPossibleHolderReadsItsDisk) {
+  const auto report_expiry_for = [&](Duration duration, const std::vector<MemberIndex>& expired_members) {
+    EjectionPolicy::Decisions decisions;
+    for (const TimePoint end_time = now + duration; now < end_time; decisions = run_for(1s, 3)) {
+      for (const MemberIndex member : expired_members)
+        policy.record_faults({{member, EjectionReason::kDataExpired}}, now);
+    }
+    return decisions.ejections.size();
+  };
+  members[1].published_time = now;
+  EXPECT_EQ(report_expiry_for(60s, {0}), 0U);
+  EXPECT_EQ(report_expiry_for(11s, {0, 2}), 2U);
 }
 
 TEST_F(EjectionPolicyTest, IsolationOrPauseOfTheSenderEjectsNobody) {
