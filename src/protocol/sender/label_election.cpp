@@ -43,8 +43,8 @@ std::optional<Signed<LabelBinding>> LabelElection::poll(bool is_nearly_sent, Pol
   TREECAST_CHECK(!conflict_ && context_.get_announcement().needs_label_votes());
   if (std::exchange(quorum_revision_, quorum_.get_revision()) != quorum_.get_revision()) count_votes(timer.now);
   const std::optional<BindingState> state = select_binding_state(timer);
-  const bool lacks_majority =
-      !state && !conflict_ && !answered_.empty() && source_.final_digest && !quorum_.is_majority(find_supporters());
+  const bool lacks_majority = !state && !conflict_ && !quorum_.get_answered_voters().empty() && source_.final_digest &&
+                              !quorum_.is_majority(find_supporters());
   const bool was_waiting =
       std::exchange(is_waiting_, wait_timer_.update(lacks_majority, timer.now) > kWaitWarningDelay);
   if (is_waiting_ && !was_waiting) context_.write_log(LogLevel::kWarning, "{}", describe_wait());

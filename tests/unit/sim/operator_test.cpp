@@ -321,6 +321,21 @@ TEST_F(Operator, RepeatedSendExceedsAGenerationThatAMemberReportedLate) {
   EXPECT_TRUE(fleet.get_result(0).is_delivered) << fleet.get_result(0).failure;
 }
 
+TEST_F(Operator, SenderReportsItsWaitIfEveryMemberAbstains) {
+  const Path binding_path = Path(kDataDirectory) / "bindings" / kDatasetName / "v1";
+  for (size_t node = 0; node < kAllNodes.count(); ++node) {
+    create_directories(fleet.get_world().get_receiver(node).file_system, binding_path.parent_path());
+    replace_file(fleet.get_world().get_receiver(node).file_system, binding_path, Bytes(1));
+  }
+  fleet.start_command(0, {CommandKind::kSend, "v1", false, 1, kAllNodes});
+  fleet.run_for(3s);
+
+  fleet.cancel_command(0);
+  fleet.run_until_exit(0);
+
+  EXPECT_NE(fleet.get_result(0).failure.find("0 of 3 members agree"), std::string::npos);
+}
+
 class SingleHolder : public Operator, public testing::WithParamInterface<std::tuple<size_t, bool>> {};
 
 TEST_P(SingleHolder, SuppliesARollback) {
