@@ -4,6 +4,8 @@ import hashlib
 import mmap
 import os
 import random
+import stat
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -50,25 +52,11 @@ def generate_small_files(source: Path, file_count: int, seed: int) -> int:
 
 
 def check_copy(source: Path, copy: Path) -> None:
-    """Raises RuntimeError unless `copy` has the names, sizes and bytes of `source`."""
-
-    def read_block(path: Path, offset: int) -> bytes:
-        with path.open("rb") as file:
-            content = os.pread(file.fileno(), _BLOCK_BYTES, offset)
-            os.posix_fadvise(file.fileno(), offset, _BLOCK_BYTES, os.POSIX_FADV_DONTNEED)
-            return content
-
-    def is_equal(block: tuple[Path, int]) -> bool:
-        path, offset = block
-        return read_block(path, offset) == read_block(copy / path.relative_to(source), offset)
-
-    sizes = [
-        {path.relative_to(directory): path.stat().st_size for path in list_files_by_size(directory)}
-        for directory in (source, copy)
-    ]
-    with ThreadPoolExecutor(_THREAD_COUNT) as pool:
-        if sizes[0] != sizes[1] or not all(pool.map(is_equal, _list_blocks(source))):
-            raise RuntimeError(f"{copy} differs from {source}")
+    """Raises CalledProcessError unless `copy` has the names and bytes of `source`."""
+    names = sorted({path.name for directory in (source, copy) for path in directory.iterdir()})
+    compare = ["diff", "--recursive", "--brief", f"{source}/{{}}", f"{copy}/{{}}"]
+    command = ["xargs", f"--max-procs={_THREAD_COUNT}", "--replace", *compare]
+    subprocess.run(command, input="\n".join(names), text=True, check=True)
 
 
 def replace_whole_files(source: Path, changed_bytes: int, seed: int) -> None:
@@ -92,9 +80,12 @@ def edit_largest_file(source: Path, changed_bytes: int, seed: int) -> None:
 
 
 def evict_cached_files(directory: Path) -> None:
-    for path in list_files_by_size(directory):
-        with path.open("rb") as file:
-            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    for _, _, names, directory_descriptor in os.fwalk(directory):
+        for name in names:
+            if stat.S_ISREG(os.stat(name, dir_fd=directory_descriptor, follow_symlinks=False).st_mode):
+                descriptor = os.open(name, os.O_RDONLY, dir_fd=directory_descriptor)
+                os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+                os.close(descriptor)
 
 
 def time_direct_read(directory: Path, should_hash: bool) -> float:
