@@ -52,8 +52,10 @@ class FluidModel {
     std::string name;
     Duration delay;  ///< From the sender.
     Capacity capacity;
-    double size = 0;      ///< The most log bytes that the stage can hold by now.
-    double max_size = 0;  ///< Finite while none of its processes runs.
+    double size = 0;           ///< The most log bytes that the stage can hold by now.
+    double max_size = 0;       ///< Finite while none of its processes runs.
+    double verified_size = 0;  ///< Of a receiver's reusable bytes.
+    double verification_rate = 0;
     bool is_silent = false;
     bool is_confirmed = false;  ///< A receiver has been able to report the whole log.
     double silent_seconds = 0;
@@ -70,6 +72,7 @@ class FluidModel {
   Node& get_node(const Stage& stage) const { return cluster_.get_node(stage.domain->nodes.begin); }
   Capacity compute_link_capacity(const Link& link) const;
   Capacity compute_capacity(const Stage& stage) const;
+  double compute_verification_rate(const Stage& stage) const;
   void update_ejectability(Stage& stage, double seconds);
   bool is_awaited(NodeIndex node) const {
     return members_.contains_value(node) && !ejectable_members_.contains_value(node);
@@ -80,7 +83,8 @@ class FluidModel {
   Cluster& cluster_;
   const Announcement& announcement_;
   const RangeSet& members_;
-  double log_size_;
+  double reusable_size_;
+  double log_size_;  ///< Without the reusable bytes.
   ByteCosts costs_{};
   std::vector<Stage> stages_;      ///< The sender first, and parents before their children.
   std::vector<HostBudget> hosts_;  ///< The sender's first.
@@ -97,7 +101,8 @@ FluidModel::FluidModel(VirtualTransfer& transfer, const RangeSet& members)
       cluster_(transfer.cluster),
       announcement_(transfer.options.sender.announcement),
       members_(members),
-      log_size_(static_cast<double>(transfer.log.end - transfer.log.reusable.count_values())) {
+      reusable_size_(static_cast<double>(transfer.log.reusable.count_values())),
+      log_size_(static_cast<double>(transfer.log.end) - reusable_size_) {
   const ClusterOptions& options = cluster_.get_options();
   const auto compute_byte_cost = [&](const CpuCost& cost, uint64_t payload_size, uint32_t overhead) {
     constexpr uint64_t kPacketCount = 1000;
@@ -158,6 +163,15 @@ Capacity FluidModel::compute_capacity(const Stage& stage) const {
                              {to_byte_rate(announcement_.max_site_rate), "max-site-rate"}});
 }
 
+// A member reads the reusable bytes that it has, and fetches the others from its rack.
+double FluidModel::compute_verification_rate(const Stage& stage) const {
+  const VirtualDisk& disk = transfer_.disks[stage.domain->nodes.begin];
+  const double fetch_rate = std::min(stage.capacity.rate, stages_[stage.parent_index].capacity.rate);
+  return std::min({to_byte_rate(disk.read_rate) / (1 - disk.lost_base_share),
+                   disk.lost_base_share > 0 ? fetch_rate / disk.lost_base_share : kInfinity,
+                   compute_core_supply(get_node(stage).get_processor().get_options()) / costs_.storage});
+}
+
 void FluidModel::update_capacities() {
   const Network& network = cluster_.get_network();
   const NodeIndex sender = cluster_.get_sender().get_index();
@@ -172,6 +186,7 @@ void FluidModel::update_capacities() {
     const bool is_reachable = node.is_started() && !network.is_partitioned(sender, node.get_index());
     const auto buffer_size = static_cast<double>(is_reachable ? cluster_.get_options().node.receive_buffer_size : 0);
     stage.max_size = is_running && is_reachable ? kInfinity : stage.size + buffer_size;
+    stage.verification_rate = is_running ? compute_verification_rate(stage) : 0;
     stage.is_silent = !is_running || !is_reachable || network.is_partitioned(node.get_index(), sender);
     for (size_t index = stage.parent_index; index != 0; index = stages_[index].parent_index) {
       stages_[index].max_size = std::max(stages_[index].max_size, stage.max_size);
@@ -191,6 +206,7 @@ void FluidModel::advance_time(double seconds) {
     const double available_size = &stage == stages_.data() ? log_size_ : stages_[stage.parent_index].size;
     stage.size =
         std::max(stage.size, std::min({stage.size + stage.capacity.rate * seconds, available_size, stage.max_size}));
+    stage.verified_size += stage.verification_rate * seconds;
     if (stage.domain->level == Level::kNode) update_ejectability(stage, seconds);
   }
   for (HostBudget& host : hosts_) {
@@ -207,7 +223,7 @@ void FluidModel::update_ejectability(Stage& stage, double seconds) {
       stage.slow_seconds >= to_seconds(announcement_.get_rate_window())) {
     ejectable_members_.insert(stage.domain->nodes);
   }
-  if (stage.size >= log_size_ && !stage.is_silent) stage.is_confirmed = true;
+  if (stage.size >= log_size_ && stage.verified_size >= reusable_size_ && !stage.is_silent) stage.is_confirmed = true;
 }
 
 bool FluidModel::check_completion() {
@@ -220,11 +236,13 @@ bool FluidModel::check_completion() {
 
   last_member_stage_ = last - stages_.data();
   const Stage* stage = last;
-  while (!last->is_silent && stage != stages_.data() && stage->size >= stages_[stage->parent_index].size) {
+  const bool is_verifying = last->size >= log_size_;
+  while (!last->is_silent && !is_verifying && stage != stages_.data() &&
+         stage->size >= stages_[stage->parent_index].size) {
     stage = &stages_[stage->parent_index];
   }
   bottleneck_stage_ = stage - stages_.data();
-  bottleneck_resource_ = last->is_silent ? "downtime" : stage->capacity.resource;
+  bottleneck_resource_ = last->is_silent ? "downtime" : is_verifying ? "base" : stage->capacity.resource;
   return false;
 }
 
@@ -238,6 +256,7 @@ bool FluidModel::check_host_budgets() {
     double spare_cpu_seconds = host.cpu_seconds;
     if (member_count > 0) {
       spare_cpu_seconds -= log_size_ * (costs_.link + member_count * (costs_.receive + costs_.storage));
+      spare_cpu_seconds -= reusable_size_ * member_count * costs_.storage;
       spare_upload_size -= log_size_;
     }
     if (spare_cpu_seconds < 0) {
@@ -262,21 +281,6 @@ LowerBound FluidModel::build_bound() const {
           ejectable_members_};
 }
 
-/// Each member reads the reusable bytes that it has, and receives the others.
-void include_reused_bytes(const VirtualTransfer& transfer, const RangeSet& members, LowerBound& bound) {
-  const uint64_t size = transfer.log.reusable.count_values();
-  for (MemberIndex member = 0; member < transfer.disks.size(); ++member) {
-    if (!members.contains_value(member) || bound.ejectable_members.contains_value(member)) continue;
-    const VirtualDisk& disk = transfer.disks[member];
-    const double seconds = std::max(
-        to_seconds(disk.read_rate.get_transmission_time(size)) * (1 - disk.lost_base_share),
-        to_seconds(transfer.options.cluster.host_link.rate.get_transmission_time(size)) * disk.lost_base_share);
-    if (seconds <= bound.completion_seconds) continue;
-    bound.verdict_seconds += seconds - std::exchange(bound.completion_seconds, seconds);
-    bound.bottleneck = fmt::format("n{} base", member);
-  }
-}
-
 }  // namespace
 
 LowerBound compute_lower_bound(const Scenario& scenario, const RangeSet& members) {
@@ -296,9 +300,7 @@ LowerBound compute_lower_bound(const Scenario& scenario, const RangeSet& members
     model.advance_time(to_seconds(step));
     now += step;
   }
-  LowerBound bound = model.build_bound();
-  include_reused_bytes(transfer, members, bound);
-  return bound;
+  return model.build_bound();
 }
 
 double compute_link_efficiency(const Link& link, const Announcement& announcement) {
