@@ -223,7 +223,11 @@ void FluidModel::update_ejectability(Stage& stage, double seconds) {
       stage.slow_seconds >= to_seconds(announcement_.get_rate_window())) {
     ejectable_members_.insert(stage.domain->nodes);
   }
-  if (stage.size >= log_size_ && stage.verified_size >= reusable_size_ && !stage.is_silent) stage.is_confirmed = true;
+  const bool is_source_read =
+      elapsed_seconds_ * to_byte_rate(transfer_.options.sender.read_rate.value_or(kUnlimitedRate)) >=
+      log_size_ + reusable_size_;
+  const bool is_complete = is_source_read && stage.size >= log_size_ && stage.verified_size >= reusable_size_;
+  if (is_complete && !stage.is_silent) stage.is_confirmed = true;
 }
 
 bool FluidModel::check_completion() {
@@ -242,7 +246,8 @@ bool FluidModel::check_completion() {
     stage = &stages_[stage->parent_index];
   }
   bottleneck_stage_ = stage - stages_.data();
-  bottleneck_resource_ = last->is_silent ? "downtime" : is_verifying ? "base" : stage->capacity.resource;
+  const std::string_view disk = last->verified_size < reusable_size_ ? "base" : "source";
+  bottleneck_resource_ = last->is_silent ? "downtime" : is_verifying ? disk : stage->capacity.resource;
   return false;
 }
 
