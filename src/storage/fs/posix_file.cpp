@@ -18,8 +18,8 @@ namespace treecast {
 namespace {
 
 constexpr uint64_t kDirectAlignment = 4 * kKiB;
-/// Holds the payload of a frame at any alignment.
-constexpr uint64_t kDirectReadSize = kMiB + kDirectAlignment;
+/// One huge page. A device takes few segments per request, so small pages would split a read into many requests.
+constexpr uint64_t kDirectReadSize = kHugePageSize;
 /// A direct write waits for the device, so smaller writes go through the page cache.
 constexpr uint64_t kMinDirectSize = 256 * kKiB;
 constexpr int64_t kMaxTimeSeconds = kUnrepresentableTimeNs / std::nano::den;
@@ -107,7 +107,7 @@ void PosixFile::evict_range(uint64_t offset, uint64_t size) const {
 }
 
 std::optional<size_t> PosixFile::read_direct(uint64_t offset, MutableByteView output) {
-  thread_local const MappedMemory aligned_buffer(kDirectReadSize);
+  thread_local const MappedMemory aligned_buffer(kDirectReadSize, /*prefers_huge_pages=*/true);
   size_t total = 0;
   while (total < output.size()) {
     const size_t skipped_size = (offset + total) % kDirectAlignment;
