@@ -11,6 +11,7 @@ import pytest
 from support import (
     DATASET,
     MB,
+    build_preload_wrapper,
     check_delivery,
     fill_file_system,
     generate_source,
@@ -215,7 +216,8 @@ def test_majority_of_empty_disks_waits_for_a_briefly_paused_holder(cluster):
     check_original_contents(cluster, source)
 
 
-def test_returning_holder_replaces_a_copy_that_contradicts_the_commit(cluster):
+@pytest.mark.parametrize("sync_delay_ms", [0, 200])
+def test_returning_holder_replaces_a_copy_that_contradicts_the_commit(cluster, system_call_faults, sync_delay_ms):
     *other_receivers, holder = cluster.receivers
     source = prepare_label_reuse(cluster, MB)
     cluster.start_receivers(other_receivers)
@@ -223,7 +225,7 @@ def test_returning_holder_replaces_a_copy_that_contradicts_the_commit(cluster):
     result = holder.run_command("wait", DATASET, "--version", "v1", "--checksum", checksum)
     assert result.returncode == 1 and "holds that label with checksum" in result.stderr
 
-    cluster.start_receivers([holder])
+    holder.start(wrapper=build_preload_wrapper(system_call_faults, FAULT_SYNC_DELAY_MS=sync_delay_ms))
 
     wait_until(lambda: run_gate(holder, "--version", "v1", "--checksum", checksum).returncode == 0, "v1 is replaced")
     assert cluster.find_wrong_copies(source, DATASET) == {}

@@ -57,6 +57,8 @@ void VersionPublisher::install_directory() const {
 void VersionPublisher::activate_version(const VersionRecord& record, std::optional<uint64_t> repaired_mark_size) const {
   file_system_.sync_directory(layout_.get_versions_directory());
   const std::optional<PublishedVersion> version = catalog_.find_version(transfer_.name, transfer_.version);
+  // After an exchange with a withdrawn copy, the record alone would open the gate before `current` exists.
+  if (!version && !catalog_.is_current(transfer_.name, transfer_.version)) create_version_link(layout_.get_next_link());
   if (!version || version->record.transfer.id != transfer_.id ||
       (!is_standby_ && version->record.sequence_number < find_next_sequence_number())) {
     save_version_record(record);
