@@ -74,6 +74,7 @@ At first about 1.5% of the seeds failed.
 | A standby that changed to the recorded run still waited for the abandoned run's commit | Its replica gets the new announcement |
 | Members of a rollback to a canary served it in the canary's earlier selection | They do so only for the fleet's version |
 | A member that answered late with a generation ahead of the clock failed every repetition of a push | The sender stores that generation, because its next run is certainly later |
+| The members of a revoked canary did not serve an earlier canary that they held | A member serves every entry whose roster lists it |
 | A roster fetch waited 1.5 s for each of two dead suppliers, and the stream ejected the member | It changes to another supplier after 0.5 s, then 1 s |
 
 The model was wrong twice more. It counted a command as followed by a member whose version had been current before that command.

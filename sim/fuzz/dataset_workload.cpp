@@ -67,7 +67,7 @@ DatasetWorkload::DatasetWorkload(const WorkloadContext& context)
 }
 
 std::string DatasetWorkload::describe_pending_work() {
-  if (has_data_to_send()) return is_blocked_by_abstentions() ? "" : describe_sender();
+  if (has_data_to_send()) return describe_sender();
   // Without --version, a send of unchanged files resumes the abandoned version.
   const bool is_resumed =
       context_.options.has_generated_labels && versions_.at(std::stoul(sent_label_)) == versions_.back();
@@ -94,16 +94,6 @@ std::string DatasetWorkload::describe_pending_work() {
   // If every confirmed copy of the data, or of the roster, was destroyed later, there is nobody to catch up from.
   if (!incomplete_member || !has_intact_copy || !has_roster) return "";
   return "the dataset is delivered, but missing at " + describe_receiver(*incomplete_member);
-}
-
-bool DatasetWorkload::is_blocked_by_abstentions() const {
-  const SenderSession* session = get_session();
-  if (!session || session->get_progress().cause != RateLimitCause::kMajority) return false;
-  const size_t abstention_count = std::ranges::count_if(context_.receivers, [&](Machine& machine) {
-    return machine.get_data_loss_count() > 0 &&
-           !LabelRegister(machine.file_system, kDataDirectory, name_, sent_label_).load_state();
-  });
-  return 2 * abstention_count >= session->get_members().size();
 }
 
 std::unique_ptr<FrameSink> DatasetWorkload::create_sink(FileSystem& disk, const TransferIdentity& transfer) const {

@@ -21,8 +21,6 @@ class DatasetWorkload final : public Workload {
   SenderTransfer<SenderSource> open_transfer(SenderStore& state, const TransferRequest& request) override;
   void run_applications() override;
 
-  /// True if half of the members have a damaged vote, so that the label may never get its majority.
-  bool is_blocked_by_abstentions() const;
   /// The index, which is also the label, of the version that is sent next.
   size_t get_version_index() const { return get_deliveries().size() + (is_first_version_abandoned_ ? 1 : 0); }
   /// Returns the label of the current version if the job gate is open, after comparing the copy with its source.

@@ -2,6 +2,7 @@
 
 #include "sim/fuzz/disk_receiver.h"
 #include "sim/fuzz/violation.h"
+#include "storage/dataset/label_register.h"
 
 namespace treecast::sim {
 
@@ -214,7 +215,20 @@ void Workload::measure_stalls() {
   }
 }
 
+bool Workload::is_blocked_by_abstentions() const {
+  const SenderSession* session = get_session();
+  if (!session || kind_ != TransferKind::kDataset || session->get_progress().cause != RateLimitCause::kMajority)
+    return false;
+  const size_t abstention_count = std::ranges::count_if(context_.receivers, [&](Machine& machine) {
+    return machine.get_data_loss_count() > 0 &&
+           !LabelRegister(machine.file_system, kDataDirectory, name_, session->get_announcement().transfer.version)
+                .load_state();
+  });
+  return 2 * abstention_count >= session->get_members().size();
+}
+
 std::string Workload::describe_sender() const {
+  if (is_blocked_by_abstentions()) return "";
   const SenderSession* session = get_session();
   std::string text = fmt::format("the {} has no verdict after {} failed runs", name_, failures_.size());
   if (!failures_.empty()) text += fmt::format(" ({})", failures_.back());

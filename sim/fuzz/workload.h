@@ -80,6 +80,9 @@ class Workload : public DiskReader {
 
   /// Of the roster file, which a running sender may not have loaded.
   const std::shared_ptr<const Topology>& get_topology() const { return topology_; }
+  /// True if half of the members have a damaged vote, so that the label may never get its majority.
+  bool is_blocked_by_abstentions() const;
+  /// Returns an empty string in that case.
   std::string describe_sender() const;
   /// Returns nullopt if the receiver is down or has no transfer of this workload.
   std::optional<TransferSnapshot> find_snapshot(MemberIndex member) const;

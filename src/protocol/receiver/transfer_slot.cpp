@@ -192,7 +192,7 @@ void TransferSlot::reconcile_dataset(bool has_sender, TimePoint now) {
       predecessor->verify(context_.verifier)) {
     targets.insert(targets.begin(), *predecessor);
   }
-  select_standbys(has_sender && main_ ? Announcements() : targets, now);
+  select_standbys(targets, has_sender && main_, now);
 
   for (const Signed<Announcement>& target : targets) {
     goal.targets.push_back({target.value.transfer, get_comparable_generation(target.value)});
@@ -231,21 +231,22 @@ uint64_t TransferSlot::find_retirement_generation() const {
 }
 
 // Opening a standby re-verifies its version, so a member opens only those that it or a neighbour needs.
-void TransferSlot::select_standbys(const Announcements& targets, TimePoint now) {
+void TransferSlot::select_standbys(const Announcements& targets, bool has_sender, TimePoint now) {
   const std::optional<StoredVersions>& stored = follower_.get_stored_versions();
   const bool is_main_useless = main_ == nullptr || main_->get_replica().get_status().is_aborted(latest_->value.phase);
   std::map<TransferId, const Signed<Announcement>*> selected;
-  // The suppliers of a rollback also serve it after its verdict.
+  // A member also serves entries that are not its targets: as a rollback's supplier, or after a revoked canary.
   for (const Signed<Announcement>& entry : follower_.get_state().announcements) {
     if (supplied_ && supplied_->value.generation == entry.value.generation) supplied_ = entry;
     const TransferId id = entry.value.transfer.id;
     const std::optional<MemberIndex> self = follower_.find_own_index(entry.value.roster);
-    if (self && entry.value.suppliers.contains_value(*self) && !follower_.get_state().is_withdrawn(entry.value) &&
-        is_stored(id) && (id == requested_id_ || find_transfer(id) != nullptr)) {
+    if (self && !has_sender && !follower_.get_state().is_withdrawn(entry.value) && is_stored(id) &&
+        (id == requested_id_ || find_transfer(id) != nullptr)) {
       selected.try_emplace(id, &entry);
     }
   }
   for (const Signed<Announcement>& target : targets) {
+    if (has_sender) break;
     const TransferId id = target.value.transfer.id;
     // Of several selections for one version, the latest serves it.
     const auto has_same_id = [&](const auto& other) { return other.value.transfer.id == id; };

@@ -51,7 +51,7 @@ class TransferSlot {
   Announcements list_targets() const;
   uint64_t find_retirement_generation() const;
   bool is_stored(TransferId id) const;
-  void select_standbys(const Announcements& targets, TimePoint now);
+  void select_standbys(const Announcements& targets, bool has_sender, TimePoint now);
 
   const ReceiverContext& context_;
   StateFollower follower_;

@@ -300,6 +300,20 @@ TEST_F(Operator, StandbyServesTheLatestSelectionOfAVersion) {
   EXPECT_EQ(fleet.get_view(1).current_label, "v2");
 }
 
+TEST_F(Operator, MemberOfARevokedCanaryServesAnEarlierOne) {
+  deliver_command(
+      {.kind = CommandKind::kSend, .label = "v1", .content_id = 1, .roster = kAllNodes, .selection = 0b010});
+  fleet.set_running_nodes(0b011);
+  deliver_command(create_send(2, 0b101));
+  deliver_command(create_send(3, 0b001));
+  fleet.start_command(0, {.kind = CommandKind::kRevoke, .label = "v3", .roster = kAllNodes});
+  fleet.run_until_exit(0);
+
+  fleet.run_until_settled();
+
+  EXPECT_EQ(fleet.get_view(2).current_label, "v2");
+}
+
 TEST_F(Operator, RepeatedSendExceedsAGenerationThatAMemberReportedLate) {
   SenderStore(fleet.get_host_disk(1), kStateDirectory, TransferKind::kDataset, kDatasetName)
       .advance_generation(5 * kGenerationPeriod);
