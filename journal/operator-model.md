@@ -79,6 +79,7 @@ At first about 1.5% of the seeds failed.
 
 The model was wrong twice more. It counted a command as followed by a member whose version had been current before that command.
 It also did not know that members withdraw a version which an uninformed sender delivered after the revocation of its contents.
+It expected members to follow a verdict although all but one were off at that moment, and that one was then wiped.
 The dataset workload demanded a new label for unchanged files, although `send` resumes, and a verdict after half of the votes were damaged.
 
 ## Regression seeds

@@ -28,12 +28,13 @@ void FleetModel::record_reload(size_t index, NodeSet roster) {
   runs_[index].reachable_nodes &= roster;
 }
 
-void FleetModel::finish_command(size_t index, const CommandResult& result) {
+void FleetModel::finish_command(size_t index, const CommandResult& result, NodeSet reachable_nodes) {
   Run& run = runs_[index];
   run.end_index = runs_.size();
   run.is_usage_error = result.is_usage_error;
   if (!result.is_delivered) return;
   run.confirmed_nodes = result.confirmed_nodes;
+  run.informed_nodes = reachable_nodes & result.roster;
   run.is_delivered = true;
   run.command.roster = result.roster;
   run.has_majority = std::ranges::all_of(list_rosters_since(needs_majority), [&](NodeSet roster) {
@@ -55,6 +56,7 @@ void FleetModel::record_outage(NodeSet nodes) {
 
 void FleetModel::record_wipe(size_t node) {
   record_outage(NodeSet().set(node));
+  for (Run& run : runs_) run.informed_nodes.reset(node);
   members_[node] = {.wipe_index = runs_.size()};
   ++quorum_loss_count_;
 }
@@ -267,7 +269,8 @@ std::optional<size_t> FleetModel::find_due_command(size_t node, const IndexSet& 
       is_available |= suppliers[holder] && members_[holder].view.open_gates.contains(command.label);
     }
     if (!is_available || may_be_withdrawn(command.label)) break;
-    if (known_indexes.contains(index)) return index;
+    // A member confirms a publication before its verdict.
+    if (known_indexes.contains(index) && (!command.is_publication() || runs_[index].informed_nodes.any())) return index;
   }
   return std::nullopt;
 }

@@ -26,7 +26,7 @@ class FleetModel {
   /// Returns the command's index. `command.label` is the label that the sender has selected.
   size_t start_command(const Command& command, NodeSet reachable_nodes);
   void record_reload(size_t index, NodeSet roster);
-  void finish_command(size_t index, const CommandResult& result);
+  void finish_command(size_t index, const CommandResult& result, NodeSet reachable_nodes);
   /// The running senders may fail to reach `nodes` from now on.
   void record_outage(NodeSet nodes);
   void record_wipe(size_t node);
@@ -48,6 +48,7 @@ class FleetModel {
     size_t quorum_loss_count = 0;     ///< At the start.
     std::optional<size_t> end_index;  ///< The number of commands that had started when this one ended.
     NodeSet confirmed_nodes;
+    NodeSet informed_nodes;  ///< Could receive its verdict, and have not been wiped since.
     bool is_delivered = false;
     bool is_usage_error = false;
     bool has_majority = false;  ///< A majority of every roster that may be in force has confirmed it.

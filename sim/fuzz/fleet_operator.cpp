@@ -176,7 +176,7 @@ void FleetOperator::record_result(Host& host, const CommandResult& result) {
                         result.is_delivered ? "was delivered to " + describe_nodes(result.confirmed_nodes)
                                             : "failed: " + result.failure));
   host.result = result;
-  model_.finish_command(*index, result);
+  model_.finish_command(*index, result, host.partition_removals.empty() ? running_nodes_ : NodeSet());
 }
 
 void FleetOperator::write_log(const std::string& text) const {
