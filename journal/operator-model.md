@@ -82,6 +82,10 @@ It also did not know that members withdraw a version which an uninformed sender 
 It expected members to follow a verdict although all but one were off at that moment, and that one was then wiped.
 The dataset workload demanded a new label for unchanged files, although `send` resumes, and a verdict after half of the votes were damaged.
 
+Seed 830913 still fails. A canary repeats the fleet's label under a new transfer on all of its holders, so an absent member cannot fetch
+it. The model's exemption misses that case, because another member holds the label from a still earlier transfer. The fix belongs in
+the product: a holder would have to keep serving the earlier transfer's log.
+
 ## Regression seeds
 
 Six seeds were tests, and at least two passed with their fixes removed. Four scripted schedules replace them, and each fails
