@@ -67,8 +67,10 @@ bool DatagramReader::read_batch(UdpSocket& socket, const DatagramHandler& handle
   // An ICMP error can enter the error queue just after UdpSocket has turned IP_RECVERR off. epoll reports it until
   // read.
   if (message_count < 0) recv(socket.get_descriptor(), nullptr, 0, MSG_ERRQUEUE);
-  const TimePoint now = TimePoint::clock::now();
+  // An arrival time that is too early lowers a path's base delay, and later packets then seem to have queued. In this
+  // order, a preemption between the two readings makes it too late instead.
   const Duration system_time = std::chrono::system_clock::now().time_since_epoch();
+  const TimePoint now = TimePoint::clock::now();
   for (int index = 0; index < message_count; ++index) {
     msghdr& message = messages[index].msg_hdr;
     if (const auto overflow_count = find_control_value(message, SOL_SOCKET, SO_RXQ_OVFL)) {
@@ -79,7 +81,9 @@ bool DatagramReader::read_batch(UdpSocket& socket, const DatagramHandler& handle
       continue;
     }
     const auto stamp = find_control_value<timespec>(message, SOL_SOCKET, SCM_TIMESTAMPNS);
-    arrival_time_ = stamp ? std::min(now, now - system_time + stamp->tv_sec * 1s + stamp->tv_nsec * 1ns) : now;
+    const TimePoint stamp_time = stamp ? now - system_time + stamp->tv_sec * 1s + stamp->tv_nsec * 1ns : now;
+    // The previous datagram's time limits the effect of a step of the system clock.
+    arrival_time_ = socket.arrival_time_ = std::clamp(stamp_time, socket.arrival_time_, now);
     const MutableByteView batch(&buffers_[index * kBufferSize], messages[index].msg_len);
     const uint32_t segment_size = find_control_value(message, IPPROTO_UDP, UDP_GRO).value_or(kBufferSize);
     dispatch_segments(storage[index].source.to_address(), batch, segment_size, handler);

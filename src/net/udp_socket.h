@@ -9,6 +9,7 @@
 
 #include "base/address.h"
 #include "base/bytes.h"
+#include "base/time.h"
 #include "net/descriptor.h"
 #include "net/queue_retry_policy.h"
 
@@ -115,6 +116,7 @@ class UdpSocket {
   SendErrorHandler on_send_error_;
   QueueRetryPolicy retry_policy_;
   uint32_t last_overflow_count_ = 0;
+  TimePoint arrival_time_;  ///< Of the latest datagram that was read.
 };
 
 }  // namespace treecast

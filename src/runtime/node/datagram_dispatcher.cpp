@@ -14,7 +14,8 @@ constexpr size_t kMaxCollectedPayloadSize = 8 * kKiB;
 
 }  // namespace
 
-void DatagramDispatcher::dispatch_datagram(const Address& source_address, MutableByteView datagram, TimePoint now) {
+void DatagramDispatcher::dispatch_datagram(const Address& source_address, MutableByteView datagram, TimePoint now,
+                                           Duration input_delay) {
   ++counters_.packets_received;
   const OpenResult opened = key_ring_.open_datagram(datagram);
   if (opened.status == OpenStatus::kUnknownKey) {
@@ -37,9 +38,10 @@ void DatagramDispatcher::dispatch_datagram(const Address& source_address, Mutabl
     if (message) return sink_.handle_inventory_message(*message, source_address, opened.key_index, now);
     ++counters_.malformed_packets;
   } else if (const std::optional<DataHeader> header = decode_data_header(opened.plaintext)) {
-    collect_data(*header, opened.plaintext.subspan(kDataHeaderSize), now);
+    collect_data(*header, opened.plaintext.subspan(kDataHeaderSize), now, input_delay);
   } else {
     flush_data();
+    environment_.input_delay = input_delay;
     if (!is_bundle(opened.plaintext)) return dispatch_message(source_address, opened.plaintext, now);
     const std::vector<ByteView> messages = split_bundle(opened.plaintext);
     if (messages.empty()) ++counters_.malformed_packets;
@@ -47,12 +49,13 @@ void DatagramDispatcher::dispatch_datagram(const Address& source_address, Mutabl
   }
 }
 
-void DatagramDispatcher::collect_data(const DataHeader& header, ByteView payload, TimePoint now) {
+void DatagramDispatcher::collect_data(const DataHeader& header, ByteView payload, TimePoint now, Duration input_delay) {
   DataHeader continuation = batch_header_;
   continuation.offset += batch_payload_.size();
   ++continuation.timestamp;
   const bool is_large = payload.size() > kMaxCollectedPayloadSize;
   if (is_large || header != continuation || batch_payload_.size() + payload.size() > kMaxBatchPayloadSize) flush_data();
+  environment_.input_delay = input_delay;
   if (is_large) return sink_.handle_data(header, payload, now);
   if (batch_payload_.empty()) batch_header_ = header;
   batch_header_.timestamp = header.timestamp;
@@ -62,7 +65,7 @@ void DatagramDispatcher::collect_data(const DataHeader& header, ByteView payload
 
 void DatagramDispatcher::flush_data() {
   if (!batch_payload_.empty() &&
-      !object_router_.handle_data(batch_header_, batch_payload_.size(), batch_payload_, batch_time_)) {
+      !environment_.object_router.handle_data(batch_header_, batch_payload_.size(), batch_payload_, batch_time_)) {
     sink_.handle_data(batch_header_, batch_payload_, batch_time_);
   }
   batch_payload_.clear();
@@ -71,7 +74,7 @@ void DatagramDispatcher::flush_data() {
 void DatagramDispatcher::dispatch_message(const Address& source_address, ByteView plaintext, TimePoint now) {
   Message message;
   const DecodeStatus status = decode_tagged(plaintext, message);
-  if (status == DecodeStatus::kOk && object_router_.handle_message(message)) return;
+  if (status == DecodeStatus::kOk && environment_.object_router.handle_message(message)) return;
   if (status == DecodeStatus::kOk) return sink_.handle_message(message, source_address, now);
   ++(status == DecodeStatus::kUnsupported ? counters_.unsupported_messages : counters_.malformed_packets);
 }

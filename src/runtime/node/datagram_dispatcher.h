@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "protocol/objects/object_router.h"
+#include "protocol/environment.h"
 #include "runtime/node/counter_table.h"
 #include "runtime/node/key_ring.h"
 #include "runtime/node/recent_warning.h"
@@ -28,22 +28,23 @@ class PacketSink {
 /// Authenticates and decodes received datagrams. Invalid ones are counted and dropped.
 class DatagramDispatcher {
  public:
-  DatagramDispatcher(KeyRing& key_ring, RuntimeCounters& counters, const ObjectRouter& object_router, PacketSink& sink)
-      : key_ring_(key_ring), counters_(counters), object_router_(object_router), sink_(sink) {}
+  DatagramDispatcher(KeyRing& key_ring, RuntimeCounters& counters, Environment& environment, PacketSink& sink)
+      : key_ring_(key_ring), counters_(counters), environment_(environment), sink_(sink) {}
 
   /// Decrypts `datagram` in place. A data packet waits for those that continue it, at most until flush_data().
-  void dispatch_datagram(const Address& source_address, MutableByteView datagram, TimePoint now);
+  /// `input_delay` is in the environment while the sink handles this datagram.
+  void dispatch_datagram(const Address& source_address, MutableByteView datagram, TimePoint now, Duration input_delay);
   void flush_data();
   /// Describes the datagrams of the last ten minutes that had an unknown key or another wire version.
   std::vector<std::string> get_warnings(TimePoint now) const;
 
  private:
-  void collect_data(const DataHeader& header, ByteView payload, TimePoint now);
+  void collect_data(const DataHeader& header, ByteView payload, TimePoint now, Duration input_delay);
   void dispatch_message(const Address& source_address, ByteView plaintext, TimePoint now);
 
   KeyRing& key_ring_;
   RuntimeCounters& counters_;
-  const ObjectRouter& object_router_;
+  Environment& environment_;
   PacketSink& sink_;
   DataHeader batch_header_;
   Bytes batch_payload_;

@@ -27,7 +27,7 @@ void write_protocol_log(LogLevel level, const std::string& text) {
 
 NodeRuntime::NodeRuntime(const EndpointOptions& options, const std::vector<ReceiverKey>& keys, PacketSink& sink)
     : key_ring_(keys),
-      dispatcher_(key_ring_, counters_, environment_.object_router, sink),
+      dispatcher_(key_ring_, counters_, environment_, sink),
       endpoint_(loop_, options, create_fanout_client, std::bind_front(&NodeRuntime::handle_datagram, this),
                 std::bind_front(&NodeRuntime::handle_send_error, this, std::ref(sink))),
       transport_(endpoint_, options, key_ring_, counters_),
@@ -126,8 +126,7 @@ void NodeRuntime::handle_datagram(const Address& source_address, MutableByteView
   if (datagram.data() != datagram_end_) read_time_ = TimePoint::clock::now();
   datagram_end_ = datagram.data() + datagram.size();
   turn_start_time_ = std::min(turn_start_time_, read_time_);
-  environment_.input_delay = read_time_ - endpoint_.get_arrival_time();
-  dispatcher_.dispatch_datagram(source_address, datagram, read_time_);
+  dispatcher_.dispatch_datagram(source_address, datagram, read_time_, read_time_ - endpoint_.get_arrival_time());
   transport_.flush_messages();  // The next datagram can change the key of a reply.
 }
 

@@ -33,8 +33,9 @@ struct RecordingNode final : PacketSink {
     ++message_count;
     on_message();
   }
-  void handle_data(const DataHeader& header, ByteView payload, TimePoint) override {
+  void handle_data(const DataHeader& header, ByteView payload, TimePoint now) override {
     headers.push_back(header);
+    arrival_times.push_back(now - runtime.get_environment().input_delay);
     bytes.insert(bytes.end(), payload.begin(), payload.end());
   }
 
@@ -57,6 +58,7 @@ struct RecordingNode final : PacketSink {
   std::function<void()> on_message = [] {};
   size_t message_count = 0;
   std::vector<DataHeader> headers;
+  std::vector<TimePoint> arrival_times;
   Bytes bytes;
 };
 
@@ -106,6 +108,26 @@ TEST(NodeRuntime, JoinsOnlyPacketsThatContinueEachOther) {
   receiver.receive_packets(1 + headers.size());
   EXPECT_THAT(receiver.headers, testing::ElementsAre(DataHeader{.timestamp = 2}, headers[2], headers[3], headers[4]));
   EXPECT_EQ(receiver.bytes.size(), 50);
+}
+
+TEST(NodeRuntime, CollectedPacketKeepsItsOwnArrivalTime) {
+  const ReceiverKey key = generate_receiver_key();
+  RecordingNode sender({key});
+  RecordingNode receiver({key});
+  PatternLog log;
+  // The kernel enables timestamps asynchronously.
+  std::this_thread::sleep_for(100ms);
+  sender.send_message(receiver, 0);
+  const TimePoint start_time = TimePoint::clock::now();
+  ASSERT_TRUE(sender.runtime.get_environment().transport.send_data({.address = receiver.runtime.get_local_address()},
+                                                                   {}, 10, 10, log));
+  sender.receive_packets(0);
+  const TimePoint end_time = TimePoint::clock::now();
+  std::this_thread::sleep_for(200ms);
+  sender.send_message(receiver, 0);
+  receiver.receive_packets(3);
+  EXPECT_THAT(receiver.arrival_times,
+              testing::ElementsAre(testing::AllOf(testing::Ge(start_time), testing::Lt(end_time + 100ms))));
 }
 
 /// Returns how many of kBacklogSize waiting messages, each taking `delay`, are handled between a pause and a poll.
