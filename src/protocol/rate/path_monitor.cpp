@@ -7,7 +7,6 @@ namespace {
 
 /// Long enough for the path's own queue to empty once.
 constexpr Duration kDriftPeriod = 1s;
-constexpr Duration kMaxDelayChange = 3s;
 constexpr Duration kMaxReorderingExtent = 80ms;
 /// A sample is longer where the delay varies, because that distorts its arrival interval.
 constexpr Duration kMinSampleInterval = 30ms;
@@ -41,6 +40,16 @@ void PathMonitor::record_data(const DataHeader& header, uint64_t payload_size, T
   batch_.received_size += payload_size;
 }
 
+void PathMonitor::record_reply(Timestamp timestamp, Timestamp echoed_timestamp, TimePoint now) {
+  if (!clock_difference_) return;
+  reply_time_ = now;
+  // The forward delay is this path's own, because group packets may take another route than the reply.
+  const Duration delay = std::min(latest_delay_, sample_.queueing_delay);
+  const Duration unqueued_time = subtract_timestamps(timestamp + *clock_difference_, echoed_timestamp);
+  base_round_trip_time_ = std::min(base_round_trip_time_, unqueued_time + delay);
+  shift_base_delay(std::max<Duration>(base_round_trip_time_ - unqueued_time, 0s));
+}
+
 std::optional<PathSample> PathMonitor::take_sample() { return std::exchange(complete_sample_, std::nullopt); }
 
 Duration PathMonitor::compute_delay(Timestamp timestamp, TimePoint now) const {
@@ -50,17 +59,24 @@ Duration PathMonitor::compute_delay(Timestamp timestamp, TimePoint now) const {
 void PathMonitor::update_base_delay(Duration delay, TimePoint now) {
   const auto drift = std::chrono::floor<std::chrono::microseconds>((now - drift_time_) * clock_drift_);
   drift_time_ += std::chrono::floor<Duration>(drift / clock_drift_);
-  const Duration base_change = std::min<Duration>(delay, drift);
-  clock_difference_ = clock_difference_.value_or(0) + static_cast<Timestamp>(base_change / 1us);
-  period_min_delay_ = std::min(period_min_delay_, delay) - base_change;
-  previous_min_delay_ -= base_change;
-  latest_delay_ -= base_change;
+  const bool may_rise = is_delay_persistent_ || now > reply_time_ + kDriftPeriod;
+  const Duration base_change = std::min<Duration>(delay, may_rise ? drift : 0us);
+  base_round_trip_time_ += std::max<Duration>(base_change, 0s);
+  period_min_delay_ = std::min(period_min_delay_, delay);
+  shift_base_delay(base_change);
   if (now - period_start_time_ < kDriftPeriod) return;
   // Drift raises the minimum delay in every period. The queue of other traffic raises it once.
   const double slope = to_seconds(period_min_delay_ - previous_min_delay_) / to_seconds(now - period_start_time_);
   clock_drift_ = std::clamp(2 * slope, kMinClockDrift, kMaxClockDrift);
   previous_min_delay_ = std::exchange(period_min_delay_, kMaxDelayChange);
   period_start_time_ = now;
+}
+
+void PathMonitor::shift_base_delay(Duration change) {
+  clock_difference_ = clock_difference_.value_or(0) + static_cast<Timestamp>(change / 1us);
+  period_min_delay_ -= change;
+  previous_min_delay_ -= change;
+  latest_delay_ -= change;
 }
 
 void PathMonitor::record_delay(Timestamp timestamp, bool is_overtaken, TimePoint now) {

@@ -19,6 +19,10 @@ struct PathSample {
 
 /// Measures the delivery, delay and reordering of the packets from one parent or one group source.
 /// Only differences between one-way delays are used, so the two clocks need not agree.
+///
+/// Clock drift and a growing queue both raise the one-way delay, but only a queue raises the round-trip time. While
+/// the source replies to requests, the base delay therefore follows only drift. Otherwise it may rise at a bounded
+/// rate, which also absorbs a standing queue.
 class PathMonitor {
  public:
   /// Takes a heartbeat or beacon.
@@ -26,6 +30,10 @@ class PathMonitor {
   /// Ignores a packet whose timestamp does not fit the messages' clock: a replay, or another source's with the same
   /// tag.
   void record_data(const DataHeader& header, uint64_t payload_size, TimePoint now);
+  /// Takes a heartbeat in which the path's source replies to a request.
+  void record_reply(Timestamp timestamp, Timestamp echoed_timestamp, TimePoint now);
+  /// `is_persistent`: a lower rate has not removed the delay, so the route may have become longer.
+  void set_delay_persistent(bool is_persistent) { is_delay_persistent_ = is_persistent; }
   /// Returns the latest complete sample, once.
   std::optional<PathSample> take_sample();
 
@@ -37,6 +45,7 @@ class PathMonitor {
 
  private:
   static constexpr Duration kNoDelay = Duration::max();
+  static constexpr Duration kMaxDelayChange = 3s;
   static constexpr double kMinClockDrift = 250e-6;
   /// NTP slews each of two clocks by up to 500 ppm.
   static constexpr double kMaxClockDrift = 1200e-6;
@@ -61,6 +70,7 @@ class PathMonitor {
 
   Duration compute_delay(Timestamp timestamp, TimePoint now) const;
   void update_base_delay(Duration delay, TimePoint now);
+  void shift_base_delay(Duration change);
   void record_delay(Timestamp timestamp, bool is_overtaken, TimePoint now);
   void record_batch(const Batch& batch);
   void restart_sample();
@@ -77,6 +87,9 @@ class PathMonitor {
   TimePoint period_start_time_;
   Duration period_min_delay_{};
   Duration previous_min_delay_{};
+  Duration base_round_trip_time_ = kMaxDelayChange;
+  TimePoint reply_time_ = kInfinitePast;
+  bool is_delay_persistent_ = false;
 
   Batch batch_;
   PathSample sample_;

@@ -59,7 +59,7 @@ RateEstimator::RateEstimator(TrafficClass traffic_class, double share)
       max_random_loss_(kInitialRandomLoss),
       low_loss_rate_(estimate_.rate) {}
 
-void RateEstimator::add_sample(const PathSample& sample, uint32_t packet_size, Rate fair_rate) {
+void RateEstimator::add_sample(const PathSample& sample, uint32_t packet_size, Rate fair_rate, Rate mean_sent_rate) {
   update_averages(sample);
   const bool is_lossy = detect_excess_loss(sample, packet_size);
   const Duration delay_target = compute_delay_target(sample, packet_size);
@@ -67,6 +67,7 @@ void RateEstimator::add_sample(const PathSample& sample, uint32_t packet_size, R
   const Duration hysteresis = is_draining ? std::min(delay_target * 3 / 4, kMaxHysteresis) : 0s;
   const bool has_queue = sample.queueing_delay > delay_target - hysteresis;
   const bool should_yield = update_peak(sample, has_queue, is_lossy);
+  is_delay_persistent_ = has_queue && !should_yield;
 
   const double fair_factor =
       fair_rate.is_zero() ? 1 : std::pow(fair_rate / (delivered_rate_ + Rate{1}), kBalanceExponent);
@@ -77,12 +78,13 @@ void RateEstimator::add_sample(const PathSample& sample, uint32_t packet_size, R
   } else {
     increase_rate(sample.arrival_interval, balance);
   }
-  update_random_loss(sample.arrival_interval, has_queue);
+  update_random_loss(sample.arrival_interval, has_queue, mean_sent_rate.is_zero() ? sent_rate_ : mean_sent_rate);
   overload_.update(get_passed_rate() < sent_rate_ * kOverloadShare, sample.arrival_interval);
 }
 
-void RateEstimator::change_path(TrafficClass traffic_class, bool may_be_faster) {
+void RateEstimator::change_path(TrafficClass traffic_class, bool may_be_faster, Rate mean_sent_rate) {
   traffic_class_ = traffic_class;
+  if (!mean_sent_rate.is_zero()) estimate_.rate = std::min(estimate_.rate, mean_sent_rate * (1 + kMaxDrainShare));
   if (may_be_faster) headroom_ = std::max(headroom_, kMaxDrainShare);
 }
 
@@ -114,14 +116,14 @@ bool RateEstimator::detect_excess_loss(const PathSample& sample, uint32_t packet
   return excess_gap_count_ == threshold;
 }
 
-void RateEstimator::update_random_loss(Duration interval, bool has_queue) {
+void RateEstimator::update_random_loss(Duration interval, bool has_queue, Rate mean_sent_rate) {
   const bool has_loss_ended = loss_ < random_loss_ / 4;
-  if (loss_ < kInitialRandomLoss) low_loss_rate_ = sent_rate_;
+  if (loss_ < kInitialRandomLoss) low_loss_rate_ = mean_sent_rate;
   if (!has_loss_ended && (has_queue || sent_rate_ >= episode_rate_)) return;
   random_loss_ = update_average(random_loss_, loss_, interval, kLongPeriod);
   // Paths that share a policer each see a loss that hardly depends on their own rate, and would tolerate ever more.
-  // A high loss therefore counts as random only if it remains at half the rate.
-  if (has_loss_ended || sent_rate_ < std::max(low_loss_rate_ * 0.5, kLowestRate * (2 * share_)))
+  // A high loss therefore counts as random only if it remains at half the rate of all of the member's paths.
+  if (has_loss_ended || mean_sent_rate < std::max(low_loss_rate_ * 0.5, kLowestRate * (2 * share_)))
     max_random_loss_ = std::clamp(random_loss_ * 1.25, kInitialRandomLoss, kMaxRandomLoss);
   random_loss_ = std::min(random_loss_, max_random_loss_);
 }

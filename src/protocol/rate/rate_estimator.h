@@ -33,11 +33,11 @@ class RateEstimator {
   /// `share` is the part of a transfer that the path carries.
   RateEstimator(TrafficClass traffic_class, double share);
 
-  /// `fair_rate` is the goodput that would keep the path level with the member's other paths, or zero if there are
-  /// none.
-  void add_sample(const PathSample& sample, uint32_t packet_size, Rate fair_rate = {});
-  /// Continues from the present estimate on another path.
-  void change_path(TrafficClass traffic_class, bool may_be_faster);
+  /// `fair_rate` is the goodput that would keep the path level with the member's other paths, and `mean_sent_rate` is
+  /// the mean over all of them. Both are zero if there are no others.
+  void add_sample(const PathSample& sample, uint32_t packet_size, Rate fair_rate = {}, Rate mean_sent_rate = {});
+  /// Continues on another path from the present estimate, but from little more than a nonzero `mean_sent_rate`.
+  void change_path(TrafficClass traffic_class, bool may_be_faster, Rate mean_sent_rate);
   /// Starts anew at the path's share of `rate`, which another path to the member has delivered.
   void assume_rate(Rate rate);
 
@@ -48,6 +48,8 @@ class RateEstimator {
   Rate get_delivered_rate() const { return delivered_rate_; }
   /// The factor by which the path alone, without `fair_rate`, would have the sent rate changed.
   double get_gain() const { return gain_; }
+  /// True if a queue remains although the path has yielded all that it will.
+  bool is_delay_persistent() const { return is_delay_persistent_; }
   /// True if the source has kept sending far more than the path passes.
   bool is_overloaded() const { return overload_.get_duration() >= kMaxOverloadTime; }
 
@@ -56,7 +58,7 @@ class RateEstimator {
 
   void update_averages(const PathSample& sample);
   bool detect_excess_loss(const PathSample& sample, uint32_t packet_size);
-  void update_random_loss(Duration interval, bool has_queue);
+  void update_random_loss(Duration interval, bool has_queue, Rate mean_sent_rate);
   Duration compute_delay_target(const PathSample& sample, uint32_t packet_size) const;
   /// Updates peak_rate_. Returns true if the path should give way to the queue, if there is one.
   bool update_peak(const PathSample& sample, bool has_queue, bool is_lossy);
@@ -72,6 +74,7 @@ class RateEstimator {
   double headroom_;
   double gain_;
   Duration congested_time_{};  ///< Of the current episode.
+  bool is_delay_persistent_ = false;
 
   // Moving averages over averaged_time_.
   Duration averaged_time_{};
@@ -82,7 +85,7 @@ class RateEstimator {
   Rate episode_rate_ = kUnlimitedRate;  ///< What passed at the start of the latest episode.
   double random_loss_;                  ///< The loss that remains below episode_rate_.
   double max_random_loss_;
-  Rate low_loss_rate_;  ///< The latest sent rate at which the loss was low.
+  Rate low_loss_rate_;  ///< The latest mean sent rate at which the loss was low.
   double excess_gap_count_ = 0;
   LeakyTimer overload_{kMaxOverloadTime, /*leak_divisor=*/1};
   Rate sustained_rate_;

@@ -69,6 +69,7 @@ bool Fetcher::handle_data(const DataHeader& header, uint64_t size, ByteView payl
 bool Fetcher::handle_heartbeat(const Heartbeat& heartbeat, MemberIndex origin, TimePoint now) {
   bool is_authentic = false;
   visit_uplinks([&](Uplink& uplink) { is_authentic |= uplink.handle_heartbeat(heartbeat, origin, now); });
+  if (is_authentic && heartbeat.is_reply) group_.handle_reply(heartbeat, origin, now);
   return is_authentic;
 }
 

@@ -68,10 +68,18 @@ void GroupListener::handle_data(const DataHeader& header, uint64_t size, TimePoi
   const auto source = sources_.find(header.path_tag);
   if (source == sources_.end()) return;
   source->second.monitor.record_data(header, size, now - context_.environment.input_delay);
-  if (const auto sample = source->second.monitor.take_sample())
+  if (const auto sample = source->second.monitor.take_sample()) {
     source->second.estimator.add_sample(*sample, context_.get_announcement().max_packet_size);
+    source->second.monitor.set_delay_persistent(source->second.estimator.is_delay_persistent());
+  }
   source->second.undelivered_byte_count = 0;
   source->second.has_new_data = true;
+}
+
+void GroupListener::handle_reply(const Heartbeat& reply, MemberIndex origin, TimePoint now) {
+  for (auto& [path_tag, source] : sources_) {
+    if (source.origin == origin) source.monitor.record_reply(reply.timestamp, reply.echoed_timestamp, now);
+  }
 }
 
 void GroupListener::poll(bool is_paused, TimePoint now) {

@@ -19,6 +19,8 @@ class GroupListener {
   /// Returns the stripes for which beacon.sent_end applies: none if the beacon is stale or not from their source.
   uint32_t handle_beacon(const Beacon& beacon, MemberIndex origin, TimePoint now);
   void handle_data(const DataHeader& header, uint64_t size, TimePoint now);
+  /// Takes an authentic heartbeat in which a parent replies to a request. The parent may be a source.
+  void handle_reply(const Heartbeat& reply, MemberIndex origin, TimePoint now);
   /// Expires silent sources, and renews the membership while the group is silent. While `is_paused`, the group's
   /// packets stay in their socket.
   void poll(bool is_paused, TimePoint now);

@@ -21,8 +21,9 @@ StripeBalancer::StripeBalancer(const std::vector<Uplink>& uplinks, uint64_t run_
   const auto relay_count = static_cast<double>(std::ranges::count_if(uplinks, &Uplink::is_relay));
   for (const Uplink& uplink : uplinks) {
     total_backlog_ += uplink.get_obtainable_size();
-    if (uplink.is_relay())
-      mean_relay_rate_ = mean_relay_rate_ + uplink.get_estimator().get_delivered_rate() * (1 / relay_count);
+    if (!uplink.is_relay()) continue;
+    mean_sent_rate_ = mean_sent_rate_ + uplink.get_estimator().get_sent_rate() * (1 / relay_count);
+    mean_relay_rate_ = mean_relay_rate_ + uplink.get_estimator().get_delivered_rate() * (1 / relay_count);
   }
 }
 
@@ -38,6 +39,7 @@ void StripeBalancer::complete_demand(StripeDemand& demand, const Uplink& uplink)
   const Rate mean_backlog_rate = Rate::from_bytes(is_pressing_ ? 0 : total_backlog_, period) * stripe_share_;
   demand.fair_rate = mean_relay_rate_ + Rate::from_bytes(backlog, period) - mean_backlog_rate + Rate{1};
   demand.min_rate = std::min(mean_relay_rate_ * 0.5, kProgressRate * stripe_share_);
+  demand.mean_sent_rate = mean_sent_rate_;
   demand.usual_backlog = usual_backlog_;
 }
 

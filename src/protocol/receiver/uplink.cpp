@@ -62,7 +62,8 @@ void Uplink::handle_data(const DataHeader& header, uint64_t size, TimePoint now)
   monitor.record_data(header, size, now);
   const std::optional<PathSample> sample = monitor.take_sample();
   if (!sample || !demand_.is_relay) return;
-  estimator_.add_sample(*sample, binding_.get_packet_size(), demand_.fair_rate);
+  estimator_.add_sample(*sample, binding_.get_packet_size(), demand_.fair_rate, demand_.mean_sent_rate);
+  monitor.set_delay_persistent(estimator_.is_delay_persistent());
   const Rate measured_rate = estimator_.get_sent_rate() * context_.layout.get_stripe_count();
   const Rate rate =
       std::clamp(context_.sender.rate, measured_rate * (1 - kRateNoise), measured_rate * (1 + kRateNoise));
@@ -141,6 +142,7 @@ TrafficClass Uplink::get_traffic_class() const {
 }
 
 void Uplink::record_head_state(const Heartbeat& heartbeat, TimePoint now) {
+  if (heartbeat.is_reply) binding_.get_monitor().record_reply(heartbeat.timestamp, heartbeat.echoed_timestamp, now);
   advance_expected_end(heartbeat.sent_end);
   is_request_needed_ |= find_needed_offset() < std::min(heartbeat.sent_end, demand_.window.end);
   data_silence_.update(find_needed_offset() < std::min(heartbeat.sent_end, demand_.window.end) &&
@@ -159,11 +161,15 @@ void Uplink::record_head_state(const Heartbeat& heartbeat, TimePoint now) {
 bool Uplink::is_path_slow(Offset needed_offset) const {
   const bool is_striped = context_.layout.get_stripe_count() > 1;
   const ReuseMap& reuse_map = context_.select_reuse_map(needed_offset, demand_.literal_end);
+  const uint64_t lag_size = reuse_map.count_transmitted({needed_offset, demand_.leading_end});
   const bool is_trailing =
-      reuse_map.count_transmitted({needed_offset, demand_.leading_end}) > demand_.margin &&
+      lag_size > demand_.margin &&
       binding_.get_head_state().available.contains(reuse_map.advance_offset(needed_offset, demand_.margin / 2));
-  const bool is_backlogged = demand_.is_relay && obtainable_size_ > std::max(get_rate().get_byte_count(kMaxBacklogTime),
-                                                                             2 * context_.layout.get_run_size());
+  // A stripe that is level with the others shares their bottleneck, such as the site's link, wherever its parent is.
+  const uint64_t backlog_size =
+      std::min(obtainable_size_, is_striped ? lag_size / context_.layout.get_stripe_count() : kMaxOffset);
+  const bool is_backlogged = demand_.is_relay && backlog_size > std::max(get_rate().get_byte_count(kMaxBacklogTime),
+                                                                         2 * context_.layout.get_run_size());
   // With a single stripe, only another parent can show whether the member's own link is the slow one.
   const bool is_own_path = !is_striped || (!demand_.is_slow && obtainable_size_ > 2 * demand_.usual_backlog);
   return is_own_path && (is_trailing || is_backlogged);
@@ -222,7 +228,7 @@ void Uplink::rebind(MemberIndex parent) {
   const Duration round_trip_time = binding_.get_round_trip_time();
   binding_ = ParentBinding(context_, parent, token);
   binding_.assume_round_trip_time(round_trip_time);
-  estimator_.change_path(get_traffic_class(), !demand_.is_slow);
+  estimator_.change_path(get_traffic_class(), !demand_.is_slow, demand_.is_relay ? demand_.mean_sent_rate : Rate{});
   sender_limit_ = {};
   expedite_request();
   scheduled_request_.reset();

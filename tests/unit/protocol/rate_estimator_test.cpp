@@ -143,6 +143,39 @@ TEST(PathMonitorTest, OvertakenPacketOfAnAdjacentBatchStartsNoBatch) {
   EXPECT_NEAR(Rate::from_bytes(sample->sent_size, sample->send_interval) / Rate::from_bytes(kBatchSize, 1ms), 1, 0.1);
 }
 
+/// Returns the queueing delay after 20 s in which the one-way delay rises by 500 ppm.
+Duration measure_rising_delay(bool is_clock_slew) {
+  PathMonitor monitor;
+  Duration queueing_delay{};
+  for (uint64_t index = 0; index < 10'000; ++index) {
+    const TimePoint send_time(index * 2ms);
+    const Duration rise = index * 1us;
+    if (index % 50 == 0) {
+      monitor.record_message(to_timestamp(send_time), send_time + rise);
+      // The request took 1 ms. Its timestamp is by the receiver's clock.
+      monitor.record_reply(to_timestamp(send_time), to_timestamp(send_time - 1ms + (is_clock_slew ? rise : 0s)),
+                           send_time + rise);
+    }
+    monitor.record_data({.timestamp = to_timestamp(send_time), .path_count = to_path_count(index * 10 * kKiB)},
+                        10 * kKiB, send_time + rise);
+    if (const std::optional<PathSample> sample = monitor.take_sample()) queueing_delay = sample->queueing_delay;
+  }
+  return queueing_delay;
+}
+
+TEST(PathMonitorTest, RoundTripTimeSeparatesAGrowingQueueFromClockSlew) {
+  EXPECT_GT(measure_rising_delay(false), 9ms);
+  EXPECT_LT(measure_rising_delay(true), 200us);
+}
+
+TEST_F(RateEstimatorTest, NewPathStartsNearTheRateOfTheOtherStripes) {
+  run_for(3s);
+  estimator.change_path(TrafficClass::kRelay, true, {});
+  EXPECT_GT(estimator.get_estimate().rate, capacity * 0.8);
+  estimator.change_path(TrafficClass::kRelay, true, Rate::from_mbit(4));
+  EXPECT_EQ(estimator.get_estimate().rate, Rate::from_mbit(5));
+}
+
 TEST(PathOverloadTest, SourceThatIgnoresTheEstimateIsDetectedWithoutAnyDelay) {
   RateEstimator estimator(TrafficClass::kSource, 1);
   const auto add_second = [&](uint64_t received_size) {
