@@ -38,3 +38,32 @@ left the group, and the sender received at most 361 packets in any second. The o
 - Verifying frames beyond the stored prefix put holes into the live window. By relay, 5% of empty members then delayed the others from
   3.9 to 8.1 s (simulated). Only the prefix is verified now.
 - Walking over all unverified frames for each heartbeat was quadratic: a simulated 16 GB relay did not finish in 8 minutes.
+- Fault finder seed 48 kept this design out of the tree for a while. It had nothing to do with reuse: a roster proposal had outlived its roster.
+- The score's bound ignored the CPU time of verification, the source's read rate and downtime. That made 9 of 120 `--reuse` cases look
+  undelivered at four times their bound, and 7 ejections look wrong.
+
+## One receiver's disk
+
+With both steps, 2% of 6 GB still took 2.0 R, while the CPUs were mostly idle. The guess was the queue depth. Direct reads of 4 GB from
+a loop device on virtio showed otherwise:
+
+| Threads, read size | Pages | Size of a request | Time |
+| --- | --- | --- | --- |
+| 12, 1 MiB | 4 KiB | 466 kB | 3.45 s |
+| 12, 4 MiB | 4 KiB | 466 kB | 4.06 s |
+| 12, 1 MiB | huge | 849 kB | 1.75 s |
+| 32, 1 MiB | huge | 849 kB | 1.90 s |
+| 16, 4 MiB | huge | 859 kB | 1.59 s |
+
+A request holds at most 128 segments there. The buffer of each reading thread is now one huge page, which alone gave 1.3 R in two of three runs, and 1.8 R beside
+other writes. Twice as many pool threads showed no gain above the noise, and were not kept.
+
+## What remains
+
+| Case | Cause |
+| --- | --- |
+| A change inside the largest file | The report has each file's `sha256sum`, which is serial. The benchmark's largest file has 9.5 GB, and one core hashed 1.2 GB/s: 7.8 s, whatever the receivers do |
+| Five copies of one new file | The headers of the further copies follow the first copy's bytes, so their four reads and writes start only when the link is finished |
+| Many small files | Of 10.8 s for 100,000 files, the sender's scan took 1.0 s, linking 5.7 s on the write thread, verification 3.5 s and publication 1 s, one after another. `link` itself is 43% of that thread, so fewer `stat` calls would gain little. No frame is stored during linking, so the member also counts as lagging. Linking in batches between the writes would end that and overlap with verification; it is not built |
+| An empty rack behind a narrow link (`score --reuse --seed 13`) | Its back-fill queues ahead of its live bytes, and the sender slows down for it: the others take 9.6 s, and the source 5.8 s |
+| An empty rack in a site of 208 (simulated) | 0.16 copies enter the site, against 0.025 |
