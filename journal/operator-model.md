@@ -84,7 +84,9 @@ The dataset workload demanded a new label for unchanged files, although `send` r
 
 Seed 830913 still fails. A canary repeats the fleet's label under a new transfer on all of its holders, so an absent member cannot fetch
 it. The model's exemption misses that case, because another member holds the label from a still earlier transfer. The fix belongs in
-the product: a holder would have to keep serving the earlier transfer's log.
+the product: a holder would have to keep serving the earlier transfer's log. In seed 409925 the absent member itself holds the
+label from an earlier transfer, and does not switch to it. In seed 401136 a wiped member fetches a retired version from a member outside
+the roster, 1 s after its start; the model had counted its empty disk as following the retirement.
 
 ## Regression seeds
 
