@@ -13,6 +13,7 @@ constexpr uint32_t kMaxBackoffExponent = 5;
 constexpr uint32_t kFirstBypassRound = 3;
 constexpr uint32_t kConcludedRoundCount = 3;
 constexpr Duration kNeighbourInterval = 2s;
+constexpr Duration kNoticeInterval = 1s;
 
 }  // namespace
 
@@ -63,9 +64,15 @@ void Announcer::store_notice(const Signed<Notice>& notice) {
   if (notice.value.sequence_number > stored.notice.value.sequence_number) stored = {notice};
 }
 
+void Announcer::handle_acknowledgment(const NoticeAcknowledgment& acknowledgment, MemberIndex origin) {
+  const auto stored = notices_.find(origin);
+  if (stored != notices_.end() && acknowledgment.sequence_number >= stored->second.notice.value.sequence_number)
+    stored->second.is_acknowledged = true;
+}
+
 void Announcer::repeat_notice(MemberIndex member, TimePoint now) {
   const auto stored = notices_.find(member);
-  if (stored == notices_.end() || now - stored->second.send_time < 1s) return;
+  if (stored == notices_.end() || now - stored->second.send_time < kNoticeInterval) return;
   stored->second.send_time = now;
   context_.send(member, stored->second.notice);
 }
@@ -83,6 +90,7 @@ void Announcer::poll(PollTimer& timer) {
   if (round_count_ >= kFirstBypassRound && !neighbours_.empty() && timer.renew_if_due(neighbour_time_, interval)) {
     offer_to_next_neighbour(timer.now);
   }
+  if (!context_.is_active()) offer_to_ejected_neighbour(timer);
 }
 
 void Announcer::collect_faults(Summary& summary, TimePoint now) {
@@ -117,6 +125,20 @@ void Announcer::offer_to_next_neighbour(TimePoint now) {
   if (context_.self == kSenderIndex && head_.get_bindings().empty()) {
     send_offer(static_cast<MemberIndex>(context_.environment.generate_random() % context_.get_member_count()), now);
   }
+}
+
+void Announcer::offer_to_ejected_neighbour(PollTimer& timer) {
+  if (timer.now < notice_time_) return timer.schedule(notice_time_);
+  const auto get_send_time = [](const auto& entry) {
+    return entry.second.notice.value.reason && !entry.second.is_acknowledged ? entry.second.send_time : kInfiniteFuture;
+  };
+  const auto oldest = std::ranges::min_element(notices_, {}, get_send_time);
+  if (oldest == notices_.end() || get_send_time(*oldest) == kInfiniteFuture) return;
+  timer.renew_if_due(notice_time_,
+                     std::max(kNoticeInterval, compute_roster_transmission_time(context_.get_announcement())));
+  context_.send_offer(oldest->first);
+  oldest->second.send_time = kInfinitePast;
+  repeat_notice(oldest->first, timer.now);
 }
 
 void Announcer::send_offer(MemberIndex member, TimePoint now) {

@@ -16,7 +16,7 @@ Duration compute_roster_transmission_time(const Announcement& announcement);
 
 /// Spreads the announcement: quickly to planned children that are silent, and forever, at a low rate, to all
 /// neighbours, so that a member that was absent or lost its disk catches up without the sender.
-/// Also repeats to a neighbour the notice that the sender left for it.
+/// Also repeats to a neighbour the notice that the sender left for it: after the verdict, until it is acknowledged.
 class Announcer {
  public:
   Announcer(const TransferContext& context, const RepairHead& head);
@@ -28,6 +28,7 @@ class Announcer {
   void record_object_query(MemberIndex origin, TimePoint now) { object_query_times_[origin] = now; }
   /// `notice` must be verified.
   void store_notice(const Signed<Notice>& notice);
+  void handle_acknowledgment(const NoticeAcknowledgment& acknowledgment, MemberIndex origin);
   /// Sends `member` its stored notice, if any, at most once a second.
   void repeat_notice(MemberIndex member, TimePoint now);
   void poll(PollTimer& timer);
@@ -39,6 +40,7 @@ class Announcer {
   struct StoredNotice {
     Signed<Notice> notice;
     TimePoint send_time = kInfinitePast;
+    bool is_acknowledged = false;
   };
   struct WrongName {
     std::string actual_name;
@@ -47,6 +49,7 @@ class Announcer {
 
   void offer_to_silent_children(TimePoint now);
   void offer_to_next_neighbour(TimePoint now);
+  void offer_to_ejected_neighbour(PollTimer& timer);
   void send_offer(MemberIndex member, TimePoint now);
 
   const TransferContext& context_;
@@ -56,6 +59,7 @@ class Announcer {
   uint32_t round_count_ = 0;
   TimePoint round_time_ = kInfinitePast;
   TimePoint neighbour_time_ = kInfinitePast;
+  TimePoint notice_time_ = kInfinitePast;
   std::map<MemberIndex, StoredNotice> notices_;
   std::map<MemberIndex, TimePoint> object_query_times_;
   std::map<MemberIndex, WrongName> wrong_names_;

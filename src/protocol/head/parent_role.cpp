@@ -17,6 +17,8 @@ void ParentRole::handle_message(const Message& message, const Address& source_ad
     announcer.record_object_query(message.origin, now);
   } else if (const auto* refusal = std::get_if<Refusal>(&message.body)) {
     announcer.handle_refusal(*refusal, message.origin, now);
+  } else if (const auto* acknowledgment = std::get_if<NoticeAcknowledgment>(&message.body)) {
+    announcer.handle_acknowledgment(*acknowledgment, message.origin);
   }
 }
 

@@ -1,5 +1,7 @@
 #include "protocol/receiver/held_transfer.h"
 
+#include <utility>
+
 #include "protocol/objects/object_responder.h"
 
 namespace treecast {
@@ -49,6 +51,9 @@ void HeldTransfer::handle_message(const Message& message, const Address& source_
   const auto* notice = std::get_if<Signed<Notice>>(&message.body);
   if (notice != nullptr && notice->value.reason == EjectionReason::kRemoved)
     return handle_removal(*notice, source_address, now);
+  // A notice follows its offer at once, before the roster is loaded.
+  if (!session_ && notice != nullptr && context_.name.may_match(NameHash::compute(notice->value.member_name)))
+    early_notice_ = {*notice, message.origin};
   if (!session_ || (notice != nullptr && !handle_notice(*notice, message.origin))) return;
   if (std::holds_alternative<ObjectQuery>(message.body)) {
     return answer_object_query(session_->get_context(), *replica_, message, source_address);
@@ -135,6 +140,7 @@ void HeldTransfer::start_session(TimePoint now) {
   session_.emplace(context_.environment,
                    MemberSession::Inputs{announcement_, topology, *self, *replica_, context_.verifier, notice_, vote_},
                    now);
+  if (const auto early = std::exchange(early_notice_, std::nullopt)) handle_notice(early->first, early->second);
 }
 
 void HeldTransfer::handle_removal(const Signed<Notice>& notice, const Address& source_address, TimePoint now) {
@@ -173,7 +179,9 @@ bool HeldTransfer::handle_notice(const Signed<Notice>& notice, MemberIndex origi
     }
   }
   // Parents repeat a notice every second. Answering those copies would flood the sender after a mass ejection.
-  if (is_new || origin == kSenderIndex) context.send(kSenderIndex, NoticeAcknowledgment{notice_->sequence_number});
+  const NoticeAcknowledgment acknowledgment{notice_->sequence_number};
+  if (is_new || origin == kSenderIndex) context.send(kSenderIndex, acknowledgment);
+  if (!context.is_active() && origin < context.get_member_count()) context.send(origin, acknowledgment);
   return false;
 }
 

@@ -62,6 +62,7 @@ class HeldTransfer {
   Signed<Announcement> announcement_;
   std::unique_ptr<Replica> replica_;
   std::optional<Notice> notice_;
+  std::optional<std::pair<Signed<Notice>, MemberIndex>> early_notice_;  ///< With its origin. Not yet verified.
   std::unique_ptr<RosterFetcher> roster_fetcher_;
   std::optional<MemberSession> session_;
   bool is_absent_from_roster_ = false;
