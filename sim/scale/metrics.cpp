@@ -84,6 +84,13 @@ void Metrics::add_sample() {
     stalls.longest_end_time = now;
   }
   if (now.time_since_epoch() % kFloodSampleInterval == 0s) sample_floods();
+  site_inputs_.resize(transfer_.options.cluster.site_count);
+  for (uint32_t number = 0; number < site_inputs_.size(); ++number) {
+    SiteInput& input = site_inputs_[number];
+    const uint64_t size = cluster_.get_site(number).downlink.counters.offered_bytes;
+    input.rates_mbit.push_back(
+        Rate::from_bytes(size - std::exchange(input.offered_size, size), kSampleInterval).to_mbit());
+  }
 }
 
 void Metrics::sample_floods() {
@@ -247,6 +254,7 @@ Json Metrics::describe_links() const {
     links["site_input_over_size"].push_back(
         divide_by_content_size(cluster_.get_site(number).downlink.counters.offered_bytes));
   }
+  for (const SiteInput& input : site_inputs_) links["site_input_peak_mbit"].push_back(find_peak_rate(input.rates_mbit));
   for (const auto& [name, level] : {std::pair{"site", Level::kSite}, {"rack", Level::kRack}, {"host", Level::kHost}}) {
     uint64_t input_count = 0;
     uint64_t output_count = 0;

@@ -38,6 +38,11 @@ class Metrics {
     Duration duration{};
   };
 
+  struct SiteInput {
+    uint64_t offered_size = 0;       ///< At the previous sample.
+    std::vector<double> rates_mbit;  ///< One per sample.
+  };
+
   void sample_floods();
   /// Requires that `member` is started.
   Json describe_member(MemberIndex member) const;
@@ -60,6 +65,7 @@ class Metrics {
   std::vector<MemberStalls> stalls_;
   std::map<const Link*, LinkFlood> floods_;
   Duration longest_flood_{};
+  std::vector<SiteInput> site_inputs_;
   uint64_t sender_packet_count_ = 0;
   std::vector<double> sender_packet_rates_;  ///< One per sample.
 };

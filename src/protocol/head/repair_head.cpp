@@ -123,6 +123,13 @@ bool RepairHead::has_live_child(MemberIndex member, TimePoint now) const {
   });
 }
 
+bool RepairHead::has_child_in_group(TimePoint now) const {
+  return std::ranges::any_of(bindings_, [&](const ChildBinding& binding) {
+    return is_live(binding, now) && binding.get_request().reception == GroupReception::kFromOther &&
+           context_.get_site(binding.get_member()) == context_.get_site(context_.self);
+  });
+}
+
 RangeSet RepairHead::find_duplicate_names(TimePoint now) const {
   // A multihomed member also sends from another address, but it receives the reply and confirms the binding.
   RangeSet members;

@@ -33,6 +33,8 @@ class RepairHead {
   const ChildBinding* find_binding(Token parent_token) const;
   /// True if `member` has recently renewed a binding, under the current announcement.
   bool has_live_child(MemberIndex member, TimePoint now) const;
+  /// True if a child in this site receives the group from another node.
+  bool has_child_in_group(TimePoint now) const;
   /// Members whose name is also in use at an address that is not the roster's.
   RangeSet find_duplicate_names(TimePoint now) const;
 

@@ -63,6 +63,7 @@ bool Fetcher::handle_data(const DataHeader& header, uint64_t size, ByteView payl
   counters.duplicate_bytes_received += offsets.size() - new_size;
   fetched_byte_count_ += new_size;
   arrived_size_ += new_size;
+  if (offsets.begin >= replica_.get_status().live_range.value_or(Range{}).begin) live_arrived_size_ += new_size;
   return new_size > 0;
 }
 
@@ -218,6 +219,8 @@ void Fetcher::sample_progress(TimePoint now) {
       .unstored_size = reuse_map.count_transmitted(
           {outstanding.begin + partial_frame_size, received.get_contiguous_end(outstanding.begin)})};
   progress_.add_sample(sample);
+  live_goodput_ = update_average(live_goodput_, Rate::from_bytes(std::exchange(live_arrived_size_, 0), sample.interval),
+                                 sample.interval, kHeartbeatInterval);
   if (sample.arrived_size > 0 && now - log_time_ >= 5 * kSampleInterval) {
     log_time_ = now;
     context_.write_log(LogLevel::kDebug,
@@ -315,6 +318,7 @@ void Fetcher::poll_uplinks(bool is_background, bool is_dormant, PollTimer& timer
     Uplink& uplink = live_uplinks_[stripe];
     live_balancer.complete_demand(demand, uplink);
     demand.is_relay = has_missed_group_ || !group_.is_receiving(stripe);
+    demand.other_site_rate = !demand.is_relay || has_child_in_group_ ? context_.sender.rate : Rate{};
     if (!demand.is_relay) demand.max_rate = repair_rate;
     demand.reception = group_.get_reception(stripe, uplink.get_binding().get_parent(), timer.now);
     demand.group_loss = demand.is_relay ? 0 : group_.get_loss();
@@ -330,6 +334,7 @@ void Fetcher::poll_uplinks(bool is_background, bool is_dormant, PollTimer& timer
   demand.window = window_.get_backfill_window();
   demand.leading_end = find_leading_end(BindingRole::kBackfill);
   demand.is_relay = true;
+  demand.other_site_rate = std::max(context_.sender.rate, live_goodput_);
   demand.is_slow |= progress_.get_spare_rate() < progress_.get_peak_goodput() * 4;
   demand.repair_delay = {};
   const StripeBalancer backfill_balancer(backfill_uplinks_, context_.layout.get_run_size(), {},

@@ -25,6 +25,8 @@ class Fetcher {
   void handle_beacon(const Beacon& beacon, MemberIndex origin, TimePoint now);
   /// `is_background`: the member catches up outside the transfer, at the catch-up rate at most.
   void poll(bool is_background, bool is_dormant, PollTimer& timer);
+  /// Shows a lagging member that the group still enters its site.
+  void set_child_in_group(bool has_child_in_group) { has_child_in_group_ = has_child_in_group; }
   /// Leaves the group and ends all bindings.
   void stop(TimePoint now);
 
@@ -78,9 +80,12 @@ class Fetcher {
   std::vector<Uplink> backfill_uplinks_;        ///< Empty without a hole.
   std::map<StripeIndex, Uplink> peer_uplinks_;  ///< For the group's stripes whose parent is in another site.
   bool is_group_oversized_ = false;
+  bool has_child_in_group_ = false;
   TimePoint sample_time_;
   TimePoint log_time_ = kInfinitePast;
   uint64_t arrived_size_ = 0;  ///< Since sample_time_.
+  uint64_t live_arrived_size_ = 0;  ///< The same without back-fill.
+  Rate live_goodput_;
   uint64_t fetched_byte_count_ = 0;
   uint64_t corrupt_frame_count_;
   Offset literal_end_ = 0;

@@ -99,6 +99,7 @@ void MemberSession::poll(PollTimer& timer) {
     replica_.release(is_concluded ? kMaxOffset : context_.sender.release_offset);
   }
   const bool is_background = !context_.is_active() || (is_ejected() && !context_.is_stream());
+  fetcher_.set_child_in_group(fetcher_.is_lagging() && parent_role_.head.has_child_in_group(timer.now));
   fetcher_.poll(is_background, is_dormant(timer.now), timer);
   poll_gateways(timer);
   parent_role_.head.set_backfill_rate(fetcher_.get_spare_rate());

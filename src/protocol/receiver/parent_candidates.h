@@ -53,6 +53,7 @@ struct ParentCandidate {
 
   /// After the member has left it for a fault, the node is at best poor for a time that doubles with each fault.
   TimePoint hold_down_end = kInfinitePast;
+  bool was_faulty = false;  ///< The hold-down is for more than being slow or behind.
   uint32_t fault_count = 0;
 };
 

@@ -183,10 +183,9 @@ bool ParentSelector::should_probe_sender(const Inputs& inputs) const {
 
 Fitness ParentSelector::get_fitness(const ParentCandidate& candidate, const Inputs& inputs) const {
   const auto& [binding, requirement, now] = inputs;
+  if (context_.is_behind_site_cap(candidate.node) && has_site_predecessor(inputs)) return Fitness::kUnusable;
   if (candidate.node == binding.get_parent()) {
-    const bool is_faulty = problem_ > Problem::kStalled ||
-                           (problem_ == Problem::kStalled && requirement.is_held_by(binding.get_head_state()));
-    if (is_faulty) return Fitness::kUnusable;
+    if (is_parent_faulty(inputs)) return Fitness::kUnusable;
     if (problem_ == Problem::kStalled) return std::max(parent_fitness_, Fitness::kWaiting);
     const bool is_load_problem =
         problem_ == Problem::kImprovable || (problem_ == Problem::kSlowPath && is_parent_overloaded(inputs));
@@ -200,6 +199,24 @@ Fitness ParentSelector::get_fitness(const ParentCandidate& candidate, const Inpu
     fitness = is_too_early || !requirement.is_held_by(*candidate.reply) ? Fitness::kUnusable : Fitness::kGood;
   }
   return now < candidate.hold_down_end ? std::max(fitness, Fitness::kPoor) : fitness;
+}
+
+bool ParentSelector::is_parent_faulty(const Inputs& inputs) const {
+  return problem_ > Problem::kStalled ||
+         (problem_ == Problem::kStalled && inputs.requirement.is_held_by(inputs.binding.get_head_state()));
+}
+
+// Each binding from another site may take its stripe's whole share of --max-site-rate, so a stripe gets one entry.
+bool ParentSelector::has_site_predecessor(const Inputs& inputs) const {
+  if (role_ == BindingRole::kReport) return false;
+  return std::ranges::any_of(candidates_, [&](const ParentCandidate& candidate) {
+    if (candidate.distance > Distance::kSite || candidate.is_out_of_order) return false;
+    if (candidate.node != inputs.binding.get_parent())
+      return candidate.fitness != Fitness::kUnusable && !candidate.reply->is_slow &&
+             (!candidate.was_faulty || inputs.now >= candidate.hold_down_end);
+    return !is_parent_faulty(inputs) && parent_fitness_ != Fitness::kUnusable &&
+           !inputs.binding.get_head_state().is_slow;
+  });
 }
 
 uint32_t ParentSelector::compute_overload(uint32_t relay_count, const Inputs& inputs) const {
@@ -251,6 +268,7 @@ std::optional<MemberIndex> ParentSelector::finish_search(const ParentCandidate& 
                      kPredicates.at(static_cast<size_t>(problem_)));
   if (problem_ != Problem::kImprovable) {
     if (inputs.now - parent.hold_down_end > kMaxHoldDownTime) parent.fault_count = 0;
+    parent.was_faulty = is_parent_faulty(inputs);
     parent.hold_down_end = inputs.now + compute_backoff(kHoldDownTime, kMaxHoldDownTime, parent.fault_count++);
   }
   if (problem_ <= Problem::kSlowPath) optional_move_time_ = inputs.now + kHoldDownTime;

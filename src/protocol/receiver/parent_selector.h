@@ -63,6 +63,9 @@ class ParentSelector {
   void send_probes(const Inputs& inputs);
   bool should_probe_sender(const Inputs& inputs) const;
   Fitness get_fitness(const ParentCandidate& candidate, const Inputs& inputs) const;
+  bool is_parent_faulty(const Inputs& inputs) const;
+  /// True if an earlier member of this site answers, and is not slow by its own fault.
+  bool has_site_predecessor(const Inputs& inputs) const;
   uint32_t compute_overload(uint32_t relay_count, const Inputs& inputs) const;
   bool is_parent_overloaded(const Inputs& inputs) const {
     return compute_overload(inputs.binding.get_head_state().relay_count, inputs) > 0;

@@ -14,6 +14,8 @@ constexpr uint64_t kPacketsPerRequest = 16;
 constexpr uint32_t kSenderRequestRate = 300;
 /// One stripe's measured rate varies by about this much, because its runs arrive in turn with the others'.
 constexpr double kRateNoise = 0.1;
+/// The share of --max-site-rate that old bytes get although the live data takes all of it.
+constexpr double kMinSiteShare = 0.02;
 constexpr uint32_t kMaxRequestDatagramCount = 4;
 /// Two varints, for a distance and a size below 2^35.
 constexpr size_t kMaxEncodedRangeSize = 10;
@@ -302,6 +304,14 @@ Rate Uplink::get_rate() const {
   return std::min(std::max(estimator_.get_estimate().rate, demand_.min_rate), demand_.max_rate);
 }
 
+Rate Uplink::compute_site_share() const {
+  // The cap counts whole IP packets, and rates count payload.
+  const uint32_t packet_size = std::max(binding_.get_packet_size(), kMinPacketSize);
+  const uint32_t payload_size = compute_payload_size(packet_size, context_.get_address(context_.self).get_header_size());
+  const Rate cap = context_.get_announcement().max_site_rate * (static_cast<double>(payload_size) / packet_size);
+  return std::max(cap - demand_.other_site_rate, cap * (kMinSiteShare + 2 * demand_.group_loss)) * (1.0 / context_.layout.get_stripe_count());
+}
+
 uint32_t Uplink::send_request(const ScheduledRequest& scheduled, TimePoint now) {
   Request request{.stripe = stripe_,
                   .echoed_timestamp = scheduled.echoed_timestamp,
@@ -317,11 +327,7 @@ uint32_t Uplink::send_request(const ScheduledRequest& scheduled, TimePoint now) 
                   .reception = demand_.reception,
                   .is_group_policed = demand_.group_loss > 2 * binding_.get_monitor().get_loss() + 0.01,
                   .is_loss_limited = estimator_.get_estimate().cause == RateLimitCause::kLoss};
-  if (context_.get_site(binding_.get_parent()) != context_.get_site(context_.self)) {
-    const Rate cap = context_.get_announcement().max_site_rate;
-    const Rate live_rate = role_ == BindingRole::kBackfill ? context_.sender.rate : Rate{};
-    request.rate = std::min(request.rate, (cap - live_rate) * (1.0 / context_.layout.get_stripe_count()));
-  }
+  if (context_.is_behind_site_cap(binding_.get_parent())) request.rate = std::min(request.rate, compute_site_share());
   const size_t capacity = compute_list_capacity(binding_.get_packet_size());
   const bool is_bound = binding_.get_state() == ParentBinding::State::kBound;
   uint32_t datagram_count = 1;

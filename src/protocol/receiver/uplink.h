@@ -19,6 +19,7 @@ struct StripeDemand {
   Rate fair_rate;       ///< See RateEstimator::add_sample().
   Rate mean_sent_rate;  ///< Over the cursor's relayed stripes.
   Rate path_limit;      ///< See Request.
+  Rate other_site_rate;  ///< Of the live data, if it enters the site outside this binding.
   bool is_relay = false;
   bool is_slow = false;
   bool is_lagging = false;
@@ -82,6 +83,8 @@ class Uplink {
   Duration compute_request_spacing(TimePoint now) const;
   bool has_demand_changed() const;
   Rate get_rate() const;
+  /// What --max-site-rate leaves for this binding.
+  Rate compute_site_share() const;
   /// Returns the number of datagrams sent.
   uint32_t send_request(const ScheduledRequest& scheduled, TimePoint now);
   /// Calls `visit` with each range of stripe positions that is missing in the window below `end`, while it returns
