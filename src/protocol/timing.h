@@ -49,9 +49,10 @@ class PollTimer {
  public:
   explicit PollTimer(TimePoint current_time) : now(current_time) {}
 
-  /// Returns true if `deadline` has passed, and otherwise schedules a poll for it.
-  bool is_due(TimePoint deadline) {
-    if (deadline > now) schedule(deadline);
+  /// Returns true if `deadline` has passed, and otherwise schedules a poll for `slack` after it. Any poll in between
+  /// finds it due, so deadlines with slack share their wake-ups with each other and with arriving packets.
+  bool is_due(TimePoint deadline, Duration slack = {}) {
+    if (deadline > now) schedule(deadline + slack);
     return deadline <= now;
   }
   /// As is_due(), and moves a passed `deadline` to `interval` from now.

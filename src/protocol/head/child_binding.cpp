@@ -48,11 +48,13 @@ uint64_t ChildBinding::send_batch(const ServedLog& log, TimePoint head_ready_tim
   if (queue_.get_pending().empty() || get_silence(timer.now) > kRequestLease) return 0;
   if (queue_.get_in_flight_size() > get_rate().get_byte_count(kMaxInFlightTime)) return 0;
   const TimePoint ready_time = std::max(pacer_.get_ready_time(), head_ready_time);
+  // A late batch is followed by a burst, which a shallow queue would drop.
+  const Duration slack = request_.is_loss_limited ? 0s : kBatchTime;
   // A search is needed only to decide whether to set the timer.
-  if (ready_time > timer.now && timer.get_next_deadline() <= ready_time) return 0;
+  if (ready_time > timer.now && timer.get_next_deadline() <= ready_time + slack) return 0;
   const std::optional<Range> next = find_transmission(log, 0);
   if (!next) pacer_.record_idle();
-  if (!next || !timer.is_due(ready_time)) return 0;
+  if (!next || !timer.is_due(ready_time, slack)) return 0;
   uint64_t size = 0;
   if (log.reader.prefetch(*next)) {
     size = send_bytes(log.reader, *next, timer.now);
@@ -60,7 +62,7 @@ uint64_t ChildBinding::send_batch(const ServedLog& log, TimePoint head_ready_tim
   } else {
     cache_miss_time_ = timer.now;
   }
-  if (timer.now - cache_miss_time_ < 1s) prefetch_after(log, next->end);
+  if (timer.now - cache_miss_time_ < 1s && !read_ahead_offsets_.contains(next->begin)) read_ahead(log, *next);
   return size;
 }
 
@@ -87,12 +89,14 @@ std::optional<Range> ChildBinding::find_transmission(const ServedLog& log, uint6
   }
 }
 
-void ChildBinding::prefetch_after(const ServedLog& log, Offset offset) {
+void ChildBinding::read_ahead(const ServedLog& log, Range offsets) {
+  read_ahead_offsets_ = offsets;
   for (uint32_t run_count = 0; run_count < kReadAheadRunCount; ++run_count) {
-    const auto next = find_transmission(log, context_->layout.to_position(request_.stripe, offset));
+    const auto next = find_transmission(log, context_->layout.to_position(request_.stripe, offsets.end));
     if (!next) return;
-    log.reader.prefetch(*next);
-    offset = next->end;
+    offsets = *next;
+    log.reader.prefetch(offsets);
+    if (run_count < kReadAheadRunCount / 2) read_ahead_offsets_.end = offsets.end;
   }
 }
 

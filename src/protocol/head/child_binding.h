@@ -37,7 +37,8 @@ class ChildBinding {
  private:
   /// Returns the log offsets that can be sent next.
   std::optional<Range> find_transmission(const ServedLog& log, uint64_t from_position);
-  void prefetch_after(const ServedLog& log, Offset offset);
+  /// Starts to load the transmissions that follow `offsets`.
+  void read_ahead(const ServedLog& log, Range offsets);
   /// Continues the child's reuse map.
   void send_skips();
   uint64_t send_bytes(LogReader& reader, Range offsets, TimePoint now);
@@ -54,6 +55,8 @@ class ChildBinding {
   TimestampSequence timestamps_;
   uint64_t sent_byte_count_ = 0;
   Offset sent_end_ = 0;
+  /// The first half of the latest read-ahead. Loads start in groups, so that they share their wake-ups.
+  Range read_ahead_offsets_;
   Offset skip_end_ = 0;          ///< The child's reuse_end once the skips in flight have arrived.
   size_t skip_range_count_ = 0;  ///< Sent since the latest request.
   uint32_t mtu_probe_count_ = 0;

@@ -83,7 +83,7 @@ class Fetcher {
   bool has_child_in_group_ = false;
   TimePoint sample_time_;
   TimePoint log_time_ = kInfinitePast;
-  uint64_t arrived_size_ = 0;  ///< Since sample_time_.
+  uint64_t arrived_size_ = 0;       ///< Since sample_time_.
   uint64_t live_arrived_size_ = 0;  ///< The same without back-fill.
   Rate live_goodput_;
   uint64_t fetched_byte_count_ = 0;

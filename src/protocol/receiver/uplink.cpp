@@ -307,9 +307,11 @@ Rate Uplink::get_rate() const {
 Rate Uplink::compute_site_share() const {
   // The cap counts whole IP packets, and rates count payload.
   const uint32_t packet_size = std::max(binding_.get_packet_size(), kMinPacketSize);
-  const uint32_t payload_size = compute_payload_size(packet_size, context_.get_address(context_.self).get_header_size());
+  const uint32_t payload_size =
+      compute_payload_size(packet_size, context_.get_address(context_.self).get_header_size());
   const Rate cap = context_.get_announcement().max_site_rate * (static_cast<double>(payload_size) / packet_size);
-  return std::max(cap - demand_.other_site_rate, cap * (kMinSiteShare + 2 * demand_.group_loss)) * (1.0 / context_.layout.get_stripe_count());
+  return std::max(cap - demand_.other_site_rate, cap * (kMinSiteShare + 2 * demand_.group_loss)) *
+         (1.0 / context_.layout.get_stripe_count());
 }
 
 uint32_t Uplink::send_request(const ScheduledRequest& scheduled, TimePoint now) {

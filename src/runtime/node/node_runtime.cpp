@@ -55,8 +55,7 @@ void NodeRuntime::run_until(const StopEvent& stop_event,
     datagram_end_ = nullptr;
 
     const TimePoint deadline = std::min(*poll_deadline, flush_deadline);
-    wait_for_events(coalescer_.compute_wake_time(counters_.packets_received, endpoint_.take_unread_flag(), now),
-                    deadline);
+    wait_for_events(coalescer_.compute_wake_time(packet_count_, endpoint_.take_unread_flag(), now), deadline);
     if (TimePoint::clock::now() - std::max(deadline, now) > kPauseThreshold) drain_sockets();
   }
   loop_.unwatch_descriptor(stop_event.get_descriptor());
@@ -125,6 +124,7 @@ void NodeRuntime::handle_datagram(const Address& source_address, MutableByteView
   // The datagrams of a GRO batch are adjacent in memory. They arrived together, so they share one clock reading.
   if (datagram.data() != datagram_end_) read_time_ = TimePoint::clock::now();
   datagram_end_ = datagram.data() + datagram.size();
+  packet_count_ += datagram.size() / kStandardPacketSize + 1;
   turn_start_time_ = std::min(turn_start_time_, read_time_);
   dispatcher_.dispatch_datagram(source_address, datagram, read_time_, read_time_ - endpoint_.get_arrival_time());
   transport_.flush_messages();  // The next datagram can change the key of a reply.

@@ -55,6 +55,7 @@ class NodeRuntime {
   SealedTransport transport_;
   Environment environment_;
   WakeupCoalescer coalescer_{endpoint_.get_socket().get_receive_buffer_size()};
+  uint64_t packet_count_ = 0;                    ///< Received. A jumbo packet counts as several standard ones.
   const uint8_t* datagram_end_ = nullptr;        ///< Of the latest datagram.
   TimePoint read_time_;                          ///< Of the latest datagram.
   TimePoint turn_start_time_ = kInfiniteFuture;  ///< Of the first datagram of the current turn.

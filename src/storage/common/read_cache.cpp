@@ -6,6 +6,9 @@ namespace treecast {
 namespace {
 
 constexpr size_t kMaxPendingLoadCount = 64;
+constexpr uint64_t kReadAheadBlockCount = 2;
+/// The requests of different stripes are a few blocks apart, so their density is measured over this many.
+constexpr uint64_t kHistoryBlockCount = 8;
 
 }  // namespace
 
@@ -33,6 +36,17 @@ bool ReadCache::prefetch(Range range) {
   return is_cached;
 }
 
+bool ReadCache::prefetch_blocks(Range range, uint64_t block_size, const std::function<Range(Range)>& find_loadable) {
+  const uint64_t history_size = kHistoryBlockCount * block_size;
+  const Range history{range.begin - std::min(range.begin, history_size), range.begin};
+  if (requested_.insert(range) > 0 && requested_.count_values(history) > history_size / 3) {
+    const Offset end = range.end + kReadAheadBlockCount * block_size;
+    for (Offset begin = range.begin - range.begin % block_size; begin < end; begin += block_size)
+      prefetch(find_loadable({begin, begin + block_size}));
+  }
+  return prefetch(range);
+}
+
 void ReadCache::read(Offset offset, MutableByteView output) const {
   for (auto next = index_.upper_bound(offset); !output.empty(); ++next) {
     TREECAST_CHECK(next != index_.end());
@@ -48,6 +62,7 @@ void ReadCache::read(Offset offset, MutableByteView output) const {
 void ReadCache::clear() {
   entries_.clear();
   index_.clear();
+  requested_.clear();
   size_ = 0;
   pending_load_count_ = 0;
 }
@@ -86,6 +101,7 @@ void ReadCache::finish_load(Entry& entry) {
 
 void ReadCache::erase_entry(Range range) {
   entries_.erase(index_.extract(range.end).mapped());
+  requested_.erase(range);
   size_ -= range.size();
 }
 

@@ -30,6 +30,10 @@ class ReadCache {
   /// Returns true if `range` is cached. Otherwise starts to load exactly its missing bytes, unless too many loads are
   /// pending. A caller reads ahead by prefetching several ranges.
   bool prefetch(Range range);
+  /// As prefetch(). But where many of the preceding bytes were requested too, and not only those of a stripe or two, it
+  /// loads aligned blocks, or the part of each that `find_loadable` returns. A load for each run costs far more CPU
+  /// time.
+  bool prefetch_blocks(Range range, uint64_t block_size, const std::function<Range(Range)>& find_loadable);
   /// Copies bytes for which prefetch() has just returned true.
   void read(Offset offset, MutableByteView output) const;
   bool has_pending_loads() const { return pending_load_count_ > 0; }
@@ -59,6 +63,7 @@ class ReadCache {
   ErrorHandler error_handler_;
   EntryList entries_;                            ///< Disjoint; the least recently used first.
   std::map<Offset, EntryList::iterator> index_;  ///< By the end of the entry's range.
+  RangeSet requested_;                           ///< The cached bytes that were passed to prefetch_blocks().
   uint64_t size_ = 0;
   size_t pending_load_count_ = 0;
 };

@@ -33,7 +33,9 @@ class DatasetSink final : public FrameSink {
   void mark_damaged() override;
   void sync(Offset end, uint64_t content_size) override;
   void publish() override;
-  RangeSet read(Offset offset, MutableByteView output) override { return read_log(offset, output, OpenMode::kRead); }
+  RangeSet read(Offset offset, MutableByteView output) override {
+    return read_log(offset, output, OpenMode::kReadOnce);
+  }
   RangeSet read_uncached(Offset offset, MutableByteView output) override {
     return read_log(offset, output, OpenMode::kReadUncached);
   }

@@ -38,6 +38,7 @@ struct FileStatus {
 enum class OpenMode : uint8_t {
   kRead,          ///< An existing regular file, or a directory to lock. Follows a symbolic link.
   kReadUncached,  ///< Like kRead for a file, but reads return what the disk holds, and leave the page cache alone.
+  kReadOnce,      ///< Like kRead, but a large file bypasses the page cache if it has direct I/O.
   kStatus,        ///< An existing entry, for get_status() only. Does not follow a symbolic link.
   kWrite,         ///< Reads and writes. Creates a missing file, never truncates, and refuses a symbolic link.
   kWritePrivate,  ///< Like kWrite, but a new file has the mode 0600.

@@ -98,6 +98,12 @@ void PosixFile::bypass_cache_for_reads() {
   evicts_before_reads_ = !reads_directly_ || (type != XFS_SUPER_MAGIC && !has_direct_alignment(descriptor_));
 }
 
+// A smaller file was written through the page cache, and is probably still there.
+void PosixFile::prefer_direct_reads() {
+  reads_directly_ = get_status().size >= kMinDirectSize && has_direct_alignment(descriptor_) &&
+                    fcntl(descriptor_, F_SETFL, O_DIRECT) == 0;
+}
+
 void PosixFile::evict_range(uint64_t offset, uint64_t size) const {
   // The kernel keeps a folio that is dirty or lies only partly in the range.
   const uint64_t begin = offset - offset % kHugePageSize;

@@ -34,6 +34,8 @@ class PosixFile final : public File {
   uint32_t get_file_system_type() const;
   /// See OpenMode::kReadUncached. Call it before the first read.
   void bypass_cache_for_reads();
+  /// The same for OpenMode::kReadOnce.
+  void prefer_direct_reads();
 
   FileStatus get_status() override;
   size_t read(uint64_t offset, MutableByteView output) override;

@@ -60,9 +60,10 @@ class PosixFileSystem final : public FileSystem {
  public:
   std::unique_ptr<File> open_file(const Path& path, OpenMode mode) override {
     if (mode == OpenMode::kStatus) return std::make_unique<PosixFile>(path, O_PATH | O_NOFOLLOW);
-    if (mode == OpenMode::kRead || mode == OpenMode::kReadUncached) {
+    if (mode == OpenMode::kRead || mode == OpenMode::kReadOnce || mode == OpenMode::kReadUncached) {
       auto file = std::make_unique<PosixFile>(path, O_RDONLY);
       if (mode == OpenMode::kReadUncached) file->bypass_cache_for_reads();
+      if (mode == OpenMode::kReadOnce) file->prefer_direct_reads();
       return file;
     }
     return std::make_unique<PosixFile>(path, O_RDWR | O_CREAT | O_NOFOLLOW, mode == OpenMode::kWrite ? 0644 : 0600);

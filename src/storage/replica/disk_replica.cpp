@@ -7,7 +7,8 @@
 namespace treecast {
 namespace {
 
-constexpr uint64_t kReadCacheSize = 8 * kMiB;
+constexpr uint64_t kReadCacheSize = 16 * kMiB;
+constexpr uint64_t kReadBlockSize = 512 * kKiB;
 constexpr Duration kMemoryCheckInterval = 500ms;
 /// A read error may be transient, so a stream's released bytes are offered again after this interval.
 constexpr Duration kReadRetryInterval = 30s;
@@ -128,10 +129,13 @@ void DiskReplica::start_file_check() {
 }
 
 bool DiskReplica::prefetch(Range range) {
+  const auto find_loadable = [&window = context_.window](Range block) {
+    return window.get_available().find_first_overlap(window.get_absent().find_first_overlap(block));
+  };
   bool is_cached = true;
   for (Range gap; !(gap = context_.window.get_absent().find_first_overlap(range)).empty(); range.begin = gap.end) {
     is_read_cache_used_ = true;
-    is_cached = read_cache_.prefetch(gap) && is_cached;
+    is_cached = read_cache_.prefetch_blocks(gap, kReadBlockSize, find_loadable) && is_cached;
   }
   return is_cached;
 }

@@ -8,7 +8,6 @@ namespace {
 // Sizes in units of max_payload_size, which is 1 MiB in production.
 constexpr uint64_t kLatestCapacity = 96;
 constexpr uint64_t kReadCacheCapacity = 32;
-constexpr uint64_t kReadAheadSize = 2;
 
 /// Holds many runs even if frames are smaller than a run.
 constexpr uint64_t kMinReadCacheCapacity = 4 * kMiB;
@@ -48,25 +47,8 @@ void SourceCache::append(Offset offset, ByteView bytes, std::shared_ptr<const vo
 bool SourceCache::prefetch(Range range) {
   const Range old_part = get_old_part(range);
   if (old_part.empty()) return true;
-  if (!record_request(old_part)) return read_cache_.prefetch(old_part);
-  // Aligned blocks, because one load per run would read most chunks twice and leave the disk idle in between.
-  const Offset load_end = old_part.end + kReadAheadSize * max_payload_size_;
-  for (Offset begin = old_part.begin - old_part.begin % max_payload_size_; begin < load_end;
-       begin += max_payload_size_) {
-    const Range block = available_.find_first_overlap(get_old_part({begin, begin + max_payload_size_}));
-    if (!block.empty()) read_cache_.prefetch(block);
-  }
-  return read_cache_.prefetch(old_part);
-}
-
-bool SourceCache::record_request(Range range) {
-  requested_size_ += requested_.insert(range);
-  const Range preceding{range.begin - std::min(range.begin, max_payload_size_), range.begin};
-  if (requested_size_ > kReadCacheCapacity * max_payload_size_) {
-    requested_.erase_all({{0, preceding.begin}, {range.end, kMaxOffset}});
-    requested_size_ = 0;
-  }
-  return requested_.count_values(preceding) > max_payload_size_ / 2;
+  return read_cache_.prefetch_blocks(
+      old_part, max_payload_size_, [this](Range block) { return available_.find_first_overlap(get_old_part(block)); });
 }
 
 void SourceCache::read(Offset offset, MutableByteView output) const {

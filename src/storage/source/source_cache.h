@@ -38,15 +38,11 @@ class SourceCache {
     Offset get_end() const { return offset + bytes.size(); }
   };
 
-  /// Returns true if most bytes shortly before `range` were requested too, and not only those of a few stripes.
-  bool record_request(Range range);
   /// The shortest prefix of `range` after which all bytes are in latest_buffers_.
   Range get_old_part(Range range) const;
 
   const uint64_t max_payload_size_;
   RangeSet available_;
-  RangeSet requested_;  ///< Recent arguments of record_request().
-  uint64_t requested_size_ = 0;
   std::deque<Buffer> latest_buffers_;
   RangeSet latest_ranges_;  ///< Of latest_buffers_, which omit the bytes that a sender skips.
   uint64_t latest_size_ = 0;

@@ -7,10 +7,10 @@ namespace {
 
 /// Returns the highest rate into the remote site over one second, as a multiple of --max-site-rate.
 double measure_peak_over_cap(DataPath data_path, const std::vector<std::string>& faults) {
-  Scenario scenario{
-      .transfer = {.cluster = {.receiver_count = 24, .site_count = 2, .data_path = data_path}, .content_size = 150'000'000},
-      .faults = faults,
-      .time_limit = 40s};
+  Scenario scenario{.transfer = {.cluster = {.receiver_count = 24, .site_count = 2, .data_path = data_path},
+                                 .content_size = 150'000'000},
+                    .faults = faults,
+                    .time_limit = 40s};
   scenario.transfer.sender.announcement.max_site_rate = Rate::from_mbit(100);
   const Json result = run_scenario(scenario);
   EXPECT_EQ(result["is_delivered"], true) << result["failure"];
