@@ -31,7 +31,11 @@ TCP's rate over its fair share, as the mean of 12 seeds of `tcp-at-sender-*` wit
 | --- | --- | --- |
 | 0.2.0 | 0.45 | 0.26 |
 | The slope alone | 0.26 | 0.16 |
-| Replies hold the base delay (chosen) | 0.54 | 0.25 |
+| Replies hold the base delay | 0.54 | 0.22 |
+| The same, within 300 us (chosen) | 0.48 | 0.21 |
+
+Without that tolerance, `clock-slew-group` took 1.18 times its bound, against 1.05 with the slope alone. It slowed only after 30 s, as the
+minimum round trip became one that few requests reach. Tolerances of 150, 300 and 500 us give 1.05, 1.02 and 1.02.
 
 Half the noise margin gives 0.59 and 0.40. It was not adopted, because it would make the sender more cautious on noisy hosts, where it is
 already too slow. On a site's link, TCP gets about 0.1 in every version; that is not diagnosed.

@@ -7,6 +7,8 @@ namespace {
 
 /// Long enough for the path's own queue to empty once.
 constexpr Duration kDriftPeriod = 1s;
+/// Few requests are as fast as the fastest, so the base delay would trail a drift by about this much.
+constexpr Duration kRequestJitter = 300us;
 constexpr Duration kMaxReorderingExtent = 80ms;
 /// A sample is longer where the delay varies, because that distorts its arrival interval.
 constexpr Duration kMinSampleInterval = 30ms;
@@ -47,7 +49,7 @@ void PathMonitor::record_reply(Timestamp timestamp, Timestamp echoed_timestamp, 
   const Duration delay = std::min(latest_delay_, sample_.queueing_delay);
   const Duration unqueued_time = subtract_timestamps(timestamp + *clock_difference_, echoed_timestamp);
   base_round_trip_time_ = std::min(base_round_trip_time_, unqueued_time + delay);
-  shift_base_delay(std::max<Duration>(base_round_trip_time_ - unqueued_time, 0s));
+  shift_base_delay(std::max<Duration>(std::min(base_round_trip_time_ + kRequestJitter - unqueued_time, delay), 0s));
 }
 
 std::optional<PathSample> PathMonitor::take_sample() { return std::exchange(complete_sample_, std::nullopt); }

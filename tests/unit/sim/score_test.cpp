@@ -90,6 +90,12 @@ TEST(Score, RunsApproachTheBoundFromAbove) {
   }
 }
 
+TEST(Score, LastingClockSlewCostsLittle) {
+  const std::string arguments =
+      " --racks 4 --size 1GB --link-rate 100mbit --queue 250kB --sender-rate 1gbit --fault 0s:clock-loss:sender:0.05%";
+  EXPECT_LT(score_scenario(parse_scenario(std::string(kModelArguments) + arguments), 4).verdict_ratio, 1.07);
+}
+
 TEST(Score, UndeliveredRunCountsWithItsTimeLimit) {
   const Score score = score_scenario(parse_scenario(kBaseArguments + "--wakeup-latency 1m"), 2);
   EXPECT_FALSE(score.is_delivered);
