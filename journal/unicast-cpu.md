@@ -56,5 +56,8 @@ The last two steps are within the noise for the `read` thread. They stay because
 
 ## No gain
 
+`bench.compare 32x100mbit-loss1 --tools treecast-relay --size 120MB` on 12 vCPUs, alternating with 0.2.0: a head took 20.5, 21.6 and
+22.8 s/GB against 19.8, 22.1 and 22.0. The sender took 14.4, 16.0 and 17.6 against 17.9, 19.4 and 19.2. Times were equal within 0.6%.
+
 Ten receivers on one CPU, forced to 600 Mbit/s on tmpfs, took 13.2, 17.5 and 10.6 s, against 19.2, 14.6 and 10.3 s. There a loop turn
 already handles about 350 kB, and hashing, copying and writing take the time.
