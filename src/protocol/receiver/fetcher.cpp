@@ -162,6 +162,14 @@ bool Fetcher::has_small_path() const {
   });
 }
 
+// Smaller packets cost all members, so a new binding's unfinished probes are no reason for them. For less than the
+// standard size, lost probes are none either: the group's packets must have failed to arrive.
+uint32_t Fetcher::get_group_packet_size() const {
+  if (is_group_oversized_) return get_packet_size();
+  const bool is_limited = has_small_path() && !is_lagging();
+  return std::max(is_limited ? get_packet_size() : context_.get_announcement().max_packet_size, kStandardPacketSize);
+}
+
 bool Fetcher::is_data_expired() const {
   return std::ranges::any_of(backfill_uplinks_.empty() ? live_uplinks_ : backfill_uplinks_, &Uplink::is_data_expired);
 }

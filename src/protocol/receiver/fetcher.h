@@ -45,11 +45,8 @@ class Fetcher {
   uint32_t get_packet_size() const;
   /// True if the path from a parent does not carry the transfer's packet size.
   bool has_small_path() const;
-  /// The packet size that the member asks of the group. Less than the standard size costs all members, so a lost probe
-  /// is not enough for that: the group's packets must have failed to arrive.
-  uint32_t get_group_packet_size() const {
-    return std::max(get_packet_size(), is_group_oversized_ ? 0 : kStandardPacketSize);
-  }
+  /// The packet size that the member asks of the group.
+  uint32_t get_group_packet_size() const;
   bool is_data_expired() const;
   /// See ProgressMonitor.
   bool is_slow() const { return progress_.is_slow() && needs_data(); }
