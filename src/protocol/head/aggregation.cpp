@@ -153,6 +153,7 @@ void merge_summary(Summary& summary, const Summary& other) {
   append_all(statistics.rates, other.statistics->rates);
   append_all(statistics.spool_windows, other.statistics->spool_windows);
   statistics.min_packet_size = std::min(statistics.min_packet_size, other.statistics->min_packet_size);
+  statistics.backlogged_member_count += other.statistics->backlogged_member_count;
   statistics.baseless_member_count += other.statistics->baseless_member_count;
   statistics.repair_bytes_sent += other.statistics->repair_bytes_sent;
   statistics.relay_bytes_sent += other.statistics->relay_bytes_sent;

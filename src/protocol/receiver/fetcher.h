@@ -51,6 +51,7 @@ class Fetcher {
   /// See ProgressMonitor.
   bool is_slow() const { return progress_.is_slow() && needs_data(); }
   bool is_slow_head() const { return progress_.is_slow_head() && needs_data(); }
+  bool is_backlogged() const { return progress_.is_backlogged(); }
   bool is_lagging() const { return progress_.is_lagging() && needs_data(); }
   /// Bytes received in this generation.
   uint64_t get_fetched_byte_count() const { return fetched_byte_count_; }

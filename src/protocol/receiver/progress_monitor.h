@@ -35,6 +35,8 @@ class ProgressMonitor {
   Rate get_peak_goodput() const { return peak_goodput_; }
   /// The sender's rate at which the member's backlog would settle at its target.
   const RateEstimate& get_backlog_limit() const { return backlog_limit_; }
+  /// True if the member has a backlog, and a slightly lower rate of the sender would let it keep up.
+  bool is_backlogged() const { return is_backlogged_; }
   /// True if the group's packets arrive faster than the member's CPU or disk takes them.
   bool is_overloaded() const;
   /// The back-fill that the member can fetch, or serve, without delaying the group's data.
@@ -64,7 +66,9 @@ class ProgressMonitor {
   Rate pace_;  ///< The sender's rate when it last sent.
   Rate goodput_;
   Rate peak_goodput_;
-  double progress_rate_ = 0;  ///< Bytes per second that arrive and do not queue for storage.
+  double progress_rate_ = 0;     ///< Bytes per second that arrive and do not queue for storage.
+  double sustained_margin_ = 0;  ///< The progress rate over seconds, less the required share of the sender's.
+  bool is_backlogged_ = false;
   RateEstimate backlog_limit_{kUnlimitedRate};
   Duration deficit_{};    ///< The time lost to the sender while data arrived.
   Duration outage_time_;  ///< The time lost without arrivals, since the member was last in step.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/head/repair_head.h"
+#include "protocol/sender/capacity_limiter.h"
 #include "protocol/sender/sender_status.h"
 
 namespace treecast {
@@ -26,12 +27,14 @@ class RateGovernor {
 
  private:
   void apply_root_limits(TimePoint now);
+  void apply_capacity_limit(const SubtreeStatistics& statistics, TimePoint now);
   void apply_minority_limit(const std::vector<RateBucket>& rates);
   Decision describe_bucket(const RateBucket& bucket, Rate rate) const;
 
   const TransferContext& context_;
   const RepairHead& head_;
   const std::vector<MemberRecord>& members_;
+  CapacityLimiter capacity_limiter_;
   Decision followed_;
   Decision decision_;
   ConditionTimer floor_overload_;
