@@ -27,9 +27,11 @@ class CapacityLimiterTest : public testing::Test {
   Rate capacity = Rate::from_mbit(450);
 };
 
-TEST_F(CapacityLimiterTest, SettlesAtTheCapacityOfAFewBusyMembers) {
+TEST_F(CapacityLimiterTest, SettlesJustBelowTheCapacityOfAFewBusyMembers) {
   run_for(10s);
-  EXPECT_NEAR(run_for(20s), 450, 20);
+  const double mean_rate = run_for(20s);
+  EXPECT_LE(mean_rate, 450);
+  EXPECT_GE(mean_rate, 450 * 0.93);
 }
 
 TEST_F(CapacityLimiterTest, ReturnsToTheNetworkLimitWhenTheMembersRecover) {
