@@ -82,7 +82,7 @@ void ProgressMonitor::update_backlog_limit(const ProgressSample& sample, double 
   const double expected_rate = static_cast<double>(sample.sender_rate.get_byte_count(1s)) * kMinSustainedShare;
   sustained_margin_ = update_average(sustained_margin_, progress_size / to_seconds(sample.interval) - expected_rate,
                                      sample.interval, kSustainedPeriod);
-  is_backlogged_ = backlog_size > sample.window_size / 5 && sustained_margin_ > 0 && !is_lagging_;
+  is_backlogged_ = has_group_ && backlog_size > sample.window_size / 5 && sustained_margin_ > 0 && !is_lagging_;
   if (backlog_size <= target_size / 2) {
     backlog_limit_ = {kUnlimitedRate};
     // While the sender speeds up, the average shows the earlier supply and not the member's capacity.
