@@ -33,7 +33,7 @@ logs. The copies were not hashed.
 
 In the third run, the members of the three last hosts left the group. The traced one had fallen below a third of the sender's rate for a second.
 It lost its socket's queue and its live cursor, and started relay at 30 Mbit/s. A member now stays while its peak goodput of the last 12 s
-exceeds that third. This rule has not run in the lab.
+exceeds that third. [capacity-limit.md](capacity-limit.md) has the lab runs with this rule.
 
 ## Wrong guesses
 
