@@ -41,4 +41,8 @@ An independent review found these:
 - `status` names the member with the lowest reported rate, which may not be a backlogged one.
 - Once one binding's size is finally small, unfinished probes of the others count again.
 
+An overloaded host's confirmed offset stands still for up to 17 s, because back-fill yields to the group and advances by about 5 Mbit/s. Its parents are
+mostly on the same host, and yield too. Raising back-fill's least share of the sender's rate from 1% to 5% left stalls of 13 to 15 s, and the forced runs took 40 to 51 s
+against 24 to 33. It was not adopted. Why the offset stands still while the hole does shrink is not established.
+
 A rack of two machines sends half of the stripes through one tunnel, which carried 230 Mbit/s. The lab runs use racks of seven.
