@@ -63,8 +63,11 @@ def test_gate_is_closed_until_entries_and_attributes_are_restored(create_cluster
     expected_tree = describe_tree(directory)
 
     for name, apply_change in CHANGES.items():
+        # A check that the previous change started could repair this one before the gate is probed.
+        receiver.process.pause()
         apply_change(directory)
         result = receiver.run_command("wait", DATASET, "--checksum", checksums[version], "--timeout", "0s")
+        receiver.process.resume()
         assert result.returncode == 1, name
         wait_for_version(receiver, version)
         assert describe_tree(directory) == expected_tree, name
