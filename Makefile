@@ -17,8 +17,10 @@ tidy_sources = $(filter $(if $(SINCE),$(changed_sources),%),$(call find_sources,
 SANITIZED_SCENARIOS := uneven-directory-fanout receiver-restart-relay stream-sender-resume-relay
 
 .PHONY: build demo test lint lint-format lint-python lint-tidy format sanitize sanitize-address sanitize-thread clean
-.PHONY: build-sanitize-address build-sanitize-thread
+.PHONY: build-tests test-unit test-process test-exclusive build-sanitize-address build-sanitize-thread
 .PHONY: fuzz package package-deb package-rpm package-tarball package-contents build-packages release-packages test-packages
+# Each target uses all JOBS cores.
+.NOTPARALLEL:
 
 # Leaves the tests enabled in a build directory that `make test` has configured.
 build: build-packages
@@ -39,11 +41,19 @@ package-rpm: package-tarball
 package-contents: build release-packages
 	cmake --build build --target manual launcher
 
-test: test-packages
+test: test-unit test-process test-exclusive
+
+build-tests: test-packages
 	$(CONFIGURE) -B build -DTREECAST_BUILD_TESTS=ON
 	cmake --build build --parallel $(JOBS)
+
+test-unit: build-tests
 	$(CTEST) --test-dir build
+
+test-process: build-tests
 	$(PYTHON) -m pytest tests/process --numprocesses $(PYTEST_JOBS) -m 'not exclusive'
+
+test-exclusive: build-tests
 	$(PYTHON) -m pytest tests/process -m exclusive
 
 sanitize: sanitize-address sanitize-thread
@@ -55,10 +65,15 @@ build-sanitize-address build-sanitize-thread: build-%: test-packages
 	  -DCMAKE_CXX_FLAGS_RELWITHDEBINFO='-O1 -g1 -D_GLIBCXX_ASSERTIONS'
 	cmake --build build/$* --parallel $(JOBS)
 
+sanitize-address sanitize-thread: %: %-simulated %-real-time
+
 # The excluded simulation of 30,000 members takes a minute even without a sanitizer.
-sanitize-address sanitize-thread: %: build-%
-	GTEST_FILTER='-Scenario.LargeRosterOnSlowLinks*' $(CTEST) --test-dir build/$@
-	TREECAST_BINARY=build/$@/treecast $(PYTHON) -m pytest --numprocesses $(words $(SANITIZED_SCENARIOS)) \
+sanitize-%-simulated: build-sanitize-%
+	GTEST_FILTER='-Scenario.LargeRosterOnSlowLinks*' $(CTEST) --test-dir build/sanitize-$* --tests-regex '^sim'
+
+sanitize-%-real-time: build-sanitize-%
+	$(CTEST) --test-dir build/sanitize-$* --exclude-regex '^sim'
+	TREECAST_BINARY=build/sanitize-$*/treecast $(PYTHON) -m pytest --numprocesses $(words $(SANITIZED_SCENARIOS)) \
 	  $(SANITIZED_SCENARIOS:%='tests/process/test_scenarios.py::test_scenario[%-striped]')
 
 fuzz: test-packages
