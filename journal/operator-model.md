@@ -56,8 +56,7 @@ At first about 1.5% of the seeds failed.
 ## What it exempts, although the product could do better
 
 - Revoking a label does not block its contents if the fleet-wide version has the same.
-- A holder serves a label only through the transfer that published it last. After a failed `send` of the same label from another
-  host, or the same canary with another `--only`, an absent member may need the command again.
+- A holder serves one selection of a transfer. After the same canary with another `--only`, an absent member may need the command again.
 
 ## The last 0.05%
 
@@ -82,11 +81,28 @@ It also did not know that members withdraw a version which an uninformed sender 
 It expected members to follow a verdict although all but one were off at that moment, and that one was then wiped.
 The dataset workload demanded a new label for unchanged files, although `send` resumes, and a verdict after half of the votes were damaged.
 
-Seed 830913 still fails. A canary repeats the fleet's label under a new transfer on all of its holders, so an absent member cannot fetch
-it. The model's exemption misses that case, because another member holds the label from a still earlier transfer. The fix belongs in
-the product: a holder would have to keep serving the earlier transfer's log. In seed 409925 the absent member itself holds the
-label from an earlier transfer, and does not switch to it. In seed 401136 a wiped member fetches a retired version from a member outside
-the roster, 1 s after its start; the model had counted its empty disk as following the retirement.
+## A retired version from an uninformed host
+
+In seed 401136 a wiped member fetched a retired version from a host that had missed `retire`, and opened its gate before the gossip
+reached it. A member without a live sender now reads its neighbours' records between the last byte and the publication.
+
+| Option | Result |
+| --- | --- |
+| Read the neighbours once at start-up | Not built. It misses a member that was only cut off |
+| Require a majority | Not built. `retire` needs none, so it proves nothing, and the last holder could no longer restore a fleet |
+| All neighbours, or 2 s | Chosen. It costs one round trip, or 2 s if a neighbour is down, and nothing in a push |
+
+The first version timed out with the retirement merged but its roster missing, because it asked a host without that roster (seed 402790,
+1 of 4,000). A later retirement with an unknown roster now blocks the publication without a timeout.
+
+## A label that is sent again
+
+Frames are signed for one transfer, and a holder kept only the log of a label's latest one. A canary that repeated the fleet's label
+therefore left nobody to serve the fleet's entry (seed 830913). An absent member also ignored its own copy from an earlier transfer
+(seed 409925). A version is now its label and checksum: the member switches to any such copy, and keeps the logs that the record names.
+
+Deriving the transfer id from the label and the manifest would have been less code, but two sources with equal manifests may differ in
+their bytes. A standby that writes to another transfer's files would race with its repair, so it starts its own copy at the first mismatch.
 
 ## Regression seeds
 

@@ -258,11 +258,10 @@ std::optional<size_t> FleetModel::find_due_command(size_t node, const IndexSet& 
     NodeSet suppliers = connected_nodes & command.get_targets();
     for (size_t later_index = index; later_index < runs_.size(); ++later_index) {
       const Command& later = runs_[later_index].command;
-      // A holder serves a label through the transfer that published it last, and a canary to its latest members.
+      // A holder serves a canary to its latest members.
       const bool is_due = runs_[later_index].is_delivered && later.get_targets()[node];
-      const bool replaces_transfer =
-          later.kind == CommandKind::kSend || (command.selection && runs_[later_index].is_delivered);
-      if (later.label == command.label && replaces_transfer && !is_due) suppliers &= ~later.get_targets();
+      const bool replaces_selection = command.selection && runs_[later_index].is_delivered;
+      if (later.label == command.label && replaces_selection && !is_due) suppliers &= ~later.get_targets();
     }
     bool is_available = command.kind == CommandKind::kRetire;
     for (size_t holder = 0; holder < members_.size(); ++holder) {

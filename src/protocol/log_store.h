@@ -146,6 +146,9 @@ struct ReplicaStatus {
   /// The checksum of the whole log, set once a dataset is durably published or a stream's end is durable.
   /// Cleared if damage is found.
   std::optional<Digest> published_digest;
+  std::optional<Digest>
+      withheld_digest;              ///< Replaces published_digest while the files are checked for a new generation.
+  bool is_publishable = false;      ///< The log is complete and committed, but not yet published.
   std::optional<LabelState> label;  ///< Of a dataset. Set once it is read intact, even after a failure.
   bool was_current = false;         ///< This transfer's version was the current one when its re-verification began.
   /// Set while the transfer is cancelled and an earlier transfer's version is current: that transfer's announcement.
@@ -189,6 +192,8 @@ class Replica : public LogReader {
   virtual void set_live_cursor(std::optional<Offset> /*frame_begin*/) {}
   /// Stores a later announcement of the same transfer, and applies its binding. See ReplicaStatus::is_aborted().
   virtual void save_announcement(const Signed<Announcement>& announcement) = 0;
+  /// A blocked replica stays at ReplicaStatus::is_publishable.
+  virtual void set_publication_blocked(bool /*is_blocked*/) {}
   /// Stores this receiver's latest notice.
   virtual void save_notice(const Signed<Notice>& notice) = 0;
 };

@@ -14,8 +14,9 @@ struct StateOffer {
   ObjectReference state;
   bool is_reply = false;
   uint8_t dscp = 0;
+  bool needs_reply = false;  ///< The recipient replies even if its record is the same, or empty.
 
-  void visit_fields(auto& visit) { visit(kind, name, state, is_reply, dscp); }
+  void visit_fields(auto& visit) { visit(kind, name, state, is_reply, dscp, needs_reply); }
 };
 
 /// Sender to a member whose vote no report carries.

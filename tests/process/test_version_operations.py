@@ -38,12 +38,6 @@ def list_change_times(receiver):
     return {path: path.lstat().st_ctime_ns for path in paths}
 
 
-def count_unicast_bytes(receiver):
-    """Leaves out the group's packets that arrive while a member checks the copy that it already holds."""
-    counters = receiver.get_status()["counters"]
-    return counters["payload_bytes_received"] - counters["group_bytes_received"]
-
-
 def wipe_receiver(receiver, *options):
     receiver.kill()
     remove_path(receiver.data_directory)
@@ -71,14 +65,12 @@ def test_canary_reaches_only_its_members_and_promotion_leaves_them_untouched(sta
     assert [receiver.get_transfer(DATASET)["version"] for receiver in others] == ["v1"] * 4
 
     sizes = {receiver.name: receiver.get_counter("payload_bytes_received") for receiver in cluster.receivers}
-    unicast_sizes = [count_unicast_bytes(receiver) for receiver in canaries]
     change_times = [list_change_times(receiver) for receiver in canaries]
     assert push_dataset(cluster, source, *label_options)["version"] == report["version"]
     assert change_times == [list_change_times(receiver) for receiver in canaries]
-    assert unicast_sizes == [count_unicast_bytes(receiver) for receiver in canaries]
     for receiver in cluster.receivers:
         received_size = receiver.get_counter("payload_bytes_received") - sizes[receiver.name]
-        assert received_size <= (0.01 if receiver in canaries else 0.5) * MB
+        assert received_size <= (0 if receiver in canaries else 0.5 * MB)
 
 
 def test_canary_takes_its_majority_from_the_whole_roster(start_cluster):

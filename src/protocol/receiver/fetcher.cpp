@@ -127,7 +127,8 @@ void Fetcher::stop(TimePoint now) {
 
 bool Fetcher::needs_data() const {
   const ReplicaStatus& status = replica_.get_status();
-  return !status.published_digest && !status.failure && !status.is_aborted(context_.get_announcement().phase);
+  return !status.published_digest && !status.withheld_digest && !status.failure &&
+         !status.is_aborted(context_.get_announcement().phase);
 }
 
 Offset Fetcher::find_leading_end(BindingRole role) const {

@@ -13,7 +13,10 @@ constexpr char kAbsentFromRoster[] = "this receiver's name matches no member of 
 
 HeldTransfer::HeldTransfer(const ReceiverContext& context, const Vote& vote, const StoredTransfer& stored,
                            bool is_standby, TimePoint now)
-    : context_(context), vote_(vote), is_standby_(is_standby) {
+    : context_(context),
+      vote_(vote),
+      is_standby_(is_standby),
+      is_publication_blocked_(stored.announcement.value.transfer.kind == TransferKind::kDataset) {
   if (stored.notice) notice_ = stored.notice->value;
   restart(stored.announcement, true, now);
 }
@@ -101,6 +104,7 @@ void HeldTransfer::restart(const Signed<Announcement>& announcement, bool reopen
     replica_.reset();
     replica_ =
         is_standby_ ? context_.replicas.open_standby(announcement) : context_.replicas.open_replica(announcement);
+    replica_->set_publication_blocked(is_publication_blocked_);
     reopen_time_ = kInfiniteFuture;
   }
   load_roster();
@@ -108,6 +112,12 @@ void HeldTransfer::restart(const Signed<Announcement>& announcement, bool reopen
 
 void HeldTransfer::load_roster() {
   roster_fetcher_ = std::make_unique<RosterFetcher>(context_.environment, context_.replicas, announcement_);
+}
+
+void HeldTransfer::set_publication_blocked(bool is_blocked, PollTimer& timer) {
+  if (std::exchange(is_publication_blocked_, is_blocked) == is_blocked) return;
+  replica_->set_publication_blocked(is_blocked);
+  timer.schedule(timer.now);
 }
 
 void HeldTransfer::poll_session(PollTimer& timer) {

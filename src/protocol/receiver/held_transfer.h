@@ -36,6 +36,8 @@ class HeldTransfer {
   void stop_session(TimePoint now);
   /// Looks for the roster in the cache, and otherwise fetches it. Requires that no session runs.
   void load_roster();
+  /// See Replica::set_publication_blocked(). A dataset starts blocked.
+  void set_publication_blocked(bool is_blocked, PollTimer& timer);
 
   const Signed<Announcement>& get_announcement() const { return announcement_; }
   TransferId get_id() const { return announcement_.value.transfer.id; }
@@ -43,6 +45,7 @@ class HeldTransfer {
   /// Null until the roster is known, and if it lacks this receiver.
   const TransferContext* get_context() const { return session_ ? &session_->get_context() : nullptr; }
   bool is_absent_from_roster() const { return is_absent_from_roster_; }
+  bool is_attached(TimePoint now) const { return session_ && session_->is_attached(now); }
   bool is_idle(TimePoint now) const { return poll_limiter_.is_idle(now); }
   TransferSnapshot get_snapshot(TimePoint now) const;
 
@@ -66,6 +69,7 @@ class HeldTransfer {
   std::unique_ptr<RosterFetcher> roster_fetcher_;
   std::optional<MemberSession> session_;
   bool is_absent_from_roster_ = false;
+  bool is_publication_blocked_;
   TimePoint start_time_;
   TimePoint reopen_time_ = kInfiniteFuture;  ///< When to retry after a storage error.
   ReplicaRecovery recovery_;

@@ -275,7 +275,7 @@ std::optional<HeadState> MemberSession::get_head_state(const Probe& probe, TimeP
   return HeadState{.available = {begin, std::min(end, std::max(available.get_upper_bound(), begin))},
                    .leading_end = fetcher_.find_leading_end(status.live_range && !is_live ? BindingRole::kBackfill
                                                                                           : BindingRole::kLive),
-                   .is_attached = report_uplink_ && report_uplink_->is_attached(now),
+                   .is_attached = is_attached(now),
                    .is_slow = fetcher_.is_slow_head() || (is_ejected() && fetcher_.needs_data())};
 }
 

@@ -120,6 +120,24 @@ void TransferSlot::poll(size_t name_count, PollTimer& timer) {
     vote_ = follower_.get_vote();
   }
   for (HeldTransfer& transfer : transfers_) transfer.poll(name_count, timer);
+  if (follower_.get_state().kind == TransferKind::kDataset) block_unconfirmed_publications(timer);
+}
+
+// Without a sender, a version may come from a host that has missed its retirement or revocation.
+void TransferSlot::block_unconfirmed_publications(PollTimer& timer) {
+  bool is_refreshing = false;
+  for (HeldTransfer& transfer : transfers_) {
+    bool is_confirmed = transfer.is_attached(timer.now) || is_stored(transfer.get_id());
+    if (!is_confirmed && transfer.get_replica().get_status().is_publishable) {
+      is_refreshing = true;
+      const Signed<Decision>* retirement = follower_.get_state().find_retirement();
+      const bool may_be_retired = retirement && !follower_.has_roster(retirement->value.roster) &&
+                                  retirement->value.generation > transfer.get_announcement().value.generation;
+      is_confirmed = follower_.poll_refresh(transfer.get_context(), timer) && !may_be_retired;
+    }
+    transfer.set_publication_blocked(!is_confirmed, timer);
+  }
+  if (!is_refreshing) follower_.stop_refresh();
 }
 
 void TransferSlot::stop_untrusted_transfers(TimePoint now) {
@@ -195,7 +213,9 @@ void TransferSlot::reconcile_dataset(bool has_sender, TimePoint now) {
   select_standbys(targets, has_sender && main_, now);
 
   for (const Signed<Announcement>& target : targets) {
-    goal.targets.push_back({target.value.transfer, get_comparable_generation(target.value)});
+    const std::optional<Signed<LabelBinding>>& binding = target.value.binding;
+    goal.targets.push_back(
+        {target.value.transfer, get_comparable_generation(target.value), binding ? binding->value.checksum : Digest{}});
   }
   if (main_ && latest_->value.phase != TransferPhase::kCancelled)
     goal.generations[main_->get_id()] = latest_->value.generation;
@@ -253,7 +273,8 @@ void TransferSlot::select_standbys(const Announcements& targets, bool has_sender
     if (!target.value.is_fleet_wide() && &*std::ranges::find_if(targets, has_same_id) != &target) continue;
     const bool is_behind =
         stored && (!stored->current || stored->current->generation < get_comparable_generation(target.value));
-    const bool is_current = stored && stored->current && stored->current->transfer.id == id;
+    const bool is_current =
+        stored && stored->current && stored->current->transfer.version == target.value.transfer.version;
     // The fleet's version comes last. It is fetched beside a canary, of which no copy may be left.
     if ((is_behind && (&target == &targets.front() || &target == &targets.back())) || (is_current && is_main_useless) ||
         id == requested_id_ || find_transfer(id) != nullptr) {

@@ -47,6 +47,7 @@ class TransferSlot {
   void adopt_announcement(const Signed<Announcement>& announcement, TimePoint now);
   void stop_transfers(const auto& predicate, TimePoint now);
   void reconcile_dataset(bool has_sender, TimePoint now);
+  void block_unconfirmed_publications(PollTimer& timer);
   /// The record's announcements that include this member, the newest first.
   Announcements list_targets() const;
   uint64_t find_retirement_generation() const;

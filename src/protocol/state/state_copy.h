@@ -36,15 +36,22 @@ class StateCopy {
     }
     return nullptr;
   }
-  void send_offer(const Address& address, bool is_reply = false) const {
-    if (state_.empty() || address == Address{}) return;
-    environment_.transport.send_message({.address = address, .channel = {.dscp = dscp}},
-                                        {StateOffer{state_.kind, state_.name, get_reference(), is_reply, dscp}});
+  void send_offer(const Address& address) const {
+    if (!state_.empty()) send_digest(address, /*is_reply=*/false, /*needs_reply=*/false);
   }
+  void send_reply(const Address& address) const { send_digest(address, /*is_reply=*/true, /*needs_reply=*/false); }
+  void request_offer(const Address& address) const { send_digest(address, /*is_reply=*/false, /*needs_reply=*/true); }
 
   uint8_t dscp = 0;  ///< For the messages about this record: that of the latest run.
 
  private:
+  void send_digest(const Address& address, bool is_reply, bool needs_reply) const {
+    if (address == Address{}) return;
+    environment_.transport.send_message(
+        {.address = address, .channel = {.dscp = dscp}},
+        {StateOffer{state_.kind, state_.name, get_reference(), is_reply, dscp, needs_reply}});
+  }
+
   Environment& environment_;
   DesiredState state_;
   /// The previous one stays, for the fetches that are in progress.

@@ -17,6 +17,17 @@ DesiredState extract_decisions(DesiredState& state, const auto& predicate) {
   return extracted;
 }
 
+// The neighbours are at doubling distances in a roster, so some stay reachable when a host, rack or site is down.
+std::set<Address> list_neighbours(const Roster& roster, MemberIndex self) {
+  const std::vector<Member>& members = roster.members;
+  std::set<Address> addresses;
+  for (size_t distance = 1; distance < members.size(); distance *= 2) {
+    addresses.insert(members[(self + distance) % members.size()].address);
+    addresses.insert(members[(self + members.size() - distance) % members.size()].address);
+  }
+  return addresses;
+}
+
 }  // namespace
 
 StateFollower::StateFollower(const Inputs& inputs, DesiredState stored)
@@ -51,13 +62,27 @@ void StateFollower::remove_untrusted_entries() {
 
 void StateFollower::handle_offer(const StateOffer& offer, const Address& source_address, TimePoint now) {
   if (get_state().empty()) copy_.dscp = offer.dscp;
-  if (std::ranges::any_of(rosters_, [](const auto& entry) { return !entry.second.load->topology; })) {
-    roster_supplier_ = source_address;
+  if (offer.state.size > 0 && !has_all_rosters()) roster_supplier_ = source_address;
+  if (refresh_) refresh_->record_offer(source_address, offer.state);
+  if (!is_merged(offer.state)) fetcher_.start_fetch(offer.state, source_address, copy_.dscp, now);
+  const bool has_other_record = !get_state().empty() && offer.state != copy_.get_reference();
+  if (offer.needs_reply || (has_other_record && !offer.is_reply)) copy_.send_reply(source_address);
+}
+
+bool StateFollower::poll_refresh(const TransferContext* transfer, PollTimer& timer) {
+  if (!refresh_) {
+    refresh_.emplace(timer.now);
+    if (transfer) {
+      for (const Address& address : list_neighbours(transfer->topology->roster, transfer->self))
+        refresh_->add_neighbour(address);
+    }
   }
-  if (offer.state == copy_.get_reference()) return;
-  if (std::ranges::count(merged_references_, offer.state) == 0)
-    fetcher_.start_fetch(offer.state, source_address, copy_.dscp, now);
-  if (!offer.is_reply) copy_.send_offer(source_address, /*is_reply=*/true);
+  for (const Address& address : neighbours_) refresh_->add_neighbour(address);
+  // An entry takes effect only with its roster, which the neighbours' further offers supply.
+  const auto is_usable = [this](const ObjectReference& reference) { return is_merged(reference) && has_all_rosters(); };
+  const auto request_offer = [this](const Address& address) { copy_.request_offer(address); };
+  const bool has_ended = refresh_->has_timed_out(timer) || refresh_->poll(timer, is_usable, request_offer);
+  return has_ended && !is_loading_ && !has_changed_ && !needs_save_ && !is_saving_;
 }
 
 const Bytes* StateFollower::find_object(const Digest& digest) const {
@@ -132,6 +157,15 @@ bool StateFollower::has_roster(const ObjectReference& roster) const {
   return rosters_.contains(roster) && rosters_.at(roster).load->topology;
 }
 
+bool StateFollower::has_all_rosters() const {
+  return std::ranges::all_of(rosters_, [](const auto& entry) { return entry.second.load->topology != nullptr; });
+}
+
+bool StateFollower::is_merged(const ObjectReference& reference) const {
+  return reference.size == 0 || reference == copy_.get_reference() ||
+         std::ranges::count(merged_references_, reference) > 0;
+}
+
 Vote StateFollower::get_vote() const {
   return {.state = copy_.get_reference(), .is_durable = durable_reference_ == copy_.get_reference()};
 }
@@ -183,7 +217,6 @@ void StateFollower::accept_object(const FetchedObject& object) {
   urgent_offer_count_ = kMaxMemberCount;
 }
 
-// The neighbours are at doubling distances in each roster, so some stay reachable when a host, rack or site is down.
 void StateFollower::finish_loading() {
   if (std::ranges::any_of(rosters_, [](const auto& entry) { return entry.second.load->is_pending; })) return;
   const ObjectReference previous = copy_.get_reference();
@@ -200,13 +233,9 @@ void StateFollower::finish_loading() {
   std::set<Address> addresses;
   for (auto& [reference, roster] : rosters_) {
     if (!roster.load->topology) continue;
-    const std::vector<Member>& members = roster.load->topology->roster.members;
     roster.self = inputs_.name.find_member(roster.load->topology->roster);
     if (!roster.self || std::ranges::count(fleets, reference) == 0) continue;
-    for (size_t distance = 1; distance < members.size(); distance *= 2) {
-      addresses.insert(members[(*roster.self + distance) % members.size()].address);
-      addresses.insert(members[(*roster.self + members.size() - distance) % members.size()].address);
-    }
+    addresses.merge(list_neighbours(roster.load->topology->roster, *roster.self));
   }
   neighbours_.assign(addresses.begin(), addresses.end());
 }

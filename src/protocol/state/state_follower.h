@@ -4,8 +4,10 @@
 
 #include "protocol/receiver/receiver_name.h"
 #include "protocol/state/digest_fetcher.h"
+#include "protocol/state/record_refresh.h"
 #include "protocol/state/state_copy.h"
 #include "protocol/state/state_store.h"
+#include "protocol/transfer_context.h"
 
 namespace treecast {
 
@@ -36,8 +38,13 @@ class StateFollower {
   bool poll(Duration offer_interval, PollTimer& timer);
   /// Completes `goal` with the record's labels and generations, applies it and stores the record.
   void save_state(VersionGoal goal);
+  /// Starts or continues a RecordRefresh, which includes the neighbours in the roster of `transfer` unless that is
+  /// null. Returns true once it has ended, and its result is applied.
+  bool poll_refresh(const TransferContext* transfer, PollTimer& timer);
+  void stop_refresh() { refresh_.reset(); }
 
   const DesiredState& get_state() const { return copy_.get_state(); }
+  bool has_roster(const ObjectReference& roster) const;
   /// Returns nullopt while the roster is unknown, and if it lacks this member.
   std::optional<MemberIndex> find_own_index(const ObjectReference& roster) const;
   /// Unset until the first save_state() has finished.
@@ -55,7 +62,8 @@ class StateFollower {
     std::optional<MemberIndex> self;
   };
 
-  bool has_roster(const ObjectReference& roster) const;
+  bool has_all_rosters() const;
+  bool is_merged(const ObjectReference& reference) const;
   void record_change(const ObjectReference& previous);
   void record_merged(const ObjectReference& reference);
   void accept_object(const FetchedObject& object);
@@ -75,6 +83,7 @@ class StateFollower {
   size_t next_neighbour_index_ = inputs_.environment.generate_random();
   size_t urgent_offer_count_ = 3;  ///< A member that starts asks several neighbours, because some may be down.
   TimePoint offer_time_ = kInfinitePast;
+  std::optional<RecordRefresh> refresh_;
 
   bool has_changed_ = true;
   bool needs_save_ = true;

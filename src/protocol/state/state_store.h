@@ -13,6 +13,7 @@ struct VersionGoal {
   struct Target {
     TransferIdentity transfer;
     uint64_t generation = 0;
+    Digest checksum{};  ///< Unless it is zero, any transfer's copy with this checksum and label is the version.
 
     bool operator==(const Target&) const = default;
   };
@@ -32,9 +33,9 @@ struct VersionGoal {
 /// The stored versions after a VersionGoal was applied.
 struct StoredVersions {
   std::optional<VersionGoal::Target> current;
-  std::vector<TransferId> transfer_ids;
-  bool has_held_version = false;     ///< A job holds a retired version, so the goal must be applied again later.
-  std::optional<std::string> error;  ///< Set if the goal is not applied, or the record is not durable.
+  std::vector<TransferId> transfer_ids;  ///< Includes the targets whose version another transfer has published again.
+  bool has_held_version = false;         ///< A job holds a retired version, so the goal must be applied again later.
+  std::optional<std::string> error;      ///< Set if the goal is not applied, or the record is not durable.
 };
 
 struct LocalLabel {

@@ -55,6 +55,7 @@ StoredLog DatasetSink::open() {
   log.stored.erase(log.trimmed);
   if (file_system_.get_status(get_sync_failure_mark_path())) write_state_.possibly_unsynced = log.stored;
   const std::optional<VersionRecord> record = publisher_.load_version_record();
+  is_read_only_ = is_installed_ && !kept_version_count_ && record && record->transfer.id != transfer_.id;
   if (record && !log.stored.contains({transfer_.log_begin, record->log_size})) mark_damaged();
   return log;
 }
@@ -275,6 +276,11 @@ void DatasetSink::mark_directories_dirty() {
 }
 
 void DatasetSink::mark_damaged() {
+  if (is_read_only_) {
+    // The damage may be in this log alone. With a staging directory, the next open() starts a separate copy.
+    file_system_.create_directory(publisher_.get_staging_directory());
+    throw StoredDataChangedError(frame_file_path_);
+  }
   if (is_installed_ && !write_state_.repaired_mark_size) write_state_.repaired_mark_size = publisher_.mark_damaged();
 }
 
@@ -337,7 +343,7 @@ void DatasetSink::publish() {
     file_system_.sync_paths(std::array{get_content_directory()});
     write_state_.repaired_mark_size = publisher_.get_damage_mark_size();
   }
-  publisher_.activate_version(write_state_.record, write_state_.repaired_mark_size);
+  if (!is_read_only_) publisher_.activate_version(write_state_.record, write_state_.repaired_mark_size);
   if (kept_version_count_) {
     cleaner_.retire_versions(*kept_version_count_, is_partial_);
     cleaner_.retire_logs(0, is_partial_);
@@ -354,7 +360,7 @@ void DatasetSink::publish() {
 bool DatasetSink::has_changed_files() {
   const auto label = kept_version_count_ ? std::nullopt : std::optional(transfer_.version);
   const auto version = Catalog(file_system_, data_directory_).find_usable_version(transfer_.name, label);
-  return !version || version->record.transfer != transfer_ ||
+  return !version || (kept_version_count_ ? version->record.transfer != transfer_ : !publisher_.is_installed()) ||
          TreeSnapshot::find_changed_path(file_system_, data_directory_, *version) ||
          !VersionChecker(file_system_, data_directory_, *version).check_structure().empty();
 }

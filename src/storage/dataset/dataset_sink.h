@@ -123,6 +123,7 @@ class DatasetSink final : public FrameSink {
   Bytes encoded_manifest_;
   std::shared_ptr<const Manifest> manifest_;  ///< Null before it is committed and after publish().
   bool is_installed_ = false;
+  bool is_read_only_ = false;  ///< A standby that serves the files of another transfer of its version.
   std::vector<BaseVersion> bases_;
 
   std::mutex state_mutex_;  ///< Guards the members below.

@@ -6,6 +6,14 @@
 #include "storage/fs/file_operations.h"
 
 namespace treecast {
+namespace {
+
+bool is_copy_of(const VersionRecord& record, const VersionGoal::Target& target) {
+  return record.transfer.id == target.transfer.id ||
+         (record.transfer.version == target.transfer.version && record.checksum == target.checksum);
+}
+
+}  // namespace
 
 GoalApplier::GoalApplier(FileSystem& file_system, const Path& data_directory, const std::string& name, VersionGoal goal)
     : file_system_(file_system), data_directory_(data_directory), name_(name), goal_(std::move(goal)) {}
@@ -43,7 +51,7 @@ void GoalApplier::switch_current_version() const {
   const std::optional<PublishedVersion> current = catalog_.find_version(name_, std::nullopt);
   for (const VersionGoal::Target& target : goal_.targets) {
     const auto version = catalog_.find_usable_version(name_, target.transfer.version);
-    if (!version || version->record.transfer.id != target.transfer.id) continue;
+    if (!version || !is_copy_of(version->record, target)) continue;
     const bool is_restored = version->is_current && version->record.sequence_number == 0;
     if (current && !is_restored && get_generation(current->record) >= target.generation) return;
     // The record of the current version is damaged, and its transfer is going to restore it.
@@ -72,6 +80,12 @@ StoredVersions GoalApplier::list_stored_versions() const {
   StoredVersions versions;
   for (const PublishedVersion& version : catalog_.list_versions(name_)) {
     versions.transfer_ids.push_back(version.record.transfer.id);
+    for (const VersionGoal::Target& target : goal_.targets) {
+      if (target.transfer.id != version.record.transfer.id && is_copy_of(version.record, target) &&
+          was_log_installed(file_system_, layout_.get_log_directory(target.transfer.id))) {
+        versions.transfer_ids.push_back(target.transfer.id);
+      }
+    }
     if (version.is_current) versions.current = {version.record.transfer, get_generation(version.record)};
   }
   return versions;
@@ -88,7 +102,11 @@ void GoalApplier::store_generations() const {
 
 uint64_t GoalApplier::get_generation(const VersionRecord& record) const {
   const auto announced = goal_.generations.find(record.transfer.id);
-  return std::max(record.generation, announced == goal_.generations.end() ? 0 : announced->second);
+  uint64_t generation = std::max(record.generation, announced == goal_.generations.end() ? 0 : announced->second);
+  for (const VersionGoal::Target& target : goal_.targets) {
+    if (is_copy_of(record, target)) generation = std::max(generation, target.generation);
+  }
+  return generation;
 }
 
 }  // namespace treecast

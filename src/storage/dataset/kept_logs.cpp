@@ -5,6 +5,7 @@
 #include "storage/dataset/catalog.h"
 #include "storage/dataset/dataset_layout.h"
 #include "storage/dataset/frame_file.h"
+#include "storage/dataset/version_publisher.h"
 #include "storage/fs/file_operations.h"
 #include "storage/log/manifest.h"
 #include "storage/source/source_history.h"
@@ -72,7 +73,9 @@ KeptLogs find_kept_logs(FileSystem& file_system, const Path& data_directory, con
   for (const std::string& name : file_system.list_directory(layout.get_logs_directory())) {
     KeptLog log;
     std::from_chars(name.data(), name.data() + name.size(), log.identity.id, 16);
-    if (std::ranges::count(published_ids, log.identity.id) > 0) continue;
+    if (std::ranges::count(published_ids, log.identity.id) > 0 ||
+        was_log_installed(file_system, layout.get_logs_directory() / name))
+      continue;
     log.frame_file_size = get_frame_file_size(file_system, layout.get_log_directory(log.identity.id));
     if (log.frame_file_size > logs.unfinished.value_or(KeptLog{}).frame_file_size) logs.unfinished = log;
   }

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "storage/dataset/state_file.h"
+#include "storage/dataset/version_publisher.h"
 #include "storage/fs/file_operations.h"
 
 namespace treecast {
@@ -25,7 +26,8 @@ bool try_action(const auto& action) {
 bool may_lack_verdict(const DesiredState& state, const VersionRecord& version) {
   return version.get_latest_generation() > 0 && std::ranges::none_of(state.announcements, [&](const auto& entry) {
            return entry.value.generation >= version.get_latest_generation() &&
-                  (entry.value.scope != TransferScope::kPartial || entry.value.transfer.id == version.transfer.id);
+                  (entry.value.scope != TransferScope::kPartial ||
+                   entry.value.transfer.version == version.transfer.version);
          });
 }
 
@@ -92,9 +94,14 @@ void VersionCleaner::retire_version(const std::string& label) {
 void VersionCleaner::retire_logs(size_t kept_count, bool is_partial) {
   try_action([&] {
     std::vector<Path> logs = list_abandoned_logs();
-    const DesiredState state = is_partial ? load_state() : DesiredState();
-    if (const Announcement* fleet = state.find_fleet_announcement())
-      std::erase(logs, layout_.get_log_directory(fleet->transfer.id));
+    const DesiredState state = logs.empty() ? DesiredState() : load_state();
+    for (const Signed<Announcement>& entry : state.announcements) {
+      const TransferIdentity& transfer = entry.value.transfer;
+      const Path log = layout_.get_log_directory(transfer.id);
+      const bool is_served =
+          was_log_installed(file_system_, log) && catalog_.find_version(transfer.name, transfer.version);
+      if (is_served || (is_partial && entry.value.is_fleet_wide())) std::erase(logs, log);
+    }
     // Otherwise a power loss could bring a retired version back without its log.
     if (logs.size() > kept_count) file_system_.sync_directory(layout_.get_versions_directory());
     for (size_t index = kept_count; index < logs.size(); ++index) {

@@ -22,6 +22,7 @@ class VersionCleaner {
   void retire_version(const std::string& label);
   /// Retires the logs that belong to no version, except the `kept_count` abandoned transfers with the most frames.
   /// A canary (`is_partial`) also keeps the log of the fleet-wide version, which a standby may be fetching.
+  /// A transfer that the record names keeps its log after another has published the version again.
   void retire_logs(size_t kept_count, bool is_partial = false);
   /// The newest versions and the abandoned transfers, without the current transfer. Throws Error.
   std::vector<BaseVersion> list_bases() const;

@@ -1,8 +1,15 @@
 #include "storage/dataset/version_publisher.h"
 
+#include "storage/dataset/frame_file.h"
 #include "storage/fs/file_operations.h"
+#include "storage/log/trailer.h"
 
 namespace treecast {
+
+bool was_log_installed(FileSystem& file_system, const Path& log_directory) {
+  return file_system.get_status(DatasetLayout::get_frame_file_path(log_directory)) &&
+         !file_system.get_status(DatasetLayout::get_staging_directory(log_directory));
+}
 
 VersionPublisher::VersionPublisher(FileSystem& file_system, const Path& data_directory,
                                    const TransferIdentity& transfer, bool is_standby)
@@ -15,10 +22,15 @@ VersionPublisher::VersionPublisher(FileSystem& file_system, const Path& data_dir
 
 bool VersionPublisher::is_installed() const {
   if (!file_system_.get_status(get_version_directory())) return false;
-  if (const std::optional<VersionRecord> record = load_version_record()) return record->transfer.id == transfer_.id;
-  // The record is damaged. A log has frames but no staging directory only after its installation.
-  return file_system_.get_status(DatasetLayout::get_frame_file_path(log_directory_)) &&
-         !file_system_.get_status(get_staging_directory());
+  const std::optional<VersionRecord> record = load_version_record();
+  if (record && record->transfer.id == transfer_.id) return true;
+  if (!was_log_installed(file_system_, log_directory_)) return false;
+  if (!record) return true;  // The record is damaged.
+  if (get_damage_mark_size()) return false;
+  Digest checksum{};
+  scan_frame_file(*file_system_.open_file(DatasetLayout::get_frame_file_path(log_directory_), OpenMode::kRead),
+                  [&](const FrameHeader& header, ByteView) { checksum = extend_checksum(checksum, header); });
+  return checksum == record->checksum;
 }
 
 bool VersionPublisher::is_current() const {

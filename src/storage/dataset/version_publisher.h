@@ -5,6 +5,9 @@
 
 namespace treecast {
 
+/// A log has frames but no staging directory only after its installation.
+bool was_log_installed(FileSystem& file_system, const Path& log_directory);
+
 /// The steps that turn one transfer's staging directory into the current version. After a crash between any two
 /// file operations, the job gate is either closed or open on the complete version, and the steps can be repeated.
 /// Functions throw Error.
@@ -16,7 +19,8 @@ class VersionPublisher {
 
   Path get_version_directory() const { return layout_.get_version_directory(transfer_.version); }
   Path get_staging_directory() const { return DatasetLayout::get_staging_directory(log_directory_); }
-  /// True if the version directory, rather than the staging directory, holds this transfer's content.
+  /// True if the version directory, rather than the staging directory, holds this transfer's content. Another
+  /// transfer may have published the same content since.
   bool is_installed() const;
   /// True if `current` names this transfer's version, even a damaged one.
   bool is_current() const;

@@ -58,7 +58,7 @@ DiskReplica::DiskReplica(PipelineContext context, const Signed<Announcement>& an
 }
 
 TimePoint DiskReplica::poll(TimePoint now) {
-  if (pipeline_ && (context_.status.published_digest || withheld_digest_)) {
+  if (pipeline_ && (context_.status.published_digest || context_.status.withheld_digest)) {
     pipeline_.reset();
     change_restart_count_ = 0;
     collect_garbage();
@@ -71,7 +71,9 @@ TimePoint DiskReplica::poll(TimePoint now) {
   }
   if (now >= memory_check_time_) free_idle_memory(now);
   may_hold_memory_ = may_hold_memory_ || pipeline_ || is_read_cache_used_;
-  return std::min({pipeline_ ? pipeline_->poll(now, release_offset_, may_publish()) : kInfiniteFuture,
+  context_.status.is_publishable = pipeline_ && pipeline_->get_checksum() && may_publish();
+  const bool publishes = context_.status.is_publishable && !is_publication_blocked_;
+  return std::min({pipeline_ ? pipeline_->poll(now, release_offset_, publishes) : kInfiniteFuture,
                    may_hold_memory_ ? memory_check_time_ : kInfiniteFuture, read_retry_time_});
 }
 
@@ -121,9 +123,10 @@ void DiskReplica::start_file_check() {
       context_.executors.background, [sink = context_.sink] { return sink->has_changed_files(); },
       [this](bool has_changed_files) {
         --pending_file_check_count_;
-        if (has_changed_files && (context_.status.published_digest || withheld_digest_)) restart_verification();
-        if (withheld_digest_ && pending_file_check_count_ == 0) {
-          context_.status.published_digest = std::exchange(withheld_digest_, std::nullopt);
+        if (has_changed_files && (context_.status.published_digest || context_.status.withheld_digest))
+          restart_verification();
+        if (context_.status.withheld_digest && pending_file_check_count_ == 0) {
+          context_.status.published_digest = std::exchange(context_.status.withheld_digest, std::nullopt);
         }
       });
 }
@@ -172,8 +175,9 @@ void DiskReplica::save_announcement(const Signed<Announcement>& announcement) {
   // A new run of the sender reports what the disk holds now, so the publication is claimed only after a check.
   if (context_.transfer.kind == TransferKind::kDataset &&
       announcement.value.generation != announcement_.value.generation) {
-    if (context_.status.published_digest) withheld_digest_ = std::exchange(context_.status.published_digest, {});
-    if (withheld_digest_) start_file_check();
+    if (context_.status.published_digest)
+      context_.status.withheld_digest = std::exchange(context_.status.published_digest, {});
+    if (context_.status.withheld_digest) start_file_check();
   }
   const bool adds_only_proposal =
       announcement.value.generation == announcement_.value.generation && announcement.value.needs_label_votes();
@@ -253,7 +257,7 @@ void DiskReplica::restart_verification() {
   context_.status.durable_content_size = 0;
   context_.status.durable_run_id = 0;
   context_.status.published_digest.reset();
-  withheld_digest_.reset();
+  context_.status.withheld_digest.reset();
   if (!context_.status.failure) open_sink();
 }
 

@@ -47,6 +47,7 @@ class DiskReplica final : public Replica {
   std::optional<uint64_t> skip_to_frame(Offset offset, ByteView header) override;
   void set_live_cursor(std::optional<Offset> frame_begin) override;
   void save_announcement(const Signed<Announcement>& announcement) override;
+  void set_publication_blocked(bool is_blocked) override { is_publication_blocked_ = is_blocked; }
   void save_notice(const Signed<Notice>& notice) override;
 
  private:
@@ -70,10 +71,10 @@ class DiskReplica final : public Replica {
   Verifier announcement_verifier_;
   ReadCache read_cache_;
   std::unique_ptr<ReplicaPipeline> pipeline_;  ///< Null unless receiving.
-  std::optional<Digest> withheld_digest_;  ///< The published digest, while the files are checked for a new generation.
   size_t pending_file_check_count_ = 0;
   size_t change_restart_count_ = 0;  ///< Restarts for StoredDataChangedError since the last publication.
   Offset release_offset_ = 0;
+  bool is_publication_blocked_ = false;
   bool is_damage_check_deferred_ = false;
   bool is_read_cache_used_ = false;  ///< Since the last free_idle_memory().
   bool may_hold_memory_ = false;

@@ -350,6 +350,92 @@ TEST_F(Operator, SenderReportsItsWaitIfEveryMemberAbstains) {
   EXPECT_NE(fleet.get_result(0).failure.find("0 of 3 members agree"), std::string::npos);
 }
 
+TEST_F(Operator, WipedMemberDoesNotPublishARetiredVersionFromAnUninformedHolder) {
+  deliver_command(create_send(1));
+  fleet.set_running_nodes(0b001);
+  deliver_command({.kind = CommandKind::kRetire, .roster = kAllNodes});
+  fleet.wipe_member(2);
+  // Member 1 never learns of the retirement, and member 0 is unreachable for 2.5 s after the first data packet.
+  TimePoint reconnection_time = kInfiniteFuture;
+  fleet.get_world().add_send_filter([&](const Transmission& transmission) {
+    const TimePoint now = fleet.get_world().get_time();
+    const auto* message = std::get_if<Message>(&transmission.content);
+    if (!message) reconnection_time = std::min(reconnection_time, now + 2500ms);
+    if (message && transmission.source == 1 && std::holds_alternative<ObjectQuery>(message->body)) return false;
+    return transmission.source != 0 || now >= reconnection_time;
+  });
+  fleet.set_running_nodes(kAllNodes);
+
+  for (int step = 0; step < 200; ++step) {
+    fleet.run_for(50ms);
+    ASSERT_TRUE(fleet.get_view(2).open_gates.empty());
+  }
+
+  EXPECT_LT(reconnection_time, fleet.get_world().get_time());
+}
+
+TEST_F(Operator, RetirementWithAnUnknownRosterBlocksAPublication) {
+  deliver_command(create_send(1));
+  fleet.set_running_nodes(0b001);
+  deliver_command({.kind = CommandKind::kRetire, .roster = 0b101});
+  fleet.wipe_member(2);
+  drop_messages([digest = compute_roster_digest({{1, 2}})](const Message& message, const Transmission& transmission) {
+    const auto* query = std::get_if<ObjectQuery>(&message.body);
+    return query && (transmission.source == 1 || query->object.digest == digest);
+  });
+  fleet.set_running_nodes(0b110);
+  fleet.run_for(500ms);
+  fleet.set_running_nodes(kAllNodes);
+
+  fleet.run_for(10s);
+
+  EXPECT_TRUE(fleet.get_view(2).open_gates.empty());
+}
+
+TEST_F(Operator, HoldersServeTheFleetTransferAfterACanaryHasRepeatedItsLabel) {
+  deliver_command({CommandKind::kSend, "v1", false, 1, kAllNodes});
+  fleet.set_running_nodes(0b011);
+  fleet.wipe_member(2);
+  deliver_command({CommandKind::kSend, "v1", false, 1, kAllNodes, 0b011}, 1);
+
+  fleet.run_until_settled();
+
+  EXPECT_EQ(fleet.get_view(2).current_label, "v1");
+}
+
+TEST_F(Operator, DamagedLogOfAnEarlierTransferDoesNotCloseTheGate) {
+  deliver_command({CommandKind::kSend, "v1", false, 1, kAllNodes});
+  FileSystem& disk = fleet.get_world().get_receiver(0).file_system;
+  const TransferId fleet_id = Catalog(disk, kDataDirectory).find_version(kDatasetName, "v1")->record.transfer.id;
+  deliver_command({CommandKind::kSend, "v1", false, 1, kAllNodes, 0b001}, 1);
+  const Path path =
+      DatasetLayout::get_frame_file_path(DatasetLayout(kDataDirectory, kDatasetName).get_log_directory(fleet_id));
+  Bytes frames = read_file(disk, path).value();
+  frames.back() ^= 1;
+  replace_file(disk, path, frames);
+  fleet.set_running_nodes(0b101);
+  fleet.wipe_member(2);
+
+  fleet.run_for(10s);
+  EXPECT_EQ(fleet.get_view(0).current_label, "v1");
+  fleet.run_until_settled();
+  EXPECT_EQ(fleet.get_view(2).current_label, "v1");
+}
+
+TEST_F(Operator, AbsentMemberSwitchesToItsCopyFromAnEarlierTransfer) {
+  deliver_command({CommandKind::kSend, "v1", false, 1, kAllNodes});
+  deliver_command(create_send(2));
+  fleet.set_running_nodes(0b011);
+  deliver_command({CommandKind::kSend, "v1", false, 1, kAllNodes, 0b101}, 1);
+  fleet.run_for(3s);
+  fleet.wipe_member(0);
+  fleet.set_running_nodes(0b110);
+
+  fleet.run_for(5s);
+
+  EXPECT_EQ(fleet.get_view(2).current_label, "v1");
+}
+
 class SingleHolder : public Operator, public testing::WithParamInterface<std::tuple<size_t, bool>> {};
 
 TEST_P(SingleHolder, SuppliesARollback) {
