@@ -30,16 +30,19 @@ It is off without a group, where it gained nothing. Seed 7084, a relay with 7% l
 ## Packet size
 
 A member reported 1,500 bytes while a new binding's probes were under way, so each parent change shrank the packets of the whole group. At a forced
-700 Mbit/s, members received 400,000 packets instead of 25,000. Only finished probes now lower the size. No test covers this yet.
+700 Mbit/s, members received 400,000 packets instead of 25,000. Only finished probes now lower the size.
+
+## Findings of an independent review
+
+| Finding | Change |
+| --- | --- |
+| The 70% were of the present rate, so hosts at 75%, 55% and 40% of the link lowered it one after another | Backlogged members report their sustained rate. The sender compares it with its average over the times without this limit. In the first second that average is as low as 60% of the rate |
+| The average was taken before `--min-rate` and `--max-rate` applied, so a capped push reacted seconds late | The limit acts within them |
+| `status` named the member with the lowest reported rate | It names the slowest backlogged member that counts |
+| Once one binding's size was finally small, unfinished probes of the others counted again | They never count |
+| One rule should replace this limit and the 10% concession to a minority | Not adopted. Without the concession, 130 simulated seeds improve from 1.124 to 1.117 of the bound, but `remote-restarts` takes 28.7 to 30.0 s instead of 26.6: behind a link 2% below the rate, a backlog appears too late |
 
 ## Open
-
-An independent review found these:
-
-- The 70% are of the present rate, so hosts at 75%, 55% and 40% of the link can lower it one after another.
-- The average is taken before `--min-rate` and `--max-rate` apply, so a capped push reacts seconds late.
-- `status` names the member with the lowest reported rate, which may not be a backlogged one.
-- Once one binding's size is finally small, unfinished probes of the others count again.
 
 An overloaded host's confirmed offset stands still for up to 17 s, because back-fill yields to the group and advances by about 5 Mbit/s. Its parents are
 mostly on the same host, and yield too. Raising back-fill's least share of the sender's rate from 1% to 5% left stalls of 13 to 15 s, and the forced runs took 40 to 51 s

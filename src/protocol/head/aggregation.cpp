@@ -66,11 +66,11 @@ void defer_registrations(Summary& summary) {
 
 /// Sorts a histogram by `get_value`, and merges the buckets whose members' values are lowered the least by that.
 template <typename Bucket>
-void compact_histogram(std::vector<Bucket>& buckets, auto get_value) {
+void compact_histogram(std::vector<Bucket>& buckets, size_t max_count, auto get_value) {
   std::sort(buckets.begin(), buckets.end(),
             [&](const Bucket& left, const Bucket& right) { return get_value(left) < get_value(right); });
   merge_adjacent(
-      buckets, kMaxBucketCount,
+      buckets, max_count,
       [&](const Bucket& lower, const Bucket& upper) {
         return upper.member_count * (get_value(upper) / get_value(lower) - 1);
       },
@@ -79,8 +79,11 @@ void compact_histogram(std::vector<Bucket>& buckets, auto get_value) {
 
 void compact_statistics(SubtreeStatistics& statistics) {
   // Adding 1 prevents a division by zero.
-  compact_histogram(statistics.rates, [](const RateBucket& bucket) { return bucket.rate + Rate{1}; });
-  compact_histogram(statistics.spool_windows,
+  const auto get_rate = [](const RateBucket& bucket) { return bucket.rate + Rate{1}; };
+  compact_histogram(statistics.rates, kMaxBucketCount, get_rate);
+  // The statistics must fit into a packet of kMinPacketSize.
+  compact_histogram(statistics.backlogged_rates, kMaxBucketCount / 2, get_rate);
+  compact_histogram(statistics.spool_windows, kMaxBucketCount,
                     [](const SpoolWindowBucket& bucket) { return static_cast<double>(bucket.size) + 1; });
 }
 
@@ -153,7 +156,7 @@ void merge_summary(Summary& summary, const Summary& other) {
   append_all(statistics.rates, other.statistics->rates);
   append_all(statistics.spool_windows, other.statistics->spool_windows);
   statistics.min_packet_size = std::min(statistics.min_packet_size, other.statistics->min_packet_size);
-  statistics.backlogged_member_count += other.statistics->backlogged_member_count;
+  append_all(statistics.backlogged_rates, other.statistics->backlogged_rates);
   statistics.baseless_member_count += other.statistics->baseless_member_count;
   statistics.repair_bytes_sent += other.statistics->repair_bytes_sent;
   statistics.relay_bytes_sent += other.statistics->relay_bytes_sent;

@@ -109,7 +109,8 @@ void Fetcher::poll(bool is_background, bool is_dormant, PollTimer& timer) {
   }
   set_uplinks_open(backfill_uplinks_, BindingRole::kBackfill, !window_.get_backfill_window().empty());
   detect_discards();
-  is_group_oversized_ = (is_group_oversized_ || group_.is_data_blocked()) && get_packet_size() < kStandardPacketSize;
+  is_group_oversized_ =
+      (is_group_oversized_ || group_.is_data_blocked()) && get_packet_size(false) < kStandardPacketSize;
   group_.set_joined(context_.is_active() && !is_lagging() && !context_.sender.is_group_suspended, timer.now);
   const ReplicaStatus& status = replica_.get_status();
   const uint64_t max_backlog_size =
@@ -146,29 +147,21 @@ RateEstimate Fetcher::get_estimate() const {
   return {backlog.rate, is_own_path ? std::max(network.cause, RateLimitCause::kQueueing) : backlog.cause};
 }
 
-uint32_t Fetcher::get_packet_size() const {
+uint32_t Fetcher::get_packet_size(bool is_final) const {
   uint32_t packet_size = context_.get_announcement().max_packet_size;
   for (const Uplink& uplink : live_uplinks_) {
     const ParentBinding& binding = uplink.get_binding();
-    if (binding.get_state() == ParentBinding::State::kBound)
+    if (binding.get_state() == ParentBinding::State::kBound && (binding.is_packet_size_final() || !is_final))
       packet_size = std::min(packet_size, binding.get_packet_size());
   }
   return packet_size;
 }
 
-bool Fetcher::has_small_path() const {
-  return std::any_of(live_uplinks_.begin(), live_uplinks_.end(), [&](const Uplink& uplink) {
-    const ParentBinding& binding = uplink.get_binding();
-    return binding.is_packet_size_final() && binding.get_packet_size() < context_.get_announcement().max_packet_size;
-  });
-}
-
 // Smaller packets cost all members, so a new binding's unfinished probes are no reason for them. For less than the
 // standard size, lost probes are none either: the group's packets must have failed to arrive.
 uint32_t Fetcher::get_group_packet_size() const {
-  if (is_group_oversized_) return get_packet_size();
-  const bool is_limited = has_small_path() && !is_lagging();
-  return std::max(is_limited ? get_packet_size() : context_.get_announcement().max_packet_size, kStandardPacketSize);
+  if (is_group_oversized_) return get_packet_size(false);
+  return std::max(is_lagging() ? kMaxPacketSize : get_packet_size(true), kStandardPacketSize);
 }
 
 bool Fetcher::is_data_expired() const {

@@ -41,17 +41,15 @@ class Fetcher {
   RateEstimate get_estimate() const;
   Rate get_goodput() const { return progress_.get_goodput(); }
   Rate get_spare_rate() const { return needs_data() ? progress_.get_spare_rate() : kUnlimitedRate; }
-  /// The packet size that all of the member's parents have confirmed.
-  uint32_t get_packet_size() const;
   /// True if the path from a parent does not carry the transfer's packet size.
-  bool has_small_path() const;
+  bool has_small_path() const { return get_packet_size(true) < context_.get_announcement().max_packet_size; }
   /// The packet size that the member asks of the group.
   uint32_t get_group_packet_size() const;
   bool is_data_expired() const;
   /// See ProgressMonitor.
   bool is_slow() const { return progress_.is_slow() && needs_data(); }
   bool is_slow_head() const { return progress_.is_slow_head() && needs_data(); }
-  bool is_backlogged() const { return progress_.is_backlogged(); }
+  std::optional<Rate> get_backlogged_rate() const { return progress_.get_backlogged_rate(); }
   bool is_lagging() const { return progress_.is_lagging() && needs_data(); }
   /// Bytes received in this generation.
   uint64_t get_fetched_byte_count() const { return fetched_byte_count_; }
@@ -61,6 +59,8 @@ class Fetcher {
   void set_uplinks_open(std::vector<Uplink>& uplinks, BindingRole role, bool is_open);
   /// Passes the reuse map to the replica, as far as data has arrived.
   void apply_skips();
+  /// The packet size that all parents have confirmed. `is_final` leaves out those whose probes are under way.
+  uint32_t get_packet_size(bool is_final) const;
   void detect_discards();
   void sample_progress(TimePoint now);
   void select_peers();

@@ -244,7 +244,8 @@ Summary MemberSession::build_own_summary(TimePoint now) const {
   if (!is_ejected() && status.spool_window) summary.statistics->spool_windows.push_back({*status.spool_window, 1});
   if (!is_ejected() && status.spool_state == SpoolState::kWritable) {
     summary.statistics->rates.push_back({estimate.rate, 1, context_.self, estimate.cause});
-    summary.statistics->backlogged_member_count = fetcher_.is_backlogged() ? 1 : 0;
+    if (const std::optional<Rate> rate = fetcher_.get_backlogged_rate())
+      summary.statistics->backlogged_rates.push_back({*rate, 1, context_.self, estimate.cause});
   }
   summary.statistics->min_packet_size = fetcher_.get_group_packet_size();
   const auto add_condition = [&](Condition condition, bool is_true) {

@@ -15,8 +15,6 @@ constexpr Duration kMaxLag = 3 * kTargetBacklog;
 /// A member that needs this long for what its parents and its own RAM hold is slow.
 constexpr Duration kSlowBacklog = 1s;
 constexpr Duration kGoodputPeriod = 300ms;
-/// A member that stores less than this share of the sender's rate over this time costs only its own time.
-constexpr double kMinSustainedShare = 0.7;
 constexpr Duration kSustainedPeriod = 3s;
 constexpr Duration kPeakMemory = 12s;
 /// A slow member that reaches this share of the sender's rate keeps its children, whose moves would overload others.
@@ -79,10 +77,13 @@ void ProgressMonitor::update_backlog_limit(const ProgressSample& sample, double 
   const uint64_t backlog_size =
       std::max(std::max(sample.obtainable_size, sample.transit_size / 2) + sample.unstored_size,
                Range{sample.window_size / 2, sample.distance}.size());
-  const double expected_rate = static_cast<double>(sample.sender_rate.get_byte_count(1s)) * kMinSustainedShare;
-  sustained_margin_ = update_average(sustained_margin_, progress_size / to_seconds(sample.interval) - expected_rate,
+  // An average of the progress alone would trail a sender that speeds up.
+  const auto sender_rate = static_cast<double>(sample.sender_rate.get_byte_count(1s));
+  sustained_margin_ = update_average(sustained_margin_, progress_size / to_seconds(sample.interval) - sender_rate,
                                      sample.interval, kSustainedPeriod);
-  is_backlogged_ = has_group_ && backlog_size > sample.window_size / 5 && sustained_margin_ > 0 && !is_lagging_;
+  backlogged_rate_.reset();
+  if (has_group_ && backlog_size > sample.window_size / 5 && !is_lagging_)
+    backlogged_rate_ = Rate::from_bytes(static_cast<uint64_t>(std::max(sender_rate + sustained_margin_, 0.0)), 1s);
   if (backlog_size <= target_size / 2) {
     backlog_limit_ = {kUnlimitedRate};
     // While the sender speeds up, the average shows the earlier supply and not the member's capacity.

@@ -35,8 +35,8 @@ class ProgressMonitor {
   Rate get_peak_goodput() const { return peak_goodput_; }
   /// The sender's rate at which the member's backlog would settle at its target.
   const RateEstimate& get_backlog_limit() const { return backlog_limit_; }
-  /// True if the member has a backlog, and a slightly lower rate of the sender would let it keep up.
-  bool is_backlogged() const { return is_backlogged_; }
+  /// What the member has stored over the last seconds, if it has a backlog and still follows a group.
+  std::optional<Rate> get_backlogged_rate() const { return backlogged_rate_; }
   /// True if the group's packets arrive faster than the member's CPU or disk takes them.
   bool is_overloaded() const;
   /// The back-fill that the member can fetch, or serve, without delaying the group's data.
@@ -67,8 +67,8 @@ class ProgressMonitor {
   Rate goodput_;
   Rate peak_goodput_;
   double progress_rate_ = 0;     ///< Bytes per second that arrive and do not queue for storage.
-  double sustained_margin_ = 0;  ///< The progress rate over seconds, less the required share of the sender's.
-  bool is_backlogged_ = false;
+  double sustained_margin_ = 0;  ///< The progress rate less the sender's, over seconds.
+  std::optional<Rate> backlogged_rate_;
   RateEstimate backlog_limit_{kUnlimitedRate};
   Duration deficit_{};    ///< The time lost to the sender while data arrived.
   Duration outage_time_;  ///< The time lost without arrivals, since the member was last in step.

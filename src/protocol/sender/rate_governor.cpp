@@ -36,13 +36,6 @@ void RateGovernor::apply_root_limits(TimePoint now) {
                  root.member};
 }
 
-void RateGovernor::apply_capacity_limit(const SubtreeStatistics& statistics, TimePoint now) {
-  if (statistics.rates.empty()) return;
-  const double backlogged_share = static_cast<double>(statistics.backlogged_member_count) / context_.get_member_count();
-  const Rate rate = std::max(capacity_limiter_.limit_rate(decision_.rate, backlogged_share, now), kLowestRate);
-  if (rate < decision_.rate) decision_ = describe_bucket(statistics.rates.front(), rate);
-}
-
 // A minority that is nearly as fast as the others would otherwise fall behind, and need a second copy of the data.
 void RateGovernor::apply_minority_limit(const std::vector<RateBucket>& rates) {
   const auto first = std::ranges::lower_bound(rates, decision_.rate * kMinMinorityShare, {}, &RateBucket::rate);
@@ -66,7 +59,6 @@ void RateGovernor::update(const SubtreeStatistics& statistics, Duration feedback
   }
   decision_ = followed_;
   apply_root_limits(now);
-  apply_capacity_limit(statistics, now);
 
   // The circuit breaker of RFC 8084: the floor yields to lasting heavy loss, and without feedback the rate is cut.
   const bool is_floor_lossy = followed_.cause == RateLimitCause::kLoss && followed_.rate < announcement.min_rate * 0.7;
@@ -87,6 +79,10 @@ void RateGovernor::update(const SubtreeStatistics& statistics, Duration feedback
   const bool has_remote_site = context_.topology->roster.site_names.size() > 1;
   const Rate cap = std::min(announcement.max_rate, has_remote_site ? announcement.max_site_rate : kUnlimitedRate);
   if (decision_.rate > cap * payload_share) decision_ = {cap * payload_share + Rate{1}, RateLimitCause::kMaxRate};
+  const Rate rate = capacity_limiter_.limit_rate(std::max(announcement.min_rate, kLowestRate), decision_.rate,
+                                                 statistics.backlogged_rates, now);
+  if (const auto& bucket = capacity_limiter_.get_limiting_bucket(); bucket && rate < decision_.rate)
+    decision_ = describe_bucket(*bucket, rate);
   apply_minority_limit(statistics.rates);
   if (lacks_feedback) decision_ = {std::min(decision_.rate * 0.1 + Rate{1}, kLowestRate), RateLimitCause::kNoFeedback};
 }

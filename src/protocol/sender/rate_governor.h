@@ -20,14 +20,13 @@ class RateGovernor {
   };
 
   RateGovernor(const TransferContext& context, const RepairHead& head, const std::vector<MemberRecord>& members)
-      : context_(context), head_(head), members_(members) {}
+      : context_(context), head_(head), members_(members), capacity_limiter_(context.get_member_count()) {}
 
   void update(const SubtreeStatistics& statistics, Duration feedback_silence, TimePoint now);
   const Decision& get_decision() const { return decision_; }
 
  private:
   void apply_root_limits(TimePoint now);
-  void apply_capacity_limit(const SubtreeStatistics& statistics, TimePoint now);
   void apply_minority_limit(const std::vector<RateBucket>& rates);
   Decision describe_bucket(const RateBucket& bucket, Rate rate) const;
 

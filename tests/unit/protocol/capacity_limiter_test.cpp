@@ -14,17 +14,19 @@ class CapacityLimiterTest : public testing::Test {
     double sum = 0;
     int sample_count = 0;
     for (const TimePoint end_time = now + duration; now < end_time; now += kInterval, ++sample_count) {
-      rate = limiter.limit_rate(Rate::from_mbit(600), rate > capacity ? busy_share : 0, now);
+      std::vector<RateBucket> backlogged_rates = capacities;
+      std::erase_if(backlogged_rates, [&](const RateBucket& bucket) { return bucket.rate >= rate; });
+      rate = limiter.limit_rate(min_rate, Rate::from_mbit(600), backlogged_rates, now);
       sum += rate.to_mbit();
     }
     return sum / sample_count;
   }
 
-  CapacityLimiter limiter;
+  CapacityLimiter limiter{1000};
   TimePoint now;
   Rate rate;
-  double busy_share = 0.01;
-  Rate capacity = Rate::from_mbit(450);
+  Rate min_rate;
+  std::vector<RateBucket> capacities{{Rate::from_mbit(450), 10, 7}};
 };
 
 TEST_F(CapacityLimiterTest, SettlesJustBelowTheCapacityOfAFewBusyMembers) {
@@ -36,14 +38,32 @@ TEST_F(CapacityLimiterTest, SettlesJustBelowTheCapacityOfAFewBusyMembers) {
 
 TEST_F(CapacityLimiterTest, ReturnsToTheNetworkLimitWhenTheMembersRecover) {
   run_for(10s);
-  capacity = kUnlimitedRate;
+  capacities.clear();
   run_for(3s);
   EXPECT_EQ(run_for(5s), 600);
 }
 
 TEST_F(CapacityLimiterTest, IgnoresOneMemberInAThousand) {
-  busy_share = 0.001;
+  capacities.front().member_count = 1;
   EXPECT_EQ(run_for(10s), 600);
+}
+
+TEST_F(CapacityLimiterTest, OwnDecreaseAdmitsNoSlowerMembers) {
+  capacities.clear();
+  run_for(5s);
+  capacities = {{Rate::from_mbit(240), 10, 1}, {Rate::from_mbit(330), 10, 2}, {Rate::from_mbit(450), 10, 7}};
+  run_for(60s);
+  EXPECT_GE(run_for(20s), 450 * 0.93);
+  EXPECT_EQ(limiter.get_limiting_bucket().value_or(RateBucket{}).slowest_member, 7);
+}
+
+TEST_F(CapacityLimiterTest, RecoversFromTheMinimumRateAndNotFromBelowIt) {
+  min_rate = Rate::from_mbit(500);
+  run_for(10s);
+  EXPECT_EQ(run_for(60s), 500);
+  capacities.clear();
+  run_for(2s);
+  EXPECT_EQ(run_for(1s), 600);
 }
 
 }  // namespace

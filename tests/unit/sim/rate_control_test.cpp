@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <utility>
+
 #include "sim/scale/scenario.h"
 
 namespace treecast::sim {
@@ -50,6 +52,34 @@ TEST(RateControl, PushMovesToRelayUnderStormControl) {
   EXPECT_EQ(result["is_delivered"], true) << result;
   // The link needs 11 s, and the group 400 s.
   EXPECT_LT(result["completion_s"]["max"], 20) << result;
+}
+
+TEST(RateControl, UnfinishedProbesOfANewParentDoNotShrinkTheGroupsPackets) {
+  for (const std::string path_mtu : {"9000", "8900"}) {
+    Scenario scenario{.faults = {"0s:input-mtu:leaf:" + path_mtu, "2s:kill:busiest-head"}, .time_limit = 5s};
+    scenario.transfer.content_size = 100'000'000;
+    ClusterOptions& cluster = scenario.transfer.cluster;
+    cluster.receiver_count = 12;
+    cluster.host_link.rate = Rate::from_mbit(100);
+    scenario.transfer.sender.announcement.max_packet_size = 9000;
+    std::map<Token, int> probe_counts;
+    Offset sent_end = 0;
+    uint32_t min_payload_size = kMaxPacketSize;
+    cluster.node.send_filters.emplace_back([&](const Transmission& transmission) {
+      const auto* run = std::get_if<DataRun>(&transmission.content);
+      if (run != nullptr && run->header.is_from_group) sent_end = run->header.offset;
+      if (sent_end < 15'000'000) return true;
+      if (run != nullptr && run->header.is_from_group) min_payload_size = std::min(min_payload_size, run->payload_size);
+      const auto* probe =
+          run != nullptr ? nullptr : std::get_if<MtuProbe>(&std::get<Message>(transmission.content).body);
+      // Drops the two large probes in all but the last round.
+      return probe == nullptr || probe->packet_size <= kStandardPacketSize ||
+             std::cmp_greater(++probe_counts[probe->child_token], 2 * (kMaxMtuProbeCount - 1));
+    });
+    const Json result = run_scenario(scenario);
+    EXPECT_FALSE(probe_counts.empty()) << result;
+    EXPECT_GT(min_payload_size, 8000) << path_mtu;
+  }
 }
 
 }  // namespace
