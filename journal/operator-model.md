@@ -104,8 +104,21 @@ therefore left nobody to serve the fleet's entry (seed 830913). An absent member
 Deriving the transfer id from the label and the manifest would have been less code, but two sources with equal manifests may differ in
 their bytes. A standby that writes to another transfer's files would race with its repair, so it starts its own copy at the first mismatch.
 
+## Exemptions that were too broad
+
+An independent review found three. `fleet_model_test.cpp` and `regression_test.cpp` now test their limits.
+
+| Exemption | Now |
+| --- | --- |
+| Any publication of a label after any revocation of the same contents | Only a `send` without `--allow-revoked` that took effect, after a `revoke` that was not refused and need not have permitted the contents |
+| A verdict whose reachable members were all wiped | Only if no member's disk has it either |
+| No verdict once half of the votes are damaged | The wait is necessary, because a damaged vote may have been for other contents. The operator now cancels, must be told to use a new label, and must get that delivered |
+
+The simulated `rollback` refused revoked contents, which the real one permits. That hid a fault: a member that followed a missed rollback
+stored its generation but not that permission, and withdrew the version at its next restart.
+
 ## Regression seeds
 
 Six seeds were tests, and at least two passed with their fixes removed. Four scripted schedules replace them, and each fails
-with its fix removed. Seed 92875 tested an
-adoption rule that no longer exists. The fix for seed 605, re-verification of a stalled member before the verdict, has no script.
+with its fix removed. Seed 92875 tested an adoption rule that no longer exists; its replacement scripts the
+deadlock's condition, members that each lack other chunks of the same frames. The fix for seed 605, re-verification of a stalled member before the verdict, has no script.

@@ -95,6 +95,7 @@ std::optional<CommandResult> CommandProcess::get_result() const {
     result.confirmed_nodes[nodes.get_node(member)] = record.published_time && !record.is_ejected();
   }
   result.confirmed_nodes &= command_.get_targets();
+  result.generation = generation_;
   return result;
 }
 
@@ -114,10 +115,10 @@ SenderTransfer<SenderSource> CommandProcess::open_transfer(const Path& source_pa
 void CommandProcess::start_operation(uint64_t generation_floor,
                                      const std::optional<SenderSession::Handover>& handover) {
   const Cluster& cluster = world_.get_cluster();
-  const uint64_t generation = state_.advance_generation(generation_floor);
+  const uint64_t generation = generation_ = state_.advance_generation(generation_floor);
   SenderPolicy policy = world_.get_options().policy;
   policy.max_ejected_count = command_.get_targets().count() - 1;
-  policy.allows_revoked_contents = command_.allows_revoked;
+  policy.allows_revoked_contents = command_.allows_revoked || command_.kind == CommandKind::kRollback;
   const NodeSet suppliers = find_suppliers();
   operation_.reset();
   topology_ = build_topology(command_.get_targets() | suppliers);

@@ -51,6 +51,7 @@ class CommandProcess final : public Process {
   std::optional<NodeSet> reloaded_roster_;
   TimePoint reload_deadline_;
   std::vector<ObjectReference> stored_rosters_;
+  uint64_t generation_ = 0;
 };
 
 }  // namespace treecast::sim

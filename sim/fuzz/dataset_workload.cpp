@@ -71,7 +71,7 @@ std::string DatasetWorkload::describe_pending_work() {
   // Without --version, a send of unchanged files resumes the abandoned version.
   const bool is_resumed =
       context_.options.has_generated_labels && versions_.at(std::stoul(sent_label_)) == versions_.back();
-  const std::string label = is_resumed ? sent_label_ : std::to_string(versions_.size() - 1);
+  const std::string label = is_resumed ? sent_label_ : format_label(versions_.size() - 1);
   std::optional<MemberIndex> incomplete_member;
   bool has_intact_copy = false;
   bool has_roster = false;
@@ -107,7 +107,7 @@ bool DatasetWorkload::is_published(MemoryFileSystem& disk, const TransferIdentit
 
 SenderTransfer<SenderSource> DatasetWorkload::open_transfer(SenderStore& state, const TransferRequest& request) {
   const size_t index = get_version_index();
-  const std::string label = std::to_string(index);
+  const std::string label = format_label(index);
   const auto version = context_.options.has_generated_labels ? std::nullopt : std::optional(label);
   auto transfer = open_dataset_transfer(state, request, {get_source_directory(index), version, label});
   sent_label_ = transfer.identity.version;

@@ -31,7 +31,8 @@ void FleetModel::record_reload(size_t index, NodeSet roster) {
 void FleetModel::finish_command(size_t index, const CommandResult& result, NodeSet reachable_nodes) {
   Run& run = runs_[index];
   run.end_index = runs_.size();
-  run.is_usage_error = result.is_usage_error;
+  run.is_refused = result.is_usage_error || result.failure.starts_with("nothing was revoked");
+  run.generation = result.generation;
   if (!result.is_delivered) return;
   run.confirmed_nodes = result.confirmed_nodes;
   run.informed_nodes = reachable_nodes & result.roster;
@@ -68,6 +69,11 @@ void FleetModel::check_view(size_t node, const MemberView& view) {
   }
   const MemberView previous_view = std::exchange(member.view, view);
   if (view.current_label != previous_view.current_label) member.switch_index = runs_.size();
+  for (Run& run : runs_) {
+    const std::string& label = run.command.label;
+    run.has_published |= (view.open_gates.contains(label) && !previous_view.open_gates.contains(label)) ||
+                         (view.current_label == label && previous_view.current_label != label);
+  }
   if (const std::string text = describe_forbidden_gate(node, member.known_indexes); !text.empty()) {
     throw Violation("reopened: {}", text);
   }
@@ -90,7 +96,11 @@ void FleetModel::check_view(size_t node, const MemberView& view) {
   }
 }
 
-std::string FleetModel::settle_decisions() {
+std::string FleetModel::settle_decisions(const std::set<uint64_t>& stored_verdicts) {
+  for (Run& run : runs_) {
+    run.is_verdict_lost =
+        run.command.is_publication() && run.informed_nodes.none() && !stored_verdicts.contains(run.generation);
+  }
   NodeSet connected_nodes = ~NodeSet();
   for (const NodeSet roster : list_rosters_since(is_fleet_wide_publication)) connected_nodes &= roster;
   IndexSet known_indexes;
@@ -190,24 +200,43 @@ bool FleetModel::revokes_content(size_t revocation_index, uint32_t content_id) c
   });
 }
 
-bool FleetModel::have_same_contents(const std::string& label, const std::string& other_label) const {
-  return std::ranges::any_of(runs_, [&](const Run& run) {
-    const uint32_t content_id = run.command.content_id;
-    const auto sends_other_label = [&](const Run& other) { return is_send_of(other.command, other_label, content_id); };
-    return is_send_of(run.command, label, content_id) && std::ranges::any_of(runs_, sends_other_label);
-  });
+bool FleetModel::permits_content(size_t revocation_index, uint32_t content_id) const {
+  for (size_t index = runs_[revocation_index].end_index.value_or(runs_.size()); index-- > 0;) {
+    const Run& run = runs_[index];
+    if (run.command.kind == CommandKind::kRetire && !run.is_refused) return false;
+    if (!run.is_delivered || !is_fleet_wide_publication(run.command)) continue;
+    const auto contents = published_content_ids_.find(run.command.label);
+    if (contents == published_content_ids_.end() || contents->second != std::set{content_id}) return false;
+    if (run.end_index <= revocation_index && must_know(revocation_index, index)) return true;
+  }
+  return false;
+}
+
+bool FleetModel::may_have_revoked_content(size_t index) const {
+  const Run& send = runs_[index];
+  if (send.command.allows_revoked || !(send.is_delivered || send.has_published)) return false;
+  for (size_t revocation_index = 0; revocation_index < index; ++revocation_index) {
+    const Run& revocation = runs_[revocation_index];
+    const auto has_bound_content = [&](const Run& run) {
+      return is_send_of(run.command, revocation.command.label, send.command.content_id);
+    };
+    if (revocation.command.kind == CommandKind::kRevoke && !revocation.is_refused &&
+        std::any_of(runs_.begin(), runs_.begin() + revocation.end_index.value_or(runs_.size()), has_bound_content) &&
+        !permits_content(revocation_index, send.command.content_id)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 bool FleetModel::may_be_withdrawn(const std::string& label) const {
   const Run* first_send = nullptr;
-  bool has_revoked_contents = false;
-  for (const Run& run : runs_) {
-    const bool is_revocation = run.command.kind == CommandKind::kRevoke && !run.is_usage_error;
-    has_revoked_contents |= is_revocation && have_same_contents(run.command.label, label);
+  for (size_t index = 0; index < runs_.size(); ++index) {
+    const Run& run = runs_[index];
     if (run.command.label != label) continue;
-    if (is_revocation || (has_revoked_contents && run.command.is_publication() && !run.command.allows_revoked))
-      return true;
+    if (run.command.kind == CommandKind::kRevoke && !run.is_refused) return true;
     if (run.command.kind != CommandKind::kSend) continue;
+    if (may_have_revoked_content(index)) return true;
     if (!first_send) first_send = &run;
     if (run.command.content_id != first_send->command.content_id &&
         first_send->quorum_loss_count < quorum_loss_count_) {
@@ -238,7 +267,7 @@ std::string FleetModel::describe_stale_current(size_t node, size_t index, bool i
   const std::optional<std::string>& label = members_[node].view.current_label;
   const bool is_explained = std::any_of(runs_.begin() + index, runs_.end(), [&](const Run& run) {
     const Command& command = run.command;
-    if (!command.is_publication()) return command.kind == CommandKind::kRetire && !run.is_usage_error && !label;
+    if (!command.is_publication()) return command.kind == CommandKind::kRetire && !run.is_refused && !label;
     return command.selection.value_or(~NodeSet())[node] &&
            (label == command.label || (!is_settled && may_be_withdrawn(command.label)));
   });
@@ -269,7 +298,7 @@ std::optional<size_t> FleetModel::find_due_command(size_t node, const IndexSet& 
     }
     if (!is_available || may_be_withdrawn(command.label)) break;
     // A member confirms a publication before its verdict.
-    if (known_indexes.contains(index) && (!command.is_publication() || runs_[index].informed_nodes.any())) return index;
+    if (known_indexes.contains(index) && !runs_[index].is_verdict_lost) return index;
   }
   return std::nullopt;
 }

@@ -34,8 +34,9 @@ class FleetModel {
   /// Checks the rules that hold at all times, and stores `view`.
   void check_view(size_t node, const MemberView& view);
   /// For a time without senders and outages: describes a decision that a member does not follow yet. If there is none,
-  /// returns an empty string, and check_view() holds the members to those decisions from then on.
-  std::string settle_decisions();
+  /// returns an empty string, and check_view() holds the members to those decisions from then on. `stored_verdicts` has
+  /// the generations of the verdicts in the records on the members' disks.
+  std::string settle_decisions(const std::set<uint64_t>& stored_verdicts);
   const MemberView& get_view(size_t node) const { return members_[node].view; }
 
  private:
@@ -50,8 +51,11 @@ class FleetModel {
     NodeSet confirmed_nodes;
     NodeSet informed_nodes;  ///< Could receive its verdict, and have not been wiped since.
     bool is_delivered = false;
-    bool is_usage_error = false;
-    bool has_majority = false;  ///< A majority of every roster that may be in force has confirmed it.
+    uint64_t generation = 0;
+    bool is_verdict_lost = false;  ///< It has no informed_nodes, and no member's disk has it.
+    bool is_refused = false;       ///< Its report says that it has changed nothing.
+    bool has_published = false;    ///< A member has published or selected its label since its start.
+    bool has_majority = false;     ///< A majority of every roster that may be in force has confirmed it.
   };
   struct Member {
     MemberView view;
@@ -66,7 +70,10 @@ class FleetModel {
   /// Returns the revocation because of which the command `index` must be refused.
   std::optional<size_t> find_blocking_revocation(size_t index) const;
   bool revokes_content(size_t revocation_index, uint32_t content_id) const;
-  bool have_same_contents(const std::string& label, const std::string& other_label) const;
+  /// True if the send `index` has published contents that an earlier revocation may have barred without its knowledge.
+  bool may_have_revoked_content(size_t index) const;
+  /// True if the revocation must have found these contents in the fleet's version, and so has permitted them.
+  bool permits_content(size_t revocation_index, uint32_t content_id) const;
   /// True if `label` may have been revoked, published with revoked contents, or bound to other contents.
   bool may_be_withdrawn(const std::string& label) const;
   std::string describe_forbidden_gate(size_t node, const IndexSet& known_indexes) const;

@@ -4,7 +4,7 @@
 
 #include "sim/fuzz/command_process.h"
 #include "sim/fuzz/violation.h"
-#include "storage/dataset/catalog.h"
+#include "storage/dataset/state_file.h"
 #include "storage/fs/file_operations.h"
 
 namespace treecast::sim {
@@ -42,6 +42,18 @@ MemberView read_view(FileSystem& disk) {
     if (version.is_current) view.current_label = label;
   }
   return view;
+}
+
+/// Returns their generations.
+std::set<uint64_t> read_stored_verdicts(World& world) {
+  std::set<uint64_t> generations;
+  for (size_t node = 0; node < world.get_options().cluster.receiver_count; ++node) {
+    const auto state = load_state_file(world.get_receiver(node).file_system, kDataDirectory,
+                                       TransferIdentity{.name = kDatasetName}.get_slot_name());
+    if (!state) continue;
+    for (const Signed<Announcement>& entry : state->announcements) generations.insert(entry.value.generation);
+  }
+  return generations;
 }
 
 WorldOptions remove_workloads(WorldOptions options) {
@@ -136,7 +148,7 @@ void FleetOperator::run_until_settled() {
   for (size_t host = 0; host < kHostCount; ++host) run_until_exit(host);
   for (const TimePoint deadline = world_.get_time() + kSettleTimeout;;) {
     run_for(500ms);
-    const std::string pending_work = model_.settle_decisions();
+    const std::string pending_work = model_.settle_decisions(read_stored_verdicts(world_));
     if (pending_work.empty()) return write_log("finds the fleet settled");
     if (world_.get_time() >= deadline) throw Violation("missed: {}", pending_work);
   }

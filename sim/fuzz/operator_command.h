@@ -33,6 +33,7 @@ struct CommandResult {
   std::string failure;
   NodeSet roster;  ///< After the last accepted reload.
   NodeSet confirmed_nodes;
+  uint64_t generation = 0;
 };
 
 }  // namespace treecast::sim

@@ -33,7 +33,7 @@ std::string RivalWorkload::describe_pending_work() {
   if (has_data_to_send()) return describe_sender();
   for (MemberIndex member = 0; sender_index_ == 0 && member < context_.receivers.size(); ++member) {
     FileSystem& disk = context_.receivers[member].file_system;
-    const auto version = Catalog(disk, kDataDirectory).find_usable_version(name_, "0");
+    const auto version = Catalog(disk, kDataDirectory).find_usable_version(name_, format_label(0));
     if (version && read_file(disk, version->directory / "file") == contents_[content_index_]) continue;
     return "the committed contents are missing at " + describe_receiver(member);
   }
@@ -67,7 +67,7 @@ RunTopologies RivalWorkload::prepare_run() {
 
 SenderTransfer<SenderSource> RivalWorkload::open_transfer(SenderStore& state, const TransferRequest& request) {
   const uint64_t label = context_.have_faults_ended ? 0 : context_.random.draw_integer(0, 3);
-  auto transfer = open_dataset_transfer(state, request, {get_source_path(content_index_), std::to_string(label)});
+  auto transfer = open_dataset_transfer(state, request, {get_source_path(content_index_), format_label(label)});
   transfer.source->start_production(state.get_transfer()->list_base_ids());
   return upcast_transfer(std::move(transfer));
 }

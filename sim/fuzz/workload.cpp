@@ -7,6 +7,7 @@
 namespace treecast::sim {
 
 constexpr Duration kRetryDelay = 1s;
+constexpr Duration kAbstentionTimeout = 10s;
 
 /// One run of the production sender on production storage.
 class Workload::SenderProcess final : public Process, private MembershipJournal {
@@ -123,6 +124,7 @@ void Workload::run_step() {
   auto* process = sender_.get_node().get_process<SenderProcess>();
   if (process && process->session->is_finished()) finish_sender(*process);
   if (is_sole_sender()) measure_stalls();
+  if (context_.have_faults_ended) replace_blocked_label();
   run_applications();
 }
 
@@ -227,8 +229,20 @@ bool Workload::is_blocked_by_abstentions() const {
   return 2 * abstention_count >= session->get_members().size();
 }
 
+void Workload::replace_blocked_label() {
+  const Duration blocked_time = abstention_timer_.update(is_blocked_by_abstentions(), context_.cluster.get_time());
+  if (blocked_time < kAbstentionTimeout || !cancel_send()) return;
+  const std::string& failure = get_session()->get_verdict().value().failure;
+  if (!failure.ends_with("send with a new --version"))
+    throw Violation("verdict: no advice on damaged votes in \"{}\"", failure);
+  ++label_change_count_;
+}
+
+std::string Workload::format_label(size_t index) const {
+  return label_change_count_ == 0 ? std::to_string(index) : fmt::format("{}-{}", index, label_change_count_);
+}
+
 std::string Workload::describe_sender() const {
-  if (is_blocked_by_abstentions()) return "";
   const SenderSession* session = get_session();
   std::string text = fmt::format("the {} has no verdict after {} failed runs", name_, failures_.size());
   if (!failures_.empty()) text += fmt::format(" ({})", failures_.back());

@@ -80,9 +80,8 @@ class Workload : public DiskReader {
 
   /// Of the roster file, which a running sender may not have loaded.
   const std::shared_ptr<const Topology>& get_topology() const { return topology_; }
-  /// True if half of the members have a damaged vote, so that the label may never get its majority.
-  bool is_blocked_by_abstentions() const;
-  /// Returns an empty string in that case.
+  /// Returns `index`, with a suffix once damaged votes have made the operator choose new labels.
+  std::string format_label(size_t index) const;
   std::string describe_sender() const;
   /// Returns nullopt if the receiver is down or has no transfer of this workload.
   std::optional<TransferSnapshot> find_snapshot(MemberIndex member) const;
@@ -96,6 +95,10 @@ class Workload : public DiskReader {
 
   void finish_sender(SenderProcess& process);
   void measure_stalls();
+  /// True if half of the members have a damaged vote, so that the label may never get its majority.
+  bool is_blocked_by_abstentions() const;
+  /// Cancels such a send, and demands that its failure advises a new label.
+  void replace_blocked_label();
 
   TransferKind kind_;
   uint32_t first_sender_node_;
@@ -103,6 +106,8 @@ class Workload : public DiskReader {
   std::shared_ptr<const Topology> topology_ = context_.cluster.get_topology();
   uint64_t generation_floor_ = 1;  ///< For the next run.
   uint32_t address_change_count_ = 0;
+  uint32_t label_change_count_ = 0;
+  ConditionTimer abstention_timer_;
   TimePoint retry_time_;
   std::map<TransferId, TransferChecker> checkers_;
   std::vector<std::string> failures_;

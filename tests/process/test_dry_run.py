@@ -64,7 +64,8 @@ def test_preview_binds_no_label_and_refuses_what_the_push_would(cluster):
     assert "--allow-shrink" in run_preview(cluster, second, "--exclude", "*", expected_exit_code=2).read_log()
     push_dataset(cluster, second, "--version", "v2")
     cluster.start_sender(DATASET, ["revoke", "--dataset", DATASET, "--version", "v1"]).wait_for_report()
-    assert "--allow-revoked" in run_preview(cluster, first, expected_exit_code=2).read_log()
+    for name in ("state", "fresh-state"):
+        assert "--allow-revoked" in run_preview(cluster, first, state_name=name, expected_exit_code=2).read_log()
     run_preview(cluster, first, "--allow-revoked")
     cluster.receivers[0].kill()
     preview = run_preview(cluster, second)

@@ -1,8 +1,10 @@
 """Canaries, revocation, retirement, and rollback after changes of the fleet."""
 
+import re
 import time
 
 import pytest
+from stored_release import read_record
 from support import (
     DATASET,
     MB,
@@ -31,8 +33,14 @@ def push_versions(cluster, count):
     return sources
 
 
+def read_version_records(receiver):
+    """Omits the last field, number 10: the generation of the latest run that found the version published."""
+    paths = get_dataset_directory(receiver).glob("labels/*/record")
+    return {path: re.sub(rb"\x50[\x80-\xff]{7}[\x01-\x7f]\Z", b"", read_record(path)) for path in paths}
+
+
 def list_change_times(receiver):
-    """Omits each version's record and its directory, because the record stores the generation of the latest run."""
+    """Omits each version's record and its directory, which read_version_records() covers."""
     directory = get_dataset_directory(receiver)
     paths = set(directory.rglob("*")) - {*directory.glob("labels/*"), *directory.glob("labels/*/record")}
     return {path: path.lstat().st_ctime_ns for path in paths}
@@ -66,8 +74,10 @@ def test_canary_reaches_only_its_members_and_promotion_leaves_them_untouched(sta
 
     sizes = {receiver.name: receiver.get_counter("payload_bytes_received") for receiver in cluster.receivers}
     change_times = [list_change_times(receiver) for receiver in canaries]
+    records = [read_version_records(receiver) for receiver in canaries]
     assert push_dataset(cluster, source, *label_options)["version"] == report["version"]
     assert change_times == [list_change_times(receiver) for receiver in canaries]
+    assert all(records) and records == [read_version_records(receiver) for receiver in canaries]
     for receiver in cluster.receivers:
         received_size = receiver.get_counter("payload_bytes_received") - sizes[receiver.name]
         assert received_size <= (0 if receiver in canaries else 0.5 * MB)

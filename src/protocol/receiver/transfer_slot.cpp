@@ -214,8 +214,8 @@ void TransferSlot::reconcile_dataset(bool has_sender, TimePoint now) {
 
   for (const Signed<Announcement>& target : targets) {
     const std::optional<Signed<LabelBinding>>& binding = target.value.binding;
-    goal.targets.push_back(
-        {target.value.transfer, get_comparable_generation(target.value), binding ? binding->value.checksum : Digest{}});
+    goal.targets.push_back({target.value.transfer, get_comparable_generation(target.value),
+                            binding ? binding->value.checksum : Digest{}, target.value.allows_revoked});
   }
   if (main_ && latest_->value.phase != TransferPhase::kCancelled)
     goal.generations[main_->get_id()] = latest_->value.generation;

@@ -90,9 +90,15 @@ Signed<LabelBinding> LabelElection::sign_binding(BindingState state) const {
 }
 
 std::string LabelElection::describe_wait() const {
-  return fmt::format("waiting for a majority of the roster to accept version {}: {}",
-                     context_.get_announcement().transfer.version,
-                     quorum_.describe_shortfall(find_supporters(), "publication"));
+  std::string text = fmt::format("waiting for a majority of the roster to accept version {}: {}",
+                                 context_.get_announcement().transfer.version,
+                                 quorum_.describe_shortfall(find_supporters(), "publication"));
+  // A damaged vote may have been for other contents, so it cannot be cast again.
+  if (const uint64_t count = quorum_.find_voters(std::not_fn(&Vote::has_label_vote)).count_values(); count > 0) {
+    text +=
+        fmt::format("; {} member(s) cannot read their stored vote on this label, so send with a new --version", count);
+  }
+  return text;
 }
 
 RangeSet LabelElection::get_voters(const std::optional<Digest>& checksum) const {

@@ -14,6 +14,7 @@ struct VersionGoal {
     TransferIdentity transfer;
     uint64_t generation = 0;
     Digest checksum{};  ///< Unless it is zero, any transfer's copy with this checksum and label is the version.
+    bool allows_revoked = false;  ///< See Announcement.
 
     bool operator==(const Target&) const = default;
   };

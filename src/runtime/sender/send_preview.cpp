@@ -5,8 +5,10 @@
 #include <fmt/format.h>
 
 #include "crypto/random.h"
+#include "protocol/state/roster_quorum.h"
 #include "runtime/log.h"
 #include "runtime/naming.h"
+#include "runtime/node/neighbour_budget.h"
 #include "runtime/scratch_directory.h"
 #include "runtime/sender/dataset_input.h"
 #include "runtime/sender/send_archive.h"
@@ -71,10 +73,19 @@ class PreviewRun final : private PacketSink {
         signer_(configuration_.key.signing_seed),
         archive_(configuration_.state_directory, TransferKind::kDataset, name),
         runtime_(configuration_.endpoint, {derive_receiver_key(configuration_.key)}, *this),
-        history_(runtime_, configuration_, archive_.get_store()) {}
+        history_(runtime_, configuration_, archive_.get_store()),
+        quorum_(runtime_.get_environment(), {{{TransferKind::kDataset, name}},
+                                             configuration_.whole_topology,
+                                             signer_,
+                                             {},
+                                             /*is_forced=*/false,
+                                             configuration_.announcement.dscp,
+                                             find_neighbour_budget}) {}
 
   SendPreview preview_input(const DatasetInput& input, const StopEvent& stop_event) {
     const bool has_answer = survey_members();
+    DesiredState state = archive_.get_record().state;
+    if (has_answer) state.merge(read_member_records(stop_event));
     const SenderTransfer<DatasetSource> transfer = open_dataset_transfer(
         archive_.get_store(), {runtime_.get_workers().get_executors(), signer_, generate_random<TransferId>()},
         create_dataset_request(input, history_));
@@ -83,7 +94,7 @@ class PreviewRun final : private PacketSink {
     history_.wait_until_idle(kInfiniteFuture);
     transfer.source->start_production(base_ids);
     const Digest checksum = produce_log(*transfer.source, stop_event);
-    for (const LabelEntry& entry : archive_.get_record().state.labels) {
+    for (const LabelEntry& entry : state.labels) {
       if (input.allows_revoked || !entry.is_revocation()) continue;
       if (!entry.value.has_contents(checksum, transfer.source->get_status().content_hashes)) continue;
       throw UsageError(fmt::format("the source has the contents of the revoked version {}, so it needs --allow-revoked",
@@ -94,7 +105,8 @@ class PreviewRun final : private PacketSink {
   }
 
  private:
-  void handle_message(const Message& message, const Address&, TimePoint now) override {
+  void handle_message(const Message& message, const Address& source_address, TimePoint now) override {
+    quorum_.handle_message(message, source_address, now);
     history_.handle_message(message, now);
   }
 
@@ -106,6 +118,18 @@ class PreviewRun final : private PacketSink {
     history_.cancel_survey();
     write_log(LogSeverity::kWarning, "the members do not answer; assuming that they hold what this sender last sent");
     return false;
+  }
+
+  const DesiredState& read_member_records(const StopEvent& stop_event) {
+    quorum_.start_vote("", nullptr);
+    const TimePoint deadline = TimePoint::clock::now() + kSurveyTimeout;
+    runtime_.run_until(stop_event, [&](TimePoint now) {
+      PollTimer timer(now);
+      quorum_.poll(timer);
+      return quorum_.has_read_majority(now) || timer.is_due(deadline) ? std::nullopt
+                                                                      : std::optional(timer.get_next_deadline());
+    });
+    return quorum_.get_state();
   }
 
   /// Returns the checksum.
@@ -126,6 +150,7 @@ class PreviewRun final : private PacketSink {
   SendArchive archive_;
   NodeRuntime runtime_;
   MemberHistory history_;
+  RosterQuorum quorum_;  ///< Starts without the sender's record, so that it adds no entry to the members'.
 };
 
 }  // namespace

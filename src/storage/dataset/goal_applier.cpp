@@ -59,6 +59,7 @@ void GoalApplier::switch_current_version() const {
     if (!current && std::ranges::any_of(goal_.running_labels, is_current)) return;
     VersionRecord record = version->record;
     record.generation = std::max(record.generation, target.generation);
+    if (record.generation == target.generation) record.allows_revoked = target.allows_revoked;
     return VersionPublisher(file_system_, data_directory_, record.transfer).activate_version(record, std::nullopt);
   }
 }

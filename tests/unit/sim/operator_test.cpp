@@ -348,6 +348,7 @@ TEST_F(Operator, SenderReportsItsWaitIfEveryMemberAbstains) {
   fleet.run_until_exit(0);
 
   EXPECT_NE(fleet.get_result(0).failure.find("0 of 3 members agree"), std::string::npos);
+  EXPECT_NE(fleet.get_result(0).failure.find("3 member(s) cannot read their stored vote"), std::string::npos);
 }
 
 TEST_F(Operator, WipedMemberDoesNotPublishARetiredVersionFromAnUninformedHolder) {
@@ -403,6 +404,20 @@ TEST_F(Operator, HoldersServeTheFleetTransferAfterACanaryHasRepeatedItsLabel) {
   EXPECT_EQ(fleet.get_view(2).current_label, "v1");
 }
 
+TEST_F(Operator, HoldersServeTheFleetTransferAfterAFailedPushHasRepeatedItsLabel) {
+  deliver_command({CommandKind::kSend, "v1", false, 1, kAllNodes});
+  fleet.set_running_nodes(0b011);
+  fleet.wipe_member(2);
+  fleet.start_command(1, {CommandKind::kSend, "v1", false, 1, kAllNodes});
+  fleet.run_for(10s);
+  fleet.cancel_command(1);
+  fleet.run_until_exit(1);
+
+  fleet.run_until_settled();
+
+  EXPECT_EQ(fleet.get_view(2).current_label, "v1");
+}
+
 TEST_F(Operator, DamagedLogOfAnEarlierTransferDoesNotCloseTheGate) {
   deliver_command({CommandKind::kSend, "v1", false, 1, kAllNodes});
   FileSystem& disk = fleet.get_world().get_receiver(0).file_system;
@@ -434,6 +449,23 @@ TEST_F(Operator, AbsentMemberSwitchesToItsCopyFromAnEarlierTransfer) {
   fleet.run_for(5s);
 
   EXPECT_EQ(fleet.get_view(2).current_label, "v1");
+}
+
+TEST_F(Operator, MissedRollbackToContentsOfARevokedLabelSurvivesARestart) {
+  deliver_command({CommandKind::kSend, "v1", false, 1, kAllNodes}, 1);
+  deliver_command({CommandKind::kSend, "v2", false, 1, kAllNodes});
+  deliver_command(create_send(3));
+  deliver_command({.kind = CommandKind::kRevoke, .label = "v1", .roster = kAllNodes});
+  fleet.set_running_nodes(0b011);
+  deliver_command(create_rollback("v2"));
+  fleet.run_until_settled();
+  fleet.run_for(2s);
+  fleet.set_running_nodes({});
+
+  fleet.set_running_nodes(0b100);
+  fleet.run_for(2s);
+
+  EXPECT_EQ(fleet.get_view(2).current_label, "v2");
 }
 
 class SingleHolder : public Operator, public testing::WithParamInterface<std::tuple<size_t, bool>> {};

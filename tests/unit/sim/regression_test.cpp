@@ -58,6 +58,54 @@ TEST(Regression, ReaderMarksASegmentThatWasReplacedWhileItWasOpen) {
   EXPECT_EQ(list_paths(".read."), expected_marks);
 }
 
+TEST(Regression, NewLabelEndsTheWaitForDamagedVotes) {
+  World world({.cluster = {.receiver_count = 4}});
+  const Path binding_path = Path(kDataDirectory) / "bindings" / "dataset" / "0";
+  for (const MemberIndex member : {0, 1}) {
+    Machine& machine = world.get_receiver(member);
+    machine.replace_disk({});
+    create_directories(machine.file_system, binding_path.parent_path());
+    replace_file(machine.file_system, binding_path, Bytes(1));
+    machine.start();
+  }
+
+  world.run_to_completion();
+
+  EXPECT_EQ(get_snapshots(world.get_cluster().get_node(0)).at(0).announcement.transfer.version, "0-1");
+}
+
+// Each member needs bytes that the others reuse in frames which they cannot complete either, and the sender adopts only
+// a few of them.
+TEST(Regression, MembersWithDifferentlyDamagedBasesDoNotWaitForEachOther) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    WorldOptions options{
+        .cluster = {.receiver_count = 12, .data_path = seed % 2 == 1 ? DataPath::kRelay : DataPath::kMulticast},
+        .version_count = 2};
+    options.cluster.seed = seed;
+    World world(options);
+    const Workload& workload = *world.get_workloads().front();
+    run_until_delivered(world);
+    Random random(seed);
+    for (MemberIndex member = 0; member < options.cluster.receiver_count; ++member) {
+      Machine& machine = world.get_receiver(member);
+      MemoryFileSystem disk = machine.file_system;
+      for (const Path& path : disk.list_files_recursively(Path(kDataDirectory) / "datasets/dataset/versions")) {
+        const uint64_t size = disk.get_status(path)->size;
+        for (uint64_t count = size / 10'000; count > 0; --count)
+          disk.corrupt_byte(path, random.draw_integer(0, size - 1));
+      }
+      machine.replace_disk(disk);
+      machine.start();
+    }
+
+    world.run_until([&] { return workload.get_deliveries().size() == 2; }, 10s);
+
+    const ReplicaStatus status = get_snapshots(world.get_cluster().get_node(0)).at(0).replica;
+    EXPECT_GT(status.reused_byte_count, 0U) << seed;
+    EXPECT_GT(status.literal_end, 0U) << seed;
+  }
+}
+
 TEST(Regression, WindowOfAnEjectedRootDoesNotStopAStream) {
   World world({.cluster = {.receiver_count = 3, .plan = {.stripe_count = 1, .max_children = 2}},
                .policy = {.max_ejected_count = 1},

@@ -1,0 +1,73 @@
+// The limits of the model's exemptions.
+
+#include "sim/fuzz/fleet_model.h"
+
+#include <gtest/gtest.h>
+
+#include "sim/fuzz/violation.h"
+
+namespace treecast::sim {
+namespace {
+
+class FleetModelTest : public testing::Test {
+ protected:
+  static constexpr NodeSet kAllNodes = 0b111;
+
+  static Command create_send(std::string label, uint32_t content_id) {
+    return {CommandKind::kSend, std::move(label), false, content_id, kAllNodes};
+  }
+  void run_command(const Command& command, const CommandResult& result, NodeSet informed_nodes = kAllNodes) {
+    model.finish_command(model.start_command(command, kAllNodes), result, informed_nodes);
+  }
+  /// Delivers content 1 as v1, and then `content_id` as v2.
+  void deliver_versions(uint32_t content_id) {
+    run_command(create_send("v1", 1), delivery);
+    run_command(create_send("v2", content_id), delivery);
+    model.check_view(0, {"v2", {{"v2", content_id}}});
+  }
+
+  FleetModel model{3};
+  const CommandResult delivery{
+      .is_delivered = true, .roster = kAllNodes, .confirmed_nodes = kAllNodes, .generation = 7};
+  const Command revocation{.kind = CommandKind::kRevoke, .label = "v1", .roster = kAllNodes};
+};
+
+TEST_F(FleetModelTest, RevocationWithoutAMajorityExcusesNoLoss) {
+  deliver_versions(2);
+  run_command({.kind = CommandKind::kRevoke, .label = "v2", .roster = kAllNodes}, {.failure = "nothing was revoked"});
+
+  EXPECT_THROW(model.check_view(0, {}), Violation);
+}
+
+TEST_F(FleetModelTest, RevocationOfTheFleetContentsUnderAnotherLabelExcusesNoLoss) {
+  deliver_versions(1);
+  run_command(revocation, delivery);
+  run_command(create_send("v2", 1), delivery);
+
+  EXPECT_THROW(model.check_view(0, {}), Violation);
+}
+
+TEST_F(FleetModelTest, RefusedSendAndRollbackOfPermittedContentsExcuseNoLoss) {
+  deliver_versions(2);
+  run_command(revocation, delivery);
+  Command permitted_send = create_send("v3", 1);
+  permitted_send.allows_revoked = true;
+  run_command(permitted_send, delivery);
+  model.check_view(0, {"v3", {{"v3", 1}}});
+  run_command(create_send("v3", 1), {.is_usage_error = true});
+  run_command({.kind = CommandKind::kRollback, .label = "v3", .roster = kAllNodes}, delivery);
+
+  EXPECT_THROW(model.check_view(0, {}), Violation);
+}
+
+TEST_F(FleetModelTest, VerdictIsDueWhileADiskHasIt) {
+  run_command(create_send("v1", 1), delivery, /*informed_nodes=*/0b100);
+  model.check_view(0, {"v1", {{"v1", 1}}});
+  model.record_wipe(2);
+
+  EXPECT_NE(model.settle_decisions({delivery.generation}), "");
+  EXPECT_EQ(model.settle_decisions({}), "");
+}
+
+}  // namespace
+}  // namespace treecast::sim
