@@ -51,7 +51,7 @@ test-unit: build-tests
 	$(CTEST) --test-dir build
 
 test-process: build-tests
-	$(PYTHON) -m pytest tests/process --numprocesses $(PYTEST_JOBS) -m 'not exclusive'
+	$(PYTHON) -m pytest tests/process --numprocesses $(PYTEST_JOBS) --dist loadgroup -m 'not exclusive'
 
 test-exclusive: build-tests
 	$(PYTHON) -m pytest tests/process -m exclusive

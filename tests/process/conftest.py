@@ -13,6 +13,10 @@ from browser_support import open_browser  # noqa: E402
 from support import skip_if_unavailable  # noqa: E402
 
 
+def pytest_collection_modifyitems(items):
+    items.sort(key=lambda item: item.get_closest_marker("slow") is None)
+
+
 @pytest.fixture
 def create_cluster(tmp_path):
     """Returns a function that creates a cluster from ClusterSpec's fields. Its logs are kept in tmp_path."""

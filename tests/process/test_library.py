@@ -54,6 +54,7 @@ def test_project_finds_installed_library(cluster):
     check_examples(cluster, "examples", f"-DCMAKE_PREFIX_PATH={prefix}")
 
 
+@pytest.mark.slow
 @pytest.mark.timeout(3600)  # Compiles the whole library.
 def test_project_fetches_library_from_git_url(cluster):
     # A new repository, so that the test covers uncommitted changes and does not need .git.

@@ -106,6 +106,7 @@ def test_rpm_runs_on_glibc_2_28(create_cluster, old_root, tarball, tmp_path):
     check_push_in_root(create_cluster(data_path=DataPath.LOOPBACK), old_root)
 
 
+@pytest.mark.slow
 def test_deb_runs_on_minimal_debian_12(create_cluster, tmp_path):
     skip_unless_mounting_is_allowed()
     mirror, root = get_required_variable("TREECAST_TEST_DEBIAN_MIRROR"), tmp_path / "root"

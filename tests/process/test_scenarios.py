@@ -14,7 +14,8 @@ SCENARIOS_IN_EVERY_VARIANT = {"uneven-directory", "head-crash", "random-faults",
 def list_variants():
     """Every scenario runs on one group path and one relay path; some also on IP multicast and the classic tree."""
     for name, scenario in SCENARIOS.items():
-        yield from ((name, data_path, "striped") for data_path in scenario.data_paths[:2])
+        marks = [pytest.mark.slow] if name == "month" else []
+        yield from (pytest.param(name, data_path, "striped", marks=marks) for data_path in scenario.data_paths[:2])
         if name in SCENARIOS_IN_EVERY_VARIANT:
             yield from ((name, data_path, "striped") for data_path in scenario.data_paths[2:])
             yield from ((name, data_path, "classic") for data_path in (DataPath.FANOUT, DataPath.RELAY))

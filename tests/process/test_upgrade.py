@@ -9,6 +9,7 @@ from support import check_delivery, get_ejections
 from tools.testbed.datasets import count_file_bytes, hash_files, invert_bytes
 from tools.testbed.polling import wait_until
 
+pytestmark = [pytest.mark.slow, pytest.mark.xdist_group("stored-cluster")]
 PUBLISHED_VERSIONS = [(name, label) for name in ("reference", "rolled-back") for label in ("v1", "v2")]
 PUBLISHED_VERSIONS.append(("cancelled", "v1"))
 STORED_NAMES = {"0.1.0": {"reference", "rolled-back", "cancelled", "interrupted", "finished", "unfinished"}}

@@ -10,6 +10,7 @@ from tools.testbed.polling import wait_until
 from tools.testbed.processes import get_binary_path
 from tools.testbed.removal import remove_path
 
+pytestmark = [pytest.mark.slow, pytest.mark.xdist_group("stored-cluster")]
 # For each dataset, the sources of the versions whose gates are open on each receiver, the current one first.
 STORED_VERSIONS = {
     "rolled-back": ["v1 v2"] * 3,
