@@ -27,7 +27,9 @@ def test_offset_of_an_earlier_stream_is_refused_after_a_wipe(start_cluster, rece
     exit_code, output, log = run_tail(cluster, receiver, "--from-offset", 8000)
     assert (exit_code, output) == (2, b"")
     assert "--transfer" in log
-    transfer_id = receiver.run_command("tail", STREAM_NAME, "--list").stdout.split()[0]
+    # The listing has the earlier stream too, if a neighbour offered it after the wipe.
+    rows = map(str.split, receiver.run_command("tail", STREAM_NAME, "--list").stdout.splitlines())
+    (transfer_id,) = (row[0] for row in rows if row[-1] == "current")
     assert run_tail(cluster, receiver, "--from-offset", 8000, "--transfer", transfer_id)[:2] == (0, b"b" * 1000)
 
 
