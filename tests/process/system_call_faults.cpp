@@ -2,8 +2,8 @@
 //   FAULT_SOCKET_BUFFER_LIMIT  caps socket buffers at this many bytes, as net.core.rmem_max and wmem_max do.
 //   FAULT_SYNC_TRIGGER_FILE    fails fsync and fdatasync with EIO while this file exists.
 //   FAULT_SYNC_DELAY_MS        delays fsync and fdatasync.
-//   FAULT_WRITE_BACK_FILE      fails the write-back of files with this name. As on Linux after another process has seen
-//                              the error, only the descriptors that were open during the write report it.
+//   FAULT_WRITE_BACK_FILE      fails the write-back of files with this name, so they read as zeros. As on Linux after
+//                              another process has seen the error, only descriptors open during the write report it.
 //   FAULT_PENDING_ERRORS       names a directory. Each of its entries fails one sync of a file with the same name.
 //   FAULT_OVERLAY              makes every file system an overlayfs, whose syncfs reports no write-back error.
 //   FAULT_STALE_NAME           fails lstat and fopen of the entries with this name with ESTALE.
@@ -26,6 +26,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <filesystem>
+#include <string>
 
 namespace {
 
@@ -104,8 +105,11 @@ extern "C" int syncfs(int descriptor) noexcept {
 
 extern "C" ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t offset) {
   const char* name = std::getenv("FAULT_WRITE_BACK_FILE");
-  if (name != nullptr && get_file_name(descriptor) == name) record_write_back_error(descriptor);
-  return syscall(SYS_pwrite64, descriptor, bytes, size, offset);
+  if (name == nullptr || get_file_name(descriptor) != name) {
+    return syscall(SYS_pwrite64, descriptor, bytes, size, offset);
+  }
+  record_write_back_error(descriptor);
+  return syscall(SYS_pwrite64, descriptor, std::string(size, '\0').data(), size, offset);
 }
 
 extern "C" int close(int descriptor) {

@@ -172,7 +172,9 @@ def test_write_back_error_that_another_process_saw_first_is_ejected(
     source.mkdir()
     for index in range(file_count):
         (source / f"part{index}").write_text(f"contents {index}")
-    check_storage_ejection(cluster, cluster.start_send(source, DATASET, "--version", "v2"), published_source)
+    sender = cluster.start_send(source, DATASET, "--version", "v2")
+    check_storage_ejection(cluster, sender, published_source)
+    assert "cannot sync" in sender.read_log()
 
 
 def test_dropped_receiver_gets_the_notice_every_time_and_a_way_back(start_cluster):
