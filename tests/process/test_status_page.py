@@ -14,6 +14,7 @@ from operations_support import (
     HOSTILE_TEXT,
     open_url,
     reserve_address,
+    start_monitor,
     start_receivers_with_hostile_name,
     write_roster,
 )
@@ -137,19 +138,26 @@ def test_page_is_read_only_and_names_stay_text(create_cluster, browser):
 def test_open_page_shows_how_the_run_ended(start_cluster, browser, ending, expected_state, expected_notice):
     cluster = start_cluster(3)
     absent = cluster.receivers[-1]
-    address, source = reserve_address(cluster), generate_source(cluster)
+    address = reserve_address(cluster)
     options = {
-        "max_ejected": ["--eject-after", "12s", "--max-ejected", 0],
-        "no_feedback": ["--eject-after", "12s"],
+        "max_ejected": ["--eject-after", "12s", "--max-rate", "1mbit", "--max-ejected", 0],
+        "no_feedback": ["--eject-after", "12s", "--max-rate", "1mbit"],
         "deadline": ["--deadline", "12s"],
     }
-    absent.kill()
+    if ending in ("max_ejected", "no_feedback"):
+        source = generate_source(cluster, 20 * MB)  # The push runs until members are killed, after the page is open.
+    else:
+        source = generate_source(cluster)
+        absent.kill()
+    if ending == "deadline":
+        browser.get(f"http://{start_monitor(cluster)[1]}/")  # The first load is slow, so it precedes the deadline.
     sender = cluster.start_send(source, DATASET, "--metrics", address, *options.get(ending, []))
     wait_until(sender.get_status, "the sender is running")
     open_page(browser, address)
     actions = {
         "delivery": absent.start,
         "ejection": lambda: eject_member(sender, absent.name),
+        "max_ejected": absent.kill,
         "no_feedback": lambda: [receiver.kill() for receiver in cluster.receivers],
         "cancel": lambda: run_treecast("cancel", DATASET, "--state-dir", sender.state_directory),
         "sigterm": lambda: sender.send_signal(signal.SIGTERM),
