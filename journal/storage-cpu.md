@@ -76,3 +76,23 @@ before and 0.57 to 1.30 s (median 0.86) after. It was reverted. Issuing a receiv
 
 On this virtual machine, the first tool of each benchmark round often ran far slower, probably because it touched memory
 that the host had reclaimed. One build took 5.2 to 8.5 s in the first position and 3.2 to 3.6 s in the fourth.
+
+## Five receivers on two cores
+
+In the lab, multi-buffer SHA-256 took 0.6 s/GB, although the library reaches 0.36 on cached data. Received bytes are in no
+cache. Nearly half of the routine's samples were in the rounds that load the next block of each lane: one lane's miss stalls all 16.
+The gap is 0.1 s/GB on a quiet Zen 5 host and 0.24 on a busy one, which is probably why `roofline.md` missed it.
+
+A throwaway program hashed 3 MiB batches of chunks. Figures are medians of 150 interleaved repetitions, each beside its own baseline.
+
+| Variant | Baseline (s/GB) | With it |
+| --- | --- | --- |
+| Cached input, the floor | 0.59 | 0.37 |
+| SHA instructions in two lanes instead of AVX-512 | 0.60 | 0.73 |
+| Huge pages | 0.60 | 0.56 |
+| Chunks in address order instead of longest first | 0.60 | 0.63 |
+| Prefetch the submitted chunk into L2 | 0.60 | 0.59 |
+| Prefetch the next chunk into L1 | 0.59 | 0.51 |
+| The same, and one line in each page of the chunk after it, for the TLB. Kept | 0.59 | 0.48 |
+| The kept variant with SHA instructions | 0.69 | 0.65 |
+| Hash and copy to the aligned buffer in one pass, against the kept variant and a separate copy | 0.48 | 0.52 |

@@ -19,6 +19,8 @@ void run_serially(std::span<const HashJob> jobs) {
 
 // One of the 16 AVX-512 lanes has a fifth to a sixth of OpenSSL's throughput (journal/crypto-libraries.md).
 constexpr size_t kMinBusyLaneCount = 6;
+constexpr size_t kCacheLineSize = 64;
+constexpr size_t kPageSize = 4 * kKiB;
 
 /// Returns false if the manager returned no job.
 bool check_returned_job(const IMB_JOB* job) {
@@ -26,9 +28,20 @@ bool check_returned_job(const IMB_JOB* job) {
   return job != nullptr;
 }
 
+// Without inlining, GCC may consider this function free of side effects and remove its calls.
+[[gnu::always_inline]] inline void prefetch_input(ByteView input, size_t stride) {
+  for (size_t offset = 0; offset < input.size(); offset += stride) __builtin_prefetch(&input[offset]);
+  __builtin_prefetch(&input.back());
+}
+
+/// No input is empty.
 void run_in_lanes(std::span<const HashJob> jobs) {
   IMB_MGR* const manager = get_hash_manager().get();
-  for (const HashJob& job : jobs) {
+  for (size_t index = 0; index < jobs.size(); ++index) {
+    // A cache or TLB miss in one lane stalls all lanes (journal/storage-cpu.md).
+    if (index + 2 < jobs.size()) prefetch_input(jobs[index + 2].input, kPageSize);
+    if (index + 1 < jobs.size()) prefetch_input(jobs[index + 1].input, kCacheLineSize);
+    const HashJob& job = jobs[index];
     IMB_JOB& descriptor = *IMB_GET_NEXT_JOB(manager);
     descriptor = {};
     descriptor.cipher_mode = IMB_CIPHER_NULL;
