@@ -1,8 +1,11 @@
 """The sender's live page, in headless Chromium."""
 
+import contextlib
+import http.client
 import re
 import shutil
 import signal
+import time
 import urllib.error
 
 import pytest
@@ -120,6 +123,15 @@ def test_page_is_read_only_and_names_stay_text(create_cluster, browser):
     assert "default-src 'none'" in open_url(address, "/").headers["Content-Security-Policy"]
     with pytest.raises(urllib.error.HTTPError):
         open_url(address, "/status.json", method="POST")
+
+
+def test_request_is_answered_on_a_connection_that_was_opened_in_advance(cluster):
+    _, address = start_monitor(cluster)
+    with contextlib.closing(http.client.HTTPConnection(address, timeout=30)) as connection:
+        connection.connect()
+        time.sleep(3)  # Exceeds the server's timeout of 1 s for a stalled request.
+        connection.request("GET", "/page.js")
+        assert connection.getresponse().status == 200
 
 
 @pytest.mark.parametrize(

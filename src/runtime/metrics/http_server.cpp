@@ -1,6 +1,7 @@
 #include "runtime/metrics/http_server.h"
 
 #include <httplib.h>
+#include <netinet/tcp.h>
 
 #include <csignal>
 #include "base/time.h"
@@ -9,8 +10,11 @@
 namespace treecast {
 namespace {
 
-/// An idle client delays the others by at most this.
+/// A client that stalls within a request or a response delays the others by at most this.
 constexpr std::chrono::seconds kClientTimeout = 1s;
+/// The kernel holds a new connection for this long or until its first byte arrives. Browsers connect in advance, and
+/// do not request a script again if its connection is closed.
+constexpr int kFirstByteTimeoutSeconds = 60;
 
 constexpr char kContentSecurityPolicy[] =
     "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; base-uri 'none'; "
@@ -54,6 +58,7 @@ HttpServer::HttpServer(const Address& address, const std::vector<HttpResource>& 
   server_->set_socket_options([](socket_t descriptor) {
     const int enabled = 1;
     setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled);
+    setsockopt(descriptor, IPPROTO_TCP, TCP_DEFER_ACCEPT, &kFirstByteTimeoutSeconds, sizeof kFirstByteTimeoutSeconds);
   });
   server_->set_default_headers({{"Content-Security-Policy", kContentSecurityPolicy},
                                 {"X-Content-Type-Options", "nosniff"},
