@@ -1,8 +1,8 @@
 # Each target installs the Debian packages that it needs, if any are missing.
 
 JOBS ?= $(shell nproc)
-# A process test runs a whole cluster, so each pytest worker gets four cores. The tests mostly wait, hence the minimum.
-PYTEST_JOBS ?= $(shell echo $$(( $(JOBS) > 16 ? $(JOBS) / 4 : 4 )))
+# A process test runs a whole cluster, so each pytest worker gets two cores. The tests mostly wait, hence the minimum.
+PYTEST_JOBS ?= $(shell echo $$(( $(JOBS) > 8 ? $(JOBS) / 2 : 4 )))
 PYTHON := /usr/bin/python3
 # Property tests are reproducible by default. RC_PARAMS=max_success=10000 runs more cases from a random seed.
 export RC_PARAMS ?= seed=1
