@@ -138,6 +138,9 @@ NodeAction parse_action(const std::string& action, const std::string& value, Tar
   if (action == "heal") return call_once([&] { cluster.get_network().remove_partitions(); });
   if (action == "omit")
     return call_once(std::bind_front(omit_members, std::ref(transfer), target.nodes, parse_size(value)));
+  if (action == "linking-time") {
+    return [&, time = parse_duration(value)](Node& node) { transfer.disks.at(node.get_index()).linking_time = time; };
+  }
   if (action == "read-rate") {
     return [&, rate = parse_positive_rate(value)](Node& node) { transfer.disks.at(node.get_index()).read_rate = rate; };
   }

@@ -89,7 +89,8 @@ class VirtualReplica final : public VirtualLogReader<Replica> {
       const Range frame{begin, std::min(begin + log_.frame_size, log_.end)};
       if (!received_.contains(frame) || complete_.contains(frame)) continue;
       const uint64_t size = Range{unverified_.count_values(frame), complete_.insert(frame)}.size();
-      status_.backlog_size += size;
+      queued_size_ += size;
+      update_backlog_size();
       write_queue_.emplace_back(frame, size);
       if (write_queue_.size() == 1) start_write();
     }
@@ -119,11 +120,18 @@ class VirtualReplica final : public VirtualLogReader<Replica> {
     schedule_sync();
   }
 
+  void update_backlog_size() { status_.backlog_size = status_.is_awaiting_local_job ? 0 : queued_size_; }
+
   void start_write() {
     const uint64_t size = write_queue_.front().second;
-    node_.schedule_storage_job(size, disk_.write_rate.get_transmission_time(size),
+    const Duration linking_time = write_queue_.front().first.begin == 0 ? disk_.linking_time : 0s;
+    status_.is_awaiting_local_job = linking_time > 0s;
+    update_backlog_size();
+    node_.schedule_storage_job(size, disk_.write_rate.get_transmission_time(size) + linking_time,
                                bind_to_lifetime([this, size, frame = write_queue_.front().first] {
-                                 status_.backlog_size -= size;
+                                 queued_size_ -= size;
+                                 status_.is_awaiting_local_job = false;
+                                 update_backlog_size();
                                  write_queue_.pop_front();
                                  if (!write_queue_.empty()) start_write();
                                  finish_write(frame);
@@ -185,6 +193,7 @@ class VirtualReplica final : public VirtualLogReader<Replica> {
   RangeSet received_;
   RangeSet unverified_;  ///< Skipped bytes.
   RangeSet rejected_;
+  uint64_t queued_size_ = 0;  ///< Of write_queue_.
   bool is_verifying_ = false;
   bool is_sync_scheduled_ = false;
   TimePoint last_sync_time_ = kInfinitePast;

@@ -11,7 +11,8 @@ namespace treecast::sim {
 struct VirtualDisk {
   Rate write_rate = Rate::from_mbit(5000);
   Rate read_rate = Rate::from_mbit(10'000);  ///< At which reused bytes are verified.
-  double lost_base_share = 0;                ///< The share of the reusable frames that fail that verification.
+  Duration linking_time{};     ///< The first frame is the manifest, whose write also takes this time to link the files.
+  double lost_base_share = 0;  ///< The share of the reusable frames that fail that verification.
   Duration sync_latency = 5ms;
   Duration sync_interval = 100ms;  ///< Between the starts of syncs, except for the last one.
 

@@ -126,6 +126,9 @@ struct ReplicaStatus {
   std::optional<Range> live_range;
   /// Bytes from the network that wait in RAM for the CPU or the disk, and not for missing bytes.
   uint64_t backlog_size = 0;
+  /// consumed_end waits for a job whose duration does not depend on the rate of arrivals: at the manifest for linking
+  /// the files, and at the trailer for verifying the reused bytes.
+  bool is_awaiting_local_job = false;
   /// Bytes below this were verified by this process, or trimmed, and would survive a power loss. A frame boundary.
   /// Decreases if damage is found.
   Offset durable_end = 0;

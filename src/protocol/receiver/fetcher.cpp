@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kSampleInterval = 50ms;
 /// A member may exceed the sender's cap by this factor; otherwise it could never catch up.
 constexpr double kCatchUpHeadroom = 1.25;
+/// The back-fill of rejected bytes leaves room for the live data's rate to grow by this factor.
+constexpr double kLiveHeadroom = 2;
 /// The share of the network limit that repairs may use although the group's data takes all of it.
 constexpr double kRepairShare = 0.3;
 /// All stripes need the same rate, but a congested one can take some from the others.
@@ -58,12 +60,14 @@ bool Fetcher::handle_data(const DataHeader& header, uint64_t size, ByteView payl
   const Range offsets = is_writable ? window_.find_acceptable({header.offset, header.offset + size}) : Range{};
   counters.out_of_window_bytes += size - offsets.size();
   if (offsets.empty()) return false;
+  const ReplicaStatus& status = replica_.get_status();
+  const bool is_live = offsets.begin >= (status.live_range ? status.live_range->begin : status.consumed_end);
   const uint64_t new_size = replica_.write(
       offsets, payload.empty() ? payload : payload.subspan(offsets.begin - header.offset, offsets.size()));
   counters.duplicate_bytes_received += offsets.size() - new_size;
   fetched_byte_count_ += new_size;
   arrived_size_ += new_size;
-  if (offsets.begin >= replica_.get_status().live_range.value_or(Range{}).begin) live_arrived_size_ += new_size;
+  if (is_live) live_arrived_size_ += new_size;
   return new_size > 0;
 }
 
@@ -219,7 +223,8 @@ void Fetcher::sample_progress(TimePoint now) {
           std::min(transit_size, reuse_map.count_transmitted({group_.get_sender_state(now).sent_end, outstanding.end})),
       .obtainable_size = compute_usual_backlog(live_uplinks_) * live_uplinks_.size(),
       .unstored_size = reuse_map.count_transmitted(
-          {outstanding.begin + partial_frame_size, received.get_contiguous_end(outstanding.begin)})};
+          {outstanding.begin + partial_frame_size, received.get_contiguous_end(outstanding.begin)}),
+      .is_awaiting_local_job = replica_.get_status().is_awaiting_local_job};
   progress_.add_sample(sample);
   live_goodput_ = update_average(live_goodput_, Rate::from_bytes(std::exchange(live_arrived_size_, 0), sample.interval),
                                  sample.interval, kHeartbeatInterval);
@@ -339,8 +344,12 @@ void Fetcher::poll_uplinks(bool is_background, bool is_dormant, PollTimer& timer
   demand.other_site_rate = std::max(context_.sender.rate, live_goodput_);
   demand.is_slow |= progress_.get_spare_rate() < progress_.get_peak_goodput() * 4;
   demand.repair_delay = {};
-  const StripeBalancer backfill_balancer(backfill_uplinks_, context_.layout.get_run_size(), {},
-                                         std::min(cap - live_rate, progress_.get_spare_rate()), false);
+  Rate backfill_rate = std::min(cap - live_rate, progress_.get_spare_rate());
+  // Rejected bytes fill the link before the changed ones arrive, whose queueing delay would then limit the sender.
+  const Rate reserved_rate = demand.other_site_rate * kLiveHeadroom;
+  if (!status.live_range && std::min(network_limit, progress_.get_backlog_limit().rate) < reserved_rate)
+    backfill_rate = std::min(backfill_rate, std::max(progress_.get_peak_goodput() - reserved_rate, kProgressRate));
+  const StripeBalancer backfill_balancer(backfill_uplinks_, context_.layout.get_run_size(), {}, backfill_rate, false);
   for (Uplink& uplink : backfill_uplinks_) {
     backfill_balancer.complete_demand(demand, uplink);
     uplink.poll(demand, timer);

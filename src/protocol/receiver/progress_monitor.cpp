@@ -75,12 +75,14 @@ void ProgressMonitor::update_backlog_limit(const ProgressSample& sample, double 
   progress_rate_ =
       update_average(progress_rate_, progress_size / to_seconds(sample.interval), sample.interval, kGoodputPeriod);
   const uint64_t backlog_size =
-      std::max(std::max(sample.obtainable_size, sample.transit_size / 2) + sample.unstored_size,
-               Range{sample.window_size / 2, sample.distance}.size());
+      sample.is_awaiting_local_job
+          ? 0
+          : std::max(std::max(sample.obtainable_size, sample.transit_size / 2) + sample.unstored_size,
+                     Range{sample.window_size / 2, sample.distance}.size());
   // An average of the progress alone would trail a sender that speeds up.
   const auto sender_rate = static_cast<double>(sample.sender_rate.get_byte_count(1s));
-  sustained_margin_ = update_average(sustained_margin_, progress_size / to_seconds(sample.interval) - sender_rate,
-                                     sample.interval, kSustainedPeriod);
+  const double margin = sample.is_awaiting_local_job ? 0 : progress_size / to_seconds(sample.interval) - sender_rate;
+  sustained_margin_ = update_average(sustained_margin_, margin, sample.interval, kSustainedPeriod);
   backlogged_rate_.reset();
   if (has_group_ && backlog_size > sample.window_size / 5 && !is_lagging_)
     backlogged_rate_ = Rate::from_bytes(static_cast<uint64_t>(std::max(sender_rate + sustained_margin_, 0.0)), 1s);
@@ -114,7 +116,8 @@ void ProgressMonitor::update_slowness(const ProgressSample& sample) {
 void ProgressMonitor::update_deficit(const ProgressSample& sample, double progress_size, uint64_t target_size) {
   const bool stays_in_group =
       is_overloaded() && !is_stream_ && peak_goodput_ > sample.sender_rate * kMinOverloadedShare;
-  if (stays_in_group && !is_lagging_) {
+  const bool is_paused = sample.is_awaiting_local_job && !sample.is_group_path_overloaded;
+  if ((stays_in_group || is_paused) && !is_lagging_) {
     deficit_ = {};
     return;
   }
@@ -138,14 +141,15 @@ void ProgressMonitor::update_deficit(const ProgressSample& sample, double progre
 void ProgressMonitor::update_backfill_need(const ProgressSample& sample, uint64_t target_size) {
   const bool has_missed_much = sample.missing_size > target_size * (kMaxLag / kTargetBacklog);
   if (!has_missed_much && sample.arrived_size > 0) outage_time_ /= 2;
-  if (sample.unstored_size == 0) {
+  if (sample.unstored_size == 0 || sample.is_awaiting_local_job) {
     outage_time_ += sample.interval - (sample.arrived_size > 0 ? std::min(sample.interval, kHeartbeatInterval) : 0s);
   }
   // A member that returns to the group has missed its data.
   outage_time_ = is_lagging_ && has_group_ ? kMaxLag : std::min<Duration>(outage_time_, 1min);
   const uint64_t lost_size = Range{sample.queued_size, sample.missing_size}.size();
   const bool had_outage = has_missed_much && outage_time_ >= 2 * kTargetBacklog && !sample.sender_rate.is_zero();
-  needs_backfill_ = (had_outage || is_overloaded()) && lost_size > target_size && !is_lagging_;
+  needs_backfill_ =
+      (had_outage || is_overloaded()) && lost_size > target_size && !is_lagging_ && !sample.is_awaiting_local_job;
 }
 
 }  // namespace treecast

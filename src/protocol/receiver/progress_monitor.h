@@ -20,6 +20,7 @@ struct ProgressSample {
   uint64_t queued_size = 0;      ///< The part of missing_size that waits in the group's socket.
   uint64_t obtainable_size = 0;  ///< Requested from parents that hold it, as far as most stripes have such a backlog.
   uint64_t unstored_size = 0;    ///< Whole frames that wait for storage.
+  bool is_awaiting_local_job = false;  ///< See ReplicaStatus. Counts as an outage, and not as a low rate.
 };
 
 /// The one measure of a member's progress: how many seconds of data it is behind. From that follow the rate that it

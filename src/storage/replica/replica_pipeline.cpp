@@ -174,7 +174,11 @@ void ReplicaPipeline::update_backlog_size() {
   for (const Range range : verifier_.get_candidate_ranges().get_ranges()) {
     size += context_.window.get_available().count_values(range);
   }
-  context_.status.backlog_size = size - std::min(size, write_scheduler_.count_blocked_bytes());
+  ReplicaStatus& status = context_.status;
+  const PendingFrame* const next = frames_.find_frame(status.consumed_end);
+  status.is_awaiting_local_job = context_.transfer.kind == TransferKind::kDataset && next &&
+                                 next->header.kind != FrameKind::kContent && next->stage != FrameStage::kIncomplete;
+  status.backlog_size = status.is_awaiting_local_job ? 0 : Range{write_scheduler_.count_blocked_bytes(), size}.size();
 }
 
 void ReplicaPipeline::start_jobs() {

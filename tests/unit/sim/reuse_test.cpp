@@ -34,6 +34,21 @@ TEST_P(Reuse, MissingAndDamagedBasesAreFilledWithinTheSite) {
   EXPECT_LT(result["links"]["site_input_over_size"][1], 0.08) << result;
 }
 
+TEST_P(Reuse, MembersThatLinkFilesDoNotLag) {
+  const Json result = run_push("--fault 0s:linking-time:rack=1:3s --fault 0s:linking-time:node=19:3s");
+  EXPECT_LT(result["verdict_s"], 8) << result;
+}
+
+// The changed bytes take 3.2 s of the link's time.
+TEST_P(Reuse, BackfillOfAnEmptyRackYieldsToTheChangedBytes) {
+  const auto measure_completion_time = [](std::string_view lost_share) -> double {
+    return run_scenario(parse_scenario(fmt::format(
+        "--racks 8,8,8 --size 200MB --link-rate 100mbit --changed 20% --data-path {} --fault 0s:lose-base:rack=1:{}",
+        GetParam(), lost_share)))["survivor_completion_s"]["max"];
+  };
+  EXPECT_LT(measure_completion_time("100%"), 1.15 * measure_completion_time("0%"));
+}
+
 INSTANTIATE_TEST_SUITE_P(DataPaths, Reuse, testing::Values("multicast", "relay"));
 
 }  // namespace

@@ -58,6 +58,21 @@ TEST_F(SharedStorageTest, LinkingReportsProgress) {
   EXPECT_EQ(process_.get_status().seeded_byte_count, second_.dataset.content.size());
 }
 
+TEST_F(SharedStorageTest, FramesThatWaitForLinkingAreNoBacklog) {
+  process_.receive(transfer_);
+  process_.open_transfer(second_);
+  process_.deliver({0, second_.get_frame_begin(2)});
+  std::optional<ReplicaStatus> linking_status;
+  process_.step_observer = [&] {
+    if (!linking_status && file_system_.get_status(get_path("v1"))->link_count > 1)
+      linking_status = process_.get_status();
+  };
+  process_.run_until_idle();
+  EXPECT_TRUE(linking_status.value().is_awaiting_local_job);
+  EXPECT_EQ(linking_status.value().backlog_size, 0U);
+  EXPECT_FALSE(process_.get_status().is_awaiting_local_job);
+}
+
 TEST_F(SharedStorageTest, UnchangedFileIsLinkedEvenIfItsBytesAreSent) {
   process_.receive(transfer_);
   process_.receive(second_);
