@@ -19,6 +19,15 @@ struct Reuse : testing::TestWithParam<const char*> {
     EXPECT_LT(result["sender"]["packets_received_per_s"]["max_1s"], 500) << result;
     return result;
   }
+
+  /// The changed bytes take 3.2 s of the link's time.
+  static Json run_large_change(std::string_view fault) {
+    Json result = run_scenario(parse_scenario(
+        fmt::format("--racks 8,8,8 --size 200MB --link-rate 100mbit --changed 20% --data-path {} --fault 0s:{}",
+                    GetParam(), fault)));
+    EXPECT_EQ(result["is_delivered"], true) << result;
+    return result;
+  }
 };
 
 TEST_P(Reuse, SlowDiskDelaysOnlyItsOwnClaim) {
@@ -35,18 +44,14 @@ TEST_P(Reuse, MissingAndDamagedBasesAreFilledWithinTheSite) {
 }
 
 TEST_P(Reuse, MembersThatLinkFilesDoNotLag) {
-  const Json result = run_push("--fault 0s:linking-time:rack=1:3s --fault 0s:linking-time:node=19:3s");
-  EXPECT_LT(result["verdict_s"], 8) << result;
+  const Json result = run_large_change("linking-time:all:3s");
+  EXPECT_EQ(result["counters"]["group_leaves"], 0) << result;
+  EXPECT_LT(result["verdict_s"], 5.5) << result;
 }
 
-// The changed bytes take 3.2 s of the link's time.
 TEST_P(Reuse, BackfillOfAnEmptyRackYieldsToTheChangedBytes) {
-  const auto measure_completion_time = [](std::string_view lost_share) -> double {
-    return run_scenario(parse_scenario(fmt::format(
-        "--racks 8,8,8 --size 200MB --link-rate 100mbit --changed 20% --data-path {} --fault 0s:lose-base:rack=1:{}",
-        GetParam(), lost_share)))["survivor_completion_s"]["max"];
-  };
-  EXPECT_LT(measure_completion_time("100%"), 1.15 * measure_completion_time("0%"));
+  const double usual_seconds = run_large_change("lose-base:rack=1:0%")["survivor_completion_s"]["max"];
+  EXPECT_LT(run_large_change("lose-base:rack=1:100%")["survivor_completion_s"]["max"], 1.1 * usual_seconds);
 }
 
 INSTANTIATE_TEST_SUITE_P(DataPaths, Reuse, testing::Values("multicast", "relay"));
