@@ -1,6 +1,5 @@
 #include "storage/dataset/link_journal.h"
 
-#include <deque>
 #include <mutex>
 
 #include "storage/fs/file_operations.h"
@@ -12,6 +11,9 @@ namespace {
 constexpr uint64_t kAnnouncedDurationNs = 5'000'000'000;
 /// No link is changed with less than this time left before the announced end.
 constexpr uint64_t kMinRemainingTimeNs = kAnnouncedDurationNs / 2;
+
+/// A journal with fewer intervals is not rewritten.
+constexpr size_t kMinCompactionCount = 512;
 
 struct LinkInterval {
   uint64_t inode = 0;
@@ -36,6 +38,29 @@ uint64_t read_file_system_clock(File& file) {
   return file.get_status().change_time_ns;
 }
 
+struct PendingInode {
+  uint64_t inode = 0;
+  Range interval;                    ///< The change times that are confirmed so far.
+  std::vector<size_t> path_indexes;  ///< Of the links that are still to be changed.
+};
+
+std::vector<PendingInode> group_by_inode(FileSystem& file_system, std::span<const Path> paths) {
+  std::vector<std::optional<FileStatus>> statuses(paths.size());
+  file_system.run_concurrently(paths.size(),
+                               [&](size_t index) { statuses[index] = file_system.get_status(paths[index]); });
+  std::vector<PendingInode> inodes;
+  std::unordered_map<uint64_t, size_t> inode_indexes;
+  for (size_t index = 0; index < paths.size(); ++index) {
+    const std::optional<FileStatus>& status = statuses[index];
+    if (!status) continue;
+    const uint64_t time_ns = status->change_time_ns;
+    const auto [entry, is_new] = inode_indexes.emplace(status->inode, inodes.size());
+    if (is_new) inodes.push_back({status->inode, {time_ns, time_ns + 1}});
+    inodes[entry->second].path_indexes.push_back(index);
+  }
+  return inodes;
+}
+
 }  // namespace
 
 bool LinkJournal::is_unchanged_since(uint64_t time_ns, const FileStatus& status) {
@@ -48,52 +73,50 @@ bool LinkJournal::is_unchanged_since(uint64_t time_ns, const FileStatus& status)
 void LinkJournal::change_links(std::span<const Path> paths, const std::function<void(size_t)>& change_link) {
   const std::lock_guard lock(append_mutex);
   const std::unique_ptr<File> journal = open_for_appending();
-  Intervals confirmed;
-  std::deque<std::pair<size_t, uint64_t>> pending;  // Indexes into `paths`, with their inodes.
-  for (size_t index = 0; index < paths.size(); ++index) {
-    const std::optional<FileStatus> status = file_system_.get_status(paths[index]);
-    if (!status) continue;
-    const uint64_t time_ns = status->change_time_ns;
+  std::vector<PendingInode> inodes = group_by_inode(file_system_, paths);
+  for (PendingInode& pending : inodes) {
     // After any other change a new interval begins, which leaves the earlier snapshots invalid.
-    const auto previous = intervals_.find(status->inode);
-    const bool is_continued = previous != intervals_.end() && previous->second.contains(time_ns);
-    confirmed[status->inode] = {is_continued ? previous->second.begin : time_ns, time_ns + 1};
-    pending.emplace_back(index, status->inode);
+    const auto previous = intervals_.find(pending.inode);
+    if (previous != intervals_.end() && previous->second.contains(pending.interval.begin))
+      pending.interval.begin = previous->second.begin;
   }
 
   uint64_t deadline_ns = 0;
-  const auto extend_deadline = [&] {
-    // The duration doubles until it outlasts the sync.
-    for (uint64_t duration_ns = kAnnouncedDurationNs;; duration_ns *= 2) {
-      const uint64_t now_ns = read_file_system_clock(*journal);
-      if (now_ns + kMinRemainingTimeNs < deadline_ns) return;
-      deadline_ns = now_ns + duration_ns;
-      Intervals announced;
-      for (const auto& [index, inode] : pending) {
-        announced[inode] = {confirmed[inode].begin, std::max(confirmed[inode].end, deadline_ns)};
-      }
-      append_record(*journal, announced);
-      journal->sync();
-    }
+  const auto has_remaining_time = [&] { return read_file_system_clock(*journal) + kMinRemainingTimeNs < deadline_ns; };
+  const auto append_intervals = [&](uint64_t announced_end_ns) {
+    Intervals intervals;
+    for (const auto& [inode, interval, path_indexes] : inodes)
+      intervals[inode] = {interval.begin, std::max(interval.end, path_indexes.empty() ? 0 : announced_end_ns)};
+    append_record(*journal, intervals);
   };
-
-  try {
-    for (; !pending.empty(); pending.pop_front()) {
-      extend_deadline();
-      const size_t index = pending.front().first;
-      const std::unique_ptr<File> file = file_system_.open_file(paths[index], OpenMode::kStatus);
+  const auto change_inode = [&](size_t inode_index) {
+    auto& [inode, interval, path_indexes] = inodes[inode_index];
+    for (; !path_indexes.empty() && has_remaining_time(); path_indexes.pop_back()) {
+      const std::unique_ptr<File> file = file_system_.open_file(paths[path_indexes.back()], OpenMode::kStatus);
       const FileStatus status = file->get_status();
-      change_link(index);
-      Range& interval = confirmed[status.inode];
+      change_link(path_indexes.back());
+      if (status.inode != inode) continue;
       const FileStatus new_status = file->get_status();
       if (interval.contains(status.change_time_ns)) interval.end = new_status.change_time_ns + 1;
       if (new_status.link_count == 0) interval = {};
     }
+  };
+
+  try {
+    while (!std::ranges::all_of(inodes, std::ranges::empty, &PendingInode::path_indexes)) {
+      // The duration doubles until it outlasts the sync.
+      for (uint64_t duration_ns = kAnnouncedDurationNs; !has_remaining_time(); duration_ns *= 2) {
+        deadline_ns = read_file_system_clock(*journal) + duration_ns;
+        append_intervals(deadline_ns);
+        journal->sync();
+      }
+      file_system_.run_concurrently(inodes.size(), change_inode);
+    }
   } catch (const Error&) {
-    append_record(*journal, confirmed);
+    append_intervals(0);
     throw;
   }
-  append_record(*journal, confirmed);
+  append_intervals(0);
 }
 
 void LinkJournal::forget_inodes(std::span<const uint64_t> inodes) {
@@ -135,7 +158,7 @@ std::unique_ptr<File> LinkJournal::open_for_appending() {
   load_new_records();
   // A new file also drops a torn record.
   if (!loaded_file_ || loaded_file_->get_status().size != loaded_size_ ||
-      loaded_interval_count_ > 3 * intervals_.size() + kMaxBatchSize) {
+      loaded_interval_count_ > 3 * intervals_.size() + kMinCompactionCount) {
     replace_file(file_system_, path_, encode_intervals(intervals_));
     load_new_records();
   }

@@ -13,14 +13,14 @@ namespace treecast {
 class LinkJournal {
  public:
   /// The changes that share one sync of the journal.
-  static constexpr size_t kMaxBatchSize = 512;
+  static constexpr size_t kMaxBatchSize = 8192;
 
   LinkJournal(FileSystem& file_system, Path path) : file_system_(file_system), path_(std::move(path)) {}
 
   /// True if nothing but the link count changed between the change time `time_ns` and `status`. Needs no write access.
   bool is_unchanged_since(uint64_t time_ns, const FileStatus& status);
   /// Calls `change_link(index)`, which adds or removes one link of the file `paths[index]`, for at most kMaxBatchSize
-  /// paths. Skips those that are missing.
+  /// paths. Skips those that are missing. Calls for different inodes may be concurrent.
   void change_links(std::span<const Path> paths, const std::function<void(size_t index)>& change_link);
   /// Drops the intervals of deleted inodes.
   void forget_inodes(std::span<const uint64_t> inodes);

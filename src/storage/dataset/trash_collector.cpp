@@ -5,9 +5,11 @@
 namespace treecast {
 namespace {
 
+constexpr size_t kMaxBatchSize = 512;
+
 /// Returns the last elements of `paths` in reverse order.
 std::vector<Path> take_batch(std::vector<std::string>& paths) {
-  const size_t count = std::min(paths.size(), LinkJournal::kMaxBatchSize);
+  const size_t count = std::min(paths.size(), kMaxBatchSize);
   std::vector<Path> batch(paths.rbegin(), paths.rbegin() + count);
   paths.resize(paths.size() - count);
   return batch;

@@ -1,5 +1,6 @@
 #include "storage/dataset/tree_seeder.h"
 
+#include <mutex>
 #include <numeric>
 
 #include "storage/dataset/dataset_layout.h"
@@ -11,6 +12,11 @@ namespace treecast {
 namespace {
 
 std::pair<uint64_t, int64_t> get_size_and_time(const auto& file) { return {file.size, file.modification_time_ns}; }
+
+struct UnchangedFile {
+  const ManifestEntry* predecessor = nullptr;  ///< Null if the file has changed or can share no storage.
+  bool needs_link = false;
+};
 
 class TreeSeeder {
  public:
@@ -27,13 +33,11 @@ class TreeSeeder {
   }
 
   std::vector<InheritedFile> seed_entries(std::atomic<uint64_t>& seeded_byte_count) {
-    for (const ManifestEntry& entry : tree_.get_manifest().entries) {
-      seeded_byte_count += entry.size;
-      if (entry.type == EntryType::kDirectory) tree_.create_directory(entry);
-      if (entry.size == 0 || !(can_clone_ || can_link_)) continue;
-      if (const ManifestEntry* predecessor = find_predecessor(entry)) seed_file(entry, *predecessor);
+    for (std::span<const ManifestEntry> rest = tree_.get_manifest().entries; !rest.empty();) {
+      const auto batch = rest.first(std::min(rest.size(), LinkJournal::kMaxBatchSize));
+      seed_batch(batch, seeded_byte_count);
+      rest = rest.subspan(batch.size());
     }
-    create_pending_links();
     return std::move(inherited_files_);
   }
 
@@ -52,30 +56,53 @@ class TreeSeeder {
     return same_path && std::min(same_path->size, entry.size) >= kMinAllocatedFileSize ? same_path : nullptr;
   }
 
-  void seed_file(const ManifestEntry& entry, const ManifestEntry& predecessor) {
-    Path source = base_root_ / predecessor.path;
-    Path target = tree_.get_root() / entry.path;
-    const std::optional<FileStatus> status = find_base_status(source);
-    if (!status || status->type != FileType::kRegular || file_system_.get_status(target)) return;
-    const bool is_unchanged = get_size_and_time(*status) == get_size_and_time(entry);
-    const InheritedFile inherited{{predecessor.content_offset, predecessor.get_content_end()}, entry.content_offset};
-    can_clone_ = can_clone_ && file_system_.try_clone_file(source, target);
-    if (can_clone_) {
-      if (is_unchanged) {
-        file_system_.set_modification_time(target, entry.modification_time_ns);
-        inherited_files_.push_back(inherited);
-      }
-      if (status->size > entry.size) file_system_.open_file(target, OpenMode::kWrite)->resize(entry.size);
-      return;
+  void seed_batch(std::span<const ManifestEntry> entries, std::atomic<uint64_t>& seeded_byte_count) {
+    for (const ManifestEntry& entry : entries) {
+      if (entry.type == EntryType::kDirectory) tree_.create_directory(entry);
     }
-    // Within one version, no two entries share an inode.
-    const size_t base_index = &predecessor - base_.entries.data();
-    if (!can_link_ || !is_unchanged || !tree_.has_published_access(entry, *status) || is_linked_[base_index]) return;
-    is_linked_[base_index] = true;
-    inherited_files_.push_back(inherited);
-    link_sources_.push_back(std::move(source));
-    link_targets_.push_back(std::move(target));
-    if (link_sources_.size() == LinkJournal::kMaxBatchSize) create_pending_links();
+    std::vector<UnchangedFile> files(entries.size());
+    file_system_.run_concurrently(entries.size(), [&](size_t index) {
+      seeded_byte_count += entries[index].size;
+      if (entries[index].size > 0 && (can_clone_ || can_link_)) files[index] = try_clone_predecessor(entries[index]);
+    });
+    std::vector<Path> link_sources;
+    std::vector<std::string_view> link_targets;
+    for (size_t index = 0; index < entries.size(); ++index) {
+      const auto [predecessor, needs_link] = files[index];
+      if (!predecessor) continue;
+      if (needs_link) {
+        // Within one version, no two entries share an inode.
+        const size_t base_index = predecessor - base_.entries.data();
+        if (is_linked_[base_index]) continue;
+        is_linked_[base_index] = true;
+        link_sources.push_back(base_root_ / predecessor->path);
+        link_targets.push_back(entries[index].path);
+      }
+      inherited_files_.push_back(
+          {{predecessor->content_offset, predecessor->get_content_end()}, entries[index].content_offset});
+    }
+    if (link_sources.empty()) return;
+    tree_.get_link_journal().change_links(link_sources, [&](size_t index) {
+      // A file that cannot be linked is copied later.
+      std::ignore = file_system_.try_create_hard_link(link_sources[index], tree_.get_root() / link_targets[index]);
+    });
+  }
+
+  UnchangedFile try_clone_predecessor(const ManifestEntry& entry) {
+    const ManifestEntry* predecessor = find_predecessor(entry);
+    if (!predecessor) return {};
+    const Path source = base_root_ / predecessor->path;
+    const Path target = tree_.get_root() / entry.path;
+    const std::optional<FileStatus> status = find_base_status(source);
+    if (!status || status->type != FileType::kRegular || file_system_.get_status(target)) return {};
+    const bool is_unchanged = get_size_and_time(*status) == get_size_and_time(entry);
+    if (can_clone_ && file_system_.try_clone_file(source, target)) {
+      if (is_unchanged) file_system_.set_modification_time(target, entry.modification_time_ns);
+      if (status->size > entry.size) file_system_.open_file(target, OpenMode::kWrite)->resize(entry.size);
+      return {is_unchanged ? predecessor : nullptr};
+    }
+    can_clone_ = false;
+    return {can_link_ && is_unchanged && tree_.has_published_access(entry, *status) ? predecessor : nullptr, true};
   }
 
   /// A base that is inaccessible only costs time.
@@ -86,26 +113,14 @@ class TreeSeeder {
     return std::nullopt;
   }
 
-  void create_pending_links() {
-    if (link_sources_.empty()) return;
-    tree_.get_link_journal().change_links(link_sources_, [this](size_t index) {
-      // A file that cannot be linked is copied later.
-      std::ignore = file_system_.try_create_hard_link(link_sources_[index], link_targets_[index]);
-    });
-    link_sources_.clear();
-    link_targets_.clear();
-  }
-
   const ContentTree& tree_;
   FileSystem& file_system_;
   const Path base_root_;
   const Manifest base_;
   std::vector<uint32_t> sorted_indexes_;  ///< Into base_.entries, by size and time.
   std::vector<bool> is_linked_;           ///< One per entry of base_.
-  bool can_clone_ = true;
+  std::atomic<bool> can_clone_ = true;
   const bool can_link_;
-  std::vector<Path> link_sources_;
-  std::vector<Path> link_targets_;
   std::vector<InheritedFile> inherited_files_;
 };
 
@@ -133,16 +148,18 @@ std::optional<ChunkPredictor> seed_tree(const ContentTree& tree, const std::vect
 
 SeededContent find_seeded_ranges(const ContentTree& tree) {
   SeededContent content;
-  for (size_t index = 0; index < tree.get_manifest().entries.size(); ++index) {
+  std::mutex content_mutex;
+  tree.get_file_system().run_concurrently(tree.get_manifest().entries.size(), [&](size_t index) {
     const ManifestEntry& entry = tree.get_manifest().entries[index];
     const std::optional<FileStatus> status = entry.size > 0 ? tree.get_status(index) : std::nullopt;
-    if (!status) continue;
+    if (!status) return;
     const Range range{entry.content_offset, entry.content_offset + std::min(entry.size, status->size)};
     const bool is_hard_linked = status->link_count > 1;
+    const std::lock_guard lock(content_mutex);
     content.all.insert(range);
     if (is_hard_linked) content.hard_linked.insert(range);
     if (is_hard_linked || get_size_and_time(*status) == get_size_and_time(entry)) content.unchanged.insert(range);
-  }
+  });
   return content;
 }
 

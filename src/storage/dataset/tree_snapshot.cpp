@@ -32,10 +32,10 @@ void TreeSnapshot::record_entry(size_t entry_index, const FileStatus& status) {
 }
 
 void TreeSnapshot::record_all_entries() {
-  for (size_t index = 0; index < change_times_ns_.size(); ++index) {
+  tree_.get_file_system().run_concurrently(change_times_ns_.size(), [this](size_t index) {
     const std::optional<FileStatus> status = tree_.get_status(index);
-    if (status && status->type == FileType::kRegular) record_entry(index, *status);
-  }
+    if (status && status->type == FileType::kRegular) change_times_ns_[index] = status->change_time_ns;
+  });
 }
 
 void TreeSnapshot::require_unchanged_entry(size_t entry_index) const {

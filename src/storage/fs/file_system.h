@@ -127,6 +127,10 @@ class FileSystem {
     return false;
   }
   virtual std::unique_ptr<WriteTracker> create_write_tracker() { return std::make_unique<WriteTracker>(); }
+  /// Calls `action` with each index below `count`, on several threads if there are many, and rethrows one exception.
+  virtual void run_concurrently(size_t count, const std::function<void(size_t index)>& action) {
+    for (size_t index = 0; index < count; ++index) action(index);
+  }
 
   /// Returns false if `path` exists. The parent must exist.
   virtual bool create_directory(const Path& path) = 0;

@@ -8,7 +8,9 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <climits>
+#include <future>
 
 #include "storage/fs/io_error.h"
 #include "storage/fs/posix_access.h"
@@ -18,6 +20,10 @@
 
 namespace treecast {
 namespace {
+
+/// Threads take long slices of a tree, so that they seldom wait for the lock of the same directory.
+constexpr size_t kSliceSize = 1024;
+constexpr size_t kMaxThreadCount = 8;
 
 bool is_missing_error(int error_number) { return error_number == ENOENT || error_number == ENOTDIR; }
 
@@ -117,6 +123,21 @@ class PosixFileSystem final : public FileSystem {
   }
 
   std::unique_ptr<WriteTracker> create_write_tracker() override { return std::make_unique<PosixWriteTracker>(); }
+
+  void run_concurrently(size_t count, const std::function<void(size_t)>& action) override {
+    std::atomic<size_t> next_index = 0;
+    const auto run_slices = [&] {
+      for (size_t begin = 0; (begin = next_index.fetch_add(kSliceSize)) < count;) {
+        for (size_t index = begin; index < std::min(begin + kSliceSize, count); ++index) action(index);
+      }
+    };
+    // The default launch policy defers the call if no thread can be started.
+    std::vector<std::future<void>> workers;
+    while (workers.size() + 1 < std::min(count / kSliceSize, kMaxThreadCount))
+      workers.push_back(std::async(run_slices));
+    run_slices();
+    for (std::future<void>& worker : workers) worker.get();
+  }
 
   bool create_directory(const Path& path) override {
     if (mkdir(path.c_str(), 0755) == 0) return true;

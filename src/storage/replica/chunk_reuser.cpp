@@ -106,9 +106,12 @@ void ChunkReuser::start_check(Frame& frame, Stage& stage) {
     }
   }
   job.check->pending = job.ranges;
-  const bool reads_disk =
-      !job.ranges.empty() &&
-      (!is_buffered || !table_.get_seeded_content()->unchanged.find_first_overlap(frame.content_range).empty());
+  const bool reads_disk = std::ranges::any_of(job.ranges.get_ranges(), [&](Range range) {
+    const uint64_t distance = frame.range.end - frame.content_range.end;
+    return !is_buffered || !table_.get_seeded_content()
+                                ->unchanged.find_first_overlap({range.begin - distance, range.end - distance})
+                                .empty();
+  });
   if (reads_disk) started_content_end_ = std::max(started_content_end_, frame.content_range.end);
   jobs_.submit(
       reads_disk ? context_.executors.pool : context_.executors.hash,

@@ -134,6 +134,35 @@ TEST_P(FileSystemTest, RepairsReadOnlyEntries) {
 class PosixFileTest : public FileSystemTest {};
 INSTANTIATE_TEST_SUITE_P(, PosixFileTest, testing::Values(true));
 
+TEST_P(PosixFileTest, ConcurrentRunRethrowsTheErrorOfAnyIndex) {
+  for (const size_t failing_index : {0, 5'000, 9'999}) {
+    const auto check_index = [&](size_t index) {
+      file_system_.get_status(root_);
+      if (index == failing_index) throw Error("injected");
+    };
+    EXPECT_THROW(file_system_.run_concurrently(10'000, check_index), Error);
+  }
+}
+
+TEST_P(PosixFileTest, JournalCoversConcurrentLinksAlsoOfRepeatedInodes) {
+  constexpr size_t kFileCount = 3'500;
+  std::vector<Path> paths;
+  std::vector<int64_t> change_times_ns;
+  for (size_t index = 0; index < 2 * kFileCount; ++index) {
+    paths.push_back(root_ / std::to_string(index % kFileCount));
+    change_times_ns.push_back(file_system_.open_file(paths.back(), OpenMode::kWrite)->get_status().change_time_ns);
+  }
+  LinkJournal(file_system_, root_ / "links").change_links(paths, [&](size_t index) {
+    EXPECT_TRUE(file_system_.try_create_hard_link(paths[index], root_ / ("link" + std::to_string(index))));
+  });
+  LinkJournal journal(file_system_, root_ / "links");
+  for (size_t index = 0; index < kFileCount; ++index) {
+    const FileStatus status = file_system_.get_status(paths[index]).value();
+    ASSERT_EQ(status.link_count, 3U) << index;
+    ASSERT_TRUE(journal.is_unchanged_since(change_times_ns[index], status)) << index;
+  }
+}
+
 TEST_P(PosixFileTest, OpenWaitsForTheRecallOfALease) {
   replace_file(file_system_, root_ / "file", {});
   const PosixFile holder(root_ / "file", O_RDONLY);
