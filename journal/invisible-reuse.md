@@ -58,6 +58,37 @@ a loop device on virtio showed otherwise:
 A request holds at most 128 segments there. The buffer of each reading thread is now one huge page, which alone gave 1.3 R in two of three runs, and 1.8 R beside
 other writes. Twice as many pool threads showed no gain above the noise, and were not kept.
 
+## Linking counts as an outage
+
+While a member linked 200,000 files, it stored nothing, asked the sender for 2 Mbit/s and lagged. It lagged again while its trailer waited
+for verification. The replica now reports both waits, and the member treats them as an outage. Linking on demand, between the writes, was
+not built: the space check and the snapshot both need the finished tree.
+
+Simulated on 36 random cases that were not used for tuning (`score --reuse`, seeds 5001 to 5120 with intact bases), with `linking-time` 3 s.
+Times are geometric means, before and after.
+
+| Members that link | Time of the members without other faults | Group leaves per member |
+| --- | --- | --- |
+| All | 8.81, 8.15 s | 0.39, 0.04 |
+| Every third | 6.57, 6.29 s | 0.11, 0.05 |
+
+## Back-fill yields to the changed bytes
+
+An empty rack delayed the others from 6.3 to 8.5 s (`score --reuse --seed 13`). The guess was that case's narrow site link. In fact
+back-fill had filled the empty members' own links before the first changed byte came. The live paths then saw a queue, and the
+sender followed their estimates. Each case below runs with and without its empty members (67 cases of seeds 1 to 160, simulated).
+
+| Back-fill, while the live data needs over half of the estimate | The others' time, over that without | Cases above 1.1 | Verdict |
+| --- | --- | --- | --- |
+| Unlimited | 1.075 | 20 | 23.3 s |
+| 2 Mbit/s | 1.025 | 8 | 23.9 s |
+| Peak goodput less twice the live rate (chosen) | 1.025 | 9 | 23.7 s |
+| The same, at least a tenth of the peak | 1.029 | 10 | 23.7 s |
+
+Every variant first doubled the verdict's time, because the back-fill of rejected bytes counted as live data and so limited itself.
+On 111 fresh cases (seeds 5001 to 5300) the ratio fell from 1.112 to 1.069, and the cases above 1.1 from 33 to 14; the verdict took 1.7% longer.
+In the three worst, at least half of the members are empty, so the sender skips little or nothing.
+
 ## What remains
 
 | Case | Cause |
@@ -65,5 +96,4 @@ other writes. Twice as many pool threads showed no gain above the noise, and wer
 | A change inside the largest file | The report has each file's `sha256sum`, which is serial. The benchmark's largest file has 9.5 GB, and one core hashed 1.2 GB/s: 7.8 s, whatever the receivers do |
 | Five copies of one new file | The headers of the further copies follow the first copy's bytes, so their four reads and writes start only when the link is finished |
 | Many small files | Of 10.8 s for 100,000 files, the sender's scan took 1.0 s, linking 5.7 s on the write thread, verification 3.5 s and publication 1 s, one after another. `link` itself is 43% of that thread, so fewer `stat` calls would gain little. No frame is stored during linking, so the member also counts as lagging. Linking in batches between the writes would end that and overlap with verification; it is not built |
-| An empty rack behind a narrow link (`score --reuse --seed 13`) | Its back-fill queues ahead of its live bytes, and the sender slows down for it: the others take 9.6 s, and the source 5.8 s |
 | An empty rack in a site of 208 (simulated) | 0.16 copies enter the site, against 0.025 |
