@@ -23,24 +23,6 @@ ReadCache::Loader create_loader(std::shared_ptr<FrameSink> frame_sink) {
   };
 }
 
-bool is_stored_data_change(const std::exception_ptr& exception) {
-  try {
-    std::rethrow_exception(exception);
-  } catch (const std::exception& error) {
-    return dynamic_cast<const StoredDataChangedError*>(&error) != nullptr;
-  }
-}
-
-ReplicaFailure convert_to_failure(const std::exception_ptr& exception) {
-  try {
-    std::rethrow_exception(exception);
-  } catch (const VersionConflictError& error) {
-    return {EjectionReason::kVersionConflict, error.what()};
-  } catch (const std::exception& error) {
-    return {EjectionReason::kStorageError, error.what()};
-  }
-}
-
 }  // namespace
 
 DiskReplica::DiskReplica(PipelineContext context, const Signed<Announcement>& announcement,
@@ -275,8 +257,15 @@ void DiskReplica::handle_read_error(Range range) {
 
 void DiskReplica::handle_job_error(const std::exception_ptr& error) {
   if (!error || context_.status.failure) return;
-  if (is_stored_data_change(error) && ++change_restart_count_ <= kMaxChangeRestartCount) return restart_verification();
-  context_.status.failure = convert_to_failure(error);
+  try {
+    std::rethrow_exception(error);
+  } catch (const VersionConflictError& conflict) {
+    context_.status.failure = {EjectionReason::kVersionConflict, conflict.what()};
+  } catch (const std::exception& cause) {
+    const bool is_data_changed = dynamic_cast<const StoredDataChangedError*>(&cause) != nullptr;
+    if (is_data_changed && ++change_restart_count_ <= kMaxChangeRestartCount) return restart_verification();
+    context_.status.failure = {EjectionReason::kStorageError, cause.what()};
+  }
   pipeline_.reset();
 }
 

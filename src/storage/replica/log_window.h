@@ -72,8 +72,7 @@ class LogWindow {
   void drop(Range range);
   /// Like drop(), and ignores further skips of the bytes that were skipped.
   void discard(Range range);
-  /// Returns true if `range` had skipped bytes.
-  bool discard_skipped_bytes(Range range) { return discard_overlap(range, skipped_); }
+  void discard_skipped_bytes(Range range) { discard_overlap(range, skipped_); }
   /// Discards the bytes that probably made `range` fail verification: the local ones if there are any, else all.
   ByteSource discard_suspect_bytes(Range range);
 

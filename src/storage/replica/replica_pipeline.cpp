@@ -98,15 +98,11 @@ FrameVerifier::FailureHandler ReplicaPipeline::create_failure_handler() {
 
 void ReplicaPipeline::handle_verification_failure(ByteSource source) {
   if (source == ByteSource::kNetwork) ++context_.status.corrupt_frame_count;
-  if (source == ByteSource::kBase) request_audit();
+  if (source == ByteSource::kBase && !std::exchange(is_audit_requested_, true)) context_.request_audit();
   if (source == ByteSource::kDisk && !std::exchange(is_damage_marked_, true)) {
     const auto mark_damaged = [sink = context_.sink] { sink->mark_damaged(); };
     jobs_.submit(context_.executors.write, mark_damaged, [] {});
   }
-}
-
-void ReplicaPipeline::request_audit() {
-  if (!std::exchange(is_audit_requested_, true)) context_.request_audit();
 }
 
 void ReplicaPipeline::update_state() {

@@ -39,7 +39,6 @@ class ReplicaPipeline {
   JobScope::Observer create_observer();
   FrameVerifier::FailureHandler create_failure_handler();
   void handle_verification_failure(ByteSource source);
-  void request_audit();
   /// Routes the frames and headers that have new bytes, and updates the status.
   void update_state();
   void route_new_bytes();

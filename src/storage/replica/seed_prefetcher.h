@@ -14,7 +14,6 @@ class SeedPrefetcher {
   SeedPrefetcher(PipelineContext& context, JobScope::Observer observer)
       : context_(context), jobs_(std::move(observer)) {}
 
-  size_t get_job_count() const { return job_count_; }
   /// Starts to hash content at or above `content_begin`, until `max_job_count` jobs are pending.
   void start_jobs(const ChunkPredictor& predict_chunks, uint64_t content_begin, size_t max_job_count);
   bool is_hashing(Range content_range) const { return !hashing_.find_first_overlap(content_range).empty(); }
