@@ -59,18 +59,20 @@ RateEstimator::RateEstimator(TrafficClass traffic_class, double share)
       max_random_loss_(kInitialRandomLoss),
       low_loss_rate_(estimate_.rate) {}
 
-void RateEstimator::add_sample(const PathSample& sample, uint32_t packet_size, Rate fair_rate, Rate mean_sent_rate) {
+void RateEstimator::add_sample(const PathSample& sample, uint32_t packet_size, const SiblingPaths& siblings) {
   update_averages(sample);
   const bool is_lossy = detect_excess_loss(sample, packet_size);
   const Duration delay_target = compute_delay_target(sample, packet_size);
   const bool is_draining = congested_time_ > 0s && traffic_class_ == TrafficClass::kSource;
   const Duration hysteresis = is_draining ? std::min(delay_target * 3 / 4, kMaxHysteresis) : 0s;
   const bool has_queue = sample.queueing_delay > delay_target - hysteresis;
+  // The lowest peak of any stripe would otherwise limit the member.
+  if (!peak_rate_.is_zero()) peak_rate_ = std::max(peak_rate_, siblings.mean_sent_rate);
   const bool should_yield = update_peak(sample, has_queue, is_lossy);
   is_delay_persistent_ = has_queue && !should_yield;
 
   const double fair_factor =
-      fair_rate.is_zero() ? 1 : std::pow(fair_rate / (delivered_rate_ + Rate{1}), kBalanceExponent);
+      siblings.fair_rate.is_zero() ? 1 : std::pow(siblings.fair_rate / (delivered_rate_ + Rate{1}), kBalanceExponent);
   const double balance = std::clamp(fair_factor, 1 / (1 + kMaxDrainShare), 1 + kMaxDrainShare);
   if (is_lossy || (has_queue && should_yield)) {
     decrease_rate(sample, delay_target, is_lossy ? RateLimitCause::kLoss : RateLimitCause::kQueueing,
@@ -78,7 +80,7 @@ void RateEstimator::add_sample(const PathSample& sample, uint32_t packet_size, R
   } else {
     increase_rate(sample.arrival_interval, balance);
   }
-  update_random_loss(sample.arrival_interval, has_queue, mean_sent_rate.is_zero() ? sent_rate_ : mean_sent_rate);
+  update_random_loss(sample.arrival_interval, has_queue, siblings);
   overload_.update(get_passed_rate() < sent_rate_ * kOverloadShare, sample.arrival_interval);
 }
 
@@ -116,9 +118,13 @@ bool RateEstimator::detect_excess_loss(const PathSample& sample, uint32_t packet
   return excess_gap_count_ == threshold;
 }
 
-void RateEstimator::update_random_loss(Duration interval, bool has_queue, Rate mean_sent_rate) {
+void RateEstimator::update_random_loss(Duration interval, bool has_queue, const SiblingPaths& siblings) {
+  const Rate mean_sent_rate = siblings.mean_sent_rate.is_zero() ? sent_rate_ : siblings.mean_sent_rate;
   const bool has_loss_ended = loss_ < random_loss_ / 4;
   if (loss_ < kInitialRandomLoss) low_loss_rate_ = mean_sent_rate;
+  // Siblings that have passed the test below raise the mean, so that a path that missed it could never pass.
+  if (sent_rate_ < mean_sent_rate * 0.5) random_loss_ = std::max(random_loss_, siblings.max_random_loss);
+  max_random_loss_ = std::max(max_random_loss_, random_loss_);
   if (!has_loss_ended && (has_queue || sent_rate_ >= episode_rate_)) return;
   random_loss_ = update_average(random_loss_, loss_, interval, kLongPeriod);
   // Paths that share a policer each see a loss that hardly depends on their own rate, and would tolerate ever more.
@@ -148,7 +154,9 @@ bool RateEstimator::update_peak(const PathSample& sample, bool has_queue, bool i
     peak_rate_ = sustained_rate_ = update_average(peak_rate_, passed_rate, interval, kPeakDecayPeriod);
     return true;
   }
-  if (is_lossy || (has_queue && (is_overloaded || has_ramp_ended))) peak_rate_ = sustained_rate_ = passed_rate;
+  // A loss-based flow overflows the queue again and again. Each time would halve a share that has already yielded.
+  if (has_queue ? is_overloaded || has_ramp_ended || (is_lossy && peak_rate_.is_zero()) : is_lossy)
+    peak_rate_ = sustained_rate_ = passed_rate;
   if (peak_rate_.is_zero()) return false;
 
   peak_rate_ = std::max(peak_rate_, sustained_rate_);

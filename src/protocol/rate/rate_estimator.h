@@ -20,6 +20,13 @@ enum class TrafficClass : uint8_t {
   kStream,
 };
 
+/// The paths that relay one cursor's stripes to a member. All fields are zero for a group's path.
+struct SiblingPaths {
+  Rate fair_rate;  ///< The goodput that would keep this path level with the others.
+  Rate mean_sent_rate;
+  double max_random_loss = 0;
+};
+
 /// Estimates the rate at which one path, from a parent or a group source, may be sent to. Paths that share a
 /// bottleneck see the same queue and loss, and so divide it without knowing of each other.
 ///
@@ -33,9 +40,7 @@ class RateEstimator {
   /// `share` is the part of a transfer that the path carries.
   RateEstimator(TrafficClass traffic_class, double share);
 
-  /// `fair_rate` is the goodput that would keep the path level with the member's other paths, and `mean_sent_rate` is
-  /// the mean over all of them. Both are zero if there are no others.
-  void add_sample(const PathSample& sample, uint32_t packet_size, Rate fair_rate = {}, Rate mean_sent_rate = {});
+  void add_sample(const PathSample& sample, uint32_t packet_size, const SiblingPaths& siblings = {});
   /// Continues on another path from the present estimate, but from little more than a nonzero `mean_sent_rate`.
   void change_path(TrafficClass traffic_class, bool may_be_faster, Rate mean_sent_rate);
   /// Starts anew at the path's share of `rate`, which another path to the member has delivered.
@@ -44,6 +49,7 @@ class RateEstimator {
   const RateEstimate& get_estimate() const { return estimate_; }
   /// The estimate less the loss that the path has at any rate.
   Rate get_goodput() const { return estimate_.rate * (1 - get_tolerated_loss()); }
+  double get_random_loss() const { return random_loss_; }
   Rate get_sent_rate() const { return sent_rate_; }
   Rate get_delivered_rate() const { return delivered_rate_; }
   /// The factor by which the path alone, without `fair_rate`, would have the sent rate changed.
@@ -58,7 +64,7 @@ class RateEstimator {
 
   void update_averages(const PathSample& sample);
   bool detect_excess_loss(const PathSample& sample, uint32_t packet_size);
-  void update_random_loss(Duration interval, bool has_queue, Rate mean_sent_rate);
+  void update_random_loss(Duration interval, bool has_queue, const SiblingPaths& siblings);
   Duration compute_delay_target(const PathSample& sample, uint32_t packet_size) const;
   /// Updates peak_rate_. Returns true if the path should give way to the queue, if there is one.
   bool update_peak(const PathSample& sample, bool has_queue, bool is_lossy);

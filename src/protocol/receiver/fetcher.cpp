@@ -197,8 +197,9 @@ void Fetcher::detect_discards() {
 void Fetcher::sample_progress(TimePoint now) {
   const auto get_round_trip_time = [](const Uplink& uplink) { return uplink.get_binding().get_round_trip_time(); };
   const auto [nearest, farthest] = std::ranges::minmax_element(live_uplinks_, {}, get_round_trip_time);
-  // The sender overshoots while it probes.
-  window_.resize(std::clamp(context_.sender.rate, get_goodput(), get_goodput() * 2), get_round_trip_time(*farthest));
+  // The sender overshoots while it probes, and the goodput while a full socket is read.
+  const Rate min_rate = std::min(get_goodput(), estimate_network_limit().rate);
+  window_.resize(std::clamp(context_.sender.rate, min_rate, get_goodput() * 2), get_round_trip_time(*farthest));
   replica_.set_buffer_capacity(window_.get_buffer_capacity());
 
   const RangeSet& received = replica_.get_received();
@@ -265,12 +266,13 @@ void Fetcher::select_peers() {
   }
 }
 
+// Each move opens a new window, so it waits for storage to drain the previous one.
 void Fetcher::move_live_cursor(TimePoint now) {
   const ReplicaStatus& status = replica_.get_status();
   const Offset frame_begin = group_.get_sender_state(now).frame_begin;
   if (is_lagging() || !context_.is_active()) {
     if (status.live_range) replica_.set_live_cursor(std::nullopt);
-  } else if (progress_.needs_backfill() && status.is_open &&
+  } else if (progress_.needs_backfill() && status.is_open && status.backlog_size < window_.get_size() / 2 &&
              context_.reuse_map.count_transmitted({get_live_window().begin, frame_begin}) > window_.get_size() / 4) {
     context_.write_log(LogLevel::kInfo, "continuing at log offset {}, and back-filling from {}", frame_begin,
                        status.consumed_end);

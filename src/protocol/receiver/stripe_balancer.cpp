@@ -22,7 +22,8 @@ StripeBalancer::StripeBalancer(const std::vector<Uplink>& uplinks, uint64_t run_
   for (const Uplink& uplink : uplinks) {
     total_backlog_ += uplink.get_obtainable_size();
     if (!uplink.is_relay()) continue;
-    mean_sent_rate_ = mean_sent_rate_ + uplink.get_estimator().get_sent_rate() * (1 / relay_count);
+    siblings_.max_random_loss = std::max(siblings_.max_random_loss, uplink.get_estimator().get_random_loss());
+    siblings_.mean_sent_rate = siblings_.mean_sent_rate + uplink.get_estimator().get_sent_rate() * (1 / relay_count);
     mean_relay_rate_ = mean_relay_rate_ + uplink.get_estimator().get_delivered_rate() * (1 / relay_count);
   }
 }
@@ -37,9 +38,9 @@ void StripeBalancer::complete_demand(StripeDemand& demand, const Uplink& uplink)
       std::min(kLevellingPeriod,
                std::max(live_rate_, kLowestRate).get_transmission_time(kMaxLevellingMarginCount * demand.margin));
   const Rate mean_backlog_rate = Rate::from_bytes(is_pressing_ ? 0 : total_backlog_, period) * stripe_share_;
-  demand.fair_rate = mean_relay_rate_ + Rate::from_bytes(backlog, period) - mean_backlog_rate + Rate{1};
+  demand.siblings = siblings_;
+  demand.siblings.fair_rate = mean_relay_rate_ + Rate::from_bytes(backlog, period) - mean_backlog_rate + Rate{1};
   demand.min_rate = std::min(mean_relay_rate_ * 0.5, kProgressRate * stripe_share_);
-  demand.mean_sent_rate = mean_sent_rate_;
   demand.usual_backlog = usual_backlog_;
 }
 

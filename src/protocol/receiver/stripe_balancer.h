@@ -12,7 +12,7 @@ class StripeBalancer {
   StripeBalancer(const std::vector<Uplink>& uplinks, uint64_t run_size, Rate live_rate, Rate spare_rate,
                  bool is_pressing);
 
-  /// Sets min_rate, max_rate, fair_rate, mean_sent_rate and usual_backlog for one of the uplinks.
+  /// Sets min_rate, max_rate, siblings and usual_backlog for one of the uplinks.
   void complete_demand(StripeDemand& demand, const Uplink& uplink) const;
 
  private:
@@ -24,7 +24,7 @@ class StripeBalancer {
   uint64_t usual_backlog_;
   uint64_t total_backlog_ = 0;
   Rate mean_relay_rate_;
-  Rate mean_sent_rate_;
+  SiblingPaths siblings_;
 };
 
 /// The obtainable size that most of `uplinks` have or exceed, so that no single parent or path explains it.

@@ -64,7 +64,7 @@ void Uplink::handle_data(const DataHeader& header, uint64_t size, TimePoint now)
   monitor.record_data(header, size, now);
   const std::optional<PathSample> sample = monitor.take_sample();
   if (!sample || !demand_.is_relay) return;
-  estimator_.add_sample(*sample, binding_.get_packet_size(), demand_.fair_rate, demand_.mean_sent_rate);
+  estimator_.add_sample(*sample, binding_.get_packet_size(), demand_.siblings);
   monitor.set_delay_persistent(estimator_.is_delay_persistent());
   const Rate measured_rate = estimator_.get_sent_rate() * context_.layout.get_stripe_count();
   const Rate rate =
@@ -230,7 +230,8 @@ void Uplink::rebind(MemberIndex parent) {
   const Duration round_trip_time = binding_.get_round_trip_time();
   binding_ = ParentBinding(context_, parent, token);
   binding_.assume_round_trip_time(round_trip_time);
-  estimator_.change_path(get_traffic_class(), !demand_.is_slow, demand_.is_relay ? demand_.mean_sent_rate : Rate{});
+  estimator_.change_path(get_traffic_class(), !demand_.is_slow,
+                         demand_.is_relay ? demand_.siblings.mean_sent_rate : Rate{});
   sender_limit_ = {};
   expedite_request();
   scheduled_request_.reset();

@@ -15,9 +15,8 @@ struct StripeDemand {
   uint64_t margin = 0;         ///< See ParentRequirement.
   uint64_t usual_backlog = 0;  ///< See compute_usual_backlog().
   Rate max_rate;
-  Rate min_rate;         ///< Keeps one congested path from stalling a member whose other stripes deliver.
-  Rate fair_rate;        ///< See RateEstimator::add_sample().
-  Rate mean_sent_rate;   ///< Over the cursor's relayed stripes.
+  Rate min_rate;  ///< Keeps one congested path from stalling a member whose other stripes deliver.
+  SiblingPaths siblings;
   Rate path_limit;       ///< See Request.
   Rate other_site_rate;  ///< Of the live data, if it enters the site outside this binding.
   bool is_relay = false;

@@ -82,5 +82,18 @@ TEST(RateControl, UnfinishedProbesOfANewParentDoNotShrinkTheGroupsPackets) {
   }
 }
 
+TEST(RateControl, EveryRelayedStripeLearnsAHighRandomLoss) {
+  for (const uint32_t receiver_count : {4, 5, 6}) {
+    Scenario scenario = create_slow_link_scenario(50'000'000);
+    scenario.faults = {"0s:input-loss:node=1:15%"};
+    scenario.transfer.cluster.receiver_count = receiver_count;
+    scenario.transfer.cluster.data_path = DataPath::kRelay;
+    scenario.transfer.sender.announcement.max_packet_size = 9000;
+    const Json result = run_scenario(scenario);
+    // The lossy link needs 12 s.
+    EXPECT_LT(result["verdict_s"], 20) << result;
+  }
+}
+
 }  // namespace
 }  // namespace treecast::sim
