@@ -96,3 +96,25 @@ A throwaway program hashed 3 MiB batches of chunks. Figures are medians of 150 i
 | The same, and one line in each page of the chunk after it, for the TLB. Kept | 0.59 | 0.48 |
 | The kept variant with SHA instructions | 0.69 | 0.65 |
 | Hash and copy to the aligned buffer in one pass, against the kept variant and a separate copy | 0.48 | 0.52 |
+
+The product pushed 650 MB at 550 Mbit/s, in 59,900-byte packets with 0.1% loss, to five receivers on two CPUs and ext4. Other jobs
+moved one binary's cost between 1.5 and 2.4 s/GB, so each pair of versions ran at the same time: on separate CPUs for the rows marked *,
+and otherwise on the same two, in alternating start order. Figures are means of six runs, in s/GB for each receiver.
+
+| Change, by itself | Measure | Before | After | Kept |
+| --- | --- | --- | --- | --- |
+| The prefetching above * | Hash threads | 0.65 | 0.54 | Yes |
+| A finished job no longer ends the deferral | Write thread | 0.28 | 0.22 | Yes |
+| | The process | 1.77 | 1.69 | |
+| | The process without a rate cap * | 1.57 | 1.54 | |
+| Defer 8 MiB or 120 ms, instead of 4 MiB or 60 ms (four runs) * | Write and hash threads | 1.02 | 0.99 | No |
+| | Duration of the push (s) | 9.9 | 14.9 | |
+| `memcpy` into the window, so that the bytes stay in a cache | The process | 1.79 | 1.77 | No |
+| Buffers that each thread keeps for chunks that cross a block boundary | Hash threads | 0.53 | 0.51 | No |
+
+- Each completion had started a job for the frame that arrived meanwhile, so 62% of the direct writes held one frame.
+- The longer deferral probably slows the sender because a member reports a storage limit once 125 ms of data are unstored.
+- The search for holes is not in the profile. Ed25519 takes 0.09 s/GB, which only larger frames would lower. All buffered writes,
+  including the partial pages around direct writes, take 0.02, and their write-back 0.013.
+- Direct writes from the window would save a copy of 0.06 to 0.11 s/GB. They were not built: a payload's address would have to match
+  its file offset modulo the block size, and that offset is unknown until the frame's header has arrived.

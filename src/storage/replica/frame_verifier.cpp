@@ -21,19 +21,23 @@ FrameVerifier::FrameVerifier(PipelineContext& context, FrameTable& frames, Heade
       failure_handler_(std::move(failure_handler)),
       jobs_(std::move(observer)) {}
 
-void FrameVerifier::start_jobs() {
+bool FrameVerifier::start_jobs(bool allows_partial_batch) {
   // More threads join only if more than one batch is waiting. A stream must not queue behind a dataset's jobs.
   const Executors& executors = context_.executors;
   Executor& overflow = context_.transfer.kind == TransferKind::kDataset ? executors.pool : executors.hash;
-  for (Executor* executor = &executors.hash; start_job(*executor);) executor = &overflow;
+  bool may_have_backlog = !candidate_ranges_.empty();
+  for (Executor* executor = &executors.hash; start_job(*executor, allows_partial_batch); executor = &overflow) {
+    may_have_backlog = true;
+  }
+  return may_have_backlog;
 }
 
-bool FrameVerifier::start_job(Executor& executor) {
+bool FrameVerifier::start_job(Executor& executor, bool allows_partial_batch) {
   if (job_count_ == kMaxJobCount) return false;
   Job job;
-  if (candidate_ranges_.empty()) job.headers = finder_.take_candidates();
+  if (allows_partial_batch && candidate_ranges_.empty()) job.headers = finder_.take_candidates();
   // A partial batch can grow until the pending jobs are finished.
-  const uint64_t min_size = job_count_ == 0 ? 1 : kMaxPayloadBatchSize;
+  const uint64_t min_size = allows_partial_batch && job_count_ == 0 ? 1 : kMaxPayloadBatchSize;
   if (job.headers.empty() && frames_.get_ranges(FrameStage::kHash).count_values() < min_size) return false;
   for (PendingFrame* frame = nullptr;
        job.payload_size < kMaxPayloadBatchSize && (frame = frames_.find_first_frame(FrameStage::kHash));) {

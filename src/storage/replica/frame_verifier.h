@@ -15,7 +15,9 @@ class FrameVerifier {
   FrameVerifier(PipelineContext& context, FrameTable& frames, HeaderFinder& finder, JobScope::Observer observer,
                 FailureHandler failure_handler);
 
-  void start_jobs();
+  /// Without `allows_partial_batch`, it starts only full batches of payloads, and no check of headers.
+  /// Returns true if complete frames may have to wait for a pending job.
+  bool start_jobs(bool allows_partial_batch);
   /// The bytes that the pending check of headers uses, although they are in no frame of the table.
   const RangeSet& get_candidate_ranges() const { return candidate_ranges_; }
 
@@ -34,7 +36,7 @@ class FrameVerifier {
   };
 
   /// Returns true if it started a full batch.
-  bool start_job(Executor& executor);
+  bool start_job(Executor& executor, bool allows_partial_batch);
   void add_payload_check(const PendingFrame& frame, Job& job) const;
   static void hash_payloads(std::map<Offset, PayloadCheck>& checks);
   void finish_job(Job job);

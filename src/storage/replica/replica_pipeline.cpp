@@ -54,7 +54,7 @@ uint64_t ReplicaPipeline::write(Range range, ByteView payload) {
   // A log is longer than its content, so the bytes that complete it are never deferred.
   const Range deferrable{kMinDeferredOffset, write_scheduler_.get_content_size()};
   const bool may_defer = deferrable.contains(context_.window.get_received().get_upper_bound());
-  if (!may_defer || deferred_size_ >= kMaxDeferredSize) has_changed_ = true;
+  if (!may_defer || deferred_size_ >= kMaxDeferredSize) end_deferral();
   // The new bytes may reveal that the rest of their header was skipped.
   if (!context_.window.get_skipped().empty()) update_state();
   return new_byte_count;
@@ -76,7 +76,8 @@ TimePoint ReplicaPipeline::poll(TimePoint now, Offset release_offset, bool may_p
   context_.status.seeded_byte_count = context_.sink->get_seeded_byte_count();
   context_.window.evict_cache(now);
   if (deferred_size_ > 0) deferral_deadline_ = std::min(deferral_deadline_, now + kMaxDeferral);
-  if (has_changed_ || now >= std::min(deferral_deadline_, write_retry_time_)) {
+  if (now >= deferral_deadline_) end_deferral();
+  if (has_changed_ || now >= write_retry_time_) {
     start_jobs();
     // Frames that are not yet re-verified and durable must not be trimmed.
     write_retry_time_ =
@@ -177,15 +178,21 @@ void ReplicaPipeline::update_backlog_size() {
   status.backlog_size = status.is_awaiting_local_job ? 0 : Range{write_scheduler_.count_blocked_bytes(), size}.size();
 }
 
-void ReplicaPipeline::start_jobs() {
-  has_changed_ = false;
+void ReplicaPipeline::end_deferral() {
   deferred_size_ = 0;
   deferral_deadline_ = kInfiniteFuture;
+  is_verification_due_ = has_changed_ = true;
+}
+
+void ReplicaPipeline::start_jobs() {
+  // A finished job does not end the deferral: the few bytes that arrived meanwhile would make another small job.
+  if (is_verification_due_ || !loader_.is_finished() || !context_.window.get_skipped().empty()) end_deferral();
+  has_changed_ = false;
   route_new_bytes();
   if (!loader_.is_finished()) loader_.start_jobs(find_readable_end());
   context_.status.is_loading = loader_.has_jobs();
   reuser_.start_jobs();
-  verifier_.start_jobs();
+  is_verification_due_ &= verifier_.start_jobs(/*allows_partial_batch=*/deferred_size_ == 0);
 }
 
 Offset ReplicaPipeline::find_readable_end() {

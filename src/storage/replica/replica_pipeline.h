@@ -45,6 +45,7 @@ class ReplicaPipeline {
   void move_live_cursor(std::optional<Offset> frame_begin);
   void drop_abandoned_bytes();
   void update_backlog_size();
+  void end_deferral();
   void start_jobs();
   /// The end of the stored bytes that the sink can read, which excludes the content until the manifest is committed.
   Offset find_readable_end();
@@ -66,7 +67,8 @@ class ReplicaPipeline {
   bool has_changed_ = true;     ///< Since the last start_jobs().
   bool is_damage_marked_ = false;
   bool is_audit_requested_ = false;
-  uint64_t deferred_size_ = 0;  ///< The bytes received since the last start_jobs().
+  bool is_verification_due_ = false;  ///< The verifier has yet to take bytes whose deferral has ended.
+  uint64_t deferred_size_ = 0;        ///< The bytes received since end_deferral().
   TimePoint deferral_deadline_ = kInfiniteFuture;
   TimePoint write_retry_time_ = kInfiniteFuture;
   JobScope jobs_;

@@ -206,6 +206,29 @@ TEST_F(ReplicaReceptionTest, DeletesAnAbandonedTransferToMakeRoom) {
   expect_published(file_system_, next);
 }
 
+TEST_F(ReplicaReceptionTest, FinishedJobStartsNoJobForAFewDeferredBytes) {
+  const Transfer large(Dataset().add_file("large", generate_bytes(42 * kMiB, 1)), 1, "v1", 60 * kKiB);
+  Process process(file_system_);
+  process.open_transfer(large);
+  const auto deliver_frames = [&](size_t begin_index, size_t end_index) {
+    process.deliver({large.get_frame_begin(begin_index), large.get_frame_begin(end_index)});
+  };
+  process.deliver({0, large.get_frame_begin(1)});
+  for (size_t index = 1; index < 140; ++index) {  // The first 32 MiB are never deferred.
+    deliver_frames(index, index + 1);
+    process.run_jobs();
+  }
+  process.run_until_idle();
+
+  deliver_frames(140, 160);  // More than 4 MiB.
+  ASSERT_TRUE(process.run_step());
+  deliver_frames(160, 162);
+  process.run_jobs();
+  EXPECT_EQ(process.get_status().consumed_end, large.get_frame_begin(160));
+  process.run_until_idle();
+  EXPECT_EQ(process.get_status().consumed_end, large.get_frame_begin(162));
+}
+
 TEST_F(ReplicaReceptionTest, PredecessorOnAFullDiskKeepsTheLogOfTheCancelledTransfer) {
   Process process(file_system_);
   process.receive(transfer_);
