@@ -79,7 +79,10 @@ void FrameVerifier::hash_payloads(std::map<Offset, PayloadCheck>& checks) {
     for (const Chunk& chunk : check.chunks) {
       offset += chunk.size;
       const Pieces pieces = slice_pieces(payload, {offset - chunk.size, offset});
-      if (pieces.size() > 1) append_pieces(pieces, joined_chunks.emplace_back());
+      if (pieces.size() > 1) {
+        joined_chunks.emplace_back().reserve(chunk.size);
+        append_pieces(pieces, joined_chunks.back());
+      }
       inputs.push_back(pieces.size() > 1 ? joined_chunks.back() : pieces.front());
     }
   }
