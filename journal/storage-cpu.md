@@ -110,6 +110,7 @@ and otherwise on the same two, in alternating start order. Figures are means of 
 | The non-temporal copy takes a cache line per iteration and prefetches a page ahead (eight runs) | Write thread | 0.218 | 0.196 | Yes |
 | | Event loop | 0.892 | 0.870 | |
 | One allocation for a chunk that crosses a block boundary, in the same runs | Hash threads | 0.502 | 0.487 | Yes |
+| All kept changes together | The process | 1.90 | 1.69 | |
 | Defer 8 MiB or 120 ms, instead of 4 MiB or 60 ms (four runs) * | Write and hash threads | 1.02 | 0.99 | No |
 | | Duration of the push (s) | 9.9 | 14.9 | |
 | `memcpy` into the window, so that the bytes stay in a cache | The process | 1.79 | 1.77 | No |
