@@ -40,6 +40,31 @@ The 77 cheapest of seeds 1 to 150, which were also used for tuning:
 The larger target costs competing TCP: from the sender's host it gets 0.37 and 0.27 of its fair share by group and relay, against 0.54 and
 0.50. A near-final build left real TCP 27% and 31% of the link, against 30% by group before.
 
+## Keeping members in a site that is behind: built, not adopted
+
+With 300 real members and a forced rate of 12 Mbit/s, a site whose link carried half of that for 10 s was offered 1.39 and 1.59 copies.
+In those runs, 30 and 20 bindings moved from a parent in the site to one outside, nearly all while the site caught up. Each carries a second copy of its stripe.
+
+The simulated counterpart has 40 members behind the link:
+
+```sh
+build/treecast-sim run --racks 3,3/7,7,6 --receivers-per-host 2 --size 45MB --loss 0.1% --batch-interval 1ms \
+    --shared-queue 131kB --site-rate 36mbit --max-rate 12mbit --min-rate 11.8mbit --rate-window 200s \
+    --fault 6.5s:input-link-rate:site=1:6mbit --fault 16.5s:input-link-rate:site=1:36mbit
+```
+
+| A member may not leave its site | Copies, seeds 1 to 6 |
+| --- | --- |
+| No rule (kept) | 1.20 to 1.29 |
+| While its stripe is level with its other stripes | 1.23 to 1.33 |
+| For an unfit parent, while a predecessor in the site answers and is not slow | 1.17 to 1.26 |
+| The same, also for a slow path | 1.17 to 1.20 |
+
+On 12 unseen seeds, the third row lowered the mean from 1.245 to 1.213 copies, and raised the longest stall from 4.6 to 5.4 s. It changed 16
+of the random fleets 9301 to 9420. Two offered a shared link far less (1.49 to 1.24 copies, and 1.36 to 1.08), but healthy members took
+35% longer in two others, and seed 9404 went from 1.10 to 1.90 times its bound. The last row was not scored; it would keep a member
+at a parent with a slow upload.
+
 ## One controller at the sender: built, not adopted
 
 Members report only measurements: congestion, which counts with its rack's median, and their service rate. The sender alone probes, and

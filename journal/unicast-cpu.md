@@ -29,6 +29,23 @@ Larger batches save the most CPU time, but failed in the simulator. On seeds 700
 to 1.163, and the longest flood from 6.5 to 17 s. The probable cause is that the estimator does not expect such bursts; that was not
 examined. The pacers' slack alone scored 1.136, with a longest flood of 6 s.
 
+### Larger batches, limited by the sender's rate
+
+A stripe's estimate can be far above what it carries, so a second attempt sized batches by the lower of the estimate and the stripe's
+share of the sender's rate. It was not adopted either.
+
+| A batch covers this much of a stripe | 2 ms (kept) | 8 ms | 20 ms | 0.1.0 |
+| --- | --- | --- | --- | --- |
+| Simulated verdict by relay, seeds 9001 to 9050 | 1.078 | | 1.092 | |
+| The same, seeds 9101 to 9260 | 1.110 | 1.109 | | |
+| Simulated `saturated-stream-relay`: copies offered to a host | 1.02, 1.03, 1.03 | 1.03, 1.10, 1.07 | 1.13 | |
+| Real `32x100mbit-loss1` with 100 MB on 12 vCPUs, alternating: T1 | 1.131, 1.126, 1.135 | 1.143, 1.133, 1.160 | | |
+| Busy CPUs in those runs | 8.6, 8.9, 8.0 | 7.6, 7.4, 7.3 | | |
+| Network threads in two profiled runs: thousands of kernel / user samples | 39.5 / 14.5 | | 27.8 / 15.3 | 20.9 / 12.0 |
+
+Batch size thus explains about half of the network thread's extra CPU time over 0.1.0, all of it in the kernel. Batches of 8 ms save
+12% of the CPU time and cost 1.3% of the transfer time, so they pay only where the CPUs are saturated. Jumbo packets are whole runs already.
+
 ## Reads
 
 One thread on ext4, with a cold cache and one `open` for each read; two runs, CPU s/GB.
