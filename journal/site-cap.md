@@ -29,4 +29,9 @@ The rule applies only under a cap. Its price: a relayed site that starts 8 s lat
 - A pacer for each site at the parent is exact only if all members of a site select the same parent.
 - A budget from the sender arrives a second late, and not at all after the verdict.
 
-The remaining peaks above 107 Mbit/s occur by relay or with gateways, when members of the site fail or return.
+## Returning entries
+
+When a stripe's planned entry returned, it crossed the site's link at once, and its replacement noticed only at its next search, up to 2.4 s later.
+Under a cap, a replacement now searches every 100 ms, and probes the planned entry each time. In 18 simulated runs by relay (32 members, six faults, three rosters), the highest peak fell from
+146 to 127 Mbit/s, and the runs above 115 from eight to one. Without the extra probes, three more runs were near 110.
+The remaining peaks, 114 and 127 Mbit/s, depend on the roster and the failed rack and not on this interval, so they probably arise in the failover itself.

@@ -220,8 +220,7 @@ void Fetcher::sample_progress(TimePoint now) {
       .distance = reuse_map.count_transmitted(outstanding),
       .missing_size = arrived.size() - received.count_values(arrived) + transit_size,
       .transit_size = transit_size,
-      .queued_size =
-          std::min(transit_size, reuse_map.count_transmitted({group_.get_sender_state(now).sent_end, outstanding.end})),
+      .queued_size = std::min(transit_size, reuse_map.count_transmitted({group_.get_sent_end(now), outstanding.end})),
       .obtainable_size = compute_usual_backlog(live_uplinks_) * live_uplinks_.size(),
       .unstored_size = reuse_map.count_transmitted(
           {outstanding.begin + partial_frame_size, received.get_contiguous_end(outstanding.begin)}),
@@ -269,7 +268,7 @@ void Fetcher::select_peers() {
 // Each move opens a new window, so it waits for storage to drain the previous one.
 void Fetcher::move_live_cursor(TimePoint now) {
   const ReplicaStatus& status = replica_.get_status();
-  const Offset frame_begin = group_.get_sender_state(now).frame_begin;
+  const Offset frame_begin = group_.get_frame_begin(now);
   if (is_lagging() || !context_.is_active()) {
     if (status.live_range) replica_.set_live_cursor(std::nullopt);
   } else if (progress_.needs_backfill() && status.is_open && status.backlog_size < window_.get_size() / 2 &&
@@ -314,7 +313,7 @@ void Fetcher::poll_uplinks(bool is_background, bool is_dormant, PollTimer& timer
 
   StripeDemand demand{.window = status.is_open ? get_live_window() : Range{},
                       .literal_end = skipped_end_,
-                      .sent_end = group_.get_sender_state(timer.now).sent_end,
+                      .sent_end = group_.get_sent_end(timer.now),
                       .leading_end = find_leading_end(BindingRole::kLive),
                       .margin = static_cast<uint64_t>(static_cast<double>(window_.get_size()) * kLevelWindowShare),
                       .path_limit = network_limit,

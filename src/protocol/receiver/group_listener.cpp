@@ -104,15 +104,11 @@ Duration GroupListener::get_backlog_delay(TimePoint now) const {
   return now - std::min(now, transport.get_group_backlog_time(context_.get_announcement().get_channel()));
 }
 
-SenderState GroupListener::get_sender_state(TimePoint now) const {
-  SenderState sender = context_.sender;
-  if (received_stripes_ == 0 || get_backlog_delay(now) == 0s) return sender;
-  sender.sent_end = sender.frame_begin = 0;
-  for (const auto& [path_tag, source] : sources_) {
-    sender.sent_end = std::clamp(source.beacon.sent_end, sender.sent_end, kMaxOffset);
-    sender.frame_begin = std::clamp(source.beacon.frame_begin, sender.frame_begin, kMaxOffset);
-  }
-  return sender;
+Offset GroupListener::find_read_offset(Offset announced, Offset Beacon::*field, TimePoint now) const {
+  if (received_stripes_ == 0 || get_backlog_delay(now) == 0s) return announced;
+  Offset offset = 0;
+  for (const auto& [path_tag, source] : sources_) offset = std::clamp(source.beacon.*field, offset, kMaxOffset);
+  return offset;
 }
 
 double GroupListener::get_loss() const {

@@ -27,8 +27,13 @@ class GroupListener {
 
   /// How long the group's oldest unread packet has waited.
   Duration get_backlog_delay(TimePoint now) const;
-  /// The sender's state without the progress whose packets wait to be read, and so are neither lost nor late.
-  SenderState get_sender_state(TimePoint now) const;
+  /// SenderState::sent_end without the bytes whose packets wait to be read, and so are neither lost nor late.
+  Offset get_sent_end(TimePoint now) const {
+    return find_read_offset(context_.sender.sent_end, &Beacon::sent_end, now);
+  }
+  Offset get_frame_begin(TimePoint now) const {
+    return find_read_offset(context_.sender.frame_begin, &Beacon::frame_begin, now);
+  }
   bool is_receiving(StripeIndex stripe) const { return (received_stripes_ >> stripe & 1) != 0; }
   GroupReception get_reception(StripeIndex stripe, MemberIndex parent, TimePoint now) const;
   /// True if the receiver has been a member for long enough to conclude that some stripe has no source that
@@ -59,6 +64,7 @@ class GroupListener {
     bool is_data_blocked = false;  ///< Beacons arrive and data does not, as on a path with a small MTU.
   };
 
+  Offset find_read_offset(Offset announced, Offset Beacon::*field, TimePoint now) const;
   bool has_listened(TimePoint now) const;
   void update_stripes();
 

@@ -156,7 +156,8 @@ void ParentSelector::send_probes(const Inputs& inputs) {
   for (ParentCandidate& candidate : candidates_) {
     if (candidate.node != parent && (should_probe(candidate) || candidate.first_probe_time) && !candidate.reply) {
       candidate.first_probe_time = candidate.first_probe_time.value_or(inputs.now);
-      if (!context_.peers[candidate.node].allow_probe(inputs.now)) continue;
+      const bool is_urgent = &candidate == &candidates_.front() && is_replacement_entry(inputs);
+      if (!context_.peers[candidate.node].allow_probe(inputs.now) && !is_urgent) continue;
       context_.send(candidate.node, Probe{stripe_, probe_token_, role_, inputs.requirement.needed_offset.value_or(0),
                                           inputs.requirement.literal_end});
     }
@@ -219,6 +220,12 @@ bool ParentSelector::has_site_predecessor(const Inputs& inputs) const {
   });
 }
 
+// A stripe enters a capped site twice from the return of its planned entry until the replacement notices that.
+bool ParentSelector::is_replacement_entry(const Inputs& inputs) const {
+  return role_ == BindingRole::kLive && context_.is_active() &&
+         context_.is_behind_site_cap(inputs.binding.get_parent()) && candidates_.front().distance <= Distance::kSite;
+}
+
 uint32_t ParentSelector::compute_overload(uint32_t relay_count, const Inputs& inputs) const {
   const PlanParameters& plan = context_.get_announcement().plan;
   const uint32_t planned_count = std::max(plan.stripe_count, plan.max_children);
@@ -252,7 +259,8 @@ std::optional<MemberIndex> ParentSelector::finish_search(const ParentCandidate& 
   count_trimmed_search(inputs);
   search_.reset();
   is_distrusted_ = false;
-  const Duration max_interval = inputs.requirement.is_dormant ? 4 * kMaxSearchInterval : kMaxSearchInterval;
+  Duration max_interval = is_replacement_entry(inputs) ? kHeartbeatInterval : kMaxSearchInterval;
+  if (inputs.requirement.is_dormant) max_interval = 4 * kMaxSearchInterval;
   schedule_search(compute_backoff(2 * kHeartbeatInterval, max_interval, failed_search_count_++), inputs.now);
   if (selected == nullptr) return std::nullopt;
 

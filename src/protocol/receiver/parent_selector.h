@@ -66,6 +66,7 @@ class ParentSelector {
   bool is_parent_faulty(const Inputs& inputs) const;
   /// True if an earlier member of this site answers, and is not slow by its own fault.
   bool has_site_predecessor(const Inputs& inputs) const;
+  bool is_replacement_entry(const Inputs& inputs) const;
   uint32_t compute_overload(uint32_t relay_count, const Inputs& inputs) const;
   bool is_parent_overloaded(const Inputs& inputs) const {
     return compute_overload(inputs.binding.get_head_state().relay_count, inputs) > 0;

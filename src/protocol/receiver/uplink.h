@@ -10,7 +10,7 @@ namespace treecast {
 struct StripeDemand {
   Range window;  ///< Empty if it needs no data.
   Offset literal_end = 0;
-  Offset sent_end = 0;         ///< See GroupListener::get_sender_state().
+  Offset sent_end = 0;         ///< See GroupListener::get_sent_end().
   Offset leading_end = 0;      ///< See HeadState.
   uint64_t margin = 0;         ///< See ParentRequirement.
   uint64_t usual_backlog = 0;  ///< See compute_usual_backlog().

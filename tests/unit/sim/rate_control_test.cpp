@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "sim/scale/scenario.h"
+#include "sim/scale/scenario_options.h"
 
 namespace treecast::sim {
 namespace {
@@ -93,6 +94,16 @@ TEST(RateControl, EveryRelayedStripeLearnsAHighRandomLoss) {
     // The lossy link needs 12 s.
     EXPECT_LT(result["verdict_s"], 20) << result;
   }
+}
+
+TEST(RateControl, LiveDataDoesNotQueueUpInFrontOfASlowDisksBackfill) {
+  const Json result = run_scenario(parse_scenario(
+      "--cores 4 --batch-interval 1ms --coalesce 1ms --scheduling-delay 50us --receive-buffer 32MiB --seed 20949 "
+      "--link-rate 145mbit --size 362MB --racks 3,9,6 --queue 128kB --shared-queue 252kB --rack-rtt 724us --loss 0.08% "
+      "--unicast-racks 1 --fault 0s:disk-rate:node=15:44.5mbit --fault 0s:disk-rate:root-head=3:42.3mbit"));
+  EXPECT_EQ(result["is_delivered"], true) << result;
+  EXPECT_EQ(result["ejections"]["count"], 0) << result;
+  EXPECT_LT(result["longest_uninterrupted_stall"]["duration_s"], 10) << result;
 }
 
 }  // namespace

@@ -1,6 +1,8 @@
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "sim/scale/scenario.h"
+#include "sim/scale/scenario_options.h"
 
 namespace treecast::sim {
 namespace {
@@ -29,6 +31,17 @@ TEST(SiteCap, HoldsWhileALateSiteBackFills) {
 TEST(SiteCap, HoldsAfterASiteWasPaused) {
   for (const DataPath data_path : {DataPath::kMulticast, DataPath::kRelay})
     EXPECT_LT(measure_peak_over_cap(data_path, {"2s:pause:site=1", "6s:resume:site=1"}), kMaxPeak);
+}
+
+TEST(SiteCap, ReplacementEntriesYieldWhenTheirRackReturns) {
+  for (const std::string rack : {"rack=0", "rack=1"}) {
+    const Json result =
+        run_scenario(parse_scenario(fmt::format("--receivers 32 --rack-size 6 --sites 2 --size 200MB --data-path relay "
+                                                "--max-site-rate 100mbit --seed 2 --fault 2s:kill:{0} 7s:start:{0}",
+                                                rack)));
+    EXPECT_EQ(result["is_delivered"], true) << result["failure"];
+    EXPECT_LT(result["links"]["site_input_peak_mbit"][1], 125) << rack;
+  }
 }
 
 }  // namespace
