@@ -34,4 +34,4 @@ The rule applies only under a cap. Its price: a relayed site that starts 8 s lat
 When a stripe's planned entry returned, it crossed the site's link at once, and its replacement noticed only at its next search, up to 2.4 s later.
 Under a cap, a replacement now searches every 100 ms, and probes the planned entry each time. In 18 simulated runs by relay (32 members, six faults, three rosters), the highest peak fell from
 146 to 127 Mbit/s, and the runs above 115 from eight to one. Without the extra probes, three more runs were near 110.
-The remaining peaks, 114 and 127 Mbit/s, depend on the roster and the failed rack and not on this interval, so they probably arise in the failover itself.
+In the run with 127 Mbit/s, the replacement of two stripes still moves 1.7 and 2.5 s after the return, so ten stripes' shares cross the link. Why it waits is not established.

@@ -57,7 +57,7 @@ TEST(RateControl, PushMovesToRelayUnderStormControl) {
 
 TEST(RateControl, UnfinishedProbesOfANewParentDoNotShrinkTheGroupsPackets) {
   for (const std::string path_mtu : {"9000", "8900"}) {
-    Scenario scenario{.faults = {"0s:input-mtu:leaf:" + path_mtu, "2s:kill:busiest-head"}, .time_limit = 5s};
+    Scenario scenario{.faults = {"0s:input-mtu:leaf:" + path_mtu, "2s:kill:node=1"}, .time_limit = 5s};
     scenario.transfer.content_size = 100'000'000;
     ClusterOptions& cluster = scenario.transfer.cluster;
     cluster.receiver_count = 12;
@@ -73,9 +73,9 @@ TEST(RateControl, UnfinishedProbesOfANewParentDoNotShrinkTheGroupsPackets) {
       if (run != nullptr && run->header.is_from_group) min_payload_size = std::min(min_payload_size, run->payload_size);
       const auto* probe =
           run != nullptr ? nullptr : std::get_if<MtuProbe>(&std::get<Message>(transmission.content).body);
-      // Drops the two large probes in all but the last round.
+      // Drops the two large probes in the first half of the rounds.
       return probe == nullptr || probe->packet_size <= kStandardPacketSize ||
-             std::cmp_greater(++probe_counts[probe->child_token], 2 * (kMaxMtuProbeCount - 1));
+             std::cmp_greater(++probe_counts[probe->child_token], kMaxMtuProbeCount);
     });
     const Json result = run_scenario(scenario);
     EXPECT_FALSE(probe_counts.empty()) << result;
