@@ -117,6 +117,18 @@ An independent review found three. `fleet_model_test.cpp` and `regression_test.c
 The simulated `rollback` refused revoked contents, which the real one permits. That hid a fault: a member that followed a missed rollback
 stored its generation but not that permission, and withdrew the version at its next restart.
 
+## Four of 40,000 further seeds
+
+| Seed | Fault | Fix |
+| --- | --- | --- |
+| 2014477 | During a reload, and before any roster was recorded, a commit counted only in the new roster | It also counts in the running session's |
+| 2011809 | A read error interrupted a late join before its first segment, and the reader reported damage | No frame is missing below the retained begin |
+| 3016073 | A later run's removal notice stopped the only holder of a delivered canary | A concluded dataset transfer ignores it |
+| 2017503 | After a take-over with a roster of one, the sender announced that roster and died before anybody had fetched it | The simulated take-over now keeps the record that it has read, as the real one does, and so announces only after the roster change |
+
+A real sender that resumes a stream with another roster, and has no stored record, could still meet the last case. The next take-over
+then needs `--force-roster`.
+
 ## Regression seeds
 
 Six seeds were tests, and at least two passed with their fixes removed. Four scripted schedules replace them, and each fails

@@ -41,6 +41,7 @@ class StreamWorkload::TakeOverProcess final : public Process {
       const FrameHeader header =
           find_last_header({machine.file_system, get_transfer_directory(state_.get_directory(), id), id}, {}).value();
       node_.write_log(LogLevel::kInfo, fmt::format("took over at offset {}", header.get_content_end()));
+      owner_.taken_over_record_ = quorum_.get_record().build_stored_record();
       finish = std::bind_front(&StreamWorkload::finish_take_over, &owner_, header);
     } catch (const UsageError& error) {
       node_.write_log(LogLevel::kWarning, error.what());

@@ -21,9 +21,10 @@ class Workload::SenderProcess final : public Process, private MembershipJournal 
         state(owner.sender_.file_system, kStateDirectory, owner.kind_, owner.name_),
         transfer(owner.open_transfer(
             state, {executors.get_executors(), cluster.get_signer(), node.get_random().draw_bits(), options.frames})),
-        quorum(node.get_environment(), {{{owner.kind_, owner.name_}},
-                                        topologies.voters ? topologies.voters : topologies.members,
-                                        cluster.get_signer()}),
+        quorum(node.get_environment(),
+               {std::exchange(owner.taken_over_record_, std::nullopt)
+                    .value_or(StoredSenderRecord{{owner.kind_, owner.name_}}),
+                topologies.voters ? topologies.voters : topologies.members, cluster.get_signer()}),
         checker(owner.checkers_
                     .try_emplace(transfer.identity.id, transfer.identity, owner.context_.receivers, owner,
                                  cluster.get_verifier())

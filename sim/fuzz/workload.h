@@ -89,6 +89,7 @@ class Workload : public DiskReader {
 
   WorkloadContext context_;
   const std::string name_;
+  std::optional<StoredSenderRecord> taken_over_record_;  ///< A take-over continues with the record that it has read.
 
  private:
   class SenderProcess;

@@ -159,7 +159,7 @@ void HeldTransfer::handle_removal(const Signed<Notice>& notice, const Address& s
       !context_.name.may_match(NameHash::compute(notice.value.member_name)) || !notice.verify(context_.verifier)) {
     return;
   }
-  if (!is_removed()) {
+  if (is_removable() && !is_removed()) {
     notice_ = notice.value;
     replica_->save_notice(notice);
     stop_session(now);

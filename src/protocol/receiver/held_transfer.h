@@ -56,7 +56,12 @@ class HeldTransfer {
   void handle_removal(const Signed<Notice>& notice, const Address& source_address, TimePoint now);
   /// Returns true if the notice is valid and concerns another member.
   bool handle_notice(const Signed<Notice>& notice, MemberIndex origin);
-  bool is_removed() const { return notice_ && notice_->generation > announcement_.value.generation; }
+  /// A later run cannot remove a member from a delivered version, which the record still assigns to it.
+  bool is_removable() const {
+    return announcement_.value.phase != TransferPhase::kConcluded ||
+           announcement_.value.transfer.kind == TransferKind::kStream;
+  }
+  bool is_removed() const { return is_removable() && notice_ && notice_->generation > announcement_.value.generation; }
   void write_warning(const std::string& text) const;
 
   const ReceiverContext& context_;

@@ -57,9 +57,10 @@ std::optional<BindingState> LabelElection::select_binding_state(PollTimer& timer
   if (!source_.final_digest && !is_contradicted) return std::nullopt;
   const bool was_committed = evidence_ && evidence_->value.is_final() && !is_contradicted;
   // A proposal must be in the voters' records too, from which a roster change passes it on.
-  const bool is_accepted = source_.final_digest && quorum_.is_majority(quorum_.find_voters([&](const Vote& vote) {
-    return vote.checksum == source_.final_digest && (was_committed || vote.is_durable);
-  }));
+  const bool is_accepted =
+      source_.final_digest && quorum_.is_commit_majority(quorum_.find_voters([&](const Vote& vote) {
+        return vote.checksum == source_.final_digest && (was_committed || vote.is_durable);
+      }));
   if (was_committed && is_accepted) return BindingState::kCommitted;
   if (!quorum_.contains_all(answered_) && !timer.is_due(collection_deadline_)) return std::nullopt;
   collection_deadline_ = timer.now;

@@ -28,6 +28,7 @@ RosterQuorum::RosterQuorum(Environment& environment, const Inputs& inputs)
 
 void RosterQuorum::start_vote(const std::string& label, const Topology* reporting) {
   label_ = label;
+  vote_roster_ = roster_;
   voters_ = {};
   polled_voters_ = sampled_voters_ = empty_voters_ = {};
   if (reporting) voters_.add_roster(record_.add_roster(reporting->encoded_roster), reporting->roster, true);

@@ -59,6 +59,10 @@ class RosterQuorum {
   const std::vector<VotePoller::Answer>& get_answers() const { return poller_->get_answers(); }
   RangeSet find_voters(const std::function<bool(const Vote&)>& predicate) const;
   bool is_majority(const RangeSet& voters) const;
+  /// During a reload, also counts in the roster of start_vote(), which the record may not name yet.
+  bool is_commit_majority(const RangeSet& voters) const {
+    return is_majority(voters) && voters_.is_majority(vote_roster_, voters);
+  }
   bool contains_all(const RangeSet& voters) const;
   /// Names the first roster of which `voters` is no majority.
   std::string describe_shortfall(const RangeSet& voters, std::string_view purpose) const;
@@ -93,6 +97,7 @@ class RosterQuorum {
   TimePoint roster_write_deadline_ = kInfinitePast;
 
   std::string label_;
+  ObjectReference vote_roster_;
   VoterList voters_;
   RangeSet polled_voters_;
   RangeSet sampled_voters_;

@@ -42,7 +42,8 @@ SpoolReadResult SpoolReader::read() {
   if (current && current->announcement.value.transfer.id == files_->get_transfer_id()) {
     take_overs_ = current->announcement.value.take_overs;
   }
-  const LogPosition synced_end = files_->load_checkpoint().synced_end;
+  const SpoolCheckpoint checkpoint = files_->load_checkpoint();
+  const LogPosition synced_end = checkpoint.synced_end;
   // The state was loaded first, so every frame that was written before it is visible to this attempt.
   if (cursor_ && cursor_->is_unlinked(*files_)) seek_segment();
   if (const auto result = read_frames()) return *result;
@@ -50,8 +51,9 @@ SpoolReadResult SpoolReader::read() {
     return {.state = SpoolReadState::kAbandoned, .resume_offset = take_over->content_offset};
   }
 
-  const bool is_frame_missing =
-      offset_ < synced_end.content_offset || (cursor_ && cursor_->get_position() < synced_end);
+  // After a late join, the cursor stays before the gap until the next segment exists.
+  const bool is_frame_missing = offset_ < synced_end.content_offset ||
+                                (cursor_ && std::max(cursor_->get_position(), checkpoint.retained_begin) < synced_end);
   if (is_frame_missing) {
     // The attempt may have selected a segment that was then trimmed.
     seek_segment();

@@ -70,6 +70,13 @@ TEST_F(LabelElectionTest, EachRoundNeedsAMajority) {
   EXPECT_EQ(cast_vote({2, 3}, kOwn), BindingState::kCommitted);
 }
 
+TEST_F(LabelElectionTest, PendingReloadDoesNotReduceTheMajorityOfACommit) {
+  EXPECT_EQ(cast_vote({0, 5}), BindingState::kProposed);
+  quorum_.set_roster(build_topology(build_reversed_roster(1), {}));
+  EXPECT_EQ(cast_vote({4, 5}, kOwn), BindingState::kProposed);
+  EXPECT_EQ(cast_vote({2, 4}, kOwn), BindingState::kCommitted);
+}
+
 TEST_F(LabelElectionTest, RivalOfEqualGenerationWinsWithItsMajority) {
   EXPECT_EQ(cast_vote({0, 5}), BindingState::kProposed);
   cast_vote({0, 2}, kOwn, sign(kOwn, BindingState::kProposed));

@@ -468,6 +468,32 @@ TEST_F(Operator, MissedRollbackToContentsOfARevokedLabelSurvivesARestart) {
   EXPECT_EQ(fleet.get_view(2).current_label, "v2");
 }
 
+TEST_F(Operator, RemovalFromALaterRunDoesNotStopADeliveredCanary) {
+  deliver_command(create_send(1));
+  deliver_command(create_send(2, 0b011));
+  bool has_sent_notice = false;
+  fleet.get_world().add_send_filter([&](Transmission& transmission) {
+    auto* message = std::get_if<Message>(&transmission.content);
+    if (!message || message->transfer_id == 0 || transmission.source != 1 || transmission.destination != 0) return true;
+    const auto version =
+        Catalog(fleet.get_world().get_receiver(0).file_system, kDataDirectory).find_version(kDatasetName, "v2");
+    if (message->transfer_id != version->record.transfer.id || std::exchange(has_sent_notice, true)) return true;
+    const Notice notice{.transfer_id = message->transfer_id,
+                        .member_name = "n0",
+                        .sequence_number = 1,
+                        .reason = EjectionReason::kRemoved,
+                        .generation = kGenerationPeriod};
+    message->body = Signed<Notice>::create(notice, fleet.get_world().get_cluster().get_signer());
+    return true;
+  });
+  fleet.wipe_member(1);
+
+  fleet.run_until_settled();
+
+  EXPECT_TRUE(has_sent_notice);
+  EXPECT_EQ(fleet.get_view(1).current_label, "v2");
+}
+
 class SingleHolder : public Operator, public testing::WithParamInterface<std::tuple<size_t, bool>> {};
 
 TEST_P(SingleHolder, SuppliesARollback) {

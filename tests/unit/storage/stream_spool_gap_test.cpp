@@ -88,6 +88,14 @@ class LateJoinTest : public StreamSpoolTest {
   std::vector<FrameHeader> headers_;
 };
 
+TEST_F(LateJoinTest, JoinThatFailedBeforeItsFirstSegmentIsNoDamage) {
+  const uint64_t first_offset = join_stream(20'000);
+  file_system_.remove(get_files().get_segment_path(get_files().load_checkpoint().retained_begin));
+
+  EXPECT_EQ(SpoolReader(file_system_, "/data", "genome", {.offset = first_offset}).read().state,
+            SpoolReadState::kNoData);
+}
+
 TEST_F(LateJoinTest, UnreadDataSurvivesTheJoinAndAPowerLossAndIsTrimmedOnceRead) {
   const uint64_t first_offset = join_stream(20'000);
   file_system_.crash(1);
