@@ -15,25 +15,31 @@ class WakeupCoalescer {
       : batch_packet_count_(receive_buffer_size / kBufferBytesPerPacket) {}
 
   /// Takes the cumulative count of received packets after a loop turn. Returns the earliest time for the next turn.
-  TimePoint compute_wake_time(uint64_t packet_count, bool has_unread_packets, TimePoint now) {
+  /// `is_passive`: the node has received group data, and the turn neither received unicast data nor sent any data.
+  TimePoint compute_wake_time(uint64_t packet_count, bool has_unread_packets, bool is_passive, TimePoint now) {
     if (const Duration elapsed = now - period_start_time_; elapsed >= kPeriod) {
       const uint64_t period_packet_count = packet_count - std::exchange(period_start_count_, packet_count);
       const Duration packet_interval = elapsed / static_cast<int64_t>(period_packet_count + 1);
-      delay_ = packet_interval > kMaxDelay / 4 ? 0s : std::min(packet_interval * batch_packet_count_, kMaxDelay);
+      delay_ = packet_interval > kMaxDelay / 4 ? 0s : packet_interval * batch_packet_count_;
       period_start_time_ = now;
     }
     const uint64_t turn_packet_count = packet_count - std::exchange(turn_start_count_, packet_count);
-    return turn_packet_count > 0 && !has_unread_packets ? now + delay_ : kInfinitePast;
+    if (turn_packet_count == 0 || has_unread_packets) return kInfinitePast;
+    if (!is_passive) active_time_ = now;
+    return now + std::min(delay_, now - active_time_ > kPeriod ? kMaxPassiveDelay : kMaxDelay);
   }
 
  private:
   /// Lets a batch fill at most a third of the socket buffer, the kernel's overhead included.
   static constexpr uint32_t kBufferBytesPerPacket = 7500;
   static constexpr Duration kMaxDelay = 1500us;
+  /// The group's rate estimate uses the kernel's arrival times, so this delay does not look like a queue.
+  static constexpr Duration kMaxPassiveDelay = 8ms;
   static constexpr Duration kPeriod = 10ms;
 
   int64_t batch_packet_count_;
   TimePoint period_start_time_;
+  TimePoint active_time_;
   uint64_t period_start_count_ = 0;
   uint64_t turn_start_count_ = 0;
   Duration delay_{};

@@ -55,7 +55,13 @@ void NodeRuntime::run_until(const StopEvent& stop_event,
     datagram_end_ = nullptr;
 
     const TimePoint deadline = std::min(*poll_deadline, flush_deadline);
-    wait_for_events(coalescer_.compute_wake_time(packet_count_, endpoint_.take_unread_flag(), now), deadline);
+    const ProtocolCounters& counters = environment_.counters;
+    const uint64_t active_size = counters.payload_bytes_received - counters.group_bytes_received +
+                                 counters.relay_bytes_sent + counters.repair_bytes_sent;
+    const bool is_passive =
+        std::exchange(active_size_, active_size) == active_size && counters.group_bytes_received > 0;
+    wait_for_events(coalescer_.compute_wake_time(packet_count_, endpoint_.take_unread_flag(), is_passive, now),
+                    deadline);
     if (TimePoint::clock::now() - std::max(deadline, now) > kPauseThreshold) drain_sockets();
   }
   loop_.unwatch_descriptor(stop_event.get_descriptor());

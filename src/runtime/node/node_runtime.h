@@ -56,6 +56,7 @@ class NodeRuntime {
   Environment environment_;
   WakeupCoalescer coalescer_{endpoint_.get_socket().get_receive_buffer_size()};
   uint64_t packet_count_ = 0;                    ///< Received. A jumbo packet counts as several standard ones.
+  uint64_t active_size_ = 0;                     ///< The data received by unicast or sent, until the previous turn.
   const uint8_t* datagram_end_ = nullptr;        ///< Of the latest datagram.
   TimePoint read_time_;                          ///< Of the latest datagram.
   TimePoint turn_start_time_ = kInfiniteFuture;  ///< Of the first datagram of the current turn.
