@@ -20,6 +20,8 @@ constexpr double kMaxStripeImbalance = 1.3;
 constexpr uint64_t kStorageBatchSize = 8 * kMiB;
 /// Positions in the log that differ by less than this share of the window count as level.
 constexpr double kLevelWindowShare = 0.35;
+/// More than the largest frame.
+constexpr uint64_t kMinBackfillSize = kMiB * 5 / 4;
 
 }  // namespace
 
@@ -225,7 +227,12 @@ void Fetcher::sample_progress(TimePoint now) {
       .unstored_size = reuse_map.count_transmitted(
           {outstanding.begin + partial_frame_size, received.get_contiguous_end(outstanding.begin)}),
       .is_awaiting_local_job = replica_.get_status().is_awaiting_local_job};
+  const bool was_yielding = progress_.get_spare_rate() < get_goodput();
   progress_.add_sample(sample);
+  // The live data has ended, and leaves its rate to back-fill.
+  if (was_yielding && sample.sender_rate.is_zero()) {
+    for (Uplink& uplink : backfill_uplinks_) uplink.assume_rate(get_goodput());
+  }
   live_goodput_ = update_average(live_goodput_, Rate::from_bytes(std::exchange(live_arrived_size_, 0), sample.interval),
                                  sample.interval, kHeartbeatInterval);
   if (sample.arrived_size > 0 && now - log_time_ >= 5 * kSampleInterval) {
@@ -339,7 +346,12 @@ void Fetcher::poll_uplinks(bool is_background, bool is_dormant, PollTimer& timer
   }
   if (backfill_uplinks_.empty()) return;
 
+  // At a low rate, all stripes must work on the same frames, and a parent that trails by a few is seconds behind.
+  const uint64_t backfill_size = kMinBackfillSize + progress_.get_spare_rate().get_byte_count(1s);
   demand.window = window_.get_backfill_window();
+  demand.window.end =
+      std::min(demand.window.end, context_.reuse_map.advance_offset(demand.window.begin, backfill_size));
+  demand.margin = std::min(demand.margin, backfill_size);
   demand.leading_end = find_leading_end(BindingRole::kBackfill);
   demand.is_relay = true;
   demand.other_site_rate = std::max(context_.sender.rate, live_goodput_);

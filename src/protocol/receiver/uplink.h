@@ -44,6 +44,8 @@ class Uplink {
   void handle_offer(MemberIndex origin);
   /// Storage has discarded received bytes.
   void handle_discard() { is_request_needed_ = true; }
+  /// See RateEstimator::assume_rate().
+  void assume_rate(Rate rate) { estimator_.assume_rate(rate); }
   void distrust_parent() { selector_.distrust_parent(); }
   void advance_expected_end(Offset offset) { loss_detector_.advance_expected_end(offset); }
   void poll(const StripeDemand& demand, PollTimer& timer);
