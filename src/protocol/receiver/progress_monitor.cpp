@@ -63,7 +63,8 @@ void ProgressMonitor::update_overload(const ProgressSample& sample) {
   const double gain = std::exp2(to_seconds(std::min(sample.interval, kSlowBacklog)) /
                                 to_seconds(has_queue ? -kHeartbeatInterval : kMaxLag));
   const Rate rate = std::min(spare_rate_, has_queue ? peak_goodput_ : kUnlimitedRate) * gain;
-  const Rate min_rate = sample.sender_rate.is_zero() ? kUnlimitedRate : kProgressRate + sample.sender_rate * 0.03;
+  const Rate min_rate =
+      sample.sender_rate.is_zero() ? kUnlimitedRate : std::max(kProgressRate, sample.sender_rate * 0.03);
   spare_rate_ = std::min(std::max(rate, min_rate), kUnlimitedRate);
 }
 

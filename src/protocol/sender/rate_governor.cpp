@@ -36,7 +36,7 @@ void RateGovernor::apply_root_limits(TimePoint now) {
                  root.member};
 }
 
-// A minority that is nearly as fast as --max-rate would otherwise fall behind, and need a second copy of the data.
+// A minority that is nearly as fast as the others would otherwise fall behind, and need a second copy of the data.
 void RateGovernor::apply_minority_limit(const std::vector<RateBucket>& rates) {
   const auto first = std::ranges::lower_bound(rates, decision_.rate * kMinMinorityShare, {}, &RateBucket::rate);
   if (first == rates.end()) return;
@@ -83,7 +83,9 @@ void RateGovernor::update(const SubtreeStatistics& statistics, Duration feedback
                                                  statistics.backlogged_rates, now);
   if (const auto& bucket = capacity_limiter_.get_limiting_bucket(); bucket && rate < decision_.rate)
     decision_ = describe_bucket(*bucket, rate);
-  if (decision_.cause == RateLimitCause::kMaxRate) apply_minority_limit(statistics.rates);
+  // In an uncapped group, the minority is mostly hosts that have just paused, and the capacity limit covers the others.
+  if (decision_.cause == RateLimitCause::kMaxRate || announcement.group.kind == GroupKind::kNone)
+    apply_minority_limit(statistics.rates);
   if (lacks_feedback) decision_ = {std::min(decision_.rate * 0.1 + Rate{1}, kLowestRate), RateLimitCause::kNoFeedback};
 }
 
