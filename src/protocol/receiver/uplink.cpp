@@ -108,6 +108,7 @@ void Uplink::handle_offer(MemberIndex origin) {
 void Uplink::poll(const StripeDemand& demand, PollTimer& timer) {
   if (demand.is_relay && !demand_.is_relay && !demand_.path_limit.is_zero())
     estimator_.assume_rate(std::min(demand_.path_limit, std::max(context_.sender.rate, kProgressRate)));
+  if (const std::optional<Range> range = std::exchange(uncounted_range_, std::nullopt)) count_obtainable_bytes(*range);
   demand_ = demand;
   if (demand.is_relay && binding_.get_parent() == kSenderIndex && !sender_limit_.is_zero())
     demand_.path_limit = std::min(demand.path_limit, sender_limit_);
@@ -151,10 +152,14 @@ void Uplink::record_head_state(const Heartbeat& heartbeat, TimePoint now) {
                            heartbeat.head.available.contains(find_needed_offset()),
                        now);
   selector_.assess_parent(binding_.get_parent(), heartbeat.head, build_requirement(now));
+  uncounted_range_ = heartbeat.head.available;
+}
+
+void Uplink::count_obtainable_bytes(Range available) {
   obtainable_size_ = 0;
-  if (heartbeat.head.available.contains(find_needed_offset())) {
+  if (available.contains(find_needed_offset())) {
     // Above the received bytes, the gaps include skipped ones.
-    const Range tail{received_.get_upper_bound(), std::min(heartbeat.head.available.end, demand_.window.end)};
+    const Range tail{received_.get_upper_bound(), std::min(available.end, demand_.window.end)};
     visit_gaps(std::min(tail.end, tail.begin + context_.reuse_map.count_transmitted(tail)),
                [&](Range positions) { return (obtainable_size_ += positions.size()) > 0; });
   }

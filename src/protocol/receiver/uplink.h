@@ -74,6 +74,7 @@ class Uplink {
   ParentRequirement build_requirement(TimePoint now) const;
   TrafficClass get_traffic_class() const;
   void record_head_state(const Heartbeat& heartbeat, TimePoint now);
+  void count_obtainable_bytes(Range available);
   void check_parent(TimePoint now);
   void rebind(MemberIndex parent);
   /// Makes the next request due at once.
@@ -115,6 +116,8 @@ class Uplink {
   TimePoint request_time_ = kInfinitePast;
   Duration request_spacing_{};  ///< From request_time_ to the next request, if a change calls for one.
 
+  /// What the parent holds, until the next poll(). Only then are the skips that came with its heartbeat applied.
+  std::optional<Range> uncounted_range_;
   uint64_t obtainable_size_ = 0;
   TimePoint check_time_ = kInfinitePast;
   TimePoint offer_time_ = kInfinitePast;
