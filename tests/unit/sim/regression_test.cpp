@@ -85,6 +85,13 @@ TEST(Regression, MembersWithDifferentlyDamagedBasesDoNotWaitForEachOther) {
     World world(options);
     const Workload& workload = *world.get_workloads().front();
     run_until_delivered(world);
+    // No member repairs its base before the second version arrives.
+    const TransferId base_id = get_snapshots(world.get_cluster().get_node(0)).at(0).announcement.transfer.id;
+    world.add_send_filter([base_id](Transmission& transmission) {
+      const auto* message = std::get_if<Message>(&transmission.content);
+      const auto* request = message && message->transfer_id == base_id ? std::get_if<Request>(&message->body) : nullptr;
+      return !request || request->missing.empty();
+    });
     Random random(seed);
     for (MemberIndex member = 0; member < options.cluster.receiver_count; ++member) {
       Machine& machine = world.get_receiver(member);
@@ -100,9 +107,11 @@ TEST(Regression, MembersWithDifferentlyDamagedBasesDoNotWaitForEachOther) {
 
     world.run_until([&] { return workload.get_deliveries().size() == 2; }, 10s);
 
-    const ReplicaStatus status = get_snapshots(world.get_cluster().get_node(0)).at(0).replica;
-    EXPECT_GT(status.reused_byte_count, 0U) << seed;
-    EXPECT_GT(status.literal_end, 0U) << seed;
+    for (MemberIndex member = 0; member < options.cluster.receiver_count; ++member) {
+      const ReplicaStatus status = get_snapshots(world.get_cluster().get_node(member)).at(0).replica;
+      EXPECT_GT(status.reused_byte_count, 0U) << "seed " << seed << ", member " << member;
+      EXPECT_GT(status.literal_end, 0U) << "seed " << seed << ", member " << member;
+    }
   }
 }
 
