@@ -167,7 +167,10 @@ uint32_t Fetcher::get_packet_size(bool is_final) const {
 // standard size, lost probes are none either: the group's packets must have failed to arrive.
 uint32_t Fetcher::get_group_packet_size() const {
   if (is_group_oversized_) return get_packet_size(false);
-  return std::max(is_lagging() ? kMaxPacketSize : get_packet_size(true), kStandardPacketSize);
+  // At the start, oversized packets would take the roots out of the group before any probes have finished.
+  const bool is_any_final =
+      std::ranges::any_of(live_uplinks_, &ParentBinding::is_packet_size_final, &Uplink::get_binding);
+  return std::max(is_lagging() ? kMaxPacketSize : get_packet_size(is_any_final), kStandardPacketSize);
 }
 
 bool Fetcher::is_data_expired() const {

@@ -106,5 +106,11 @@ TEST(RateControl, LiveDataDoesNotQueueUpInFrontOfASlowDisksBackfill) {
   EXPECT_LT(result["longest_uninterrupted_stall"]["duration_s"], 10) << result;
 }
 
+TEST(RateControl, GroupCarriesTheDataIfAllPathsHaveASmallerMtu) {
+  const Json result = run_scenario(
+      parse_scenario("--receivers 12 --link-rate 100mbit --size 50MB --mtu 9000 --fault 0s:input-mtu:all:1500"));
+  EXPECT_GT(result["counters"]["group_bytes_received"], 12 * 45'000'000) << result;
+}
+
 }  // namespace
 }  // namespace treecast::sim
