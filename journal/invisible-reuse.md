@@ -89,11 +89,27 @@ Every variant first doubled the verdict's time, because the back-fill of rejecte
 On 111 fresh cases (seeds 5001 to 5300) the ratio fell from 1.112 to 1.069, and the cases above 1.1 from 33 to 14; the verdict took 1.7% longer.
 In the three worst, at least half of the members are empty, so the sender skips little or nothing.
 
+## A backlog of skipped bytes
+
+A profile of an XFS push showed the sender idle for 5 of 11 s, at 30 to 45 Mbit/s. The debug log of a smaller push had "0 kB missing, 8316 kB
+obtainable", and then 6 s at 14 to 50 Mbit/s, rising as the capacity limit does. A child counted its parent's backlog when the heartbeat
+arrived, before it had applied the skips that came with it. It now counts at the next poll. In four pushes of 3 GB, log lines with nothing
+missing and over 1 MB obtainable fell from 15 to 2. Those runs were short of CPU time, so the gain of this change alone was not timed.
+
+## Linking on several threads
+
+Linking 200,000 files took 17 s on the write thread, which was idle for about 30% of that, with one sync of the link journal for 512 files.
+With batches of 8,192 and eight threads it takes 4 s. The first figure is from busier CPUs, and the two changes were not timed
+separately. Alternating with 0.2.0, the whole push took 21.3, 17.7 and 23.0 s against 26.9, 24.5 and 34.3 s.
+
 ## What remains
+
+From `perf record` of both processes on 12 CPUs, before the change to the backlog. Other jobs shared the disk.
 
 | Case | Cause |
 | --- | --- |
-| A change inside the largest file | The report has each file's `sha256sum`, which is serial. The benchmark's largest file has 9.5 GB, and one core hashed 1.2 GB/s: 7.8 s, whatever the receivers do |
-| Five copies of one new file | The headers of the further copies follow the first copy's bytes, so their four reads and writes start only when the link is finished |
-| Many small files | Of 10.8 s for 100,000 files, the sender's scan took 1.0 s, linking 5.7 s on the write thread, verification 3.5 s and publication 1 s, one after another. `link` itself is 43% of that thread, so fewer `stat` calls would gain little. No frame is stored during linking, so the member also counts as lagging. Linking in batches between the writes would end that and overlap with verification; it is not built |
+| Whole files on XFS, 1.5 to 1.9 R | One run had the false backlog. In the other two, the sender was finished after 5 to 5.5 s, and the receiver's 12 reading threads used 0.8 to 1.7 cores, so they waited for the disk. They keep 12 MiB of reads in flight, and the measurement of R 64 MiB; whether that explains the gap on a shared disk is not tested |
+| A change inside the largest file | The report has each file's `sha256sum`, which is serial. The benchmark's largest file has 9.5 GB, which keeps one of the sender's cores busy for 8 to 11 s, whatever the receivers do |
+| Five copies of one new file | The headers of the further copies follow the first copy's bytes. The link is busy for 4.2 s, and only then are 2 GB read and written, in 3 s with under one core |
+| 200,000 small files | Of 21 s, the sender's scan takes 3, linking 4, direct reads of all files 11, and publication and the report 3, one after another. The reads alone take as long as `rsync --link-dest`, which reads no unchanged file. With `--checksum` it took 53 s (one run) |
 | An empty rack in a site of 208 (simulated) | 0.16 copies enter the site, against 0.025 |
