@@ -22,6 +22,17 @@ had missed it never could. It fell to the lowest rate, and held the member there
 
 Seed 7084 takes 1.67 with a weaker form of the chosen rule, and ejects nobody.
 
+On 1,000 fresh seeds, that rule flooded nine links for 16 to 45 s, with up to four copies: stripes kept passing a wrongly learned loss back to each other.
+Fifty seeds had not shown it. Each variant ran on those nine, and on four small relay fleets whose lossy link needs 12 to 14 s:
+
+| A starved path adopts | Longest flood (s) | Verdict at 15% loss (s) | At 25% |
+| --- | --- | --- | --- |
+| Nothing | 3.5 | 21 to over 80 | Over 80 |
+| Any loss | 45.5 | 13 to 20 | 16 to 19 |
+| At most its own present loss | 44.5 | 13 to 22 | 16 to 19 |
+| Any loss, but only while it is starved | 35.5 | 16 to over 80 | 23 to 70 |
+| At most 15% (chosen) | 9.0 | 13 to 20 | 18 to 32 |
+
 ## Behind TCP
 
 A path yields to a foreign queue down to half of its peak. Each overflow of that queue set the peak to the present rate, so the share halved again.

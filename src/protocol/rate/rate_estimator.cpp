@@ -123,7 +123,9 @@ void RateEstimator::update_random_loss(Duration interval, bool has_queue, const 
   const bool has_loss_ended = loss_ < random_loss_ / 4;
   if (loss_ < kInitialRandomLoss) low_loss_rate_ = mean_sent_rate;
   // Siblings that have passed the test below raise the mean, so that a path that missed it could never pass.
-  if (sent_rate_ < mean_sent_rate * 0.5) random_loss_ = std::max(random_loss_, siblings.max_random_loss);
+  // They may have mistaken congestion for random loss, so a path adopts no loss that would be an overload.
+  if (sent_rate_ < mean_sent_rate * 0.5)
+    random_loss_ = std::max(random_loss_, std::min(siblings.max_random_loss, 1 - kOverloadShare));
   max_random_loss_ = std::max(max_random_loss_, random_loss_);
   if (!has_loss_ended && (has_queue || sent_rate_ >= episode_rate_)) return;
   random_loss_ = update_average(random_loss_, loss_, interval, kLongPeriod);

@@ -18,5 +18,16 @@ TEST(OverloadedHost, KeepsConfirmingWhileBackFillYieldsToTheGroup) {
   EXPECT_LT(result["longest_uninterrupted_stall"]["duration_s"], 10);
 }
 
+TEST(OverloadedLink, StripesDoNotAdoptEachOthersCongestionLoss) {
+  const Json result = run_scenario(parse_scenario(
+      "--cores 4 --batch-interval 1ms --coalesce 1ms --scheduling-delay 50us --receive-buffer 32MiB --seed 30313 "
+      "--link-rate 62mbit --size 155MB --racks 2,5,7 --queue 524kB --shared-queue 158kB --rack-rtt 202us --fault "
+      "5.4s:link-rate:busiest-head=2:21.0mbit --fault 6.58s:link-rate:busiest-head=2:62mbit --fault "
+      "0s:input-link-rate:rack=0:47.4mbit --fault 0s:input-queue:rack=0:29kB --sender-rate 229.8mbit"));
+
+  EXPECT_EQ(result["is_delivered"], true) << result["failure"];
+  EXPECT_LT(result["links"]["longest_flood_s"], 10);
+}
+
 }  // namespace
 }  // namespace treecast::sim
