@@ -42,10 +42,49 @@ A member reported 1,500 bytes while a new binding's probes were under way, so ea
 | Once one binding's size was finally small, unfinished probes of the others counted again | They never count |
 | One rule should replace this limit and the 10% concession to a minority | Not adopted. Without the concession, 130 simulated seeds improve from 1.124 to 1.117 of the bound, but `remote-restarts` takes 28.7 to 30.0 s instead of 26.6: behind a link 2% below the rate, a backlog appears too late |
 
-## Open
+## Stalls of a host that back-fills
 
-An overloaded host's confirmed offset stands still for up to 17 s, because back-fill yields to the group and advances by about 5 Mbit/s. Its parents are
-mostly on the same host, and yield too. Raising back-fill's least share of the sender's rate from 1% to 5% left stalls of 13 to 15 s, and the forced runs took 40 to 51 s
-against 24 to 33. It was not adopted. Why the offset stands still while the hole does shrink is not established.
+An overloaded host's confirmed offset stood still for up to 17 s. Raising back-fill's least share of the sender's rate to 5% left 13 to 15 s, so the rate was not
+the cause. A simulated trace showed it. Back-fill ran at 7 Mbit/s with the window and margin of 500: the stripes whose parents held data took the whole rate, 28 MB
+ahead of the first frame, and a neighbour that was 20 s behind counted as level. A member left that neighbour for not delivering, and returned 0.2 s later because it was nearest.
+
+Twelve simulated hosts, one of which has 50% to 75% of the CPU time or a dip to 40%, forced to 550 Mbit/s; four cases with two seeds each:
+
+| Changes, cumulative | Longest stall in each run (s) | Kept |
+| --- | --- | --- |
+| None | 5 to 14 | |
+| Back-fill requests one second of its rate | 4 to 12, mostly 6 | Yes |
+| The margin for its parents is as short | 4 to 12, with a third fewer moves | Yes |
+| No optional move for 2 s after a stall | 4 to 12 | No |
+| At least 3% of the sender's rate, not 1% | 2 to 6, and once 13 | Yes |
+
+When the live data ends, back-fill now starts at the member's goodput instead of ramping up, which saved up to 0.6 s. In the lab, default pushes then stalled for 2 to 6 s,
+and forced ones for 8 to 13 s. Of ten runs with experimental settings, one had a single member at 18 s; that is not explained.
+
+## What else was tried
+
+| Change | Result | Kept |
+| --- | --- | --- |
+| No concession to a minority in an uncapped group | Simulated: 18 to 22 s instead of 19 to 25, and almost no parent changes instead of 330 to 520. With a dip to 40%, 33 s instead of 28 | Yes |
+| The sender's children report their backlog without the tree's delay | Lab: 39.8, 28.5, 29.4 s against 27.5, 32.3, 27.8 | No |
+| That, following hosts down to 50%, by 10% a second | Lab: 32.7, 28.9, 32.1 s | No |
+| A member leaves its site only if no predecessor there is usable | 1,000 random fleets: 1.082 against 1.083. Behind a halved link, 1.17 to 1.19 copies against 1.20 to 1.29. It would keep a member at a parent with a slow upload | No |
+
+In every one of those lab runs, the last host's busy and stolen time together were at least 90% of its two cores until the verdict. Little is left for the
+controller to gain, and the rest is CPU time per byte. At a forced rate, a host also pays the tunnel and the daemon for the packets that it drops.
+
+## Wake-ups
+
+21 two-core machines, five receivers each, 700 MB at 450 Mbit/s; the median host in two runs each:
+
+| Sleep of a receiver; of the daemon | Receiver (s/GB) | Host's busy time (s) | Context switches (thousands) |
+| --- | --- | --- | --- |
+| 1.5 ms; none | 2.37, 2.38 | 16.8, 16.1 | 236, 242 |
+| The same, without the daemon's sending thread | 2.34, 2.31 | 16.1, 16.3 | 246, 242 |
+| 8 ms; none (chosen, while there is no unicast data) | 2.21, 2.17 | 15.8, 15.9 | 223, 221 |
+| 8 ms; 4 ms, without that thread | 2.21, 2.22 | 15.8, 15.7 | 207, 209 |
+| 20 ms; 10 ms, without that thread | 2.10, 2.18 | 15.2, 15.6 | 198, 200 |
+
+Most switches thus remain, and probably belong to the tunnel.
 
 A rack of two machines sends half of the stripes through one tunnel, which carried 230 Mbit/s. The lab runs use racks of seven.
