@@ -214,7 +214,7 @@ bool FleetModel::permits_content(size_t revocation_index, uint32_t content_id) c
 
 bool FleetModel::may_have_revoked_content(size_t index) const {
   const Run& send = runs_[index];
-  if (send.command.allows_revoked || !(send.is_delivered || send.has_published)) return false;
+  if (send.command.allows_revoked || send.is_refused || !(send.is_delivered || send.has_published)) return false;
   for (size_t revocation_index = 0; revocation_index < index; ++revocation_index) {
     const Run& revocation = runs_[revocation_index];
     const auto has_bound_content = [&](const Run& run) {

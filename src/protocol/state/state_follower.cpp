@@ -133,7 +133,8 @@ void StateFollower::save_state(VersionGoal goal) {
   }
   // A retirement takes effect only once the member knows whether its roster lists it.
   const Signed<Decision>* retirement = get_state().find_retirement();
-  const bool is_complete = !retirement || goal.retirement_generation > 0 || get_state().find_fleet_announcement() ||
+  const Announcement* fleet = get_state().find_fleet_announcement();
+  const bool is_complete = !retirement || goal.retirement_generation > 0 || (fleet && find_own_index(fleet->roster)) ||
                            has_roster(retirement->value.roster);
   const ObjectReference reference = is_complete ? copy_.get_reference() : ObjectReference();
   is_saving_ = true;

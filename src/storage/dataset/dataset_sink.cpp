@@ -215,7 +215,7 @@ SeededContent DatasetSink::prepare_tree(const ContentTree& tree) {
     content.predict_chunks = std::move(*predictor);
     return content;
   }
-  tree.prepare_repair();
+  if (!is_read_only_) tree.prepare_repair();
   if (const std::vector<TreeDifference> differences = tree.find_differences(); !differences.empty()) {
     mark_damaged();
     tree.remove_differences(differences);

@@ -144,6 +144,26 @@ TEST_F(Operator, RetirementIsNotConfirmedByAMemberThatALaterOneOmits) {
   EXPECT_TRUE(!fleet.get_result(0).is_delivered || fleet.get_view(2).open_gates.empty());
 }
 
+TEST_F(Operator, MemberThatALaterPushOmitsConfirmsARetirementOnlyWithItsRoster) {
+  deliver_command({CommandKind::kSend, "v1", true, 1, 0b110});
+  fleet.set_running_nodes(0b011);
+  fleet.start_command(0, {.kind = CommandKind::kRetire, .roster = kAllNodes});
+  fleet.run_for(2s);
+  deliver_command({CommandKind::kSend, "v2", true, 2, 0b011}, 1);
+  const Digest roster_digest = compute_roster_digest({});
+  const TimePoint end_time = fleet.get_world().get_time() + 3s;
+  drop_messages([this, roster_digest, end_time](const Message& message, const Transmission&) {
+    const auto* query = std::get_if<ObjectQuery>(&message.body);
+    return query && query->object.digest == roster_digest && fleet.get_world().get_time() < end_time;
+  });
+  fleet.set_running_nodes(kAllNodes);
+
+  fleet.run_until_exit(0);
+
+  EXPECT_TRUE(fleet.get_result(0).is_delivered) << fleet.get_result(0).failure;
+  EXPECT_TRUE(fleet.get_view(2).open_gates.empty());
+}
+
 TEST_F(Operator, CanaryKeepsAFleetVersionWhoseVerdictItsMemberHasMissed) {
   deliver_command(create_send(1));
   drop_verdicts_to(0);
