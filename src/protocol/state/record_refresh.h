@@ -20,6 +20,7 @@ class RecordRefresh {
   void record_offer(const Address& address, const ObjectReference& reference) {
     if (offered_references_.contains(address)) offered_references_[address] = reference;
   }
+  void restart_timeout(TimePoint now) { deadline_ = now + kTimeout; }
   bool has_timed_out(PollTimer& timer) const { return timer.is_due(deadline_); }
 
   /// Returns true if `is_merged(reference)` holds for the record of every neighbour. Periodically calls

@@ -64,6 +64,7 @@ void StateFollower::handle_offer(const StateOffer& offer, const Address& source_
   if (get_state().empty()) copy_.dscp = offer.dscp;
   if (offer.state.size > 0 && !has_all_rosters()) roster_supplier_ = source_address;
   if (refresh_) refresh_->record_offer(source_address, offer.state);
+  if (refresh_ && offer.is_reply && !is_merged(offer.state)) refresh_->restart_timeout(now);
   if (!is_merged(offer.state)) fetcher_.start_fetch(offer.state, source_address, copy_.dscp, now);
   const bool has_other_record = !get_state().empty() && offer.state != copy_.get_reference();
   if (offer.needs_reply || (has_other_record && !offer.is_reply)) copy_.send_reply(source_address);

@@ -371,6 +371,23 @@ TEST_F(Operator, SenderReportsItsWaitIfEveryMemberAbstains) {
   EXPECT_NE(fleet.get_result(0).failure.find("3 member(s) cannot read their stored vote"), std::string::npos);
 }
 
+TEST_F(Operator, WipedMemberWaitsForTheRecordOfANeighbourThatAnswers) {
+  deliver_command(create_send(1));
+  fleet.set_running_nodes(0b001);
+  deliver_command({.kind = CommandKind::kRetire, .roster = kAllNodes});
+  fleet.wipe_member(2);
+  // Only member 0 knows of the retirement. It offers its record, which nobody can fetch.
+  drop_messages([](const Message& message, const Transmission& transmission) {
+    return transmission.destination == 0 && std::holds_alternative<ObjectQuery>(message.body);
+  });
+  fleet.set_running_nodes(kAllNodes);
+
+  for (int step = 0; step < 400; ++step) {
+    fleet.run_for(50ms);
+    ASSERT_TRUE(fleet.get_view(2).open_gates.empty());
+  }
+}
+
 TEST_F(Operator, WipedMemberDoesNotPublishARetiredVersionFromAnUninformedHolder) {
   deliver_command(create_send(1));
   fleet.set_running_nodes(0b001);
