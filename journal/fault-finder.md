@@ -90,3 +90,14 @@ sender is the way around a slow parent. With a fixed 64 it has 849, and 805 at 1
 | The same, and the slow parent's whole host is avoided | 86 s, 92 s | 10.6 s, 17.0 s |
 
 The geometric mean of `score` seeds 15 to 114 was 1.110, 1.111 and 1.111. This case still exceeds 10 s in two of eight runs.
+
+## Open failures
+
+Three runs of 20,000 fresh seeds on successive commits found three, one and four failures. These remain:
+
+| Seed | Report | Known so far |
+| --- | --- | --- |
+| 4003472 | No verdict | The sender waits for a previous roster that no member supplies, and advises `--force-roster` |
+| 6009161 | Version 0 differs from its source | The copy equals the second source exactly, whose one file has the same name and size. The first sender lost power after 10 ms, and the next run kept the label. Whether the product or the check is wrong is not established |
+| 6002196 | A survivor stalls for 12.5 s | Not examined |
+| 6014564, 6018161 | A healthy member is ejected for `--min-rate` | Not examined |
