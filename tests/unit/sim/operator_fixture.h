@@ -1,0 +1,52 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "sim/core/roster_subset.h"
+#include "sim/fuzz/command_process.h"
+#include "sim/fuzz/fleet_operator.h"
+
+namespace treecast::sim {
+
+class Operator : public testing::Test {
+ protected:
+  static constexpr NodeSet kAllNodes = 0b111;
+
+  static Command create_send(uint32_t number, std::optional<NodeSet> selection = std::nullopt) {
+    return {CommandKind::kSend, fmt::format("v{}", number), true, number, kAllNodes, selection};
+  }
+  static Command create_rollback(std::string label, std::optional<NodeSet> selection = std::nullopt) {
+    return {.kind = CommandKind::kRollback, .label = std::move(label), .roster = kAllNodes, .selection = selection};
+  }
+  void deliver_command(const Command& command, size_t host = 0) {
+    fleet.start_command(host, command);
+    fleet.run_until_exit(host);
+    ASSERT_TRUE(fleet.get_result(host).is_delivered) << fleet.get_result(host).failure;
+  }
+  /// Drops the messages that satisfy `predicate`, until the test ends.
+  void drop_messages(std::function<bool(const Message&, const Transmission&)> predicate) {
+    fleet.get_world().add_send_filter([predicate = std::move(predicate)](const Transmission& transmission) {
+      const auto* message = std::get_if<Message>(&transmission.content);
+      return message == nullptr || !predicate(*message, transmission);
+    });
+  }
+  /// Keeps verdicts and other members' records from `node` while `drops_verdicts` is set.
+  void drop_verdicts_to(NodeIndex node) {
+    drop_messages([this, node](const Message& message, const Transmission& transmission) {
+      const auto* offer = std::get_if<Offer>(&message.body);
+      return drops_verdicts && transmission.destination == node &&
+             (offer ? offer->announcement.value.phase == TransferPhase::kConcluded
+                    : std::holds_alternative<StateOffer>(message.body));
+    });
+  }
+  Digest compute_roster_digest(const RangeSet& omitted_nodes) {
+    return ObjectReference::compute(
+               build_subset_topology(fleet.get_world().get_cluster(), omitted_nodes)->encoded_roster)
+        .digest;
+  }
+
+  bool drops_verdicts = true;
+  FleetOperator fleet{{.cluster = {.receiver_count = 3}, .policy = {.eject_after = 20s}, .dataset_size = 10'000}};
+};
+
+}  // namespace treecast::sim
