@@ -19,6 +19,7 @@ STORED_NAMES["0.2.0"] = STORED_NAMES["0.1.0"] | {
     *("proposed", "missed-rollback", "missed-revocation"),
     *("replaced", "taken-over", "taken-over-ended"),
 }
+STORED_NAMES["0.3.0"] = STORED_NAMES["0.2.0"]
 
 
 @pytest.fixture(params=STORED_NAMES)
@@ -46,7 +47,7 @@ def check_stored_data(cluster):
     unfinished = cluster.start_tail(receiver, "unfinished")
     assert unfinished.stdout_pipe.read(len(STREAM_CONTENT)) == STREAM_CONTENT and unfinished.is_running()
     unfinished.kill()
-    if receiver.is_running() and cluster.release == "0.2.0":
+    if receiver.is_running() and cluster.release != "0.1.0":
         # The receiver answers before it has loaded the version that replaces a revoked canary.
         wait_until(lambda: receiver.get_transfer("revoked-canary", "v1"), "v1 of revoked-canary is open")
     names = {transfer["name"] for transfer in receiver.read_stored_status()["transfers"]}

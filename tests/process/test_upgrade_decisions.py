@@ -1,4 +1,4 @@
-"""The decisions that release 0.2.0 stored keep their meaning. generate_stored_release.py lists them."""
+"""The decisions that releases since 0.2.0 stored keep their meaning. generate_stored_release.py lists them."""
 
 import subprocess
 
@@ -29,10 +29,10 @@ STORED_VERSIONS = {
 }
 
 
-@pytest.fixture
-def cluster(tmp_path):
+@pytest.fixture(params=["0.2.0", "0.3.0"])
+def cluster(request, tmp_path):
     with StoredCluster(tmp_path) as stored_cluster:
-        stored_cluster.unpack_archive("0.2.0")
+        stored_cluster.unpack_archive(request.param)
         yield stored_cluster
 
 
