@@ -166,9 +166,13 @@ struct Announcement {
   /// The earlier sender key that signed a dataset's frames. Only a commit then authenticates their checksum.
   std::optional<PublicKey> log_key;
   TransferScope scope = TransferScope::kUnspecified;
-  bool is_label_reused = false;  ///< An earlier run generated the label, so it may have been revoked since.
-  bool allows_revoked = false;   ///< Members may publish contents that were revoked under another label.
-  RangeSet suppliers;            ///< Members that only serve their kept copy, in a rollback with --only.
+  bool is_label_reused = false;          ///< An earlier run generated the label, so it may have been revoked since.
+  bool allows_revoked = false;           ///< Members may publish contents that were revoked under another label.
+  RangeSet suppliers;                    ///< Members that only serve their kept copy, in a rollback with --only.
+  bool requires_label_vote = false;      ///< A generated label needs a commit too.
+  uint64_t notice_floor = 0;             ///< Notices up to this sequence number are those of earlier runs.
+  uint64_t verification_generation = 0;  ///< Members re-hash a kept copy once for each such value.
+  Offset dropped_key_end = 0;  ///< A stream's frames below this offset have keys that retired_keys no longer lists.
 
   /// Returns a copy with the roster and the plan of `topology`.
   Announcement with_topology(const Topology& topology) const;
@@ -193,7 +197,8 @@ struct Announcement {
   void visit_fields(auto& visit) {
     visit(transfer, generation, phase, sender_address, group, dscp, max_packet_size, run_size, max_rate, max_site_rate,
           catch_up_rate, min_rate, rate_window_ms, binding, roster, plan, take_overs, is_fenced, retired_keys, log_key,
-          scope, is_label_reused, suppliers, allows_revoked);
+          scope, is_label_reused, suppliers, allows_revoked, requires_label_vote, notice_floor, verification_generation,
+          dropped_key_end);
   }
 };
 

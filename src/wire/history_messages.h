@@ -26,8 +26,9 @@ struct KeptLogsRequest {
 struct KeptLogs {
   std::optional<KeptLog> published;
   std::optional<KeptLog> unfinished;
+  bool has_error = false;  ///< The member could not read what it keeps.
 
-  void visit_fields(auto& visit) { visit(published, unfinished); }
+  void visit_fields(auto& visit) { visit(published, unfinished, has_error); }
 };
 
 }  // namespace treecast

@@ -42,8 +42,9 @@ struct Inventory {
   std::vector<InventoryEntry> datasets;
   std::vector<InventoryEntry> streams;
   std::vector<InventoryEntry> retired_datasets;
+  bool is_host_name = false;  ///< `member_name` was not configured; see ReceiverName.
 
-  void visit_fields(auto& visit) { visit(member_name, error, datasets, streams, retired_datasets); }
+  void visit_fields(auto& visit) { visit(member_name, error, datasets, streams, retired_datasets, is_host_name); }
 };
 
 /// Asks for a part of the encoded Inventory.

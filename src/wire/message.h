@@ -56,9 +56,10 @@ struct Probe {
   Token child_token = 0;
   BindingRole role = BindingRole::kLive;
   Offset needed_offset = 0;
-  Offset literal_end = 0;  ///< See Request.
+  Offset literal_end = 0;      ///< See Request.
+  uint32_t stall_time_ms = 0;  ///< See Request.
 
-  void visit_fields(auto& visit) { visit(stripe, Fixed{child_token}, role, needed_offset, literal_end); }
+  void visit_fields(auto& visit) { visit(stripe, Fixed{child_token}, role, needed_offset, literal_end, stall_time_ms); }
 };
 
 /// What a child receives from the group, for one stripe.
@@ -89,11 +90,12 @@ struct Request {
   bool is_loss_limited = false;   ///< Loss has set `rate`, so the path may have a shallow queue.
   Range scope;
   RangeSet missing;
+  uint32_t stall_time_ms = 0;  ///< For how long the child has received nothing that it needs.
 
   void visit_fields(auto& visit) {
     visit(stripe, Fixed{child_token}, Fixed{parent_token}, revision, Fixed{timestamp}, Fixed{echoed_timestamp}, rate,
           path_limit, packet_size, needed_offset, flow_limit, received_end, literal_end, reuse_end, is_relay, role,
-          reception, is_group_policed, is_loss_limited, scope, missing);
+          reception, is_group_policed, is_loss_limited, scope, missing, stall_time_ms);
   }
 };
 

@@ -34,8 +34,9 @@ struct ExtentQuery {
   /// The entry offset should be this far above the oldest retained byte, but not above the release point.
   uint64_t entry_margin = 0;
   std::optional<Signed<Announcement>> fence;  ///< The member adopts it before it answers.
+  TransferId transfer = 0;                    ///< Of the querying sender's stream.
 
-  void visit_fields(auto& visit) { visit(Fixed{token}, stream_name, entry_margin, fence); }
+  void visit_fields(auto& visit) { visit(Fixed{token}, stream_name, entry_margin, fence, transfer); }
 };
 
 struct ExtentReply {
@@ -43,8 +44,13 @@ struct ExtentReply {
   std::optional<LogExtent> extent;                   ///< Unset while the member opens or, if fenced, verifies its copy.
   std::optional<Signed<Announcement>> announcement;  ///< For a query by name.
   std::optional<Signed<ReleasePoint>> release_point;  ///< From the sender.
+  bool has_failed = false;                            ///< The member could not open its copy.
+  bool is_transfer_known = false;                     ///< The member's history has ExtentQuery::transfer.
+  NameReuse name_reuse = NameReuse::kNone;
 
-  void visit_fields(auto& visit) { visit(Fixed{token}, extent, announcement, release_point); }
+  void visit_fields(auto& visit) {
+    visit(Fixed{token}, extent, announcement, release_point, has_failed, is_transfer_known, name_reuse);
+  }
 };
 
 /// No frame header of a stream is longer.

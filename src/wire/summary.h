@@ -139,10 +139,13 @@ struct Vote {
   bool has_label_vote = false;                  ///< False if the members abstain, or the label needs no vote.
   std::optional<Digest> checksum;               ///< Unset if the label is free.
   std::optional<Signed<LabelBinding>> binding;  ///< The highest in rank that the members hold. Not yet verified.
+  bool is_unconfirmed = false;                  ///< The members started without a record, so they may have lost one.
 
   /// Votes with equal keys can be merged.
-  auto get_key() const { return std::tuple(state, is_durable, has_label_vote, checksum); }
-  void visit_fields(auto& visit) { visit(members, state, is_durable, has_label_vote, checksum, binding); }
+  auto get_key() const { return std::tuple(state, is_durable, has_label_vote, checksum, is_unconfirmed); }
+  void visit_fields(auto& visit) {
+    visit(members, state, is_durable, has_label_vote, checksum, binding, is_unconfirmed);
+  }
 };
 
 struct Summary {
