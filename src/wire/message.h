@@ -56,10 +56,10 @@ struct Probe {
   Token child_token = 0;
   BindingRole role = BindingRole::kLive;
   Offset needed_offset = 0;
-  Offset literal_end = 0;      ///< See Request.
-  uint32_t stall_time_ms = 0;  ///< See Request.
+  Offset literal_end = 0;   ///< See Request.
+  bool is_starved = false;  ///< See Request.
 
-  void visit_fields(auto& visit) { visit(stripe, Fixed{child_token}, role, needed_offset, literal_end, stall_time_ms); }
+  void visit_fields(auto& visit) { visit(stripe, Fixed{child_token}, role, needed_offset, literal_end, is_starved); }
 };
 
 /// What a child receives from the group, for one stripe.
@@ -90,12 +90,12 @@ struct Request {
   bool is_loss_limited = false;   ///< Loss has set `rate`, so the path may have a shallow queue.
   Range scope;
   RangeSet missing;
-  uint32_t stall_time_ms = 0;  ///< For how long the child has received nothing that it needs.
+  bool is_starved = false;  ///< The child has found no parent that delivers, so it may exceed the adoption limit.
 
   void visit_fields(auto& visit) {
     visit(stripe, Fixed{child_token}, Fixed{parent_token}, revision, Fixed{timestamp}, Fixed{echoed_timestamp}, rate,
           path_limit, packet_size, needed_offset, flow_limit, received_end, literal_end, reuse_end, is_relay, role,
-          reception, is_group_policed, is_loss_limited, scope, missing, stall_time_ms);
+          reception, is_group_policed, is_loss_limited, scope, missing, is_starved);
   }
 };
 
@@ -124,8 +124,10 @@ struct HeadState {
   bool is_attached = false;  ///< The node's reports have a working path to the sender.
   bool is_slow = false;      ///< The node is ejected, or its own link or storage cannot keep up with its parents.
   uint32_t relay_count = 0;  ///< Its bindings, over all stripes, on which it sends the whole stripe.
+  /// The top of the node's subtree gets no answer from the sender, and fetches the stripe from later members.
+  bool is_partitioned = false;
 
-  void visit_fields(auto& visit) { visit(available, leading_end, is_attached, is_slow, relay_count); }
+  void visit_fields(auto& visit) { visit(available, leading_end, is_attached, is_slow, relay_count, is_partitioned); }
 };
 
 /// Parent to child: answers a request or a probe, and marks the end of a burst.

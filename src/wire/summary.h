@@ -103,10 +103,11 @@ struct SubtreeStatistics {
   std::vector<RateBucket> backlogged_rates;  ///< What the members with a backlog sustain. Ascending.
   uint64_t repair_bytes_sent = 0;
   uint64_t relay_bytes_sent = 0;
+  bool has_capped_gap = false;  ///< A member's gap in a stream waits for a share of --max-site-rate.
 
   void visit_fields(auto& visit) {
     visit(rates, spool_windows, min_packet_size, baseless_member_count, backlogged_rates, repair_bytes_sent,
-          relay_bytes_sent);
+          relay_bytes_sent, has_capped_gap);
   }
 };
 
