@@ -48,6 +48,10 @@ std::optional<Target> parse_target(const std::string& text, Cluster& cluster) {
   if (text.starts_with("root-head=") && index < plan.get_stripe_count()) {
     return select_node(plan.get_children(index, kSenderIndex).front());
   }
+  if (text.starts_with("root-rack=") && index < plan.get_stripe_count()) {
+    const MemberIndex root = plan.get_children(index, kSenderIndex).front();
+    return Target{cluster.get_network().get_ancestor(root, Level::kRack).nodes, Level::kRack};
+  }
   if (text.starts_with("busiest-head=") && index < receiver_count) {
     std::vector<MemberIndex> members(receiver_count);
     std::iota(members.begin(), members.end(), 0);
@@ -135,6 +139,17 @@ NodeAction parse_action(const std::string& action, const std::string& value, Tar
   if (action == "resume") return &Node::resume;
   if (action == "block-input") return call_once([=, &cluster] { cluster.block_input(target.nodes); });
   if (action == "block-output") return call_once([=, &cluster] { cluster.block_output(target.nodes); });
+  const auto add_partition = [&](const RangeSet& sources, const RangeSet& destinations) {
+    return call_once([=, &cluster] { cluster.get_network().add_partition(sources, destinations); });
+  };
+  const Range sender = Range::from_value(cluster.get_receiver_count());
+  if (action == "block-from-sender") return add_partition({sender}, {target.nodes});
+  if (action == "block-to-sender") return add_partition({target.nodes}, {sender});
+  if (action == "block-to-remote-sites") {
+    RangeSet remote_nodes{{0, cluster.get_site(0).nodes.begin}};
+    remote_nodes.erase(target.nodes);
+    return add_partition({target.nodes}, remote_nodes);
+  }
   if (action == "heal") return call_once([&] { cluster.get_network().remove_partitions(); });
   if (action == "omit")
     return call_once(std::bind_front(omit_members, std::ref(transfer), target.nodes, parse_size(value)));
