@@ -52,7 +52,9 @@ Address resolve_host_port(const HostPort& host_port) {
   const addrinfo hints{.ai_family = AF_UNSPEC, .ai_socktype = SOCK_DGRAM};
   addrinfo* first = nullptr;
   if (const int status = getaddrinfo(host_port.host.c_str(), nullptr, &hints, &first); status != 0) {
-    throw UsageError(fmt::format("cannot resolve host '{}': {}", host_port.host, gai_strerror(status)));
+    const std::string message = fmt::format("cannot resolve host '{}': {}", host_port.host, gai_strerror(status));
+    if (status == EAI_AGAIN || status == EAI_FAIL || status == EAI_MEMORY || status == EAI_SYSTEM) throw Error(message);
+    throw UsageError(message);
   }
   const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(first, freeaddrinfo);
   for (const addrinfo* entry = first; entry != nullptr; entry = entry->ai_next) {

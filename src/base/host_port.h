@@ -20,7 +20,7 @@ struct HostPort {
 HostPort split_host_port(std::string_view text, uint16_t default_port = kDefaultPort);
 
 /// Returns the first address that getaddrinfo yields, preferring IPv4. Blocks, and is thread-safe.
-/// Throws UsageError if the host does not resolve.
+/// Throws UsageError if the host is unknown, and Error if the name service fails.
 Address resolve_host_port(const HostPort& host_port);
 
 /// Splits and resolves `text`.

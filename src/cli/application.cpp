@@ -64,6 +64,23 @@ int assign_command_arguments(CLI::App& application, std::span<const char* const>
   return static_cast<int>(arguments.size());
 }
 
+/// Splits each "--name=" before "--" into the option and an empty value: CLI11 would take the next argument instead.
+/// Returns the arguments without the program name and in reverse order, as CLI::App::parse() expects.
+std::vector<std::string> split_empty_values(std::span<const char* const> arguments) {
+  std::vector<std::string> result;
+  bool is_after_separator = false;
+  for (size_t index = 1; index < arguments.size(); ++index) {
+    const std::string_view argument = arguments[index];
+    is_after_separator = is_after_separator || argument == "--";
+    const bool has_empty_value =
+        !is_after_separator && argument.starts_with("--") && argument.find('=') == argument.size() - 1;
+    result.emplace_back(argument.substr(0, argument.size() - (has_empty_value ? 1 : 0)));
+    if (has_empty_value) result.emplace_back();
+  }
+  std::ranges::reverse(result);
+  return result;
+}
+
 }  // namespace
 
 void print_output(std::string_view text) {
@@ -94,7 +111,8 @@ int run_application(int argument_count, const char* const* arguments) {
   }
 
   try {
-    application.parse(assign_command_arguments(application, {arguments, arguments + argument_count}), arguments);
+    const int parsed_count = assign_command_arguments(application, {arguments, arguments + argument_count});
+    application.parse(split_empty_values({arguments, arguments + parsed_count}));
     std::cerr << application.help();
     return kExitUsage;
   } catch (const CLI::RuntimeError& result) {

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
+#include <set>
+
 #include "base/bytes.h"
 #include "base/toml_limits.h"
 #include "runtime/input_file.h"
@@ -18,6 +20,8 @@ constexpr std::string_view kCumulativeKey = "exclude";
 
 /// Values by normalized key.
 using Settings = std::map<std::string, const toml::node*>;
+/// The options that a file has set. An empty array leaves no trace in its CLI::Option.
+using AssignedOptions = std::set<const CLI::Option*>;
 
 [[noreturn]] void throw_config_error(const toml::source_region& source, std::string_view message) {
   throw UsageError(fmt::format("{}, line {}: {}", *source.path, source.begin.line, message));
@@ -92,17 +96,21 @@ std::vector<std::string> format_arguments(const CLI::Option& option, const toml:
   return arguments;
 }
 
-void apply_settings(CLI::App& command, const Settings& settings) {
-  const auto is_set = [](const CLI::Option* option) { return !option->empty(); };
+void apply_settings(CLI::App& command, const Settings& settings, AssignedOptions& assigned) {
+  const auto is_set = [&](const CLI::Option* option) { return !option->empty() || assigned.contains(option); };
   std::vector<std::pair<CLI::Option*, const toml::node*>> assignments;
   for (const auto& [key, value] : settings) {
     CLI::Option* option = find_option(command, key);
-    if (option != nullptr && key == kCumulativeKey) option->clear();
+    if (option != nullptr && key == kCumulativeKey) {
+      option->clear();
+      assigned.erase(option);
+    }
     if (option != nullptr && !is_set(option) && std::ranges::none_of(option->get_excludes(), is_set)) {
       assignments.emplace_back(option, value);
     }
   }
   for (const auto& [option, value] : assignments) {
+    assigned.insert(option);
     try {
       if (!option->add_result(format_arguments(*option, *value))->empty()) option->run_callback();
     } catch (const std::runtime_error& error) {
@@ -111,16 +119,16 @@ void apply_settings(CLI::App& command, const Settings& settings) {
   }
 }
 
-void apply_config_file(CLI::App& command, const std::string& path) {
+void apply_config_file(CLI::App& command, const std::string& path, AssignedOptions& assigned) {
   const toml::table document = parse_config_file(path);
   Settings top_level = normalize_keys(document);
   validate_keys(*command.get_parent(), top_level);
   const auto section = top_level.find(command.get_name());
   if (section != top_level.end() && section->second->is_table()) {
-    apply_settings(command, normalize_keys(*section->second->as_table()));
+    apply_settings(command, normalize_keys(*section->second->as_table()), assigned);
   }
   std::erase_if(top_level, [](const auto& setting) { return setting.second->is_table(); });
-  apply_settings(command, top_level);
+  apply_settings(command, top_level, assigned);
 }
 
 }  // namespace
@@ -129,7 +137,8 @@ void add_config_option(CLI::App& command) {
   // CLI11 runs option callbacks in the order of their definition, after it has read the whole command line, and before
   // it checks required options.
   const auto apply_files = [&command](const std::vector<std::string>& paths) {
-    for (auto path = paths.rbegin(); path != paths.rend(); ++path) apply_config_file(command, *path);
+    AssignedOptions assigned;
+    for (auto path = paths.rbegin(); path != paths.rend(); ++path) apply_config_file(command, *path, assigned);
   };
   command
       .add_option_function<std::vector<std::string>>(

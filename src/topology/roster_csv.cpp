@@ -71,6 +71,34 @@ std::pair<RosterRow, std::string> parse_row(const CsvRecord& record, const Colum
   }
 }
 
+/// Returns the first of the first `line_count` lines of `text` that has a valid address in the address column.
+std::optional<CsvRecord> find_member_row(std::string_view text, size_t line_count, char delimiter,
+                                         const Columns& columns) {
+  for (size_t line_number = 1; line_number <= line_count && !text.empty(); ++line_number) {
+    std::string line(take_line(text));
+    std::optional<CsvRecord> record = CsvReader(line, delimiter, line_number).read_record();
+    // A quoting error does not make a row a title.
+    if (!record && std::erase(line, '"') > 0) record = CsvReader(line, delimiter, line_number).read_record();
+    if (!record) continue;
+    try {
+      parse_row(*record, columns);
+      return record;
+    } catch (const UsageError&) {
+      continue;
+    }
+  }
+  return std::nullopt;
+}
+
+/// Two fields that consist of one quotation mark each, such as ditto marks, enclose the rows between them.
+void check_no_row_is_quoted(const CsvRecord& record, char delimiter, const Columns& columns) {
+  for (const std::string& field : record.fields) {
+    if (!field.starts_with(delimiter) && !field.ends_with(delimiter)) continue;
+    if (!find_member_row(field, SIZE_MAX, delimiter, columns)) continue;
+    throw_line_error(record.line_number, "a quoted field contains a member's row; remove the stray quotation marks");
+  }
+}
+
 }  // namespace
 
 Roster parse_roster_csv(std::string_view text, const AddressResolver& resolver) {
@@ -78,9 +106,15 @@ Roster parse_roster_csv(std::string_view text, const AddressResolver& resolver) 
     throw UsageError("the roster contains NUL bytes, as UTF-16 text and workbooks do; save it as UTF-8 CSV");
   }
   if (text.starts_with(kUtf8ByteOrderMark)) text.remove_prefix(kUtf8ByteOrderMark.size());
+  const std::string_view whole_text = text;
   const auto [header, delimiter] = take_header(text);
   const Columns columns{find_column(header, "name"), find_column(header, "address"), find_column(header, "site"),
                         find_column(header, "rack")};
+  if (const auto row = find_member_row(whole_text, header.line_number - 1, delimiter, columns)) {
+    throw_line_error(row->line_number,
+                     fmt::format("a row with an address precedes the header of line {}; move the header to the top",
+                                 header.line_number));
+  }
 
   std::vector<RosterRow> rows;
   std::vector<std::string> hosts;
@@ -94,6 +128,7 @@ Roster parse_roster_csv(std::string_view text, const AddressResolver& resolver) 
       throw_line_error(record->line_number, fmt::format("the row has {} fields, but the header has {}",
                                                         record->fields.size(), header.fields.size()));
     }
+    check_no_row_is_quoted(*record, delimiter, columns);
     std::tie(rows.emplace_back(), hosts.emplace_back()) = parse_row(*record, columns);
   }
   if (const auto line_number = reader.get_error_line_number()) {

@@ -23,6 +23,7 @@ constexpr Duration kResolverOutageTimeout = 30s;
 struct Lookup {
   std::string host;
   std::vector<RosterRow*> rows;
+  bool has_temporary_error = false;
 };
 
 void clear_address(RosterRow& row, std::string cause) {
@@ -37,15 +38,16 @@ void run_lookups(std::vector<Lookup>& lookups, const AddressResolver& resolver) 
   std::atomic<TimePoint> success_time = TimePoint::clock::now();
   const auto run_worker = [&] {
     for (size_t index = next_index++; index < lookups.size(); index = next_index++) {
-      const Lookup& lookup = lookups[index];
+      Lookup& lookup = lookups[index];
       try {
         if (TimePoint::clock::now() - success_time.load() > kResolverOutageTimeout) {
-          throw UsageError(fmt::format("cannot resolve host '{}': the name service does not answer", lookup.host));
+          throw Error(fmt::format("cannot resolve host '{}': the name service does not answer", lookup.host));
         }
         const Address address = resolver({lookup.host, lookup.rows.front()->address.port});
         success_time = TimePoint::clock::now();
         for (RosterRow* row : lookup.rows) row->address.ip = address.ip;
       } catch (const std::exception& error) {
+        lookup.has_temporary_error = dynamic_cast<const UsageError*>(&error) == nullptr;
         for (RosterRow* row : lookup.rows) clear_address(*row, error.what());
       }
     }
@@ -116,8 +118,12 @@ void resolve_roster_hosts(std::vector<RosterRow>& rows, const std::vector<std::s
   clear_other_ip_version(rows, hosts, first_numeric_row ? first_numeric_row->address.is_ipv4() : is_mostly_ipv4(rows));
   clear_shared_addresses(rows, hosts);
   if (std::ranges::count(rows, "", &RosterRow::address_error) > 0) return;
-  throw UsageError(
-      fmt::format("no member has a usable address; line {}: {}", rows.front().line_number, rows.front().address_error));
+  const auto failed = std::ranges::find_if(lookups, &Lookup::has_temporary_error);
+  const RosterRow& row = failed != lookups.end() ? *failed->rows.front() : rows.front();
+  const std::string message =
+      fmt::format("no member has a usable address; line {}: {}", row.line_number, row.address_error);
+  if (failed != lookups.end()) throw Error(message);
+  throw UsageError(message);
 }
 
 }  // namespace treecast

@@ -150,7 +150,8 @@ def test_interrupted_send_keeps_its_label_after_hard_links_unless_sent_bytes_cha
         sender.kill()
     create_linked_snapshot(source)
     invert_bytes(source / "first", 0)
-    assert cluster.start_send(source, DATASET, "--version", "v1").wait_for_exit(60) == 2
+    dry_run = cluster.start_send(source, DATASET, "--dry-run")
+    assert dry_run.wait_for_exit(60) == 0 and "version v1," not in dry_run.read_output()
     invert_bytes(source / "first", 0)
     assert push_dataset(cluster, source, *options)["version"] == "v1"
 

@@ -7,6 +7,8 @@ constexpr size_t kSampleSize = 15;
 constexpr Duration kRetransmissionInterval = 100ms;
 /// How long the rest of the sample may take after the first reply.
 constexpr Duration kReplyTimeout = 250ms;
+/// The same after a reply that only reports an error.
+constexpr Duration kErrorReplyTimeout = 5s;
 
 }  // namespace
 
@@ -25,6 +27,10 @@ void KeptLogSurvey::add_member(MemberIndex member) {
 void KeptLogSurvey::handle_reply(MemberIndex member, const KeptLogs& logs, TimePoint now) {
   const auto request = request_times_.extract(member);
   if (!request) return;
+  if (logs.has_error) {
+    deadline_ = std::min(deadline_, now + kErrorReplyTimeout);
+    return;
+  }
   replies_.push_back({{member, std::min(now - request.mapped(), kRetransmissionInterval)}, logs});
   deadline_ = std::min(deadline_, now + kReplyTimeout);
 }
@@ -58,6 +64,16 @@ std::optional<CommonLog> KeptLogSurvey::find_common_log(std::optional<KeptLog> K
   }
   std::ranges::sort(common.holders, {}, &LogHolder::round_trip_time);
   return common;
+}
+
+std::optional<KeptLog> KeptLogSurvey::find_median_log() const {
+  std::vector<KeptLog> logs;
+  for (const Reply& reply : replies_) {
+    if (reply.logs.published) logs.push_back(*reply.logs.published);
+  }
+  if (logs.empty() || (logs.size() == 1 && replies_.size() > 2)) return std::nullopt;
+  std::ranges::sort(logs, {}, &KeptLog::content_size);
+  return logs[logs.size() / 2];
 }
 
 std::vector<KeptLogSurvey::Reply> KeptLogSurvey::find_largest_group(std::optional<KeptLog> KeptLogs::*field) const {

@@ -34,6 +34,10 @@ class KeptLogSurvey {
   /// Returns true once the result is final, which takes at least one reply.
   bool poll(PollTimer& timer);
   std::optional<CommonLog> find_common_log(std::optional<KeptLog> KeptLogs::*field) const;
+  /// The published log of median content size, on which the members need not agree.
+  std::optional<KeptLog> find_median_log() const;
+  /// True if every member that has answered could not read its logs.
+  bool has_only_errors() const { return replies_.empty() && deadline_ != kInfiniteFuture; }
 
  private:
   struct Reply {

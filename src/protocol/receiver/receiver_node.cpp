@@ -5,7 +5,7 @@
 namespace treecast {
 
 ReceiverNode::ReceiverNode(Environment& environment, const Inputs& inputs, TimePoint now)
-    : name_(inputs.name, inputs.is_host_name),
+    : name_(inputs.name, inputs.is_host_name, inputs.states.load_namesakes()),
       context_{{environment, name_, inputs.verifier, inputs.states}, inputs.replicas} {
   for (DesiredState& state : inputs.states.load_states()) slots_.emplace_back(context_, std::move(state));
   for (const StoredTransfer& stored : inputs.replicas.load_transfers()) {
@@ -81,6 +81,7 @@ bool ReceiverNode::accept_offer(const Offer& offer, MemberIndex origin, const Ad
     refuse_offer(context_, offer, std::nullopt, source_address);
     return false;
   }
+  if (origin == kSenderIndex) name_.record_recipient_name(offer.recipient_name);
   return is_valid_label(transfer.name) &&
          open_slot(transfer.kind, transfer.name).accept_offer(offer, origin, source_address, now);
 }
@@ -95,6 +96,7 @@ void ReceiverNode::answer_vote_request(const VoteRequest& request, const Address
     const std::string detail = fmt::format("the address answers as \"{}\"", name_.get_text());
     return send_reply({.token = request.token, .fault = Fault{0, EjectionReason::kWrongName, detail}});
   }
+  name_.record_recipient_name(request.recipient_name);
   VoteReply reply{request.token, Vote{.is_durable = true}};
   if (TransferSlot* slot = find_slot(request.kind, request.name)) {
     reply.vote = slot->get_follower().get_vote();

@@ -47,7 +47,7 @@ class ReceiverNode {
   TransferSlot& open_slot(TransferKind kind, const std::string& name);
   HeldTransfer* find_transfer(TransferId id);
 
-  const ReceiverName name_;
+  ReceiverName name_;
   const ReceiverContext context_;
   std::list<TransferSlot> slots_;
   bool is_idle_ = false;  ///< At the latest poll.

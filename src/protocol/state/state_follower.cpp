@@ -139,6 +139,7 @@ void StateFollower::save_state(VersionGoal goal) {
                            has_roster(retirement->value.roster);
   const ObjectReference reference = is_complete ? copy_.get_reference() : ObjectReference();
   is_saving_ = true;
+  goal.namesakes = inputs_.name.get_namesakes();
   inputs_.store.save_state(get_state(), std::move(goal), [this, labels, reference](StoredVersions versions) {
     if (!versions.error) {
       applied_labels_ = labels;
@@ -232,10 +233,16 @@ void StateFollower::finish_loading() {
   } else if (const Signed<Decision>* retirement = get_state().find_retirement()) {
     fleets.push_back(retirement->value.roster);
   }
+  for (const auto& [reference, roster] : rosters_) {
+    if (roster.load->topology) inputs_.name.record_roster(roster.load->topology->roster);
+  }
+  // Only a whole roster shows whether a similar name in a selection is a namesake.
+  const bool has_whole_roster = std::ranges::any_of(fleets, std::bind_front(&StateFollower::has_roster, this));
   std::set<Address> addresses;
   for (auto& [reference, roster] : rosters_) {
     if (!roster.load->topology) continue;
-    roster.self = inputs_.name.find_member(roster.load->topology->roster);
+    const Roster& members = roster.load->topology->roster;
+    roster.self = has_whole_roster ? inputs_.name.find_member(members) : members.find_member(inputs_.name.get_text());
     if (!roster.self || std::ranges::count(fleets, reference) == 0) continue;
     addresses.merge(list_neighbours(roster.load->topology->roster, *roster.self));
   }

@@ -17,7 +17,7 @@ class StateFollower {
  public:
   struct Inputs {
     Environment& environment;
-    const ReceiverName& name;
+    ReceiverName& name;
     const Verifier& verifier;
     StateStore& store;
   };

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "protocol/log_store.h"
+#include "protocol/receiver/receiver_name.h"
 #include "wire/desired_state.h"
 
 namespace treecast {
@@ -27,6 +28,7 @@ struct VersionGoal {
   uint64_t retirement_generation = 0;  ///< Zero if no retirement applies to this member.
   /// The labels of the running transfers. Without any, a retirement also removes the dataset's directory.
   std::vector<std::string> running_labels;
+  Namesakes namesakes;  ///< Of the receiver. Durable before the record, which may drop the roster that shows them.
 
   bool operator==(const VersionGoal&) const = default;
 };
@@ -52,6 +54,8 @@ class StateStore {
 
   /// Called once, at start-up; may block.
   virtual std::vector<DesiredState> load_states() = 0;
+  /// Returns the latest VersionGoal::namesakes. Called once, at start-up; may block.
+  virtual Namesakes load_namesakes() { return {}; }
   /// Applies `goal`, and then makes `state` durable. One call per name may be pending.
   virtual void save_state(DesiredState state, VersionGoal goal, std::function<void(StoredVersions)> callback) = 0;
   /// `label` may be empty.

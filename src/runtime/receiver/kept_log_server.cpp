@@ -14,7 +14,7 @@ KeptLogs build_reply(const Path& data_directory, const KeptLogsRequest& request)
   try {
     return find_kept_logs(get_posix_file_system(), data_directory, request);
   } catch (const Error&) {
-    return {};  // The sender waits for an answer. The transfer then reports the error.
+    return {.has_error = true};  // The sender waits for an answer. The transfer then reports the error.
   }
 }
 

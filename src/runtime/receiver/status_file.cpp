@@ -6,6 +6,7 @@
 #include "runtime/node/counter_table.h"
 #include "storage/fs/file_operations.h"
 #include "storage/migration/format_check.h"
+#include "storage/source/sender_state.h"
 #include "treecast/error.h"
 
 namespace treecast {
@@ -36,7 +37,13 @@ std::string format_stored_status(const ReceiverStatus& status) {
 
 StatusFile::StatusFile(FileSystem& file_system, const Path& data_directory) {
   create_directories(file_system, data_directory);
-  lock_file_ = file_system.open_file(data_directory / "receiver.lock", OpenMode::kWritePrivate);
+  const Path lock_path = data_directory / kReceiverLockFileName;
+  if (!file_system.get_status(lock_path) && !file_system.get_status(data_directory / "transfers") &&
+      !list_sender_states(file_system, data_directory).empty()) {
+    throw UsageError("--data-dir " + data_directory.string() +
+                     " is the --state-dir of a sender; use separate directories");
+  }
+  lock_file_ = file_system.open_file(lock_path, OpenMode::kWritePrivate);
   // A receiver of release 0.1.0 does not take this lock.
   if (!lock_file_->try_lock(LockMode::kExclusive) || query_control_socket(data_directory, {"status"})) {
     throw UsageError("--data-dir " + data_directory.string() + " is locked by another receiver");

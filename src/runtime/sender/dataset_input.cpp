@@ -19,10 +19,6 @@ constexpr Duration kPushSurveyTimeout = 500ms;
 constexpr Duration kRollbackSurveyTimeout = 2s;
 constexpr size_t kMaxSupplierCount = 3;
 
-std::optional<KeptLog> get_published_version(const MemberHistory& history) {
-  return history.get_published_log() ? std::optional(history.get_published_log()->log) : std::nullopt;
-}
-
 /// Copies the members' log of `version` into the state, unless it is there, and returns its id.
 std::optional<TransferId> import_version(const std::string& version, const InputContext& context) {
   check_label("version", version);
@@ -71,8 +67,7 @@ class PushInput final : public DatasetSendInput {
         store_(context.store),
         history_(context.history) {
     // After a push with --only, only the members know which version most of them hold.
-    if (!store_.get_transfer()->delivered_ids.empty() && !store_.get_transfer()->is_delivery_partial)
-      history_.cancel_survey();
+    if (find_delivered_version(store_) && !store_.get_transfer()->is_delivery_partial) history_.cancel_survey();
   }
 
   TimePoint poll(TimePoint now) override {
@@ -83,8 +78,13 @@ class PushInput final : public DatasetSendInput {
       source_.start_production(base_ids_->empty() ? store_.get_transfer()->list_base_ids() : *base_ids_);
     } else {
       // The first answer may have arrived after the transfer was opened.
-      request_.previous_version = get_published_version(history_);
+      request_.previous_version = history_.get_median_log();
       if (request_.previous_version) check_source_size(store_, request_, source_.get_manifest());
+      if (history_.has_only_errors() && !request_.allows_shrink && !find_delivered_version(store_)) {
+        throw Error(
+            "storage_error: no member that answers can read its current version, so the source's size cannot be "
+            "compared with it; --allow-shrink skips that check");
+      }
       base_ids_ = start_base_imports(history_, *store_.get_transfer());
     }
     return now;
@@ -157,7 +157,7 @@ DatasetRequest create_dataset_request(const DatasetInput& input, const MemberHis
           .source_options = std::move(options),
           .allows_shrink = input.allows_shrink,
           .log_warning = [](const std::string& message) { write_log(LogSeverity::kWarning, message); },
-          .previous_version = get_published_version(history),
+          .previous_version = history.get_median_log(),
           .allows_revoked = input.allows_revoked};
 }
 

@@ -61,6 +61,8 @@ TimePoint MemberHistory::poll(TimePoint now) {
   if (survey_ && survey_->poll(timer)) {
     published_log_ = survey_->find_common_log(&KeptLogs::published);
     unfinished_log_ = survey_->find_common_log(&KeptLogs::unfinished);
+    median_log_ = survey_->find_median_log();
+    has_only_errors_ = survey_->has_only_errors();
     survey_.reset();
   }
   if (!imports_.empty() && !download_file_) start_download(now);

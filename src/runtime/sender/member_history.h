@@ -33,6 +33,9 @@ class MemberHistory {
   bool is_idle() const { return !survey_ && imports_.empty(); }
   const std::optional<CommonLog>& get_published_log() const { return published_log_; }
   const std::optional<CommonLog>& get_unfinished_log() const { return unfinished_log_; }
+  /// See KeptLogSurvey.
+  const std::optional<KeptLog>& get_median_log() const { return median_log_; }
+  bool has_only_errors() const { return has_only_errors_; }
 
  private:
   void send_request(MemberIndex member, MessageBody request);
@@ -52,6 +55,8 @@ class MemberHistory {
   std::optional<KeptLogSurvey> survey_;
   std::optional<CommonLog> published_log_;
   std::optional<CommonLog> unfinished_log_;
+  std::optional<KeptLog> median_log_;
+  bool has_only_errors_ = false;
   Digest configuration_digest_{};
   std::deque<CommonLog> imports_;
   std::unique_ptr<File> download_file_;  ///< Set while the first import is in progress.

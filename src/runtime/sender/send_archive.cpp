@@ -47,6 +47,9 @@ bool SendArchive::has_sent(const std::string& label) const {
 
 uint64_t SendArchive::begin_run(bool is_withdrawal, uint64_t generation_floor) {
   if (!is_withdrawal) get_posix_file_system().remove(get_directory() / kStatusFileName);
+  if (!is_withdrawal && store_.get_kind() == TransferKind::kDataset && !was_label_bound_.has_value()) {
+    was_label_bound_ = is_current_label_bound(store_);
+  }
   generation_ = store_.advance_generation(generation_floor);
   return generation_;
 }
@@ -72,12 +75,19 @@ void SendArchive::end_run(const SendReport& report, const Verdict& verdict, cons
     } else if (verdict.is_state_stale) {
       store_.record_outcome(TransferOutcome::kCancelled);
     }
+    if (report.result == SendResult::kFailed) release_unproposed_label();
     if (store_.get_kind() == TransferKind::kDataset) update_absent_members(report);
     store_.save_report(generation_, report_text);
     replace_file(get_posix_file_system(), get_directory() / kStatusFileName, as_bytes(format_json(status)));
   } catch (const Error& error) {
     write_log(LogSeverity::kWarning, std::string("cannot store the result in the state directory: ") + error.what());
   }
+}
+
+void SendArchive::release_unproposed_label() const {
+  if (was_label_bound_.value_or(true)) return;
+  const std::string& label = store_.get_transfer().value().identity.version;
+  if (std::ranges::count(record_.state.labels, label, &LabelEntry::label) == 0) release_current_label(store_);
 }
 
 std::set<std::string, std::less<>> SendArchive::load_absent_member_names() const {

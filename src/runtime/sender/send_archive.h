@@ -30,11 +30,14 @@ class SendArchive {
   std::set<std::string, std::less<>> load_absent_member_names() const;
 
  private:
+  /// Frees the label if this run has bound it in the state directory, but has not proposed it to the members.
+  void release_unproposed_label() const;
   void update_absent_members(const SendReport& report) const;
 
   SenderStore store_;
   StoredSenderRecord record_;
   uint64_t generation_ = 0;
+  std::optional<bool> was_label_bound_;  ///< Before this run. Unset unless it is a push or a rollback.
 };
 
 /// Returns the final status of the latest run, or the state "interrupted" if the run left none.

@@ -1,5 +1,6 @@
 #include "runtime/sender/send_configuration.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -144,6 +145,19 @@ void apply_roster(const SenderOptions& options, Roster roster, SendConfiguration
   configuration.policy = build_policy(options, configuration.topology->roster.members.size());
 }
 
+/// True if `path` is this process's stdout or stderr, or if the process appends to it, as to --events.
+bool is_output_stream(const std::filesystem::path& path) {
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", error)) {
+    if (!equivalent(entry.path(), path, error)) continue;
+    const int descriptor = std::stoi(entry.path().filename());
+    const int flags = fcntl(descriptor, F_GETFL);
+    if (descriptor == STDOUT_FILENO || descriptor == STDERR_FILENO || (flags >= 0 && (flags & O_APPEND) != 0))
+      return true;
+  }
+  return false;
+}
+
 /// Finds an unusable path before the send, and not after it.
 std::filesystem::path resolve_report_file(const std::filesystem::path& report_file) {
   if (report_file.empty()) return {};
@@ -153,6 +167,10 @@ std::filesystem::path resolve_report_file(const std::filesystem::path& report_fi
   if (error) throw UsageError(fmt::format("cannot write --report {}: {}", report_file.string(), error.message()));
   if (!path.has_filename() || (exists(path) && !is_regular_file(path))) {
     throw UsageError(fmt::format("--report {} is not a regular file", report_file.string()));
+  }
+  if (is_output_stream(path)) {
+    throw UsageError(fmt::format("--report {} is also stdout, stderr or another log, which the report would replace",
+                                 report_file.string()));
   }
   return path;
 }

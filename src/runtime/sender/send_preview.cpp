@@ -12,7 +12,7 @@
 #include "runtime/scratch_directory.h"
 #include "runtime/sender/dataset_input.h"
 #include "runtime/sender/send_archive.h"
-#include "storage/fs/posix_file_system.h"
+#include "runtime/sender/state_snapshot.h"
 
 namespace treecast {
 namespace {
@@ -20,33 +20,7 @@ namespace {
 constexpr Duration kSurveyTimeout = 2s;
 constexpr uint64_t kReadAheadSize = 64 * kMiB;
 
-/// A push only reads the logs of earlier transfers, so links replace those large files.
-void copy_state(const SenderStateSummary& state, const Path& destination) {
-  const Path current_directory = get_transfer_directory(state.directory, state.record.identity.id);
-  for (const auto& entry : std::filesystem::recursive_directory_iterator(state.directory)) {
-    const Path directory = entry.path().parent_path();
-    if (!entry.is_regular_file() || directory.filename() == "reports") continue;
-    const Path target = destination / entry.path().lexically_relative(state.directory);
-    create_directories(target.parent_path());
-    std::error_code error;
-    if (directory.parent_path() == current_directory.parent_path() && directory != current_directory &&
-        exists(directory / "summary")) {
-      create_symlink(absolute(entry.path()), target, error);
-    } else {
-      copy_file(entry.path(), target, error);
-    }
-    // A running sender renames its temporary files.
-    if (!error || error == std::errc::no_such_file_or_directory) continue;
-    throw Error(fmt::format("cannot copy {:?} to {:?}: {}", entry.path().string(), target.string(), error.message()));
-  }
-}
-
-SendConfiguration redirect_configuration(SendConfiguration configuration, const std::string& name,
-                                         const Path& scratch_directory) {
-  for (const SenderStateSummary& state : list_sender_states(get_posix_file_system(), configuration.state_directory)) {
-    if (state.record.identity.kind != TransferKind::kDataset || state.record.identity.name != name) continue;
-    copy_state(state, scratch_directory / state.directory.lexically_relative(configuration.state_directory));
-  }
+SendConfiguration redirect_configuration(SendConfiguration configuration, const Path& scratch_directory) {
   configuration.state_directory = scratch_directory;
   configuration.endpoint.listen_address.port = 0;  // A running sender may have the port.
   return configuration;
@@ -64,6 +38,21 @@ std::vector<PreviewedFile> list_files(const DatasetSource& source) {
         {entry.path, entry.size, reused_content.count_values({entry.content_offset, entry.get_content_end()})});
   }
   return files;
+}
+
+/// Throws like a send whose label is revoked, or is committed to other contents than those of `checksum`.
+void check_label_is_free(const SenderTransfer<DatasetSource>& transfer, const DesiredState& state,
+                         const Digest& checksum) {
+  const TransferIdentity& identity = transfer.identity;
+  std::optional<Signed<LabelBinding>> binding = transfer.known_binding;
+  for (const LabelEntry& entry : state.labels) {
+    if (entry.label == identity.version && outranks(entry, binding)) binding = entry;
+  }
+  if (!binding || !binding->value.is_final()) return;
+  const bool is_revoked = binding->value.state == BindingState::kRevoked;
+  if (!is_revoked && binding->value.checksum == checksum) return;
+  throw Error(fmt::format("version_conflict: version {} of dataset {} {}; send with a new --version", identity.version,
+                          identity.name, is_revoked ? "was revoked" : "already names different contents"));
 }
 
 class PreviewRun final : private PacketSink {
@@ -94,6 +83,7 @@ class PreviewRun final : private PacketSink {
     history_.wait_until_idle(kInfiniteFuture);
     transfer.source->start_production(base_ids);
     const Digest checksum = produce_log(*transfer.source, stop_event);
+    check_label_is_free(transfer, state, checksum);
     for (const LabelEntry& entry : state.labels) {
       if (input.allows_revoked || !entry.is_revocation()) continue;
       if (!entry.value.has_contents(checksum, transfer.source->get_status().content_hashes)) continue;
@@ -157,8 +147,9 @@ class PreviewRun final : private PacketSink {
 
 SendPreview preview_push(const SenderOptions& options, const DatasetInput& input, const StopEvent& stop_event) try {
   const ScratchDirectory directory(std::filesystem::temp_directory_path() / "treecast-dry-run");
-  return PreviewRun(redirect_configuration(resolve_send_configuration(options), input.name, directory.get_path()),
-                    input.name)
+  const SendConfiguration configuration = resolve_send_configuration(options);
+  const StateSnapshot snapshot(configuration.state_directory, input.name, directory.get_path());
+  return PreviewRun(redirect_configuration(configuration, directory.get_path()), input.name)
       .preview_input(input, stop_event);
 } catch (const std::filesystem::filesystem_error& error) {
   throw Error(error.what());

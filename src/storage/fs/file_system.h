@@ -109,6 +109,8 @@ class FileSystem {
   virtual std::optional<FileStatus> get_status(const Path& path) = 0;
   /// Returns the entries' names, sorted bytewise; none if `path` does not exist.
   virtual std::vector<std::string> list_directory(const Path& path) = 0;
+  /// Like list_directory(), but no error counts as an empty directory.
+  virtual std::vector<std::string> list_existing_directory(const Path& path) { return list_directory(path); }
   virtual std::string read_symlink(const Path& path) = 0;
   /// The bytes that can still be allocated on the file system that holds `path`.
   virtual uint64_t get_free_space(const Path& path) = 0;
@@ -118,7 +120,7 @@ class FileSystem {
   virtual bool has_acl(const Path& /*path*/) { return false; }
   /// The permission bits of `path` that admit no further user if a copy lacks its ACL. Follows a symbolic link.
   virtual uint32_t read_acl_mode_mask(const Path& /*path*/) { return 0777; }
-  /// Queries the host's group database.
+  /// Query the host's group database. Return nullopt for an unknown group, and throw Error if the query fails.
   virtual std::optional<std::string> find_group_name(uint32_t /*group_id*/) { return std::nullopt; }
   virtual std::optional<uint32_t> find_group_id(const std::string& /*name*/) { return std::nullopt; }
   /// Runs `action`. Returns true if it is known that a writable descriptor of the file was closed meanwhile.

@@ -8,6 +8,7 @@
 #include <sys/xattr.h>
 
 #include <cstring>
+#include <fstream>
 
 #include "storage/fs/io_error.h"
 
@@ -21,12 +22,20 @@ struct Group {
   uint32_t id = 0;
 };
 
-/// `look_up` is getgrgid_r or getgrnam_r. An unreachable directory service counts as an unknown group.
+/// `look_up` is getgrgid_r or getgrnam_r.
 std::optional<Group> find_group(const auto& look_up, const auto& key) {
   group entry{};
   group* result = nullptr;
   std::vector<char> buffer(16 * kKiB);
-  while (look_up(key, &entry, buffer.data(), buffer.size(), &result) == ERANGE) buffer.resize(2 * buffer.size());
+  int error_number = 0;
+  while ((error_number = look_up(key, &entry, buffer.data(), buffer.size(), &result)) == ERANGE)
+    buffer.resize(2 * buffer.size());
+  // The result is that of the last service in nsswitch.conf, which hides an error of the service "files".
+  if (result == nullptr && error_number == 0 && !std::ifstream("/etc/group")) error_number = errno;
+  // getgrnam(3): ENOENT and ESRCH also mean "not found", as on a host without a group database.
+  if (error_number != 0 && error_number != ENOENT && error_number != ESRCH) {
+    throw Error(fmt::format("cannot look up the group {}: {}", key, std::generic_category().message(error_number)));
+  }
   return result ? std::optional(Group{entry.gr_name, entry.gr_gid}) : std::nullopt;
 }
 

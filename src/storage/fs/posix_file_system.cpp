@@ -27,6 +27,17 @@ constexpr size_t kMaxThreadCount = 8;
 
 bool is_missing_error(int error_number) { return error_number == ENOENT || error_number == ENOTDIR; }
 
+std::vector<std::string> read_entry_names(const Path& path, bool may_be_missing) {
+  std::vector<std::string> names;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end; entry.increment(error)) {
+    names.push_back(entry->path().filename());
+  }
+  if (error && !(may_be_missing && error.value() == ENOENT)) throw_io_error("list", path, error.value());
+  std::sort(names.begin(), names.end());
+  return names;
+}
+
 struct statvfs get_file_system_status(const Path& path) {
   struct statvfs status {};
   check_io_result(statvfs(path.c_str(), &status), "stat the file system of", path);
@@ -83,14 +94,11 @@ class PosixFileSystem final : public FileSystem {
   }
 
   std::vector<std::string> list_directory(const Path& path) override {
-    std::vector<std::string> names;
-    std::error_code error;
-    for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end; entry.increment(error)) {
-      names.push_back(entry->path().filename());
-    }
-    if (error && error.value() != ENOENT) throw_io_error("list", path, error.value());
-    std::sort(names.begin(), names.end());
-    return names;
+    return read_entry_names(path, /*may_be_missing=*/true);
+  }
+
+  std::vector<std::string> list_existing_directory(const Path& path) override {
+    return read_entry_names(path, /*may_be_missing=*/false);
   }
 
   std::string read_symlink(const Path& path) override {

@@ -5,8 +5,10 @@
 #include <sys/inotify.h>
 #include <unistd.h>
 
+#include <chrono>
 #include <csignal>
 
+#include "base/time.h"
 #include "storage/fs/io_error.h"
 
 namespace treecast {
@@ -14,6 +16,9 @@ namespace {
 
 /// Reading a smaller file twice costs less than an inotify watch or a device flush.
 constexpr uint64_t kMinTrackedSize = kMiB;
+
+/// If writers cannot be probed, a file counts as open for writing until this long after its last status change.
+constexpr Duration kMaxWriteDuration = 10min;
 
 enum class WriterPresence : uint8_t { kAbsent, kPresent, kUnknown };
 
@@ -32,28 +37,47 @@ WriterPresence probe_writers(const PosixFile& file, uint32_t type) {
   return WriterPresence::kAbsent;
 }
 
+/// Negative if the status change time is in the future.
+Duration get_change_age(const FileStatus& status) {
+  return std::chrono::system_clock::now().time_since_epoch() - std::chrono::nanoseconds(status.change_time_ns);
+}
+
+/// True if a later write may get the same status change time. That advances with the kernel's timer tick, of at most
+/// 10 ms, or in steps of 1 s or 2 s on a file system that stores no fraction.
+bool is_within_time_resolution(const FileStatus& status) {
+  return get_change_age(status) < (status.change_time_ns % 1'000'000'000 == 0 ? 3000ms : 50ms);
+}
+
 }  // namespace
 
 PosixWriteTracker::~PosixWriteTracker() {
   if (inotify_descriptor_ >= 0) close(inotify_descriptor_);
 }
 
-// A write through a mapping updates the times only if its page is write-protected, which write-back restores.
 bool PosixWriteTracker::expose_writes(const Path& path) {
   PosixFile file(path, O_RDONLY);
+  const FileStatus status = file.get_status();
+  const bool has_ambiguous_time = is_within_time_resolution(status);
+  return expose_file_writes(file, status) && !has_ambiguous_time;
+}
+
+// A write through a mapping updates the times only if its page is write-protected, which write-back restores.
+bool PosixWriteTracker::expose_file_writes(PosixFile& file, const FileStatus& status) {
+  const Path& path = file.get_path();
+  const bool is_old = get_change_age(status) > kMaxWriteDuration;
   const uint32_t type = file.get_file_system_type();
   const bool lacks_write_back = type == TMPFS_MAGIC || type == RAMFS_MAGIC || type == HUGETLBFS_MAGIC;
-  if ((lacks_write_back || type == OVERLAYFS_SUPER_MAGIC) && file.get_status().size < kMinTrackedSize) return false;
+  if ((lacks_write_back || type == OVERLAYFS_SUPER_MAGIC) && status.size < kMinTrackedSize) return false;
   if (lacks_write_back) return probe_writers(file, type) == WriterPresence::kAbsent && !may_have_closed_writer(path);
   if (type == OVERLAYFS_SUPER_MAGIC) {
     file.sync();  // sync_file_range() does not reach the underlying file.
-    return true;
+    return is_old;
   }
   const WriterPresence presence = probe_writers(file, type);
   if (presence == WriterPresence::kAbsent) return true;
   check_io_result(sync_file_range(file.get_descriptor(), 0, 0, kWriteAndWaitFlags), "write back", path);
   // A write(2) in progress has already updated the times.
-  return presence != WriterPresence::kPresent;
+  return presence == WriterPresence::kUnknown && is_old;
 }
 
 bool PosixWriteTracker::may_have_closed_writer(const Path& path) {

@@ -17,6 +17,7 @@ class PosixWriteTracker final : public WriteTracker {
   bool expose_writes(const Path& path) override;
 
  private:
+  bool expose_file_writes(PosixFile& file, const FileStatus& status);
   /// Watches `path`. Returns true if that fails, or if a writable descriptor was closed since the first call.
   bool may_have_closed_writer(const Path& path);
 

@@ -16,6 +16,13 @@ std::optional<T> try_load_record(FileSystem& file_system, const Path& path) try 
   return std::nullopt;
 }
 
+Path get_namesakes_path(const Path& data_directory) { return data_directory / "namesakes"; }
+
+void save_namesakes(FileSystem& file_system, const Path& path, const Namesakes& namesakes) {
+  const std::optional<Namesakes> stored = try_load_record<Namesakes>(file_system, path);
+  if (stored ? stored != namesakes : !namesakes.names.empty()) save_record(file_system, path, namesakes);
+}
+
 }  // namespace
 
 /// One call of save_state(). Its jobs run one after another.
@@ -71,6 +78,10 @@ std::vector<DesiredState> StateRecords::load_all() const {
   return result;
 }
 
+Namesakes StateRecords::load_namesakes() const {
+  return try_load_record<Namesakes>(file_system_, get_namesakes_path(data_directory_)).value_or(Namesakes{});
+}
+
 void StateRecords::save_state(DesiredState state, VersionGoal goal, std::function<void(StoredVersions)> callback) {
   const std::string name = state.name;
   const std::shared_ptr<Update> update(new Update{std::move(state),
@@ -113,7 +124,9 @@ void StateRecords::empty_trash(const std::shared_ptr<Update>& update) {
 
 // Not on the sync executor, where it would delay the publication that follows a commit.
 void StateRecords::write_record(const std::shared_ptr<Update>& update) {
-  const auto write = [update, &file_system = file_system_, directory = get_state_directory(data_directory_)] {
+  const auto write = [update, &file_system = file_system_, directory = get_state_directory(data_directory_),
+                      namesakes_path = get_namesakes_path(data_directory_)] {
+    update->run_step([&] { save_namesakes(file_system, namesakes_path, update->applier.get_goal().namesakes); });
     update->run_step([&] {
       const Path path = directory / update->state.get_slot_name();
       const Bytes bytes = encode_record(update->state);

@@ -13,6 +13,7 @@ class StateRecords {
 
   /// A record that is damaged, or that an earlier release did not write, is rebuilt from the stored bindings.
   std::vector<DesiredState> load_all() const;
+  Namesakes load_namesakes() const;
   void save_state(DesiredState state, VersionGoal goal, std::function<void(StoredVersions)> callback);
   void load_label(const std::string& dataset, const std::string& label, std::function<void(LocalLabel)> callback);
 

@@ -40,6 +40,7 @@ class DiskReplicaStore final : public ReplicaStore, public StateStore {
   std::unique_ptr<Replica> open_standby(const Signed<Announcement>& announcement) override;
 
   std::vector<DesiredState> load_states() override { return states_.load_all(); }
+  Namesakes load_namesakes() override { return states_.load_namesakes(); }
   void save_state(DesiredState state, VersionGoal goal, std::function<void(StoredVersions)> callback) override;
   void load_label(const std::string& dataset, const std::string& label,
                   std::function<void(LocalLabel)> callback) override {

@@ -92,9 +92,10 @@ void DatasetLog::record_source_change(const std::function<void()>& comparison) c
   }
 }
 
-void DatasetLog::finish(std::vector<Digest> file_digests) {
+void DatasetLog::finish(std::vector<Digest> file_digests, const ContentHashes& content_hashes) {
   content_.sync();
-  const SentLabel binding{record_.source.manifest_digest, trailer_.checksum, record_.source.has_current_access_rules};
+  const SentLabel binding{record_.source.manifest_digest, trailer_.checksum, record_.source.has_current_access_rules,
+                          content_hashes};
   if (!bind_label(file_system_, state_directory_, record_.identity.version, binding)) {
     mark_source_changed(file_system_, state_directory_, record_.identity.id);
     throw SourceChangedError(tree_.root);

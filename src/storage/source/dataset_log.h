@@ -39,7 +39,7 @@ class DatasetLog {
   /// Reads produced content again, and checks that it is unchanged.
   Bytes reread_content(Range content);
   /// Durably binds the version label to the checksum, and builds the trailer. Call it after the last frame_block().
-  void finish(std::vector<Digest> file_digests);
+  void finish(std::vector<Digest> file_digests, const ContentHashes& content_hashes);
 
   /// Reads produced bytes.
   void read(Offset offset, MutableByteView output);

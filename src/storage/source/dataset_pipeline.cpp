@@ -132,6 +132,8 @@ void DatasetPipeline::start_final_check() {
   jobs_.submit(
       executors_.background, [this] { return log_->check_entries(); },
       [this](RangeSet content) {
+        digester_.add_untracked_content(content);
+        if (!digester_.is_idle()) return;  // Its last task starts the final check again.
         unchecked_content_ = std::move(content);
         start_content_checks();
       });
@@ -150,15 +152,17 @@ void DatasetPipeline::start_content_checks() {
         });
   }
   if (pending_check_count_ > 0) return;
+  const ContentHashes hashes{status_.content_hashes.layout, load_little_endian<uint64_t>(data_hasher_.finish().data())};
   jobs_.submit(
-      executors_.sync, [this, digests = digester_.collect_digests()]() mutable { log_->finish(std::move(digests)); },
-      [this] { publish_trailer(); });
+      executors_.sync,
+      [this, hashes, digests = digester_.collect_digests()]() mutable { log_->finish(std::move(digests), hashes); },
+      [this, hashes] { publish_trailer(hashes); });
 }
 
-void DatasetPipeline::publish_trailer() {
+void DatasetPipeline::publish_trailer(const ContentHashes& content_hashes) {
   if (status_.error) return;
   publish_bytes(log_->get_trailer_frames());
-  status_.content_hashes.data = load_little_endian<uint64_t>(data_hasher_.finish().data());
+  status_.content_hashes = content_hashes;
   status_.final_digest = log_->get_trailer().checksum;
 }
 

@@ -47,7 +47,7 @@ class DatasetPipeline final : public DatasetSource {
   void cache_unskipped_bytes(ByteView bytes);
   void start_final_check();
   void start_content_checks();
-  void publish_trailer();
+  void publish_trailer(const ContentHashes& content_hashes);
   void publish_bytes(Bytes bytes);
 
   const Executors executors_;

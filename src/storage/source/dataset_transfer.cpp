@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "storage/source/dataset_pipeline.h"
+#include "storage/source/directory_times.h"
 #include "storage/source/notice_journal.h"
 #include "storage/source/source_history.h"
 #include "storage/source/source_scanner.h"
@@ -36,10 +37,37 @@ std::optional<Digest> find_earlier_manifest(const SenderStore& state, const Data
                                                                      : std::nullopt;
 }
 
+/// Throws Error if a group of the previous transfer has lost its name. A directory service that is down may report
+/// every group as unknown.
+void check_previous_groups_resolve(const SenderStore& state, uint32_t unnamed_group_id) {
+  if (!state.get_transfer()) return;
+  const TransferIdentity& previous = state.get_transfer()->identity;
+  const Manifest manifest = load_transfer_manifest(state, previous.id, previous.version).value_or(Manifest{});
+  for (const ManifestGroup& group : manifest.groups) {
+    if (state.get_file_system().find_group_id(group.name)) continue;
+    throw Error(
+        fmt::format("cannot look up the group {} of the source, nor the group {:?} of version {:?}; if that group was "
+                    "deleted, give the source another",
+                    unnamed_group_id, group.name, previous.version));
+  }
+}
+
+/// Scans the source, with the directory times of the version that `dataset` may continue.
+SourceTree scan_continued_source(const SenderStore& state, const DatasetRequest& dataset,
+                                 const SourceOptions& options) {
+  SourceTree tree = scan_source(state.get_file_system(), dataset.source_path, options);
+  if (dataset.version) {
+    restore_directory_times(state, *dataset.version, tree.manifest);
+  } else if (is_continuable(state.get_transfer())) {
+    restore_directory_times(state, state.get_transfer()->identity.version, tree.manifest);
+  }
+  return tree;
+}
+
 /// A version keeps the permissions that an earlier release gave it, because its checksum covers them.
 SourceTree scan_version_source(const SenderStore& state, const DatasetRequest& dataset) {
   SourceOptions options = dataset.source_options;
-  SourceTree tree = scan_source(state.get_file_system(), dataset.source_path, options);
+  SourceTree tree = scan_continued_source(state, dataset, options);
   for (const Path& path : tree.skipped_directories) {
     dataset.log_warning(fmt::format("skipping the unreadable directory {:?}", path.string()));
   }
@@ -47,7 +75,7 @@ SourceTree scan_version_source(const SenderStore& state, const DatasetRequest& d
   if (earlier_digest && earlier_digest != tree.compute_fingerprint().manifest_digest) {
     for (const AccessRules rules : {AccessRules::kRelease020, AccessRules::kRelease010}) {
       options.access_rules = rules;
-      SourceTree earlier_tree = scan_source(state.get_file_system(), dataset.source_path, options);
+      SourceTree earlier_tree = scan_continued_source(state, dataset, options);
       if (earlier_digest != earlier_tree.compute_fingerprint().manifest_digest) continue;
       dataset.log_warning(
           fmt::format("this version keeps the permissions that an earlier release sent, which ignore {}; a new "
@@ -55,6 +83,11 @@ SourceTree scan_version_source(const SenderStore& state, const DatasetRequest& d
                       rules == AccessRules::kRelease020 ? "parent directories" : "groups and parent directories"));
       return earlier_tree;
     }
+  }
+  for (const uint32_t group_id : tree.unnamed_group_ids) {
+    check_previous_groups_resolve(state, group_id);
+    dataset.log_warning(fmt::format(
+        "the source's group {} has no name on this host, so the copies give it no access of its own", group_id));
   }
   for (const Path& path : tree.restricting_directories) {
     dataset.log_warning(
@@ -88,18 +121,12 @@ std::string generate_label(const SenderStore& state, const DatasetRequest& datas
   return label;
 }
 
-/// Throws UsageError if the label of `record` names another source. A bound label is compared by content later, while
-/// the log is produced, so that an identical copy of its source is accepted.
-void check_label_is_usable(const SenderStore& state, const SourceTree& tree, const TransferRecord& record) {
+/// Throws UsageError if the label of `record` is bound to another source. The content is compared later, while the log
+/// is produced, so that an identical copy of the source is accepted.
+void check_label_is_usable(const SenderStore& state, const TransferRecord& record) {
   const std::string& label = record.identity.version;
-  const std::optional<TransferRecord>& stored = state.get_transfer();
-  bool is_changed = false;
-  if (const std::optional<SentLabel> binding = find_binding(state, label)) {
-    is_changed = binding->manifest_digest != record.source.manifest_digest;
-  } else if (stored && stored->identity.version == label && stored->outcome == TransferOutcome::kUnfinished) {
-    is_changed = !is_stored_source(state, tree, record.source);
-  }
-  if (!is_changed) return;
+  const std::optional<SentLabel> binding = find_binding(state, label);
+  if (!binding || binding->is_released || binding->manifest_digest == record.source.manifest_digest) return;
   throw UsageError(fmt::format(
       "the source changed after the send of version {:?} of dataset {:?} began, or --exclude, --copy-links or "
       "--ignore-parent-modes did; send it with a new --version",
@@ -121,7 +148,7 @@ void assign_label(const SenderStore& state, const DatasetRequest& dataset, const
     record.identity.has_generated_label = true;
   }
   check_label_is_not_revoked(state, record.identity.version);
-  if (dataset.version) check_label_is_usable(state, tree, record);
+  if (dataset.version) check_label_is_usable(state, record);
 }
 
 bool is_resumable(const SenderStore& state, const TransferRecord& record) {
@@ -136,14 +163,15 @@ bool is_resumable(const SenderStore& state, const TransferRecord& record) {
          !is_source_marked_changed(state.get_file_system(), state.get_directory(), stored->identity.id);
 }
 
-KeptLog find_delivered_version(const SenderStore& state) {
+}  // namespace
+
+std::optional<KeptLog> find_delivered_version(const SenderStore& state) {
   const std::optional<TransferRecord>& stored = state.get_transfer();
   if (!stored || stored->delivered_ids.empty()) return {};
   const auto summary = load_log_summary(state.get_file_system(), state.get_directory(), stored->delivered_ids.front());
-  return summary ? KeptLog{summary->identity, summary->content_end.content_offset} : KeptLog{};
+  if (!summary) return std::nullopt;
+  return KeptLog{summary->identity, summary->content_end.content_offset};
 }
-
-}  // namespace
 
 // An unmounted or half-written source would displace the good versions that the receivers keep.
 void check_source_size(const SenderStore& state, const DatasetRequest& dataset, const Manifest& manifest) {
@@ -154,7 +182,8 @@ void check_source_size(const SenderStore& state, const DatasetRequest& dataset, 
                     dataset.source_path.string(), reason));
   };
   if (manifest.count_files() == 0) refuse_source("is empty: it has no regular file");
-  const KeptLog previous = dataset.previous_version ? *dataset.previous_version : find_delivered_version(state);
+  const KeptLog previous =
+      dataset.previous_version ? *dataset.previous_version : find_delivered_version(state).value_or(KeptLog{});
   const bool is_protected = previous.content_size >= kMinProtectedSize || manifest.get_content_size() == 0;
   if (!is_protected || 2 * manifest.get_content_size() >= previous.content_size) return;
   refuse_source(fmt::format("has {} bytes, less than half of the {} bytes of version {:?}", manifest.get_content_size(),
@@ -180,6 +209,7 @@ SenderTransfer<DatasetSource> open_dataset_transfer(SenderStore& state, const Tr
       if (!previous->was_delivered(previous->identity.id)) record.abandoned_id = previous->identity.id;
     }
     state.begin_transfer(std::move(record));
+    save_transfer_manifest(state, tree.manifest);
   }
   return {.identity = state.get_transfer()->identity,
           .is_resumed = is_resumed,

@@ -28,6 +28,9 @@ struct DatasetRequest {
   bool allows_revoked = false;              ///< --allow-revoked.
 };
 
+/// The version that `state` delivered last. Returns nullopt if there is none, or if its summary is lost or damaged.
+std::optional<KeptLog> find_delivered_version(const SenderStore& state);
+
 /// Throws UsageError if `manifest` has no file, no content after a version with some, or under half the content of a
 /// large previous version, unless `dataset` allows that.
 void check_source_size(const SenderStore& state, const DatasetRequest& dataset, const Manifest& manifest);

@@ -41,6 +41,18 @@ void FileDigester::add_block(const std::shared_ptr<const ContentBlock>& block,
   for (const size_t entry_index : entry_indexes) extend_task(entry_index, block);
 }
 
+void FileDigester::add_untracked_content(const RangeSet& content) {
+  untracked_content_.insert_all(content);
+  for (const size_t entry_index : std::exchange(unverified_entries_, {})) {
+    const ManifestEntry& entry = tree_.manifest.entries[entry_index];
+    if (content.contains_value(entry.content_offset)) {
+      start_job(entry_index, tasks_[entry_index] = {.pending = {entry.content_offset, entry.get_content_end()}});
+    } else {
+      unverified_entries_.insert(entry_index);
+    }
+  }
+}
+
 std::vector<Digest> FileDigester::collect_digests() const {
   std::vector<Digest> digests;
   for (size_t index = 0; index < digests_.size(); ++index) {
@@ -85,10 +97,12 @@ void FileDigester::start_job(size_t entry_index, Task& task) {
   const Range content = task.pending.intersect({0, max_end});
   task.pending.begin = content.end;
   task.is_running = true;
+  const bool is_tracked = !untracked_content_.contains_value(content.begin);
+  if (is_tracked && task.blocks.empty()) unverified_entries_.insert(entry_index);
   jobs_.submit(
       pool_,
-      [this, content, hash = task.hash, blocks = std::exchange(task.blocks, {})] {
-        if (blocks.empty()) hash_from_disk(content, *hash);
+      [this, content, is_tracked, hash = task.hash, blocks = std::exchange(task.blocks, {})] {
+        if (blocks.empty()) hash_from_disk(content, is_tracked, *hash);
         for (const auto& block : blocks) hash->update(block->get_bytes(content));
       },
       [this, entry_index] { finish_job(entry_index); });
@@ -105,12 +119,12 @@ void FileDigester::finish_job(size_t entry_index) {
   on_progress_();
 }
 
-void FileDigester::hash_from_disk(Range content, Sha256& hash) const {
+void FileDigester::hash_from_disk(Range content, bool is_tracked, Sha256& hash) const {
   constexpr uint64_t kReadSize = 256 * kKiB;  // Stays in the processor's cache.
   ContentReader reader = log_.create_reader();
   for (Bytes buffer; !content.empty(); content.begin += buffer.size()) {
     buffer.resize(std::min(kReadSize, content.size()));
-    if (!reader.read(content.begin, buffer))
+    if (!is_tracked || !reader.read(content.begin, buffer))
       buffer = log_.reread_content({content.begin, content.begin + buffer.size()});
     hash.update(buffer);
   }

@@ -30,6 +30,9 @@ class FileDigester {
   void set_known_files(KnownFiles known_files) { known_files_ = std::move(known_files); }
   /// Takes the next aligned block, and ChunkListHasher's results for its chunks.
   void add_block(const std::shared_ptr<const ContentBlock>& block, std::span<const EntryDigest> chunk_lists);
+  /// Hashes those files in `content` again that were read from disk without a comparison with the signed chunks.
+  /// Call it when idle after the last block.
+  void add_untracked_content(const RangeSet& content);
   bool is_idle() const { return tasks_.empty(); }
   /// Returns the digests in manifest order. Call it when idle after the last block.
   std::vector<Digest> collect_digests() const;
@@ -48,7 +51,7 @@ class FileDigester {
   bool reuse_digest(const EntryDigest& chunk_list);
   void start_job(size_t entry_index, Task& task);
   void finish_job(size_t entry_index);
-  void hash_from_disk(Range content, Sha256& hash) const;
+  void hash_from_disk(Range content, bool is_tracked, Sha256& hash) const;
 
   DatasetLog& log_;
   const SourceTree& tree_;
@@ -56,6 +59,8 @@ class FileDigester {
   Executor& pool_;
   const std::function<void()> on_progress_;
   KnownFiles known_files_;
+  RangeSet untracked_content_ = tree_.untracked_content;
+  std::set<size_t> unverified_entries_;  ///< Were read from disk, and only their status shows that they are unchanged.
   std::map<Digest, size_t> first_entries_;     ///< By the result of ChunkListHasher.
   std::map<size_t, size_t> original_entries_;  ///< For each file that repeats an earlier one.
   std::vector<Digest> digests_;                ///< By entry index.

@@ -52,7 +52,7 @@ LogSummary find_delivered_log(const SenderStore& state, const std::string& versi
   for (const TransferId id : ids) {
     std::optional<LogSummary> summary = load_log_summary(state.get_file_system(), state.get_directory(), id);
     if (!summary) continue;
-    const bool has_sent_checksum = !sent || sent->checksum == summary->trailer.checksum;
+    const bool has_sent_checksum = !sent || sent->is_released || sent->checksum == summary->trailer.checksum;
     if (summary->identity.version == version && has_sent_checksum) return std::move(*summary);
     labels.push_back(summary->identity.version);
   }

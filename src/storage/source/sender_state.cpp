@@ -24,10 +24,11 @@ SenderStore::SenderStore(FileSystem& file_system, const Path& state_directory, T
                          const std::string& name)
     : file_system_(file_system), kind_(kind), directory_(get_kind_directory(state_directory, kind) / name) {
   check_label("name", name);
+  check_not_data_directory(file_system_, state_directory, kind, name);
   create_directories(file_system_, directory_);
   lock_file_ = file_system_.open_file(directory_ / "lock", OpenMode::kWritePrivate);
   if (!lock_file_->try_lock(LockMode::kExclusive)) {
-    throw UsageError(fmt::format("another sender of {:?} is running: {:?} is locked", name, directory_.string()));
+    throw Error(fmt::format("another sender of {:?} is running: {:?} is locked", name, directory_.string()));
   }
   file_system_.set_mode(directory_, 0700);  // A stream's spool holds its content unencrypted.
   // A killed process may have renamed a record without syncing the directory.
@@ -84,6 +85,16 @@ void SenderStore::save_report(uint64_t generation, std::string_view text) {
   const Path report_directory = directory_ / kReportDirectoryName;
   create_directories(file_system_, report_directory);
   replace_file(file_system_, report_directory / fmt::format("{:020}.json", generation), as_bytes(text));
+}
+
+void check_not_data_directory(FileSystem& file_system, const Path& state_directory, TransferKind kind,
+                              const std::string& name) {
+  if (!file_system.get_status(state_directory / kReceiverLockFileName) ||
+      file_system.get_status(get_kind_directory(state_directory, kind) / name / kTransferFileName)) {
+    return;
+  }
+  throw UsageError(fmt::format("--state-dir {:?} is the --data-dir of a receiver; use separate directories",
+                               state_directory.string()));
 }
 
 Path get_transfer_directory(const Path& directory, TransferId transfer_id) {

@@ -7,6 +7,9 @@
 
 namespace treecast {
 
+/// Exists in the data directory of each receiver that has been started.
+constexpr std::string_view kReceiverLockFileName = "receiver.lock";
+
 enum class TransferOutcome : uint8_t { kUnfinished, kDelivered, kCancelled, kMaxValue = kCancelled };
 
 /// Identifies a dataset's source without reading its content.
@@ -62,7 +65,7 @@ struct AbsentMembersRecord {
 /// The state of one dataset or stream, locked for the lifetime of this object.
 class SenderStore {
  public:
-  /// Throws UsageError if `name` is not a valid label or another process holds the lock.
+  /// Throws UsageError if `name` is not a valid label, and Error if another process holds the lock.
   SenderStore(FileSystem& file_system, const Path& state_directory, TransferKind kind, const std::string& name);
 
   /// Returns 0 before the first run.
@@ -91,6 +94,11 @@ class SenderStore {
   std::unique_ptr<File> lock_file_;
   std::optional<TransferRecord> transfer_;
 };
+
+/// Throws UsageError if `state_directory` is a receiver's data directory, which has the same paths for other files.
+/// Accepts a name whose state an earlier release has stored there.
+void check_not_data_directory(FileSystem& file_system, const Path& state_directory, TransferKind kind,
+                              const std::string& name);
 
 /// The directory for one transfer's files. `directory` is SenderStore::get_directory().
 Path get_transfer_directory(const Path& directory, TransferId transfer_id);

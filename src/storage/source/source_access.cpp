@@ -63,6 +63,8 @@ GroupIndex SourceAccessReader::find_group_index(Access access) {
     if (std::optional<std::string> name = file_system_.find_group_name(access.group_id)) {
       entry->second = static_cast<GroupIndex>(groups.size());
       groups.push_back({std::move(*name)});
+    } else {
+      tree_.unnamed_group_ids.insert(access.group_id);
     }
   }
   return entry->second;

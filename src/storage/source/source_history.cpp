@@ -26,11 +26,26 @@ std::optional<SentLabel> load_sent_label(FileSystem& file_system, const Path& di
 }
 
 bool bind_label(FileSystem& file_system, const Path& directory, const std::string& label, const SentLabel& binding) {
-  if (load_sent_label(file_system, directory, label).value_or(binding).checksum != binding.checksum) return false;
+  const std::optional<SentLabel> stored = load_sent_label(file_system, directory, label);
+  if (stored && !stored->is_released && stored->checksum != binding.checksum) return false;
   const Path path = get_binding_path(directory, label);
   create_directories(file_system, path.parent_path());
   save_record(file_system, path, binding);
   return true;
+}
+
+bool is_current_label_bound(const SenderStore& state) {
+  const std::string& label = state.get_transfer().value().identity.version;
+  const std::optional<SentLabel> binding = load_sent_label(state.get_file_system(), state.get_directory(), label);
+  return binding && !binding->is_released;
+}
+
+void release_current_label(const SenderStore& state) {
+  const std::string& label = state.get_transfer().value().identity.version;
+  std::optional<SentLabel> binding = load_sent_label(state.get_file_system(), state.get_directory(), label);
+  if (!binding) return;
+  binding->is_released = true;
+  save_record(state.get_file_system(), get_binding_path(state.get_directory(), label), *binding);
 }
 
 void record_label_conflict(SenderStore& state, const Signed<LabelBinding>& binding) {

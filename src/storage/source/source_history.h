@@ -14,16 +14,24 @@ struct SentLabel {
   Digest manifest_digest{};
   Digest checksum{};
   bool has_current_access_rules = false;  ///< See SourceFingerprint.
+  ContentHashes content_hashes;           ///< Zero if a release before 0.4.0 stored the record.
+  bool is_released = false;               ///< No run has proposed these contents, so others may take the label.
 
   bool operator==(const SentLabel&) const = default;
   bool decode_version1(ByteView body);
-  void visit_fields(auto& visit) { visit(manifest_digest, checksum, has_current_access_rules); }
+  void visit_fields(auto& visit) {
+    visit(manifest_digest, checksum, has_current_access_rules, content_hashes, is_released);
+  }
 };
 
 std::optional<SentLabel> load_sent_label(FileSystem& file_system, const Path& directory, const std::string& label);
 /// Returns false if `label` is bound to other contents.
 [[nodiscard]] bool bind_label(FileSystem& file_system, const Path& directory, const std::string& label,
                               const SentLabel& binding);
+/// True if the label of the current transfer has a binding that is not released.
+bool is_current_label_bound(const SenderStore& state);
+/// Sets SentLabel::is_released for the label of the current transfer, if that is bound.
+void release_current_label(const SenderStore& state);
 
 /// Cancels the current transfer because the members hold `binding`, whose contents may then be sent under the label.
 void record_label_conflict(SenderStore& state, const Signed<LabelBinding>& binding);

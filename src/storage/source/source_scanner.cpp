@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "storage/fs/io_error.h"
 #include "storage/source/exclude_filter.h"
 #include "storage/source/source_access.h"
@@ -42,7 +44,8 @@ class Scanner {
   }
 
   void visit_children(const Path& directory, const std::string& prefix) {
-    for (const std::string& name : file_system_.list_directory(directory)) visit_entry(directory / name, prefix + name);
+    for (const std::string& name : file_system_.list_existing_directory(directory))
+      visit_entry(directory / name, prefix + name);
   }
 
   void visit_entry(const Path& path, const std::string& relative_path) {
@@ -50,7 +53,11 @@ class Scanner {
     const bool is_excluded_as_file = filter_.is_excluded(relative_path, false);
     const bool is_excluded_as_directory = filter_.is_excluded(relative_path, true);
     if (is_excluded_as_file && is_excluded_as_directory) return;
-    const FileStatus status = get_status(path);
+    const std::optional<FileStatus> found_status = file_system_.get_status(path);
+    // If the entry returns with the type that is included, the second scan finds it.
+    if (!found_status && (is_excluded_as_file || is_excluded_as_directory)) return;
+    if (!found_status) throw SourceChangedError(path);
+    const FileStatus& status = *found_status;
     const bool is_followed = status.type == FileType::kSymlink && tree_.options.copies_links;
     const std::optional<LinkReferent> referent =
         is_followed ? find_link_referent(file_system_, path) : LinkReferent{path, status};
@@ -85,8 +92,10 @@ class Scanner {
     const uint64_t content_offset = tree_.manifest.get_content_size();
     if (status.type == FileType::kRegular && status.size > 0) {
       const bool is_tracked = tree_.write_tracker->expose_writes(path);
-      status = get_status(path);
-      if (!is_tracked) tree_.untracked_content.insert({content_offset, content_offset + status.size});
+      // After a write between the two calls, the page of a mapping is writable again.
+      const FileStatus earlier_status = std::exchange(status, get_status(path));
+      if (!is_tracked || status != earlier_status)
+        tree_.untracked_content.insert({content_offset, content_offset + status.size});
     }
     SourceAccessReader::Access access = access_reader_.read_access(path, status);
     if (link_directory) access = access_reader_.restrict_by_ancestors(access, path, link_directory);
@@ -173,7 +182,8 @@ SourceTree scan_source(FileSystem& file_system, const Path& path, const SourceOp
   Scanner(file_system, tree).scan_root(path.filename());
   return tree;
 } catch (const IoError& error) {
-  if (is_path_error(error.error_number)) throw UsageError(error.what());
+  // ENOENT concerns an entry that existed a moment ago, or a failed automount.
+  if (is_path_error(error.error_number) && error.error_number != ENOENT) throw UsageError(error.what());
   throw;
 }
 

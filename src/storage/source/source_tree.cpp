@@ -7,7 +7,8 @@
 namespace treecast {
 
 SourceChangedError::SourceChangedError(const Path& path)
-    : Error(fmt::format("source {:?} changed after the send of this version began; send it with a new --version",
+    : Error(fmt::format("source {:?} changed after the send of this version began; send it again, with a new --version "
+                        "if this one is refused",
                         path.string())) {}
 
 SourceTree::ChangeStamp SourceTree::ChangeStamp::from_status(const FileStatus& status) {

@@ -52,6 +52,7 @@ struct SourceTree {
   RangeSet untracked_content;              ///< The content ranges of the files whose status may not show a write.
   std::vector<Path> skipped_directories;   ///< Unreadable directories named "lost+found".
   std::set<Path> restricting_directories;  ///< Ancestors of the root or of a link's referent that narrowed a mode.
+  std::set<uint32_t> unnamed_group_ids;    ///< Groups that a mode depends on, and that the group database lacks.
 
   Path get_path(size_t entry_index) const;
   SourceFingerprint compute_fingerprint() const;

@@ -133,8 +133,7 @@ TEST_F(DatasetSourceTest, ChangeWithoutNewAttributesFailsAResumeBeforeAContradic
   EXPECT_LE(sender_->source->get_content_offset(sender_->get_status().produced_end), 10'000u);
 
   restart_sender();
-  EXPECT_THROW(sender_->open_dataset(), UsageError);
-  sender_->open_dataset(std::nullopt);
+  sender_->open_dataset();
   EXPECT_FALSE(sender_->is_resumed);
 }
 

@@ -38,7 +38,7 @@ class SenderStoreTest : public testing::Test {
 };
 
 TEST_F(SenderStoreTest, LockIsPerKindAndName) {
-  EXPECT_THROW(SenderStore(file_system_, "/state", TransferKind::kDataset, "genome"), UsageError);
+  EXPECT_THROW(SenderStore(file_system_, "/state", TransferKind::kDataset, "genome"), Error);
   EXPECT_NO_THROW(SenderStore(file_system_, "/state", TransferKind::kStream, "genome"));
   EXPECT_NO_THROW(SenderStore(file_system_, "/state", TransferKind::kDataset, "other"));
 }
@@ -83,15 +83,24 @@ TEST_F(SenderStoreTest, FailedJournalSyncAddsNoDurableNoticeAndLosesNone) {
   }
 }
 
-TEST_F(SenderStoreTest, ChangedSourceRefusesTheUnfinishedLabelAndGetsTheDefault) {
+TEST_F(SenderStoreTest, ChangedSourceGetsTheDefaultLabel) {
   sender_->source->set_read_ahead_end(1000);
   sender_->run_until_idle();
   write_source(2);
   sender_.emplace(file_system_, TransferKind::kDataset);
-  EXPECT_THAT([&] { sender_->open_dataset(); }, ThrowsMessage<UsageError>(HasSubstr("source changed")));
   sender_->open_dataset(std::nullopt);
   EXPECT_NE(sender_->identity.id, first_id_);
   EXPECT_EQ(sender_->identity.version, "today");
+}
+
+TEST_F(SenderStoreTest, ChangedSourceStartsANewTransferUnderAnUnboundLabel) {
+  sender_->source->set_read_ahead_end(1000);
+  sender_->run_until_idle();
+  const std::string label = sender_->identity.version;
+  write_source(2);
+  restart_sender().open_dataset();
+  EXPECT_NE(sender_->identity.id, first_id_);
+  EXPECT_EQ(sender_->identity.version, label);
 }
 
 TEST_F(SenderStoreTest, DefaultLabelIsNeverUsedTwice) {

@@ -1,0 +1,58 @@
+#include "storage/source/directory_times.h"
+
+#include "storage/fs/file_operations.h"
+#include "storage/source/source_history.h"
+
+namespace treecast {
+namespace {
+
+struct ManifestRecord {
+  std::string label;
+  Bytes encoded_manifest;
+
+  void visit_fields(auto& visit) { visit(label, encoded_manifest); }
+};
+
+Path get_manifest_path(const SenderStore& state, TransferId id) {
+  return get_transfer_directory(state.get_directory(), id) / "manifest";
+}
+
+}  // namespace
+
+std::optional<Manifest> load_transfer_manifest(const SenderStore& state, TransferId id, const std::string& label) {
+  if (const auto record = load_record<ManifestRecord>(state.get_file_system(), get_manifest_path(state, id))) {
+    return record->label == label ? decode_manifest(record->encoded_manifest) : std::nullopt;
+  }
+  const std::optional<LogSummary> summary = load_log_summary(state.get_file_system(), state.get_directory(), id);
+  return summary && summary->identity.version == label ? decode_manifest(summary->encoded_manifest) : std::nullopt;
+}
+
+void save_transfer_manifest(const SenderStore& state, const Manifest& manifest) {
+  const TransferIdentity& identity = state.get_transfer().value().identity;
+  save_record(state.get_file_system(), get_manifest_path(state, identity.id),
+              ManifestRecord{identity.version, encode_manifest(manifest)});
+}
+
+void restore_directory_times(const SenderStore& state, const std::string& label, Manifest& manifest) {
+  const std::optional<TransferRecord>& current = state.get_transfer();
+  if (!current) return;
+  if (current->identity.version != label && !load_sent_label(state.get_file_system(), state.get_directory(), label))
+    return;
+  std::vector<TransferId> ids = current->delivered_ids;
+  ids.insert(ids.begin(), current->identity.id);
+  if (current->abandoned_id) ids.push_back(*current->abandoned_id);
+  for (const TransferId id : ids) {
+    const std::optional<Manifest> stored = load_transfer_manifest(state, id, label);
+    if (!stored || stored->entries.size() != manifest.entries.size()) continue;
+    Manifest restored = manifest;
+    for (size_t index = 0; index < restored.entries.size(); ++index) {
+      ManifestEntry& entry = restored.entries[index];
+      if (entry.type == EntryType::kDirectory) entry.modification_time_ns = stored->entries[index].modification_time_ns;
+    }
+    if (encode_manifest(restored) != encode_manifest(*stored)) continue;
+    manifest = std::move(restored);
+    return;
+  }
+}
+
+}  // namespace treecast

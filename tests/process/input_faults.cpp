@@ -1,0 +1,80 @@
+// An LD_PRELOAD library that gives a sender's inputs the faults that its environment selects:
+//   FAULT_UNLISTABLE_NAME  fails the listing of the directories with this name with ENOENT, as a failed automount does.
+//   FAULT_RESOLVER_STATUS  fails getaddrinfo with this status, without a query.
+//   FAULT_GROUP_ERROR      fails getgrgid_r and getgrnam_r with this error number; 0 means "not found".
+//   FAULT_REMOVED_NAME     removes the empty directories with this name just before their lstat.
+//   FAULT_BLOCKED_LSTAT    blocks lstat of the entries with this name forever, as a hard NFS mount does.
+//   FAULT_BLOCKED_READ     does the same to pread of the files with this name.
+
+#include <dirent.h>
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <grp.h>
+#include <netdb.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdio>
+#include <cstdlib>
+#include <filesystem>
+#include <string>
+
+namespace {
+
+template <typename Function>
+Function* find_next_definition(Function*, const char* name) {
+  return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
+}
+
+bool is_selected(const char* variable, const std::filesystem::path& path) {
+  const char* name = std::getenv(variable);
+  return name != nullptr && path.filename() == name;
+}
+
+std::filesystem::path get_path(int descriptor) {
+  return std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor));
+}
+
+void block_if_selected(const char* variable, const std::filesystem::path& path) {
+  if (!is_selected(variable, path)) return;
+  std::fputs("the call is blocked\n", stderr);
+  while (true) pause();
+}
+
+}  // namespace
+
+extern "C" DIR* fdopendir(int descriptor) {
+  if (!is_selected("FAULT_UNLISTABLE_NAME", get_path(descriptor)))
+    return find_next_definition(fdopendir, "fdopendir")(descriptor);
+  errno = ENOENT;
+  return nullptr;
+}
+
+extern "C" int getaddrinfo(const char* host, const char* service, const addrinfo* hints, addrinfo** result) {
+  if (const char* status = std::getenv("FAULT_RESOLVER_STATUS")) return std::atoi(status);
+  return find_next_definition(getaddrinfo, "getaddrinfo")(host, service, hints, result);
+}
+
+extern "C" int getgrgid_r(gid_t group_id, group* entry, char* buffer, size_t size, group** result) {
+  *result = nullptr;
+  if (const char* error_number = std::getenv("FAULT_GROUP_ERROR")) return std::atoi(error_number);
+  return find_next_definition(getgrgid_r, "getgrgid_r")(group_id, entry, buffer, size, result);
+}
+
+extern "C" int getgrnam_r(const char* name, group* entry, char* buffer, size_t size, group** result) {
+  *result = nullptr;
+  if (const char* error_number = std::getenv("FAULT_GROUP_ERROR")) return std::atoi(error_number);
+  return find_next_definition(getgrnam_r, "getgrnam_r")(name, entry, buffer, size, result);
+}
+
+extern "C" int lstat(const char* path, struct stat* status) noexcept {
+  block_if_selected("FAULT_BLOCKED_LSTAT", path);
+  if (is_selected("FAULT_REMOVED_NAME", path)) rmdir(path);
+  return fstatat(AT_FDCWD, path, status, AT_SYMLINK_NOFOLLOW);
+}
+
+extern "C" ssize_t pread(int descriptor, void* output, size_t size, off_t offset) {
+  block_if_selected("FAULT_BLOCKED_READ", get_path(descriptor));
+  return find_next_definition(pread, "pread")(descriptor, output, size, offset);
+}
