@@ -86,6 +86,7 @@ class StreamReader::Implementation {
                  uint64_t consumer_term)
       : data_directory_(data_directory),
         name_(name),
+        base_(options.base),
         spool_(get_posix_file_system(), data_directory, name, options),
         first_offset_(options.start == SpoolStart::kOffset ? options.offset : 0),
         consumer_term_(consumer_term) {}
@@ -185,6 +186,10 @@ class StreamReader::Implementation {
     }
     const TransferStatus transfer =
         find_transfer_status(data_directory_, TransferKind::kStream, name_).value_or(TransferStatus{});
+    if (result.state == SpoolReadState::kNotBegun && !base_.empty() && transfer.base != base_) {
+      progress_time_ = now;  // The status is that of another stream.
+      return;
+    }
     // A receiver whose disk has failed cannot store its notice.
     if (transfer.state == "ejected") reason = transfer.ejection_reason;
     // Re-verification, and catch-up below the reader's offset, are progress that yields no bytes for this reader.
@@ -197,6 +202,7 @@ class StreamReader::Implementation {
 
   std::filesystem::path data_directory_;
   std::string name_;
+  std::string base_;
   SpoolReader spool_;
   const uint64_t first_offset_;
   const uint64_t consumer_term_;  ///< From StreamReaderOptions::transfer_id.

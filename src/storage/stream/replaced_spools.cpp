@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "storage/stream/stream_history.h"
+
 namespace treecast {
 namespace {
 
@@ -25,25 +27,39 @@ ReplacedSpools::ReplacedSpools(const SpoolFiles& current, uint64_t capacity)
     }
     spools_.push_back(std::move(spool));
   }
+  const auto history = StreamHistory::load(current.get_file_system(), get_history_path(current.get_directory()));
+  const auto find_entry = [&](const ReplacedSpool& spool) {
+    return std::ranges::find(history.entries, spool.files.get_transfer_id(), &StreamHistory::Entry::transfer_id);
+  };
+  spools_.sort([&](const auto& left, const auto& right) { return find_entry(left) < find_entry(right); });
 }
 
-uint64_t ReplacedSpools::get_size() const {
+uint64_t ReplacedSpools::get_data_size() const {
   uint64_t size = 0;
   for (const ReplacedSpool& spool : spools_) {
-    if (!spool.is_current) size += overhead_size_;
     for (const Segment& segment : spool.segments) size += segment.end - segment.begin.log_offset;
   }
   return size;
 }
 
+uint64_t ReplacedSpools::get_size() const {
+  return get_data_size() + overhead_size_ * std::ranges::count(spools_, false, &ReplacedSpool::is_current);
+}
+
 bool ReplacedSpools::trim_segment(bool keeps_unread) {
+  return trim_oldest_segment(true) || (!keeps_unread && trim_oldest_segment(false));
+}
+
+bool ReplacedSpools::trim_oldest_segment(bool keeps_unread) {
   for (auto spool = spools_.begin(); spool != spools_.end(); ++spool) {
     const SpoolFiles& files = spool->files;
     std::list<Segment>& segments = spool->segments;
     if (!segments.empty()) {
       const Segment oldest = segments.front();
-      const std::unique_ptr<File> lock = files.lock_consumed_segment(oldest.begin, oldest.end, keeps_unread);
-      if (!lock && oldest.end > oldest.begin.log_offset) continue;
+      // The operator may have deleted the file.
+      const bool has_data = files.find_segment_end(oldest.begin) > oldest.begin.log_offset;
+      const auto lock = has_data ? files.lock_consumed_segment(oldest.begin, oldest.end, keeps_unread) : nullptr;
+      if (has_data && !lock) continue;
       segments.pop_front();
       if (!segments.empty() && !oldest.is_detached) {
         files.save_checkpoint({.retained_begin = segments.front().begin, .synced_end = segments.front().begin});

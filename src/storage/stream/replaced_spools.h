@@ -12,8 +12,10 @@ class ReplacedSpools {
  public:
   ReplacedSpools(const SpoolFiles& current, uint64_t capacity);
 
+  uint64_t get_data_size() const;
+  /// The share of the capacity: get_data_size() and a fixed charge for each spool.
   uint64_t get_size() const;
-  /// Deletes the oldest segment of one spool, or returns false. See SpoolFiles::lock_consumed_segment().
+  /// Deletes the oldest read segment, or else the oldest, or returns false. See SpoolFiles::lock_consumed_segment().
   bool trim_segment(bool keeps_unread);
 
  private:
@@ -28,9 +30,11 @@ class ReplacedSpools {
     std::list<Segment> segments;
   };
 
+  bool trim_oldest_segment(bool keeps_unread);
+
   /// Charged for each spool, which bounds the number of short transfers that are kept.
   uint64_t overhead_size_;
-  std::list<ReplacedSpool> spools_;
+  std::list<ReplacedSpool> spools_;  ///< The oldest first.
 };
 
 }  // namespace treecast

@@ -19,8 +19,8 @@ class SegmentCursor {
   std::optional<FrameHeader> advance_to(Offset end);
 
   /// Keeps the receiver from trimming this segment, and thus all later ones, for the lifetime of this object.
-  /// Has no effect if the segment is being deleted.
-  void lock_segment() const { static_cast<void>(file_->try_lock(LockMode::kShared)); }
+  /// Returns false if the segment is being deleted.
+  [[nodiscard]] bool lock_segment() const { return file_->try_lock(LockMode::kShared); }
 
   LogPosition get_begin() const { return begin_; }
   LogPosition get_position() const { return position_; }

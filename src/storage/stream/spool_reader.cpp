@@ -5,21 +5,13 @@
 #include <utility>
 
 #include "storage/fs/file_operations.h"
+#include "storage/fs/io_error.h"
 #include "storage/log/trailer.h"
 #include "storage/records/transfer_records.h"
 #include "storage/stream/stream_history.h"
 #include "treecast/error.h"
 
 namespace treecast {
-namespace {
-
-std::optional<SegmentCursor> open_segment(const SpoolFiles& files, LogPosition begin) {
-  std::optional<SegmentCursor> cursor = SegmentCursor::open(files, begin, begin);
-  if (cursor) cursor->lock_segment();
-  return cursor;
-}
-
-}  // namespace
 
 SpoolReader::SpoolReader(FileSystem& file_system, const Path& data_directory, const std::string& name,
                          const SpoolReadOptions& options)
@@ -36,8 +28,9 @@ SpoolReader::SpoolReader(FileSystem& file_system, const Path& data_directory, co
 SpoolReadResult SpoolReader::read() {
   if (const auto result = read_appended()) return *result;
 
+  if (!files_ && !open_transfer()) return {SpoolReadState::kNotBegun};
+  create_pending_marks();
   const std::optional<StoredTransfer> current = load_current_transfer();
-  if (!files_ && !open_transfer(current)) return {SpoolReadState::kNotBegun};
   if (abandoned_offset_) return {.state = SpoolReadState::kAbandoned, .resume_offset = *abandoned_offset_};
   if (current && current->announcement.value.transfer.id == files_->get_transfer_id()) {
     take_overs_ = current->announcement.value.take_overs;
@@ -59,15 +52,19 @@ SpoolReadResult SpoolReader::read() {
     seek_segment();
     if (const auto result = read_frames()) return *result;
     if (offset_ < files_->load_checkpoint().retained_begin.content_offset) return handle_gap();
+    if (is_segment_being_trimmed_) return {SpoolReadState::kNoData};
     if (std::exchange(reported_damage_offset_, offset_) != offset_) create_mark(files_->get_damage_mark_path());
   }
   if (const auto result = current ? find_interruption(*current) : std::nullopt) return *result;
   return {is_frame_missing ? SpoolReadState::kDamaged : SpoolReadState::kNoData};
 }
 
-bool SpoolReader::open_transfer(const std::optional<StoredTransfer>& current) {
+bool SpoolReader::open_transfer() {
+  // In this order, or a stream that begins in between would seem to be a replaced one.
+  const StreamHistory history = StreamHistory::load(file_system_, get_history_path(spool_directory_));
+  const std::optional<StoredTransfer> current = load_current_transfer();
   const std::optional<TransferId> transfer_id = select_transfer(
-      file_system_, spool_directory_, current ? &current->announcement.value.transfer : nullptr, options_);
+      file_system_, spool_directory_, history, current ? &current->announcement.value.transfer : nullptr, options_);
   if (!transfer_id) {
     // Every byte of a stream that begins later is new.
     if (options_.start == SpoolStart::kLatest) options_.start = SpoolStart::kEarliest;
@@ -80,6 +77,7 @@ bool SpoolReader::open_transfer(const std::optional<StoredTransfer>& current) {
   }
   if (options_.start == SpoolStart::kEarliest) offset_ = find_earliest_offset(*files_, 0);
   if (options_.start == SpoolStart::kLatest) offset_ = find_latest_offset(*files_);
+  first_offset_ = offset_;
   return true;
 }
 
@@ -88,7 +86,7 @@ SpoolReadResult SpoolReader::handle_gap() {
   cursor_.reset();
   const uint64_t next_offset = find_earliest_offset(*files_, offset_ + 1);
   if (options_.start == SpoolStart::kOffset) return {.state = SpoolReadState::kTrimmed, .resume_offset = next_offset};
-  offset_ = next_offset;
+  first_offset_ = offset_ = next_offset;
   return read_frames().value_or(SpoolReadResult{});
 }
 
@@ -113,7 +111,7 @@ std::optional<StoredTransfer> SpoolReader::load_current_transfer() const {
   return std::nullopt;
 }
 
-std::optional<SpoolReadResult> SpoolReader::read_frames() {
+std::optional<SpoolReadResult> SpoolReader::read_frames() try {
   if (find_replacing_take_over() || (!cursor_ && !seek_segment())) return std::nullopt;
   while (!has_ended_) {
     const std::optional<FrameHeader> header = cursor_->read_header();
@@ -134,6 +132,16 @@ std::optional<SpoolReadResult> SpoolReader::read_frames() {
     return SpoolReadResult{SpoolReadState::kData, ByteView(frame_).last(unread_size)};
   }
   return get_end_result();
+} catch (const IoError& error) {
+  if (error.error_number != EIO) throw;
+  return std::nullopt;  // A bad sector is repaired like any other damage.
+}
+
+std::optional<SegmentCursor> SpoolReader::open_segment(LogPosition begin) {
+  std::optional<SegmentCursor> cursor = SegmentCursor::open(*files_, begin, begin);
+  is_segment_being_trimmed_ = cursor && (!cursor->lock_segment() || cursor->is_unlinked(*files_));
+  if (is_segment_being_trimmed_) cursor.reset();
+  return cursor;
 }
 
 bool SpoolReader::load_frame(const FrameHeader& header) {
@@ -142,6 +150,7 @@ bool SpoolReader::load_frame(const FrameHeader& header) {
 
 bool SpoolReader::seek_segment() {
   checksum_.reset();
+  is_segment_being_trimmed_ = false;
   // A segment that ends exactly at offset_ is preferred to the next one: an earlier reader may have stopped there
   // without marking it.
   std::optional<LogPosition> selected;
@@ -150,26 +159,27 @@ bool SpoolReader::seek_segment() {
     if (!checkpoint.retains(segment) || segment.content_offset > offset_) continue;
     const bool follows_detached = selected && *selected < checkpoint.retained_begin;
     const Offset previous_end = follows_detached ? files_->find_segment_end(*selected) : segment.log_offset;
-    if (options_.marks_skipped_as_read && (selected || segment > checkpoint.retained_begin)) {
+    const bool was_output = previous_end == segment.log_offset && segment.content_offset > first_offset_;
+    if ((was_output || options_.marks_skipped_as_read) && (selected || segment > checkpoint.retained_begin)) {
       create_mark(files_->get_read_mark_path(previous_end));
     }
     if (segment.content_offset < offset_ || !selected || previous_end != segment.log_offset) selected = segment;
   }
-  cursor_ = selected ? open_segment(*files_, *selected) : std::nullopt;
+  cursor_ = selected ? open_segment(*selected) : std::nullopt;
   return cursor_.has_value();
 }
 
 bool SpoolReader::enter_next_segment() {
   const LogPosition position = cursor_->get_position();
   if (position == cursor_->get_begin()) return false;
-  std::optional<SegmentCursor> next = open_segment(*files_, position);
+  std::optional<SegmentCursor> next = open_segment(position);
   if (!next) return false;
   mark_segment_read();
   cursor_ = std::move(next);
   return true;
 }
 
-SpoolReadResult SpoolReader::get_end_result() const {
+SpoolReadResult SpoolReader::get_end_result() {
   const LogPosition end = cursor_->get_position();
   if (offset_ > end.content_offset) {
     throw Error(fmt::format("offset {} is beyond the end of stream {:?} at {}", offset_, name_, end.content_offset));
@@ -178,21 +188,28 @@ SpoolReadResult SpoolReader::get_end_result() const {
   return {SpoolReadState::kEnded};
 }
 
-void SpoolReader::mark_segment_read() const {
+void SpoolReader::mark_segment_read() {
   const LogPosition end = cursor_->get_position();
-  const bool was_skipped = end.content_offset < offset_ && !options_.marks_skipped_as_read;
+  const bool was_skipped = end.content_offset < first_offset_ && !options_.marks_skipped_as_read;
   // A segment that was fetched again after damage is another file, but has been read.
   const bool is_retained = file_system_.get_status(files_->get_segment_path(cursor_->get_begin())).has_value();
   if (!was_skipped && is_retained) create_mark(files_->get_read_mark_path(end.log_offset));
 }
 
-void SpoolReader::create_mark(const Path& path) const {
+void SpoolReader::create_mark(const Path& path) {
+  pending_marks_.insert(path);
+  create_pending_marks();
+}
+
+void SpoolReader::create_pending_marks() {
   try {
-    if (file_system_.get_status(path)) return;
-    file_system_.open_file(path, OpenMode::kWrite);
-    file_system_.sync_directory(path.parent_path());
+    for (auto path = pending_marks_.begin(); path != pending_marks_.end(); path = pending_marks_.erase(path)) {
+      if (file_system_.get_status(*path)) continue;
+      file_system_.open_file(*path, OpenMode::kWrite);
+      file_system_.sync_directory(path->parent_path());
+    }
   } catch (const Error&) {
-    // A reader on a read-only mount still gets the data, which then counts as unread.
+    // A reader on a full or read-only file system still gets the data, which counts as unread until a retry succeeds.
   }
 }
 

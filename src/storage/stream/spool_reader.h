@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "protocol/log_store.h"
 #include "storage/stream/segment_cursor.h"
 #include "storage/stream/start_position.h"
@@ -53,7 +55,7 @@ class SpoolReader {
 
  private:
   /// Selects the transfer and the first offset. Returns false if the stream has not begun.
-  bool open_transfer(const std::optional<StoredTransfer>& current);
+  bool open_transfer();
   /// Returns kTrimmed, unless the reader may still move to the next stored offset.
   SpoolReadResult handle_gap();
   const TakeOver* find_replacing_take_over() const {
@@ -65,18 +67,22 @@ class SpoolReader {
   std::optional<SpoolReadResult> find_interruption(const StoredTransfer& current);
   /// Reads the frame into frame_. Returns false if it is damaged or does not continue the preceding frame.
   bool load_frame(const FrameHeader& header);
+  /// Opens and locks a segment. Returns nullopt if it is missing or being deleted.
+  std::optional<SegmentCursor> open_segment(LogPosition begin);
   bool seek_segment();
   bool enter_next_segment();
-  SpoolReadResult get_end_result() const;
-  void mark_segment_read() const;
-  void create_mark(const Path& path) const;
+  SpoolReadResult get_end_result();
+  void mark_segment_read();
+  void create_mark(const Path& path);
+  void create_pending_marks();
 
   FileSystem& file_system_;
   Path data_directory_;
   std::string name_;
   Path spool_directory_;
   uint64_t offset_;
-  SpoolReadOptions options_;  ///< `start` becomes kOffset with the first byte.
+  uint64_t first_offset_ = 0;  ///< The bytes from here to offset_ were returned.
+  SpoolReadOptions options_;   ///< `start` becomes kOffset with the first byte.
   std::optional<SpoolFiles> files_;
   std::optional<SegmentCursor> cursor_;
   std::optional<Digest> checksum_;  ///< Of the frames below the cursor. Unset after a seek.
@@ -86,6 +92,8 @@ class SpoolReader {
   Offset last_frame_end_ = 0;                 ///< Of the latest frame that the cursor has reached.
   uint64_t last_run_id_ = 0;
   bool has_ended_ = false;
+  bool is_segment_being_trimmed_ = false;
+  std::set<Path> pending_marks_;
   std::optional<uint64_t> reported_damage_offset_;
 };
 

@@ -3,15 +3,14 @@
 #include <fmt/format.h>
 
 #include "storage/stream/segment_cursor.h"
-#include "storage/stream/stream_history.h"
 #include "treecast/error.h"
 
 namespace treecast {
 
 std::optional<TransferId> select_transfer(FileSystem& file_system, const Path& spool_directory,
-                                          const TransferIdentity* current, const SpoolReadOptions& options) {
+                                          const StreamHistory& history, const TransferIdentity* current,
+                                          const SpoolReadOptions& options) {
   const std::string name = spool_directory.filename().string();
-  const StreamHistory history = StreamHistory::load(file_system, get_history_path(spool_directory));
   if (options.transfer_id) {
     const auto entry = std::ranges::find(history.entries, *options.transfer_id, &StreamHistory::Entry::transfer_id);
     if (options.base.empty() || (entry != history.entries.end() && entry->base == options.base))

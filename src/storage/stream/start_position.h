@@ -3,6 +3,7 @@
 // Where a stream's reader starts. The functions block and throw Error.
 
 #include "storage/stream/spool_files.h"
+#include "storage/stream/stream_history.h"
 
 namespace treecast {
 
@@ -21,7 +22,8 @@ struct SpoolReadOptions {
 /// Returns nullopt if the stream has not begun. `current` is null if the receiver has no transfer of this name.
 /// Throws UsageError if options.offset may refer to another transfer.
 std::optional<TransferId> select_transfer(FileSystem& file_system, const Path& spool_directory,
-                                          const TransferIdentity* current, const SpoolReadOptions& options);
+                                          const StreamHistory& history, const TransferIdentity* current,
+                                          const SpoolReadOptions& options);
 
 /// Returns the content offset of the first unread detached segment from `min_offset` on, or else the trim point.
 uint64_t find_earliest_offset(const SpoolFiles& files, uint64_t min_offset);

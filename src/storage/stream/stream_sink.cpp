@@ -217,7 +217,8 @@ FrameSink::WriteResult StreamSink::trim_to_capacity(Offset end, Offset release_o
   WriteResult result;
   const auto get_size = [&] { return replaced_spools_->get_size() + (end - segments.front().log_offset); };
   const bool keeps_unread = !retention_size_;
-  while (get_size() > std::min(capacity_, retention_size_.value_or(capacity_))) {
+  const auto get_data_size = [&] { return replaced_spools_->get_data_size() + (end - segments.front().log_offset); };
+  while (get_size() > capacity_ || get_data_size() > retention_size_.value_or(capacity_)) {
     unread_replaced_size_ = 0;
     if (replaced_spools_->trim_segment(keeps_unread)) continue;
     unread_replaced_size_ = replaced_spools_->get_size();
