@@ -189,6 +189,10 @@ class Replica : public LogReader {
   /// Gives up a stream's missing bytes below `offset`, and returns the new first_offset. Returns nullopt, and does
   /// nothing, unless `header` is signed for `offset`.
   virtual std::optional<uint64_t> skip_to_frame(Offset /*offset*/, ByteView /*header*/) { return std::nullopt; }
+  /// Returns the offset of the first intact frame in `bytes`, which begin at `offset`.
+  virtual std::optional<Offset> find_intact_frame(Offset offset, ByteView /*bytes*/) const { return offset; }
+  /// Durably clears LogExtent::is_catching_up. Requires is_open; repeated calls are cheap.
+  virtual void finish_catch_up() {}
   /// Starts ReplicaStatus::live_range at `frame_begin`, and looks for a header there. Moving the cursor, or closing it
   /// with nullopt, soon erases the incomplete frames that it leaves behind from get_received(). The call is
   /// refused until a dataset's manifest is stored. A `frame_begin` that is no frame boundary costs only time.

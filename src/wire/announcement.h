@@ -185,6 +185,9 @@ struct Announcement {
   bool is_fleet_wide() const { return scope == TransferScope::kFleet || transfer.kind == TransferKind::kStream; }
   bool needs_label_votes() const { return phase == TransferPhase::kActive && !is_label_committed(); }
   Channel get_channel() const { return {transfer.id, sender_address, group, dscp}; }
+  /// Orders the branches of one stream: the generation of its latest fence. A run's own generation may exceed the fence
+  /// of a concurrent take-over.
+  uint64_t get_branch_generation() const { return is_fenced ? generation : get_fence_generation(take_overs); }
   /// DataHeader::transfer_tag. A take-over changes it, so that members ignore the data of the abandoned branch.
   uint32_t get_data_tag() const {
     return take_overs.empty() ? static_cast<uint32_t>(transfer.id) : take_overs.back().get_branch_tag();

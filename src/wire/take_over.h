@@ -36,6 +36,10 @@ inline uint64_t get_latest_term(std::span<const TakeOver> take_overs) {
   return take_overs.empty() ? 0 : take_overs.back().get_term();
 }
 
+inline uint64_t get_fence_generation(std::span<const TakeOver> take_overs) {
+  return take_overs.empty() ? 0 : take_overs.back().generation;
+}
+
 /// Keeps the offsets ascending, and only as many entries as fit an announcement.
 inline std::vector<TakeOver> append_take_over(std::vector<TakeOver> take_overs, TakeOver latest) {
   std::erase_if(take_overs, [&](const TakeOver& earlier) { return earlier.offset >= latest.offset; });

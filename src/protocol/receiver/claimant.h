@@ -22,6 +22,8 @@ class Claimant {
     return true;
   }
 
+  bool is_admitted() const { return is_admitted_; }
+
   /// Call at every poll. Returns true if the sender should learn of the change at once.
   bool update(const ReplicaStatus& status) {
     TREECAST_CHECK(status.is_open || (status.durable_end == 0 && !status.published_digest));

@@ -31,7 +31,7 @@ void HeldTransfer::resume(const Signed<Announcement>& announcement, TimePoint no
   if (!is_same_branch) notice_.reset();
   watchdog_ = {};
   restart(announcement,
-          !is_same_branch || held.retired_keys != offered.retired_keys || offered.is_fenced ||
+          !is_same_branch || held.retired_keys != offered.retired_keys || offered.is_fenced || held.is_fenced ||
               replica_->get_status().failure,
           now);
 }

@@ -184,8 +184,11 @@ bool RosterQuorum::is_stored_by_sample() const {
 
 std::optional<Roster> RosterQuorum::find_stream_roster() const {
   const Announcement* latest = get_state().find_fleet_announcement();
-  if (is_forced_ || latest == nullptr || latest->roster.size == 0) return topology_->roster;
-  std::optional<Roster> roster = record_.find_roster(latest->roster);
+  // The record keeps no announcement of an earlier key, but it keeps that key's roster.
+  const std::vector<ObjectReference> references =
+      latest ? std::vector{latest->roster} : get_state().list_voting_rosters();
+  if (is_forced_ || references.empty() || references.back().size == 0) return topology_->roster;
+  std::optional<Roster> roster = record_.find_roster(references.back());
   if (!roster) return std::nullopt;
   for (Member& member : roster->members) {
     if (const auto index = topology_->roster.find_member(member.name))

@@ -50,6 +50,7 @@ class RosterQuorum {
   /// The time since the first poll(), which spans all sessions of the sender's run.
   Duration get_run_time(TimePoint now) const { return now - std::min(first_poll_time_, now); }
 
+  NeighbourBudget find_neighbour_budget(const Roster& roster) const { return find_neighbour_budget_(roster); }
   SenderRecord& get_record() { return record_; }
   const DesiredState& get_state() const { return record_.get_state(); }
   /// Increases whenever the record or get_votes() changes.

@@ -23,6 +23,8 @@ class SenderRecord {
 
   void set_dscp(uint8_t dscp) { copy_.dscp = dscp; }
   uint8_t get_dscp() const { return copy_.dscp; }
+  /// The current key, followed by the earlier ones.
+  const std::vector<PublicKey>& get_trusted_keys() const { return trusted_keys_; }
   void add_entries(const DesiredState& entries);
   void add_decision(DecisionKind kind, uint64_t generation, const ObjectReference& roster, const PlanParameters& plan);
   ObjectReference add_roster(const Bytes& encoded_roster);

@@ -100,6 +100,8 @@ class FrameSink {
   virtual std::optional<LabelState> apply_announcement(const Announcement& /*announcement*/) { return std::nullopt; }
   /// See Replica. Does not block.
   virtual LogExtent get_extent(uint64_t /*entry_margin*/) const { return {}; }
+  /// See Replica. Belongs to group 2.
+  virtual void finish_catch_up() {}
   /// Makes the next open() continue a stream at the frame with this verified header. Does not block.
   virtual void request_skip(const FrameHeader& /*header*/) {}
   /// Returns true if another process has found damage in the published copy.

@@ -77,6 +77,18 @@ bool verify_frame_payload(const FrameHeader& header, ByteView payload) {
   return chunks == header.chunks;
 }
 
+std::optional<FrameHeader> find_intact_header(ByteView bytes, TransferId transfer_id, Offset log_offset,
+                                              const Verifier& verifier) {
+  for (; !bytes.empty(); bytes = bytes.subspan(1), ++log_offset) {
+    std::optional<FrameHeader> header = verify_frame_header(bytes, transfer_id, log_offset, verifier);
+    if (header && header->get_log_end() - log_offset <= bytes.size() &&
+        verify_frame_payload(*header, bytes.subspan(header->get_header_size(), header->get_payload_size()))) {
+      return header;
+    }
+  }
+  return std::nullopt;
+}
+
 void hash_chunks(ByteView payload, std::span<Chunk> chunks) {
   std::vector<ByteView> inputs;
   inputs.reserve(chunks.size());

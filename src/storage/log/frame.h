@@ -79,6 +79,10 @@ uint16_t decode_chunk_count(ByteView bytes);
 /// True if `payload` has the header's payload size and every chunk has its digest.
 [[nodiscard]] bool verify_frame_payload(const FrameHeader& header, ByteView payload);
 
+/// Returns the header of the first whole, valid frame in `bytes`, which begin at any `log_offset` of `transfer_id`.
+[[nodiscard]] std::optional<FrameHeader> find_intact_header(ByteView bytes, TransferId transfer_id, Offset log_offset,
+                                                            const Verifier& verifier);
+
 /// Sets the digest of each of `chunks`, whose sizes add up to the size of `payload`.
 void hash_chunks(ByteView payload, std::span<Chunk> chunks);
 

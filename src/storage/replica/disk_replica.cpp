@@ -149,6 +149,17 @@ std::optional<uint64_t> DiskReplica::skip_to_frame(Offset offset, ByteView heade
   return verified->content_offset;
 }
 
+std::optional<Offset> DiskReplica::find_intact_frame(Offset offset, ByteView bytes) const {
+  const std::optional<FrameHeader> header = find_intact_header(bytes, context_.transfer.id, offset, context_.verifier);
+  return header ? std::optional(header->log_offset) : std::nullopt;
+}
+
+void DiskReplica::finish_catch_up() {
+  if (std::exchange(has_caught_up_, true)) return;
+  jobs_.submit(
+      context_.executors.sync, [sink = context_.sink] { sink->finish_catch_up(); }, [] {});
+}
+
 void DiskReplica::set_live_cursor(std::optional<Offset> frame_begin) {
   if (pipeline_) pipeline_->set_live_cursor(frame_begin);
 }

@@ -45,6 +45,8 @@ class DiskReplica final : public Replica {
   void skip(Range range) override;
   LogExtent get_extent(uint64_t entry_margin) const override { return context_.sink->get_extent(entry_margin); }
   std::optional<uint64_t> skip_to_frame(Offset offset, ByteView header) override;
+  std::optional<Offset> find_intact_frame(Offset offset, ByteView bytes) const override;
+  void finish_catch_up() override;
   void set_live_cursor(std::optional<Offset> frame_begin) override;
   void save_announcement(const Signed<Announcement>& announcement) override;
   void set_publication_blocked(bool is_blocked) override { is_publication_blocked_ = is_blocked; }
@@ -68,6 +70,7 @@ class DiskReplica final : public Replica {
   PipelineContext context_;
   Signed<Announcement> announcement_;
   std::optional<TransferRecords> records_;
+  bool has_caught_up_ = false;
   Verifier announcement_verifier_;
   ReadCache read_cache_;
   std::unique_ptr<ReplicaPipeline> pipeline_;  ///< Null unless receiving.

@@ -8,8 +8,10 @@
 namespace treecast {
 namespace {
 
+constexpr std::string_view kJournalFileName = "notices";
+
 Path get_journal_path(const SenderStore& state) {
-  return get_transfer_directory(state.get_directory(), state.get_transfer()->identity.id) / "notices";
+  return get_transfer_directory(state.get_directory(), state.get_transfer()->identity.id) / kJournalFileName;
 }
 
 /// The file is a sequence of NoticeBatch records. Returns their concatenation.
@@ -86,6 +88,10 @@ void NoticeJournal::start_commit() {
         committing_batch_.reset();
         start_commit();
       });
+}
+
+void create_journal(FileSystem& file_system, const Path& transfer_directory, const Bytes& encoded_roster) {
+  save_record(file_system, transfer_directory / kJournalFileName, NoticeBatch{.encoded_roster = encoded_roster});
 }
 
 void rename_journal_members(const SenderStore& state, const std::map<std::string, std::string>& new_names) {

@@ -42,6 +42,9 @@ class NoticeJournal final : public MembershipJournal {
   JobScope jobs_{error_};
 };
 
+/// Durably creates a journal without notices in `transfer_directory`. Blocks.
+void create_journal(FileSystem& file_system, const Path& transfer_directory, const Bytes& encoded_roster);
+
 /// Durably replaces each member name that is a key of `new_names` in the current transfer's notices. Blocks.
 void rename_journal_members(const SenderStore& state, const std::map<std::string, std::string>& new_names);
 
