@@ -29,6 +29,7 @@ struct TransferContext {
   ReuseMap reuse_map;
   mutable TransferCounters counters;
   mutable std::map<MemberIndex, PeerMonitor> peers;
+  TimePoint tick_time = kInfinitePast;  ///< When a receiver last saw sender.tick increase.
 
   const Announcement& get_announcement() const { return signed_announcement.value; }
   bool is_stream() const { return get_announcement().transfer.kind == TransferKind::kStream; }

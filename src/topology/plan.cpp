@@ -57,6 +57,23 @@ bool Plan::precedes(StripeIndex stripe, MemberIndex first, MemberIndex second) c
   return list_ranks(first) < list_ranks(second);
 }
 
+OrderPosition Plan::compute_position(StripeIndex stripe, MemberIndex member) const {
+  using enum ScopeTree::Level;
+  const StripeTree& tree = trees_[stripe];
+  OrderPosition position;
+  for (ScopeIndex scope = member; scopes_.get_container(scope) != kNoScope; scope = scopes_.get_container(scope)) {
+    const ScopeTree::Group& group = scopes_.get_group(scopes_.get_container(scope));
+    for (uint32_t rank = 0; rank < tree.ranks[scope]; ++rank) {
+      const ScopeIndex part = tree.get_part(group, rank);
+      const bool has_racks = !scopes_.is_member(part) && scopes_.get_group(part).level == kSite;
+      if (group.level == kFleet) ++position.site_index;
+      if (group.level <= kSite) position.rack_index += has_racks ? scopes_.get_group(part).part_count : 1;
+      if (group.level <= kRack) position.host_index += scopes_.get_host_count(part);
+    }
+  }
+  return position;
+}
+
 std::shared_ptr<const Topology> build_topology(Roster roster, const PlanParameters& parameters) {
   Plan plan(roster, parameters);
   Bytes encoded_roster = encode_roster(roster);

@@ -25,6 +25,13 @@ struct PlanParameters {
   void visit_fields(auto& visit) { visit(stripe_count, max_children, sender_site, chain_sites); }
 };
 
+/// The indexes of a member's site, rack and host among those of the whole fleet, in one stripe's order.
+struct OrderPosition {
+  uint32_t site_index = 0;
+  uint32_t rack_index = 0;
+  uint32_t host_index = 0;
+};
+
 /// One acknowledgment tree per stripe: a pure function of the roster and the parameters.
 ///
 /// Each stripe enters each site, rack and host once. With the default max_children and at least two stripes, no host
@@ -46,6 +53,7 @@ class Plan {
   std::vector<MemberIndex> get_backup_parents(StripeIndex stripe, MemberIndex member) const;
   /// True if `first` is before `second` in the stripe's order, and so may be its parent.
   bool precedes(StripeIndex stripe, MemberIndex first, MemberIndex second) const;
+  OrderPosition compute_position(StripeIndex stripe, MemberIndex member) const;
 
  private:
   /// The children of member i are children[offsets[i] .. offsets[i + 1]). The sender follows the last member.

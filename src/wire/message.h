@@ -56,10 +56,13 @@ struct Probe {
   Token child_token = 0;
   BindingRole role = BindingRole::kLive;
   Offset needed_offset = 0;
-  Offset literal_end = 0;   ///< See Request.
-  bool is_starved = false;  ///< See Request.
+  Offset literal_end = 0;             ///< See Request.
+  bool is_starved = false;            ///< See Request.
+  bool is_replacement_entry = false;  ///< The child brings the stripe into a capped site in place of a predecessor.
 
-  void visit_fields(auto& visit) { visit(stripe, Fixed{child_token}, role, needed_offset, literal_end, is_starved); }
+  void visit_fields(auto& visit) {
+    visit(stripe, Fixed{child_token}, role, needed_offset, literal_end, is_starved, is_replacement_entry);
+  }
 };
 
 /// What a child receives from the group, for one stripe.

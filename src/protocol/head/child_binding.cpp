@@ -24,6 +24,7 @@ ChildBinding::ChildBinding(const TransferContext& context, MemberIndex member, c
 void ChildBinding::handle_request(const Request& request, TimePoint now) {
   const bool has_token = request.parent_token == parent_token_;
   if (!is_after(request.timestamp, request_.timestamp) || (is_confirmed() && !has_token)) return;
+  if (request.echoed_timestamp != request_.echoed_timestamp) echo_time_ = now;
   request_ = request;
   request_time_ = now;
   is_reply_due_ |= !has_token || now - reply_time_ >= kMinReplyInterval;

@@ -32,6 +32,8 @@ class ChildBinding {
   /// True once the child has echoed the parent's token.
   bool is_confirmed() const { return request_.parent_token == parent_token_; }
   Duration get_silence(TimePoint now) const { return now - request_time_; }
+  /// For how long the child's requests have shown that nothing of this binding reaches it.
+  Duration get_unacknowledged_time() const { return request_time_ - echo_time_; }
   Duration get_age(TimePoint now) const { return now - creation_time_; }
 
  private:
@@ -63,6 +65,7 @@ class ChildBinding {
   bool is_reply_due_ = true;
   TimePoint creation_time_;
   TimePoint request_time_;
+  TimePoint echo_time_ = request_time_;  ///< Of the latest request that echoed a new timestamp.
   TimePoint reply_time_ = kInfinitePast;
   TimePoint data_time_ = kInfinitePast;
   TimePoint cache_miss_time_ = kInfinitePast;

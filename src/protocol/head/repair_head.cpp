@@ -11,9 +11,12 @@ constexpr uint32_t kMaxBatchesPerPoll = 128;
 constexpr size_t kMaxSenderAdoptionCount = 2;
 constexpr size_t kMaxHeadAdoptionCount = 8;
 constexpr size_t kReservedAdoptionCount = 2;
+/// Beyond the limit, a node adopts one starved member of each rack, until it has this many more from that site.
+constexpr size_t kStarvedAdoptionCount = 2;
 
 Probe to_probe(const Request& request) {
-  return {request.stripe, request.child_token, request.role, request.needed_offset, request.literal_end};
+  return {request.stripe,        request.child_token, request.role,
+          request.needed_offset, request.literal_end, request.is_starved};
 }
 
 }  // namespace
@@ -157,13 +160,23 @@ bool RepairHead::can_adopt(const Probe& probe, MemberIndex member, TimePoint now
   const StripeIndex stripe = probe.stripe;
   const Plan& plan = context_.topology->plan;
   if (plan.get_parent(stripe, member) == context_.self) return true;
-  const size_t adoption_count = std::count_if(bindings_.begin(), bindings_.end(), [&](const ChildBinding& binding) {
+  const std::vector<Member>& members = context_.topology->roster.members;
+  size_t adoption_count = 0;
+  size_t site_adoption_count = 0;
+  bool has_rack_adoption = false;
+  for (const ChildBinding& binding : bindings_) {
     const Request& request = binding.get_request();
-    return request.stripe == stripe && request.role == probe.role && binding.get_member() != member &&
-           (is_live(binding, now) || binding.get_age(now) < 2 * kHeartbeatInterval) &&
-           plan.get_parent(stripe, binding.get_member()) != context_.self;
-  });
+    const MemberIndex child = binding.get_member();
+    const bool is_adopted = request.stripe == stripe && request.role == probe.role && child != member &&
+                            (is_live(binding, now) || binding.get_age(now) < 2 * kHeartbeatInterval) &&
+                            plan.get_parent(stripe, child) != context_.self;
+    if (!is_adopted) continue;
+    ++adoption_count;
+    site_adoption_count += members[child].site == members[member].site ? 1 : 0;
+    has_rack_adoption |= members[child].rack == members[member].rack;
+  }
   const size_t max_count = context_.self == kSenderIndex ? kMaxSenderAdoptionCount : kMaxHeadAdoptionCount;
+  if (probe.is_starved && !has_rack_adoption && site_adoption_count < max_count + kStarvedAdoptionCount) return true;
   const bool has_reservation = probe.role == BindingRole::kReport && has_reservation_ && has_reservation_(member, now);
   return adoption_count < max_count + (has_reservation ? kReservedAdoptionCount : 0);
 }

@@ -39,11 +39,14 @@ class RepairHead {
   RangeSet find_duplicate_names(TimePoint now) const;
 
   static bool is_live(const ChildBinding& binding, TimePoint now) {
-    return binding.is_confirmed() && binding.get_silence(now) < kLivenessTimeout;
+    return binding.is_confirmed() && binding.get_silence(now) < kLivenessTimeout &&
+           binding.get_unacknowledged_time() < kAcknowledgmentTimeout;
   }
 
  private:
   static constexpr Duration kLivenessTimeout = 1s;
+  /// A child that sends but does not receive renews its requests indefinitely, with a constant flow limit.
+  static constexpr Duration kAcknowledgmentTimeout = 2s;
 
   std::optional<HeadState> get_state(const Probe& probe, TimePoint now) const;
   bool can_adopt(const Probe& probe, MemberIndex member, TimePoint now) const;

@@ -80,6 +80,14 @@ bool Fetcher::handle_heartbeat(const Heartbeat& heartbeat, MemberIndex origin, T
   return is_authentic;
 }
 
+void Fetcher::handle_probe(const Probe& probe, MemberIndex origin, TimePoint now) {
+  const std::optional<Range>& live_range = replica_.get_status().live_range;
+  if (probe.is_replacement_entry && probe.stripe < live_uplinks_.size() && live_range &&
+      probe.needed_offset < live_range->begin && compute_distance(context_, origin) <= Distance::kSite) {
+    live_uplinks_[probe.stripe].yield_site_share(now);
+  }
+}
+
 void Fetcher::handle_mtu_probe(const MtuProbe& probe) {
   visit_uplinks([&](Uplink& uplink) { uplink.handle_mtu_probe(probe); });
 }
@@ -175,6 +183,12 @@ uint32_t Fetcher::get_group_packet_size() const {
 
 bool Fetcher::is_data_expired() const {
   return std::ranges::any_of(backfill_uplinks_.empty() ? live_uplinks_ : backfill_uplinks_, &Uplink::is_data_expired);
+}
+
+bool Fetcher::has_capped_gap(TimePoint now) const {
+  const auto has_gap = [&](const Uplink& uplink) { return uplink.has_capped_gap(now); };
+  return context_.is_stream() && !is_lagging() &&
+         (std::ranges::any_of(live_uplinks_, has_gap) || std::ranges::any_of(backfill_uplinks_, has_gap));
 }
 
 void Fetcher::set_uplinks_open(std::vector<Uplink>& uplinks, BindingRole role, bool is_open) {

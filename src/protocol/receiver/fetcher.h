@@ -21,6 +21,8 @@ class Fetcher {
   bool handle_data(const DataHeader& header, uint64_t size, ByteView payload, TimePoint now);
   /// Returns true if the heartbeat is authentic.
   bool handle_heartbeat(const Heartbeat& heartbeat, MemberIndex origin, TimePoint now);
+  /// Yields --max-site-rate to a replacement entry that has yet to reach this member's live cursor.
+  void handle_probe(const Probe& probe, MemberIndex origin, TimePoint now);
   void handle_mtu_probe(const MtuProbe& probe);
   void handle_beacon(const Beacon& beacon, MemberIndex origin, TimePoint now);
   /// `is_background`: the member catches up outside the transfer, at the catch-up rate at most.
@@ -46,6 +48,12 @@ class Fetcher {
   /// The packet size that the member asks of the group.
   uint32_t get_group_packet_size() const;
   bool is_data_expired() const;
+  /// See HeadState::is_partitioned.
+  bool is_partitioned(StripeIndex stripe, TimePoint now) const {
+    return !live_uplinks_.empty() && live_uplinks_[stripe].is_partitioned(now);
+  }
+  /// See SubtreeStatistics::has_capped_gap.
+  bool has_capped_gap(TimePoint now) const;
   /// See ProgressMonitor.
   bool is_slow() const { return progress_.is_slow() && needs_data(); }
   bool is_slow_head() const { return progress_.is_slow_head() && needs_data(); }

@@ -71,6 +71,7 @@ void MemberSession::handle_message(const Message& message, const Address& source
   } else if (const auto* notice = std::get_if<Signed<Notice>>(&message.body)) {
     parent_role_.announcer.store_notice(*notice);
   } else {
+    if (const auto* child_probe = std::get_if<Probe>(&message.body)) fetcher_.handle_probe(*child_probe, origin, now);
     late_joiner_.handle_message(message, now);
     if (origin != kSenderIndex) parent_role_.handle_message(message, source_address, now);
   }
@@ -148,7 +149,7 @@ void MemberSession::handle_heartbeat(const Heartbeat& heartbeat, MemberIndex ori
   if (!is_authentic || heartbeat.sender.generation != sender.generation) return;
   if (!context_.is_active()) contact_time_ = now;
   if (heartbeat.sender.tick > sender.tick) {
-    contact_time_ = now;
+    contact_time_ = context_.tick_time = now;
     sender.tick = heartbeat.sender.tick;
     sender.rate = context_.is_active() ? std::min(heartbeat.sender.rate, kUnlimitedRate) : Rate{};
     sender.release_offset = heartbeat.sender.release_offset;
@@ -244,6 +245,7 @@ Summary MemberSession::build_own_summary(TimePoint now) const {
   const ReplicaStatus& status = replica_.get_status();
   if (!is_ejected() && status.spool_window) summary.statistics->spool_windows.push_back({*status.spool_window, 1});
   if (!is_ejected() && status.spool_state == SpoolState::kWritable) {
+    summary.statistics->has_capped_gap = fetcher_.has_capped_gap(now);
     summary.statistics->rates.push_back({estimate.rate, 1, context_.self, estimate.cause});
     if (const std::optional<Rate> rate = fetcher_.get_backlogged_rate())
       summary.statistics->backlogged_rates.push_back({*rate, 1, context_.self, estimate.cause});
@@ -274,11 +276,15 @@ std::optional<HeadState> MemberSession::get_head_state(const Probe& probe, TimeP
   do {
     end = context_.layout.find_first_missing(probe.stripe, available, skipped.get_contiguous_end(end));
   } while (skipped.contains_value(end) && end < available.get_upper_bound());
+  // Behind a site cap, back-fill may get 2% of the rate, so a child's live cursor must not wait for it.
+  const bool is_in_capped_gap =
+      status.live_range && !is_live && probe.role == BindingRole::kLive && context_.is_behind_site_cap(kSenderIndex);
   return HeadState{.available = {begin, std::min(end, std::max(available.get_upper_bound(), begin))},
                    .leading_end = fetcher_.find_leading_end(status.live_range && !is_live ? BindingRole::kBackfill
                                                                                           : BindingRole::kLive),
                    .is_attached = is_attached(now),
-                   .is_slow = fetcher_.is_slow_head() || (is_ejected() && fetcher_.needs_data())};
+                   .is_slow = fetcher_.is_slow_head() || (is_ejected() && fetcher_.needs_data()) || is_in_capped_gap,
+                   .is_partitioned = probe.role != BindingRole::kReport && fetcher_.is_partitioned(probe.stripe, now)};
 }
 
 std::optional<Fault> MemberSession::find_fault(TimePoint now) const {

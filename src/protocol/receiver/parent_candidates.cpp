@@ -19,6 +19,9 @@ Fitness ParentRequirement::assess_head(const HeadState& head, Distance distance,
   if (!needed_offset)
     return head.is_attached ? (is_out_of_order ? kPoor : kGood) : (is_out_of_order ? kUnusable : kWaiting);
   const bool is_held = is_held_by(head);
+  if (head.is_partitioned && !is_out_of_order && *needed_offset >= head.available.begin) return kPoor;
+  // The descendants of a partitioned child are partitioned too, so this parent is none of them.
+  if (is_parent && is_partitioned && !head.is_partitioned) is_out_of_order = false;
   if (is_parent && is_satisfied && !is_out_of_order) return kGood;
   if (*needed_offset < head.available.begin || (is_out_of_order && !is_held)) return kUnusable;
   // A node must be clearly better to become the parent than to stay it.

@@ -32,6 +32,7 @@ struct ParentRequirement {
   bool is_path_slow = false;  ///< The present parent holds much that the child lacks, unlike its other parents.
   bool is_striped = false;    ///< There are other stripes to compare with.
   bool is_dormant = false;
+  bool is_partitioned = false;  ///< The child's own HeadState::is_partitioned.
 
   /// `is_out_of_order`: the node follows the child in the stripe's order, and so may be its descendant.
   Fitness assess_head(const HeadState& head, Distance distance, bool is_out_of_order, bool is_parent) const;

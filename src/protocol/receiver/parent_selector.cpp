@@ -26,6 +26,10 @@ constexpr Duration kMaxHoldDownTime = 30s;
 constexpr uint32_t kExpirySearchCount = 4;
 /// The mean number of members that probe the sender, if all of them search in vain.
 constexpr uint64_t kSenderProberCount = 64;
+/// This many of a stripe's first hosts, racks and sites probe the sender if their predecessors do not deliver. Later
+/// ones do so with a probability of this count over their position, so that the total is logarithmic in the fleet's
+/// size.
+constexpr uint32_t kLeadingProberCount = 3;
 
 }  // namespace
 
@@ -54,6 +58,10 @@ std::optional<MemberIndex> ParentSelector::poll(const ParentBinding& binding, co
     failed_search_count_ = 0;
     if (problem_ >= Problem::kUnfit && problem_ > previous) search_time_ = now;
   }
+  const bool lacks_delivery = problem_ >= (role_ == BindingRole::kReport ? Problem::kUnfit : Problem::kStalled) ||
+                              binding.get_state() != ParentBinding::State::kBound || requirement.stall_time > 0s ||
+                              requirement.is_partitioned;
+  starvation_.update(lacks_delivery, now);
   if (problem_ == Problem::kNone || (!search_ && !start_search(inputs))) return std::nullopt;
 
   const bool is_answered =
@@ -73,6 +81,8 @@ std::optional<MemberIndex> ParentSelector::poll(const ParentBinding& binding, co
   send_probes(inputs);
   return std::nullopt;
 }
+
+bool ParentSelector::is_starved(TimePoint now) const { return starvation_.get_duration(now) >= kStallTimeout; }
 
 bool ParentSelector::is_data_expired() const { return trimmed_search_count_ >= kExpirySearchCount; }
 
@@ -143,7 +153,8 @@ void ParentSelector::send_probes(const Inputs& inputs) {
   const Distance parent_distance = compute_distance(context_, parent);
   const bool is_wide = search_->round_count++ >= kProbeRoundCount;
   search_->probe_time = inputs.now;
-  std::array<size_t, 2> near_counts{};  // Of predecessors, and of out-of-order nodes.
+  // Of predecessors, of out-of-order nodes, and of those in other racks if the parent is behind a site cap.
+  std::array<size_t, 3> near_counts{};
   const auto should_probe = [&](const ParentCandidate& candidate) {
     if (&candidate == &candidates_.front()) return true;
     if (candidate.node == kSenderIndex) return is_wide && should_probe_sender(inputs);
@@ -151,26 +162,30 @@ void ParentSelector::send_probes(const Inputs& inputs) {
     if (candidate.is_out_of_order && !inputs.requirement.is_behind) return false;
     const bool may_be_better = problem_ != Problem::kImprovable || candidate.distance < parent_distance ||
                                (candidate.distance == parent_distance && is_parent_overloaded(inputs));
-    return may_be_better && near_counts.at(candidate.is_out_of_order ? 1 : 0)++ < kNearCandidateCount;
+    const bool avoids_cap = candidate.distance == Distance::kSite && context_.is_behind_site_cap(parent);
+    return may_be_better && near_counts.at(!candidate.is_out_of_order ? 0 : avoids_cap ? 2 : 1)++ < kNearCandidateCount;
   };
   for (ParentCandidate& candidate : candidates_) {
     if (candidate.node != parent && (should_probe(candidate) || candidate.first_probe_time) && !candidate.reply) {
       candidate.first_probe_time = candidate.first_probe_time.value_or(inputs.now);
       const bool is_urgent = &candidate == &candidates_.front() && is_replacement_entry(inputs);
       if (!context_.peers[candidate.node].allow_probe(inputs.now) && !is_urgent) continue;
-      context_.send(candidate.node, Probe{stripe_, probe_token_, role_, inputs.requirement.needed_offset.value_or(0),
-                                          inputs.requirement.literal_end});
+      context_.send(candidate.node,
+                    Probe{stripe_, probe_token_, role_, inputs.requirement.needed_offset.value_or(0),
+                          inputs.requirement.literal_end, is_starved(inputs.now), is_replacement_entry(inputs)});
     }
   }
 }
 
-// However many members search, only those at the top of the remaining tree and kSenderProberCount others ask the
-// sender.
+// However many members search, only those at the top of the remaining tree, the leading ones of the stripe's order and
+// kSenderProberCount others ask the sender.
 bool ParentSelector::should_probe_sender(const Inputs& inputs) const {
   const auto sender = std::ranges::find(candidates_, kSenderIndex, &ParentCandidate::node);
   if (sender - candidates_.begin() <= 3 || (role_ == BindingRole::kReport && is_distrusted_)) return true;
+  if (role_ != BindingRole::kReport && problem_ >= Problem::kUnfit && draw_sender_probe(inputs)) return true;
   // A stall or a lost path to the sender shows in a whole subtree, and only its top can resolve it.
-  const bool is_subtree_problem = role_ == BindingRole::kReport || problem_ == Problem::kStalled;
+  const bool is_subtree_problem =
+      role_ == BindingRole::kReport || problem_ == Problem::kStalled || inputs.requirement.is_partitioned;
   Fitness fitness = Fitness::kUnusable;
   for (const ParentCandidate& predecessor : std::span(candidates_.begin(), sender))
     fitness = std::min(fitness, is_subtree_problem ? predecessor.fitness : get_fitness(predecessor, inputs));
@@ -180,6 +195,24 @@ bool ParentSelector::should_probe_sender(const Inputs& inputs) const {
   const bool may_be_top = fitness == Fitness::kUnusable && reaches_any_node;
   const uint64_t prober_count = kSenderProberCount << (may_be_top ? std::min(failed_search_count_ + 1, 16U) : 0);
   return context_.environment.generate_random() % context_.get_member_count() < prober_count;
+}
+
+bool ParentSelector::draw_sender_probe(const Inputs& inputs) const {
+  const Distance distance = compute_distance(context_, inputs.binding.get_parent());
+  if (search_->round_count != kProbeRoundCount + 1) return false;
+  if (problem_ == Problem::kStalled && distance <= Distance::kSite && inputs.requirement.stall_time < kSiteStallTimeout)
+    return false;
+  const OrderPosition position = context_.topology->plan.compute_position(stripe_, context_.self);
+  const uint32_t index = distance > Distance::kSite    ? position.site_index
+                         : distance == Distance::kSite ? position.rack_index
+                                                       : position.host_index;
+  // Absent members count in the position. If most predecessors are silent, the member is among the first that run.
+  int silence_margin = 0;
+  for (const ParentCandidate& candidate : candidates_) {
+    if (candidate.is_out_of_order || candidate.distance != distance || !candidate.first_probe_time) continue;
+    silence_margin += candidate.reply ? -1 : 1;
+  }
+  return (problem_ == Problem::kStalled && silence_margin > 0) || draw_fraction() * (index + 1) < kLeadingProberCount;
 }
 
 Fitness ParentSelector::get_fitness(const ParentCandidate& candidate, const Inputs& inputs) const {
@@ -199,7 +232,8 @@ Fitness ParentSelector::get_fitness(const ParentCandidate& candidate, const Inpu
     const bool is_too_early = leaves_site && requirement.stall_time < kSiteStallTimeout;
     fitness = is_too_early || !requirement.is_held_by(*candidate.reply) ? Fitness::kUnusable : Fitness::kGood;
   }
-  return now < candidate.hold_down_end ? std::max(fitness, Fitness::kPoor) : fitness;
+  const bool is_unreliable = now < candidate.hold_down_end || (candidate.reply && candidate.reply->is_partitioned);
+  return is_unreliable ? std::max(fitness, Fitness::kPoor) : fitness;
 }
 
 bool ParentSelector::is_parent_faulty(const Inputs& inputs) const {
@@ -213,10 +247,9 @@ bool ParentSelector::has_site_predecessor(const Inputs& inputs) const {
   return std::ranges::any_of(candidates_, [&](const ParentCandidate& candidate) {
     if (candidate.distance > Distance::kSite || candidate.is_out_of_order) return false;
     if (candidate.node != inputs.binding.get_parent())
-      return candidate.fitness != Fitness::kUnusable && !candidate.reply->is_slow &&
+      return candidate.fitness < Fitness::kWaiting && !candidate.reply->is_slow &&
              (!candidate.was_faulty || inputs.now >= candidate.hold_down_end);
-    return !is_parent_faulty(inputs) && parent_fitness_ != Fitness::kUnusable &&
-           !inputs.binding.get_head_state().is_slow;
+    return !is_parent_faulty(inputs) && parent_fitness_ < Fitness::kWaiting && !inputs.binding.get_head_state().is_slow;
   });
 }
 
@@ -262,6 +295,12 @@ std::optional<MemberIndex> ParentSelector::finish_search(const ParentCandidate& 
   Duration max_interval = is_replacement_entry(inputs) ? kHeartbeatInterval : kMaxSearchInterval;
   if (inputs.requirement.is_dormant) max_interval = 4 * kMaxSearchInterval;
   schedule_search(compute_backoff(2 * kHeartbeatInterval, max_interval, failed_search_count_++), inputs.now);
+  // More candidates become usable at kSiteStallTimeout, so the backoff starts again there.
+  if (problem_ == Problem::kStalled && inputs.requirement.stall_time < kSiteStallTimeout &&
+      search_time_ - inputs.now > kSiteStallTimeout - inputs.requirement.stall_time) {
+    schedule_search(kHeartbeatInterval, inputs.now + kSiteStallTimeout - inputs.requirement.stall_time);
+    failed_search_count_ = 1;
+  }
   if (selected == nullptr) return std::nullopt;
 
   constexpr std::array kPredicates{"",

@@ -29,6 +29,8 @@ class ParentSelector {
 
   bool is_searching() const { return search_.has_value(); }
   bool is_parent_out_of_order() const { return is_parent_out_of_order_; }
+  /// See Request::is_starved.
+  bool is_starved(TimePoint now) const;
   /// True if repeated searches have found the needed bytes trimmed, and no node that holds them.
   bool is_data_expired() const;
 
@@ -62,6 +64,8 @@ class ParentSelector {
   bool is_reply_expected(TimePoint now) const;
   void send_probes(const Inputs& inputs);
   bool should_probe_sender(const Inputs& inputs) const;
+  /// True if this member's position in the stripe's order selects it to probe the sender in this search.
+  bool draw_sender_probe(const Inputs& inputs) const;
   Fitness get_fitness(const ParentCandidate& candidate, const Inputs& inputs) const;
   bool is_parent_faulty(const Inputs& inputs) const;
   /// True if an earlier member of this site answers, and is not slow by its own fault.
@@ -88,6 +92,7 @@ class ParentSelector {
   bool is_distrusted_ = false;
   TimePoint optional_move_time_ = kInfinitePast;  ///< Before it, kImprovable and kSlowPath are ignored.
   ConditionTimer unfitness_;
+  ConditionTimer starvation_;  ///< Continues across changes of the parent.
 
   Problem problem_ = Problem::kNone;
   std::optional<Search> search_;

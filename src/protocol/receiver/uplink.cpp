@@ -22,6 +22,8 @@ constexpr size_t kMaxEncodedRangeSize = 10;
 constexpr Duration kDataTimeout = 400ms;
 constexpr Duration kMaxBacklogTime = 1500ms;
 constexpr Duration kParentCheckInterval = 35ms;
+constexpr Duration kPartitionTimeout = 1500ms;
+constexpr Duration kMaxCappedRepairTime = 500ms;
 
 /// The two lowest bits of the token's path tag are the role, which tells a stripe's bindings apart.
 Token generate_child_token(const TransferContext& context, BindingRole role) {
@@ -110,6 +112,13 @@ void Uplink::poll(const StripeDemand& demand, PollTimer& timer) {
     estimator_.assume_rate(std::min(demand_.path_limit, std::max(context_.sender.rate, kProgressRate)));
   if (const std::optional<Range> range = std::exchange(uncounted_range_, std::nullopt)) count_obtainable_bytes(*range);
   demand_ = demand;
+  if (timer.now < site_yield_end_) demand_.other_site_rate = context_.get_announcement().max_site_rate;
+  const Rate min_site_share = context_.get_announcement().max_site_rate * kMinSiteShare;
+  capped_gap_.update(context_.is_behind_site_cap(binding_.get_parent()) &&
+                         (role_ == BindingRole::kBackfill || !demand.is_relay) &&
+                         obtainable_size_ * context_.layout.get_stripe_count() >
+                             std::min(min_site_share.get_byte_count(kMaxCappedRepairTime), kMiB / 4),
+                     timer.now);
   if (demand.is_relay && binding_.get_parent() == kSenderIndex && !sender_limit_.is_zero())
     demand_.path_limit = std::min(demand.path_limit, sender_limit_);
   // Each request is a chance to check the parent, so only a search needs a timer of its own.
@@ -137,6 +146,15 @@ bool Uplink::has_live_parent(TimePoint now) const {
 bool Uplink::is_attached(TimePoint now) const {
   return has_live_parent(now) && binding_.get_head_state().is_attached && !selector_.is_parent_out_of_order();
 }
+
+bool Uplink::is_partitioned(TimePoint now) const {
+  if (!context_.is_active()) return false;
+  if (has_live_parent(now) && !selector_.is_parent_out_of_order()) return binding_.get_head_state().is_partitioned;
+  // Ticks that arrive through other members show that the silent sender is running.
+  return context_.tick_time > now - context_.peers[kSenderIndex].get_silence(now) + kPartitionTimeout;
+}
+
+bool Uplink::has_capped_gap(TimePoint now) const { return capped_gap_.get_duration(now) > kMaxCappedRepairTime; }
 
 TrafficClass Uplink::get_traffic_class() const {
   if (context_.is_stream()) return TrafficClass::kStream;
@@ -199,7 +217,8 @@ ParentRequirement Uplink::build_requirement(TimePoint now) const {
           .is_slow = demand_.is_slow,
           .is_path_slow = is_path_slow(needed_offset),
           .is_striped = context_.layout.get_stripe_count() > 1,
-          .is_dormant = demand_.is_dormant};
+          .is_dormant = demand_.is_dormant,
+          .is_partitioned = is_partitioned(now)};
 }
 
 void Uplink::check_parent(TimePoint now) {
@@ -286,9 +305,9 @@ Duration Uplink::get_renewal_interval(TimePoint now) const {
 
 Duration Uplink::compute_request_spacing(TimePoint now) const {
   const uint32_t stripe_count = context_.layout.get_stripe_count();
-  const Duration min_spacing = binding_.get_parent() == kSenderIndex
-                                   ? Duration(1s) * std::max(stripe_count, 2U) / kSenderRequestRate
-                                   : kMinRequestInterval;
+  const uint32_t root_count = std::max({stripe_count, binding_.get_head_state().relay_count, 2U});
+  const Duration min_spacing =
+      binding_.get_parent() == kSenderIndex ? Duration(1s) * root_count / kSenderRequestRate : kMinRequestInterval;
   const Duration data_time = std::max(demand_.path_limit, kLowestRate)
                                  .get_transmission_time(kPacketsPerRequest * kStandardPacketSize * stripe_count);
   return std::max({min_spacing, role_ == BindingRole::kReport ? 0s : std::min(data_time, kQuietInterval),
@@ -334,7 +353,8 @@ uint32_t Uplink::send_request(const ScheduledRequest& scheduled, TimePoint now) 
                   .role = role_,
                   .reception = demand_.reception,
                   .is_group_policed = demand_.group_loss > 2 * binding_.get_monitor().get_loss() + 0.01,
-                  .is_loss_limited = estimator_.get_estimate().cause == RateLimitCause::kLoss};
+                  .is_loss_limited = estimator_.get_estimate().cause == RateLimitCause::kLoss,
+                  .is_starved = selector_.is_starved(now)};
   if (context_.is_behind_site_cap(binding_.get_parent())) request.rate = std::min(request.rate, compute_site_share());
   const size_t capacity = compute_list_capacity(binding_.get_packet_size());
   const bool is_bound = binding_.get_state() == ParentBinding::State::kBound;

@@ -46,6 +46,8 @@ class Uplink {
   void handle_discard() { is_request_needed_ = true; }
   /// See RateEstimator::assume_rate().
   void assume_rate(Rate rate) { estimator_.assume_rate(rate); }
+  /// Another member brings this stripe into the site. It repeats its probes while it does.
+  void yield_site_share(TimePoint now) { site_yield_end_ = now + kMaxRenewalInterval; }
   void distrust_parent() { selector_.distrust_parent(); }
   void advance_expected_end(Offset offset) { loss_detector_.advance_expected_end(offset); }
   void poll(const StripeDemand& demand, PollTimer& timer);
@@ -57,6 +59,10 @@ class Uplink {
   bool has_live_parent(TimePoint now) const;
   /// True if the chain of parents reaches the sender.
   bool is_attached(TimePoint now) const;
+  /// See HeadState::is_partitioned.
+  bool is_partitioned(TimePoint now) const;
+  /// True if the parent has long held more requested bytes than the smallest share of --max-site-rate brings in time.
+  bool has_capped_gap(TimePoint now) const;
   bool is_data_expired() const { return selector_.is_data_expired(); }
   const RateEstimator& get_estimator() const { return estimator_; }
   /// The requested bytes that the parent held at its latest heartbeat.
@@ -120,9 +126,11 @@ class Uplink {
   std::optional<Range> uncounted_range_;
   uint64_t obtainable_size_ = 0;
   TimePoint check_time_ = kInfinitePast;
+  TimePoint site_yield_end_ = kInfinitePast;
   TimePoint offer_time_ = kInfinitePast;
   Offset checked_needed_offset_ = 0;
   ConditionTimer stall_;
+  ConditionTimer capped_gap_;
   ConditionTimer data_silence_;  ///< Heartbeats arrive, and the data that they announce does not.
 };
 

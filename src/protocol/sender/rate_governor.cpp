@@ -13,6 +13,8 @@ constexpr double kFollowedQuantile = 0.25;
 constexpr double kMinorityQuantile = 0.1;
 constexpr double kMinMinorityShare = 0.7;
 constexpr double kMaxConcession = 0.1;
+/// A stream's share of --max-site-rate while a site has a gap, behind which the live data is of no use to it.
+constexpr double kLiveSiteShare = 0.5;
 
 }  // namespace
 
@@ -77,7 +79,9 @@ void RateGovernor::update(const SubtreeStatistics& statistics, Duration feedback
       static_cast<double>(compute_payload_size(packet_size, announcement.sender_address.get_header_size())) /
       packet_size;
   const bool has_remote_site = context_.topology->roster.site_names.size() > 1;
-  const Rate cap = std::min(announcement.max_rate, has_remote_site ? announcement.max_site_rate : kUnlimitedRate);
+  const Rate site_cap =
+      statistics.has_capped_gap ? announcement.max_site_rate * kLiveSiteShare : announcement.max_site_rate;
+  const Rate cap = std::min(announcement.max_rate, has_remote_site ? site_cap : kUnlimitedRate);
   if (decision_.rate > cap * payload_share) decision_ = {cap * payload_share + Rate{1}, RateLimitCause::kMaxRate};
   const Rate rate = capacity_limiter_.limit_rate(std::max(announcement.min_rate, kLowestRate), decision_.rate,
                                                  statistics.backlogged_rates, now);

@@ -12,6 +12,20 @@ constexpr uint64_t kMaxReadAheadSize = 64 * kMiB;
 /// A log this small reaches members through the trees before a group could be ready.
 constexpr uint64_t kSmallLogRunCount = 2;
 constexpr uint32_t kMaxBatchesPerPoll = 32;
+/// More than the largest frame, and less than any receive window.
+constexpr uint64_t kMinFlowWindow = 2 * kMiB;
+
+Offset find_median_confirmed_end(const std::vector<MemberRecord>& members) {
+  std::vector<Offset> offsets;
+  for (const MemberRecord& record : members) {
+    if (record.last_seen_time && !record.is_ejected() && !record.published_time)
+      offsets.push_back(record.confirmed_end);
+  }
+  if (offsets.empty()) return 0;
+  const auto median = offsets.begin() + std::ssize(offsets) / 2;
+  std::ranges::nth_element(offsets, median);
+  return *median;
+}
 
 }  // namespace
 
@@ -144,6 +158,15 @@ Offset Transmitter::get_sendable_end() const {
 void Transmitter::update_flow_limit(TimePoint now) {
   std::vector<RootLimit> roots = list_root_limits(head_.get_bindings(), members_, now);
   if (roots.empty()) return;
+  if (now >= median_update_time_) {
+    median_update_time_ = now + kHeartbeatInterval;
+    median_confirmed_end_ = find_median_confirmed_end(members_);
+  }
+  // One rack may hold most roots, so those that most members have passed are no sample of the fleet.
+  for (RootLimit& root : roots) {
+    if (root.flow_limit < median_confirmed_end_) root.flow_limit = median_confirmed_end_ + kMaxReadAheadSize;
+    root.flow_limit = std::max(root.flow_limit, median_confirmed_end_ + kMinFlowWindow);
+  }
   // The median ignores a slow root.
   std::ranges::sort(roots, {}, &RootLimit::flow_limit);
   flow_limit_ = std::min(roots[roots.size() / 2].flow_limit, sent_end_ + kMinReadAheadSize);

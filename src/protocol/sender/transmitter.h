@@ -58,6 +58,8 @@ class Transmitter {
   Offset sent_end_ = 0;
   Offset mapped_end_ = 0;  ///< The reuse map is final below this offset.
   Offset flow_limit_ = 0;
+  Offset median_confirmed_end_ = 0;  ///< Of the members that need data.
+  TimePoint median_update_time_ = kInfinitePast;
   uint64_t spool_window_ = kMaxOffset;
   Offset read_ahead_end_ = 0;
   uint64_t sent_byte_count_ = 0;
