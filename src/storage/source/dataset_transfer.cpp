@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "crypto/sha256.h"
 #include "storage/source/dataset_pipeline.h"
 #include "storage/source/directory_times.h"
 #include "storage/source/notice_journal.h"
@@ -20,8 +21,9 @@ std::optional<SentLabel> find_binding(const SenderStore& state, const std::strin
 
 /// True if a send of the same source without --version resumes or promotes `stored`.
 bool is_continuable(const std::optional<TransferRecord>& stored) {
-  return stored && (stored->outcome == TransferOutcome::kUnfinished ||
-                    (stored->outcome == TransferOutcome::kDelivered && stored->is_delivery_partial));
+  return stored && !stored->identity.is_retirement() &&
+         (stored->outcome == TransferOutcome::kUnfinished ||
+          (stored->outcome == TransferOutcome::kDelivered && stored->is_delivery_partial));
 }
 
 /// Returns the manifest digest that release 0.2.0 or earlier stored for the version that `dataset` may continue.
@@ -151,6 +153,27 @@ void assign_label(const SenderStore& state, const DatasetRequest& dataset, const
   if (dataset.version) check_label_is_usable(state, record);
 }
 
+/// Makes an earlier delivered transfer of the version in `record` the current one, so that its holders fetch nothing.
+void restore_delivered_transfer(SenderStore& state, TransferRecord record) {
+  const std::optional<TransferRecord>& stored = state.get_transfer();
+  const std::optional<SentLabel> binding = find_binding(state, record.identity.version);
+  if (!stored || !binding || stored->identity.version == record.identity.version) return;
+  for (const TransferId id : stored->delivered_ids) {
+    const std::optional<LogSummary> summary = load_log_summary(state.get_file_system(), state.get_directory(), id);
+    if (!summary || summary->identity.version != record.identity.version ||
+        summary->trailer.checksum != binding->checksum ||
+        summary->configuration_digest != record.configuration_digest ||
+        compute_sha256(summary->encoded_manifest) != record.source.manifest_digest) {
+      continue;
+    }
+    record.identity = summary->identity;
+    record.outcome = TransferOutcome::kDelivered;
+    record.delivered_ids = stored->delivered_ids;
+    record.is_delivery_partial = stored->is_delivery_partial;
+    return state.begin_transfer(std::move(record));
+  }
+}
+
 bool is_resumable(const SenderStore& state, const TransferRecord& record) {
   const std::optional<TransferRecord>& stored = state.get_transfer();
   if (!stored || stored->identity.version != record.identity.version) return false;
@@ -198,6 +221,7 @@ SenderTransfer<DatasetSource> open_dataset_transfer(SenderStore& state, const Tr
   TransferRecord record = request.build_record(state);
   record.source = tree.compute_fingerprint();
   assign_label(state, dataset, tree, record);
+  restore_delivered_transfer(state, record);
 
   const bool is_label_reused =
       state.get_transfer() && state.get_transfer()->identity.version == record.identity.version;
