@@ -30,6 +30,12 @@ void WorkerThread::start_thread_if_needed() {
   threads_.emplace_back([this] { run_jobs(); });
 }
 
+bool WorkerThread::drain_until(TimePoint deadline) {
+  std::unique_lock lock(mutex_);
+  is_stopped_ = true;
+  return condition_.wait_until(lock, deadline, [this] { return running_job_count_ == 0; });
+}
+
 void WorkerThread::stop() {
   {
     const std::lock_guard lock(mutex_);
@@ -52,9 +58,12 @@ void WorkerThread::run_jobs() {
     Job job = std::move(pending_jobs_.front());
     pending_jobs_.pop_front();
 
+    ++running_job_count_;
     lock.unlock();
     job.work();
     lock.lock();
+    --running_job_count_;
+    if (is_stopped_) condition_.notify_all();
 
     finished_jobs_.push_back(std::move(job));
     if (finished_jobs_.size() > 1) continue;

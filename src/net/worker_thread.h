@@ -25,6 +25,8 @@ class WorkerThread final : public Executor {
   void submit(std::function<void()> work, std::function<void()> completion) override;
   /// Waits for the running jobs, and discards all other work and all pending completions. Later jobs never run.
   void stop();
+  /// Starts no further job. Returns false if one is still running at `deadline`. Call stop() afterwards.
+  bool drain_until(TimePoint deadline);
 
  private:
   struct Job {
@@ -46,6 +48,7 @@ class WorkerThread final : public Executor {
   std::deque<Job> pending_jobs_;
   std::vector<Job> finished_jobs_;
   bool is_stopped_ = false;
+  size_t running_job_count_ = 0;
   TimePoint backlog_time_;  ///< Since when pending_jobs_ is not empty and no thread was started.
   std::vector<std::thread> threads_;
 };

@@ -42,6 +42,7 @@ void DatagramDispatcher::dispatch_datagram(const Address& source_address, Mutabl
   } else {
     flush_data();
     environment_.input_delay = input_delay;
+    key_ring_.record_peer_key(source_address, opened.key_index, now);
     if (!is_bundle(opened.plaintext)) return dispatch_message(source_address, opened.plaintext, now);
     const std::vector<ByteView> messages = split_bundle(opened.plaintext);
     if (messages.empty()) ++counters_.malformed_packets;

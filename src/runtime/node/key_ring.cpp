@@ -3,6 +3,9 @@
 namespace treecast {
 namespace {
 
+/// Outlasts the disk job of a reply. The key of a peer that stays silent for longer may have changed.
+constexpr Duration kPeerKeyLifetime = 10s;
+
 template <typename Field>
 std::vector<Field> extract_fields(const std::vector<ReceiverKey>& keys, Field ReceiverKey::*field) {
   std::vector<Field> values;
@@ -55,10 +58,24 @@ void KeyRing::assign_key(const Signed<Announcement>& announcement) {
   }
 }
 
-void KeyRing::seal_datagram(TransferId transfer_id, MutableByteView datagram, HeaderForm form) {
+void KeyRing::record_peer_key(const Address& peer, size_t key_index, TimePoint now) {
+  if (sealers_.size() == 1) return;
+  peer_keys_[peer] = {key_index, now + kPeerKeyLifetime};
+  if (now < pruning_time_) return;
+  pruning_time_ = now + kPeerKeyLifetime;
+  std::erase_if(peer_keys_, [&](const auto& entry) { return entry.second.expiry_time <= now; });
+}
+
+size_t KeyRing::select_peer_key(const Address& peer) const {
+  const auto entry = peer_keys_.find(peer);
+  const bool is_known = entry != peer_keys_.end() && TimePoint::clock::now() < entry->second.expiry_time;
+  return is_known ? entry->second.key_index : latest_key_index_;
+}
+
+void KeyRing::seal_datagram(TransferId transfer_id, MutableByteView datagram, HeaderForm form, const Address& peer) {
   const auto assignment =
       std::ranges::find(assignments_, transfer_id, [](const Assignment& entry) { return entry.transfer.id; });
-  sealers_[assignment == assignments_.end() ? latest_key_index_ : assignment->key_index].seal(datagram, form);
+  sealers_[assignment == assignments_.end() ? select_peer_key(peer) : assignment->key_index].seal(datagram, form);
 }
 
 }  // namespace treecast

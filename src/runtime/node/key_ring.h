@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+
+#include "base/time.h"
 #include "crypto/datagram.h"
 #include "crypto/keys.h"
 #include "wire/announcement.h"
@@ -17,9 +20,11 @@ class KeyRing {
 
   /// Decrypts in place.
   [[nodiscard]] OpenResult open_datagram(MutableByteView datagram);
-  /// Encrypts in place. A transfer without an assigned key uses that of the latest opened datagram, so that a refusal
-  /// reaches its peer.
-  void seal_datagram(TransferId transfer_id, MutableByteView datagram, HeaderForm form);
+  /// Call it for each opened control datagram.
+  void record_peer_key(const Address& peer, size_t key_index, TimePoint now);
+  /// Encrypts in place. A transfer without an assigned key uses the key that `peer` has just used, or else that of the
+  /// latest opened datagram.
+  void seal_datagram(TransferId transfer_id, MutableByteView datagram, HeaderForm form, const Address& peer);
   void seal_inventory_datagram(size_t key_index, MutableByteView datagram) {
     sealers_.at(key_index).seal(datagram, HeaderForm::kInventory);
   }
@@ -34,12 +39,21 @@ class KeyRing {
     size_t key_index = 0;
   };
 
+  struct PeerKey {
+    size_t key_index = 0;
+    TimePoint expiry_time;
+  };
+
+  size_t select_peer_key(const Address& peer) const;
+
   std::vector<PublicKey> public_keys_;
   Verifier verifier_;
   DatagramOpener opener_;
   std::vector<DatagramSealer> sealers_;
   std::vector<Assignment> assignments_;  ///< One for each kind and name.
   size_t latest_key_index_ = 0;
+  std::map<Address, PeerKey> peer_keys_;  ///< Empty while there is only one key.
+  TimePoint pruning_time_ = kInfinitePast;
 };
 
 }  // namespace treecast

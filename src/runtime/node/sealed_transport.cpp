@@ -19,7 +19,7 @@ void SealedTransport::send_message(const Destination& destination, const Message
 void SealedTransport::send_plaintext(const Destination& destination, TransferId transfer_id, ByteView plaintext) {
   datagram_.resize(plaintext.size() + kDatagramOverhead);
   std::ranges::copy(plaintext, &datagram_[kDatagramHeaderSize]);
-  key_ring_.seal_datagram(transfer_id, datagram_, HeaderForm::kLong);
+  key_ring_.seal_datagram(transfer_id, datagram_, HeaderForm::kLong, destination.address);
   endpoint_.send_message(destination, datagram_);
   ++counters_.packets_sent;
 }
@@ -36,13 +36,13 @@ bool SealedTransport::send_data(const Destination& destination, const DataHeader
         std::min<uint64_t>(remaining_size + (remaining_size + payload_size - 1) / payload_size * kDataPacketOverhead,
                            uint64_t{max_packet_count} * segment_size));
     if (const MutableByteView batch = endpoint_.allocate_data(destination, batch_size, segment_size); !batch.empty()) {
-      write_data_packets(destination.channel.id, next, log, batch, segment_size);
+      write_data_packets(destination, next, log, batch, segment_size);
     } else if (next.offset == header.offset) {
       return false;
     } else {
       // A run is sent completely or not at all, so its remainder uses the queue's reserve for control messages.
       datagram_.resize(std::min(batch_size, segment_size));
-      write_data_packets(destination.channel.id, next, log, datagram_, segment_size);
+      write_data_packets(destination, next, log, datagram_, segment_size);
       endpoint_.send_message(destination, datagram_);
     }
   }
@@ -50,7 +50,7 @@ bool SealedTransport::send_data(const Destination& destination, const DataHeader
 }
 
 // One read puts all payloads at the end of the batch. Moving each down within the cache is cheaper than a look-up.
-void SealedTransport::write_data_packets(TransferId transfer_id, DataHeader& header, LogReader& log,
+void SealedTransport::write_data_packets(const Destination& destination, DataHeader& header, LogReader& log,
                                          MutableByteView batch, size_t segment_size) {
   const size_t packet_count = (batch.size() + segment_size - 1) / segment_size;
   MutableByteView payloads = batch.subspan(packet_count * kDataPacketOverhead);
@@ -60,7 +60,7 @@ void SealedTransport::write_data_packets(TransferId transfer_id, DataHeader& hea
     const size_t payload_size = datagram.size() - kDataPacketOverhead;
     std::memmove(&datagram[kShortDatagramHeaderSize + kDataHeaderSize], payloads.data(), payload_size);
     encode_data_header(header, datagram.subspan<kShortDatagramHeaderSize, kDataHeaderSize>());
-    key_ring_.seal_datagram(transfer_id, datagram, HeaderForm::kShort);
+    key_ring_.seal_datagram(destination.channel.id, datagram, HeaderForm::kShort, destination.address);
     payloads = payloads.subspan(payload_size);
     header.offset += payload_size;
     ++header.timestamp;

@@ -32,7 +32,7 @@ class SealedTransport final : public Transport {
  private:
   void send_plaintext(const Destination& destination, TransferId transfer_id, ByteView plaintext);
   /// Fills `batch` with sealed packets, of which `header` describes the first, and advances `header` past the last.
-  void write_data_packets(TransferId transfer_id, DataHeader& header, LogReader& log, MutableByteView batch,
+  void write_data_packets(const Destination& destination, DataHeader& header, LogReader& log, MutableByteView batch,
                           size_t segment_size);
 
   Endpoint& endpoint_;

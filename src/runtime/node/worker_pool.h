@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 
 #include "net/usable_cores.h"
 #include "net/worker_thread.h"
@@ -23,10 +24,21 @@ class WorkerPool {
   Executors get_executors() { return {hash_, write_, sync_, read_, background_, stream_, pool_}; }
   /// Waits for the running jobs and discards the others.
   void stop() {
-    for (WorkerThread* worker : {&hash_, &write_, &sync_, &read_, &background_, &stream_, &pool_}) worker->stop();
+    for (WorkerThread* worker : list_workers()) worker->stop();
+  }
+  /// Like stop(), but returns false without joining the threads if a job is still running at `deadline`.
+  bool try_stop_until(TimePoint deadline) {
+    bool is_idle = true;
+    for (WorkerThread* worker : list_workers()) is_idle &= worker->drain_until(deadline);
+    if (is_idle) stop();
+    return is_idle;
   }
 
  private:
+  std::array<WorkerThread*, 7> list_workers() {
+    return {&hash_, &write_, &sync_, &read_, &background_, &stream_, &pool_};
+  }
+
   WorkerThread hash_;
   WorkerThread write_;
   WorkerThread sync_;

@@ -122,10 +122,13 @@ void MemberHistory::poll_download(PollTimer& timer) {
 
 void MemberHistory::finish_download() {
   fetcher_.reset();
+  // Another host may have sent the label again with a key that this one no longer has.
+  std::vector<PublicKey> keys = label_ ? list_signing_keys(store_, *label_) : std::vector<PublicKey>();
+  keys.insert(keys.end(), configuration_.earlier_keys.begin(), configuration_.earlier_keys.end());
+  keys.push_back(derive_receiver_key(configuration_.key).public_key);
   jobs_.submit(
       runtime_.get_workers().get_executors().write,
-      [this, identity = imports_.front().log.identity, keys = configuration_.earlier_keys]() mutable {
-        keys.push_back(derive_receiver_key(configuration_.key).public_key);
+      [this, identity = imports_.front().log.identity, keys] {
         import_frame_file(store_.get_file_system(), store_.get_directory(), *download_file_, identity,
                           configuration_digest_, Verifier(keys));
       },

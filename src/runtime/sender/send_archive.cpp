@@ -23,7 +23,7 @@ constexpr char kAbsentMembersFileName[] = "absent-members";
 SendArchive::SendArchive(const Path& state_directory, TransferKind kind, const std::string& name)
     : store_(get_posix_file_system(), state_directory, kind, name) {
   require_known_formats(get_posix_file_system(), get_directory());
-  const auto stored = load_record<StoredSenderRecord>(get_posix_file_system(), get_directory() / kDesiredStateFileName);
+  const auto stored = load_sender_record(get_directory());
   record_ = stored.value_or(StoredSenderRecord{{kind, name}});
   if (stored) return;
   for (const std::string& label : get_posix_file_system().list_directory(get_directory() / "conflicts")) {
@@ -112,6 +112,10 @@ void SendArchive::update_absent_members(const SendReport& report) const {
   if (names == previous_names) return;
   save_record(get_posix_file_system(), get_directory() / kAbsentMembersFileName,
               AbsentMembersRecord{{names.begin(), names.end()}});
+}
+
+std::optional<StoredSenderRecord> load_sender_record(const Path& directory) {
+  return load_record<StoredSenderRecord>(get_posix_file_system(), directory / kDesiredStateFileName);
 }
 
 SendStatus load_final_status(const SenderStateSummary& summary) {

@@ -40,6 +40,9 @@ class SendArchive {
   std::optional<bool> was_label_bound_;  ///< Before this run. Unset unless it is a push or a rollback.
 };
 
+/// Reads the record of the state in `directory` without locking it. Returns nullopt if it is missing or damaged.
+std::optional<StoredSenderRecord> load_sender_record(const std::filesystem::path& directory);
+
 /// Returns the final status of the latest run, or the state "interrupted" if the run left none.
 SendStatus load_final_status(const SenderStateSummary& summary);
 

@@ -64,7 +64,8 @@ LogSummary find_delivered_log(const SenderStore& state, const std::string& versi
 
 PublicKey find_signing_key(const SenderStore& state, const TransferRequest& request, const LogSummary& summary) {
   if (summary.signing_key) return *summary.signing_key;
-  std::vector<PublicKey> keys = request.earlier_keys;
+  std::vector<PublicKey> keys = list_signing_keys(state, summary.identity.version);
+  keys.insert(keys.end(), request.earlier_keys.begin(), request.earlier_keys.end());
   keys.push_back(request.signer.get_public_key());
   for (const PublicKey& key : keys) {
     if (is_dataset_signed_by(state, summary.identity.id, key)) return key;

@@ -89,6 +89,16 @@ std::optional<LogSummary> load_log_summary(FileSystem& file_system, const Path& 
   return load_record<LogSummary>(file_system, get_summary_path(directory, transfer_id));
 }
 
+std::vector<PublicKey> list_signing_keys(const SenderStore& state, const std::string& label) {
+  std::vector<PublicKey> keys;
+  if (!state.get_transfer()) return keys;
+  for (const TransferId id : state.get_transfer()->delivered_ids) {
+    const std::optional<LogSummary> summary = load_log_summary(state.get_file_system(), state.get_directory(), id);
+    if (summary && summary->identity.version == label && summary->signing_key) keys.push_back(*summary->signing_key);
+  }
+  return keys;
+}
+
 void mark_source_changed(FileSystem& file_system, const Path& directory, TransferId transfer_id) {
   replace_file(file_system, get_mark_path(directory, transfer_id), {});
 }

@@ -65,6 +65,8 @@ Path get_header_path(const Path& directory, TransferId transfer_id);
 
 void save_log_summary(FileSystem& file_system, const Path& directory, const LogSummary& summary);
 std::optional<LogSummary> load_log_summary(FileSystem& file_system, const Path& directory, TransferId transfer_id);
+/// The keys with which `state` has signed its delivered transfers of `label`.
+std::vector<PublicKey> list_signing_keys(const SenderStore& state, const std::string& label);
 
 /// Records that a transfer's source changed, which its fingerprint may not show.
 void mark_source_changed(FileSystem& file_system, const Path& directory, TransferId transfer_id);
