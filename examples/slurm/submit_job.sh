@@ -52,5 +52,8 @@ fi
 exec sbatch "${sbatch_options[@]}" --hold --comment "$dataset@$version" /dev/stdin \
   "$dataset" --version "$version" --config "${TREECAST_CONFIG:-/etc/treecast/treecast.toml}" -- "$@" <<'END'
 #!/bin/sh
-exec srun treecast wait --timeout 15m "$@"
+# srun splits its command line at each ":", so every argument passes through it with a prefix.
+for argument; do shift; set -- "$@" "_$argument"; done
+exec srun --export=ALL /bin/sh -c 'for argument; do shift; set -- "$@" "${argument#_}"; done
+  exec treecast wait --timeout 15m "$@"' sh "$@"
 END

@@ -83,19 +83,30 @@ def update_nodes(nodes: list[Node], open_gates: dict[str, set[str]]) -> None:
             run_scontrol("update", f"NodeName={batch}", f"AvailableFeatures={available}", f"ActiveFeatures={active}")
 
 
-def release_jobs(active_features: set[str], added_features: set[str]) -> None:
-    """Releases the jobs of submit_job.sh, and those that Slurm held because too few nodes had their feature."""
-    job_ids = []
-    for job_id, reason, constraint, comment in read_rows(["squeue", "--states=PENDING"], ["%A", "%r", "%f", "%k"]):
+def release_jobs(active_features: set[str], added_features: set[str]) -> bool:
+    """Releases the jobs of submit_job.sh, and those that Slurm held because too few nodes had their feature.
+
+    Returns False if a release failed. The comment marks a job as unreleased, so it is cleared last.
+    """
+    held_ids = []
+    marked_ids = set()
+    for job_id, reason, constraint, comment in read_rows(["squeue"], ["%A", "%r", "%f", "%k"]):
+        features = re.split(r"[&|,()]", constraint)
+        has_constraint = "@" in comment and comment in features
         if reason == "JobHeldUser" and comment in active_features:
             # Parentheses around `constraint` would change the meaning of its brackets, and Slurm cannot nest them.
             constraint = f"{constraint.replace(',', '&')}&{comment}" if constraint else comment
-            if run_scontrol("update", f"JobId={job_id}", f"Features={constraint}", "Comment="):
-                job_ids.append(job_id)
-        elif reason == "BadConstraints" and added_features.intersection(re.split(r"[&|,()]", constraint)):
-            job_ids.append(job_id)
-    for batch in split_batches(job_ids):
-        run_scontrol("release", batch)
+            if has_constraint or run_scontrol("update", f"JobId={job_id}", f"Features={constraint}"):
+                held_ids.append(job_id)
+                marked_ids.add(job_id)
+        elif reason == "BadConstraints" and added_features.intersection(features):
+            held_ids.append(job_id)
+        if has_constraint and reason != "JobHeldUser":
+            marked_ids.add(job_id)
+    failed_batches = [batch for batch in split_batches(held_ids) if not run_scontrol("release", batch)]
+    for job_id in sorted(marked_ids.difference(",".join(failed_batches).split(","))):
+        run_scontrol("update", f"JobId={job_id}", "Comment=")
+    return not failed_batches
 
 
 def main() -> None:
@@ -114,8 +125,8 @@ def main() -> None:
             previous_pairs &= list_active_pairs(nodes)  # `scontrol reconfigure` clears the features.
             update_nodes(nodes, open_gates)
             pairs = list_active_pairs(read_nodes())
-            release_jobs({feature for _, feature in pairs}, {feature for _, feature in pairs - previous_pairs})
-            previous_pairs = pairs
+            if release_jobs({feature for _, feature in pairs}, {feature for _, feature in pairs - previous_pairs}):
+                previous_pairs = pairs
         except subprocess.CalledProcessError as error:
             logging.warning("%s Retrying in %s s.", error, arguments.interval)
         time.sleep(arguments.interval)

@@ -9,6 +9,7 @@
 #include <span>
 #include <vector>
 
+#include "base/range_set.h"
 #include "treecast/error.h"
 
 namespace treecast {
@@ -95,6 +96,14 @@ double parse_quantity(std::string_view text, const Quantity& quantity) {
 Rate parse_rate(std::string_view text) { return {static_cast<uint64_t>(parse_quantity(text, kRate))}; }
 
 uint64_t parse_size(std::string_view text) { return static_cast<uint64_t>(parse_quantity(text, kSize)); }
+
+uint64_t parse_offset(std::string_view text) {
+  uint64_t offset = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), offset);
+  if (text.empty() || end != text.end()) return parse_size(text);
+  if (error == std::errc{} && offset <= kMaxOffset) return offset;
+  throw UsageError(fmt::format("invalid offset '{}': the maximum is {}", text, kMaxOffset));
+}
 
 Duration parse_duration(std::string_view text) {
   return Duration(static_cast<int64_t>(parse_quantity(text, kDuration)));

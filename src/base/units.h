@@ -16,6 +16,8 @@ namespace treecast {
 Rate parse_rate(std::string_view text);
 /// Returns bytes. Units: B (the default), kB, MB, GB, TB, KiB, MiB, GiB, TiB.
 uint64_t parse_size(std::string_view text);
+/// Like parse_size(), but a plain integer may be as large as a stream.
+uint64_t parse_offset(std::string_view text);
 /// Units: ns, us, ms, s, m, h, d.
 Duration parse_duration(std::string_view text);
 /// Returns a fraction between 0 and 1: 0.5 for "50%".

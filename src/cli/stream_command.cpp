@@ -19,7 +19,7 @@ void add_stream_command(CLI::App& application) {
   add_size_option(command, "--buffer", input->buffer_size, "Unconfirmed data that blocks the producer (default: 2GB)");
   const auto assign_input_offset = [input](const std::string& text) {
     input->starts_at_spooled_offset = text == "spooled";
-    input->input_offset = input->starts_at_spooled_offset ? std::nullopt : std::optional(parse_size(text));
+    input->input_offset = input->starts_at_spooled_offset ? std::nullopt : std::optional(parse_offset(text));
   };
   add_parsed_option(command, "--input-offset", assign_input_offset,
                     "Offset of the first input byte, or spooled; required to resume")

@@ -22,7 +22,7 @@ struct TailArguments {
 
 void parse_start(TailArguments& arguments, const std::string& text) {
   const bool is_offset = text != "earliest" && text != "latest";
-  arguments.offset = is_offset ? parse_size(text) : 0;
+  arguments.offset = is_offset ? parse_offset(text) : 0;
   arguments.options.start = text == "earliest" ? StreamStart::kEarliest : StreamStart::kLatest;
   if (is_offset) arguments.options.start = StreamStart::kOffset;
 }

@@ -83,11 +83,15 @@ def test_units_pass_verification_and_are_hardened(tmp_path):
         run_command("systemd-analyze", "security", "--offline=yes", "--threshold=20", service)
 
 
-def test_nightly_unit_labels_even_its_first_push_with_the_date(tmp_path):
+@pytest.mark.parametrize(
+    "start_time, push_time",
+    [("2099-01-02 02:00", ""), ("2099-01-02 08:09", ""), ("2099-01-03 00:01", ""), ("2099-01-02 00:30", "0030")],
+)
+def test_nightly_unit_labels_even_its_first_push_with_the_date(tmp_path, start_time, push_time):
     unit = (PACKAGING_DIRECTORY / "systemd/treecast-send@.service").read_text().replace("\\\n", " ")
     command = re.search("^ExecStart=(.*)", unit, re.M)[1].replace("$$", "$").replace("%i", DATASET).replace("%%", "%")
     words = shlex.split(command.replace("exec treecast", "exec echo"))
-    output = run_command("env", f"STATE_DIRECTORY={tmp_path}", "faketime", "2099-01-02 02:00", *words)
+    output = run_command("env", f"STATE_DIRECTORY={tmp_path}", f"PUSH_TIME={push_time}", "faketime", start_time, *words)
     assert f"send /srv/treecast/{DATASET} --dataset {DATASET} --version 2099-01-02 --config" in output
 
 

@@ -233,3 +233,20 @@ def test_option_whose_meaning_would_change_is_refused_before_submission(tmp_path
     command = [EXAMPLE_DIRECTORY / "submit_job.sh", DATASET, "v1", *options.split(), "--", "true"]
     result = subprocess.run(command, env=environment, capture_output=True, text=True)
     assert result.returncode == 2 and "is not supported" in result.stderr
+
+
+def test_job_gets_its_arguments_unchanged(slurm):
+    slurm.push_version(generate_source(slurm.cluster), "v1")
+    arguments = [DATASET, "v1", "--parsable", "--output=%j.out", "--", "printf", "<%s>", "a", ":", "", "_b"]
+    job_id = slurm.run_client(EXAMPLE_DIRECTORY / "submit_job.sh", *arguments)
+    assert slurm.wait_for_job(job_id) == ["<a><:><><_b>"]
+
+
+def test_failed_release_is_repeated(slurm):
+    wrapper = slurm.directory / "scontrol"
+    wrapper.write_text('#!/bin/sh\n[ "$1" != release ] && exec /usr/bin/scontrol "$@"\nrm "$0"\nexit 1\n')
+    wrapper.chmod(0o755)
+    source = generate_source(slurm.cluster)
+    job_id = slurm.submit_job(source, "v1")
+    slurm.push_version(source, "v1")
+    assert len(slurm.wait_for_job(job_id)) == 1 and not wrapper.exists()

@@ -99,7 +99,8 @@ void DoctorResponder::begin_run(const Channel& run, TimePoint now) {
   state.channel = run;
   state.reply = {.name = inputs_.name,
                  .software_version = inputs_.software_version,
-                 .receive_buffer_size = inputs_.receive_buffer_size};
+                 .receive_buffer_size = inputs_.receive_buffer_size,
+                 .is_host_name = inputs_.is_host_name};
   if (run.group.kind == GroupKind::kNone || !inputs_.may_join_group(now)) return;
   state.reply.group_packet_size = 0;
   environment_.transport.join_group(state.channel);

@@ -23,6 +23,7 @@ class DoctorResponder {
     std::function<bool(TimePoint now)> may_join_group;
     /// Starts a measurement. The callback runs later, and not after the responder's destruction.
     std::function<void(TimePoint now, DiskCallback)> measure_disk;
+    bool is_host_name = false;
   };
 
   DoctorResponder(Environment& environment, Inputs inputs);

@@ -150,7 +150,7 @@ void EjectionPolicy::evaluate_stream_buffer(const SourceStatus& source, Offset m
     if (!is_blocked) timers.lag += elapsed;
     if (!is_member || compute_buffer_share(source, {confirmed_end, majority_end}) <= kMaxLagShare) timers.lag = 0s;
     if (!is_member || compute_buffer_share(source, {confirmed_end, source.produced_end}) < kNearlyFullUsage) continue;
-    if (timers.silence >= kBlockingSilence) {
+    if (timers.silence >= kBlockingSilence && !policy_.awaits_silent_members) {
       decisions.ejections.push_back(describe_absence(member));
     } else if (policy_.ejects_lagging_members && timers.lag >= kBlockingLag &&
                timers.lag - timers.silence >= kMinReportedLag) {

@@ -16,6 +16,8 @@ struct SenderPolicy {
   std::optional<Duration> deadline;
   /// Streams: eject a small minority that falls a whole buffer behind. True unless --min-rate is given.
   bool ejects_lagging_members = true;
+  /// Streams: a silent member may block a full buffer until eject_after. True with --min-rate 0.
+  bool awaits_silent_members = false;
   /// Datasets: the members that the previous push could not reach. If they stay silent, they are ejected as soon as all
   /// others are done.
   std::set<std::string, std::less<>> absent_member_names;

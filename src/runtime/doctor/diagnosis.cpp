@@ -4,6 +4,7 @@
 
 #include "base/units.h"
 #include "net/udp_socket.h"
+#include "protocol/receiver/receiver_name.h"
 
 namespace treecast {
 namespace {
@@ -16,7 +17,7 @@ void check_version(const std::string& version, const DoctorRequirements& require
 }
 
 void check_identity(const DoctorReply& reply, const DoctorRequirements& requirements, MemberDiagnosis& diagnosis) {
-  if (reply.name != diagnosis.name) {
+  if (!ReceiverName(reply.name, reply.is_host_name).may_match(NameHash::compute(diagnosis.name))) {
     diagnosis.findings.push_back({"wrong_name", fmt::format("{} answers as \"{}\"", diagnosis.address, reply.name)});
   }
   check_version(reply.software_version, requirements, diagnosis);

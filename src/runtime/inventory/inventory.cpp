@@ -2,6 +2,7 @@
 
 #include "crypto/random.h"
 #include "protocol/inventory/inventory_session.h"
+#include "protocol/receiver/receiver_name.h"
 #include "runtime/input_file.h"
 #include "runtime/naming.h"
 #include "runtime/node/neighbour_budget.h"
@@ -62,6 +63,12 @@ DatasetInventory convert_dataset(const InventoryEntry& entry) {
   return dataset;
 }
 
+bool is_named_member(const Roster& roster, MemberIndex index, const Inventory& inventory) {
+  if (const auto exact_match = roster.find_member(inventory.member_name)) return exact_match == index;
+  return ReceiverName(inventory.member_name, inventory.is_host_name)
+      .may_match(NameHash::compute(roster.members[index].name));
+}
+
 MemberInventory convert_result(const Roster& roster, MemberIndex index, const InventorySession::Result& result) {
   const Member& member = roster.members[index];
   MemberInventory output{member.name, member.address.to_string(), roster.site_names[member.site],
@@ -72,7 +79,7 @@ MemberInventory convert_result(const Roster& roster, MemberIndex index, const In
     output.error = roster.address_errors.at(index);
   } else if (!inventory.error.empty()) {
     output.error = inventory.error;
-  } else if (inventory.member_name != member.name) {
+  } else if (!is_named_member(roster, index, inventory)) {
     output.error = fmt::format("{} answers as \"{}\"", output.address, inventory.member_name);
   }
   output.reachable = !output.error;
