@@ -33,9 +33,12 @@ struct WaitResult {
   std::string checksum;             ///< In hexadecimal.
   std::filesystem::path directory;  ///< The immutable version directory, as an absolute path.
   std::shared_ptr<void> hold;       ///< Clean-up leaves the version while a copy of this pointer exists.
+  /// The close-on-exec descriptors that `hold` owns. A child process that inherits duplicates also holds the version.
+  std::vector<int> hold_descriptors;
 };
 
-/// The job gate: blocks until the version is complete and verified. A `timeout` of zero checks once.
+/// The job gate: blocks until the version is complete and verified. A `timeout` of zero checks once. After a
+/// reboot it may re-hash the version, and then returns later than `timeout`.
 WaitResult wait_for_dataset(const DatasetQuery& query, std::optional<std::chrono::nanoseconds> timeout = std::nullopt);
 
 struct DamagedEntry {

@@ -4,6 +4,7 @@
 
 #include <cstring>
 
+#include <fcntl.h>
 #include "base/process.h"
 #include "cli/commands.h"
 #include "cli/options.h"
@@ -19,6 +20,21 @@ struct WaitArguments {
   std::optional<Duration> timeout;
   std::vector<std::string> command;
 };
+
+/// The command inherits the hold, which therefore outlasts a killed `wait`.
+void share_hold_with_children(const WaitResult& result) {
+  constexpr int kMinDescriptor = 100;  // Shell scripts redirect low descriptors by number.
+  for (const int descriptor : result.hold_descriptors) {
+    if (fcntl(descriptor, F_DUPFD, std::min(kMinDescriptor, getdtablesize() / 2)) < 0)
+      throw Error(std::string("duplicate the version's lock: ") + std::strerror(errno));
+  }
+}
+
+/// Also ends the hold of the processes that the command has left behind.
+void release_hold(const WaitResult& result) {
+  const struct flock lock { .l_type = F_UNLCK };
+  for (const int descriptor : result.hold_descriptors) fcntl(descriptor, F_OFD_SETLK, &lock);
+}
 
 /// Runs `command` as a child, so that this process keeps holding the version. Returns its exit code as a shell does.
 int run_gated_command(std::vector<std::string> command) {
@@ -49,7 +65,10 @@ int run_wait(const WaitArguments& arguments) {
   setenv("TREECAST_DATASET", arguments.query.name.c_str(), 1);
   setenv("TREECAST_VERSION", result.version.c_str(), 1);
   setenv("TREECAST_PATH", result.directory.c_str(), 1);
-  return run_gated_command(arguments.command);
+  share_hold_with_children(result);
+  const int exit_code = run_gated_command(arguments.command);
+  release_hold(result);
+  return exit_code;
 }
 
 }  // namespace

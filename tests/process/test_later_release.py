@@ -45,7 +45,7 @@ def test_each_record_of_an_unknown_format_is_an_error_and_nothing_is_deleted(clu
     ):
         for path in list_records(directory):
             original = path.read_bytes()
-            path.write_bytes(b"TCR3" + original[4:])
+            path.write_bytes(b"TCR3" + zlib.crc32(b"TCR3" + original[8:]).to_bytes(4, "little") + original[8:])
             digests = hash_files(directory)
             process = start_process()
             assert process.wait_for_exit(30) == 1 and f"{path}: it has format version 3" in process.read_log()

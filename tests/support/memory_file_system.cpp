@@ -286,7 +286,7 @@ void MemoryFileSystem::sync_directory(const Path& path) { sync_paths({&path, 1})
 
 void MemoryFileSystem::sync_paths(std::span<const Path> paths) {
   for (const Path& path : paths) {
-    const InodeNumber number = find_inode(*disk_, path);
+    const InodeNumber number = find_inode(*disk_, path, /*follows_final_link=*/false);
     disk_->sync_contents(number, path);
     disk_->sync_attributes(number);
     disk_->sync_entries(number);

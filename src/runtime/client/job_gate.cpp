@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "base/units.h"
+#include "runtime/client/damage_finder.h"
 #include "runtime/client/directory_watcher.h"
 #include "runtime/client/receiver_query.h"
 #include "runtime/control/control_client.h"
@@ -9,7 +10,8 @@
 #include "storage/dataset/catalog.h"
 #include "storage/dataset/dataset_layout.h"
 #include "storage/dataset/label_register.h"
-#include "storage/dataset/tree_snapshot.h"
+#include "storage/dataset/version_gate.h"
+#include "storage/fs/posix_file.h"
 #include "storage/fs/posix_file_system.h"
 #include "treecast/data_directory.h"
 
@@ -21,6 +23,14 @@ constexpr Duration kFirstLogDelay = 1s;
 constexpr Duration kLogInterval = 60s;
 /// A storage failure is followed by the sender's ejection notice, which is the more exact result.
 constexpr Duration kEjectionNoticeTimeout = 2s;
+/// After a reboot, a running receiver gets this long to re-hash a version, so that not every waiting job does.
+constexpr Duration kReceiverRehashTimeout = 60s;
+
+/// One call's own re-hash of a version that the receiver has not hashed since the host started.
+struct RehashState {
+  TimePoint start_time;                 ///< Applies while the receiver runs.
+  std::optional<TransferId> failed_id;  ///< Its re-hash has failed, and is not repeated.
+};
 
 std::string describe_transfer(const DatasetQuery& query, const std::optional<TransferStatus>& transfer) {
   const std::string subject = describe_query(query) + " is not complete";
@@ -47,22 +57,45 @@ bool selects_transfer(const Catalog& catalog, const DatasetQuery& query, const T
   return version ? version->record.transfer.version == transfer.version : !query.checksum;
 }
 
+bool try_rehash_version(const DatasetQuery& query, const PublishedVersion& version, RehashState& rehash) {
+  if (rehash.failed_id == version.record.transfer.id) return false;
+  if (TimePoint::clock::now() < rehash.start_time && is_control_socket_open(query.data_directory)) return false;
+  if (find_damage(VersionChecker(get_posix_file_system(), query.data_directory, version)).empty()) return true;
+  rehash.failed_id = version.record.transfer.id;
+  return false;
+}
+
+WaitResult check_held_version(const DatasetQuery& query, VersionHold hold, RehashState& rehash) {
+  const PublishedVersion version = hold.version;
+  GateCheck gate = check_gate(get_posix_file_system(), query.data_directory, version);
+  if (gate.needs_rehash && !gate.changed_path && try_rehash_version(query, version, rehash)) {
+    gate = {check_gate(get_posix_file_system(), query.data_directory, version).changed_path};
+  }
+  const std::string subject =
+      fmt::format("dataset {} version {} is not complete", query.name, version.record.transfer.version);
+  if (gate.changed_path) {
+    query_control_socket(query.data_directory, {"check_files"});
+    return {.message = fmt::format("{}: {:?} changed or was deleted after the receiver verified it", subject,
+                                   gate.changed_path->string())};
+  }
+  if (gate.needs_rehash) return {.message = subject + ": it has not passed a re-hash since this host started"};
+  WaitResult result{.outcome = WaitOutcome::kPublished,
+                    .version = version.record.transfer.version,
+                    .checksum = format_digest(version.record.checksum),
+                    .directory = version.directory};
+  for (const File* lock : {hold.label_lock.get(), hold.directory_lock.get()}) {
+    if (const auto* file = dynamic_cast<const PosixFile*>(lock))
+      result.hold_descriptors.push_back(file->get_descriptor());
+  }
+  result.hold = std::make_shared<VersionHold>(std::move(hold));
+  return result;
+}
+
 /// Returns kTimedOut if the version may still arrive.
-WaitResult check_dataset(const Catalog& catalog, const DatasetQuery& query) {
+WaitResult check_dataset(const Catalog& catalog, const DatasetQuery& query, RehashState& rehash) {
   const std::optional<Digest> checksum = parse_checksum(query);
   if (std::optional<VersionHold> hold = catalog.hold_version(query.name, query.version, checksum)) {
-    if (const auto path =
-            TreeSnapshot::find_changed_path(get_posix_file_system(), query.data_directory, hold->version)) {
-      query_control_socket(query.data_directory, {"check_files"});
-      return {.message = fmt::format(
-                  "dataset {} version {} is not complete: {:?} changed or was deleted after the receiver verified it",
-                  query.name, hold->version.record.transfer.version, path->string())};
-    }
-    return {.outcome = WaitOutcome::kPublished,
-            .version = hold->version.record.transfer.version,
-            .checksum = format_digest(hold->version.record.checksum),
-            .directory = hold->version.directory,
-            .hold = std::make_shared<VersionHold>(std::move(*hold))};
+    return check_held_version(query, std::move(*hold), rehash);
   }
   if (query.version &&
       LabelRegister(get_posix_file_system(), query.data_directory, query.name, *query.version).is_revoked()) {
@@ -72,6 +105,11 @@ WaitResult check_dataset(const Catalog& catalog, const DatasetQuery& query) {
   WaitResult result{.message = describe_transfer(query, transfer)};
   const bool is_queried_transfer = transfer && selects_transfer(catalog, query, *transfer);
   const std::optional<PublishedVersion> version = catalog.find_version(query.name, query.version);
+  // The version's directory, its record or `current` may have been deleted.
+  if (is_queried_transfer && transfer->state == "complete") query_control_socket(query.data_directory, {"check_files"});
+  if (version && version->is_damaged && !is_queried_transfer) {
+    result.message = describe_query(query) + " is not complete: its copy is marked as damaged";
+  }
   if (version && query.version && checksum && version->record.checksum != *checksum) {
     return {.outcome = WaitOutcome::kFailed,
             .message = fmt::format("{} cannot arrive: this receiver holds that label with checksum {}",
@@ -99,9 +137,10 @@ WaitResult wait_for_dataset(const DatasetQuery& query, std::optional<Duration> t
   TimePoint next_log_time = start_time + kFirstLogDelay;
   std::string logged_message;
   DirectoryWatcher watcher;
+  RehashState rehash{start_time + std::min(timeout.value_or(Duration::max()), kReceiverRehashTimeout)};
   while (true) {
     const TimePoint now = TimePoint::clock::now();
-    WaitResult result = check_dataset(catalog, query);
+    WaitResult result = check_dataset(catalog, query, rehash);
     if (result.outcome == WaitOutcome::kPublished) return result;
     // An ejected receiver catches up by itself.
     if (result.outcome != WaitOutcome::kFailed) last_healthy_time = now;

@@ -76,9 +76,10 @@ std::optional<Digest> parse_checksum(const DatasetQuery& query) {
 
 std::optional<PublishedVersion> find_queried_version(const Catalog& catalog, const DatasetQuery& query) {
   const std::optional<Digest> checksum = parse_checksum(query);
+  if (!checksum) return catalog.find_version(query.name, query.version);
   const auto is_selected = [&](const PublishedVersion& version) {
-    if (checksum && version.record.checksum != *checksum) return false;
-    return query.version ? version.record.transfer.version == *query.version : checksum || version.is_current;
+    return version.record.checksum == *checksum &&
+           (!query.version || version.record.transfer.version == *query.version);
   };
   const std::vector<PublishedVersion> versions = catalog.list_versions(query.name);
   const auto newest = std::find_if(versions.rbegin(), versions.rend(), is_selected);

@@ -1,43 +1,22 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include <atomic>
-#include <future>
-#include <set>
-
+#include "runtime/client/damage_finder.h"
 #include "runtime/client/receiver_query.h"
 #include "runtime/control/control_client.h"
 #include "storage/dataset/dataset_layout.h"
 #include "storage/dataset/version_checker.h"
+#include "storage/dataset/version_gate.h"
 #include "storage/fs/posix_file_system.h"
 #include "treecast/data_directory.h"
 
 namespace treecast {
 namespace {
 
-constexpr unsigned kMaxThreadCount = 8;
-
-std::set<Damage> find_damage(const VersionChecker& checker) {
-  std::atomic<size_t> next_piece_index = 0;
-  const auto check_pieces = [&] {
-    std::vector<Damage> damage;
-    for (size_t index = next_piece_index++; index < checker.get_piece_count(); index = next_piece_index++) {
-      std::ranges::copy(checker.check_piece(index), std::back_inserter(damage));
-    }
-    return damage;
-  };
-  std::vector<std::future<std::vector<Damage>>> results(
-      std::clamp(std::thread::hardware_concurrency(), 1U, kMaxThreadCount));
-  for (auto& result : results) result = std::async(std::launch::async, check_pieces);
-  results.push_back(std::async(std::launch::async, [&] { return checker.check_structure(); }));
-
-  std::set<Damage> damage;
-  for (auto& result : results) std::ranges::copy(result.get(), std::inserter(damage, damage.end()));
-  return damage;
-}
-
+/// Also has a running receiver restore a deleted version.
 PublishedVersion find_version(const Catalog& catalog, const DatasetQuery& query) {
   if (const std::optional<PublishedVersion> version = find_queried_version(catalog, query)) return *version;
+  query_control_socket(query.data_directory, {"check_files"});
   throw Error(fmt::format("{} is not published in {}", describe_query(query), query.data_directory.string()));
 }
 
@@ -48,15 +27,40 @@ void require_read_access(const DatasetQuery& query, TransferId transfer_id) {
   throw Error(fmt::format("this user may not read all of {}; verify it as the receiver's user", describe_query(query)));
 }
 
-/// Other versions may share the damaged storage.
-void mark_damaged_versions(const Catalog& catalog, const DatasetQuery& query) {
+/// Returns nullopt if `version` was cleaned up or published again during the check, which looks like damage.
+std::optional<std::set<Damage>> check_version(const Catalog& catalog, const DatasetQuery& query,
+                                              const PublishedVersion& version) {
+  const std::string& label = version.record.transfer.version;
+  const std::optional<VersionHold> hold = catalog.hold_version(query.name, label, version.record.checksum);
+  std::set<Damage> damage = find_damage(VersionChecker(get_posix_file_system(), query.data_directory, version));
+  if (damage.empty()) return damage;
+  const std::optional<PublishedVersion> latest = catalog.find_version(query.name, label);
+  return latest && latest->record.transfer == version.record.transfer ? std::optional(damage) : std::nullopt;
+}
+
+/// Returns the error if the gate stays open.
+std::optional<std::string> close_gate(const Catalog& catalog, const DatasetQuery& query,
+                                      const PublishedVersion& version) try {
+  catalog.mark_damaged(query.name, version.record.transfer.version);
+  return std::nullopt;
+} catch (const Error& error) {
+  if (check_gate(get_posix_file_system(), query.data_directory, version).changed_path) return std::nullopt;
+  return error.what();
+}
+
+/// Closes the gates of `damaged` and of the versions that share its damaged storage. Returns the first error.
+std::optional<std::string> close_damaged_gates(const Catalog& catalog, const DatasetQuery& query,
+                                               const PublishedVersion& damaged) try {
+  if (std::optional<std::string> error = close_gate(catalog, query, damaged)) return error;
   for (const PublishedVersion& version : catalog.list_versions(query.name)) {
-    const std::string& label = version.record.transfer.version;
-    const std::optional<VersionHold> hold = catalog.hold_version(query.name, label, version.record.checksum);
-    if (hold && !find_damage(VersionChecker(get_posix_file_system(), query.data_directory, hold->version)).empty()) {
-      catalog.mark_damaged(query.name, label);
-    }
+    if (version.record.transfer == damaged.record.transfer) continue;
+    const std::optional<std::set<Damage>> damage = check_version(catalog, query, version);
+    if (!damage || damage->empty()) continue;
+    if (std::optional<std::string> error = close_gate(catalog, query, version)) return error;
   }
+  return std::nullopt;
+} catch (const Error& error) {
+  return error.what();
 }
 
 }  // namespace
@@ -65,21 +69,14 @@ VerificationResult verify_dataset(const DatasetQuery& query) {
   const Catalog catalog(get_posix_file_system(), query.data_directory);
   const PublishedVersion version = find_version(catalog, query);
   require_read_access(query, version.record.transfer.id);
+  const std::optional<std::set<Damage>> damages = check_version(catalog, query, version);
+  if (!damages) return verify_dataset(query);
   VerificationResult result{version.record.transfer.version, version.record.content_size, version.record.file_count};
-  // Clean-up during the check would look like damage.
-  const std::optional<VersionHold> hold = catalog.hold_version(query.name, result.version, version.record.checksum);
-  for (const Damage& damage : find_damage(VersionChecker(get_posix_file_system(), query.data_directory, version))) {
-    result.damage.push_back({damage.path, damage.description});
-  }
+  for (const Damage& damage : *damages) result.damage.push_back({damage.path, damage.description});
   if (result.damage.empty()) return result;
-  try {
-    catalog.mark_damaged(query.name, result.version);
-    mark_damaged_versions(catalog, query);
-  } catch (const Error& error) {
-    result.gate_error = error.what();
-    return result;
-  }
-  query_control_socket(query.data_directory, {"check_damage"});
+  result.gate_error = close_damaged_gates(catalog, query, version);
+  // The receiver re-hashes the dataset, and so closes the gates that this user could not.
+  query_control_socket(query.data_directory, {"check_damage", query.name});
   return result;
 }
 

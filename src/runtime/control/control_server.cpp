@@ -6,6 +6,7 @@
 #include <array>
 #include <utility>
 
+#include "runtime/log.h"
 #include "treecast/error.h"
 
 namespace treecast {
@@ -17,6 +18,7 @@ constexpr size_t kMaxAcceptsPerTurn = 16;
 constexpr Duration kConnectionTimeout = 10s;
 constexpr Duration kWriteRetryInterval = 2ms;
 constexpr Duration kAcceptRetryInterval = 100ms;
+constexpr Duration kBindRetryInterval = 1s;
 
 }  // namespace
 
@@ -49,24 +51,39 @@ ControlServer::ControlServer(EventLoop& loop, const std::filesystem::path& direc
     : loop_(loop),
       address_(directory),
       listener_(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"),
+      mode_(mode),
+      operation_("create the control socket in " + directory.string()),
       handlers_(std::move(handlers)) {
-  const std::string operation = "create the control socket in " + directory.string();
   unlink(address_.get_path());
-  check_system_call(bind(listener_.get(), address_.get_socket_address(), sizeof(sockaddr_un)), operation);
-  // Nobody can connect before listen(), so the mode applies to every client.
-  check_system_call(chmod(address_.get_path(), mode), operation);
-  check_system_call(listen(listener_.get(), SOMAXCONN), operation);
-  watch_listener();
+  start_listening();
 }
 
 ControlServer::~ControlServer() {
-  if (accept_retry_time_ == kInfiniteFuture) loop_.unwatch_descriptor(listener_.get());
+  if (std::min(accept_retry_time_, bind_retry_time_) == kInfiniteFuture) loop_.unwatch_descriptor(listener_.get());
   unlink(address_.get_path());
 }
 
+void ControlServer::start_listening() {
+  const bool is_retry = bind_retry_time_ != kInfiniteFuture;
+  const int result = bind(listener_.get(), address_.get_socket_address(), sizeof(sockaddr_un));
+  // Only a running receiver can free the space that its transfers occupy.
+  if (result < 0 && (is_retry || errno == ENOSPC || errno == EDQUOT)) {
+    if (!is_retry) write_log(LogSeverity::kWarning, "cannot " + operation_ + " until the disk has free space");
+    bind_retry_time_ = TimePoint::clock::now() + kBindRetryInterval;
+    return;
+  }
+  check_system_call(result, operation_);
+  // Nobody can connect before listen(), so the mode applies to every client.
+  check_system_call(chmod(address_.get_path(), mode_), operation_);
+  check_system_call(listen(listener_.get(), SOMAXCONN), operation_);
+  watch_listener();
+  bind_retry_time_ = kInfiniteFuture;
+}
+
 TimePoint ControlServer::poll(TimePoint now) {
+  if (now >= bind_retry_time_) start_listening();
   if (now >= accept_retry_time_) watch_listener();
-  TimePoint deadline = accept_retry_time_;
+  TimePoint deadline = std::min(accept_retry_time_, bind_retry_time_);
   std::erase_if(connections_, [&](const std::shared_ptr<Connection>& connection) {
     if (!connection->reply.empty()) connection->write_reply();
     if (now >= connection->close_time) return true;

@@ -18,7 +18,8 @@ using ControlHandler = std::function<void(const ControlRequest& request, const C
 class ControlServer {
  public:
   /// Replaces a stale socket file, so the caller must hold the directory's lock. `mode` holds the socket's permission
-  /// bits. `handlers` is keyed by ControlRequest::command. Throws Error.
+  /// bits. `handlers` is keyed by ControlRequest::command. On a full disk, poll() creates the socket later. Throws
+  /// Error.
   ControlServer(EventLoop& loop, const std::filesystem::path& directory, mode_t mode,
                 std::map<std::string, ControlHandler> handlers);
   ~ControlServer();
@@ -29,6 +30,8 @@ class ControlServer {
  private:
   struct Connection;
 
+  /// Does nothing but set bind_retry_time_ if the disk is full.
+  void start_listening();
   void watch_listener();
   void accept_connections();
   void read_request(const std::shared_ptr<Connection>& connection);
@@ -37,6 +40,9 @@ class ControlServer {
   EventLoop& loop_;
   ControlAddress address_;
   Descriptor listener_;
+  mode_t mode_;
+  std::string operation_;                          ///< For error messages.
+  TimePoint bind_retry_time_ = kInfiniteFuture;    ///< Finite while the socket file does not exist.
   TimePoint accept_retry_time_ = kInfiniteFuture;  ///< Finite while listener_ is not watched.
   std::map<std::string, ControlHandler> handlers_;
   std::deque<std::shared_ptr<Connection>> connections_;  ///< Oldest first.

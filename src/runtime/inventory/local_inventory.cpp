@@ -1,8 +1,10 @@
 #include "runtime/inventory/local_inventory.h"
 
+#include "runtime/control/control_client.h"
 #include "runtime/naming.h"
 #include "storage/dataset/catalog.h"
 #include "storage/dataset/state_file.h"
+#include "storage/dataset/version_gate.h"
 #include "storage/fs/posix_file_system.h"
 #include "treecast/data_directory.h"
 #include "treecast/error.h"
@@ -10,12 +12,21 @@
 namespace treecast {
 namespace {
 
-std::vector<InventoryVersion> list_versions(const Catalog& catalog, DatasetQuery query) {
+/// Takes no hold, which would keep the version from a concurrent clean-up.
+bool is_gate_open(const Catalog& catalog, const Path& data_directory, const TransferIdentity& transfer) {
+  const std::optional<PublishedVersion> version = catalog.find_usable_version(transfer.name, transfer.version);
+  if (!version) return false;
+  const GateCheck gate = check_gate(get_posix_file_system(), data_directory, *version);
+  if (gate.changed_path) query_control_socket(data_directory, {"check_files"});
+  return gate.is_open();
+}
+
+std::vector<InventoryVersion> list_versions(const Catalog& catalog, const DatasetQuery& query) {
   std::vector<InventoryVersion> versions;
   for (const PublishedVersion& version : catalog.list_versions(query.name)) {
-    query.version = version.record.transfer.version;
-    const bool is_gate_open = wait_for_dataset(query, 0s).outcome == WaitOutcome::kPublished;
-    versions.push_back({*query.version, version.record.checksum, is_gate_open, version.is_current});
+    const TransferIdentity& transfer = version.record.transfer;
+    versions.push_back({transfer.version, version.record.checksum,
+                        is_gate_open(catalog, query.data_directory, transfer), version.is_current});
   }
   return versions;
 }

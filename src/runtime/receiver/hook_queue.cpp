@@ -13,6 +13,7 @@
 #include "runtime/log.h"
 #include "runtime/receiver/hook_process.h"
 #include "storage/dataset/dataset_layout.h"
+#include "storage/dataset/version_gate.h"
 #include "storage/fs/file_operations.h"
 #include "storage/fs/posix_file_system.h"
 
@@ -35,7 +36,7 @@ HookQueue::HookQueue(const ReceiverOptions& options, const Catalog& catalog, std
       catalog_(catalog),
       dataset_(std::move(dataset)),
       failure_path_(DatasetLayout(options.data_directory, dataset_).get_root() / "hook.json"),
-      lock_path_(failure_path_.parent_path() / "hook.lock") {
+      lock_path_(DatasetLayout(options.data_directory, dataset_).get_hook_lock_path()) {
   try {
     if (const auto text = read_file(get_posix_file_system(), failure_path_)) {
       failure_ = parse_failed_hook(as_text(*text));
@@ -100,6 +101,11 @@ TimePoint HookQueue::start_next_hook(TimePoint now) {
   for (; next != versions.end(); ++next) {
     std::optional<VersionHold> hold = catalog_.hold_version(dataset_, next->record.transfer.version);
     if (!hold) continue;
+    const GateCheck gate = check_gate(get_posix_file_system(), options_.data_directory, hold->version);
+    has_found_change_ |= gate.changed_path.has_value();
+    // The receiver's re-hash is going to open or close this gate, so later hooks keep their turn.
+    if (gate.needs_rehash && !gate.changed_path) return now + kRerunDelay;
+    if (!gate.is_open()) continue;
     if (try_start_hook({versions.begin(), next + 1})) {
       hold_ = std::move(hold);
       return now + kReapInterval;

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <utility>
 #include "base/time.h"
 #include "storage/dataset/catalog.h"
 #include "treecast/receiver.h"
@@ -19,6 +20,8 @@ class HookQueue {
   /// Reaps the running hook and starts the next one. Returns the time of the next call.
   TimePoint poll(TimePoint now);
   std::optional<FailedHook> get_failure() const { return process_id_ ? std::nullopt : failure_; }
+  /// True once after a hook was deferred because its version has changed.
+  bool take_found_change() { return std::exchange(has_found_change_, false); }
 
  private:
   void reap_hook(TimePoint now);
@@ -39,6 +42,7 @@ class HookQueue {
   std::optional<pid_t> process_id_;
   std::optional<VersionHold> hold_;  ///< Of the version whose hook runs.
   TimePoint rerun_time_ = kInfinitePast;
+  bool has_found_change_ = false;
 };
 
 }  // namespace treecast

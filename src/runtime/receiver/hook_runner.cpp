@@ -22,6 +22,7 @@ TimePoint HookRunner::poll(TimePoint now) {
                      is_scan_pending_ = false;
                      scan_time_ = std::min(scan_time_, result->next_scan_time);
                      failed_hooks_ = std::move(result->failed_hooks);
+                     if (result->has_found_change) request_repair_();
                    });
   return kInfiniteFuture;
 }
@@ -33,6 +34,7 @@ HookRunner::ScanResult HookRunner::scan_datasets() {
     for (const std::string& dataset : catalog_.list_datasets()) {
       HookQueue& queue = queues_.try_emplace(dataset, options_, catalog_, dataset).first->second;
       result.next_scan_time = std::min(result.next_scan_time, queue.poll(now));
+      result.has_found_change |= queue.take_found_change();
       if (const std::optional<FailedHook> failure = queue.get_failure()) result.failed_hooks.push_back(*failure);
     }
   } catch (const Error& error) {

@@ -10,8 +10,10 @@ namespace treecast {
 /// Polls the HookQueue of every dataset on an executor. Used on the event loop. Must outlive the executor's jobs.
 class HookRunner {
  public:
-  HookRunner(const ReceiverOptions& options, const Catalog& catalog, Executor& executor)
-      : options_(options), catalog_(catalog), executor_(executor) {}
+  /// Calls `request_repair` if a hook waits for a version whose files have changed.
+  HookRunner(const ReceiverOptions& options, const Catalog& catalog, Executor& executor,
+             std::function<void()> request_repair)
+      : options_(options), catalog_(catalog), executor_(executor), request_repair_(std::move(request_repair)) {}
 
   /// Call after a publication.
   void request_scan() { scan_time_ = kInfinitePast; }
@@ -23,6 +25,7 @@ class HookRunner {
   struct ScanResult {
     TimePoint next_scan_time = kInfiniteFuture;
     std::vector<FailedHook> failed_hooks;
+    bool has_found_change = false;
   };
 
   /// Runs on the executor.
@@ -31,6 +34,7 @@ class HookRunner {
   const ReceiverOptions& options_;
   Catalog catalog_;
   Executor& executor_;
+  std::function<void()> request_repair_;
   TimePoint scan_time_ = kInfinitePast;
   bool is_scan_pending_ = false;
   std::vector<FailedHook> failed_hooks_;

@@ -116,7 +116,8 @@ class Receiver::Implementation final : private PacketSink {
                      .stream_retention_size = options_.stream_retention_size,
                      .has_public_streams = options_.has_public_streams}),
         keyed_store_(disk_store_, runtime_.get_key_ring()),
-        hook_runner_(options_, Catalog(get_posix_file_system(), options_.data_directory), executors_.background),
+        hook_runner_(options_, Catalog(get_posix_file_system(), options_.data_directory), executors_.background,
+                     [this] { disk_store_.check_files(); }),
         metrics_server_(start_metrics_server()),
         control_server_(runtime_.get_loop(), options_.data_directory, kControlSocketMode, create_control_handlers()),
         doctor_responder_(runtime_.get_environment(), create_doctor_inputs()),
@@ -177,12 +178,21 @@ class Receiver::Implementation final : private PacketSink {
   }
 
   TimePoint poll(TimePoint now) {
-    if (damage_check_timer_.restart_if_due(now)) disk_store_.check_damage_marks();
+    if (damage_check_timer_.restart_if_due(now)) maintain_storage();
     if (watchdog_timer_.restart_if_due(now) && options_.on_watchdog) options_.on_watchdog();
     if (disk_store_.take_state_change()) hook_runner_.request_scan();
     return std::min({node_.poll(now), disk_store_.poll(now), refresh_status(now), hook_runner_.poll(now),
                      control_server_.poll(now), doctor_responder_.poll(now), damage_check_timer_.get_deadline(),
                      watchdog_timer_.get_deadline()});
+  }
+
+  void maintain_storage() {
+    disk_store_.check_damage_marks();
+    disk_store_.run_maintenance();
+    const std::vector<std::string> previous_warnings = std::exchange(storage_warnings_, disk_store_.list_warnings());
+    for (const std::string& warning : storage_warnings_) {
+      if (std::ranges::count(previous_warnings, warning) == 0) write_log(LogSeverity::kWarning, warning);
+    }
   }
 
   /// Follows every loop turn within the refresh interval, and causes no further turn if nothing changed.
@@ -212,10 +222,12 @@ class Receiver::Implementation final : private PacketSink {
       const TimePoint now = TimePoint::clock::now();
       ReceiverStatus status = get_transfer_statuses(now);
       status.warnings = runtime_.get_warnings(now);
+      std::ranges::copy(disk_store_.list_warnings(), std::back_inserter(status.warnings));
       status.counters = runtime_.get_counters();
       respond(format_json(status));
     };
-    const auto handle_damage_check = [this](const ControlRequest&, const ControlResponder& respond) {
+    const auto handle_damage_check = [this](const ControlRequest& request, const ControlResponder& respond) {
+      disk_store_.handle_damage_report(/*name=*/request.member);
       disk_store_.check_damage_marks();
       respond(kEmptyControlReply);
     };
@@ -282,6 +294,7 @@ class Receiver::Implementation final : private PacketSink {
   IntervalTimer idle_refresh_timer_{kIdleRefreshInterval};
   IntervalTimer damage_check_timer_{kDamageCheckInterval};
   IntervalTimer watchdog_timer_{options_.watchdog_interval};
+  std::vector<std::string> storage_warnings_;                ///< Those that were logged.
   std::vector<std::array<std::string, 3>> transfer_states_;  ///< Name, version and state at the latest refresh.
 };
 

@@ -131,6 +131,7 @@ void SendRun::handle_message(const Message& message, const Address& source_addre
 
 void SendRun::start_session(uint64_t generation_floor) {
   announcement_.generation = archive_.begin_run(input_->is_withdrawal(), generation_floor);
+  if (input_->get_operation() == "rollback") announcement_.verification_generation = announcement_.generation;
   create_session(std::nullopt);
 }
 

@@ -34,6 +34,12 @@ class StoredDataChangedError : public Error {
   explicit StoredDataChangedError(const std::string& path) : Error("another process changed " + path) {}
 };
 
+/// Thrown by FrameSink::publish() if the replica must open the sink and verify the stored bytes again. Not a failure.
+class ReverificationRequest : public Error {
+ public:
+  ReverificationRequest() : Error("the stored data needs re-verification") {}
+};
+
 /// The disk side of a replica: all that differs between a dataset and a stream.
 ///
 /// Functions run on executors, may block, and throw Error, which fails the replica. They form three groups. Calls
@@ -104,7 +110,7 @@ class FrameSink {
   virtual void finish_catch_up() {}
   /// Makes the next open() continue a stream at the frame with this verified header. Does not block.
   virtual void request_skip(const FrameHeader& /*header*/) {}
-  /// Returns true if another process has found damage in the published copy.
+  /// Returns true if another process has found damage in the published copy, or has deleted it.
   virtual bool has_damage_mark() { return false; }
   /// Returns true if the published copy's metadata shows a change since publish(). Reads no content.
   virtual bool has_changed_files() { return false; }

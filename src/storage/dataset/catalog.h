@@ -55,6 +55,9 @@ class Catalog {
   std::vector<PublishedVersion> list_versions(const std::string& name) const;
   /// Returns a published version, damaged or not. Without a label, the current version.
   std::optional<PublishedVersion> find_version(const std::string& name, const std::optional<std::string>& label) const;
+  /// True if `label` has a directory and a record file. If find_version() omits it, that record is damaged, whereas a
+  /// withdrawn version has none.
+  bool has_record_file(const std::string& name, const std::string& label) const;
   /// True if `current` names `label`, even if its record or directory is lost.
   bool is_current(const std::string& name, const std::string& label) const;
   /// True if `label` is being published. Its gate opens in the same rename that switches `current`.
@@ -67,12 +70,18 @@ class Catalog {
   std::optional<VersionHold> hold_version(const std::string& name, const std::optional<std::string>& label,
                                           const std::optional<Digest>& checksum = std::nullopt) const;
 
-  /// Durably closes the job gate for a version, until a receiver has re-verified and repaired it.
+  /// Durably closes the job gate for a version, until a receiver has re-verified and repaired it. If the mark cannot be
+  /// stored, deletes the version's snapshot, which closes the gate without free space, and then throws.
   void mark_damaged(const std::string& name, const std::string& label) const;
+  /// Rises with each mark_damaged() for any version of the dataset.
+  uint64_t get_damage_count(const std::string& name) const;
   /// Records that the on-complete hook has run.
   void clear_pending_hook(const std::string& name, const std::string& label) const;
 
  private:
+  std::optional<VersionHold> try_hold_version(const std::string& name, const std::string& label,
+                                              const std::optional<Digest>& checksum) const;
+
   FileSystem& file_system_;
   Path data_directory_;
 };

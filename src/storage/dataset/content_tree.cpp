@@ -41,7 +41,7 @@ std::vector<Path> ContentTree::list_sync_paths(const RangeSet& entry_indexes) co
   for (const Range range : entry_indexes.get_ranges()) {
     for (size_t index = range.begin; index < range.end; ++index) {
       const ManifestEntry& entry = manifest_->entries[index];
-      if (entry.type == EntryType::kFile) paths.push_back(get_path(index));
+      if (entry.type != EntryType::kDirectory) paths.push_back(get_path(index));
       if (entry.type == EntryType::kDirectory) directories.insert(entry.path);
       const size_t separator = entry.path.rfind('/');
       directories.emplace(entry.path.data(), separator == std::string::npos ? 0 : separator);
@@ -59,8 +59,8 @@ RangeSet ContentTree::read(uint64_t content_offset, MutableByteView output, Open
       const std::unique_ptr<File> file = file_system_->open_file(get_path(extent.entry_index), mode);
       unreadable.erase(
           {begin, begin + file->read(extent.file_offset, output.subspan(begin, extent.content_range.size()))});
-    } catch (const Error&) {
-      // The extent stays in `unreadable`.
+    } catch (const Error& error) {
+      if (is_resource_error(error)) throw;  // Otherwise the extent stays in `unreadable`.
     }
   }
   return unreadable;
@@ -119,6 +119,7 @@ size_t ContentTree::count_stored_entries() const {
 
 void ContentTree::prepare_repair() const {
   add_permissions(*file_system_, root_, 0500);
+  const uint32_t owner_id = file_system_->get_status(root_).value_or(FileStatus()).owner_id;
   std::string skipped_prefix = "/";
   for (const ManifestEntry& entry : manifest_->entries) {
     if (entry.path.starts_with(skipped_prefix)) continue;
@@ -126,6 +127,10 @@ void ContentTree::prepare_repair() const {
     const uint32_t read_mode = entry.mode & 0500;
     if (!status || status->type != get_file_type(entry.type)) {
       skipped_prefix = entry.path + "/";
+      continue;
+    }
+    if (status->owner_id != owner_id && entry.type != EntryType::kDirectory) {
+      replace_foreign_entry(entry);
       continue;
     }
     if ((status->mode & read_mode) != read_mode) add_permissions(*file_system_, root_ / entry.path, read_mode);
@@ -137,6 +142,18 @@ void ContentTree::prepare_repair() const {
       remove_differences({{TreeDifference::Kind::kWrongTarget, entry.path}});
     }
   }
+}
+
+void ContentTree::replace_foreign_entry(const ManifestEntry& entry) const {
+  if (entry.type == EntryType::kFile) {
+    try {
+      replace_with_copy(*this, entry, /*verified_size=*/0);
+      return;
+    } catch (const IoError& error) {
+      if (error.error_number != EACCES) throw;
+    }
+  }
+  remove_differences({{TreeDifference::Kind::kWrongType, entry.path}});
 }
 
 void ContentTree::remove_differences(const std::vector<TreeDifference>& differences) const {
@@ -153,6 +170,22 @@ void ContentTree::remove_differences(const std::vector<TreeDifference>& differen
     } else if (difference.kind != Kind::kTooShort) {
       remove_recursively(*file_system_, path);
     }
+  }
+}
+
+// After a failed write or resize, XFS can report a size that is not on the disk, and a later sync does not store it.
+// The bytes beyond the stored size read as zeros, so verification misses that only in a file that ends with a zero.
+void ContentTree::rewrite_file_sizes() const {
+  for (size_t index = 0; index < manifest_->entries.size(); ++index) {
+    const ManifestEntry& entry = manifest_->entries[index];
+    const std::optional<FileStatus> status = entry.size > 0 ? get_status(index) : std::nullopt;
+    if (!status || status->link_count > 1 || status->size != entry.size) continue;
+    uint8_t last_byte = 0;
+    if (!read(entry.get_content_end() - 1, {&last_byte, 1}, OpenMode::kRead).empty() || last_byte != 0) continue;
+    const std::unique_ptr<File> file = open_for_writing(index);
+    file->resize(entry.size);
+    file->set_mode(status->mode & 0777);
+    file->set_modification_time(status->modification_time_ns);
   }
 }
 

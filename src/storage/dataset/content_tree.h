@@ -65,6 +65,8 @@ class ContentTree {
   void prepare_repair() const;
   /// Removes extra and mismatched entries and the excess of long files, and makes their directories writable.
   void remove_differences(const std::vector<TreeDifference>& differences) const;
+  /// Makes the next sync store the sizes of the files that an earlier attempt, which may have failed, has written.
+  void rewrite_file_sizes() const;
   /// Creates the missing directories, links and empty files, and allocates the large files. Small files are created
   /// when they are written.
   void create_entries() const;
@@ -78,6 +80,8 @@ class ContentTree {
   void apply_root_access(bool is_movable) const;
 
  private:
+  /// The receiver can neither write another user's file or link nor set its attributes.
+  void replace_foreign_entry(const ManifestEntry& entry) const;
   void apply_group(GroupIndex group_index, const Path& path, const FileStatus& status) const;
 
   FileSystem* file_system_;

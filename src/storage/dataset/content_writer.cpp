@@ -3,6 +3,8 @@
 #include <utility>
 
 #include "storage/common/frame_sink.h"
+#include "storage/dataset/hard_link_breaker.h"
+#include "storage/fs/bad_blocks.h"
 
 namespace treecast {
 
@@ -45,7 +47,15 @@ void ContentWriter::write_file_range(uint64_t file_offset, const Pieces& pieces)
   const auto write_pieces = [&] {
     snapshot_.require_unchanged_entry(entry_index_);
     if (!file_) file_ = tree.open_for_writing(entry_index_);
-    sync_group_.track_write(path, [&] { file_->write_uncached(file_offset, pieces, aligned_buffer_.get_bytes()); });
+    try {
+      sync_group_.track_write(path, [&] { file_->write_uncached(file_offset, pieces, aligned_buffer_.get_bytes()); });
+    } catch (const IoError& error) {
+      if (!is_caused_by_bad_block(error, tree.get_file_system(), path,
+                                  {file_offset, file_offset + count_bytes(pieces)}))
+        throw;
+      replace_with_copy(tree, tree.get_manifest().entries[entry_index_], /*verified_size=*/0);
+      throw StoredDataChangedError(path);
+    }
   };
   if (file_size < kMinAllocatedFileSize) {
     write_pieces();

@@ -21,6 +21,9 @@ class DatasetLayout {
   /// Names a new version from before its installation until this link is renamed to `current`.
   Path get_next_link() const { return root_ / ".next"; }
   Path get_link_journal_path() const { return root_ / "links"; }
+  /// Its size counts the reports of damage in any version.
+  Path get_damage_counter_path() const { return root_ / "damage-count"; }
+  Path get_hook_lock_path() const { return root_ / "hook.lock"; }
   Path get_trash_directory() const { return root_ / "trash"; }
 
   Path get_versions_directory() const { return root_ / "versions"; }
@@ -42,6 +45,7 @@ class DatasetLayout {
   Path get_logs_directory() const { return root_ / "logs"; }
   Path get_log_directory(TransferId id) const { return get_logs_directory() / fmt::format("{:016x}", id); }
   Path get_snapshot_path(TransferId id) const { return get_snapshot_path(get_log_directory(id)); }
+  Path get_boot_id_path(TransferId id) const { return get_log_directory(id) / "boot-id"; }
   static Path get_snapshot_path(const Path& log_directory) { return log_directory / "snapshot"; }
   static Path get_frame_file_path(const Path& log_directory) { return log_directory / "frames"; }
   static Path get_staging_directory(const Path& log_directory) { return log_directory / "staging"; }

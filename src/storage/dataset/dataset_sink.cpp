@@ -4,11 +4,15 @@
 
 #include <utility>
 
+#include <ranges>
+#include "storage/dataset/boot_id.h"
 #include "storage/dataset/disk_space.h"
 #include "storage/dataset/entry_access.h"
+#include "storage/dataset/snapshot_file.h"
 #include "storage/dataset/state_file.h"
 #include "storage/dataset/tree_seeder.h"
 #include "storage/dataset/version_checker.h"
+#include "storage/fs/bad_blocks.h"
 #include "storage/fs/file_operations.h"
 #include "storage/fs/pieces.h"
 #include "storage/log/trailer.h"
@@ -34,7 +38,9 @@ StoredLog DatasetSink::open() {
   is_installed_ = publisher_.is_installed();
   encoded_manifest_.clear();
   manifest_ = cached_manifest_ = nullptr;
-  write_state_ = {.record = {.transfer = transfer_}, .repaired_mark_size = publisher_.get_damage_mark_size()};
+  write_state_ = {.record = {.transfer = transfer_},
+                  .repaired_mark_size = publisher_.get_damage_mark_size(),
+                  .damage_count = catalog_.get_damage_count(transfer_.name)};
   dirty_.entry_indexes.clear();
   create_directories();
   if (!sync_group_) {
@@ -67,6 +73,9 @@ void DatasetSink::create_directories() {
   file_system_.create_directory(layout_.get_versions_directory());
   file_system_.create_directory(layout_.get_labels_directory());
   if (!is_installed_) {
+    if (!file_system_.get_status(layout_.get_damage_counter_path())) {
+      file_system_.open_file(layout_.get_damage_counter_path(), OpenMode::kWrite);
+    }
     file_system_.create_directory(publisher_.get_staging_directory());
     // Entries get the source's modes only when they are complete.
     set_directory_permissions(file_system_, publisher_.get_staging_directory(), 0700);
@@ -129,7 +138,7 @@ void DatasetSink::write_unseeded(const FrameHeader& header, std::span<const Byte
   write_state_.unflushed_frames.push_back(std::move(frame));
 }
 
-// Content comes first, so that the sync which takes a frame's first_written_position also covers its content.
+// Content comes first, so that the sync which takes a frame's entry of new_frame_ranges also covers its content.
 void DatasetSink::flush() {
   if (write_state_.content_writer) write_state_.content_writer->flush();
   if (write_state_.unflushed_frames.empty()) return;
@@ -140,13 +149,25 @@ void DatasetSink::write_frame_metadata() {
   const std::lock_guard lock(state_mutex_);
   for (const UnflushedFrame& frame : std::exchange(write_state_.unflushed_frames, {})) {
     if (has_sync_failed_) throw Error(fmt::format("cannot write {} after a failed sync", frame_file_path_.string()));
-    const uint64_t position = frame.location.get_file_range().begin;
-    dirty_.first_written_position = std::min(dirty_.first_written_position, position);
-    frame_file_->write(position, frame.metadata);
+    if (!frame.is_rewritten) dirty_.new_frame_ranges.insert(frame.location.get_file_range());
+    write_frame_file(frame.location.get_file_range(), frame.metadata);
     frame_index_.insert(frame.location);
     // Frames beyond a gap are synced long before their commit.
     dirty_.entry_indexes.insert_all(frame.entry_indexes);
   }
+}
+
+void DatasetSink::write_frame_file(Range file_range, ByteView bytes) try {
+  frame_file_->write(file_range.begin, bytes);
+} catch (const IoError& error) {
+  if (!is_caused_by_bad_block(error, file_system_, frame_file_path_, file_range)) throw;
+  const Path copy_path = Path(frame_file_path_).replace_filename(".frames.tmp");
+  file_system_.remove(copy_path);
+  copy_contents(*file_system_.open_file(frame_file_path_, OpenMode::kReadUncached),
+                *file_system_.open_file(copy_path, OpenMode::kWritePrivate), frame_file_->get_status().size,
+                /*verified_size=*/0);
+  file_system_.rename(copy_path, frame_file_path_);
+  throw StoredDataChangedError(frame_file_path_);
 }
 
 Path DatasetSink::get_sync_failure_mark_path() const { return layout_.get_log_directory(transfer_.id) / "sync-failed"; }
@@ -167,6 +188,7 @@ void DatasetSink::rewrite_frame(const FrameHeader& header) {
     rest.begin = gap.empty() ? rest.end : gap.end;
   }
   write_unseeded(header, std::array{ByteView(frame)}, unlinked);
+  write_state_.unflushed_frames.back().is_rewritten = true;
   flush();
 }
 
@@ -221,6 +243,7 @@ SeededContent DatasetSink::prepare_tree(const ContentTree& tree) {
     tree.remove_differences(differences);
     seed_tree(tree, bases_, uses_hard_links_, seeded_byte_count_);
   }
+  if (!is_known_durable() && !is_read_only_) tree.rewrite_file_sizes();
   return find_seeded_ranges(tree);
 }
 
@@ -263,6 +286,7 @@ void DatasetSink::commit_trailer(ByteView section) {
     if (manifest_->entries[index].type == EntryType::kDirectory) get_snapshot().finish_entry(index);
   }
   tree.apply_root_access(/*is_movable=*/!is_installed_);
+  save_verification_boot_id(file_system_, layout_, transfer_.id);
   mark_directories_dirty();
 }
 
@@ -296,7 +320,7 @@ void DatasetSink::sync(Offset, uint64_t) {
   try {
     sync_group_->sync(paths);
   } catch (const Error&) {
-    discard_unsynced_frames(dirty.first_written_position);
+    discard_unsynced_frames(dirty.new_frame_ranges);
     throw;
   }
 }
@@ -304,10 +328,18 @@ void DatasetSink::sync(Offset, uint64_t) {
 // After a failed sync, the page cache can hold pages that are marked clean but are not on the disk. They would pass
 // re-verification, so the frames concerned are removed, to be fetched and written again. Frames that an earlier sink
 // left may be unsynced too, but may also have been claimed. The mark has them rewritten in place instead.
-void DatasetSink::discard_unsynced_frames(uint64_t first_position) {
+void DatasetSink::discard_unsynced_frames(RangeSet file_ranges) {
   const std::lock_guard lock(state_mutex_);
   has_sync_failed_ = true;
-  frame_file_->resize(std::min({first_position, dirty_.first_written_position, frame_file_->get_status().size}));
+  file_ranges.insert_all(dirty_.new_frame_ranges);
+  for (const Range range : file_ranges.get_ranges() | std::views::reverse) {
+    const uint64_t size = frame_file_->get_status().size;
+    if (range.end >= size) {
+      frame_file_->resize(std::min(range.begin, size));
+    } else {
+      frame_file_->write(range.begin, Bytes(range.size()));
+    }
+  }
   file_system_.open_file(get_sync_failure_mark_path(), OpenMode::kWrite);
 }
 
@@ -322,13 +354,19 @@ void DatasetSink::publish() {
   write_state_.record.generation = generation_;
   write_state_.record.allows_revoked = allows_revoked_;
   // A sender that reaches only a minority may not know the revocation.
-  const auto state = load_state_file(file_system_, data_directory_, transfer_.get_slot_name()).value_or(DesiredState());
+  DesiredState state;
+  try {
+    state = load_intact_state_file(file_system_, data_directory_, transfer_.get_slot_name());
+  } catch (const Error&) {
+    if (!publisher_.is_current()) throw;  // The current version has passed this check before.
+  }
   for (const LabelEntry& entry : state.labels) {
     if (!revokes_contents(entry, write_state_.record)) continue;
     throw VersionConflictError(
         fmt::format("version {} has the contents of version {}, which was revoked", transfer_.version, entry.label));
   }
   label_register_.check_publication(write_state_.record.checksum);
+  if (!is_installed_) check_installation();
   get_snapshot().require_unchanged_tree();
   get_snapshot().save(layout_.get_snapshot_path(transfer_.id));
   set_metadata_readers(file_system_, frame_file_path_, *manifest_,
@@ -357,9 +395,34 @@ void DatasetSink::publish() {
   sync_group_.reset();
 }
 
+void DatasetSink::check_installation() {
+  // The staged files may share the storage in which the damage was found.
+  if (catalog_.get_damage_count(transfer_.name) != write_state_.damage_count) throw ReverificationRequest();
+  // An exchange would close the gate for a moment. Without a staging directory, open() selects the installed copy.
+  if (!has_discarded_staged_copy_ && has_equal_installed_copy() && cleaner_.retire_staging_directory()) {
+    has_discarded_staged_copy_ = true;
+    throw ReverificationRequest();
+  }
+}
+
+bool DatasetSink::has_equal_installed_copy() {
+  const auto version = catalog_.find_usable_version(transfer_.name, transfer_.version, write_state_.record.checksum);
+  if (!version || TreeSnapshot::find_changed_path(file_system_, data_directory_, *version)) return false;
+  const auto snapshot = load_snapshot(file_system_, layout_.get_snapshot_path(version->record.transfer.id));
+  return snapshot && snapshot->manifest == *manifest_;
+}
+
+bool DatasetSink::has_damage_mark() {
+  const std::optional<PublishedVersion> version = catalog_.find_version(transfer_.name, transfer_.version);
+  // Catalog::mark_damaged() deletes the snapshot if it cannot store the mark.
+  return !version || version->is_damaged ||
+         !file_system_.get_status(layout_.get_snapshot_path(version->record.transfer.id)) ||
+         (kept_version_count_ && !file_system_.get_status(layout_.get_current_link()));
+}
+
 bool DatasetSink::has_changed_files() {
   const auto label = kept_version_count_ ? std::nullopt : std::optional(transfer_.version);
-  const auto version = Catalog(file_system_, data_directory_).find_usable_version(transfer_.name, label);
+  const auto version = catalog_.find_usable_version(transfer_.name, label);
   return !version || (kept_version_count_ ? version->record.transfer != transfer_ : !publisher_.is_installed()) ||
          TreeSnapshot::find_changed_path(file_system_, data_directory_, *version) ||
          !VersionChecker(file_system_, data_directory_, *version).check_structure().empty();

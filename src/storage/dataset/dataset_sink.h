@@ -40,7 +40,7 @@ class DatasetSink final : public FrameSink {
     return read_log(offset, output, OpenMode::kReadUncached);
   }
   RangeSet read_content(uint64_t content_offset, MutableByteView output) override;
-  bool has_damage_mark() override { return publisher_.get_damage_mark_size().has_value(); }
+  bool has_damage_mark() override;
   bool has_changed_files() override;
   std::optional<LabelState> apply_announcement(const Announcement& announcement) override;
   std::shared_ptr<const ChunkBase> load_base() override;
@@ -52,12 +52,13 @@ class DatasetSink final : public FrameSink {
   struct DirtyState {
     RangeSet entry_indexes;
     std::vector<Path> directories;
-    uint64_t first_written_position = kMaxOffset;  ///< In the frame file.
+    RangeSet new_frame_ranges;  ///< In the frame file. Omits the frames of rewrite_frame().
   };
   struct UnflushedFrame {
     FrameLocation location;
     Bytes metadata;
     RangeSet entry_indexes;  ///< Of the files that were written.
+    bool is_rewritten = false;
   };
   /// Used by the first group of FrameSink's functions, and after the last of them by publish().
   struct WriteState {
@@ -69,6 +70,7 @@ class DatasetSink final : public FrameSink {
     std::unique_ptr<ContentWriter> content_writer;
     std::vector<UnflushedFrame> unflushed_frames;
     std::optional<uint64_t> repaired_mark_size;
+    uint64_t damage_count = 0;  ///< Catalog::get_damage_count() at open().
   };
 
   RangeSet read_log(Offset offset, MutableByteView output, OpenMode content_mode);
@@ -78,6 +80,7 @@ class DatasetSink final : public FrameSink {
   void evict_inherited_pages();
   void load_frame_index();
   void write_frame_metadata();
+  void write_frame_file(Range file_range, ByteView bytes);
   bool has_valid_signature(const FrameLocation& location) const;
   /// Throws Error before the manifest is committed.
   TreeSnapshot& get_snapshot();
@@ -94,7 +97,11 @@ class DatasetSink final : public FrameSink {
   void mark_directories_dirty();
   Path get_sync_failure_mark_path() const;
   void rewrite_frame(const FrameHeader& header);
-  void discard_unsynced_frames(uint64_t first_position);
+  void discard_unsynced_frames(RangeSet file_ranges);
+  /// Throws ReverificationRequest if the staged files must not be installed as they are.
+  void check_installation();
+  /// True if the label's gate is open on a copy with the staged contents and permissions.
+  bool has_equal_installed_copy();
 
   FileSystem& file_system_;
   Path data_directory_;
@@ -107,6 +114,8 @@ class DatasetSink final : public FrameSink {
   bool is_partial_ = false;
   bool allows_revoked_ = false;
   Path frame_file_path_;
+  bool has_discarded_staged_copy_ = false;
+  Catalog catalog_{file_system_, data_directory_};
   LabelRegister label_register_;
   VersionPublisher publisher_;
   VersionCleaner cleaner_;

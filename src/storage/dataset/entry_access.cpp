@@ -73,10 +73,14 @@ std::optional<GroupIndex> find_metadata_readers(const Manifest& manifest, Metada
 
 void set_metadata_readers(FileSystem& file_system, const Path& path, const Manifest& manifest,
                           std::optional<GroupIndex> readers) {
+  const std::optional<FileStatus> previous = file_system.get_status(path);
   file_system.remove_acl(path);
-  if (readers == kNoGroup) return file_system.set_mode(path, 0644);
-  const bool has_group = readers && file_system.try_set_group(path, manifest.groups[*readers].id);
-  file_system.set_mode(path, has_group ? 0640 : 0600);
+  const bool has_group =
+      readers && readers != kNoGroup && file_system.try_set_group(path, manifest.groups[*readers].id);
+  const uint32_t restricted_mode = has_group ? 0640 : 0600;
+  const uint32_t mode = readers == kNoGroup ? 0644 : restricted_mode;
+  file_system.set_mode(path, mode);
+  if (!previous || previous->mode != mode || has_group) file_system.sync_paths({&path, 1});
 }
 
 }  // namespace treecast

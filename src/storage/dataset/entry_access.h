@@ -20,7 +20,7 @@ enum class MetadataScope : uint8_t { kNames, kNamesAndDigests };
 
 /// The group that may read `scope` of all entries: kNoGroup for every user, and nullopt for the owner alone.
 std::optional<GroupIndex> find_metadata_readers(const Manifest& manifest, MetadataScope scope);
-/// Makes the file `path` readable for exactly its owner and `readers`, a result of find_metadata_readers().
+/// Durably makes the file `path` readable for exactly its owner and `readers`, a result of find_metadata_readers().
 void set_metadata_readers(FileSystem& file_system, const Path& path, const Manifest& manifest,
                           std::optional<GroupIndex> readers);
 

@@ -1,5 +1,6 @@
 #include "storage/dataset/frame_file.h"
 
+#include "storage/fs/io_error.h"
 #include "treecast/error.h"
 
 namespace treecast {
@@ -12,7 +13,8 @@ void read_or_clear(File& file, Range range, Bytes& buffer) {
   try {
     buffer.resize(range.size());
     buffer.resize(file.read(range.begin, buffer));
-  } catch (const Error&) {
+  } catch (const Error& error) {
+    if (is_resource_error(error)) throw;
     buffer.clear();
   }
   buffer.resize(range.size());

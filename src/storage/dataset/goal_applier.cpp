@@ -31,6 +31,9 @@ bool GoalApplier::withdraw_versions() const {
   std::erase_if(labels, [&](const std::string& label) {
     if (!is_valid_label(label)) return true;
     const std::optional<PublishedVersion> version = catalog_.find_version(name_, label);
+    // A damaged record does not show whether its version was sent after the retirement.
+    if (!version && catalog_.has_record_file(name_, label))
+      return !goal_.running_labels.empty() || !goal_.targets.empty();
     return version ? std::max(get_generation(version->record), version->record.resumed_generation) >=
                          goal_.retirement_generation
                    : std::ranges::count(goal_.running_labels, label) > 0;

@@ -1,53 +1,21 @@
 #include "storage/dataset/hard_link_breaker.h"
 
 #include "storage/common/frame_sink.h"
+#include "storage/fs/bad_blocks.h"
 #include "storage/fs/file_operations.h"
-#include "storage/fs/mapped_memory.h"
 
 namespace treecast {
-namespace {
-
-constexpr uint64_t kCopyStepSize = 4 * kMiB;
-constexpr uint64_t kBlockSize = 4 * kKiB;
-
-/// Reads all but the bad blocks, which it finds by bisection. See break_hard_link() for the rest.
-bool read_good_blocks(File& file, uint64_t offset, MutableByteView output, uint64_t verified_size) {
-  try {
-    std::ranges::fill(output.subspan(file.read(offset, output)), 0);
-    return true;
-  } catch (const Error&) {
-    if (output.size() <= kBlockSize) {
-      if (offset < verified_size) throw;
-      std::ranges::fill(output, 0);
-      return false;
-    }
-  }
-  const size_t first_size = std::bit_ceil(output.size()) / 2;
-  const bool is_first_complete = read_good_blocks(file, offset, output.first(first_size), verified_size);
-  return read_good_blocks(file, offset + first_size, output.subspan(first_size), verified_size) && is_first_complete;
-}
-
-bool copy_contents(File& source, File& target, uint64_t size, uint64_t verified_size) {
-  target.allocate(size);
-  const MappedMemory aligned_buffer(kCopyStepSize);
-  Bytes buffer;
-  bool is_complete = true;
-  for (uint64_t offset = 0; offset < size; offset += buffer.size()) {
-    buffer.resize(std::min(kCopyStepSize, size - offset));
-    is_complete &= read_good_blocks(source, offset, buffer, verified_size);
-    target.write_uncached(offset, std::array{ByteView(buffer)}, aligned_buffer.get_bytes());
-  }
-  target.sync();
-  return is_complete;
-}
-
-}  // namespace
 
 bool break_hard_link(const ContentTree& tree, const ManifestEntry& entry, uint64_t verified_size) {
+  const std::optional<FileStatus> status = tree.get_file_system().get_status(tree.get_root() / entry.path);
+  return !status || status->link_count == 1 || replace_with_copy(tree, entry, verified_size);
+}
+
+bool replace_with_copy(const ContentTree& tree, const ManifestEntry& entry, uint64_t verified_size) {
   FileSystem& file_system = tree.get_file_system();
   const Path path = tree.get_root() / entry.path;
   const std::optional<FileStatus> status = file_system.get_status(path);
-  if (!status || status->link_count == 1) return true;
+  if (!status) throw StoredDataChangedError(path);
 
   // After a crash, the copy is an extra entry, which re-verification removes.
   std::string copy_name = Path(entry.path).replace_filename(".treecast-copy");

@@ -8,5 +8,7 @@ namespace treecast {
 /// reaches another version. Returns false if bytes were unreadable, which are zeros in the copy. Throws Error, also
 /// if that concerns one of the first `verified_size` bytes.
 bool break_hard_link(const ContentTree& tree, const ManifestEntry& entry, uint64_t verified_size);
+/// The same for an existing file with any number of links.
+bool replace_with_copy(const ContentTree& tree, const ManifestEntry& entry, uint64_t verified_size);
 
 }  // namespace treecast

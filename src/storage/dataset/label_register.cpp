@@ -1,6 +1,7 @@
 #include "storage/dataset/label_register.h"
 
 #include "storage/common/frame_sink.h"
+#include "storage/dataset/version_locks.h"
 #include "storage/fs/file_operations.h"
 
 namespace treecast {
@@ -72,7 +73,7 @@ void LabelRegister::check_publication(const Digest& checksum) const {
                                            is_revoked() ? "was revoked" : "already names different contents"));
   }
   if (load_checksum(contradicted_path_).value_or(checksum) == checksum) return;
-  if (file_system_.open_file(record_path_.parent_path(), OpenMode::kRead)->has_record_lock()) {
+  if (is_version_held(file_system_, layout_, label_)) {
     throw Error(fmt::format("a job still holds other contents as version {} of dataset {}", label_, name_));
   }
   file_system_.remove(contradicted_path_);

@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include <utility>
 #include "storage/fs/file_operations.h"
 
 namespace treecast {
@@ -72,6 +73,12 @@ bool LinkJournal::is_unchanged_since(uint64_t time_ns, const FileStatus& status)
 
 void LinkJournal::change_links(std::span<const Path> paths, const std::function<void(size_t)>& change_link) {
   const std::lock_guard lock(append_mutex);
+  // A page whose write-back has failed stays readable in the cache. Records behind it would be lost at the next mount.
+  if (!std::exchange(is_disk_state_loaded_, true) && file_system_.get_status(path_)) {
+    file_system_.evict_cached_files(path_);
+    loaded_file_.reset();
+    loaded_status_.reset();
+  }
   const std::unique_ptr<File> journal = open_for_appending();
   std::vector<PendingInode> inodes = group_by_inode(file_system_, paths);
   for (PendingInode& pending : inodes) {

@@ -42,6 +42,7 @@ class LinkJournal {
   uint64_t loaded_size_ = 0;          ///< The end of the last intact record.
   size_t loaded_interval_count_ = 0;  ///< Includes the superseded ones.
   Intervals intervals_;
+  bool is_disk_state_loaded_ = false;  ///< change_links() has evicted the file from the page cache.
 };
 
 }  // namespace treecast

@@ -42,8 +42,10 @@ void save_snapshot_file(FileSystem& file_system, const Path& path, const Manifes
   SnapshotRecord record{encode_manifest(manifest), change_times_ns, {}, true};
   for (const ManifestGroup& group : manifest.groups) record.group_ids.push_back(group.id);
   const Bytes bytes = encode_record(record);
-  if (read_file(file_system, path) != bytes) replace_file(file_system, path, bytes, readers == kNoGroup ? 0644 : 0600);
-  set_metadata_readers(file_system, path, manifest, readers);
+  const auto set_readers = [&](const Path& target) { set_metadata_readers(file_system, target, manifest, readers); };
+  if (has_file_contents(file_system, path, bytes)) return set_readers(path);
+  // A user who cannot read a snapshot checks fewer entries, so the file never appears without its readers.
+  replace_file(file_system, path, bytes, readers == kNoGroup ? 0644 : 0600, set_readers);
 }
 
 }  // namespace
@@ -68,7 +70,7 @@ void save_snapshot(FileSystem& file_system, const Path& path, const Manifest& ma
 
 std::optional<StoredSnapshot> load_snapshot(FileSystem& file_system, const Path& path) {
   const std::optional<FileStatus> status = file_system.get_status(path);
-  std::optional<SnapshotRecord> record = load_record<SnapshotRecord>(file_system, path);
+  std::optional<SnapshotRecord> record = load_record_if_readable<SnapshotRecord>(file_system, path);
   std::optional<Manifest> manifest = record && status ? decode_manifest(record->encoded_manifest) : std::nullopt;
   if (!manifest || manifest->entries.size() != record->change_times_ns.size()) return std::nullopt;
   record->group_ids.resize(manifest->groups.size(), status->group_id);

@@ -19,47 +19,44 @@ std::vector<Path> take_batch(std::vector<std::string>& paths) {
 
 bool TrashCollector::delete_batch() {
   const std::lock_guard lock(mutex_);
-  try {
-    if (!pass_ && !start_pass()) return false;
-    if (!pass_->unvisited_paths.empty()) {
-      visit_paths();
-    } else if (!pass_->hard_linked_files.empty()) {
-      delete_hard_linked_files();
-    } else {
-      delete_directories();
-    }
-    return true;
-  } catch (const Error&) {
-    pass_.reset();
-    return false;
+  if (!pass_) {
+    error_.reset();
+    try_action([&] { start_pass(); });
   }
+  if (!pass_) return false;
+  if (!pass_->unvisited_paths.empty()) {
+    visit_paths();
+  } else if (!pass_->hard_linked_files.empty()) {
+    try_action([&] { delete_hard_linked_files(); });
+  } else {
+    delete_directories();
+  }
+  return pass_ || !error_;
 }
 
-bool TrashCollector::start_pass() {
+std::optional<std::string> TrashCollector::get_error() {
+  const std::lock_guard lock(mutex_);
+  return error_;
+}
+
+void TrashCollector::try_action(const std::function<void()>& action) try { action(); } catch (const Error& error) {
+  const std::lock_guard lock(error_mutex_);
+  if (!error_) error_ = error.what();
+}
+
+void TrashCollector::start_pass() {
   std::vector<std::string> paths = file_system_.list_directory(layout_.get_trash_directory());
-  if (paths.empty()) return false;
+  if (paths.empty()) return;
   for (std::string& path : paths) path = layout_.get_trash_directory() / path;
   // Otherwise a power loss could bring a version back with some of its files deleted.
   file_system_.sync_paths(std::array{layout_.get_versions_directory(), layout_.get_root()});
   pass_.emplace(Pass{{file_system_, layout_.get_link_journal_path()}, std::move(paths)});
-  return true;
 }
 
 void TrashCollector::visit_paths() {
   std::vector<uint64_t> deleted_inodes;
   for (const Path& path : take_batch(pass_->unvisited_paths)) {
-    const std::optional<FileStatus> status = file_system_.get_status(path);
-    if (!status) continue;
-    if (status->type == FileType::kDirectory) {
-      file_system_.set_mode(path, 0700);
-      pass_->directories.push_back(path);
-      for (const std::string& name : file_system_.list_directory(path)) pass_->unvisited_paths.push_back(path / name);
-    } else if (status->link_count > 1) {
-      pass_->hard_linked_files.push_back(path);
-    } else {
-      file_system_.remove(path);
-      deleted_inodes.push_back(status->inode);
-    }
+    try_action([&] { visit_path(path, deleted_inodes); });
   }
   try {
     pass_->journal.forget_inodes(deleted_inodes);
@@ -68,13 +65,29 @@ void TrashCollector::visit_paths() {
   }
 }
 
+void TrashCollector::visit_path(const Path& path, std::vector<uint64_t>& deleted_inodes) {
+  const std::optional<FileStatus> status = file_system_.get_status(path);
+  if (!status) return;
+  if (status->type == FileType::kDirectory) {
+    pass_->directories.push_back(path);
+    // Another user's directory may still be empty, or contain directories of the receiver's user.
+    try_action([&] { file_system_.set_mode(path, 0700); });
+    for (const std::string& name : file_system_.list_directory(path)) pass_->unvisited_paths.push_back(path / name);
+  } else if (status->link_count > 1) {
+    pass_->hard_linked_files.push_back(path);
+  } else {
+    file_system_.remove(path);
+    deleted_inodes.push_back(status->inode);
+  }
+}
+
 void TrashCollector::delete_hard_linked_files() {
   const std::vector<Path> paths = take_batch(pass_->hard_linked_files);
-  pass_->journal.change_links(paths, [&](size_t index) { file_system_.remove(paths[index]); });
+  pass_->journal.change_links(paths, [&](size_t index) { try_action([&] { file_system_.remove(paths[index]); }); });
 }
 
 void TrashCollector::delete_directories() {
-  for (const Path& path : take_batch(pass_->directories)) file_system_.remove(path);
+  for (const Path& path : take_batch(pass_->directories)) try_action([&] { file_system_.remove(path); });
   if (pass_->directories.empty()) pass_.reset();
 }
 

@@ -96,7 +96,14 @@ class TreeSeeder {
     const std::optional<FileStatus> status = find_base_status(source);
     if (!status || status->type != FileType::kRegular || file_system_.get_status(target)) return {};
     const bool is_unchanged = get_size_and_time(*status) == get_size_and_time(entry);
-    if (can_clone_ && file_system_.try_clone_file(source, target)) {
+    bool is_cloned = false;
+    try {
+      is_cloned = can_clone_ && file_system_.try_clone_file(source, target);
+    } catch (const IoError& error) {
+      if (!is_path_error(error.error_number)) throw;
+      return {};  // Another user has replaced the base file, or clean-up has just taken it.
+    }
+    if (is_cloned) {
       if (is_unchanged) file_system_.set_modification_time(target, entry.modification_time_ns);
       if (status->size > entry.size) file_system_.open_file(target, OpenMode::kWrite)->resize(entry.size);
       return {is_unchanged ? predecessor : nullptr};

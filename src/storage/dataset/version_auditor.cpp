@@ -2,12 +2,21 @@
 
 #include <utility>
 
+#include <bit>
+#include "storage/dataset/boot_id.h"
 #include "storage/dataset/dataset_layout.h"
 #include "storage/dataset/tree_seeder.h"
 #include "storage/dataset/tree_snapshot.h"
 #include "storage/dataset/version_checker.h"
 
 namespace treecast {
+namespace {
+
+/// In calls of retry_audits().
+constexpr uint64_t kMaxRetryInterval = 128;
+constexpr size_t kMaxReportedDatasetCount = 1024;
+
+}  // namespace
 
 /// The audit of one version, in steps that are short enough to share an executor.
 class VersionAuditor::Audit {
@@ -24,6 +33,10 @@ class VersionAuditor::Audit {
     return std::make_shared<Audit>(file_system_, data_directory_, version_, scope_);
   }
   bool is_finished() const { return step_ == Step::kFinished; }
+  bool is_damaged() const { return is_damaged_; }
+  bool has_stored_mark() const { return has_stored_mark_; }
+  /// Leaves the restoration of the tree to the version's replica.
+  void disable_restoration() { may_restore_ = false; }
   /// True if the next step changes the disk.
   bool is_writing() const { return step_ == Step::kRestoreTree || step_ == Step::kSaveResult; }
 
@@ -34,12 +47,14 @@ class VersionAuditor::Audit {
         step_ = load_metadata();
         break;
       case Step::kRestoreTree:
-        is_damaged_ = !restore_tree();
+        is_damaged_ = may_restore_ && !restore_tree();
         step_ = Step::kCheckContent;
         break;
       case Step::kCheckContent:
         if (is_damaged_ || piece_index_ == checker_->get_piece_count()) {
-          step_ = Step::kSaveResult;
+          step_ =
+              !is_damaged_ && std::exchange(is_restoration_deferred_, false) ? Step::kRestoreTree : Step::kSaveResult;
+          piece_index_ = 0;
         } else {
           is_damaged_ = !checker_->check_piece(piece_index_++).empty();
         }
@@ -58,21 +73,32 @@ class VersionAuditor::Audit {
 
   DatasetLayout get_layout() const { return {data_directory_, get_transfer().name}; }
 
-  /// The version may have been cleaned up or replaced during the audit.
+  std::optional<FileStatus> get_mark_status() const {
+    return file_system_.get_status(get_layout().get_damage_mark_path(get_transfer().version));
+  }
+
+  /// The version may have been cleaned up, replaced or marked during the audit.
   bool is_still_published() const {
     const std::optional<PublishedVersion> version =
         Catalog(file_system_, data_directory_).find_version(get_transfer().name, get_transfer().version);
-    return version && !version->is_damaged && version->record.transfer == get_transfer();
+    return version && get_mark_status() == mark_status_ && version->record.transfer == get_transfer();
   }
 
   /// Returns the next step.
   Step load_metadata() {
+    mark_status_ = get_mark_status();
+    if (mark_status_ && scope_ < Scope::kMarkedVersions) return Step::kFinished;
     // If the entries have inherited an ACL, so has the root.
     const bool is_changed = file_system_.has_acl(version_.directory) ||
                             TreeSnapshot::find_changed_path(file_system_, data_directory_, version_).has_value();
-    if (!is_changed && scope_ != Scope::kAllVersions) return Step::kFinished;
+    if (!is_changed && !mark_status_ && scope_ < Scope::kAllVersions &&
+        is_verified_since_boot(file_system_, get_layout(), get_transfer().id)) {
+      return Step::kFinished;
+    }
     is_damaged_ = !checker_.emplace(file_system_, data_directory_, version_).get_tree();
-    return is_changed && !is_damaged_ ? Step::kRestoreTree : Step::kCheckContent;
+    // Damage is likely in this scope, and then the tree is left as it is.
+    is_restoration_deferred_ = is_changed && scope_ == Scope::kVerifiedVersions;
+    return is_changed && !is_damaged_ && !is_restoration_deferred_ ? Step::kRestoreTree : Step::kCheckContent;
   }
 
   /// Restores all that the manifest determines. Returns false if content is lost.
@@ -82,22 +108,39 @@ class VersionAuditor::Audit {
     tree.prepare_repair();
     tree.remove_differences(tree.find_differences());
     if (find_seeded_ranges(tree).all.count_values() < tree.get_manifest().get_content_size()) return false;
+    if (mark_status_) tree.rewrite_file_sizes();  // A repair may have failed.
     tree.create_entries();
     // Recorded before the files are read, so that a change during the audit closes the gate.
     snapshot_.emplace(tree);
     for (size_t index = 0; index < tree.get_manifest().entries.size(); ++index) snapshot_->finish_entry(index);
     tree.apply_root_access(/*is_movable=*/false);
     snapshot_->require_unchanged_tree();
+    std::vector<Path> paths = tree.list_sync_paths({{0, tree.get_manifest().entries.size()}});
+    paths.push_back(tree.get_root());
+    file_system_.create_sync_group(tree.get_root())->sync(paths);
     return true;
   }
 
-  void save_result() const {
+  void save_result() {
     if (is_damaged_) {
+      if (mark_status_) return;
       Catalog(file_system_, data_directory_).mark_damaged(get_transfer().name, get_transfer().version);
-    } else if (snapshot_) {
-      file_system_.remove_acl(DatasetLayout::get_frame_file_path(get_layout().get_log_directory(get_transfer().id)));
+      has_stored_mark_ = true;
+      return;
+    }
+    if (!may_restore_) return;
+    const Path frame_file_path = DatasetLayout::get_frame_file_path(get_layout().get_log_directory(get_transfer().id));
+    if (snapshot_) {
+      file_system_.remove_acl(frame_file_path);
       snapshot_->save(get_layout().get_snapshot_path(get_transfer().id));
     }
+    if (mark_status_) {
+      const Path mark_path = get_layout().get_damage_mark_path(get_transfer().version);
+      file_system_.sync_paths(std::array{frame_file_path});
+      if (get_mark_status() == mark_status_) file_system_.remove(mark_path);
+      file_system_.sync_directory(mark_path.parent_path());
+    }
+    save_verification_boot_id(file_system_, get_layout(), get_transfer().id);
   }
 
   FileSystem& file_system_;
@@ -109,16 +152,25 @@ class VersionAuditor::Audit {
   std::optional<TreeSnapshot> snapshot_;  ///< Set if the tree was restored.
   size_t piece_index_ = 0;
   bool is_damaged_ = false;
+  std::optional<FileStatus> mark_status_;  ///< Of the damage mark, when the audit began.
+  bool has_stored_mark_ = false;
+  bool may_restore_ = true;
+  bool is_restoration_deferred_ = false;
 };
 
 VersionAuditor::VersionAuditor(FileSystem& file_system, Path data_directory, const Executors& executors,
-                               ReplicaQuery get_replica_state)
+                               ReplicaQuery get_replica_state, std::function<void()> handle_damage)
     : file_system_(file_system),
       data_directory_(std::move(data_directory)),
       executors_(executors),
       get_replica_state_(std::move(get_replica_state)),
+      handle_damage_(std::move(handle_damage)),
       jobs_([this](const std::exception_ptr& error) {
-        if (error && !audits_.empty()) audits_.pop_back();
+        if (error && audits_.empty()) has_failed_pass_ = true;
+        if (error && !audits_.empty()) {
+          failed_datasets_.insert(audits_.back()->get_transfer().name);
+          audits_.pop_back();
+        }
         is_job_pending_ = false;
         start_next_job();
       }) {}
@@ -130,25 +182,57 @@ void VersionAuditor::request_pass(Scope scope) {
 
 void VersionAuditor::request_dataset_audit(const std::string& name) {
   suspect_datasets_.insert(name);
+  retry_call_count_ = 0;
   request_pass(Scope::kChangedVersions);
+}
+
+void VersionAuditor::handle_damage_report(const std::string& name) {
+  if (!is_valid_label(name) || report_counts_.size() >= kMaxReportedDatasetCount) return;
+  if (++report_counts_[name] == 1) request_dataset_audit(name);
+}
+
+void VersionAuditor::retry_audits() {
+  for (const auto& [name, count] : std::exchange(report_counts_, {})) {
+    if (count > 1) handle_damage_report(name);
+  }
+  if (std::exchange(has_failed_pass_, false)) request_pass(Scope::kVerifiedVersions);
+  if (is_job_pending_) return;
+  if (!has_marked_version_ && failed_datasets_.empty()) {
+    retry_call_count_ = 0;
+    return;
+  }
+  if (!std::has_single_bit(++retry_call_count_) && retry_call_count_ % kMaxRetryInterval != 0) return;
+  suspect_datasets_.merge(std::exchange(failed_datasets_, {}));
+  has_marked_version_ = false;
+  request_pass(Scope::kMarkedVersions);
 }
 
 void VersionAuditor::resume_deferred_audits() {
   if (is_job_pending_) return;
   std::erase_if(deferred_audits_, [&](const auto& entry) {
     const ReplicaState state = get_replica_state_(entry.second->get_transfer());
-    if (state == ReplicaState::kAbsent) audits_.push_back(entry.second);
-    return state != ReplicaState::kVerifying;
+    if (state == ReplicaState::kVerifying) return false;
+    // The replica may have read the suspect storage before it was damaged.
+    if (state == ReplicaState::kAbsent || entry.second->get_scope() == Scope::kVerifiedVersions)
+      audits_.push_back(entry.second);
+    return true;
   });
   start_next_job();
 }
 
 void VersionAuditor::start_next_job() {
   for (; !audits_.empty(); audits_.pop_back()) {
-    const Audit& audit = *audits_.back();
-    if (get_replica_state_(audit.get_transfer()) == ReplicaState::kAbsent) break;
-    // Passes of the other scope are periodic.
-    if (audit.get_scope() == Scope::kAllVersions) deferred_audits_[audit.get_transfer().id] = audit.create_restarted();
+    Audit& audit = *audits_.back();
+    const ReplicaState state = get_replica_state_(audit.get_transfer());
+    if (state == ReplicaState::kAbsent) break;
+    if (state == ReplicaState::kVerified && audit.get_scope() == Scope::kVerifiedVersions) {
+      audit.disable_restoration();
+      break;
+    }
+    // Passes of the smallest scope are repeated by each `wait`.
+    if (audit.get_scope() == Scope::kChangedVersions) continue;
+    std::shared_ptr<Audit>& deferred = deferred_audits_[audit.get_transfer().id];
+    if (!deferred || deferred->get_scope() < audit.get_scope()) deferred = audit.create_restarted();
   }
   if (audits_.empty() && !requested_scope_) return;
   is_job_pending_ = true;
@@ -158,8 +242,17 @@ void VersionAuditor::start_next_job() {
   jobs_.submit(
       audit->is_writing() ? executors_.sync : executors_.background, [audit] { audit->run_step(); },
       [this, audit] {
-        if (audit->is_finished()) audits_.pop_back();
+        if (audit->is_finished()) finish_audit(*audit);
       });
+}
+
+void VersionAuditor::finish_audit(const Audit& audit) {
+  audits_.pop_back();
+  has_marked_version_ |= audit.is_damaged();
+  if (!audit.has_stored_mark()) return;
+  // A version that shares the storage may have been audited or published since this pass began.
+  request_dataset_audit(audit.get_transfer().name);
+  handle_damage_();
 }
 
 void VersionAuditor::start_pass(Scope scope) {
@@ -167,16 +260,23 @@ void VersionAuditor::start_pass(Scope scope) {
                             suspect_datasets = std::exchange(suspect_datasets_, {})] {
     const Catalog catalog(file_system, data_directory);
     std::vector<std::shared_ptr<Audit>> audits;
+    std::set<std::string> failed_datasets;
     for (const std::string& name : catalog.list_datasets()) {
-      const Scope dataset_scope = suspect_datasets.contains(name) ? Scope::kAllVersions : scope;
-      for (const PublishedVersion& version : catalog.list_versions(name)) {
-        if (!version.is_damaged)
+      const Scope dataset_scope = suspect_datasets.contains(name) ? Scope::kVerifiedVersions : scope;
+      try {
+        for (const PublishedVersion& version : catalog.list_versions(name)) {
           audits.push_back(std::make_shared<Audit>(file_system, data_directory, version, dataset_scope));
+        }
+      } catch (const Error&) {
+        failed_datasets.insert(name);
       }
     }
-    return audits;
+    return std::pair(audits, failed_datasets);
   };
-  jobs_.submit(executors_.background, list_audits, [this](auto audits) { audits_ = std::move(audits); });
+  jobs_.submit(executors_.background, list_audits, [this](auto result) {
+    audits_ = std::move(result.first);
+    failed_datasets_.merge(result.second);
+  });
 }
 
 }  // namespace treecast

@@ -9,21 +9,32 @@
 namespace treecast {
 
 /// Re-hashes, in the background, the published versions that no replica re-verifies. It marks a version whose content
-/// is damaged. Of another, it restores the entries and attributes and renews the TreeSnapshot, which reopens the job
-/// gate. Used on the event loop only.
+/// is damaged. Of another, it restores the entries and attributes, renews the TreeSnapshot and removes the damage mark,
+/// which reopens the job gate. Used on the event loop only.
 class VersionAuditor {
  public:
-  enum class Scope : uint8_t { kChangedVersions, kAllVersions };
+  /// Each includes the earlier ones.
+  enum class Scope : uint8_t {
+    kChangedVersions,
+    kMarkedVersions,
+    kAllVersions,
+    kVerifiedVersions,  ///< Also those that a replica has verified already.
+  };
   enum class ReplicaState : uint8_t { kAbsent, kVerifying, kVerified };
   using ReplicaQuery = std::function<ReplicaState(const TransferIdentity& transfer)>;
 
+  /// Calls `handle_damage` after it has marked a version.
   VersionAuditor(FileSystem& file_system, Path data_directory, const Executors& executors,
-                 ReplicaQuery get_replica_state);
+                 ReplicaQuery get_replica_state, std::function<void()> handle_damage);
 
   /// Requests that arrive during a pass are merged into one further pass.
   void request_pass(Scope scope);
   /// Re-hashes all versions of a dataset, because they may share damaged storage.
   void request_dataset_audit(const std::string& name);
+  /// The same for a report that any user can send. A repeated one waits for the next retry_audits().
+  void handle_damage_report(const std::string& name);
+  /// Call it periodically. Repeats failed audits and those of marked versions, with exponential backoff.
+  void retry_audits();
   /// Starts the audits that were left to a replica which has since been closed before it finished.
   void resume_deferred_audits();
 
@@ -32,11 +43,18 @@ class VersionAuditor {
 
   void start_next_job();
   void start_pass(Scope scope);
+  void finish_audit(const Audit& audit);
 
   FileSystem& file_system_;
   Path data_directory_;
   Executors executors_;
   ReplicaQuery get_replica_state_;
+  std::function<void()> handle_damage_;
+  std::map<std::string, size_t> report_counts_;  ///< By dataset, since the last retry_audits().
+  std::set<std::string> failed_datasets_;
+  bool has_failed_pass_ = false;
+  bool has_marked_version_ = false;  ///< An audit has found damage since the last retry.
+  uint64_t retry_call_count_ = 0;    ///< Of retry_audits(), since damage was last suspected.
   std::optional<Scope> requested_scope_;
   std::set<std::string> suspect_datasets_;      ///< For the next pass.
   std::vector<std::shared_ptr<Audit>> audits_;  ///< The rest of the pass. The last one is in progress.

@@ -2,6 +2,7 @@
 
 #include "storage/dataset/dataset_layout.h"
 #include "storage/dataset/frame_file.h"
+#include "storage/fs/io_error.h"
 #include "storage/log/trailer.h"
 
 namespace treecast {
@@ -53,6 +54,7 @@ VersionChecker::VersionChecker(FileSystem& file_system, const Path& data_directo
     frame_file_ = file_system.open_file(path, OpenMode::kReadUncached);
     load_metadata(file_system, version);
   } catch (const Error& error) {
+    if (is_resource_error(error)) throw;
     metadata_error_ = fmt::format("the frame file {} is damaged: {}", path.string(), error.what());
     pieces_.clear();
   }

@@ -14,7 +14,7 @@ struct Damage {
 
 /// Compares a published version with its manifest and chunk digests, which the version's checksum authenticates.
 /// Changes nothing: the caller passes any damage to Catalog::mark_damaged(). Unreadable data counts as damage.
-/// Reads the disk, not the page cache.
+/// Reads the disk, not the page cache. Throws Error if the process lacks descriptors or memory.
 class VersionChecker {
  public:
   VersionChecker(FileSystem& file_system, const Path& data_directory, const PublishedVersion& version);

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "storage/dataset/state_file.h"
+#include "storage/dataset/version_locks.h"
 #include "storage/dataset/version_publisher.h"
 #include "storage/fs/file_operations.h"
 
@@ -41,54 +42,105 @@ VersionCleaner::VersionCleaner(FileSystem& file_system, const Path& data_directo
       transfer_(transfer) {}
 
 void VersionCleaner::retire_versions(uint32_t kept_count, bool is_partial) {
+  if (is_partial) kept_count = std::max(kept_count, 2U);
   try_action([&] {
-    const DesiredState state = load_state();
-    std::set<std::string> kept_labels{transfer_.version};
-    std::multimap<uint64_t, VersionRecord, std::greater<>> other_versions;
-    for (const std::string& label : file_system_.list_directory(layout_.get_versions_directory())) {
-      if (!is_valid_label(label) || label == transfer_.version) continue;
-      // A version whose record is damaged counts as the oldest.
-      const VersionRecord record =
-          catalog_.find_version(transfer_.name, label).value_or(PublishedVersion{{{.version = label}}}).record;
-      other_versions.emplace(record.sequence_number, record);
-    }
-    const auto keep_newest_version = [&](const auto& predicate) {
-      for (const auto& entry : other_versions) {
-        if (predicate(entry.second) && kept_labels.insert(entry.second.transfer.version).second) return;
-      }
-    };
-    if (is_partial) kept_count = std::max(kept_count, 2U);
-    if (kept_count > 1) {
-      keep_newest_version([&](const VersionRecord& record) {
-        return !state.announcements.empty() &&
-               state.announcements.back().value.transfer.version == record.transfer.version;
-      });
-      keep_newest_version([&](const VersionRecord& record) { return may_lack_verdict(state, record); });
-    }
-    for (const auto& entry : other_versions) {
-      const std::string& label = entry.second.transfer.version;
-      if (kept_labels.size() < kept_count) kept_labels.insert(label);
-      if (!kept_labels.contains(label)) retire_version(label);
+    for (const std::string& label : list_surplus_labels(transfer_.version, kept_count, kept_count > 1)) {
+      try_action([&] { retire_version(label); });
     }
   });
 }
 
+void VersionCleaner::retire_surplus_versions(uint32_t kept_count, const std::set<std::string>& running_labels) {
+  try_action([&] {
+    const std::vector<std::string> labels = file_system_.list_directory(layout_.get_versions_directory());
+    if (labels.size() <= kept_count) return;
+    // A hook that has outlived the previous receiver may not have its hold yet.
+    const Path hook_lock_path = layout_.get_hook_lock_path();
+    if (file_system_.get_status(hook_lock_path) &&
+        !file_system_.open_file(hook_lock_path, OpenMode::kRead)->try_lock(LockMode::kShared))
+      return;
+    std::optional<std::string> current_label;
+    for (const std::string& label : labels) {
+      if (catalog_.is_current(transfer_.name, label)) current_label = label;
+      // An interrupted publication has not displaced a version yet.
+      if (catalog_.is_next(transfer_.name, label) && running_labels.contains(label)) return;
+    }
+    for (const std::string& label : list_surplus_labels(current_label, kept_count, /*keeps_fleet_version=*/true)) {
+      if (!running_labels.contains(label)) try_action([&] { retire_version(label); });
+    }
+  });
+}
+
+std::vector<VersionRecord> VersionCleaner::list_stored_versions() const {
+  const std::vector<PublishedVersion> published = catalog_.list_versions(transfer_.name);
+  const auto get_record_time_ns = [&](const std::string& label) {
+    const std::optional<FileStatus> status = file_system_.get_status(layout_.get_record_path(label));
+    return status ? std::optional(status->modification_time_ns) : std::nullopt;
+  };
+  std::vector<VersionRecord> records;
+  for (const std::string& label : file_system_.list_directory(layout_.get_versions_directory())) {
+    const auto has_label = [&](const PublishedVersion& version) { return version.record.transfer.version == label; };
+    if (!is_valid_label(label) || std::ranges::any_of(published, has_label)) continue;
+    // A withdrawn version counts as the oldest. A damaged record ranks above those that were written before it.
+    VersionRecord& record = records.emplace_back(VersionRecord{{.version = label}});
+    for (const PublishedVersion& other : published) {
+      if (get_record_time_ns(other.record.transfer.version) <= get_record_time_ns(label)) {
+        record.sequence_number = other.record.sequence_number;
+      }
+    }
+  }
+  for (const PublishedVersion& version : published) records.push_back(version.record);
+  std::ranges::stable_sort(records, std::greater(), [&](const VersionRecord& record) {
+    return std::pair(record.sequence_number, record.sequence_number == 0 && record.log_size > 0);
+  });
+  return records;
+}
+
+std::vector<std::string> VersionCleaner::list_surplus_labels(const std::optional<std::string>& current_label,
+                                                             uint32_t kept_count, bool keeps_fleet_version) const {
+  const std::vector<VersionRecord> records = list_stored_versions();
+  std::set<std::string> kept_labels;
+  if (current_label) kept_labels.insert(*current_label);
+  const auto keep_newest_version = [&](const auto& predicate) {
+    for (const VersionRecord& record : records) {
+      if (predicate(record) && kept_labels.insert(record.transfer.version).second) return;
+    }
+  };
+  if (keeps_fleet_version) {
+    const DesiredState state = load_state();
+    keep_newest_version([&](const VersionRecord& record) {
+      return !state.announcements.empty() &&
+             state.announcements.back().value.transfer.version == record.transfer.version;
+    });
+    keep_newest_version([&](const VersionRecord& record) { return may_lack_verdict(state, record); });
+  }
+  std::vector<std::string> surplus_labels;
+  for (const VersionRecord& record : records) {
+    if (kept_labels.size() < kept_count) kept_labels.insert(record.transfer.version);
+    if (!kept_labels.contains(record.transfer.version)) surplus_labels.push_back(record.transfer.version);
+  }
+  return surplus_labels;
+}
+
 DesiredState VersionCleaner::load_state() const {
-  return load_state_file(file_system_, data_directory_, transfer_.get_slot_name()).value_or(DesiredState());
+  return load_intact_state_file(file_system_, data_directory_, transfer_.get_slot_name());
 }
 
 void VersionCleaner::retire_version(const std::string& label) {
-  const Path label_directory = layout_.get_label_directory(label);
-  if (!file_system_.get_status(label_directory)) return;
+  // The exclusive lock below would close the gate of a held version for a moment.
+  if (is_version_held(file_system_, layout_, label)) return;
   const Path record_path = layout_.get_record_path(label);
   const std::unique_ptr<File> record =
       file_system_.get_status(record_path) ? file_system_.open_file(record_path, OpenMode::kWrite) : nullptr;
-  // See Catalog::hold_version() for the order.
-  if ((record && !record->try_lock_record(LockMode::kExclusive)) ||
-      file_system_.open_file(label_directory, OpenMode::kRead)->has_record_lock()) {
+  // See Catalog::try_hold_version() for the order.
+  if ((record && !record->try_lock_record(LockMode::kExclusive)) || is_version_held(file_system_, layout_, label))
     return;
-  }
   retire_unless_held(layout_.get_version_directory(label), layout_.get_version_directory(label));
+}
+
+bool VersionCleaner::retire_staging_directory() {
+  const Path staging = DatasetLayout::get_staging_directory(layout_.get_log_directory(transfer_.id));
+  return retire_unless_held(staging, staging);
 }
 
 void VersionCleaner::retire_logs(size_t kept_count, bool is_partial) {
@@ -105,12 +157,12 @@ void VersionCleaner::retire_logs(size_t kept_count, bool is_partial) {
     // Otherwise a power loss could bring a retired version back without its log.
     if (logs.size() > kept_count) file_system_.sync_directory(layout_.get_versions_directory());
     for (size_t index = kept_count; index < logs.size(); ++index) {
-      retire_unless_held(logs[index], DatasetLayout::get_staging_directory(logs[index]));
+      try_action([&] { retire_unless_held(logs[index], DatasetLayout::get_staging_directory(logs[index])); });
     }
     // A published log's staging directory is the earlier copy of the same contents that it replaced.
     for (const PublishedVersion& version : catalog_.list_versions(transfer_.name)) {
       const Path replaced = DatasetLayout::get_staging_directory(layout_.get_log_directory(version.record.transfer.id));
-      retire_unless_held(replaced, replaced);
+      try_action([&] { retire_unless_held(replaced, replaced); });
     }
   });
 }
@@ -132,31 +184,39 @@ std::vector<BaseVersion> VersionCleaner::list_bases() const {
 
 std::vector<Path> VersionCleaner::list_abandoned_logs() const {
   std::set<Path> used_logs{layout_.get_log_directory(transfer_.id)};
-  for (const PublishedVersion& version : catalog_.list_versions(transfer_.name)) {
-    used_logs.insert(layout_.get_log_directory(version.record.transfer.id));
+  bool has_damaged_record = false;
+  for (const std::string& label : file_system_.list_directory(layout_.get_versions_directory())) {
+    if (!is_valid_label(label)) continue;
+    const std::optional<PublishedVersion> version = catalog_.find_version(transfer_.name, label);
+    if (version) used_logs.insert(layout_.get_log_directory(version->record.transfer.id));
+    has_damaged_record |= !version && catalog_.has_record_file(transfer_.name, label);
   }
   std::multimap<uint64_t, Path, std::greater<>> logs_by_size;
   for (const std::string& name : file_system_.list_directory(layout_.get_logs_directory())) {
     const Path log = layout_.get_logs_directory() / name;
+    // A damaged record may name any installed log.
+    if (has_damaged_record && was_log_installed(file_system_, log)) continue;
     const std::optional<FileStatus> status = file_system_.get_status(DatasetLayout::get_frame_file_path(log));
-    if (!used_logs.contains(log)) logs_by_size.emplace(status ? status->size : 0, log);
+    if (!used_logs.contains(log))
+      logs_by_size.emplace(status && !was_log_installed(file_system_, log) ? status->size : 0, log);
   }
   std::vector<Path> logs;
   for (const auto& entry : logs_by_size) logs.push_back(entry.second);
   return logs;
 }
 
-void VersionCleaner::retire_unless_held(const Path& path, const Path& lock_path) {
+bool VersionCleaner::retire_unless_held(const Path& path, const Path& lock_path) {
   const std::optional<FileStatus> status = file_system_.get_status(path);
-  if (!status) return;
+  if (!status) return false;
   const std::unique_ptr<File> directory =
       file_system_.get_status(lock_path) ? file_system_.open_file(lock_path, OpenMode::kRead) : nullptr;
-  if (directory && (directory->has_record_lock() || !directory->try_lock(LockMode::kExclusive))) return;
+  if (directory && !try_lock_unheld_directory(*directory)) return false;
   const Path trash = layout_.get_trash_directory();
   // On a full disk, `path` itself becomes the trash directory.
   const bool has_trash = try_action([&] { file_system_.create_directory(trash); });
   add_permissions(file_system_, path, 0200);  // Moving a directory changes its ".." entry.
   file_system_.rename(path, has_trash ? trash / std::to_string(status->inode) : trash);
+  return true;
 }
 
 }  // namespace treecast

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include "storage/dataset/catalog.h"
 #include "storage/dataset/chunk_index.h"
 #include "storage/dataset/dataset_layout.h"
@@ -18,6 +19,11 @@ class VersionCleaner {
   /// fleet-wide one, then the newest others. The newest version without a known verdict may be the fleet-wide one, and
   /// is kept even beyond a `kept_count` of 2. A canary (`is_partial`) raises `kept_count` to 2.
   void retire_versions(uint32_t kept_count, bool is_partial = false);
+  /// The same between publications, for the versions that jobs have held. Never retires the version that `current`
+  /// names, one that is or may be the fleet's, or one of `running_labels`.
+  void retire_surplus_versions(uint32_t kept_count, const std::set<std::string>& running_labels);
+  /// Retires the current transfer's staged files. Returns false if a process holds them. Throws Error.
+  bool retire_staging_directory();
   /// Does nothing if a job holds the version. Throws Error.
   void retire_version(const std::string& label);
   /// Retires the logs that belong to no version, except the `kept_count` abandoned transfers with the most frames.
@@ -28,11 +34,18 @@ class VersionCleaner {
   std::vector<BaseVersion> list_bases() const;
 
  private:
+  /// Throws Error if the record is damaged, so that nothing is retired until it is restored.
   DesiredState load_state() const;
-  /// The log directories that belong neither to a version nor to the current transfer, the largest first.
+  /// The newest first. The result has only a label and a sequence number for a version without an intact record.
+  std::vector<VersionRecord> list_stored_versions() const;
+  /// The labels beyond `kept_count`, which includes `current_label`.
+  std::vector<std::string> list_surplus_labels(const std::optional<std::string>& current_label, uint32_t kept_count,
+                                               bool keeps_fleet_version) const;
+  /// The log directories that belong neither to a version nor to the current transfer, the largest unfinished one
+  /// first.
   std::vector<Path> list_abandoned_logs() const;
-  /// Moves `path` to the trash, unless a job holds `lock_path`.
-  void retire_unless_held(const Path& path, const Path& lock_path);
+  /// Moves `path` to the trash, unless a job holds `lock_path`. Returns true if it did.
+  bool retire_unless_held(const Path& path, const Path& lock_path);
 
   FileSystem& file_system_;
   Path data_directory_;

@@ -1,6 +1,7 @@
 #include "storage/dataset/version_publisher.h"
 
 #include "storage/dataset/frame_file.h"
+#include "storage/dataset/version_locks.h"
 #include "storage/fs/file_operations.h"
 #include "storage/log/trailer.h"
 
@@ -59,6 +60,7 @@ void VersionPublisher::prepare_installation(const VersionRecord& record) const {
 
 void VersionPublisher::install_directory() const {
   if (file_system_.get_status(get_version_directory())) {
+    record_replaced_copy(file_system_, layout_, transfer_.version, transfer_.id);
     add_permissions(file_system_, get_version_directory(), 0200);  // Moving a directory changes its ".." entry.
     file_system_.exchange(get_staging_directory(), get_version_directory());
   } else {
@@ -74,6 +76,10 @@ void VersionPublisher::activate_version(const VersionRecord& record, std::option
   if (!version || version->record.transfer.id != transfer_.id ||
       (!is_standby_ && version->record.sequence_number < find_next_sequence_number())) {
     save_version_record(record);
+  } else if (!is_standby_ && !version->is_current && !version->is_hook_pending) {
+    // After the withdrawal of a later version, this one has the highest sequence number already.
+    file_system_.open_file(layout_.get_hook_mark_path(transfer_.version), OpenMode::kWrite);
+    file_system_.sync_directory(layout_.get_label_directory(transfer_.version));
   }
   if (repaired_mark_size && repaired_mark_size == get_damage_mark_size()) {
     file_system_.remove(layout_.get_damage_mark_path(transfer_.version));
@@ -95,7 +101,7 @@ void VersionPublisher::activate_version(const VersionRecord& record, std::option
 }
 
 std::optional<VersionRecord> VersionPublisher::load_version_record() const {
-  return load_record<VersionRecord>(file_system_, layout_.get_record_path(transfer_.version));
+  return load_record_if_readable<VersionRecord>(file_system_, layout_.get_record_path(transfer_.version));
 }
 
 void VersionPublisher::save_version_record(VersionRecord record) const {

@@ -71,7 +71,15 @@ std::optional<Bytes> read_file(FileSystem& file_system, const Path& path) {
   return contents;
 }
 
-void replace_file(FileSystem& file_system, const Path& path, ByteView contents, std::optional<uint32_t> mode) {
+bool has_file_contents(FileSystem& file_system, const Path& path, const Bytes& contents) try {
+  return read_file(file_system, path) == contents;
+} catch (const IoError& error) {
+  if (error.error_number != EIO && error.error_number != ENOENT) throw;
+  return false;
+}
+
+void replace_file(FileSystem& file_system, const Path& path, ByteView contents, std::optional<uint32_t> mode,
+                  const std::function<void(const Path&)>& prepare) {
   const Path directory = get_parent_directory(path);
   const Path temporary_path = directory / ("." + path.filename().string() + ".tmp");
   file_system.remove(temporary_path);
@@ -80,6 +88,7 @@ void replace_file(FileSystem& file_system, const Path& path, ByteView contents, 
   if (mode) file_system.set_mode(temporary_path, *mode);
   file->write(0, contents);
   file->sync();
+  if (prepare) prepare(temporary_path);
   file_system.rename(temporary_path, path);
   file_system.sync_directory(directory);
 }
@@ -103,16 +112,19 @@ std::optional<RecordBody> unwrap_record(ByteView bytes, const Path& path) {
   }
   const uint8_t version = bytes[kRecordMagic.size() - 1];
   if (version < '1' || version > '9') return std::nullopt;
-  if (version > kRecordMagic.back()) throw UnknownFormatError(path, fmt::format("format version {}", version - '0'));
   uint32_t crc = 0;
   size_t body_size = 0;
   Decoder decoder(bytes.subspan(kRecordMagic.size()));
   decoder(Fixed{crc}, body_size);
-  if (!decoder.is_valid() || body_size > decoder.get_remaining().size()) return std::nullopt;
-  const ByteView body = decoder.get_remaining().first(body_size);
+  const bool is_complete = decoder.is_valid() && body_size <= decoder.get_remaining().size();
+  const ByteView body = is_complete ? decoder.get_remaining().first(body_size) : ByteView();
   const bool is_version1 = version == '1';
-  if (compute_crc(body) != (is_version1 ? crc : ~crc)) return std::nullopt;
-  return RecordBody{body, is_version1};
+  const bool has_valid_crc = is_complete && compute_crc(body) == (is_version1 ? crc : ~crc);
+  if (version <= kRecordMagic.back())
+    return has_valid_crc ? std::optional(RecordBody{body, is_version1}) : std::nullopt;
+  // The CRC of a later format must also cover the magic. With a CRC of version 2, the version byte is damaged.
+  if (has_valid_crc) return std::nullopt;
+  throw UnknownFormatError(path, fmt::format("format version {}", version - '0'));
 }
 
 }  // namespace treecast

@@ -4,6 +4,7 @@
 
 #include "base/tagged_codec.h"
 #include "storage/fs/file_system.h"
+#include "storage/fs/io_error.h"
 #include "treecast/error.h"
 
 namespace treecast {
@@ -20,10 +21,13 @@ bool add_permissions(FileSystem& file_system, const Path& path, uint32_t mode);
 void remove_recursively(FileSystem& file_system, const Path& path);
 /// Returns nullopt if `path` does not exist.
 std::optional<Bytes> read_file(FileSystem& file_system, const Path& path);
+/// False also if `path` is missing, or if reading it fails with EIO.
+bool has_file_contents(FileSystem& file_system, const Path& path, const Bytes& contents);
 /// Replaces `path` atomically and durably, through the temporary file ".NAME.tmp" beside it. With `mode`, only
-/// the users that it admits can ever open the file.
+/// the users that it admits can ever open the file. `prepare` is called with the temporary file before the rename.
 void replace_file(FileSystem& file_system, const Path& path, ByteView contents,
-                  std::optional<uint32_t> mode = std::nullopt);
+                  std::optional<uint32_t> mode = std::nullopt,
+                  const std::function<void(const Path&)>& prepare = nullptr);
 
 /// A stored record is in a format that only a later release can read. Never treat it as missing or damaged.
 class UnknownFormatError : public Error {
@@ -87,6 +91,16 @@ template <typename T>
 template <typename T>
 [[nodiscard]] std::optional<T> load_record(FileSystem& file_system, const Path& path) {
   return read_record<T>(file_system, path).value;
+}
+
+/// Like load_record(), and a record whose read fails with EIO counts as damaged.
+template <typename T>
+[[nodiscard]] std::optional<T> load_record_if_readable(FileSystem& file_system, const Path& path) try {
+  return load_record<T>(file_system, path);
+} catch (const IoError& error) {
+  // ENOENT means that another process has just removed the record.
+  if (error.error_number != EIO && error.error_number != ENOENT) throw;
+  return std::nullopt;
 }
 
 }  // namespace treecast

@@ -31,6 +31,7 @@ struct FileStatus {
   uint64_t inode = 0;
   uint32_t group_id = 0;
   uint32_t link_count = 1;
+  uint32_t owner_id = 0;
 
   bool operator==(const FileStatus&) const = default;
 };

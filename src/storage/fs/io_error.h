@@ -23,6 +23,13 @@ constexpr bool is_path_error(int error_number) {
          error_number == EPERM || error_number == ELOOP || error_number == ENAMETOOLONG || error_number == ENXIO;
 }
 
+/// True if the process lacked descriptors or memory, which says nothing about the stored data.
+inline bool is_resource_error(const Error& error) {
+  const auto* io_error = dynamic_cast<const IoError*>(&error);
+  return io_error != nullptr &&
+         (io_error->error_number == EMFILE || io_error->error_number == ENFILE || io_error->error_number == ENOMEM);
+}
+
 /// Throws IoError with the message "cannot ACTION PATH: REASON".
 [[noreturn]] inline void throw_io_error(std::string_view action, const Path& path, int error_number) {
   throw IoError(fmt::format("cannot {} {}: {}", action, path.string(), std::generic_category().message(error_number)),

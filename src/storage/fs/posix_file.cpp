@@ -59,7 +59,8 @@ FileStatus convert_status(const struct stat& status) {
           .change_time_ns = convert_to_nanoseconds(status.st_ctim),
           .inode = status.st_ino,
           .group_id = status.st_gid,
-          .link_count = static_cast<uint32_t>(status.st_nlink)};
+          .link_count = static_cast<uint32_t>(status.st_nlink),
+          .owner_id = status.st_uid};
 }
 
 std::array<timespec, 2> build_file_times(int64_t modification_time_ns) {

@@ -8,6 +8,7 @@
 #include <cstring>
 #include <utility>
 
+#include <algorithm>
 #include "storage/fs/io_error.h"
 
 namespace treecast {
@@ -27,6 +28,12 @@ bool can_syncfs_report_errors(const PosixFile& file) {
 
 void apply_sync(const PosixFile& file, int (*sync_descriptor)(int)) {
   check_io_result(sync_descriptor(file.get_descriptor()), "sync", file.get_path());
+}
+
+/// A symbolic link cannot be opened for fsync(), so only syncfs() makes its attributes durable.
+bool is_symbolic_link(const Path& path) {
+  struct stat status {};
+  return lstat(path.c_str(), &status) == 0 && S_ISLNK(status.st_mode);
 }
 
 int start_write_back(int descriptor) {
@@ -66,7 +73,7 @@ void PosixSyncGroup::sync(std::span<const Path> paths) {
   const bool uses_syncfs = std::exchange(needs_syncfs_, false) || paths.size() > kMaxSeparateSyncCount;
   lock.unlock();
 
-  if (uses_syncfs) {
+  if (uses_syncfs || std::ranges::any_of(paths, is_symbolic_link)) {
     apply_sync(directory_, syncfs);
     // Before Linux 5.17, syncfs() ignores a failed journal commit.
     apply_sync(directory_, fsync);

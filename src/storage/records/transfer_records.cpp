@@ -55,8 +55,16 @@ void TransferRecords::save_announcement(const Signed<Announcement>& announcement
 
 void TransferRecords::save_transfer(const StoredTransfer& transfer) const {
   const TransferIdentity& identity = transfer.announcement.value.transfer;
-  save_record(file_system_, get_path(identity),
-              ReceiverTransferRecord{{transfer.announcement, transfer.notice, find_predecessor(identity)}});
+  const Bytes bytes =
+      encode_record(ReceiverTransferRecord{{transfer.announcement, transfer.notice, find_predecessor(identity)}});
+  // A restart on a full disk must still re-verify and serve a published version.
+  if (identity.kind == TransferKind::kDataset && is_valid_label(identity.version) &&
+      catalog_.has_record_file(identity.name, identity.version) &&
+      has_file_contents(file_system_, get_path(identity), bytes)) {
+    return file_system_.sync_directory(directory_);
+  }
+  if (!file_system_.get_status(directory_)) create_directories(file_system_, directory_);
+  replace_file(file_system_, get_path(identity), bytes);
 }
 
 void TransferRecords::remove_transfer(const TransferIdentity& transfer, uint64_t end_generation) const {

@@ -165,6 +165,11 @@ void DiskReplica::set_live_cursor(std::optional<Offset> frame_begin) {
 }
 
 void DiskReplica::save_announcement(const Signed<Announcement>& announcement) {
+  if (announcement.value.verification_generation > verification_generation_) {
+    verification_generation_ = announcement.value.verification_generation;
+    // A sink that is still being opened has verified nothing yet.
+    if (pipeline_ || context_.status.published_digest || context_.status.withheld_digest) restart_verification();
+  }
   // A new run of the sender reports what the disk holds now, so the publication is claimed only after a check.
   if (context_.transfer.kind == TransferKind::kDataset &&
       announcement.value.generation != announcement_.value.generation) {
@@ -270,6 +275,8 @@ void DiskReplica::handle_job_error(const std::exception_ptr& error) {
   if (!error || context_.status.failure) return;
   try {
     std::rethrow_exception(error);
+  } catch (const ReverificationRequest&) {
+    return restart_verification();
   } catch (const VersionConflictError& conflict) {
     context_.status.failure = {EjectionReason::kVersionConflict, conflict.what()};
   } catch (const std::exception& cause) {

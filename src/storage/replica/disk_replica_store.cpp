@@ -30,7 +30,7 @@ DiskReplicaStore::DiskReplicaStore(FileSystem& file_system, const Executors& exe
       options_(std::move(options)),
       records_(file_system, options_.data_directory),
       auditor_(file_system, options_.data_directory, executors,
-               std::bind_front(&DiskReplicaStore::get_replica_state, this)) {}
+               std::bind_front(&DiskReplicaStore::get_replica_state, this), [this] { check_damage_marks(); }) {}
 
 std::vector<StoredTransfer> DiskReplicaStore::load_transfers() {
   std::vector<StoredTransfer> transfers = records_.load_all();
@@ -103,7 +103,16 @@ void DiskReplicaStore::reclaim_space(const Announcement& announcement) {
   }
   // A quota, or a dataset above the free space, shows only as the failure of the previous attempt.
   const bool has_failed = failed_transfer_ids_.contains(transfer.id);
-  const auto reclaim = [&file_system = file_system_, directory = options_.data_directory, kept_transfers, has_failed] {
+  RunningLabels running_labels = list_running_labels();
+  running_labels[transfer.name].insert(transfer.version);
+  const auto reclaim = [&file_system = file_system_, directory = options_.data_directory,
+                        kept_count = options_.kept_version_count, transfer, running_labels, kept_transfers,
+                        has_failed] {
+    // The sink's space check empties the dataset's trash.
+    if (transfer.kind == TransferKind::kDataset) {
+      VersionCleaner(file_system, directory, transfer)
+          .retire_surplus_versions(kept_count, running_labels.at(transfer.name));
+    }
     if (!has_failed && !is_disk_nearly_full(file_system, directory)) return false;
     for (const TransferIdentity& kept : kept_transfers) delete_abandoned_logs(file_system, directory, kept);
     return true;
@@ -113,6 +122,19 @@ void DiskReplicaStore::reclaim_space(const Announcement& announcement) {
       if (const auto replica = entry.lock(); replica && has_reclaimed) replica->restart_verification();
     }
   });
+}
+
+RunningLabels DiskReplicaStore::list_running_labels() const {
+  RunningLabels labels;
+  for (const std::weak_ptr<DiskReplica>& entry : replicas_) {
+    if (const auto replica = entry.lock()) labels[replica->get_transfer().name].insert(replica->get_transfer().version);
+  }
+  return labels;
+}
+
+void DiskReplicaStore::run_maintenance() {
+  auditor_.retry_audits();
+  sweeper_.start_sweep(options_.kept_version_count, list_running_labels());
 }
 
 void DiskReplicaStore::check_damage_marks() {
@@ -132,7 +154,7 @@ VersionAuditor::ReplicaState DiskReplicaStore::get_replica_state(const TransferI
   using enum VersionAuditor::ReplicaState;
   for (const std::weak_ptr<DiskReplica>& entry : replicas_) {
     const auto replica = entry.lock();
-    if (replica && replica->is_publishing(transfer))
+    if (replica && replica->is_publishing(transfer) && !replica->get_status().failure)
       return replica->get_status().published_digest ? kVerified : kVerifying;
   }
   return kAbsent;

@@ -7,6 +7,7 @@
 #include "protocol/state/state_store.h"
 #include "storage/common/frame_sink.h"
 #include "storage/dataset/version_auditor.h"
+#include "storage/dataset/version_sweeper.h"
 #include "storage/fs/file_system.h"
 #include "storage/records/state_records.h"
 #include "storage/replica/roster_cache.h"
@@ -60,6 +61,11 @@ class DiskReplicaStore final : public ReplicaStore, public StateStore {
   /// Looks, in the background, for marks left by Catalog::mark_damaged(), and re-verifies and repairs the replicas
   /// concerned. Call it periodically, and when damage is reported.
   void check_damage_marks();
+  /// Re-hashes the versions of the dataset `name`, in which a user claims to have found damage.
+  void handle_damage_report(const std::string& name) { auditor_.handle_damage_report(name); }
+  /// Repeats, in the background, the clean-ups and audits that are unfinished. Call it periodically.
+  void run_maintenance();
+  std::vector<std::string> list_warnings() const { return sweeper_.list_warnings(); }
   /// Compares, in the background, every published version with its TreeSnapshot, and re-verifies those that differ.
   void check_files();
   /// Re-hashes, in the background, the published versions that have no replica. Call it once the replicas are opened.
@@ -70,6 +76,7 @@ class DiskReplicaStore final : public ReplicaStore, public StateStore {
                                           const std::optional<TransferRecords>& records);
   /// If the announced transfer may lack space, deletes the staged files of abandoned transfers in the background.
   void reclaim_space(const Announcement& announcement);
+  RunningLabels list_running_labels() const;
   VersionAuditor::ReplicaState get_replica_state(const TransferIdentity& transfer) const;
   std::shared_ptr<FrameSink> create_sink(const Announcement& announcement) const;
   Verifier get_frame_verifier(const Announcement& announcement) const {
@@ -86,6 +93,7 @@ class DiskReplicaStore final : public ReplicaStore, public StateStore {
   RosterCache rosters_{file_system_, options_.data_directory, executors_, verifier_};
   std::vector<std::weak_ptr<DiskReplica>> replicas_;
   VersionAuditor auditor_;
+  VersionSweeper sweeper_{file_system_, options_.data_directory, executors_};
   bool has_state_change_ = false;
   std::set<TransferId> failed_transfer_ids_;                 ///< At the last poll().
   JobScope reclaim_jobs_{[](const std::exception_ptr&) {}};  ///< The replicas report a failing disk.

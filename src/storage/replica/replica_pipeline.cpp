@@ -99,7 +99,9 @@ FrameVerifier::FailureHandler ReplicaPipeline::create_failure_handler() {
 
 void ReplicaPipeline::handle_verification_failure(ByteSource source) {
   if (source == ByteSource::kNetwork) ++context_.status.corrupt_frame_count;
-  if (source == ByteSource::kBase && !std::exchange(is_audit_requested_, true)) context_.request_audit();
+  const bool may_be_shared =
+      source == ByteSource::kBase || (source == ByteSource::kDisk && context_.transfer.kind == TransferKind::kDataset);
+  if (may_be_shared && !std::exchange(is_audit_requested_, true)) context_.request_audit();
   if (source == ByteSource::kDisk && !std::exchange(is_damage_marked_, true)) {
     const auto mark_damaged = [sink = context_.sink] { sink->mark_damaged(); };
     jobs_.submit(context_.executors.write, mark_damaged, [] {});

@@ -1,4 +1,5 @@
 #include "storage/replica/stored_log_loader.h"
+#include "storage/fs/io_error.h"
 
 namespace treecast {
 namespace {
@@ -32,7 +33,8 @@ void StoredLogLoader::start_load(Range range) {
       [sink = context_.sink, range, memory = context_.window.start_fill(range)] {
         try {
           return sink->read_uncached(range.begin, memory.pieces.front());
-        } catch (const Error&) {
+        } catch (const Error& error) {
+          if (is_resource_error(error)) throw;
           return RangeSet{range};
         }
       },

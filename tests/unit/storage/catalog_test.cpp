@@ -75,7 +75,8 @@ TEST_F(CatalogTest, RepublishingKeepsTheDirectoryThatAJobHolds) {
   Process(file_system_).receive(Transfer(build_sample_dataset(1), 2, "v1"));
   for (uint64_t number : {3, 4}) publish_version(number);
   EXPECT_TRUE(is_gate_open());
-  EXPECT_EQ(list_entries("logs/0000000000000002/staging"), list_entries("versions/v1"));
+  EXPECT_EQ(hold->directory_lock->get_status().inode, file_system_.get_status(kVersionDirectory).value().inode);
+  expect_published(file_system_, transfer_);
 }
 
 /// Has the label and the manifest of the fixture's transfer.

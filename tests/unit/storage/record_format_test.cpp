@@ -18,6 +18,7 @@ TEST(RecordFormatTest, MissingDamagedAndUnknownAreThreeResults) {
   EXPECT_TRUE(!read().value && read().is_damaged);
 
   contents[3] = '3';
+  ++contents[4];  // The CRC of a later format also covers the magic.
   replace_file(disk, "/record", contents);
   EXPECT_THAT(read, testing::ThrowsMessage<UnknownFormatError>(testing::HasSubstr("/record: it has format version 3")));
   save_record(disk, "/record", TransferRecord{.outcome = TransferOutcome{100}});

@@ -1,0 +1,47 @@
+#include "storage/dataset/version_locks.h"
+
+#include "storage/dataset/catalog.h"
+#include "storage/fs/file_operations.h"
+
+namespace treecast {
+namespace {
+
+/// Followed by the name of a log directory, it names an empty file in the label's directory.
+constexpr std::string_view kReplacedCopyPrefix = "replaced-";
+
+}  // namespace
+
+bool try_lock_unheld_directory(File& directory) {
+  return !directory.has_record_lock() && directory.try_lock(LockMode::kExclusive);
+}
+
+bool is_version_held(FileSystem& file_system, const DatasetLayout& layout, const std::string& label) {
+  const Path label_directory = layout.get_label_directory(label);
+  if (file_system.get_status(label_directory) &&
+      file_system.open_file(label_directory, OpenMode::kRead)->has_record_lock()) {
+    return true;
+  }
+  std::vector<Path> copies{layout.get_version_directory(label)};
+  for (const std::string& name : file_system.list_directory(label_directory)) {
+    if (!name.starts_with(kReplacedCopyPrefix)) continue;
+    copies.push_back(
+        DatasetLayout::get_staging_directory(layout.get_logs_directory() / name.substr(kReplacedCopyPrefix.size())));
+  }
+  // Releases before 0.4.0 did not record their replaced copies.
+  if (const auto record = load_record_if_readable<VersionRecord>(file_system, layout.get_record_path(label))) {
+    copies.push_back(DatasetLayout::get_staging_directory(layout.get_log_directory(record->transfer.id)));
+  }
+  return std::ranges::any_of(copies, [&](const Path& copy) {
+    return file_system.get_status(copy) && !try_lock_unheld_directory(*file_system.open_file(copy, OpenMode::kRead));
+  });
+}
+
+// Not synced, because no lock survives a power loss.
+void record_replaced_copy(FileSystem& file_system, const DatasetLayout& layout, const std::string& label,
+                          TransferId id) {
+  const std::string name = std::string(kReplacedCopyPrefix) + layout.get_log_directory(id).filename().string();
+  file_system.create_directory(layout.get_label_directory(label));
+  file_system.open_file(layout.get_label_directory(label) / name, OpenMode::kWrite);
+}
+
+}  // namespace treecast

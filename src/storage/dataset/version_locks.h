@@ -1,0 +1,17 @@
+#pragma once
+
+// The receiver's tests of the locks with which jobs hold versions. Functions throw Error.
+
+#include "storage/dataset/dataset_layout.h"
+
+namespace treecast {
+
+/// Locks the open `directory` exclusively. Returns false if a job has a record lock or a flock(2) lock on it.
+[[nodiscard]] bool try_lock_unheld_directory(File& directory);
+/// True if a job has locked the label, its version directory, or a copy that this directory has replaced.
+bool is_version_held(FileSystem& file_system, const DatasetLayout& layout, const std::string& label);
+/// Call before the directory of `label` moves to the staging directory of the log `id`, where its locks follow it.
+void record_replaced_copy(FileSystem& file_system, const DatasetLayout& layout, const std::string& label,
+                          TransferId id);
+
+}  // namespace treecast
