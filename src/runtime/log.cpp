@@ -1,65 +1,41 @@
 #include "runtime/log.h"
 
-#include <poll.h>
 #include <spdlog/logger.h>
 #include <spdlog/sinks/base_sink.h>
 #include <unistd.h>
 
-#include <climits>
 #include <mutex>
 
 #include "runtime/node/interval_timer.h"
+#include "runtime/stderr_writer.h"
 
 namespace treecast {
 namespace {
 
-/// Drops lines, and later reports their number, when the reader of stderr does not keep up. It polls instead of setting
-/// O_NONBLOCK, which would affect every process that shares the pipe, socket or terminal.
+/// Drops lines, and later reports their number, when stderr does not keep up.
 class StderrSink final : public spdlog::sinks::base_sink<std::mutex> {
   static constexpr Duration kMaxWaitPerSecond = 20ms;
 
   void sink_it_(const spdlog::details::log_msg& message) override {
-    if (wait_reset_timer_.restart_if_due(TimePoint::clock::now())) remaining_wait_ = kMaxWaitPerSecond;
-    if (dropped_count_ > 0 && write_pending_text()) {
+    spdlog::memory_buf_t lines;
+    if (dropped_count_ > 0) {
       const std::string text = fmt::format("dropped {} log lines because stderr was blocked", dropped_count_);
-      format_pending_text({message.logger_name, spdlog::level::warn, text});
-      dropped_count_ = 0;
+      formatter_->format({message.logger_name, spdlog::level::warn, text}, lines);
     }
-    if (!write_pending_text()) {
-      ++dropped_count_;
-      return;
-    }
-    format_pending_text(message);
-    write_pending_text();
+    formatter_->format(message, lines);
+    dropped_count_ = writer_.enqueue_text({lines.data(), lines.size()}) ? 0 : dropped_count_ + 1;
+    if (dropped_count_ == 0) flush_();
   }
 
-  void flush_() override { write_pending_text(); }
-
-  void format_pending_text(const spdlog::details::log_msg& message) {
-    spdlog::memory_buf_t line;
-    formatter_->format(message, line);
-    pending_text_.assign(line.data(), line.size());
-  }
-
-  /// Returns true if nothing remains. After POLLOUT, a pipe accepts PIPE_BUF bytes without blocking.
-  bool write_pending_text() {
-    while (!pending_text_.empty() && wait_until_writable()) {
-      const ssize_t size = write(STDERR_FILENO, pending_text_.data(), std::min<size_t>(pending_text_.size(), PIPE_BUF));
-      if (size <= 0) break;
-      pending_text_.erase(0, size);
-    }
-    return pending_text_.empty();
-  }
-
-  bool wait_until_writable() {
-    pollfd request{.fd = STDERR_FILENO, .events = POLLOUT};
+  /// The wait keeps the lines in order with other output, and ahead of a crash.
+  void flush_() override {
     const TimePoint start_time = TimePoint::clock::now();
-    poll(&request, 1, static_cast<int>(std::max(remaining_wait_, Duration::zero()) / 1ms));
+    if (wait_reset_timer_.restart_if_due(start_time)) remaining_wait_ = kMaxWaitPerSecond;
+    writer_.wait_until_written(remaining_wait_);
     remaining_wait_ -= TimePoint::clock::now() - start_time;
-    return request.revents == POLLOUT;
   }
 
-  std::string pending_text_;  ///< The unwritten end of one line.
+  StderrWriter writer_;
   uint64_t dropped_count_ = 0;
   IntervalTimer wait_reset_timer_{1s};
   Duration remaining_wait_{};

@@ -7,7 +7,7 @@
 namespace treecast {
 
 /// Writes one line to stderr, with the control characters of `text` escaped. Thread-safe.
-/// Drops the line if stderr stays blocked for more than a few milliseconds.
+/// Blocks for at most a few milliseconds, and drops the line if stderr has been blocked for a second.
 void write_log(LogSeverity level, std::string_view text);
 
 }  // namespace treecast

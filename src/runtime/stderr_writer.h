@@ -1,0 +1,30 @@
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "base/time.h"
+
+namespace treecast {
+
+/// Writes to stderr on its own thread, because a write to a file on a hung file system blocks despite poll() and
+/// O_NONBLOCK. Thread-safe.
+class StderrWriter {
+ public:
+  StderrWriter();
+  StderrWriter(const StderrWriter&) = delete;
+  StderrWriter& operator=(const StderrWriter&) = delete;
+  /// Waits a bounded time for the queued text.
+  ~StderrWriter();
+
+  /// Returns false, and drops `text`, if the queue is full or a write is blocked.
+  bool enqueue_text(std::string_view text);
+  void wait_until_written(Duration timeout);
+
+ private:
+  struct State;
+
+  std::shared_ptr<State> state_;  ///< Shared with the thread, which may never return from a write.
+};
+
+}  // namespace treecast
