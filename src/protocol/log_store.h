@@ -129,6 +129,7 @@ struct ReplicaStatus {
   /// consumed_end waits for a job whose duration does not depend on the rate of arrivals: at the manifest for linking
   /// the files, and at the trailer for verifying the reused bytes.
   bool is_awaiting_local_job = false;
+  Duration storage_stall_time{};  ///< For how long a storage worker has had jobs without completing any.
   /// Bytes below this were verified by this process, or trimmed, and would survive a power loss. A frame boundary.
   /// Decreases if damage is found.
   Offset durable_end = 0;

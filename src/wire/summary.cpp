@@ -17,4 +17,12 @@ std::string_view to_string(Condition condition) {
   return kNames.at(static_cast<size_t>(condition));
 }
 
+std::string abbreviate_detail(std::string detail) {
+  constexpr size_t kPrefixSize = 40;
+  constexpr std::string_view kEllipsis = "...";
+  if (detail.size() > kMaxDetailSize)
+    detail.replace(kPrefixSize, detail.size() - kMaxDetailSize + kEllipsis.size(), kEllipsis);
+  return detail;
+}
+
 }  // namespace treecast

@@ -33,6 +33,9 @@ struct Registration {
 
 constexpr size_t kMaxDetailSize = 160;
 
+/// Shortens `detail` to kMaxDetailSize bytes by removing its middle: an error ends with a file's name and the cause.
+std::string abbreviate_detail(std::string detail);
+
 /// A reason to eject a member, observed by the member or by its parent. Only the sender ejects.
 struct Fault {
   MemberIndex member = 0;

@@ -97,6 +97,10 @@ void HeldTransfer::restart(const Signed<Announcement>& announcement, bool reopen
   stop_session(now);
   poll_limiter_.record_activity(now);
   announcement_ = announcement;
+  // A run repeats the ejections that still hold, and may know nothing of the others.
+  if (notice_ && notice_->reason != EjectionReason::kRemoved &&
+      notice_->sequence_number <= announcement.value.notice_floor)
+    notice_.reset();
   start_time_ = now;
   is_absent_from_roster_ = false;
   if (reopens_replica) {
@@ -171,7 +175,9 @@ void HeldTransfer::handle_removal(const Signed<Notice>& notice, const Address& s
 
 bool HeldTransfer::handle_notice(const Signed<Notice>& notice, MemberIndex origin) {
   const TransferContext& context = session_->get_context();
-  if (notice.value.sequence_number <= announcement_.value.get_notice_floor()) return false;
+  if (notice.value.sequence_number <=
+      std::max(announcement_.value.get_notice_floor(), announcement_.value.notice_floor))
+    return false;
   if (notice.value.transfer_id != get_id() || !notice.verify(context_.verifier)) {
     ++context_.environment.counters.invalid_messages;
     return false;

@@ -7,6 +7,10 @@
 namespace treecast {
 namespace {
 
+/// One sync of a healthy file system can take longer than --rate-window.
+constexpr int kStorageStallWindowCount = 3;
+constexpr Duration kMinStorageStallTime = 10s;
+
 /// Removes what other nodes still repeat of `member`'s own reports, which may stem from an earlier incarnation.
 void remove_member(Summary& summary, MemberIndex member) {
   for (Claim& claim : summary.claims) claim.members.erase(Range::from_value(member));
@@ -236,7 +240,7 @@ Summary MemberSession::build_own_summary(TimePoint now) const {
   claimant_.add_vote(summary);
   // An ejected stream member repeats its fault to prevent its readmission.
   if (std::optional<Fault> fault = find_fault(now); fault && (!is_ejected() || context_.is_stream())) {
-    fault->detail.resize(std::min(fault->detail.size(), kMaxDetailSize));
+    fault->detail = abbreviate_detail(fault->detail);
     summary.faults.push_back(std::move(*fault));
   }
   if (!fetcher_.needs_data()) return summary;
@@ -277,8 +281,9 @@ std::optional<HeadState> MemberSession::get_head_state(const Probe& probe, TimeP
     end = context_.layout.find_first_missing(probe.stripe, available, skipped.get_contiguous_end(end));
   } while (skipped.contains_value(end) && end < available.get_upper_bound());
   // Behind a site cap, back-fill may get 2% of the rate, so a child's live cursor must not wait for it.
-  const bool is_in_capped_gap =
-      status.live_range && !is_live && probe.role == BindingRole::kLive && context_.is_behind_site_cap(kSenderIndex);
+  const bool is_in_capped_gap = status.live_range && !is_live && probe.role == BindingRole::kLive &&
+                                context_.is_behind_site_cap(kSenderIndex) &&
+                                (probe.is_replacement_entry || probe.is_starved);
   return HeadState{.available = {begin, std::min(end, std::max(available.get_upper_bound(), begin))},
                    .leading_end = fetcher_.find_leading_end(status.live_range && !is_live ? BindingRole::kBackfill
                                                                                           : BindingRole::kLive),
@@ -291,6 +296,15 @@ std::optional<Fault> MemberSession::find_fault(TimePoint now) const {
   const Announcement& announcement = context_.get_announcement();
   if (const std::optional<ReplicaFailure>& failure = replica_.get_status().failure) {
     return Fault{context_.self, failure->reason, failure->detail};
+  }
+  // Hung storage asks for no data, so the member never counts as slow.
+  const Duration stall_time = std::min(replica_.get_status().storage_stall_time, rate_floor_.get_idle_time(now));
+  if (!announcement.min_rate.is_zero() && !replica_.get_status().published_digest &&
+      stall_time > std::max(kStorageStallWindowCount * announcement.get_rate_window(), kMinStorageStallTime)) {
+    return Fault{
+        context_.self, EjectionReason::kBelowRateFloor,
+        fmt::format("0.0 Mbit/s is below --min-rate {:.1f} Mbit/s (a storage job has been blocked for {:.0f} s)",
+                    announcement.min_rate.to_mbit(), to_seconds(stall_time))};
   }
   if (!fetcher_.needs_data()) return std::nullopt;
   if (fetcher_.is_data_expired() && replica_.get_status().is_open && !replica_.get_status().is_loading) {

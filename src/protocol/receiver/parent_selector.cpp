@@ -244,12 +244,16 @@ bool ParentSelector::is_parent_faulty(const Inputs& inputs) const {
 // Each binding from another site may take its stripe's whole share of --max-site-rate, so a stripe gets one entry.
 bool ParentSelector::has_site_predecessor(const Inputs& inputs) const {
   if (role_ == BindingRole::kReport) return false;
+  // A predecessor that is far behind may need many times its outage to reach the needed bytes.
+  const bool needs_level_parent =
+      is_replacement_entry(inputs) || (role_ == BindingRole::kLive && is_starved(inputs.now));
+  const Fitness fitness_limit = needs_level_parent ? Fitness::kWaiting : Fitness::kUnusable;
   return std::ranges::any_of(candidates_, [&](const ParentCandidate& candidate) {
     if (candidate.distance > Distance::kSite || candidate.is_out_of_order) return false;
     if (candidate.node != inputs.binding.get_parent())
-      return candidate.fitness < Fitness::kWaiting && !candidate.reply->is_slow &&
+      return candidate.fitness < fitness_limit && !candidate.reply->is_slow &&
              (!candidate.was_faulty || inputs.now >= candidate.hold_down_end);
-    return !is_parent_faulty(inputs) && parent_fitness_ < Fitness::kWaiting && !inputs.binding.get_head_state().is_slow;
+    return !is_parent_faulty(inputs) && parent_fitness_ < fitness_limit && !inputs.binding.get_head_state().is_slow;
   });
 }
 

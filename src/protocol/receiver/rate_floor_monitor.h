@@ -5,6 +5,7 @@
 
 #include "base/range_set.h"
 #include "base/rate.h"
+#include "protocol/timing.h"
 
 namespace treecast {
 
@@ -28,6 +29,7 @@ class RateFloorMonitor {
     const uint64_t byte_count = std::max(Range{start_progress_.fetched_size, progress.fetched_size}.size(),
                                          Range{start_progress_.stored_size, progress.stored_size}.size());
     const bool is_below_floor = is_data_available && elapsed > 0s && byte_count < floor_.get_byte_count(elapsed);
+    idleness_.update(progress_ == progress, now);
     if (std::exchange(progress_, progress) != progress || !is_data_available) progress_time_ = now;
     has_stalled_ |= now - progress_time_ > kMaxUpdateGap;
     if (is_below_floor && elapsed < (has_stalled_ ? std::max(window_, kMinStalledWindow) : window_)) return;
@@ -41,6 +43,8 @@ class RateFloorMonitor {
 
   /// The rate over the last window, if it was below the floor.
   const std::optional<Rate>& get_violation() const { return violation_; }
+  /// For how long the byte counts have been constant.
+  Duration get_idle_time(TimePoint now) const { return idleness_.get_duration(now); }
 
  private:
   static constexpr Duration kMaxUpdateGap = 1s;
@@ -53,6 +57,7 @@ class RateFloorMonitor {
   TimePoint update_time_ = kInfinitePast;
   TimePoint progress_time_;
   Progress progress_;
+  ConditionTimer idleness_;
   bool has_stalled_ = false;  ///< In the current window.
   Progress start_progress_;
   std::optional<Rate> violation_;

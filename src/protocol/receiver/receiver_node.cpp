@@ -89,7 +89,7 @@ bool ReceiverNode::accept_offer(const Offer& offer, MemberIndex origin, const Ad
 void ReceiverNode::answer_vote_request(const VoteRequest& request, const Address& source_address) {
   const auto send_reply = [&transport = context_.environment.transport, source_address,
                            dscp = request.dscp](VoteReply reply) {
-    if (reply.fault) reply.fault->detail.resize(std::min(reply.fault->detail.size(), kMaxDetailSize));
+    if (reply.fault) reply.fault->detail = abbreviate_detail(reply.fault->detail);
     transport.send_message({.address = source_address, .channel = {.dscp = dscp}}, {std::move(reply)});
   };
   if (!name_.may_match(request.recipient_name)) {

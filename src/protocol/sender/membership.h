@@ -24,6 +24,8 @@ class Membership {
   /// Applies the decisions that have become durable, and returns them. The result is valid until the journal changes.
   std::span<const Notice> apply_durable_notices();
 
+  /// Pending decisions included. Exceeds the limit if that was higher in an earlier session.
+  size_t get_ejected_count() const { return ejected_members_.size(); }
   bool is_pending(MemberIndex member) const { return pending_members_.contains_value(member); }
   bool has_pending_decisions() const { return applied_count_ < notice_count_; }
   /// True for a member that is not ejected, or whose readmission is pending: one that release must wait for.

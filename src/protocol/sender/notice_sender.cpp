@@ -19,7 +19,10 @@ constexpr uint32_t kMinRemovalAttemptCount = 3;
 
 }  // namespace
 
-void NoticeSender::enqueue_notice(const Notice& notice) {
+void NoticeSender::enqueue_notice(Notice notice) {
+  // A journal's numbers are local to its state directory. Those on the wire increase from run to run.
+  const Announcement& announcement = context_.get_announcement();
+  notice.sequence_number += Range{announcement.get_notice_floor(), announcement.notice_floor}.size();
   deliveries_.erase(std::exchange(sequence_numbers_[notice.member_name], notice.sequence_number));
   removed_names_.erase(notice.member_name);
   const std::optional<MemberIndex> member = context_.topology->roster.find_member(notice.member_name);
@@ -36,7 +39,14 @@ void NoticeSender::handle_acknowledgment(const NoticeAcknowledgment& acknowledgm
   deliveries_.erase(entry);
 }
 
-void NoticeSender::poll(PollTimer& timer) {
+void NoticeSender::poll(bool has_verdict, PollTimer& timer) {
+  if (has_verdict && !std::exchange(has_verdict_, true)) {
+    for (auto& [sequence_number, delivery] : deliveries_) {
+      if (!delivery.member || !delivery.notice.value.reason) continue;
+      delivery.next_time = kInfinitePast;
+      schedule_.emplace(kInfinitePast, ~sequence_number);
+    }
+  }
   if (deliveries_.empty() || !timer.renew_if_due(batch_time_, kBatchInterval)) return;
   for (uint32_t sent_count = 0; sent_count < kBatchSize && schedule_.begin()->first <= timer.now;) {
     const auto [due_time, complement] = schedule_.extract(schedule_.begin()).value();
@@ -48,6 +58,10 @@ void NoticeSender::poll(PollTimer& timer) {
   }
 }
 
+bool NoticeSender::has_unsent_notices() const {
+  return std::ranges::any_of(deliveries_, [](const auto& entry) { return entry.second.next_time == kInfinitePast; });
+}
+
 bool NoticeSender::are_notices_delivered(TimePoint now) const {
   return std::ranges::all_of(deliveries_, [&](const auto& entry) {
     const Delivery& delivery = entry.second;
@@ -57,14 +71,17 @@ bool NoticeSender::are_notices_delivered(TimePoint now) const {
 }
 
 void NoticeSender::send_notice(Delivery& delivery, TimePoint now) {
-  const bool is_first = delivery.attempt_count == 0;
-  if (is_first) delivery.notice = Signed<Notice>::create(delivery.notice.value, signer_);
+  const bool needs_copies = delivery.next_time == kInfinitePast;
+  if (delivery.attempt_count == 0) delivery.notice = Signed<Notice>::create(delivery.notice.value, signer_);
   const Duration max_interval = delivery.member ? kMaxRepeatInterval : kMaxRemovalInterval;
   delivery.next_time = now + compute_backoff(kMinRepeatInterval, max_interval, delivery.attempt_count++);
   if (!delivery.member) return context_.send(*delivery.notice.value.address, delivery.notice);
-  if (is_first) {
+  if (needs_copies) {
     // Neighbours are listed from the nearest to the most distant; some of each may have failed with the member.
-    const std::vector<MemberIndex> neighbours = find_neighbours(*context_.topology, *delivery.member);
+    std::vector<MemberIndex> neighbours = find_neighbours(*context_.topology, *delivery.member);
+    const auto is_ejected = [&](MemberIndex neighbour) { return members_[neighbour].is_ejected(); };
+    if (neighbours.size() > 2 * kNeighbourCopyCount && !std::ranges::all_of(neighbours, is_ejected))
+      std::erase_if(neighbours, is_ejected);
     for (size_t index = 0; index < neighbours.size(); ++index) {
       if (index < kNeighbourCopyCount || index + kNeighbourCopyCount >= neighbours.size()) {
         context_.send(neighbours[index], delivery.notice);

@@ -16,9 +16,12 @@ class NoticeSender {
       : context_(context), signer_(signer), members_(members) {}
 
   /// Replaces any earlier notice for the same receiver.
-  void enqueue_notice(const Notice& notice);
+  void enqueue_notice(Notice notice);
   void handle_acknowledgment(const NoticeAcknowledgment& acknowledgment, MemberIndex origin);
-  void poll(PollTimer& timer);
+  /// At the verdict, neighbours get the unacknowledged notices again: they may have restarted or been ejected since.
+  void poll(bool has_verdict, PollTimer& timer);
+  /// True if a notice or its copies have yet to be sent for the first time, or for the first time since the verdict.
+  bool has_unsent_notices() const;
   /// True if every notice has been sent, and acknowledged by each member that was seen in the last seconds.
   bool are_notices_delivered(TimePoint now) const;
   /// Sorted. Includes those that earlier generations removed.
@@ -29,7 +32,7 @@ class NoticeSender {
     Signed<Notice> notice;              ///< Signed at the first attempt.
     std::optional<MemberIndex> member;  ///< Unset for a removed receiver.
     uint32_t attempt_count = 0;
-    TimePoint next_time = kInfinitePast;
+    TimePoint next_time = kInfinitePast;  ///< kInfinitePast until the neighbours have their copies.
   };
 
   void send_notice(Delivery& delivery, TimePoint now);
@@ -43,6 +46,7 @@ class NoticeSender {
   /// Times and complemented sequence numbers: the latest notices come first, because an earlier generation has probably
   /// delivered the others. An entry counts only while its time is that of its delivery.
   std::set<std::pair<TimePoint, uint64_t>> schedule_;
+  bool has_verdict_ = false;
   TimePoint batch_time_ = kInfinitePast;
 };
 

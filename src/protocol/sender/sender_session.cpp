@@ -22,9 +22,11 @@ constexpr Duration kMaxVerdictOfferTime = 200ms;
 /// Up to this fraction of the members may have a smaller spool window than the sender uses.
 constexpr double kSpoolWindowQuantile = 0.25;
 
-Signed<Announcement> sign_announcement(const SenderSession::Inputs& inputs) {
+Signed<Announcement> sign_announcement(const SenderSession::Inputs& inputs,
+                                       const std::optional<SenderSession::Handover>& handover) {
   Announcement announcement = inputs.announcement.with_topology(*inputs.topology);
   announcement.allows_revoked = inputs.policy.allows_revoked_contents;
+  announcement.notice_floor = handover ? handover->notice_floor : announcement.generation;
   inputs.source.complete_announcement(announcement);
   return Signed<Announcement>::create(std::move(announcement), inputs.signer);
 }
@@ -34,7 +36,7 @@ Signed<Announcement> sign_announcement(const SenderSession::Inputs& inputs) {
 SenderSession::SenderSession(Environment& environment, const Inputs& inputs, TimePoint now,
                              const std::optional<Handover>& handover)
     : SenderOperation(inputs.topology->roster.members.size()),
-      context_{environment, sign_announcement(inputs), kSenderIndex, inputs.topology},
+      context_{environment, sign_announcement(inputs, handover), kSenderIndex, inputs.topology},
       policy_(inputs.policy),
       signer_(inputs.signer),
       source_(inputs.source),
@@ -142,7 +144,7 @@ TimePoint SenderSession::poll(TimePoint now) {
   }
   if (!verdict_ && context_.get_announcement().needs_label_votes()) poll_election(timer);
   if (!verdict_) poll_fork_detector(timer);
-  notice_sender_.poll(timer);
+  notice_sender_.poll(verdict_.has_value(), timer);
   if (verdict_) {
     poll_after_verdict(timer);
   } else {
@@ -202,7 +204,7 @@ SessionProgress SenderSession::get_progress() const {
 
 std::optional<SenderSession::Handover> SenderSession::prepare_handover() const {
   if (verdict_ || membership_.has_pending_decisions()) return std::nullopt;
-  Handover handover{start_time_, confirmed_end_};
+  Handover handover{start_time_, confirmed_end_, context_.get_announcement().notice_floor};
   for (MemberIndex member = 0; member < members_.size(); ++member) {
     if (members_[member].was_seen()) handover.seen_names.emplace_back(context_.get_name(member));
   }
@@ -359,6 +361,13 @@ void SenderSession::apply_policy(TimePoint now) {
   std::erase_if(decisions.ejections,
                 [&](const Fault& fault) { return get_announcement().suppliers.contains_value(fault.member); });
   for (const MemberIndex member : decisions.readmissions) membership_.readmit(member);
+  if (!context_.is_stream() && membership_.get_ejected_count() > policy_.max_ejected_count) {
+    return fail(
+        fmt::format("{} earlier ejection(s) exceed --max-ejected ({}); resume with a higher limit, or remove the "
+                    "ejected members from the roster",
+                    membership_.get_ejected_count(), policy_.max_ejected_count),
+        now);
+  }
   // A push that cannot eject them all ejects none, so that it can be resumed for the whole roster. A stream waits.
   if (!context_.is_stream() && !membership_.can_eject(decisions.ejections)) {
     const Fault& fault = decisions.ejections.front();
@@ -474,7 +483,7 @@ void SenderSession::poll_after_verdict(PollTimer& timer) {
   }
   const bool is_verdict_stored = quorum_.is_stored_by_sample();
   is_finished_ = (is_phase_known && is_verdict_stored && notice_sender_.are_notices_delivered(timer.now)) ||
-                 timer.is_due(verdict_->time + kMaxLingerTime);
+                 (timer.is_due(verdict_->time + kMaxLingerTime) && !notice_sender_.has_unsent_notices());
   if (is_finished_ && !is_verdict_stored && quorum_.find_voters(&Vote::is_durable).empty()) {
     context_.write_log(LogLevel::kWarning,
                        "no member has confirmed that it stored the verdict; absent members may need another `send`");

@@ -23,6 +23,7 @@ class SenderSession final : public SenderOperation {
   struct Handover {
     TimePoint start_time;
     Offset confirmed_end = 0;
+    uint64_t notice_floor = 0;
     std::vector<std::string> seen_names;
   };
 

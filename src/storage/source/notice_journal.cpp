@@ -1,9 +1,12 @@
 #include "storage/source/notice_journal.h"
 
+#include <fmt/format.h>
+
 #include <map>
 #include <utility>
 
 #include "storage/fs/file_operations.h"
+#include "treecast/error.h"
 
 namespace treecast {
 namespace {
@@ -14,8 +17,14 @@ Path get_journal_path(const SenderStore& state) {
   return get_transfer_directory(state.get_directory(), state.get_transfer()->identity.id) / kJournalFileName;
 }
 
-/// The file is a sequence of NoticeBatch records. Returns their concatenation.
-NoticeBatch load_journal(FileSystem& file_system, const Path& path) {
+bool contains_record(ByteView bytes, const Path& path) {
+  while (!bytes.empty() && !unwrap_record(bytes, path)) bytes = bytes.subspan(1);
+  return !bytes.empty();
+}
+
+/// The file is a sequence of NoticeBatch records. Returns their concatenation, up to a torn tail. Throws Error for
+/// other damage unless `tolerates_damage`.
+NoticeBatch load_journal(FileSystem& file_system, const Path& path, bool tolerates_damage = false) {
   const Bytes contents = read_file(file_system, path).value_or(Bytes());
   ByteView bytes = contents;
   NoticeBatch journal;
@@ -25,6 +34,11 @@ NoticeBatch load_journal(FileSystem& file_system, const Path& path) {
     if (!batch->encoded_roster.empty()) journal.encoded_roster = batch->encoded_roster;
     journal.notices.insert(journal.notices.end(), batch->notices.begin(), batch->notices.end());
     bytes = bytes.subspan(body->bytes.data() + body->bytes.size() - bytes.data());
+  }
+  // The first record is written by a rename, and each later one only after its predecessor is durable.
+  if (!tolerates_damage && !bytes.empty() && (bytes.size() == contents.size() || contains_record(bytes, path))) {
+    throw Error(fmt::format("the journal {:?} is damaged at offset {}; delete it to resume without its ejections",
+                            path.string(), contents.size() - bytes.size()));
   }
   return journal;
 }
@@ -43,18 +57,20 @@ void append_readmissions(std::vector<Notice>& notices) {
 
 }  // namespace
 
-NoticeJournal::NoticeJournal(const SenderStore& state, Executor& sync_executor) : sync_executor_(sync_executor) {
+NoticeJournal::NoticeJournal(SenderStore& state, Executor& sync_executor) : sync_executor_(sync_executor) {
   FileSystem& file_system = state.get_file_system();
   const TransferRecord& transfer = state.get_transfer().value();
   const Path path = get_journal_path(state);
-  NoticeBatch journal = load_journal(file_system, path);
-  if (transfer.outcome == TransferOutcome::kDelivered) {
+  const bool follows_delivery = transfer.outcome == TransferOutcome::kDelivered && !transfer.has_unfinished_run;
+  NoticeBatch journal = load_journal(file_system, path, follows_delivery);
+  if (follows_delivery) {
     append_readmissions(journal.notices);
     journal.encoded_roster.clear();
   }
   // Rewriting also makes durable the notices that a killed process wrote without a successful sync.
   const Bytes contents = encode_record(journal);
   replace_file(file_system, path, contents);
+  if (follows_delivery) state.record_unfinished_run();
   file_ = file_system.open_file(path, OpenMode::kWrite);
   file_size_ = contents.size();
   durable_notices_ = std::move(journal.notices);
@@ -81,6 +97,8 @@ void NoticeJournal::start_commit() {
         file_->write(file_size_, record);
         file_->sync();
         file_size_ += record.size();
+        // An empty record, which the next commit overwrites, distinguishes damage to this one from a torn write.
+        file_->write(file_size_, encode_record(NoticeBatch{}));
       },
       [this] {
         durable_notices_.insert(durable_notices_.end(), committing_batch_->notices.begin(),
@@ -92,6 +110,14 @@ void NoticeJournal::start_commit() {
 
 void create_journal(FileSystem& file_system, const Path& transfer_directory, const Bytes& encoded_roster) {
   save_record(file_system, transfer_directory / kJournalFileName, NoticeBatch{.encoded_roster = encoded_roster});
+}
+
+void copy_journal(const SenderStore& state, TransferId successor_id) {
+  NoticeBatch journal = load_journal(state.get_file_system(), get_journal_path(state));
+  for (Notice& notice : journal.notices) notice.transfer_id = successor_id;
+  const Path directory = get_transfer_directory(state.get_directory(), successor_id);
+  create_directories(state.get_file_system(), directory);
+  save_record(state.get_file_system(), directory / kJournalFileName, journal);
 }
 
 void rename_journal_members(const SenderStore& state, const std::map<std::string, std::string>& new_names) {

@@ -18,9 +18,9 @@ struct NoticeBatch {
 /// The current transfer's notices in an append-only file. Notices appended during a sync share the next one.
 class NoticeJournal final : public MembershipJournal {
  public:
-  /// Loads the stored notices and drops a torn tail. If the transfer is delivered, readmits its ejected members.
-  /// Blocks, and throws Error.
-  NoticeJournal(const SenderStore& state, Executor& sync_executor);
+  /// Loads the stored notices and drops a torn tail. If the previous run delivered the transfer, readmits its ejected
+  /// members. Blocks, and throws Error, also if damage hides ejections that still hold.
+  NoticeJournal(SenderStore& state, Executor& sync_executor);
 
   void append(const Notice& notice) override;
   const std::vector<Notice>& get_durable_notices() const override { return durable_notices_; }
@@ -44,6 +44,9 @@ class NoticeJournal final : public MembershipJournal {
 
 /// Durably creates a journal without notices in `transfer_directory`. Blocks.
 void create_journal(FileSystem& file_system, const Path& transfer_directory, const Bytes& encoded_roster);
+
+/// Durably copies the current transfer's journal for the transfer `successor_id`, which continues its version. Blocks.
+void copy_journal(const SenderStore& state, TransferId successor_id);
 
 /// Durably replaces each member name that is a key of `new_names` in the current transfer's notices. Blocks.
 void rename_journal_members(const SenderStore& state, const std::map<std::string, std::string>& new_names);

@@ -52,6 +52,8 @@ uint64_t SenderStore::advance_generation(uint64_t floor) {
 }
 
 void SenderStore::begin_transfer(TransferRecord record) {
+  record.has_unfinished_run =
+      transfer_ && transfer_->identity.id == record.identity.id && transfer_->has_unfinished_run;
   const Path transfer_directory = get_transfer_directory(directory_, record.identity.id);
   create_directories(file_system_, transfer_directory);
   save_record(file_system_, directory_ / kTransferFileName, record);
@@ -71,6 +73,7 @@ void SenderStore::begin_transfer(TransferRecord record) {
 void SenderStore::record_outcome(TransferOutcome outcome, bool is_partial) {
   TREECAST_CHECK(transfer_.has_value());
   transfer_->outcome = outcome;
+  transfer_->has_unfinished_run = false;
   if (outcome == TransferOutcome::kDelivered && kind_ == TransferKind::kDataset && !transfer_->is_retired()) {
     transfer_->is_delivery_partial = is_partial;
     std::vector<TransferId>& ids = transfer_->delivered_ids;
@@ -78,6 +81,11 @@ void SenderStore::record_outcome(TransferOutcome outcome, bool is_partial) {
     ids.insert(ids.begin(), transfer_->identity.id);
     ids.resize(std::min(ids.size(), kMaxDeliveredTransferCount));
   }
+  save_record(file_system_, directory_ / kTransferFileName, *transfer_);
+}
+
+void SenderStore::record_unfinished_run() {
+  transfer_.value().has_unfinished_run = true;
   save_record(file_system_, directory_ / kTransferFileName, *transfer_);
 }
 

@@ -32,6 +32,7 @@ struct TransferRecord {
   std::vector<TransferId> delivered_ids;
   std::optional<TransferId> abandoned_id;  ///< The preceding dataset transfer if it was not delivered.
   bool is_delivery_partial = false;        ///< The latest delivery was to a part of the roster.
+  bool has_unfinished_run = false;         ///< A run began after the delivery, and has reached no verdict.
 
   /// The transfers whose chunks the members probably hold.
   std::vector<TransferId> list_base_ids() const {
@@ -44,7 +45,8 @@ struct TransferRecord {
   bool was_delivered(TransferId id) const { return std::ranges::count(delivered_ids, id) > 0; }
   bool decode_version1(ByteView body);
   void visit_fields(auto& visit) {
-    visit(identity, configuration_digest, outcome, source, delivered_ids, abandoned_id, is_delivery_partial);
+    visit(identity, configuration_digest, outcome, source, delivered_ids, abandoned_id, is_delivery_partial,
+          has_unfinished_run);
   }
 };
 
@@ -75,6 +77,7 @@ class SenderStore {
   /// Records the verdict of the transfer that open_dataset_transfer() or open_stream_transfer() returned.
   /// A failed send records nothing, and stays resumable.
   void record_outcome(TransferOutcome outcome, bool is_partial = false);
+  void record_unfinished_run();
   /// Stores the report of the run with this generation.
   void save_report(uint64_t generation, std::string_view text);
 
