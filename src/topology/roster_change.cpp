@@ -6,17 +6,6 @@
 namespace treecast {
 namespace {
 
-void keep_addresses(const Roster& previous, std::vector<RosterRow>& rows) {
-  std::set<Address> used_addresses;
-  for (const RosterRow& row : rows) used_addresses.insert(row.address);
-  for (RosterRow& row : rows) {
-    const std::optional<MemberIndex> member = row.address_error.empty() ? std::nullopt : previous.find_member(row.name);
-    if (!member || used_addresses.contains(previous.members[*member].address)) continue;
-    row.address = previous.members[*member].address;
-    row.address_error.clear();
-  }
-}
-
 /// Returns the position that the row's host had in the same rack, or kMaxMemberCount.
 size_t find_previous_position(const Roster& previous, const RosterRow& row) {
   const std::optional<MemberIndex> index = previous.find_member(row.name);
@@ -65,6 +54,17 @@ RosterChange compare_rosters(const Roster& previous, const Roster& next) {
     }
   }
   return change;
+}
+
+void keep_addresses(const Roster& previous, std::vector<RosterRow>& rows) {
+  std::set<Address> used_addresses;
+  for (const RosterRow& row : rows) used_addresses.insert(row.address);
+  for (RosterRow& row : rows) {
+    const std::optional<MemberIndex> member = row.address_error.empty() ? std::nullopt : previous.find_member(row.name);
+    if (!member || used_addresses.contains(previous.members[*member].address)) continue;
+    row.address = previous.members[*member].address;
+    row.address_error.clear();
+  }
 }
 
 Roster continue_roster(const Roster& previous, const Roster& next) {

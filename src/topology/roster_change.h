@@ -12,6 +12,9 @@ struct RosterChange {
 
 RosterChange compare_rosters(const Roster& previous, const Roster& next);
 
+/// Gives each row without an address the one that it has in `previous`, if that is free.
+void keep_addresses(const Roster& previous, std::vector<RosterRow>& rows);
+
 /// Returns `next`, adapted so that a running transfer changes little:
 /// - A member without an address keeps its previous one if that is free, so a name service outage ejects nobody.
 /// - A host keeps its position in its rack, and so most of its parents and children. New hosts fill the positions of

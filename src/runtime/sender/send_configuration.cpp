@@ -131,20 +131,6 @@ void check_sender_address(const Address& sender_address, const Roster& roster) {
   }
 }
 
-/// Sets the topologies and the policy. Requires configuration.announcement.
-void apply_roster(const SenderOptions& options, Roster roster, SendConfiguration& configuration) {
-  const Announcement& announcement = configuration.announcement;
-  check_sender_address(announcement.sender_address, roster);
-  const PlanParameters plan{
-      options.stripe_count, options.max_children, resolve_sender_site(options, roster, announcement.sender_address),
-      options.chains_sites || (announcement.group.kind == GroupKind::kNone && !options.has_independent_sites)};
-  const std::shared_ptr<const Topology> whole = build_topology(std::move(roster), plan);
-  configuration.topology =
-      options.selectors.empty() ? whole : restrict_topology(*whole, select_members(whole->roster, options.selectors));
-  configuration.whole_topology = whole;
-  configuration.policy = build_policy(options, configuration.topology->roster.members.size());
-}
-
 /// True if `path` is this process's stdout or stderr, or if the process appends to it, as to --events.
 bool is_output_stream(const std::filesystem::path& path) {
   std::error_code error;
@@ -176,6 +162,19 @@ std::filesystem::path resolve_report_file(const std::filesystem::path& report_fi
 }
 
 }  // namespace
+
+void apply_roster(const SenderOptions& options, Roster roster, SendConfiguration& configuration) {
+  const Announcement& announcement = configuration.announcement;
+  check_sender_address(announcement.sender_address, roster);
+  const PlanParameters plan{
+      options.stripe_count, options.max_children, resolve_sender_site(options, roster, announcement.sender_address),
+      options.chains_sites || (announcement.group.kind == GroupKind::kNone && !options.has_independent_sites)};
+  const std::shared_ptr<const Topology> whole = build_topology(std::move(roster), plan);
+  configuration.topology =
+      options.selectors.empty() ? whole : restrict_topology(*whole, select_members(whole->roster, options.selectors));
+  configuration.whole_topology = whole;
+  configuration.policy = build_policy(options, configuration.topology->roster.members.size());
+}
 
 SendConfiguration resolve_send_configuration(const SenderOptions& options) {
   require_range("--stripes", options.stripe_count, 1, kMaxStripeCount);

@@ -30,5 +30,7 @@ SendConfiguration reload_send_roster(const SenderOptions& options, SendConfigura
 
 /// Returns the address that replaces `address`, with the same port, once this host has lost it and has another.
 std::optional<Address> find_new_sender_address(const SendConfiguration& configuration, const Address& address);
+/// Sets the topologies and the policy. Requires configuration.announcement.
+void apply_roster(const SenderOptions& options, Roster roster, SendConfiguration& configuration);
 
 }  // namespace treecast
