@@ -48,12 +48,11 @@ if [[ -n $constraint && ! $constraint =~ $plain_pattern && ! $constraint =~ $mat
 with node counts, nested parentheses, or brackets other than 'a&[b|c]'"
 fi
 
+# sbatch and srun split their command lines at each ":", so every argument passes through them with a prefix.
+set -- "$dataset" --version "$version" --config "${TREECAST_CONFIG:-/etc/treecast/treecast.toml}" -- "$@"
 # Slurm rejects a constraint that no node satisfies yet, so sync_features.py adds it later and releases the job.
-exec sbatch "${sbatch_options[@]}" --hold --comment "$dataset@$version" /dev/stdin \
-  "$dataset" --version "$version" --config "${TREECAST_CONFIG:-/etc/treecast/treecast.toml}" -- "$@" <<'END'
+exec sbatch "${sbatch_options[@]}" --hold --comment "$dataset@$version" /dev/stdin "${@/#/_}" <<'END'
 #!/bin/sh
-# srun splits its command line at each ":", so every argument passes through it with a prefix.
-for argument; do shift; set -- "$@" "_$argument"; done
 exec srun --export=ALL /bin/sh -c 'for argument; do shift; set -- "$@" "${argument#_}"; done
   exec treecast wait --timeout 15m "$@"' sh "$@"
 END

@@ -83,30 +83,36 @@ def update_nodes(nodes: list[Node], open_gates: dict[str, set[str]]) -> None:
             run_scontrol("update", f"NodeName={batch}", f"AvailableFeatures={available}", f"ActiveFeatures={active}")
 
 
+def read_jobs() -> list[tuple[str, ...]]:
+    return read_rows(["squeue"], ["%A", "%r", "%f", "%k"])
+
+
+def list_dataset_features(constraint: str) -> set[str]:
+    return {feature for feature in re.split(r"[&|,()]", constraint) if "@" in feature}
+
+
 def release_jobs(active_features: set[str], added_features: set[str]) -> bool:
     """Releases the jobs of submit_job.sh, and those that Slurm held because too few nodes had their feature.
 
-    Returns False if a release failed. The comment marks a job as unreleased, so it is cleared last.
+    Returns False if a release failed. Each step follows from the jobs' state, so the next call completes an
+    interrupted one. The comment marks a job as unreleased, so it is cleared last.
     """
-    held_ids = []
-    marked_ids = set()
-    for job_id, reason, constraint, comment in read_rows(["squeue"], ["%A", "%r", "%f", "%k"]):
-        features = re.split(r"[&|,()]", constraint)
-        has_constraint = "@" in comment and comment in features
-        if reason == "JobHeldUser" and comment in active_features:
+    for job_id, reason, constraint, comment in read_jobs():
+        if reason == "JobHeldUser" and comment in active_features - list_dataset_features(constraint):
             # Parentheses around `constraint` would change the meaning of its brackets, and Slurm cannot nest them.
             constraint = f"{constraint.replace(',', '&')}&{comment}" if constraint else comment
-            if has_constraint or run_scontrol("update", f"JobId={job_id}", f"Features={constraint}"):
-                held_ids.append(job_id)
-                marked_ids.add(job_id)
-        elif reason == "BadConstraints" and added_features.intersection(features):
-            held_ids.append(job_id)
-        if has_constraint and reason != "JobHeldUser":
-            marked_ids.add(job_id)
-    failed_batches = [batch for batch in split_batches(held_ids) if not run_scontrol("release", batch)]
-    for job_id in sorted(marked_ids.difference(",".join(failed_batches).split(","))):
-        run_scontrol("update", f"JobId={job_id}", "Comment=")
-    return not failed_batches
+            run_scontrol("update", f"JobId={job_id}", f"Features={constraint}")
+    job_ids = [
+        job_id
+        for job_id, reason, constraint, comment in read_jobs()
+        if (reason == "JobHeldUser" and comment in list_dataset_features(constraint))
+        or (reason == "BadConstraints" and added_features & list_dataset_features(constraint))
+    ]
+    results = [run_scontrol("release", batch) for batch in split_batches(job_ids)]
+    for job_id, reason, constraint, comment in read_jobs():
+        if reason != "JobHeldUser" and comment in list_dataset_features(constraint):
+            run_scontrol("update", f"JobId={job_id}", "Comment=")
+    return all(results)
 
 
 def main() -> None:

@@ -173,7 +173,10 @@ class Receiver::Implementation final : private PacketSink {
     const ReceiverStatus status = get_transfer_statuses(TimePoint::clock::now());
     const auto result = std::make_shared<Inventory>();
     executors_.background.submit(
-        [=, this] { *result = collect_local_inventory(options_.data_directory, status, name); },
+        [=, this] {
+          *result = collect_local_inventory(options_.data_directory, status, name);
+          result->is_host_name = is_named_after_host_;
+        },
         [=] { callback(*result); });
   }
 
@@ -248,7 +251,8 @@ class Receiver::Implementation final : private PacketSink {
             runtime_.get_receive_buffer_size(),
             runtime_.get_key_ring().get_verifier(),
             may_join_group,
-            std::bind_front(&Implementation::start_disk_measurement, this)};
+            std::bind_front(&Implementation::start_disk_measurement, this),
+            is_named_after_host_};
   }
 
   void start_disk_measurement(TimePoint now, const DoctorResponder::DiskCallback& callback) {
