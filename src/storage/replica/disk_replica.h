@@ -20,6 +20,7 @@ class DiskReplica final : public Replica {
   std::weak_ptr<DiskReplica> get_weak_pointer() const { return self_; }
   /// See DiskReplicaStore.
   TimePoint poll(TimePoint now);
+  void set_storage_stall_time(Duration stall_time) { context_.status.storage_stall_time = stall_time; }
   void check_damage_mark();
   void check_files();
   /// Reads ReplicaStatus::label, if this is a replica of `dataset`. Works on a full disk.

@@ -25,7 +25,7 @@ Executors select_executors(const Executors& all, TransferKind kind) {
 DiskReplicaStore::DiskReplicaStore(FileSystem& file_system, const Executors& executors, Verifier verifier,
                                    ReplicaStoreOptions options)
     : file_system_(file_system),
-      executors_(executors),
+      executors_(executor_monitor_.wrap_executors(executors)),
       verifier_(std::move(verifier)),
       options_(std::move(options)),
       records_(file_system, options_.data_directory),
@@ -79,10 +79,12 @@ std::unique_ptr<Replica> DiskReplicaStore::create_replica(const Signed<Announcem
 TimePoint DiskReplicaStore::poll(TimePoint now) {
   auditor_.resume_deferred_audits();
   failed_transfer_ids_.clear();
+  const Duration stall_time = executor_monitor_.update_stall_time(now);
   TimePoint deadline = kInfiniteFuture;
   for (const std::weak_ptr<DiskReplica>& entry : replicas_) {
     const auto replica = entry.lock();
     if (!replica) continue;
+    replica->set_storage_stall_time(stall_time);
     deadline = std::min(deadline, replica->poll(now));
     if (replica->get_status().failure) failed_transfer_ids_.insert(replica->get_transfer().id);
   }

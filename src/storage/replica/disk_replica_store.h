@@ -1,6 +1,7 @@
 #pragma once
 
 #include <utility>
+#include "storage/common/executor_monitor.h"
 
 #include "base/executor.h"
 #include "base/time.h"
@@ -85,6 +86,7 @@ class DiskReplicaStore final : public ReplicaStore, public StateStore {
   }
 
   FileSystem& file_system_;
+  ExecutorMonitor executor_monitor_;
   Executors executors_;
   Verifier verifier_;
   ReplicaStoreOptions options_;

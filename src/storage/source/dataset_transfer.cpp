@@ -231,6 +231,10 @@ SenderTransfer<DatasetSource> open_dataset_transfer(SenderStore& state, const Tr
       record.delivered_ids = previous->delivered_ids;
       record.is_delivery_partial = previous->is_delivery_partial;
       if (!previous->was_delivered(previous->identity.id)) record.abandoned_id = previous->identity.id;
+      if (is_label_reused && previous->outcome == TransferOutcome::kUnfinished &&
+          previous->configuration_digest == record.configuration_digest) {
+        copy_journal(state, record.identity.id);
+      }
     }
     state.begin_transfer(std::move(record));
     save_transfer_manifest(state, tree.manifest);
