@@ -21,6 +21,7 @@ class DiskStorage {
     if (now >= damage_check_time_) {
       if (damage_check_time_ == kInfinitePast) store_.audit_versions();
       store_.check_damage_marks();
+      store_.run_maintenance();
       damage_check_time_ = now + 1s;
     }
     return std::min(store_.poll(now), damage_check_time_);

@@ -32,9 +32,9 @@ void save_verification_boot_id(FileSystem& file_system, const DatasetLayout& lay
   try {
     file_system.open_file(path, OpenMode::kWrite)->write(0, *boot_id);
   } catch (const IoError& error) {
-    // The kernel must read a block to change a part of it.
-    if (error.error_number != EIO) throw;
-    replace_file(file_system, path, *boot_id);
+    if (is_new) file_system.remove(path);
+    if (is_new || error.error_number != EIO) throw;
+    replace_file(file_system, path, *boot_id);  // The kernel must read a block to change a part of it.
   }
   if (is_new) file_system.sync_directory(path.parent_path());
 }

@@ -286,7 +286,12 @@ void DatasetSink::commit_trailer(ByteView section) {
     if (manifest_->entries[index].type == EntryType::kDirectory) get_snapshot().finish_entry(index);
   }
   tree.apply_root_access(/*is_movable=*/!is_installed_);
-  save_verification_boot_id(file_system_, layout_, transfer_.id);
+  try {
+    save_verification_boot_id(file_system_, layout_, transfer_.id);
+  } catch (const IoError& error) {
+    // An intact version is still served from a full disk, and `wait` hashes it itself.
+    if (!is_known_durable() || (error.error_number != ENOSPC && error.error_number != EDQUOT)) throw;
+  }
   mark_directories_dirty();
 }
 

@@ -40,6 +40,8 @@ std::optional<std::string> TrashCollector::get_error() {
 }
 
 void TrashCollector::try_action(const std::function<void()>& action) try { action(); } catch (const Error& error) {
+  // Another collector of this dataset may have deleted the entry.
+  if (const auto* io_error = dynamic_cast<const IoError*>(&error); io_error && io_error->error_number == ENOENT) return;
   const std::lock_guard lock(error_mutex_);
   if (!error_) error_ = error.what();
 }
