@@ -1,0 +1,10 @@
+# A repeated `send` that failed without a majority keeps a member on a rolled-back version
+
+- **Status:** open
+- **Found by:** the decisions tester, a model
+- **Symptom:** A member misses a rollback to v1, and then hears a `send` of v2 that reaches no majority. It keeps v2 until the next command.
+- **Cause:** `TransferSlot::reconcile_dataset` gives the stored v2 the generation of the uncommitted run, which outranks the rollback.
+- **Fix:** Not tried yet. Only a committed run may raise the generation that decides `current`. Any run must still protect its version from
+  an earlier retirement.
+- **Cost:** None
+- **Test:** `tests/process/test_current_version.py::test_member_follows_a_missed_rollback_after_a_send_without_a_majority`.
