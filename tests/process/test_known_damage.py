@@ -196,6 +196,19 @@ def test_file_that_root_has_replaced_is_restored(create_cluster, mode):
     push_dataset(cluster, path.parent, "--version", "v2")
 
 
+@requires_root
+def test_version_with_a_directory_of_root_is_rebuilt_without_a_neighbour(create_cluster):
+    cluster = create_cluster(1, data_path=DataPath.LOOPBACK)
+    receiver = cluster.receivers[0]
+    start_as_service_user(cluster, receiver)
+    source = generate_source(cluster)
+    push_dataset(cluster, source, "--version", "v1")
+    for _ in range(2):
+        write_seeded_file(get_version_directory(receiver, "v1") / "__pycache__/module.pyc", 10, "module")
+        wait_for_version(receiver, "v1")
+        assert cluster.find_wrong_copies(source, DATASET) == {}
+
+
 @pytest.mark.parametrize("name", ["versions/v1", "labels/v1/record", "current"])
 def test_running_receiver_restores_a_deleted_version(cluster, name):
     source = generate_source(cluster)

@@ -46,6 +46,8 @@ class DatasetLayout {
   Path get_log_directory(TransferId id) const { return get_logs_directory() / fmt::format("{:016x}", id); }
   Path get_snapshot_path(TransferId id) const { return get_snapshot_path(get_log_directory(id)); }
   Path get_boot_id_path(TransferId id) const { return get_log_directory(id) / "boot-id"; }
+  /// Holds the inode number of a version directory that cannot be repaired in place.
+  Path get_rebuild_mark_path(TransferId id) const { return get_log_directory(id) / "rebuild"; }
   static Path get_snapshot_path(const Path& log_directory) { return log_directory / "snapshot"; }
   static Path get_frame_file_path(const Path& log_directory) { return log_directory / "frames"; }
   static Path get_staging_directory(const Path& log_directory) { return log_directory / "staging"; }

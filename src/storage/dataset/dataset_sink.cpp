@@ -54,6 +54,9 @@ StoredLog DatasetSink::open() {
   if (kept_version_count_) cleaner_.retire_logs(1, is_partial_);
   own_index_.emplace(frame_file_);
   bases_ = cleaner_.list_bases();
+  if (publisher_.is_rebuild_requested()) {
+    bases_.insert(bases_.begin(), {layout_.get_log_directory(transfer_.id), publisher_.get_version_directory()});
+  }
 
   StoredLog log{
       .trimmed = {0, transfer_.log_begin}, .has_base = !bases_.empty(), .is_current = publisher_.is_current()};
@@ -229,7 +232,7 @@ void DatasetSink::commit_manifest(ByteView section) {
   mark_directories_dirty();
 }
 
-SeededContent DatasetSink::prepare_tree(const ContentTree& tree) {
+SeededContent DatasetSink::prepare_tree(const ContentTree& tree) try {
   if (!is_installed_ && file_system_.list_directory(tree.get_root()).empty()) {
     std::optional<ChunkPredictor> predictor = seed_tree(tree, bases_, uses_hard_links_, seeded_byte_count_);
     if (!predictor) return {};
@@ -245,6 +248,14 @@ SeededContent DatasetSink::prepare_tree(const ContentTree& tree) {
   }
   if (!is_known_durable() && !is_read_only_) tree.rewrite_file_sizes();
   return find_seeded_ranges(tree);
+} catch (const IoError& error) {
+  // Another user's directory can be neither emptied nor moved out of the tree.
+  const bool is_denied = error.error_number == EACCES || error.error_number == EPERM;
+  if (!is_denied || !is_installed_ || is_read_only_) throw;
+  if (file_system_.get_status(publisher_.get_staging_directory()) && !cleaner_.retire_staging_directory()) throw;
+  mark_damaged();
+  publisher_.request_rebuild();
+  throw StoredDataChangedError(tree.get_root());
 }
 
 void DatasetSink::require_free_space(uint64_t required_size, uint64_t possible_size) {

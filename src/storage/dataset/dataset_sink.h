@@ -87,7 +87,8 @@ class DatasetSink final : public FrameSink {
   const ContentTree& get_tree() { return get_snapshot().get_tree(); }
   Path get_content_directory() const;
   void commit_manifest(ByteView section);
-  /// Removes what does not belong in the tree, and seeds it.
+  /// Removes what does not belong in the tree, and seeds it. If that is denied in an installed tree, requests a
+  /// rebuild.
   SeededContent prepare_tree(const ContentTree& tree);
   /// Tries to free `possible_size` bytes, and throws Error unless `required_size` are free.
   void require_free_space(uint64_t required_size, uint64_t possible_size);

@@ -161,6 +161,7 @@ void VersionCleaner::retire_logs(size_t kept_count, bool is_partial) {
     }
     // A published log's staging directory is the earlier copy of the same contents that it replaced.
     for (const PublishedVersion& version : catalog_.list_versions(transfer_.name)) {
+      if (file_system_.get_status(layout_.get_rebuild_mark_path(version.record.transfer.id))) continue;
       const Path replaced = DatasetLayout::get_staging_directory(layout_.get_log_directory(version.record.transfer.id));
       try_action([&] { retire_unless_held(replaced, replaced); });
     }

@@ -22,7 +22,7 @@ VersionPublisher::VersionPublisher(FileSystem& file_system, const Path& data_dir
       is_standby_(is_standby) {}
 
 bool VersionPublisher::is_installed() const {
-  if (!file_system_.get_status(get_version_directory())) return false;
+  if (!file_system_.get_status(get_version_directory()) || is_rebuild_requested()) return false;
   const std::optional<VersionRecord> record = load_version_record();
   if (record && record->transfer.id == transfer_.id) return true;
   if (!was_log_installed(file_system_, log_directory_)) return false;
@@ -32,6 +32,20 @@ bool VersionPublisher::is_installed() const {
   scan_frame_file(*file_system_.open_file(DatasetLayout::get_frame_file_path(log_directory_), OpenMode::kRead),
                   [&](const FrameHeader& header, ByteView) { checksum = extend_checksum(checksum, header); });
   return checksum == record->checksum;
+}
+
+void VersionPublisher::request_rebuild() const {
+  replace_file(file_system_, layout_.get_rebuild_mark_path(transfer_.id), encode_directory_inode());
+}
+
+bool VersionPublisher::is_rebuild_requested() const {
+  return has_file_contents(file_system_, layout_.get_rebuild_mark_path(transfer_.id), encode_directory_inode());
+}
+
+Bytes VersionPublisher::encode_directory_inode() const {
+  const std::string text =
+      std::to_string(file_system_.get_status(get_version_directory()).value_or(FileStatus()).inode);
+  return {text.begin(), text.end()};
 }
 
 bool VersionPublisher::is_current() const {
@@ -84,6 +98,8 @@ void VersionPublisher::activate_version(const VersionRecord& record, std::option
   if (repaired_mark_size && repaired_mark_size == get_damage_mark_size()) {
     file_system_.remove(layout_.get_damage_mark_path(transfer_.version));
   }
+  if (const Path path = layout_.get_rebuild_mark_path(transfer_.id); file_system_.get_status(path))
+    file_system_.remove(path);
   if (version && version->has_conflict) file_system_.remove(layout_.get_conflict_mark_path(transfer_.version));
   const bool is_next = catalog_.is_next(transfer_.name, transfer_.version);
   if (is_standby_) {

@@ -22,6 +22,9 @@ class VersionPublisher {
   /// True if the version directory, rather than the staging directory, holds this transfer's content. Another
   /// transfer may have published the same content since.
   bool is_installed() const;
+  /// Makes is_installed() false until a staged copy has replaced the present version directory.
+  void request_rebuild() const;
+  bool is_rebuild_requested() const;
   /// True if `current` names this transfer's version, even a damaged one.
   bool is_current() const;
   /// The label's record, which may be another transfer's.
@@ -42,6 +45,7 @@ class VersionPublisher {
  private:
   /// Sets the record's sequence number, and requests the on-complete hook.
   void save_version_record(VersionRecord record) const;
+  Bytes encode_directory_inode() const;
   uint64_t find_next_sequence_number() const;
   void create_version_link(const Path& link) const;
 
