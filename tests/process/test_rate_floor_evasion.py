@@ -51,24 +51,20 @@ def repeat_fault_until_ejection(sender, receiver, inject_fault):
     return reason
 
 
-@mark_open_bug("intermittent-member-evades-rate-floor")
 @pytest.mark.parametrize("inject_fault", [crash_receiver, pause_receiver])
 def test_push_ejects_an_intermittent_member_below_the_floor(start_cluster, inject_fault):
     cluster = start_cluster(5, data_path=DataPath.LOOPBACK)
     sender, _ = start_slow_push(cluster, 40, *FLOOR_OPTIONS)
     reason = repeat_fault_until_ejection(sender, cluster.receivers[-1], inject_fault)
-    with expect_bug():
-        assert reason == "below_rate_floor"
+    assert reason == "below_rate_floor"
 
 
 # A restart that takes 4 s at a full buffer ejects the member as unreachable.
-@mark_open_bug("intermittent-member-evades-rate-floor", strict=False)
 def test_stream_ejects_a_crashing_member_that_blocks_its_buffer(start_cluster):
     cluster = start_cluster(5, data_path=DataPath.LOOPBACK)
     sender = start_endless_stream(cluster, *ONE_MB_PER_S, *FLOOR_OPTIONS, "--buffer", "4MB")
     reason = repeat_fault_until_ejection(sender, cluster.receivers[-1], crash_receiver)
-    with expect_bug():
-        assert reason is not None
+    assert reason is not None
 
 
 # The losses are random, and some patterns lead to an ejection.

@@ -21,6 +21,8 @@ constexpr Duration kBlockingSilence = 4s;
 constexpr Duration kBlockingLag = 7s;
 /// The part of that time that the member's reports must cover. Behind a saturated link they pause for seconds.
 constexpr Duration kMinReportedLag = 4s;
+/// A member with repeated outages violates the floor only if it trails a neighbour by this time at the floor's rate.
+constexpr Duration kMinOutageLag = 3s;
 constexpr double kNearlyFullUsage = 0.9;
 /// A member lags if it is behind the majority by more than this share of the buffer.
 constexpr double kMaxLagShare = 0.5;
@@ -82,6 +84,7 @@ EjectionPolicy::Decisions EjectionPolicy::evaluate(SourceStatus source, TimePoin
     if (is_absent && is_awaited(member) && !faults_.contains(member)) {
       decisions.ejections.push_back(describe_absence(member));
     }
+    evaluate_outages(member, elapsed, decisions);
   }
   evaluate_faults(decisions, now);
   if (decisions.ejections.empty()) evaluate_absent_members(decisions);
@@ -108,6 +111,30 @@ void EjectionPolicy::evaluate_faults(Decisions& decisions, TimePoint now) {
                              record.notice->reason != EjectionReason::kBelowRateFloor;
     if (!record.is_ejected() || has_expired) decisions.ejections.push_back(reported.fault);
   }
+}
+
+void EjectionPolicy::evaluate_outages(MemberIndex member, Duration elapsed, Decisions& decisions) {
+  const Announcement& announcement = context_.get_announcement();
+  const MemberRecord& record = members_[member];
+  OutageMonitor& outages = timers_[member].outages;
+  if (announcement.min_rate.is_zero() || !record.last_seen_time || !is_awaited(member)) {
+    outages = {};
+    return;
+  }
+  const std::optional<Rate> rate = outages.add_sample({elapsed, timers_[member].silence, record.confirmed_end},
+                                                      announcement.min_rate, announcement.get_rate_window());
+  // The roster is sorted by location. An adjacent member that is ahead rules out a shared link and a lack of data.
+  const auto is_ahead = [&](MemberIndex other) {
+    return other < members_.size() && context_.get_site(other) == context_.get_site(member) &&
+           !timers_[other].outages.has_recent_outage() &&
+           (members_[other].published_time ||
+            members_[other].confirmed_end >
+                outages.get_confirmed_end() + announcement.min_rate.get_byte_count(kMinOutageLag));
+  };
+  if (!rate || (!is_ahead(member - 1) && !is_ahead(member + 1))) return;
+  decisions.ejections.push_back({member, EjectionReason::kBelowRateFloor,
+                                 fmt::format("{:.1f} Mbit/s is below --min-rate {:.1f} Mbit/s (repeated outages)",
+                                             rate->to_mbit(), announcement.min_rate.to_mbit())});
 }
 
 void EjectionPolicy::evaluate_absent_members(Decisions& decisions) const {

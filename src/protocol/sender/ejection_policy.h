@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "protocol/sender/outage_monitor.h"
 #include "protocol/sender/sender_policy.h"
 #include "protocol/sender/sender_status.h"
 #include "protocol/transfer_context.h"
@@ -36,6 +37,7 @@ class EjectionPolicy {
   struct MemberTimers {
     Duration silence{};
     Duration lag{};  ///< Time spent over half a stream buffer behind the median member.
+    OutageMonitor outages;
   };
   struct ReportedFault {
     Fault fault;
@@ -43,6 +45,7 @@ class EjectionPolicy {
   };
 
   void evaluate_faults(Decisions& decisions, TimePoint now);
+  void evaluate_outages(MemberIndex member, Duration elapsed, Decisions& decisions);
   void evaluate_absent_members(Decisions& decisions) const;
   /// The offset that all remaining members but a slow minority have confirmed.
   Offset find_majority_end() const;
