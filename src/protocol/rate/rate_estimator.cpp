@@ -86,7 +86,9 @@ void RateEstimator::add_sample(const PathSample& sample, uint32_t packet_size, c
 
 void RateEstimator::change_path(TrafficClass traffic_class, bool may_be_faster, Rate mean_sent_rate) {
   traffic_class_ = traffic_class;
-  if (!mean_sent_rate.is_zero()) estimate_.rate = std::min(estimate_.rate, mean_sent_rate * (1 + kMaxDrainShare));
+  // Below kLowestRate, a path would yield no sample before the next change of the parent, and so never speed up.
+  const Rate initial_rate = std::max(mean_sent_rate * (1 + kMaxDrainShare), kLowestRate * share_);
+  if (!mean_sent_rate.is_zero()) estimate_.rate = std::min(estimate_.rate, initial_rate);
   if (may_be_faster) headroom_ = std::max(headroom_, kMaxDrainShare);
 }
 

@@ -176,6 +176,11 @@ TEST_F(RateEstimatorTest, NewPathStartsNearTheRateOfTheOtherStripes) {
   EXPECT_EQ(estimator.get_estimate().rate, Rate::from_mbit(5));
 }
 
+TEST_F(RateEstimatorTest, NewPathAfterAParentThatSentLittleStartsAtTheLowestRate) {
+  estimator.change_path(TrafficClass::kRelay, true, Rate::from_mbit(0.03));
+  EXPECT_EQ(estimator.get_estimate().rate, kLowestRate);
+}
+
 TEST(PathOverloadTest, SourceThatIgnoresTheEstimateIsDetectedWithoutAnyDelay) {
   RateEstimator estimator(TrafficClass::kSource, 1);
   const auto add_second = [&](uint64_t received_size) {
