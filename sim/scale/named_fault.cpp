@@ -145,11 +145,6 @@ NodeAction parse_action(const std::string& action, const std::string& value, Tar
   const Range sender = Range::from_value(cluster.get_receiver_count());
   if (action == "block-from-sender") return add_partition({sender}, {target.nodes});
   if (action == "block-to-sender") return add_partition({target.nodes}, {sender});
-  if (action == "block-to-remote-sites") {
-    RangeSet remote_nodes{{0, cluster.get_site(0).nodes.begin}};
-    remote_nodes.erase(target.nodes);
-    return add_partition({target.nodes}, remote_nodes);
-  }
   if (action == "heal") return call_once([&] { cluster.get_network().remove_partitions(); });
   if (action == "omit")
     return call_once(std::bind_front(omit_members, std::ref(transfer), target.nodes, parse_size(value)));

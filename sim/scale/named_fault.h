@@ -6,7 +6,7 @@ namespace treecast::sim {
 
 constexpr std::string_view kFaultSyntax =
     "TIME:ACTION:TARGET[:VALUE]. Actions: kill, start, pause, resume, block-input, block-output, "
-    "block-from-sender, block-to-sender, block-to-remote-sites, heal, omit:COUNT, "
+    "block-from-sender, block-to-sender, heal, omit:COUNT, "
     "disk-rate:RATE, read-rate:RATE, linking-time:DURATION, lose-base:PERCENTAGE, clock-gain:PERCENTAGE, "
     "clock-loss:PERCENTAGE, "
     "cpu-speed:PERCENTAGE, host-pauses:DURATION,INTERVAL, and with an optional prefix input- or output-: "

@@ -15,6 +15,13 @@ bool is_finished(VirtualTransfer& transfer, Duration catch_up_time) {
                      [](const VirtualDisk& disk) { return disk.completion_time.has_value(); });
 }
 
+bool are_survivors_complete(const VirtualTransfer& transfer) {
+  for (size_t node = 0; node < transfer.disks.size(); ++node) {
+    if (!transfer.disks[node].completion_time && !transfer.faulted_nodes.contains_value(node)) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 Json run_scenario(const Scenario& scenario) {
@@ -36,6 +43,7 @@ Json run_scenario(const Scenario& scenario, VirtualTransfer& transfer) {
     }
     scheduler.run_until(sample_time);
     metrics.add_sample();
+    if (scenario.ends_with_survivors && are_survivors_complete(transfer)) break;
     if (scenario.series_interval > 0ns && sample_time >= series_time + scenario.series_interval) {
       std::cerr << metrics.describe_progress().dump() + "\n";
       series_time = sample_time;

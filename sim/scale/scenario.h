@@ -10,6 +10,7 @@ struct Scenario {
   Duration time_limit = 1000s;
   Duration catch_up_time{};    ///< The run continues for at most this long after the sender, until all are complete.
   Duration series_interval{};  ///< If nonzero, the sender's progress goes to stderr as JSON lines.
+  bool ends_with_survivors = false;  ///< The run ends once the members that no fault has targeted are complete.
 };
 
 /// Runs one transfer with virtual payloads and returns its metrics. Throws UsageError for an invalid scenario.
