@@ -282,8 +282,7 @@ std::optional<HeadState> MemberSession::get_head_state(const Probe& probe, TimeP
   } while (skipped.contains_value(end) && end < available.get_upper_bound());
   // Behind a site cap, back-fill may get 2% of the rate, so a child's live cursor must not wait for it.
   const bool is_in_capped_gap = status.live_range && !is_live && probe.role == BindingRole::kLive &&
-                                context_.is_behind_site_cap(kSenderIndex) &&
-                                (probe.is_replacement_entry || probe.is_starved);
+                                context_.is_behind_site_cap(kSenderIndex) && probe.is_replacement_entry;
   return HeadState{.available = {begin, std::min(end, std::max(available.get_upper_bound(), begin))},
                    .leading_end = fetcher_.find_leading_end(status.live_range && !is_live ? BindingRole::kBackfill
                                                                                           : BindingRole::kLive),

@@ -62,6 +62,7 @@ std::optional<MemberIndex> ParentSelector::poll(const ParentBinding& binding, co
                               binding.get_state() != ParentBinding::State::kBound || requirement.stall_time > 0s ||
                               requirement.is_partitioned;
   starvation_.update(lacks_delivery, now);
+  was_replacement_entry_ |= !candidates_.empty() && is_replacement_entry(inputs);
   if (problem_ == Problem::kNone || (!search_ && !start_search(inputs))) return std::nullopt;
 
   const bool is_answered =
@@ -172,7 +173,7 @@ void ParentSelector::send_probes(const Inputs& inputs) {
       if (!context_.peers[candidate.node].allow_probe(inputs.now) && !is_urgent) continue;
       context_.send(candidate.node,
                     Probe{stripe_, probe_token_, role_, inputs.requirement.needed_offset.value_or(0),
-                          inputs.requirement.literal_end, is_starved(inputs.now), is_replacement_entry(inputs)});
+                          inputs.requirement.literal_end, is_starved(inputs.now), needs_level_parent(inputs)});
     }
   }
 }
@@ -245,9 +246,7 @@ bool ParentSelector::is_parent_faulty(const Inputs& inputs) const {
 bool ParentSelector::has_site_predecessor(const Inputs& inputs) const {
   if (role_ == BindingRole::kReport) return false;
   // A predecessor that is far behind may need many times its outage to reach the needed bytes.
-  const bool needs_level_parent =
-      is_replacement_entry(inputs) || (role_ == BindingRole::kLive && is_starved(inputs.now));
-  const Fitness fitness_limit = needs_level_parent ? Fitness::kWaiting : Fitness::kUnusable;
+  const Fitness fitness_limit = needs_level_parent(inputs) ? Fitness::kWaiting : Fitness::kUnusable;
   return std::ranges::any_of(candidates_, [&](const ParentCandidate& candidate) {
     if (candidate.distance > Distance::kSite || candidate.is_out_of_order) return false;
     if (candidate.node != inputs.binding.get_parent())

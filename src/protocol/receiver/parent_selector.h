@@ -71,6 +71,10 @@ class ParentSelector {
   /// True if an earlier member of this site answers, and is not slow by its own fault.
   bool has_site_predecessor(const Inputs& inputs) const;
   bool is_replacement_entry(const Inputs& inputs) const;
+  /// True for a replacement entry, and for a former one that has yielded to a predecessor that does not deliver.
+  bool needs_level_parent(const Inputs& inputs) const {
+    return is_replacement_entry(inputs) || (was_replacement_entry_ && is_starved(inputs.now));
+  }
   uint32_t compute_overload(uint32_t relay_count, const Inputs& inputs) const;
   bool is_parent_overloaded(const Inputs& inputs) const {
     return compute_overload(inputs.binding.get_head_state().relay_count, inputs) > 0;
@@ -90,6 +94,7 @@ class ParentSelector {
   Fitness parent_fitness_ = Fitness::kGood;
   bool is_parent_out_of_order_ = false;
   bool is_distrusted_ = false;
+  bool was_replacement_entry_ = false;
   TimePoint optional_move_time_ = kInfinitePast;  ///< Before it, kImprovable and kSlowPath are ignored.
   ConditionTimer unfitness_;
   ConditionTimer starvation_;  ///< Continues across changes of the parent.
