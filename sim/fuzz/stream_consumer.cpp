@@ -13,7 +13,8 @@ void StreamConsumer::read_available_bytes() {
   try {
     if (!spool_ || has_lost_power || state_ == SpoolReadState::kEjected || state_ == SpoolReadState::kEnded) {
       // After a data loss, the receiver fetches segments again that the reader has already passed.
-      const SpoolReadOptions options{.offset = offset_, .marks_skipped_as_read = machine_.get_data_loss_count() > 0};
+      const SpoolReadOptions options{
+          .offset = offset_, .marks_skipped_as_read = machine_.get_data_loss_count() > 0, .consumer_term = term_};
       spool_ = std::make_unique<SpoolReader>(machine_.file_system, kDataDirectory, stream_name_, options);
     }
     // After a power cut inside the sync of a read mark, read() would never have returned.
@@ -21,6 +22,7 @@ void StreamConsumer::read_available_bytes() {
       state_ = result.state;
       if (state_ != SpoolReadState::kData) return handle_stop(result);
       check_data(result.data);
+      term_ = get_latest_term(spool_->get_take_overs());
     }
   } catch (const Error& error) {
     if (machine_.get_data_loss_count() == 0) {
@@ -42,6 +44,11 @@ void StreamConsumer::check_data(ByteView data) {
 }
 
 void StreamConsumer::handle_stop(const SpoolReadResult& result) {
+  if (state_ == SpoolReadState::kUnknownBranch) {
+    spool_.reset();
+    offset_ = result.resume_offset;
+    return;
+  }
   const bool is_interrupted = state_ == SpoolReadState::kTrimmed || state_ == SpoolReadState::kAbandoned;
   const std::vector<SpoolFiles> spools = list_spools(machine_.file_system, spool_->get_watch_directory());
   const bool was_trimmed_unread =
@@ -64,9 +71,8 @@ void StreamConsumer::handle_stop(const SpoolReadResult& result) {
   gap_data_loss_count_ = machine_.get_data_loss_count();
 }
 
-// A receiver that has lost the abandoned frames that its reader got cannot detect the change of branch.
 bool StreamConsumer::continues_into(size_t branch_index) const {
-  return !branch_index_ || machine_.get_power_cut_count() > 0 ||
+  return !branch_index_ ||
          as_text(branches_[branch_index]).starts_with(as_text(branches_[*branch_index_]).substr(0, offset_));
 }
 

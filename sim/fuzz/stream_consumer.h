@@ -32,6 +32,7 @@ class StreamConsumer {
   const std::vector<Bytes>& branches_;
   std::unique_ptr<SpoolReader> spool_;
   uint64_t offset_ = 0;
+  uint64_t term_ = 0;                   ///< See SpoolReadOptions::consumer_term.
   std::optional<size_t> branch_index_;  ///< Of the bytes that were read since the last gap.
   uint64_t power_cut_count_ = 0;
   std::optional<uint64_t> gap_data_loss_count_;

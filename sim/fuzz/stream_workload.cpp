@@ -18,8 +18,6 @@ class StreamWorkload::TakeOverProcess final : public Process {
         cluster_(owner.context_.cluster),
         executors_(node, 1ms),
         state_(owner.get_sender_machine().file_system, kStateDirectory, TransferKind::kStream, owner.name_),
-        importer_(state_, {executors_.get_executors(), cluster_.get_signer(), 0, owner.context_.options.frames},
-                  {owner.context_.options.stream_buffer_size}),
         quorum_(node.get_environment(),
                 {{{TransferKind::kStream, owner.name_}}, owner.get_topology(), cluster_.get_signer()}) {
     quorum_.start_vote("", nullptr);
@@ -41,7 +39,6 @@ class StreamWorkload::TakeOverProcess final : public Process {
       const FrameHeader header =
           find_last_header({machine.file_system, get_transfer_directory(state_.get_directory(), id), id}, {}).value();
       node_.write_log(LogLevel::kInfo, fmt::format("took over at offset {}", header.get_content_end()));
-      owner_.taken_over_record_ = quorum_.get_record().build_stored_record();
       finish = std::bind_front(&StreamWorkload::finish_take_over, &owner_, header);
     } catch (const UsageError& error) {
       node_.write_log(LogLevel::kWarning, error.what());
@@ -63,8 +60,11 @@ class StreamWorkload::TakeOverProcess final : public Process {
     if (!roster_ && timer.is_due(start_time_ + timeout)) throw Error("--take-over needs a majority of the members");
     if (!roster_) return;
     const uint64_t generation_floor = node_.get_virtual_time().time_since_epoch() / 1us;
+    importer_.emplace(
+        state_, TransferRequest{executors_.get_executors(), cluster_.get_signer(), 0, owner_.context_.options.frames},
+        StreamRequest{owner_.context_.options.stream_buffer_size}, *roster_);
     session_.emplace(node_.get_environment(),
-                     TakeOverSession::Inputs{owner_.name_, *roster_, cluster_.get_signer(), importer_,
+                     TakeOverSession::Inputs{owner_.name_, *roster_, cluster_.get_signer(), *importer_,
                                              node_.get_address(), timeout, generation_floor},
                      timer.now);
   }
@@ -74,7 +74,7 @@ class StreamWorkload::TakeOverProcess final : public Process {
   Cluster& cluster_;
   VirtualExecutors executors_;
   SenderStore state_;
-  StreamImporter importer_;
+  std::optional<StreamImporter> importer_;
   RosterQuorum quorum_;
   const TimePoint start_time_ = node_.get_local_time();
   std::optional<Roster> roster_;
@@ -134,7 +134,12 @@ std::unique_ptr<FrameSink> StreamWorkload::create_sink(FileSystem& disk, const T
 }
 
 bool StreamWorkload::is_published(MemoryFileSystem& disk, const TransferIdentity&) const {
-  return SpoolReader(disk, kDataDirectory, name_, {branches_.back().size()}).read().state == SpoolReadState::kEnded;
+  SpoolReader reader(disk, kDataDirectory, name_, {});
+  const std::optional<StoredTransfer> current = reader.load_current_transfer();
+  const SpoolReadOptions options{
+      .offset = branches_.back().size(),
+      .consumer_term = current ? get_latest_term(current->announcement.value.take_overs) : 0};
+  return SpoolReader(disk, kDataDirectory, name_, options).read().state == SpoolReadState::kEnded;
 }
 
 SenderTransfer<SenderSource> StreamWorkload::open_transfer(SenderStore& state, const TransferRequest& request) {

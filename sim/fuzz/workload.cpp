@@ -21,10 +21,9 @@ class Workload::SenderProcess final : public Process, private MembershipJournal 
         state(owner.sender_.file_system, kStateDirectory, owner.kind_, owner.name_),
         transfer(owner.open_transfer(
             state, {executors.get_executors(), cluster.get_signer(), node.get_random().draw_bits(), options.frames})),
-        quorum(node.get_environment(),
-               {std::exchange(owner.taken_over_record_, std::nullopt)
-                    .value_or(StoredSenderRecord{{owner.kind_, owner.name_}}),
-                topologies.voters ? topologies.voters : topologies.members, cluster.get_signer()}),
+        quorum(node.get_environment(), {{{owner.kind_, owner.name_}},
+                                        topologies.voters ? topologies.voters : topologies.members,
+                                        cluster.get_signer()}),
         checker(owner.checkers_
                     .try_emplace(transfer.identity.id, transfer.identity, owner.context_.receivers, owner,
                                  cluster.get_verifier())
@@ -46,6 +45,7 @@ class Workload::SenderProcess final : public Process, private MembershipJournal 
     if (workload.is_sole_sender()) checker.check_sender(*session);
     workload.context_.label_checker.check_announcement(
         session->get_announcement(), (topologies.voters ? topologies.voters : topologies.members)->roster);
+    if (!session->accepts_input()) return session_deadline;
     return std::min(session_deadline, workload.poll_source(*transfer.source, now));
   }
 
@@ -94,7 +94,8 @@ class Workload::SenderProcess final : public Process, private MembershipJournal 
                                        *transfer.source,
                                        workload.is_sole_sender() ? *this : *transfer.journal,
                                        quorum,
-                                       transfer.known_binding};
+                                       transfer.known_binding,
+                                       transfer.is_resumed};
     nodes = NodeMap(cluster, *topologies.members);
     session.emplace(node.get_environment(), inputs, node.get_local_time(), handover);
     if (workload.is_sole_sender()) checker.check_sender_start(*session, nodes);

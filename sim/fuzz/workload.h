@@ -89,7 +89,6 @@ class Workload : public DiskReader {
 
   WorkloadContext context_;
   const std::string name_;
-  std::optional<StoredSenderRecord> taken_over_record_;  ///< A take-over continues with the record that it has read.
 
  private:
   class SenderProcess;

@@ -13,8 +13,12 @@ struct LogExtent {
   Offset release_offset = 0;
   Offset entry_offset = 0;  ///< Where a late member can join; see ExtentQuery::entry_margin.
   bool is_damaged = false;  ///< The node may be unable to serve all of `retained`.
+  /// The node has not reached a sender's release point since it created its spool, so it may lack confirmed bytes.
+  bool is_catching_up = false;
 
-  void visit_fields(auto& visit) { visit(retained, last_frame_offset, release_offset, entry_offset, is_damaged); }
+  void visit_fields(auto& visit) {
+    visit(retained, last_frame_offset, release_offset, entry_offset, is_damaged, is_catching_up);
+  }
 };
 
 /// "The sender no longer keeps the log below `offset`." A member skips bytes only on this evidence, or on a verdict.
@@ -27,6 +31,17 @@ struct ReleasePoint {
   void visit_fields(auto& visit) { visit(Fixed{transfer_id}, offset); }
 };
 
+/// What a member's disk says about the stream of a querying sender, whichever key has signed it. Unsigned.
+struct SpoolSummary {
+  bool is_informed = false;  ///< The disk remembers a stream of this name, and is not catching up.
+  bool is_replaced = false;  ///< The member has had the stream, and now follows another.
+  Offset synced_end = 0;
+  uint64_t last_run_id = 0;
+  NameReuse name_reuse = NameReuse::kNone;
+
+  void visit_fields(auto& visit) { visit(is_informed, is_replaced, synced_end, last_run_id, name_reuse); }
+};
+
 struct ExtentQuery {
   uint64_t token = 0;
   /// If set, the query is for the member's current stream of this name, whatever its transfer id.
@@ -34,7 +49,8 @@ struct ExtentQuery {
   /// The entry offset should be this far above the oldest retained byte, but not above the release point.
   uint64_t entry_margin = 0;
   std::optional<Signed<Announcement>> fence;  ///< The member adopts it before it answers.
-  TransferId transfer = 0;                    ///< Of the querying sender's stream.
+  /// If set, the member answers from its disk, with a SpoolSummary of this stream and its stored announcement.
+  std::optional<TransferIdentity> transfer;
 
   void visit_fields(auto& visit) { visit(Fixed{token}, stream_name, entry_margin, fence, transfer); }
 };
@@ -44,13 +60,10 @@ struct ExtentReply {
   std::optional<LogExtent> extent;                   ///< Unset while the member opens or, if fenced, verifies its copy.
   std::optional<Signed<Announcement>> announcement;  ///< For a query by name.
   std::optional<Signed<ReleasePoint>> release_point;  ///< From the sender.
-  bool has_failed = false;                            ///< The member could not open its copy.
-  bool is_transfer_known = false;                     ///< The member's history has ExtentQuery::transfer.
-  NameReuse name_reuse = NameReuse::kNone;
+  bool has_failed = false;                            ///< The member cannot open or read its copy, so it has no extent.
+  std::optional<SpoolSummary> spool;                  ///< See ExtentQuery::transfer.
 
-  void visit_fields(auto& visit) {
-    visit(Fixed{token}, extent, announcement, release_point, has_failed, is_transfer_known, name_reuse);
-  }
+  void visit_fields(auto& visit) { visit(Fixed{token}, extent, announcement, release_point, has_failed, spool); }
 };
 
 /// No frame header of a stream is longer.

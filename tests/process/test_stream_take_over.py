@@ -37,7 +37,7 @@ def test_take_over_names_the_replay_offset_and_serves_a_member_that_is_behind(st
     write_and_wait(sender_input, content[MB:12 * MB], cluster.receivers[1:], 12 * MB)
     old_sender.kill()
 
-    sender, _ = start_take_over(cluster)
+    sender, _ = start_take_over(cluster, "--eject-after", "5s")
     assert sender.wait_for_exit(60) == 2
     assert f"up to offset {12 * MB}" in sender.read_log()
     assert find_transfer(sender.read_stored_status(), STREAM_NAME)["spooled_offset"] == 12 * MB
@@ -96,7 +96,7 @@ def test_bytes_that_one_member_holds_are_kept_or_fail_that_member(cluster, is_re
     cluster.start_receivers(other_receivers)
 
     content = b"abcdef" if is_reachable else b"abCDEF"
-    sender, sender_input = start_take_over(cluster, "--input-offset", 4 if is_reachable else 2)
+    sender, sender_input = start_take_over(cluster, "--input-offset", 4 if is_reachable else 2, "--eject-after", "10s")
     write_and_wait(sender_input, b"ef" if is_reachable else b"CDEF", other_receivers, 6)
     if not is_reachable:
         cluster.start_receivers([ahead_receiver])
@@ -126,7 +126,7 @@ def test_consumer_of_abandoned_bytes_fails_after_its_member_has_lost_its_disk(cl
     old_sender.kill()
     ahead_receiver.kill()
     cluster.start_receivers(other_receivers)
-    sender, sender_input = start_take_over(cluster, "--input-offset", 2)
+    sender, sender_input = start_take_over(cluster, "--input-offset", 2, "--eject-after", "10s")
     write_and_wait(sender_input, b"CDEF", other_receivers, 6)
     wipe_receiver(cluster, ahead_receiver)
     sender_input.close()
@@ -143,7 +143,8 @@ def test_consumer_of_abandoned_bytes_fails_after_its_member_has_lost_its_disk(cl
     new_id = f"{old_id}.1"
     assert new_id in log and new_id in ahead_receiver.run_command("tail", STREAM_NAME, "--list").stdout.split()
     assert run_tail(cluster, ahead_receiver, "--transfer", new_id, "--from-offset", 4)[:2] == (0, b"EF")
-    assert run_tail(cluster, other_receivers[0], "--transfer", old_id, "--from-offset", 4)[:2] == (0, b"EF")
+    assert run_tail(cluster, other_receivers[0], "--transfer", old_id, "--from-offset", 4)[:2] == (1, b"")
+    assert run_tail(cluster, other_receivers[0], "--transfer", new_id, "--from-offset", 4)[:2] == (0, b"EF")
 
 
 def test_take_over_without_a_majority_leaves_the_running_sender_alone(cluster):

@@ -218,27 +218,37 @@ def test_sender_with_restored_state_fails_on_a_fork(start_cluster, lost_record, 
     def wait_for_offset(receiver, offset):
         wait_until(lambda: (receiver.get_transfer(STREAM_NAME) or {}).get("durable_offset") == offset, "it is stored")
 
+    def resume_and_kill(receiver):
+        sender, sender_input = cluster.start_stream(STREAM_NAME, "--input-offset", 1)
+        wait_until(lambda: sender.get_status().get("joined_count") == 2, "the stream has resumed")
+        receiver.kill()
+        return sender, sender_input
+
     sender, sender_input = cluster.start_stream(STREAM_NAME)
     sender_input.write(b"A")
     wait_for_offset(behind_receiver, 1)
-    behind_receiver.kill()
     sender.kill()
     backup = cluster.directory / "backup"
     subprocess.run(["cp", "-a", sender.state_directory, backup], check=True)
-    sender, sender_input = cluster.start_stream(STREAM_NAME, "--input-offset", 1)
+    sender, sender_input = resume_and_kill(behind_receiver)
     sender_input.write(lost_record)
     wait_for_offset(ahead_receiver, 1 + len(lost_record))
     sender.kill()
     shutil.rmtree(sender.state_directory)
     backup.rename(sender.state_directory)
 
-    ahead_receiver.process.pause()
-    cluster.start_receivers([behind_receiver])
-    sender, sender_input = cluster.start_stream(STREAM_NAME, "--input-offset", 1)
+    # The sender would not resume if it saw this disk.
+    hidden_directory = ahead_receiver.data_directory.with_name("hidden")
+    ahead_receiver.kill()
+    ahead_receiver.data_directory.rename(hidden_directory)
+    cluster.start_receivers()
+    sender, sender_input = resume_and_kill(ahead_receiver)
     for offset, record in enumerate(new_records, start=2):
         sender_input.write(record)
         wait_for_offset(behind_receiver, offset)
-    ahead_receiver.process.resume()
+    shutil.rmtree(ahead_receiver.data_directory)
+    hidden_directory.rename(ahead_receiver.data_directory)
+    cluster.start_receivers([ahead_receiver])
     assert sender.wait_for_exit(60) == 1
     assert "other stream contents" in sender.read_log()
 

@@ -200,6 +200,11 @@ void MemberSession::poll_gateways(PollTimer& timer) {
 void MemberSession::poll_reports(PollTimer& timer) {
   const ReplicaStatus& status = replica_.get_status();
   if (claimant_.update(status)) reporter_.set_urgent();
+  // The admission shows that the release point is that of a running sender.
+  if (context_.is_stream() && status.is_open && claimant_.is_admitted() && context_.sender.tick > 0 &&
+      status.durable_end >= context_.sender.release_offset) {
+    replica_.finish_catch_up();
+  }
   if (!context_.is_active()) return close_report_uplink();
   if (!report_uplink_) report_uplink_.emplace(context_, replica_.get_received(), 0, BindingRole::kReport);
   report_uplink_->poll({.is_dormant = is_dormant(timer.now)}, timer);

@@ -129,6 +129,13 @@ void ReceiverNode::answer_extent_query(const ExtentQuery& query, const Message& 
                  source_address, now);
     transfer = find_stream();
   }
+  if ((query.transfer || !transfer) && is_valid_label(query.stream_name)) {
+    return context_.store.load_extent_reply(query, [&transport = context_.environment.transport, source_address,
+                                                    transfer_id = message.transfer_id](ExtentReply reply) {
+      transport.send_message({.address = source_address},
+                             {std::move(reply), transfer_id, MemberIndex{kMaxMemberCount}});
+    });
+  }
   const TransferContext* context = transfer ? transfer->get_context() : nullptr;
   context_.environment.transport.send_message(
       {.address = source_address},

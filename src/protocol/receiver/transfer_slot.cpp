@@ -63,6 +63,11 @@ bool TransferSlot::accept_offer(const Offer& offer, MemberIndex origin, const Ad
     reconciled_inputs_.reset();
     return true;
   }
+  if (latest_ && offered.transfer == latest_->value.transfer &&
+      offered.get_branch_generation() < latest_->value.get_branch_generation()) {
+    if (origin == kSenderIndex) refuse_offer(context_, offer, latest_, source_address);
+    return false;
+  }
   if (latest_ && offered.get_revision() <= latest_->value.get_revision()) {
     const bool is_fenced =
         offered.generation < latest_->value.generation || offered.transfer != latest_->value.transfer;

@@ -62,6 +62,10 @@ SenderSession::SenderSession(Environment& environment, const Inputs& inputs, Tim
   parent_role_.head.reserve_adoptions_for([this](MemberIndex member, TimePoint time) {
     return members_[member].last_seen_time && inviter_.is_unreported(member, time);
   });
+  if (context_.is_stream() && inputs.is_resumed && !handover) {
+    resume_check_.emplace(context_, quorum_.get_record().get_trusted_keys(), source_.get_status().produced_end,
+                          quorum_.find_neighbour_budget(context_.topology->roster), policy_.eject_after, now);
+  }
   start_vote(now);
   context_.sender.tick = 1;
   context_.sender.release_offset = source_.get_status().release_offset;
@@ -78,20 +82,36 @@ SenderSession::SenderSession(Environment& environment, const Inputs& inputs, Tim
 void SenderSession::start_vote(TimePoint now) {
   const std::string& label = context_.get_announcement().transfer.version;
   quorum_.start_vote(label, context_.topology.get());
-  is_announced_ = !awaits_roster_change();
+  is_announced_ = !resume_check_ && !awaits_roster_change();
   is_announced_ ? quorum_.add_announcement(context_.signed_announcement, now) : quorum_.start_vote(label, nullptr);
+}
+
+void SenderSession::poll_resume_check(PollTimer& timer) {
+  std::optional<ResumeCheck::Result> result = resume_check_->poll(timer);
+  if (result && result->failure) {
+    fail(std::move(*result->failure), timer.now);
+    verdict_->is_state_stale = result->is_cancelled;
+  } else if (result && (!result->has_other_roster || quorum_.has_read_majority(timer.now))) {
+    resume_check_.reset();
+    if (!awaits_roster_change()) start_vote(timer.now);
+  }
 }
 
 void SenderSession::poll_before_announcement(PollTimer& timer) {
   for (const Notice& notice : membership_.apply_durable_notices()) notice_sender_.enqueue_notice(notice);
   if (std::optional<std::string> failure = find_failure(timer.now)) fail(std::move(*failure), timer.now);
-  if (!verdict_ && quorum_.is_roster_final() && !quorum_.is_writing_roster(timer.now)) start_vote(timer.now);
-  if (!verdict_) quorum_.advance_roster_change(context_.sender.generation, timer);
+  if (!verdict_ && resume_check_) {
+    poll_resume_check(timer);
+  } else if (!verdict_) {
+    if (quorum_.is_roster_final() && !quorum_.is_writing_roster(timer.now)) start_vote(timer.now);
+    quorum_.advance_roster_change(context_.sender.generation, timer);
+  }
   is_finished_ = verdict_.has_value();
   timer.schedule(timer.now + kTickInterval);
 }
 
 void SenderSession::handle_message(const Message& message, const Address& source_address, TimePoint now) {
+  if (resume_check_) resume_check_->handle_message(message, now);
   if (message.transfer_id == 0) return quorum_.handle_message(message, source_address, now);
   if (!is_announced_ || message.transfer_id != context_.get_announcement().transfer.id) return;
   if (const auto* acknowledgment = std::get_if<NoticeAcknowledgment>(&message.body))
@@ -203,7 +223,7 @@ SessionProgress SenderSession::get_progress() const {
 }
 
 std::optional<SenderSession::Handover> SenderSession::prepare_handover() const {
-  if (verdict_ || membership_.has_pending_decisions()) return std::nullopt;
+  if (verdict_ || resume_check_ || membership_.has_pending_decisions()) return std::nullopt;
   Handover handover{start_time_, confirmed_end_, context_.get_announcement().notice_floor};
   for (MemberIndex member = 0; member < members_.size(); ++member) {
     if (members_[member].was_seen()) handover.seen_names.emplace_back(context_.get_name(member));
@@ -235,12 +255,15 @@ void SenderSession::handle_refusal(const Refusal& refusal, MemberIndex origin, T
   if (verdict_ || refusal.offered_generation != generation || !refusal.held) return;
   const TransferIdentity& transfer = context_.get_announcement().transfer;
   const Announcement& held = refusal.held->value;
-  const bool is_fencing = held.generation > generation || (held.generation == generation && held.transfer != transfer);
+  const bool is_fencing =
+      held.generation > generation ||
+      (held.transfer == transfer ? held.get_branch_generation() > context_.get_announcement().get_branch_generation()
+                                 : held.generation == generation);
   if (!is_fencing || held.transfer.get_slot_name() != transfer.get_slot_name()) return;
   if (refusal.held->verify(Verifier({signer_.get_public_key()}))) {
     return yield_to_newer_run(held, context_.get_name(origin), now);
   }
-  if (std::exchange(has_unproven_refusal_, true)) return;
+  if (std::exchange(unproven_refusal_, std::pair(origin, now))) return;
   context_.write_log(LogLevel::kWarning, "{} refuses the transfer for a later one that this key has not signed",
                      context_.get_name(origin));
 }
@@ -435,7 +458,13 @@ std::optional<std::string> SenderSession::find_failure(TimePoint now) const {
   if (policy_.deadline && now - start_time_ >= *policy_.deadline) {
     return fmt::format("--deadline of {:g} s passed before every member had confirmed", to_seconds(*policy_.deadline));
   }
-  if (context_.is_stream() || ejection_policy_.get_feedback_silence() < policy_.eject_after) return std::nullopt;
+  if (ejection_policy_.get_feedback_silence() < policy_.eject_after) return std::nullopt;
+  if (context_.is_stream()) {
+    if (!unproven_refusal_ || now - unproven_refusal_->second > policy_.eject_after) return std::nullopt;
+    return fmt::format(
+        "a newer sender has taken over: {} holds a later run of another key, and no member follows this one",
+        context_.get_name(unproven_refusal_->first));
+  }
   if (is_disconnected()) return "local network failure: " + *context_.environment.network_failure;
   const bool has_joined = ledger_.get_joined_count() > 0;
   return fmt::format(

@@ -11,6 +11,7 @@
 #include "protocol/sender/sender_operation.h"
 #include "protocol/sender/transmitter.h"
 #include "protocol/stream/fork_detector.h"
+#include "protocol/stream/resume_check.h"
 
 namespace treecast {
 
@@ -36,6 +37,7 @@ class SenderSession final : public SenderOperation {
     MembershipJournal& journal;
     RosterQuorum& quorum;
     std::optional<Signed<LabelBinding>> known_binding;  ///< An earlier run's Verdict::conflicting_binding.
+    bool is_resumed = false;                            ///< An earlier run has stored the transfer.
   };
 
   SenderSession(Environment& environment, const Inputs& inputs, TimePoint now,
@@ -51,6 +53,8 @@ class SenderSession final : public SenderOperation {
   bool eject_member(MemberIndex member) override;
 
   const Announcement& get_announcement() const { return context_.get_announcement(); }
+  /// False until the members have agreed that a stream may resume. Its source must sign no frame before that.
+  bool accepts_input() const { return !resume_check_; }
   SessionProgress get_progress() const override;
   std::vector<std::string> list_removed_names() const { return notice_sender_.list_removed_names(); }
   /// Returns nullopt after the verdict, and while a decision is on its way to the journal.
@@ -68,6 +72,7 @@ class SenderSession final : public SenderOperation {
     return is_continued_stream_ && quorum_.awaits_other_roster() && !transmitter_.is_started();
   }
   void start_vote(TimePoint now);
+  void poll_resume_check(PollTimer& timer);
   void poll_before_announcement(PollTimer& timer);
   void answer_extent_query(const ExtentQuery& query, MemberIndex origin) const;
   void poll_fork_detector(PollTimer& timer);
@@ -103,6 +108,7 @@ class SenderSession final : public SenderOperation {
   RateGovernor governor_;
   Transmitter transmitter_;
   ForkDetector fork_detector_{context_, source_};
+  std::optional<ResumeCheck> resume_check_;  ///< Set until it has passed.
   LabelElection election_;
 
   SubtreeStatistics statistics_;
@@ -118,7 +124,7 @@ class SenderSession final : public SenderOperation {
   std::pair<uint64_t, bool> checked_state_;  ///< The record's revision, and whether the checksum was known.
   bool is_announced_ = false;
   bool has_logged_roster_wait_ = false;
-  bool has_unproven_refusal_ = false;
+  std::optional<std::pair<MemberIndex, TimePoint>> unproven_refusal_;  ///< The latest, with its origin.
 };
 
 }  // namespace treecast

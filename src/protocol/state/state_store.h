@@ -61,6 +61,10 @@ class StateStore {
   /// `label` may be empty.
   virtual void load_label(const std::string& dataset, const std::string& label,
                           std::function<void(LocalLabel)> callback) = 0;
+  /// Answers a query by name from the disk; see ExtentQuery::transfer.
+  virtual void load_extent_reply(const ExtentQuery& query, std::function<void(ExtentReply)> callback) {
+    callback({.token = query.token, .extent = LogExtent{}, .spool = SpoolSummary{.is_informed = true}});
+  }
   /// Like ReplicaStore::load_topology(), for the roster and the plan of `announcement`.
   virtual std::shared_ptr<const TopologyLoad> load_roster(const Announcement& announcement,
                                                           std::optional<Bytes> fetched_roster) = 0;

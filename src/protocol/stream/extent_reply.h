@@ -10,7 +10,9 @@ inline ExtentReply build_extent_reply(const ExtentQuery& query, const Signed<Ann
   const ReplicaStatus& status = replica.get_status();
   ExtentReply reply{query.token};
   if (!query.stream_name.empty()) reply.announcement = announcement;
-  if (!status.is_open && !status.failure) return reply;
+  // A copy on an abandoned branch is known to hold nothing of use.
+  reply.has_failed = status.failure && status.failure->reason != EjectionReason::kVersionConflict;
+  if (reply.has_failed || (!status.is_open && !status.failure)) return reply;
 
   LogExtent extent = status.is_open ? replica.get_extent(query.entry_margin) : LogExtent{};
   const Offset intact_end = replica.get_received().get_contiguous_end(0);

@@ -10,6 +10,13 @@ constexpr Duration kConflictDeferral = 3s;
 
 }  // namespace
 
+std::string describe_fork(std::string_view member_name) {
+  return fmt::format(
+      "{} holds other stream contents than --state-dir, as after a restore from a backup. The stream cannot be "
+      "resumed from this state; continue it with --take-over, or start a new one",
+      member_name);
+}
+
 std::vector<BranchMatch> ForkDetector::check_summary(const Summary& summary, TimePoint now) {
   const std::optional<Digest>& final_digest = source_.get_status().final_digest;
   std::vector<BranchMatch> branches;
@@ -59,10 +66,7 @@ std::optional<std::string> ForkDetector::poll(PollTimer& timer) {
       proven_conflict_ = {queried_member_, EjectionReason::kVersionConflict,
                           "holds a branch that a take-over has abandoned"};
     } else if (run_id) {
-      return fmt::format(
-          "{} holds other stream contents than --state-dir, as after a restore from a backup. The stream cannot be "
-          "resumed from this state; continue it with --take-over, or start a new one",
-          context_.get_name(queried_member_));
+      return describe_fork(context_.get_name(queried_member_));
     }
     header_fetcher_.reset();
   }

@@ -6,6 +6,9 @@
 
 namespace treecast {
 
+/// The sender's error message if this member holds frames that its log lacks.
+std::string describe_fork(std::string_view member_name);
+
 /// Finds out whether members hold frames of the sender's stream that its log lacks, as after a restore of its state
 /// from a backup. Unsigned reports only make a member a suspect. The proof is the signed header of its last frame.
 class ForkDetector {

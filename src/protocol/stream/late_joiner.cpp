@@ -10,9 +10,15 @@ namespace {
 constexpr Duration kStallTimeout = 300ms;
 constexpr Duration kQueryInterval = 200ms;
 constexpr Duration kSearchInterval = 1s;
-/// How long a silent node, which may retain the needed bytes, is awaited if most have replied, and otherwise.
+/// How long a node that may retain the needed bytes is awaited, if it is silent, has failed or repairs its copy.
+constexpr Duration kSilenceTimeout = 60s;
+/// How long each search awaits a node beyond that.
 constexpr Duration kReplyTimeout = 1500ms;
-constexpr Duration kOutageTimeout = 10s;
+/// After this time without a query, a silent node may have been back.
+constexpr Duration kMaxQueryGap = 10s;
+constexpr uint64_t kMinCorruptFrameCount = 3;
+/// Holds a damaged frame and the next one.
+constexpr uint64_t kFrameCheckSize = 3 * kMiB;
 /// Covers reopening the replica and finding parents.
 constexpr Duration kStartUpTime = 2s;
 constexpr uint64_t kMinRepeatedMargin = kMiB;
@@ -20,10 +26,18 @@ constexpr uint64_t kMinRepeatedMargin = kMiB;
 }  // namespace
 
 void LateJoiner::handle_message(const Message& message, TimePoint /*now*/) {
-  if (!search_) return;
   const auto* reply = std::get_if<ExtentReply>(&message.body);
-  if (reply == nullptr || reply->token != search_->token || !search_->extents.contains(message.origin)) return;
-  search_->extents[message.origin] = reply->extent;
+  if (reply == nullptr) return;
+  std::optional<LogExtent> extent = reply->extent;
+  // A node serves nothing beyond its own damaged frame until it has repaired it.
+  if (extent && extent->is_damaged && extent->retained.end < needed_offset_ &&
+      needed_offset_ <= extent->last_frame_offset) {
+    extent.reset();
+  }
+  if (extent) silence_start_times_.erase(message.origin);
+  if (!search_ || reply->token != search_->token || !search_->extents.contains(message.origin)) return;
+  if (extent) exclude_damage(message.origin, *extent);
+  search_->extents[message.origin] = extent;
   const std::optional<Signed<ReleasePoint>>& point = reply->release_point;
   if (point && point->value.transfer_id == context_.get_announcement().transfer.id && point->verify(verifier_)) {
     search_->proven_release_offset = std::max(search_->proven_release_offset, point->value.offset);
@@ -33,7 +47,12 @@ void LateJoiner::handle_message(const Message& message, TimePoint /*now*/) {
 void LateJoiner::poll(PollTimer& timer) {
   if (!context_.is_stream()) return;
   const ReplicaStatus& status = replica_.get_status();
-  const Offset needed_offset = replica_.get_received().get_contiguous_end(0);
+  if (std::exchange(consumed_end_, status.consumed_end) != status.consumed_end) {
+    corrupt_frame_count_ = status.corrupt_frame_count;
+    intact_offsets_.clear();
+  }
+  // The bytes of a damaged frame arrive again and again, which is no progress.
+  const Offset needed_offset = is_frame_suspect() ? consumed_end_ : replica_.get_received().get_contiguous_end(0);
   const bool is_released = is_concluded() || needed_offset < context_.sender.release_offset;
   if (!is_released && needed_offset > status.retained_begin) entry_margin_ = 0;
   const bool is_waiting = is_released && status.is_open && !status.failure && !status.published_digest &&
@@ -66,7 +85,8 @@ void LateJoiner::start_search(TimePoint now) {
 bool LateJoiner::poll_search(PollTimer& timer) {
   std::optional<ObjectFetcher>& fetcher = search_->header_fetcher;
   if (!fetcher) {
-    if (is_retained()) return true;
+    if (const std::optional<MemberIndex> holder = find_holder())
+      return !is_frame_suspect() || poll_frame_check(*holder, timer);
     if (!poll_queries(timer)) return false;
     // The sender comes last, so that a stall of the whole fleet does not reach it.
     if (!is_concluded() && search_->extents.try_emplace(kSenderIndex).second) {
@@ -91,26 +111,59 @@ bool LateJoiner::poll_search(PollTimer& timer) {
 
 bool LateJoiner::poll_queries(PollTimer& timer) {
   const bool is_query_due = timer.renew_if_due(search_->query_time, kQueryInterval);
-  size_t silent_count = 0;
-  bool is_sender_silent = false;
+  if (std::exchange(last_query_time_, timer.now) + kMaxQueryGap < timer.now) silence_start_times_.clear();
+  TimePoint deadline = kInfinitePast;
   for (const auto& [node, extent] : search_->extents) {
     // Replies are renewed, because their entries expire while a silent node is awaited.
     if (is_query_due && !(extent && node == kSenderIndex)) {
       context_.send(node, ExtentQuery{.token = search_->token, .entry_margin = entry_margin_});
     }
     if (extent) continue;
-    ++silent_count;
-    is_sender_silent |= node == kSenderIndex;
+    const TimePoint silence_start_time = silence_start_times_.try_emplace(node, timer.now).first->second;
+    deadline = std::max({deadline, silence_start_time + kSilenceTimeout, search_->start_time + kReplyTimeout});
   }
-  const bool is_outage = is_sender_silent || 2 * silent_count > search_->extents.size();
-  return silent_count == 0 || timer.is_due(search_->start_time + (is_outage ? kOutageTimeout : kReplyTimeout) +
-                                           (is_sender_silent ? kReplyTimeout : 0s));
+  return timer.is_due(deadline);
 }
 
-bool LateJoiner::is_retained() const {
-  return std::ranges::any_of(search_->extents, [&](const auto& entry) {
-    return entry.second && entry.second->retained.contains(needed_offset_);
-  });
+bool LateJoiner::poll_frame_check(MemberIndex holder, PollTimer& timer) {
+  std::optional<ObjectFetcher>& fetcher = search_->frame_fetcher;
+  LogExtent& extent = *search_->extents[holder];
+  if (std::exchange(search_->checked_node, holder) != holder || !fetcher) {
+    ObjectFetcher::Inputs inputs = describe_header_fetch(context_, holder, needed_offset_, extent.retained.end);
+    inputs.range.end = std::min(needed_offset_ + kFrameCheckSize, extent.retained.end);
+    fetcher.emplace(context_.environment, inputs, timer.now);
+  }
+  if (!fetcher->poll(timer)) return false;
+  if (!fetcher->is_complete()) return true;
+  const std::optional<Offset> intact_offset = replica_.find_intact_frame(needed_offset_, fetcher->get_bytes());
+  if (intact_offset == needed_offset_) {
+    corrupt_frame_count_ = replica_.get_status().corrupt_frame_count;
+    return true;
+  }
+  context_.write_log(LogLevel::kWarning, "{} holds a damaged frame at log offset {}", context_.get_name(holder),
+                     needed_offset_);
+  intact_offsets_[holder] = intact_offset.value_or(extent.retained.end);
+  exclude_damage(holder, extent);
+  timer.schedule(timer.now);
+  return false;
+}
+
+bool LateJoiner::is_frame_suspect() const {
+  return replica_.get_status().corrupt_frame_count >= corrupt_frame_count_ + kMinCorruptFrameCount;
+}
+
+std::optional<MemberIndex> LateJoiner::find_holder() const {
+  for (const auto& [node, extent] : search_->extents) {
+    if (extent && extent->retained.contains(needed_offset_)) return node;
+  }
+  return std::nullopt;
+}
+
+void LateJoiner::exclude_damage(MemberIndex node, LogExtent& extent) const {
+  const auto entry = intact_offsets_.find(node);
+  if (entry == intact_offsets_.end()) return;
+  extent.retained.begin = std::max(extent.retained.begin, entry->second);
+  extent.entry_offset = std::max(extent.entry_offset, entry->second);
 }
 
 std::optional<MemberIndex> LateJoiner::select_supplier() const {

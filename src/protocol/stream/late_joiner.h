@@ -28,6 +28,8 @@ class LateJoiner {
     Offset proven_release_offset = 0;
     TimePoint query_time = kInfinitePast;
     std::optional<ObjectFetcher> header_fetcher;
+    std::optional<ObjectFetcher> frame_fetcher;  ///< Of the needed frame, from checked_node.
+    MemberIndex checked_node = 0;
   };
 
   bool is_concluded() const { return context_.get_announcement().phase == TransferPhase::kConcluded; }
@@ -36,7 +38,14 @@ class LateJoiner {
   bool poll_search(PollTimer& timer);
   /// Returns true once all nodes have replied or timed out.
   bool poll_queries(PollTimer& timer);
-  bool is_retained() const;
+  /// Fetches the needed frame from a node that claims it. Returns true unless that is pending or proves it damaged.
+  bool poll_frame_check(MemberIndex holder, PollTimer& timer);
+  /// True if frames keep failing verification without any progress.
+  bool is_frame_suspect() const;
+  /// Returns a node that retains needed_offset_.
+  std::optional<MemberIndex> find_holder() const;
+  /// Removes from `extent` the frames that `node` is proven to hold damaged, and those before them.
+  void exclude_damage(MemberIndex node, LogExtent& extent) const;
   /// Returns the node with the lowest entry offset that is above needed_offset_ and proven to be released.
   std::optional<MemberIndex> select_supplier() const;
 
@@ -52,6 +61,12 @@ class LateJoiner {
   /// Neighbours keep trimming while the member starts to fetch. Doubles with each skip until the member has caught up.
   uint64_t entry_margin_ = 0;
   std::optional<Search> search_;
+  /// Since when each node has given no usable answer. It spans searches, or each skip would await a dead node again.
+  std::map<MemberIndex, TimePoint> silence_start_times_;
+  TimePoint last_query_time_ = kInfinitePast;
+  Offset consumed_end_ = 0;
+  uint64_t corrupt_frame_count_ = 0;              ///< When consumed_end_ last changed, or a frame check passed.
+  std::map<MemberIndex, Offset> intact_offsets_;  ///< For each node whose frame at consumed_end_ is damaged.
 };
 
 }  // namespace treecast

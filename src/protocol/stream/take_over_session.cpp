@@ -1,5 +1,6 @@
 #include "protocol/stream/take_over_session.h"
 
+#include "protocol/stream/retired_keys.h"
 #include "treecast/error.h"
 
 namespace treecast {
@@ -8,8 +9,10 @@ namespace {
 constexpr Duration kSupplierTimeout = 5s;
 /// Exceeds any frame.
 constexpr uint64_t kFetchSize = 8 * kMiB;
+constexpr size_t kRepeatedAnswerCount = 16;
 
 bool holds_frames(const StreamSurvey::Respondent& member) { return member.extent && !member.extent->retained.empty(); }
+bool lacks_extent(const StreamSurvey::Respondent& member) { return !member.extent; }
 
 }  // namespace
 
@@ -25,16 +28,12 @@ void TakeOverSession::handle_message(const Message& message, TimePoint now) {
 bool TakeOverSession::poll(PollTimer& timer) {
   if (!fence_) {
     if (!poll_survey(timer)) return false;
-    if (!start_fence(timer.now)) return true;
+    if (can_resume()) return true;
+    start_fence(timer.now);
   }
   if (!is_importing_) {
     if (!poll_survey(timer)) return false;
-    is_importing_ = true;
-    std::ranges::copy_if(survey_->get_respondents(), std::back_inserter(holders_), holds_frames);
-    // The longest log comes first, because a shorter one may end on a branch that no other member continues.
-    std::ranges::stable_sort(holders_, {}, [](const StreamSurvey::Respondent& holder) {
-      return std::pair(kMaxOffset - holder.extent->retained.end, holder.round_trip_time);
-    });
+    start_import();
   }
   return poll_import(timer);
 }
@@ -42,7 +41,9 @@ bool TakeOverSession::poll(PollTimer& timer) {
 void TakeOverSession::start_survey() {
   ExtentQuery query{.stream_name = inputs_.stream_name};
   if (fence_) query.fence = Signed<Announcement>::create(*fence_, inputs_.signer);
-  survey_.emplace(environment_, inputs_.signer, inputs_.roster, std::move(query), inputs_.neighbour_budget);
+  std::vector<PublicKey> keys = inputs_.earlier_keys;
+  keys.insert(keys.begin(), inputs_.signer.get_public_key());
+  survey_.emplace(environment_, std::move(keys), inputs_.roster, std::move(query), inputs_.neighbour_budget);
 }
 
 bool TakeOverSession::poll_survey(PollTimer& timer) {
@@ -50,19 +51,38 @@ bool TakeOverSession::poll_survey(PollTimer& timer) {
   if (fence_ && latest && latest->generation > fence_->generation) {
     throw Error(fmt::format("a newer sender at {} has taken over", latest->sender_address.to_string()));
   }
-  const bool has_ended = survey_->poll(timer);
-  // The fence awaits every member, because one that is ahead and misses it ends up on another branch.
-  if ((has_ended || (!fence_ && has_found_stream())) && has_majority(kMaxOffset)) return true;
-  if (!has_ended) return false;
-  if (timer.now < survey_deadline_) {
-    start_survey();
-    timer.schedule(timer.now + kHeartbeatInterval);
-    return false;
+  if (!survey_->poll(timer)) return false;
+  if (std::ranges::none_of(survey_->get_respondents(), lacks_extent)) return true;
+  // The fence awaits every member, because one that is ahead and misses it ends up on another branch. No majority
+  // rules that out, since a disk may have been restored from a backup.
+  const bool is_conclusive = !fence_ && (has_found_stream() || (latest && latest->phase != TransferPhase::kActive));
+  const bool has_timed_out = timer.is_due(survey_deadline_);
+  if ((is_conclusive || has_timed_out) && has_majority(kMaxOffset)) return true;
+  if (has_timed_out) {
+    throw Error(fmt::format(
+        "--take-over needs a majority of the {} members to answer and hold stream {}, but found "
+        "none within --eject-after ({:g} s){}. If they are gone for good, remove them from the "
+        "roster and use --force-roster",
+        inputs_.roster.members.size(), inputs_.stream_name, to_seconds(inputs_.timeout), describe_uncounted_members()));
   }
-  throw Error(
-      fmt::format("--take-over needs a majority of the {} members to answer and hold stream {}, but found none "
-                  "within --eject-after ({:g} s)",
-                  inputs_.roster.members.size(), inputs_.stream_name, to_seconds(inputs_.timeout)));
+  // A few of those that have answered show the fence of a concurrent take-over.
+  size_t answered_count = 0;
+  survey_->repeat_queries(
+      [&](const auto& member) { return lacks_extent(member) || ++answered_count <= kRepeatedAnswerCount; }, timer);
+  return false;
+}
+
+std::string TakeOverSession::describe_uncounted_members() const {
+  std::string text;
+  const auto append_names = [&](std::string_view label, const auto& predicate) {
+    if (const std::string names = survey_->format_names(predicate); !names.empty())
+      text += fmt::format("; {}: {}", label, names);
+  };
+  append_names("still catching up", [](const auto& member) { return member.extent && member.extent->is_catching_up; });
+  append_names("unable to open the stream, for a storage error or a removed key",
+               [](const auto& member) { return !member.extent && member.has_failed; });
+  append_names("no answer", [](const auto& member) { return !member.extent && !member.has_failed; });
+  return text;
 }
 
 // Without a frame, an empty stream looks like one whose members have all lost their disks.
@@ -72,8 +92,31 @@ bool TakeOverSession::has_found_stream() const {
          std::ranges::any_of(survey_->get_respondents(), holds_frames);
 }
 
-bool TakeOverSession::start_fence(TimePoint now) {
+bool TakeOverSession::can_resume() const {
+  if (!has_found_stream()) return false;
+  const Announcement& latest = *survey_->get_announcement();
+  Offset end = 0;
+  for (const StreamSurvey::Respondent& member : survey_->get_respondents()) {
+    // A member that has yet to learn the offset of the latest take-over may hold an abandoned branch.
+    if (holds_frames(member) && member.announcement && member.announcement->transfer == latest.transfer &&
+        get_fence_generation(member.announcement->take_overs) == latest.get_branch_generation()) {
+      end = std::max(end, member.extent->retained.end);
+    }
+  }
+  return inputs_.store.can_resume(latest, end);
+}
+
+void TakeOverSession::start_fence(TimePoint now) {
   const std::optional<Announcement> latest = survey_->get_announcement();
+  const std::string names = survey_->format_names([&](const StreamSurvey::Respondent& member) {
+    return member.announcement && !member.has_failed && survey_->is_later_announcement(*member.announcement);
+  });
+  if (!names.empty()) {
+    throw UsageError(
+        fmt::format("--take-over: the latest run of stream {} on {} is signed by a key that --key lacks; "
+                    "add that key's line to the file",
+                    inputs_.stream_name, names));
+  }
   if (!has_found_stream()) {
     throw UsageError(
         fmt::format("--take-over: the members hold no unfinished stream {} that has data", inputs_.stream_name));
@@ -82,48 +125,107 @@ bool TakeOverSession::start_fence(TimePoint now) {
   if (term_begin > kMaxTakeOverCount * kTermSize) {
     throw UsageError(fmt::format("--take-over: a stream name can be taken over only {} times", kMaxTakeOverCount));
   }
-  if (!inputs_.store.begin_import(*latest)) return false;
   fence_ = latest;
   fence_->generation = term_begin + inputs_.wall_time_us % kTermSize;
   fence_->sender_address = inputs_.sender_address;
   fence_->is_fenced = true;
+  if (survey_->get_announcement_key() != inputs_.signer.get_public_key()) {
+    fence_->retired_keys.push_back({survey_->get_announcement_key(), kMaxOffset});
+    limit_retired_keys(*fence_, kMaxOffset);
+  }
+  inputs_.store.begin_import(*fence_);
+  // A fenced member reopens its spool, and then knows only the release point of its last checkpoint.
+  for (const StreamSurvey::Respondent& member : survey_->get_respondents()) {
+    if (holds_frames(member) && member.announcement && member.announcement->transfer == latest->transfer)
+      max_release_offset_ = std::max(max_release_offset_, member.extent->release_offset);
+  }
   start_survey();
   survey_deadline_ = now + inputs_.timeout;
-  return true;
+}
+
+void TakeOverSession::start_import() {
+  is_importing_ = true;
+  if (std::ranges::any_of(survey_->get_respondents(), lacks_extent)) {
+    environment_.write_log(LogLevel::kWarning, "taking over without the bytes that only absent members hold" +
+                                                   describe_uncounted_members());
+  }
+  for (const StreamSurvey::Respondent& member : survey_->get_respondents()) {
+    if (holds_frames(member)) holders_.push_back({member.name, member.address, *member.extent, member.round_trip_time});
+  }
+  // The longest log comes first, because a shorter one may end on a branch that no other member continues.
+  std::ranges::stable_sort(holders_, {}, [](const Holder& holder) {
+    return std::pair(kMaxOffset - holder.extent.retained.end, holder.round_trip_time);
+  });
+  if (!holders_.empty()) imported_.begin = imported_.end = select_import_begin();
 }
 
 bool TakeOverSession::poll_import(PollTimer& timer) {
-  while (fetcher_ || start_fetch(timer.now)) {
+  while (fetcher_ || start_fetch(timer.now) || (skip_damaged_frame() && start_fetch(timer.now))) {
     if (!fetcher_->poll(timer)) return false;
-    if (const uint64_t size = inputs_.store.append_frames(fetcher_->get_begin(), fetcher_->get_bytes())) {
-      imported_end_ = fetcher_->get_begin() + size;
-    } else if (LogExtent& extent = *holders_[supplier_index_].extent;
-               extent.is_damaged && fetcher_->get_begin() < extent.last_frame_offset &&
-               extent.retained.contains(extent.last_frame_offset)) {
-      extent.retained.begin = extent.last_frame_offset;
-    } else {
-      holders_.erase(holders_.begin() + static_cast<ptrdiff_t>(supplier_index_));
-    }
-    fetcher_.reset();
+    finish_fetch();
   }
-  if (!has_majority(imported_end_.value_or(0))) {
-    throw Error("--take-over could not fetch the last frames that a majority of the members holds; repeat it");
+  for (const Holder& holder : holders_) {
+    if (!holder.extent.retained.contains(imported_.end) || holder.damaged_offset == imported_.end) continue;
+    const std::string failure = fmt::format("--take-over could not fetch the last frames from {}", holder.name);
+    if (imported_.empty() || !is_unconfirmed(imported_.end)) throw Error(failure + "; repeat it");
+    environment_.write_log(LogLevel::kWarning, failure + ", and continues without them");
   }
-  if (!imported_end_) throw UsageError("--take-over: no member holds an intact frame; start a new stream");
+  if (imported_.empty()) throw UsageError("--take-over: no member holds an intact frame; start a new stream");
   inputs_.store.commit_import(*fence_);
   return true;
 }
 
+void TakeOverSession::finish_fetch() {
+  Holder& holder = holders_[supplier_index_];
+  if (const uint64_t size = inputs_.store.append_frames(imported_.end, fetcher_->get_bytes())) {
+    imported_.end += size;
+    holder.timeout_count = 0;
+  } else if (fetcher_->is_complete()) {
+    holder.damaged_offset = imported_.end;
+    holder.intact_offset = inputs_.store.find_intact_frame(imported_.end + 1, fetcher_->get_bytes().subspan(1));
+    const Range rest{imported_.end + 1, holder.extent.retained.end};
+    if (!holder.intact_offset && rest.contains(holder.extent.last_frame_offset))
+      holder.intact_offset = holder.extent.last_frame_offset;
+  } else {
+    ++holder.timeout_count;
+  }
+  fetcher_.reset();
+}
+
+bool TakeOverSession::skip_damaged_frame() {
+  if (!imported_.empty() && is_unconfirmed(imported_.end)) return false;
+  Offset next_offset = kMaxOffset;
+  for (const Holder& holder : holders_) {
+    const Range retained = holder.extent.retained;
+    if (holder.damaged_offset == imported_.end) {
+      next_offset = std::min(next_offset, holder.intact_offset.value_or(kMaxOffset));
+    } else if (retained.contains(imported_.end)) {
+      return false;
+    } else if (retained.begin > imported_.end) {
+      next_offset = std::min(next_offset, retained.begin);
+    }
+  }
+  if (next_offset == kMaxOffset) return false;
+  environment_.write_log(LogLevel::kWarning,
+                         fmt::format("no member has an intact copy of log offsets {} to {}; importing the later frames",
+                                     imported_.end, next_offset));
+  inputs_.store.begin_import(*fence_);
+  imported_ = {next_offset, next_offset};
+  return true;
+}
+
 bool TakeOverSession::start_fetch(TimePoint now) {
-  if (holders_.empty()) return false;
-  const Offset begin = imported_end_ ? *imported_end_ : select_import_begin();
-  const auto supplier =
-      std::ranges::find_if(holders_, [&](const auto& holder) { return holder.extent->retained.contains(begin); });
-  if (supplier == holders_.end()) return false;
-  supplier_index_ = static_cast<size_t>(supplier - holders_.begin());
+  const Offset begin = imported_.end;
+  const Holder* supplier = nullptr;
+  for (const Holder& holder : holders_) {
+    if (!holder.extent.retained.contains(begin) || holder.damaged_offset == begin) continue;
+    if (!supplier || holder.timeout_count < supplier->timeout_count) supplier = &holder;
+  }
+  if (!supplier || (supplier->timeout_count > 0 && now >= survey_deadline_)) return false;
+  supplier_index_ = static_cast<size_t>(supplier - holders_.data());
   fetcher_.emplace(environment_,
                    ObjectFetcher::Inputs{.object = ObjectId::from_stream(fence_->transfer.id),
-                                         .range = {begin, std::min(begin + kFetchSize, supplier->extent->retained.end)},
+                                         .range = {begin, std::min(begin + kFetchSize, supplier->extent.retained.end)},
                                          .supplier = supplier->address,
                                          .channel = fence_->get_channel(),
                                          .max_packet_size = fence_->max_packet_size,
@@ -136,24 +238,25 @@ bool TakeOverSession::start_fetch(TimePoint now) {
 Offset TakeOverSession::select_import_begin() const {
   RangeSet retained;
   std::vector<Offset> offsets;
-  for (const StreamSurvey::Respondent& holder : holders_) {
-    retained.insert(holder.extent->retained);
-    offsets.push_back(std::min(holder.extent->release_offset, holder.extent->last_frame_offset));
+  for (const Holder& holder : holders_) {
+    retained.insert(holder.extent.retained);
+    offsets.push_back(std::min(holder.extent.release_offset, holder.extent.last_frame_offset));
   }
   std::ranges::sort(offsets);
   const Range longest = retained.get_ranges().back();
   return longest.contains(offsets[offsets.size() / 2]) ? offsets[offsets.size() / 2] : longest.begin;
 }
 
-// A member without frames may have a new disk. It counts only if no member is silent, or none has frames.
+// A member that is empty or catching up may have a new disk. It counts only if all have answered, or the stream has
+// ended.
 bool TakeOverSession::has_majority(Offset max_end) const {
   const std::vector<StreamSurvey::Respondent>& members = survey_->get_respondents();
-  const bool counts_empty_logs =
-      std::ranges::all_of(members, [](const auto& member) { return member.extent.has_value(); }) ||
-      std::ranges::none_of(members, holds_frames);
+  const std::optional<Announcement>& latest = survey_->get_announcement();
+  const bool counts_new_disks =
+      std::ranges::none_of(members, lacks_extent) || (latest && latest->phase != TransferPhase::kActive);
   const auto count = std::ranges::count_if(members, [&](const StreamSurvey::Respondent& member) {
-    return holds_frames(member) ? member.extent->retained.end <= max_end || member.extent->is_damaged
-                                : member.extent && counts_empty_logs;
+    return member.extent && member.extent->retained.end <= max_end &&
+           (counts_new_disks || (holds_frames(member) && !member.extent->is_catching_up));
   });
   return 2 * static_cast<size_t>(count) > members.size();
 }

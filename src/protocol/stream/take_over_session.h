@@ -10,9 +10,12 @@ class TakeOverStore {
  public:
   virtual ~TakeOverStore() = default;
 
-  /// Prepares an empty log for the transfer of `latest`. Returns false, and changes nothing, if the state can resume
-  /// it.
-  virtual bool begin_import(const Announcement& latest) = 0;
+  /// True if the state has the branch of `latest`, up to at least `end`.
+  virtual bool can_resume(const Announcement& latest, Offset end) const = 0;
+  /// Prepares an empty log for the transfer of `fence`, in place of an earlier import.
+  virtual void begin_import(const Announcement& fence) = 0;
+  /// Returns the offset of the first intact frame in `bytes`, which begin at `offset`.
+  virtual std::optional<Offset> find_intact_frame(Offset offset, ByteView bytes) const = 0;
   /// Stores the whole, valid frames at the start of `bytes` that continue the log, and returns their size.
   virtual uint64_t append_frames(Offset offset, ByteView bytes) = 0;
   /// Durably makes the imported log, which is not empty, the state's unfinished stream.
@@ -34,6 +37,7 @@ class TakeOverSession {
     Duration timeout{};         ///< For each majority.
     uint64_t wall_time_us = 0;  ///< Puts the fence above that of an interrupted take-over that no respondent knows.
     NeighbourBudget neighbour_budget;
+    std::vector<PublicKey> earlier_keys;
   };
 
   TakeOverSession(Environment& environment, Inputs inputs, TimePoint now);
@@ -43,17 +47,33 @@ class TakeOverSession {
   bool poll(PollTimer& timer);
 
  private:
+  struct Holder {
+    std::string name;
+    Address address;
+    LogExtent extent;
+    Duration round_trip_time{};
+    uint32_t timeout_count = 0;
+    std::optional<Offset> damaged_offset;  ///< Of the latest invalid frame that it has supplied.
+    std::optional<Offset> intact_offset;   ///< Of an intact frame after that one.
+  };
+
   void start_survey();
   /// Returns true once the survey has a majority and awaits no other member.
   bool poll_survey(PollTimer& timer);
   bool has_found_stream() const;
-  /// Returns false if the store needs no import.
-  bool start_fence(TimePoint now);
+  bool can_resume() const;
+  void start_fence(TimePoint now);
+  void start_import();
   bool poll_import(PollTimer& timer);
+  void finish_fetch();
   bool start_fetch(TimePoint now);
+  /// Restarts the import after a frame that no holder has intact, if later ones may be confirmed. Returns true if so.
+  bool skip_damaged_frame();
   Offset select_import_begin() const;
-  /// True if most of the roster has reported a log that is damaged or ends at or below `max_end`.
+  /// True if most of the roster has reported a log that ends at or below `max_end`.
   bool has_majority(Offset max_end) const;
+  bool is_unconfirmed(Offset offset) const { return offset >= max_release_offset_ && has_majority(offset); }
+  std::string describe_uncounted_members() const;
 
   Environment& environment_;
   const Inputs inputs_;
@@ -61,10 +81,11 @@ class TakeOverSession {
   TimePoint survey_deadline_;
   std::optional<Announcement> fence_;
   bool is_importing_ = false;
-  std::vector<StreamSurvey::Respondent> holders_;  ///< Those that have not failed a fetch, the preferred first.
-  size_t supplier_index_ = 0;                      ///< In holders_.
+  Offset max_release_offset_ = 0;
+  std::vector<Holder> holders_;  ///< The preferred first.
+  size_t supplier_index_ = 0;    ///< In holders_.
   std::optional<ObjectFetcher> fetcher_;
-  std::optional<Offset> imported_end_;
+  Range imported_;
 };
 
 }  // namespace treecast

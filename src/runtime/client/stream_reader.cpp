@@ -39,15 +39,6 @@ uint64_t parse_term(std::string_view transfer_id) {
   return term;
 }
 
-/// The frames on this disk cannot show whether these take-overs replaced bytes that a consumer read from another disk.
-/// Returns `announced` until the receiver has recorded the transfer.
-std::vector<TakeOver> load_early_take_overs(const Path& spool_directory, TransferId transfer_id,
-                                            const std::vector<TakeOver>& announced = {}) {
-  const auto history = StreamHistory::load(get_posix_file_system(), get_history_path(spool_directory));
-  const auto entry = std::ranges::find(history.entries, transfer_id, &StreamHistory::Entry::transfer_id);
-  return entry == history.entries.end() ? announced : entry->take_overs;
-}
-
 void require_spool_access(const Path& data_directory, const std::string& name) {
   const Path directory = get_spool_directory(data_directory, name);
   if (euidaccess(directory.c_str(), R_OK | X_OK) == 0 || errno != EACCES) return;
@@ -82,14 +73,11 @@ std::optional<std::string> describe_final_state(const SpoolReadResult& result) {
 
 class StreamReader::Implementation {
  public:
-  Implementation(const std::filesystem::path& data_directory, const std::string& name, const SpoolReadOptions& options,
-                 uint64_t consumer_term)
+  Implementation(const std::filesystem::path& data_directory, const std::string& name, const SpoolReadOptions& options)
       : data_directory_(data_directory),
         name_(name),
         base_(options.base),
-        spool_(get_posix_file_system(), data_directory, name, options),
-        first_offset_(options.start == SpoolStart::kOffset ? options.offset : 0),
-        consumer_term_(consumer_term) {}
+        spool_(get_posix_file_system(), data_directory, name, options) {}
 
   ByteView read() {
     try {
@@ -103,9 +91,7 @@ class StreamReader::Implementation {
   uint64_t get_offset() const { return spool_.get_offset(); }
   std::string get_transfer_id() const {
     const std::optional<TransferId> transfer_id = spool_.get_transfer_id();
-    return transfer_id
-               ? format_transfer_id(*transfer_id, std::max(early_term_, get_latest_term(spool_.get_take_overs())))
-               : "";
+    return transfer_id ? format_transfer_id(*transfer_id, get_latest_term(spool_.get_take_overs())) : "";
   }
 
  private:
@@ -118,37 +104,12 @@ class StreamReader::Implementation {
     next_state_load_time_ = TimePoint::clock::now() + kStateLoadInterval;
     while (true) {
       const SpoolReadResult result = spool_.read();
-      if (result.state != SpoolReadState::kAbandoned) check_first_offset();
+      if (result.state == SpoolReadState::kUnknownBranch) throw_missed_take_over(result.resume_offset);
       if (!result.data.empty() || result.state == SpoolReadState::kEnded) return result.data;
       if (const std::optional<std::string> cause = describe_final_state(result)) throw Error(describe_failure(*cause));
       if (result.state == SpoolReadState::kDamaged) request_repair();
       check_progress(result);
       watcher_.wait_for_change(spool_.get_watch_directory(), kStatusInterval);
-    }
-  }
-
-  /// SpoolReader compares take-overs with stored frames. This covers the bytes that the consumer read from a lost disk.
-  void check_first_offset() {
-    if (!spool_.get_transfer_id()) return;
-    if (!checked_term_) {
-      const auto take_overs =
-          load_early_take_overs(spool_.get_watch_directory(), *spool_.get_transfer_id(), spool_.get_take_overs());
-      early_term_ = get_latest_term(take_overs);
-      // An announcement drops the oldest take-overs, whose offsets may be anywhere.
-      const bool has_dropped_take_over =
-          take_overs.size() == kMaxAnnouncedTakeOverCount && consumer_term_ + 1 < take_overs.front().get_term();
-      if (has_dropped_take_over && first_offset_ > 0) throw_missed_take_over(0);
-      check_take_overs(take_overs, consumer_term_);
-    } else {
-      check_take_overs(spool_.get_take_overs(), *checked_term_);
-    }
-    checked_term_ = std::max(consumer_term_, get_latest_term(spool_.get_take_overs()));
-  }
-
-  void check_take_overs(std::span<const TakeOver> take_overs, uint64_t known_term) const {
-    for (const TakeOver& take_over : take_overs) {
-      if (take_over.get_term() > known_term && take_over.content_offset < first_offset_)
-        throw_missed_take_over(take_over.content_offset);
     }
   }
 
@@ -204,10 +165,6 @@ class StreamReader::Implementation {
   std::string name_;
   std::string base_;
   SpoolReader spool_;
-  const uint64_t first_offset_;
-  const uint64_t consumer_term_;  ///< From StreamReaderOptions::transfer_id.
-  uint64_t early_term_ = 0;       ///< Of load_early_take_overs().
-  std::optional<uint64_t> checked_term_;
   bool has_logged_wait_ = false;
   DirectoryWatcher watcher_;
   uint64_t receiver_offset_ = 0;
@@ -221,13 +178,14 @@ std::vector<StoredStream> list_stored_streams(const std::filesystem::path& data_
   require_spool_access(data_directory, name);
   FileSystem& file_system = get_posix_file_system();
   const auto current = SpoolReader(file_system, data_directory, name, {}).load_current_transfer();
+  const auto history = StreamHistory::load(file_system, get_history_path(get_spool_directory(data_directory, name)));
   std::vector<StoredStream> streams;
   for (const SpoolFiles& files : list_spools(file_system, get_spool_directory(data_directory, name))) {
     const SpoolCheckpoint checkpoint = files.load_checkpoint();
     const bool is_current = current && current->announcement.value.transfer.id == files.get_transfer_id();
-    const uint64_t term =
-        get_latest_term(is_current ? current->announcement.value.take_overs
-                                   : load_early_take_overs(files.get_directory(), files.get_transfer_id()));
+    const StreamHistory::Entry* entry = history.find_entry(files.get_transfer_id());
+    uint64_t term = entry ? get_latest_term(entry->take_overs) : 0;
+    if (is_current) term = get_latest_term(current->announcement.value.take_overs);
     streams.push_back({format_transfer_id(files.get_transfer_id(), term), find_earliest_offset(files, 0),
                        checkpoint.synced_end.content_offset, is_current});
   }
@@ -241,12 +199,12 @@ StreamReader::StreamReader(const std::filesystem::path& data_directory, const st
   SpoolReadOptions spool_options{.offset = offset,
                                  .marks_skipped_as_read = options.marks_skipped_as_read,
                                  .start = static_cast<SpoolStart>(options.start),
-                                 .base = options.base};
+                                 .base = options.base,
+                                 .consumer_term = parse_term(options.transfer_id)};
   if (!options.transfer_id.empty()) {
     spool_options.transfer_id = find_stored_transfer(data_directory, name, options.transfer_id);
   }
-  implementation_ =
-      std::make_unique<Implementation>(data_directory, name, spool_options, parse_term(options.transfer_id));
+  implementation_ = std::make_unique<Implementation>(data_directory, name, spool_options);
 }
 
 StreamReader::~StreamReader() = default;

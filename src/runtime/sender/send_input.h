@@ -56,6 +56,7 @@ struct InputContext {
   Duration eject_after{};
   MemberExchange& exchange;
   RosterQuorum& quorum;
+  std::function<void()> save_record;  ///< Stores the record of `quorum` in the state directory.
 };
 
 /// Throws UsageError if the fields of `input` are invalid or contradict each other.

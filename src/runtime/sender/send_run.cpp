@@ -83,7 +83,8 @@ std::unique_ptr<SendInput> SendRun::create_input(const InputFactory& open_input)
       runtime_.get_workers().get_executors(), signer_, generate_random<TransferId>(), {}, configuration_.earlier_keys};
   version1::upgrade_sender_transfer(archive_.get_store(), request, *configuration_.topology);
   return open_input({runtime_.get_loop(), archive_.get_store(), history_, request, configuration_.policy.eject_after,
-                     exchange_, quorum_});
+                     exchange_, quorum_,
+                     [this] { archive_.save_desired_state(quorum_.get_record().build_stored_record()); }});
 }
 
 SendReport SendRun::run(const StopEvent& stop_event) {
@@ -188,11 +189,11 @@ void SendRun::create_session(const std::optional<SenderSession::Handover>& hando
         TimePoint::clock::now());
     return;
   }
-  auto session =
-      std::make_unique<SenderSession>(runtime_.get_environment(),
-                                      SenderSession::Inputs{announcement_, policy, topology_, signer_, *transfer.source,
-                                                            *transfer.journal, quorum_, transfer.known_binding},
-                                      TimePoint::clock::now(), handover);
+  auto session = std::make_unique<SenderSession>(
+      runtime_.get_environment(),
+      SenderSession::Inputs{announcement_, policy, topology_, signer_, *transfer.source, *transfer.journal, quorum_,
+                            transfer.known_binding, transfer.is_resumed},
+      TimePoint::clock::now(), handover);
   session_ = session.get();
   operation_ = std::move(session);
 }
@@ -235,7 +236,8 @@ std::optional<TimePoint> SendRun::poll(TimePoint now) {
   reloader_.poll(std::bind_front(&SendRun::switch_configuration, this));
   if (address_timer_.restart_if_due(now)) follow_address_change();
   // The input follows the session, whose release of data makes room in a stream's buffer.
-  const TimePoint deadline = std::min({operation_->poll(now), input_->poll(now), control_server_.poll(now)});
+  const auto poll_input = [&] { return !session_ || session_->accepts_input() ? input_->poll(now) : kInfiniteFuture; };
+  const TimePoint deadline = std::min({operation_->poll(now), poll_input(), control_server_.poll(now)});
   if (progress_timer_.restart_if_due(now)) {
     const auto& counters = runtime_.get_environment().counters;
     progress_meter_.add_sample({now, counters.data_bytes_sent, counters.reused_bytes});
@@ -318,6 +320,11 @@ void SendRun::handle_trees_request(const ControlRequest&, const ControlResponder
 void SendRun::handle_cancel_request(const ControlRequest&, const ControlResponder& respond) {
   if (operation_->get_verdict()) throw Error("the send has already reached its verdict");
   if (!session_) throw Error("`revoke` and `retire` cannot be cancelled");
+  if (!session_->accepts_input())
+    throw Error("the stream has not resumed: it is waiting for a majority of its members");
+  // Otherwise the next run could append to a stream whose readers have seen its cancellation.
+  if (announcement_.transfer.kind == TransferKind::kStream)
+    archive_.get_store().record_outcome(TransferOutcome::kCancelled);
   session_->cancel(TimePoint::clock::now());
   respond(kEmptyControlReply);
 }

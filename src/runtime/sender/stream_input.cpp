@@ -22,11 +22,16 @@ constexpr Duration kFailedProducerDrainTime = 500ms;
 constexpr size_t kHistorySampleSize = 64;
 constexpr Duration kHistoryTimeout = 500ms;
 
-void record_earlier_stream(const InputContext& context) {
-  StreamSurvey survey(context.exchange.get_environment(), context.request.signer, context.exchange.get_roster(),
-                      {.stream_name = context.store.get_name()}, {}, kHistorySampleSize);
+NameReuse query_name_reuse(const InputContext& context, const std::string& base) {
+  const TransferIdentity transfer{.id = context.request.new_transfer_id, .base = base};
+  StreamSurvey survey(context.exchange.get_environment(), {}, context.exchange.get_roster(),
+                      {.stream_name = context.store.get_name(), .transfer = transfer}, {}, kHistorySampleSize);
   context.exchange.run_session(survey, TimePoint::clock::now() + kHistoryTimeout);
-  if (survey.get_announcement()) record_stream(context.store, survey.get_announcement()->transfer);
+  NameReuse reuse = NameReuse::kNone;
+  for (const StreamSurvey::Respondent& member : survey.get_respondents()) {
+    if (member.spool) reuse = std::max(reuse, member.spool->name_reuse);
+  }
+  return reuse;
 }
 
 /// Reads the record from its majorities, and the roster of the stream's latest sender.
@@ -54,14 +59,26 @@ void take_stream_over(const StreamRequest& stream, const InputContext& context) 
                             context.quorum.describe_shortfall(context.quorum.get_answered_voters(), "it")));
   }
   const Roster roster = context.quorum.find_stream_roster().value();
-  StreamImporter importer(context.store, context.request, stream);
+  context.save_record();  // A later resume must know the roster, also if this run ends after the import.
+  // With --force-roster, `roster` is the new one.
+  const Announcement* latest = context.quorum.get_state().find_fleet_announcement();
+  const std::optional<Roster> announced =
+      latest ? context.quorum.get_record().find_roster(latest->roster) : std::nullopt;
+  StreamImporter importer(context.store, context.request, stream, announced.value_or(roster));
   TakeOverSession session(
       exchange.get_environment(),
       {context.store.get_name(), roster, context.request.signer, importer, exchange.get_sender_address(),
        context.eject_after, static_cast<uint64_t>(std::chrono::system_clock::now().time_since_epoch() / 1us),
-       find_neighbour_budget(roster)},
+       find_neighbour_budget(roster), context.request.earlier_keys},
       TimePoint::clock::now());
   if (!exchange.run_session(session)) throw Error("interrupted; repeat --take-over");
+  if (!importer.get_unsent_directory()) return;
+  write_log(
+      LogSeverity::kWarning,
+      fmt::format("the previous spool has input that the members lack; read it with `treecast tail {} --data-dir {} "
+                  "--transfer {:016x} --from-offset earliest`, and then delete that directory",
+                  context.store.get_name(), importer.get_unsent_directory()->string(),
+                  context.store.get_transfer()->identity.id));
 }
 
 class StreamSendInput final : public SendInput {
@@ -141,14 +158,14 @@ void check_stream_input(const StreamInput& input) {
 }
 
 std::unique_ptr<SendInput> open_stream_input(const StreamInput& input, const InputContext& context) {
-  const StreamRequest stream{input.buffer_size, input.input_offset, input.starts_at_spooled_offset || input.only_ends,
-                             input.base};
+  StreamRequest stream{input.buffer_size, input.input_offset, input.starts_at_spooled_offset || input.only_ends,
+                       input.base};
   const std::optional<TransferRecord>& stored = context.store.get_transfer();
   if (input.takes_over) {
     take_stream_over(stream, context);
   } else if (!stored || stored->outcome != TransferOutcome::kUnfinished) {
     if (input.only_ends) throw UsageError(fmt::format("--end: --state-dir holds no unfinished stream {}", input.name));
-    record_earlier_stream(context);
+    stream.name_reuse = query_name_reuse(context, input.base);
   }
   auto result = std::make_unique<StreamSendInput>(input, stream, context);
   if (result->get_transfer().is_resumed) {

@@ -4,6 +4,7 @@
 #include "storage/dataset/dataset_sink.h"
 #include "storage/dataset/disk_space.h"
 #include "storage/replica/disk_replica.h"
+#include "storage/stream/spool_summary.h"
 #include "storage/stream/stream_sink.h"
 
 namespace treecast {
@@ -50,6 +51,12 @@ void DiskReplicaStore::save_state(DesiredState state, VersionGoal goal, std::fun
     callback(std::move(versions));
   };
   states_.save_state(std::move(state), std::move(goal), finish);
+}
+
+void DiskReplicaStore::load_extent_reply(const ExtentQuery& query, std::function<void(ExtentReply)> callback) {
+  const auto load_reply = [&file_system = file_system_, directory = options_.data_directory, records = records_,
+                           query] { return treecast::load_extent_reply(file_system, directory, records, query); };
+  query_jobs_.submit(executors_.read, load_reply, std::move(callback));
 }
 
 std::unique_ptr<Replica> DiskReplicaStore::open_replica(const Signed<Announcement>& announcement) {
@@ -166,9 +173,12 @@ std::shared_ptr<FrameSink> DiskReplicaStore::create_sink(const Announcement& ann
   const TransferIdentity& transfer = announcement.transfer;
   TREECAST_CHECK(is_valid_label(transfer.name));
   if (transfer.kind == TransferKind::kStream) {
-    return std::make_shared<StreamSink>(
-        file_system_, options_.data_directory, transfer, get_frame_verifier(announcement), options_.stream_spool_size,
-        options_.has_public_streams, announcement.take_overs, options_.stream_retention_size);
+    return std::make_shared<StreamSink>(file_system_, options_.data_directory, transfer,
+                                        get_frame_verifier(announcement), options_.stream_spool_size,
+                                        options_.has_public_streams,
+                                        StreamBranch{announcement.take_overs, announcement.retired_keys,
+                                                     announcement.dropped_key_end, announcement.is_fenced},
+                                        options_.stream_retention_size);
   }
   return std::make_shared<DatasetSink>(file_system_, options_.data_directory, transfer,
                                        get_frame_verifier(announcement), options_.kept_version_count,

@@ -48,6 +48,7 @@ class DiskReplicaStore final : public ReplicaStore, public StateStore {
                   std::function<void(LocalLabel)> callback) override {
     states_.load_label(dataset, label, std::move(callback));
   }
+  void load_extent_reply(const ExtentQuery& query, std::function<void(ExtentReply)> callback) override;
   std::shared_ptr<const TopologyLoad> load_roster(const Announcement& announcement,
                                                   std::optional<Bytes> fetched_roster) override {
     return rosters_.load_topology(announcement, std::move(fetched_roster));
@@ -98,6 +99,7 @@ class DiskReplicaStore final : public ReplicaStore, public StateStore {
   VersionSweeper sweeper_{file_system_, options_.data_directory, executors_};
   bool has_state_change_ = false;
   std::set<TransferId> failed_transfer_ids_;                 ///< At the last poll().
+  JobScope query_jobs_{[](const std::exception_ptr&) {}};    ///< The querying sender repeats its query.
   JobScope reclaim_jobs_{[](const std::exception_ptr&) {}};  ///< The replicas report a failing disk.
 };
 

@@ -54,6 +54,7 @@ void Spool::recover() {
   });
   truncate(end.log_offset);
   sync(end);
+  if (checkpoint.is_rebuilt) files_.save_checkpoint(get_checkpoint());
 }
 
 // After a failed write-back, the page cache holds frames that the disk lacks. On ext4, writing and syncing those pages
@@ -81,8 +82,40 @@ LogPosition Spool::verify_frames(LogPosition position, const FrameVisitor& visit
   return position;
 }
 
-Range Spool::verify_segment(Offset offset) const {
-  const auto [begin, end] = find_segment(offset);
+LogPosition Spool::find_position(Offset offset) const {
+  const SpoolCheckpoint checkpoint = get_checkpoint();
+  if (offset <= checkpoint.retained_begin.log_offset) return checkpoint.retained_begin;
+  if (offset >= checkpoint.synced_end.log_offset) return checkpoint.synced_end;
+  const LogPosition segment = find_segment(offset).first;
+  std::optional<SegmentCursor> cursor = SegmentCursor::open(files_, segment, segment);
+  if (cursor) cursor->advance_to(offset);
+  return cursor ? cursor->get_position() : segment;
+}
+
+std::optional<FrameHeader> Spool::find_last_frame() const {
+  const LogPosition begin = get_checkpoint().retained_begin;
+  std::optional<FrameHeader> last_header = find_last_header(files_, begin);
+  // A damaged header may have a wrong size.
+  const auto get_search_begin = [&](const FrameHeader& header) {
+    return header.get_log_end() == end_ ? end_ : header.log_offset + 1;
+  };
+  Bytes bytes;
+  for (Offset offset = last_header ? get_search_begin(*last_header) : begin.log_offset; offset < end_;) {
+    bytes.assign(std::min<uint64_t>(2 * kMaxFrameSize, end_ - offset), 0);
+    read(offset, bytes);
+    const std::optional<FrameHeader> header = find_intact_header(bytes, files_.get_transfer_id(), offset, verifier_);
+    offset += kMaxFrameSize;
+    if (!header) continue;
+    auto cursor = SegmentCursor::open(files_, find_segment(header->log_offset).first, get_end_position(*header));
+    last_header = (cursor ? cursor->advance_to(kMaxOffset) : std::nullopt).value_or(*header);
+    offset = get_search_begin(*last_header);
+  }
+  return last_header;
+}
+
+Range Spool::verify_segment(Offset offset, LogPosition min_begin) const {
+  const auto [segment, end] = find_segment(offset);
+  const LogPosition begin = std::max(segment, min_begin);
   const auto ignore_frame = [](const FrameHeader&, ByteView) {};
   return {begin.log_offset, verify_frames(begin, ignore_frame, end).log_offset};
 }
@@ -180,7 +213,7 @@ void Spool::sync(LogPosition end) {
   end = std::max(end, checkpoint_.synced_end);
   lock.unlock();
   for (const std::shared_ptr<File>& file : files) file->sync();
-  files_.save_synced_end(end);
+  files_.save_synced_end(end, get_checkpoint().first_offset);
   lock.lock();
   checkpoint_.synced_end = end;
 }

@@ -22,8 +22,12 @@ class Spool {
   using FrameVisitor = std::function<void(const FrameHeader& header, ByteView frame)>;
   /// Passes the frames from `position` on to `visit`, up to the first missing or invalid one, and returns its position.
   LogPosition verify_frames(LogPosition position, const FrameVisitor& visit, Offset end = kMaxOffset) const;
-  /// Returns the valid prefix of the segment that contains `offset`.
-  Range verify_segment(Offset offset) const;
+  /// Returns the position of the frame boundary `offset`, limited to the retained, synced frames.
+  LogPosition find_position(Offset offset) const;
+  /// Returns the last, unverified header, also if a damaged one precedes it.
+  std::optional<FrameHeader> find_last_frame() const;
+  /// Returns the valid prefix of the segment that contains `offset`, without the frames below `min_begin`.
+  Range verify_segment(Offset offset, LogPosition min_begin) const;
   /// Returns the checksum of the frames below the frame boundary `end`, or nullopt if damage makes it unreadable.
   std::optional<Digest> load_checksum(Offset end) const;
 

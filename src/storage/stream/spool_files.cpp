@@ -58,10 +58,32 @@ void SpoolFiles::remove_all() const {
 }
 
 SpoolCheckpoint SpoolFiles::load_checkpoint() const {
-  auto checkpoint = load_record<SpoolCheckpoint>(file_system_, directory_ / format_file_name("checkpoint"))
-                        .value_or(SpoolCheckpoint{});
-  const auto synced_end = load_record<SyncedEndRecord>(file_system_, directory_ / format_file_name("synced"));
-  if (synced_end) checkpoint.synced_end = std::max(checkpoint.synced_end, synced_end->position);
+  const auto stored = load_record<SpoolCheckpoint>(file_system_, directory_ / format_file_name("checkpoint"));
+  const auto synced = load_record<SyncedEndRecord>(file_system_, directory_ / format_file_name("synced"));
+  SpoolCheckpoint checkpoint = stored ? *stored : rebuild_checkpoint(synced);
+  if (synced) checkpoint.synced_end = std::max(checkpoint.synced_end, synced->position);
+  return checkpoint;
+}
+
+// The spool continues its last run of adjacent segments. Those before a gap precede a late join.
+SpoolCheckpoint SpoolFiles::rebuild_checkpoint(const std::optional<SyncedEndRecord>& synced) const {
+  SpoolCheckpoint checkpoint;
+  const std::vector<LogPosition> segments = list_segments();
+  // A new spool has its first, empty segment before its checkpoint.
+  if (segments.empty() ||
+      (segments.back().content_offset == 0 && find_segment_end(segments.back()) == segments.back().log_offset)) {
+    return checkpoint;
+  }
+  checkpoint.is_rebuilt = true;
+  checkpoint.retained_begin = segments.front();
+  checkpoint.synced_end = synced ? std::max(synced->position, segments.front()) : segments.back();
+  checkpoint.first_offset = synced ? synced->first_offset : 0;
+  for (size_t index = 1; index < segments.size() && segments[index] <= checkpoint.synced_end; ++index) {
+    if (find_segment_end(segments[index - 1]) == segments[index].log_offset) continue;
+    checkpoint.retained_begin = segments[index];
+    checkpoint.detached = {segments.front().log_offset, segments[index].log_offset};
+    checkpoint.first_offset = segments[index].content_offset;
+  }
   return checkpoint;
 }
 
@@ -69,9 +91,9 @@ void SpoolFiles::save_checkpoint(const SpoolCheckpoint& checkpoint) const {
   save_record(file_system_, directory_ / format_file_name("checkpoint"), checkpoint);
 }
 
-void SpoolFiles::save_synced_end(LogPosition synced_end) const {
+void SpoolFiles::save_synced_end(LogPosition synced_end, uint64_t first_offset) const {
   const auto file = file_system_.open_file(directory_ / format_file_name("synced"), OpenMode::kWrite);
-  file->write(0, encode_record(SyncedEndRecord{synced_end}));
+  file->write(0, encode_record(SyncedEndRecord{synced_end, first_offset}));
 }
 
 void SpoolFiles::create_mark_directory() const {

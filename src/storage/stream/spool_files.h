@@ -14,24 +14,27 @@ struct SpoolCheckpoint {
   Range detached;
   uint64_t first_offset = 0;  ///< The content offset of the latest late join.
   uint64_t first_run_id = 0;  ///< Of the frame at first_offset.
-  /// These three are set only at the sender.
+  /// These four are set only at the sender.
   std::vector<TakeOver> take_overs;
   std::vector<RetiredKey> retired_keys;
   std::optional<PublicKey> signing_key;
+  Offset dropped_key_end = 0;  ///< See Announcement.
+  bool is_rebuilt = false;     ///< The record is damaged or lost, and the positions stem from the segments. Not stored.
 
   bool retains(LogPosition segment) const { return segment >= retained_begin || detached.contains(segment.log_offset); }
   bool decode_version1(ByteView body);
   void visit_fields(auto& visit) {
     visit(retained_begin, synced_end, release_offset, trimmed_checksum, detached, first_offset, take_overs,
-          retired_keys, signing_key, first_run_id);
+          retired_keys, signing_key, first_run_id, dropped_key_end);
   }
 };
 
 struct SyncedEndRecord {
   LogPosition position;
+  uint64_t first_offset = 0;  ///< A copy of the checkpoint's.
 
   bool decode_version1(ByteView body);
-  void visit_fields(auto& visit) { visit(position); }
+  void visit_fields(auto& visit) { visit(position, first_offset); }
 };
 
 /// The files of one transfer's spool, as its writer and the readers in other processes see them.
@@ -52,13 +55,16 @@ class SpoolFiles {
   Offset find_segment_end(LogPosition begin) const;
   void remove_all() const;
 
-  /// A missing or damaged checkpoint is all zeros.
+  /// The checkpoint of an empty spool is all zeros.
   SpoolCheckpoint load_checkpoint() const;
   /// Durable, as are the directory's entries afterwards.
   void save_checkpoint(const SpoolCheckpoint& checkpoint) const;
   /// Raises the checkpoint's synced_end without a sync, so a power loss may lower it again.
-  void save_synced_end(LogPosition synced_end) const;
+  void save_synced_end(LogPosition synced_end, uint64_t first_offset = 0) const;
   void remove_synced_end() const { file_system_.remove(directory_ / format_file_name("synced")); }
+
+  /// Exists while LogExtent::is_catching_up is true.
+  Path get_catch_up_path() const { return directory_ / format_file_name("catching-up"); }
 
   // Marks are files through which readers, which may be other users, inform the receiver.
   void create_mark_directory() const;
@@ -74,6 +80,7 @@ class SpoolFiles {
   std::unique_ptr<File> lock_consumed_segment(LogPosition begin, Offset end, bool keeps_unread) const;
 
  private:
+  SpoolCheckpoint rebuild_checkpoint(const std::optional<SyncedEndRecord>& synced) const;
   std::string format_file_name(std::string_view suffix) const;
 
   FileSystem& file_system_;

@@ -23,26 +23,25 @@ SpoolReader::SpoolReader(FileSystem& file_system, const Path& data_directory, co
       options_(options) {
   // Otherwise the bytes before the latest offset would stay unread, and fill the spool.
   options_.marks_skipped_as_read |= options.start == SpoolStart::kLatest;
+  if (options.start != SpoolStart::kOffset) options_.offset = 0;
 }
 
 SpoolReadResult SpoolReader::read() {
-  if (const auto result = read_appended()) return *result;
-
   if (!files_ && !open_transfer()) return {SpoolReadState::kNotBegun};
   create_pending_marks();
   const std::optional<StoredTransfer> current = load_current_transfer();
-  if (abandoned_offset_) return {.state = SpoolReadState::kAbandoned, .resume_offset = *abandoned_offset_};
-  if (current && current->announcement.value.transfer.id == files_->get_transfer_id()) {
-    take_overs_ = current->announcement.value.take_overs;
-  }
+  load_take_overs(current);
+  if (const auto result = check_branch()) return *result;
+  // A receiver that has yet to learn of the consumer's take-over may hold the abandoned branch.
+  if (!incomplete_entry_ && get_latest_term(take_overs_) < options_.consumer_term)
+    return (current ? find_interruption(*current) : std::nullopt).value_or(SpoolReadResult{});
+  if (const auto result = read_appended()) return *result;
   const SpoolCheckpoint checkpoint = files_->load_checkpoint();
   const LogPosition synced_end = checkpoint.synced_end;
   // The state was loaded first, so every frame that was written before it is visible to this attempt.
   if (cursor_ && cursor_->is_unlinked(*files_)) seek_segment();
   if (const auto result = read_frames()) return *result;
-  if (const TakeOver* take_over = find_replacing_take_over()) {
-    return {.state = SpoolReadState::kAbandoned, .resume_offset = take_over->content_offset};
-  }
+  if (const auto result = check_branch()) return *result;
 
   // After a late join, the cursor stays before the gap until the next segment exists.
   const bool is_frame_missing = offset_ < synced_end.content_offset ||
@@ -72,13 +71,50 @@ bool SpoolReader::open_transfer() {
   }
   files_.emplace(file_system_, spool_directory_, *transfer_id);
   const auto abandoned = load_record<AbandonedRange>(file_system_, AbandonedRange::get_path(spool_directory_));
-  if (abandoned && abandoned->transfer_id == transfer_id && abandoned->content.contains(offset_ - 1)) {
-    abandoned_offset_ = abandoned->content.begin;
-  }
+  if (abandoned && abandoned->transfer_id == transfer_id) abandoned_ = abandoned->content;
+  const StreamHistory::Entry* entry = history.find_entry(*transfer_id);
+  if (entry && !entry->has_all_take_overs) incomplete_entry_ = *entry;
   if (options_.start == SpoolStart::kEarliest) offset_ = find_earliest_offset(*files_, 0);
   if (options_.start == SpoolStart::kLatest) offset_ = find_latest_offset(*files_);
   first_offset_ = offset_;
   return true;
+}
+
+void SpoolReader::load_take_overs(const std::optional<StoredTransfer>& current) {
+  if (current && current->announcement.value.transfer.id == files_->get_transfer_id()) {
+    take_overs_ = current->announcement.value.take_overs;
+    incomplete_entry_.reset();
+    return;
+  }
+  const StreamHistory history = StreamHistory::load(file_system_, get_history_path(spool_directory_));
+  const StreamHistory::Entry* entry = history.find_entry(files_->get_transfer_id());
+  if (entry && get_fence_generation(entry->take_overs) > get_fence_generation(take_overs_))
+    take_overs_ = entry->take_overs;
+}
+
+std::optional<SpoolReadResult> SpoolReader::check_branch() const {
+  using enum SpoolReadState;
+  if (abandoned_.contains(options_.offset - 1) ||
+      (incomplete_entry_ && !abandoned_.empty() && last_header_.get_content_end() > abandoned_.begin)) {
+    return SpoolReadResult{.state = kAbandoned, .resume_offset = abandoned_.begin};
+  }
+  for (const FrameHeader* header : {&last_output_header_, &last_header_}) {
+    if (header->run_id == 0 || incomplete_entry_) continue;
+    if (const TakeOver* take_over = find_replacing_take_over(take_overs_, header->get_log_end(), header->run_id))
+      return SpoolReadResult{.state = kAbandoned, .resume_offset = take_over->content_offset};
+  }
+  // The stored frames do not show which bytes the consumer has read: the disk may have been replaced or restored.
+  // An announcement drops the oldest take-overs, whose offsets may be anywhere.
+  const bool has_unknown_take_over =
+      (incomplete_entry_ && incomplete_entry_->is_lost) ||
+      (take_overs_.size() == kMaxAnnouncedTakeOverCount && options_.consumer_term + 1 < take_overs_.front().get_term());
+  if (has_unknown_take_over && options_.offset > 0 && last_output_header_.chunks.empty())
+    return SpoolReadResult{kUnknownBranch};
+  for (const TakeOver& take_over : take_overs_) {
+    if (take_over.get_term() > options_.consumer_term && take_over.content_offset < options_.offset)
+      return SpoolReadResult{.state = kUnknownBranch, .resume_offset = take_over.content_offset};
+  }
+  return std::nullopt;
 }
 
 SpoolReadResult SpoolReader::handle_gap() {
@@ -112,14 +148,16 @@ std::optional<StoredTransfer> SpoolReader::load_current_transfer() const {
 }
 
 std::optional<SpoolReadResult> SpoolReader::read_frames() try {
-  if (find_replacing_take_over() || (!cursor_ && !seek_segment())) return std::nullopt;
+  if (check_branch() || (!cursor_ && !seek_segment())) return std::nullopt;
   while (!has_ended_) {
     const std::optional<FrameHeader> header = cursor_->read_header();
     if (!header && enter_next_segment()) continue;
     if (!header) return std::nullopt;
-    last_frame_end_ = header->get_log_end();
-    last_run_id_ = header->run_id;
-    if (find_replacing_take_over()) return std::nullopt;
+    // The receiver stores a take-over before the first frame of its run.
+    if (header->run_id != last_header_.run_id || header->kind == FrameKind::kTrailer)
+      load_take_overs(load_current_transfer());
+    last_header_ = *header;
+    if (check_branch()) return std::nullopt;
     const uint64_t unread_size = Range{offset_, header->get_content_end()}.size();
     const bool is_trailer = header->kind == FrameKind::kTrailer;
     if ((unread_size > 0 || is_trailer) && !load_frame(*header)) return std::nullopt;
@@ -129,6 +167,7 @@ std::optional<SpoolReadResult> SpoolReader::read_frames() try {
     offset_ += unread_size;
     if (unread_size == 0) continue;
     options_.start = SpoolStart::kOffset;
+    last_output_header_ = *header;
     return SpoolReadResult{SpoolReadState::kData, ByteView(frame_).last(unread_size)};
   }
   return get_end_result();

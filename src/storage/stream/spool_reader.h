@@ -18,13 +18,15 @@ enum class SpoolReadState : uint8_t {
   kEjected,    ///< Every stored byte was read and the receiver is ejected.
   kReplaced,   ///< A new transfer of this name began, or the sender cancelled this one, before its end. Final.
   kAbandoned,  ///< A take-over has replaced the bytes before or at the reader's offset. Final.
+  kUnknownBranch,  ///< A take-over that consumer_term does not cover may have replaced bytes below the first offset.
+                   ///< Final.
 };
 
 struct SpoolReadResult {
   SpoolReadState state = SpoolReadState::kNoData;
   ByteView data;                                  ///< Valid until the next read().
   std::optional<EjectionReason> ejection_reason;  ///< Set with kEjected.
-  uint64_t resume_offset = 0;  ///< With kTrimmed, the next stored offset. With kAbandoned, that of the take-over.
+  uint64_t resume_offset = 0;  ///< With kTrimmed, the next stored offset. Otherwise that of the take-over.
 };
 
 /// Reads a stream from a receiver's data directory, in any process. From the first read() that finds the stream,
@@ -37,7 +39,8 @@ class SpoolReader {
   /// Returns the next verified bytes, at most one frame's, and never waits for more. Bytes count as read, which lets
   /// the receiver trim them, at the call after the one that returned them. Throws Error on an I/O error.
   SpoolReadResult read();
-  /// Like read(), but returns only kData or kEnded. Otherwise returns nullopt, without loading the transfer's state.
+  /// Like read(), but returns only kData or kEnded. Otherwise returns nullopt. It loads the transfer's state only
+  /// for the trailer and for the first frame of a sender's run, so also call read() periodically.
   std::optional<SpoolReadResult> read_appended() { return cursor_ ? read_frames() : std::nullopt; }
   /// The content offset of the next byte.
   uint64_t get_offset() const { return offset_; }
@@ -58,9 +61,9 @@ class SpoolReader {
   bool open_transfer();
   /// Returns kTrimmed, unless the reader may still move to the next stored offset.
   SpoolReadResult handle_gap();
-  const TakeOver* find_replacing_take_over() const {
-    return treecast::find_replacing_take_over(take_overs_, last_frame_end_, last_run_id_);
-  }
+  void load_take_overs(const std::optional<StoredTransfer>& current);
+  /// Returns kAbandoned or kUnknownBranch, or nullopt if the reader may continue.
+  std::optional<SpoolReadResult> check_branch() const;
   /// Returns kData or kEnded, or nullopt if the next frame is not readable.
   std::optional<SpoolReadResult> read_frames();
   /// Returns kReplaced or kEjected, or nullopt if the transfer continues.
@@ -88,9 +91,10 @@ class SpoolReader {
   std::optional<Digest> checksum_;  ///< Of the frames below the cursor. Unset after a seek.
   Bytes frame_;
   std::vector<TakeOver> take_overs_;
-  std::optional<uint64_t> abandoned_offset_;  ///< Set if the first offset may be one of an abandoned branch.
-  Offset last_frame_end_ = 0;                 ///< Of the latest frame that the cursor has reached.
-  uint64_t last_run_id_ = 0;
+  std::optional<StreamHistory::Entry> incomplete_entry_;  ///< Set if take_overs_ may lack some.
+  Range abandoned_;                                       ///< See AbandonedRange.
+  FrameHeader last_header_;                               ///< Of the latest frame that the cursor has reached.
+  FrameHeader last_output_header_;  ///< Of the latest frame that was returned, which a new disk may lack.
   bool has_ended_ = false;
   bool is_segment_being_trimmed_ = false;
   std::set<Path> pending_marks_;

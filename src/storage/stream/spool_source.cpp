@@ -114,6 +114,7 @@ std::optional<uint64_t> SpoolSource::find_forked_run(Offset offset, ByteView hea
 void SpoolSource::complete_announcement(Announcement& announcement) const {
   announcement.take_overs = spool_->get_checkpoint().take_overs;
   announcement.retired_keys = spool_->get_checkpoint().retired_keys;
+  announcement.dropped_key_end = spool_->get_checkpoint().dropped_key_end;
 }
 
 size_t SpoolSource::append_overlap(ByteView input) {

@@ -25,6 +25,15 @@ std::optional<TransferId> select_transfer(FileSystem& file_system, const Path& s
   const auto is_selected = [&](const SpoolFiles& files) { return files.get_transfer_id() == selected.id; };
   if (!options.base.empty() && options.base != current->base) {
     const std::optional<TransferId> replaced_id = history.find_latest_transfer(options.base);
+    for (const SpoolFiles& files : spools) {
+      const StreamHistory::Entry* entry = history.find_entry(files.get_transfer_id());
+      if (replaced_id || !entry || !entry->is_lost || entry->transfer_id == current->id) continue;
+      throw Error(
+          fmt::format("the history of stream {:?} was damaged, so the base of the replaced transfer {:016x} is "
+                      "unknown; select that one with --transfer instead of --base, or retry once the stream "
+                      "with the base {} has begun",
+                      name, entry->transfer_id, options.base));
+    }
     if (!replaced_id) return std::nullopt;
     selected = {.id = *replaced_id, .base = options.base};
     if (std::ranges::none_of(spools, is_selected)) {

@@ -17,6 +17,7 @@ struct SpoolReadOptions {
   bool marks_skipped_as_read = false;
   SpoolStart start = SpoolStart::kOffset;
   std::string base;
+  uint64_t consumer_term = 0;  ///< Of the latest take-over that `offset` accounts for.
 };
 
 /// Returns nullopt if the stream has not begun. `current` is null if the receiver has no transfer of this name.

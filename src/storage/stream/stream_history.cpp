@@ -1,20 +1,36 @@
 #include "storage/stream/stream_history.h"
 
 #include "storage/fs/file_operations.h"
+#include "storage/stream/spool_files.h"
 
 namespace treecast {
 
 StreamHistory StreamHistory::load(FileSystem& file_system, const Path& path) {
-  return load_record<StreamHistory>(file_system, path).value_or(StreamHistory{});
+  const LoadedRecord<StreamHistory> record = read_record<StreamHistory>(file_system, path);
+  StreamHistory history = record.value.value_or(StreamHistory{});
+  if (!record.is_damaged) return history;
+  for (const SpoolFiles& files : list_spools(file_system, path.parent_path()))
+    history.entries.push_back(
+        {.transfer_id = files.get_transfer_id(), .name_reuse = NameReuse::kSameBase, .is_lost = true});
+  return history;
 }
 
 void StreamHistory::record_transfer(FileSystem& file_system, const Path& path, const TransferIdentity& transfer,
                                     std::vector<TakeOver> take_overs) {
   StreamHistory history = load(file_system, path);
-  if (std::ranges::count(history.entries, transfer.id, &Entry::transfer_id) > 0) return;
-  history.entries.push_back({transfer.id, transfer.base, transfer.name_reuse, std::move(take_overs)});
+  auto entry = std::ranges::find(history.entries, transfer.id, &Entry::transfer_id);
+  if (entry == history.entries.end()) entry = history.entries.emplace(entry);
+  if (entry->has_all_take_overs && entry->take_overs == take_overs) return;
+  const bool was_lost = entry->is_lost;
+  *entry = {transfer.id, transfer.base, std::max(entry->name_reuse, transfer.name_reuse), std::move(take_overs), true};
+  if (was_lost) std::rotate(entry, std::next(entry), history.entries.end());
   create_directories(file_system, path.parent_path());
   save_record(file_system, path, history);
+}
+
+const StreamHistory::Entry* StreamHistory::find_entry(TransferId transfer_id) const {
+  const auto entry = std::ranges::find(entries, transfer_id, &Entry::transfer_id);
+  return entry == entries.end() ? nullptr : &*entry;
 }
 
 NameReuse StreamHistory::find_name_reuse(const TransferIdentity& transfer) const {

@@ -11,19 +11,24 @@ struct StreamHistory {
     TransferId transfer_id = 0;
     std::string base;
     NameReuse name_reuse = NameReuse::kNone;
-    std::vector<TakeOver> take_overs;  ///< Those that preceded the transfer's first frame on a receiver's disk.
+    std::vector<TakeOver> take_overs;
+    bool has_all_take_overs = false;  ///< Earlier releases stored only those that preceded a receiver's first frame.
+    bool is_lost = false;             ///< Stands for an entry of a damaged record, and has only transfer_id.
 
-    void visit_fields(auto& visit) { visit(Fixed{transfer_id}, base, name_reuse, take_overs); }
+    void visit_fields(auto& visit) {
+      visit(Fixed{transfer_id}, base, name_reuse, take_overs, has_all_take_overs, is_lost);
+    }
   };
 
   std::vector<Entry> entries;  ///< The oldest first.
 
-  /// A missing history is empty. Blocks and throws Error.
+  /// A missing history is empty. A damaged one has a lost entry for each spool beside it. Blocks and throws Error.
   static StreamHistory load(FileSystem& file_system, const Path& path);
-  /// Durably adds `transfer` to the history at `path`, unless it is there. Blocks and throws Error.
+  /// Durably adds `transfer` to the history at `path`, or updates its entry. Blocks and throws Error.
   static void record_transfer(FileSystem& file_system, const Path& path, const TransferIdentity& transfer,
                               std::vector<TakeOver> take_overs = {});
 
+  const Entry* find_entry(TransferId transfer_id) const;
   /// Combines transfer.name_reuse with what the other entries show.
   NameReuse find_name_reuse(const TransferIdentity& transfer) const;
   std::optional<TransferId> find_latest_transfer(const std::string& base) const;

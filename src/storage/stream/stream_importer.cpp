@@ -2,29 +2,53 @@
 
 #include <fmt/format.h>
 
+#include "protocol/stream/retired_keys.h"
 #include "storage/fs/file_operations.h"
 #include "storage/log/trailer.h"
+#include "storage/source/notice_journal.h"
 #include "treecast/error.h"
 
 namespace treecast {
 
 static_assert(compute_header_size(kMaxStreamChunkCount, /*is_chained=*/true) <= kMaxStreamHeaderSize);
 
-bool StreamImporter::begin_import(const Announcement& latest) {
-  transfer_ = latest.transfer;
-  verifier_ = verifier_.with_retired_keys(latest.retired_keys);
+bool StreamImporter::can_resume(const Announcement& latest, Offset end) const {
+  const std::optional<SpoolCheckpoint> stored = load_stored_checkpoint(latest.transfer);
+  return stored && !stored->is_rebuilt && state_.load_generation() >= latest.generation &&
+         get_fence_generation(stored->take_overs) >= latest.get_branch_generation() &&
+         stored->synced_end.log_offset >= end;
+}
+
+std::optional<SpoolCheckpoint> StreamImporter::load_stored_checkpoint(const TransferIdentity& transfer) const {
+  const std::optional<TransferRecord>& stored = state_.get_transfer();
+  if (!stored || stored->outcome != TransferOutcome::kUnfinished || stored->identity.id != transfer.id)
+    return std::nullopt;
+  const SpoolFiles files(state_.get_file_system(), get_transfer_directory(state_.get_directory(), transfer.id),
+                         transfer.id);
+  SpoolCheckpoint checkpoint = files.load_checkpoint();
+  // After a power loss, the stored end may be below the synced frames.
+  if (const std::vector<LogPosition> segments = files.list_segments(); !segments.empty())
+    checkpoint.synced_end.log_offset = files.find_segment_end(segments.back());
+  return checkpoint;
+}
+
+void StreamImporter::begin_import(const Announcement& fence) {
+  transfer_ = fence.transfer;
+  verifier_ = verifier_.with_retired_keys(fence.retired_keys);
   stream_.check_base_of(transfer_);
-  if (const auto& stored = state_.get_transfer(); stored && stored->outcome == TransferOutcome::kUnfinished) {
-    if (stored->identity.id != transfer_.id) {
-      throw UsageError(
-          fmt::format("--take-over: {:?} holds another unfinished stream than the members; remove it first",
-                      state_.get_directory().string()));
-    }
-    if (state_.load_generation() >= latest.generation) return false;
+  const std::optional<TransferRecord>& stored = state_.get_transfer();
+  if (stored && stored->outcome == TransferOutcome::kUnfinished && stored->identity.id != transfer_.id) {
+    throw UsageError(fmt::format("--take-over: {:?} holds another unfinished stream than the members; remove it first",
+                                 state_.get_directory().string()));
   }
+  spool_.reset();
   remove_recursively(state_.get_file_system(), get_files().get_directory());
   create_directories(state_.get_file_system(), get_files().get_directory());
-  return true;
+}
+
+std::optional<Offset> StreamImporter::find_intact_frame(Offset offset, ByteView bytes) const {
+  const std::optional<FrameHeader> header = find_intact_header(bytes, transfer_.id, offset, verifier_);
+  return header ? std::optional(header->log_offset) : std::nullopt;
 }
 
 uint64_t StreamImporter::append_frames(Offset offset, ByteView bytes) {
@@ -48,8 +72,12 @@ void StreamImporter::commit_import(const Announcement& fence) {
   spool_->sync(end_);
   SpoolCheckpoint checkpoint = spool_->get_checkpoint();
   checkpoint.retired_keys = fence.retired_keys;
+  checkpoint.dropped_key_end = fence.dropped_key_end;
+  limit_retired_keys(checkpoint, end_.log_offset);
   checkpoint.take_overs = append_take_over(fence.take_overs, {fence.generation, end_.log_offset, end_.content_offset});
   get_files().save_checkpoint(checkpoint);
+  create_journal(state_.get_file_system(), get_files().get_directory(), encode_roster(stream_roster_));
+  keep_unsent_input(checkpoint.take_overs);
 
   FileSystem& file_system = state_.get_file_system();
   const Path directory = get_transfer_directory(state_.get_directory(), transfer_.id);
@@ -60,6 +88,21 @@ void StreamImporter::commit_import(const Announcement& fence) {
   record.identity = transfer_;
   state_.begin_transfer(std::move(record));
   state_.advance_generation(fence.generation);
+}
+
+void StreamImporter::keep_unsent_input(std::span<const TakeOver> take_overs) {
+  const std::optional<SpoolCheckpoint> stored = load_stored_checkpoint(transfer_);
+  const auto abandons_input = [&](const TakeOver& take_over) {
+    return take_over.generation > get_fence_generation(stored->take_overs) &&
+           take_over.offset < stored->synced_end.log_offset;
+  };
+  if (!stored || std::ranges::none_of(take_overs, abandons_input)) return;
+  FileSystem& file_system = state_.get_file_system();
+  unsent_directory_ = state_.get_directory() / fmt::format("unsent-{}", take_overs.back().generation);
+  const Path spool_directory = get_spool_directory(*unsent_directory_, transfer_.name);
+  create_directories(file_system, spool_directory.parent_path());
+  file_system.rename(get_transfer_directory(state_.get_directory(), transfer_.id), spool_directory);
+  file_system.sync_directory(spool_directory.parent_path());
 }
 
 SpoolFiles StreamImporter::get_files() const {

@@ -9,14 +9,27 @@ namespace treecast {
 /// Writes the frames that a take-over fetches into the sender's state, from which open_stream_transfer() then resumes.
 class StreamImporter final : public TakeOverStore {
  public:
-  StreamImporter(SenderStore& state, const TransferRequest& request, StreamRequest stream)
-      : state_(state), request_(request), verifier_({request.signer.get_public_key()}), stream_(std::move(stream)) {}
+  /// The members of `stream_roster` that the resumed stream omits get a notice of their removal.
+  StreamImporter(SenderStore& state, const TransferRequest& request, StreamRequest stream, Roster stream_roster)
+      : state_(state),
+        request_(request),
+        verifier_({request.signer.get_public_key()}),
+        stream_(std::move(stream)),
+        stream_roster_(std::move(stream_roster)) {}
 
-  bool begin_import(const Announcement& latest) override;
+  bool can_resume(const Announcement& latest, Offset end) const override;
+  void begin_import(const Announcement& fence) override;
+  std::optional<Offset> find_intact_frame(Offset offset, ByteView bytes) const override;
   uint64_t append_frames(Offset offset, ByteView bytes) override;
   void commit_import(const Announcement& fence) override;
 
+  /// Set if the replaced spool had input that the members lack: the data directory in which it is kept.
+  const std::optional<Path>& get_unsent_directory() const { return unsent_directory_; }
+
  private:
+  /// Of the state's spool, if that is of the unfinished stream `transfer`.
+  std::optional<SpoolCheckpoint> load_stored_checkpoint(const TransferIdentity& transfer) const;
+  void keep_unsent_input(std::span<const TakeOver> take_overs);
   SpoolFiles get_files() const;
   void open_spool(LogPosition begin, const Digest& checksum);
 
@@ -24,6 +37,8 @@ class StreamImporter final : public TakeOverStore {
   const TransferRequest request_;
   Verifier verifier_;
   const StreamRequest stream_;
+  const Roster stream_roster_;
+  std::optional<Path> unsent_directory_;
   TransferIdentity transfer_;
   std::optional<Spool> spool_;
   LogPosition end_;

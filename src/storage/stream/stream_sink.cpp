@@ -28,11 +28,11 @@ void create_streams_directory(FileSystem& file_system, const Path& path) {
 }  // namespace
 
 StreamSink::StreamSink(FileSystem& file_system, const Path& data_directory, const TransferIdentity& transfer,
-                       const Verifier& verifier, uint64_t capacity, bool is_public, std::vector<TakeOver> take_overs,
+                       const Verifier& verifier, uint64_t capacity, bool is_public, StreamBranch branch,
                        std::optional<uint64_t> retention_size)
     : file_system_(file_system),
       transfer_(transfer),
-      take_overs_(std::move(take_overs)),
+      branch_(std::move(branch)),
       capacity_(capacity),
       retention_size_(retention_size),
       is_public_(is_public),
@@ -48,55 +48,93 @@ StoredLog StreamSink::open() {
   spool_.get_files().create_mark_directory();
   record_history();
   ahead_frames_.erase_below(kMaxOffset);
+  const Path catch_up_path = spool_.get_files().get_catch_up_path();
+  if (spool_.get_files().list_segments().empty()) file_system_.open_file(catch_up_path, OpenMode::kWrite);
+  const bool is_catching_up = file_system_.get_status(catch_up_path).has_value();
   spool_.recover();
   std::unique_lock skip_lock(mutex_);
+  is_catching_up_ = is_catching_up;
   const std::optional<FrameHeader> skip = std::exchange(requested_skip_, std::nullopt);
   skip_lock.unlock();
   if (skip) spool_.skip_to(*skip);
   // A waiting reader locks this segment before it has any data.
   spool_.prepare_segment(spool_.get_checkpoint().retained_begin);
-  load_last_frame();
+  const LogPosition last_frame_begin = load_last_frame();
   write_chain_ = commit_chain_ = {};
   replaced_spools_.emplace(spool_.get_files(), capacity_);
-  const LogPosition begin = select_verification_begin();
-  spool_.get_files().remove_mark(spool_.get_files().get_damage_mark_path());
+  // A fenced member serves its frames unverified, so that a damaged one hides no others. The take-over verifies them.
+  const LogPosition begin =
+      std::max(find_verifiable_begin(), branch_.is_fenced ? last_frame_begin : select_verification_begin());
+  if (!branch_.is_fenced) spool_.get_files().remove_mark(spool_.get_files().get_damage_mark_path());
 
   StoredLog log{.stored = {{begin.log_offset, spool_.get_end()}},
                 .trimmed = {0, begin.log_offset},
-                .verified_on_read = {spool_.get_trimmed().end, begin.log_offset},
+                .verified_on_read = {std::clamp(branch_.dropped_key_end, spool_.get_trimmed().end, begin.log_offset),
+                                     begin.log_offset},
                 .trimmed_content_size = begin.content_offset,
                 .first_offset = spool_.get_checkpoint().first_offset};
   const std::lock_guard lock(verification_mutex_);
-  unverified_ = {log.verified_on_read};
+  unverified_ = {branch_.is_fenced ? Range{} : log.verified_on_read};
   return log;
 }
 
 void StreamSink::record_history() const {
   const Path& directory = spool_.get_files().get_directory();
-  StreamHistory::record_transfer(file_system_, get_history_path(directory), transfer_, take_overs_);
+  StreamHistory::record_transfer(file_system_, get_history_path(directory), transfer_, branch_.take_overs);
   // Release 0.1.0 kept no history.
+  const StreamHistory history = StreamHistory::load(file_system_, get_history_path(directory));
   for (const SpoolFiles& files : list_spools(file_system_, directory)) {
+    if (history.find_entry(files.get_transfer_id())) continue;
     StreamHistory::record_transfer(file_system_, get_history_path(directory), {.id = files.get_transfer_id()});
   }
 }
 
-void StreamSink::load_last_frame() {
+LogPosition StreamSink::load_last_frame() {
   const LogPosition begin = spool_.get_checkpoint().retained_begin;
-  const std::optional<FrameHeader> last_header = find_last_header(spool_.get_files(), begin);
-  const LogPosition position = last_header ? get_begin_position(*last_header) : begin;
+  const std::optional<FrameHeader> last_header = spool_.find_last_frame();
+  const LogPosition position =
+      std::max(find_verifiable_begin(), last_header ? get_begin_position(*last_header) : begin);
+  if (last_header) check_retired_keys(*last_header);
   const LogPosition end = spool_.verify_frames(position, [this](const FrameHeader& header, ByteView) {
-    const TakeOver* take_over = find_replacing_take_over(take_overs_, header.get_log_end(), header.run_id);
+    const TakeOver* take_over = find_replacing_take_over(branch_.take_overs, header.get_log_end(), header.run_id);
     if (take_over != nullptr) throw_branch_conflict(*take_over, header.get_content_end());
   });
   // A damaged tail may be that of an abandoned branch, whose synced end is no frame boundary of the new one.
   const uint64_t run_id = last_header && end > position ? last_header->run_id : 0;
-  if (end.log_offset < spool_.get_end() && find_replacing_take_over(take_overs_, spool_.get_end(), run_id)) {
+  if (end.log_offset < spool_.get_end() && find_replacing_take_over(branch_.take_overs, spool_.get_end(), run_id)) {
     spool_.drop_damaged_tail(end);
     return load_last_frame();
   }
   if (end == begin) check_join_position();
   const std::lock_guard lock(mutex_);
   last_frame_ = {position.log_offset, end.log_offset};
+  return position;
+}
+
+void StreamSink::check_retired_keys(const FrameHeader& header) const {
+  const TakeOver* take_over = find_replacing_take_over(branch_.take_overs, header.get_log_end(), header.run_id);
+  if (take_over && header.log_offset < branch_.dropped_key_end)
+    throw_branch_conflict(*take_over, header.get_content_end());
+  for (const RetiredKey& key : branch_.retired_keys) {
+    if (header.get_log_end() <= key.end_offset) continue;
+    Bytes bytes(header.get_header_size());
+    spool_.read(header.log_offset, bytes);
+    if (!verify_frame_header(bytes, transfer_.id, header.log_offset, Verifier({key.public_key}))) continue;
+    // The sender detects a fork in frames that this receiver still accepts.
+    if (verify_frame_header(bytes, transfer_.id, header.log_offset, verifier_)) return;
+    if (take_over) throw_branch_conflict(*take_over, header.get_content_end());
+    throw VersionConflictError(fmt::format(
+        "the sender lacks the stored bytes up to offset {}, as after a restore of --state-dir from a backup",
+        header.get_content_end()));
+  }
+}
+
+void StreamSink::finish_catch_up() {
+  if (!get_extent(0).is_catching_up) return;
+  file_system_.remove(spool_.get_files().get_catch_up_path());
+  file_system_.sync_directory(spool_.get_files().get_directory());
+  const std::lock_guard lock(mutex_);
+  is_catching_up_ = false;
 }
 
 // Until a frame is stored after a late join, only the checkpoint identifies the branch of the join position.
@@ -104,7 +142,7 @@ void StreamSink::check_join_position() const {
   const SpoolCheckpoint checkpoint = spool_.get_checkpoint();
   const Offset join_offset = checkpoint.detached.end;
   if (join_offset != checkpoint.retained_begin.log_offset) return;
-  const TakeOver* take_over = find_replacing_take_over(take_overs_, join_offset + 1, checkpoint.first_run_id);
+  const TakeOver* take_over = find_replacing_take_over(branch_.take_overs, join_offset + 1, checkpoint.first_run_id);
   if (take_over && take_over->offset < join_offset) throw_branch_conflict(*take_over, checkpoint.first_offset);
 }
 
@@ -117,14 +155,16 @@ void StreamSink::throw_branch_conflict(const TakeOver& take_over, uint64_t conte
 
 LogExtent StreamSink::get_extent(uint64_t entry_margin) const {
   const SpoolCheckpoint checkpoint = spool_.get_checkpoint();
-  const Offset begin = checkpoint.retained_begin.log_offset;
+  const Offset begin = std::max(checkpoint.retained_begin.log_offset, branch_.dropped_key_end);
   const std::lock_guard lock(mutex_);
-  if (last_frame_.end <= begin) return {};
+  if (last_frame_.end <= begin) return {.is_catching_up = is_catching_up_};
   const Offset release_offset = std::max(checkpoint.release_offset, begin);
   const Offset max_entry = spool_.find_segment(std::min(release_offset, last_frame_.begin)).first.log_offset;
   const Offset entry =
       entry_margin == 0 ? begin : spool_.find_segment(begin + std::min(entry_margin, kMaxOffset) - 1).second;
-  return {{begin, last_frame_.end}, last_frame_.begin, release_offset, std::min(entry, max_entry)};
+  return {
+      {begin, last_frame_.end}, last_frame_.begin, release_offset, std::max(begin, std::min(entry, max_entry)), false,
+      is_catching_up_};
 }
 
 void StreamSink::request_skip(const FrameHeader& header) {
@@ -136,7 +176,7 @@ RangeSet StreamSink::read(Offset offset, MutableByteView output) {
   const Range requested{offset, offset + output.size()};
   std::unique_lock lock(verification_mutex_);
   for (Range range; !(range = unverified_.find_first_overlap(requested)).empty();) {
-    const Range verified = spool_.verify_segment(range.begin);
+    const Range verified = spool_.verify_segment(range.begin, find_verifiable_begin());
     if (!verified.contains(range.begin)) return {requested};
     unverified_.erase(verified);
   }

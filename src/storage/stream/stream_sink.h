@@ -8,13 +8,21 @@
 
 namespace treecast {
 
+/// The fields of an Announcement that decide which stored frames are valid.
+struct StreamBranch {
+  std::vector<TakeOver> take_overs;
+  std::vector<RetiredKey> retired_keys;
+  Offset dropped_key_end = 0;
+  bool is_fenced = false;
+};
+
 /// A receiver's spool. A segment is trimmed only to make room, and only once it is released, read and not locked.
 class StreamSink final : public FrameSink {
  public:
   /// Unless `is_public`, users outside the group of the spool directory can neither read the stream nor create marks.
   /// Beyond `retention_size`, unread segments are trimmed too.
   StreamSink(FileSystem& file_system, const Path& data_directory, const TransferIdentity& transfer,
-             const Verifier& verifier, uint64_t capacity, bool is_public = false, std::vector<TakeOver> take_overs = {},
+             const Verifier& verifier, uint64_t capacity, bool is_public = false, StreamBranch branch = {},
              std::optional<uint64_t> retention_size = std::nullopt);
 
   StoredLog open() override;
@@ -29,6 +37,7 @@ class StreamSink final : public FrameSink {
     return read_stored(offset, output, OpenMode::kReadUncached);
   }
   LogExtent get_extent(uint64_t entry_margin) const override;
+  void finish_catch_up() override;
   void request_skip(const FrameHeader& header) override;
   bool has_damage_mark() override;
 
@@ -40,15 +49,18 @@ class StreamSink final : public FrameSink {
   WriteResult trim_to_capacity(Offset end, Offset release_offset);
   LogPosition select_verification_begin();
   void record_history() const;
-  /// Throws VersionConflictError if a take-over has abandoned that frame.
-  void load_last_frame();
+  /// Returns its position. Throws VersionConflictError if a take-over has abandoned that frame.
+  LogPosition load_last_frame();
   void check_join_position() const;
+  /// Throws VersionConflictError if the sender has retired the key of this stored frame below it.
+  void check_retired_keys(const FrameHeader& header) const;
+  LogPosition find_verifiable_begin() const { return spool_.find_position(branch_.dropped_key_end); }
   /// Records the abandoned range for readers, and throws VersionConflictError.
   [[noreturn]] void throw_branch_conflict(const TakeOver& take_over, uint64_t content_end) const;
 
   FileSystem& file_system_;
   const TransferIdentity transfer_;
-  const std::vector<TakeOver> take_overs_;
+  const StreamBranch branch_;
   const uint64_t capacity_;
   const std::optional<uint64_t> retention_size_;
   const bool is_public_;
@@ -64,6 +76,7 @@ class StreamSink final : public FrameSink {
 
   mutable std::mutex mutex_;  ///< Guards the members below, and is never held during I/O.
   Range last_frame_;
+  bool is_catching_up_ = false;
   std::optional<FrameHeader> requested_skip_;
 };
 

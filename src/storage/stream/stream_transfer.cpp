@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "protocol/stream/retired_keys.h"
 #include "storage/source/notice_journal.h"
 #include "storage/stream/spool_source.h"
 #include "storage/stream/stream_history.h"
@@ -29,8 +30,10 @@ SpoolFiles get_spool_files(FileSystem& file_system, const Path& directory, Trans
 }
 
 [[noreturn]] void report_damage(const SenderStore& state, uint64_t content_offset) {
-  throw Error(fmt::format("the spool of stream {:?} is damaged at offset {}; remove {:?} to start a new stream",
-                          state.get_name(), content_offset, state.get_directory().string()));
+  throw Error(
+      fmt::format("the spool of stream {:?} is damaged at offset {}; remove {:?} to start a new stream, or to continue "
+                  "this one with --take-over",
+                  state.get_name(), content_offset, state.get_directory().string()));
 }
 
 LogPosition find_last_segment(const SpoolFiles& files) {
@@ -40,17 +43,13 @@ LogPosition find_last_segment(const SpoolFiles& files) {
 
 /// Retires the previous key at the spool's end.
 void save_signing_key(const Spool& spool, const PublicKey& key) {
-  constexpr size_t kMaxRetiredKeyCount = 3;
   SpoolCheckpoint checkpoint = spool.get_checkpoint();
-  std::vector<RetiredKey>& retired_keys = checkpoint.retired_keys;
-  const bool has_signed_frames = spool.get_end() > (retired_keys.empty() ? 0 : retired_keys.back().end_offset);
-  if (checkpoint.signing_key && has_signed_frames) retired_keys.push_back({*checkpoint.signing_key, spool.get_end()});
-  if (retired_keys.size() > kMaxRetiredKeyCount) {
-    if (retired_keys.front().end_offset > checkpoint.retained_begin.log_offset) {
-      throw UsageError(fmt::format("the spool holds frames of {} keys; resume the stream with its previous --key",
-                                   retired_keys.size()));
-    }
-    retired_keys.erase(retired_keys.begin());
+  if (checkpoint.signing_key) checkpoint.retired_keys.push_back({*checkpoint.signing_key, spool.get_end()});
+  limit_retired_keys(checkpoint, spool.get_end());
+  if (checkpoint.dropped_key_end > checkpoint.release_offset) {
+    throw UsageError(
+        fmt::format("the spool holds unconfirmed frames of {} keys; resume the stream with its previous --key",
+                    checkpoint.retired_keys.size() + 1));
   }
   checkpoint.signing_key = key;
   spool.get_files().save_checkpoint(checkpoint);
@@ -62,8 +61,8 @@ RecoveredSpool recover_spool(const SenderStore& state, const TransferRequest& re
   const TransferIdentity& identity = state.get_transfer()->identity;
   const SpoolFiles files = get_spool_files(state.get_file_system(), state.get_directory(), identity.id);
   const SpoolCheckpoint stored = files.load_checkpoint();
-  const bool has_checkpoint = stored.signing_key || stored.synced_end.log_offset > 0;
-  if (!has_checkpoint && find_last_segment(files).content_offset > 0) report_damage(state, 0);
+  // Only the checkpoint has the take-overs and the keys.
+  if (stored.is_rebuilt) report_damage(state, stored.retained_begin.content_offset);
   const PublicKey signing_key = stored.signing_key.value_or(request.signer.get_public_key());
   const auto spool = std::make_shared<Spool>(
       files, identity.log_begin, Verifier({signing_key}).with_retired_keys(stored.retired_keys), buffer_size);
@@ -73,7 +72,7 @@ RecoveredSpool recover_spool(const SenderStore& state, const TransferRequest& re
   const auto detect_trailer = [&](const FrameHeader& header, ByteView) {
     has_ended = header.kind == FrameKind::kTrailer;
   };
-  const LogPosition end = spool->verify_frames(spool->get_checkpoint().retained_begin, detect_trailer);
+  const LogPosition end = spool->verify_frames(spool->find_position(stored.dropped_key_end), detect_trailer);
   const std::optional<Digest> checksum = spool->load_checksum(end.log_offset);
   if (end.log_offset != spool->get_end() || !checksum) report_damage(state, end.content_offset);
   if (stored.signing_key == request.signer.get_public_key()) return {spool, end.content_offset, has_ended, *checksum};
@@ -88,10 +87,12 @@ std::optional<RecoveredSpool> resume_spool(const SenderStore& state, const Trans
   if (!stored || stored->outcome != TransferOutcome::kUnfinished) return std::nullopt;
   const SpoolFiles files = get_spool_files(state.get_file_system(), state.get_directory(), stored->identity.id);
   // Release 0.1.0 stored only a digest of the key.
-  if (!files.load_checkpoint().signing_key && stored->configuration_digest != requested.configuration_digest) {
+  const SpoolCheckpoint checkpoint = files.load_checkpoint();
+  if (!checkpoint.is_rebuilt && !checkpoint.signing_key &&
+      stored->configuration_digest != requested.configuration_digest) {
     if (files.list_segments().empty() || find_last_segment(files).log_offset < stored->identity.log_begin)
       return std::nullopt;
-    refuse_resume(state, files.load_checkpoint().synced_end.content_offset, "its original --key");
+    refuse_resume(state, checkpoint.synced_end.content_offset, "its original --key");
   }
   stream.check_base_of(stored->identity);
   RecoveredSpool recovered = recover_spool(state, request, stream.buffer_size);
@@ -106,6 +107,10 @@ Path get_sender_history_path(const SenderStore& state) {
   return state.get_directory().parent_path().parent_path() / "stream-history" / (state.get_name() + ".history");
 }
 
+void record_stream(const SenderStore& state, const TransferIdentity& transfer) {
+  StreamHistory::record_transfer(state.get_file_system(), get_sender_history_path(state), transfer);
+}
+
 }  // namespace
 
 void StreamRequest::check_base_of(const TransferIdentity& transfer) const {
@@ -113,10 +118,6 @@ void StreamRequest::check_base_of(const TransferIdentity& transfer) const {
   throw UsageError(
       fmt::format("the unfinished stream {:?} has the base {:?}, not --base {}; --end-previous ends it first",
                   transfer.name, transfer.base, base));
-}
-
-void record_stream(const SenderStore& state, const TransferIdentity& transfer) {
-  StreamHistory::record_transfer(state.get_file_system(), get_sender_history_path(state), transfer);
 }
 
 SenderTransfer<StreamSource> open_stream_transfer(SenderStore& state, const TransferRequest& request,
@@ -133,6 +134,7 @@ SenderTransfer<StreamSource> open_stream_transfer(SenderStore& state, const Tran
   if (!is_resumed) {
     if (state.get_transfer()) record_stream(state, state.get_transfer()->identity);
     record.identity.base = stream.base;
+    record.identity.name_reuse = stream.name_reuse;
     record.identity.name_reuse =
         StreamHistory::load(state.get_file_system(), get_sender_history_path(state)).find_name_reuse(record.identity);
     state.begin_transfer(std::move(record));

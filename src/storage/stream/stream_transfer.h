@@ -25,13 +25,11 @@ struct StreamRequest {
   std::optional<uint64_t> input_offset;   ///< --input-offset.
   bool starts_at_spooled_offset = false;  ///< Makes input_offset optional for a resume.
   std::string base;
+  NameReuse name_reuse = NameReuse::kNone;  ///< What the members know, for a new stream.
 
   /// Throws UsageError if this request names another base than the unfinished stream `transfer`.
   void check_base_of(const TransferIdentity& transfer) const;
 };
-
-/// Durably records that `transfer` has had the stream's name. Blocks.
-void record_stream(const SenderStore& state, const TransferIdentity& transfer);
 
 /// Resumes the stored stream or durably records a new one; docs/state-format.md has the rules. Blocks; call it on the
 /// event loop's thread. Throws UsageError if a resume lacks input_offset or changes the base, and if

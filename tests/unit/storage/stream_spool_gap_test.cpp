@@ -57,7 +57,7 @@ TEST_F(StreamSpoolTest, AbandonedFramesAreAConflictAndTheirDamagedRemainsAreDrop
   const Offset offset = source_->get_status().produced_end;
   send_content(500);
   StreamSink sink(file_system_, "/data", sender_->identity, Verifier({get_signer().get_public_key()}), 20'000, false,
-                  {{kTermSize + 12'345, offset, 500}});
+                  {.take_overs = {{kTermSize + 12'345, offset, 500}}});
   EXPECT_THROW(sink.open(), VersionConflictError);
   file_system_.open_file(get_segment_path(0), OpenMode::kWrite)->resize(offset + 10);
   EXPECT_EQ(sink.open().stored.get_upper_bound(), offset);
@@ -121,7 +121,7 @@ TEST_F(LateJoinTest, JoinPositionOnAnAbandonedBranchIsAVersionConflict) {
   receiver_.reset();
   const auto open_after_take_over = [&](uint64_t generation, const FrameHeader& first_replaced) {
     StreamSink(file_system_, "/data", sender_->identity, Verifier({get_signer().get_public_key()}), 50'000, false,
-               {{generation, first_replaced.log_offset, first_replaced.content_offset}})
+               {.take_overs = {{generation, first_replaced.log_offset, first_replaced.content_offset}}})
         .open();
   };
   EXPECT_NO_THROW(open_after_take_over(header.run_id, headers_.at(2)));

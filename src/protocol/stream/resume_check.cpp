@@ -1,0 +1,75 @@
+#include "protocol/stream/resume_check.h"
+
+#include "protocol/stream/fork_detector.h"
+
+namespace treecast {
+namespace {
+
+constexpr Duration kWarningDelay = 1s;
+
+bool is_silent(const StreamSurvey::Respondent& member) { return !member.spool; }
+
+}  // namespace
+
+ResumeCheck::ResumeCheck(const TransferContext& context, std::vector<PublicKey> trusted_keys, Offset spooled_end,
+                         NeighbourBudget budget, Duration timeout, TimePoint now)
+    : context_(context),
+      spooled_end_(spooled_end),
+      deadline_(now + timeout),
+      warning_time_(now + kWarningDelay),
+      survey_(
+          context.environment, std::move(trusted_keys), context.topology->roster,
+          {.stream_name = context.get_announcement().transfer.name, .transfer = context.get_announcement().transfer},
+          std::move(budget)) {}
+
+std::optional<ResumeCheck::Result> ResumeCheck::poll(PollTimer& timer) {
+  survey_.poll(timer);
+  survey_.repeat_queries(is_silent, timer);
+  const std::optional<Announcement>& latest = survey_.get_announcement();
+  if (latest && latest->transfer == context_.get_announcement().transfer && latest->phase == TransferPhase::kCancelled)
+    return Result{"the stream was cancelled; the next run starts a new one", true};
+
+  size_t answered_count = 0;
+  size_t agreeing_count = 0;
+  size_t objecting_count = 0;
+  std::optional<std::string> first_objection;
+  bool has_other_roster = false;
+  for (const StreamSurvey::Respondent& member : survey_.get_respondents()) {
+    if (is_silent(member)) continue;
+    std::optional<std::string> objection = find_objection(member);
+    ++answered_count;
+    has_other_roster |= member.announcement && member.announcement->roster != context_.get_announcement().roster;
+    agreeing_count += !objection && member.spool->is_informed;
+    objecting_count += objection.has_value();
+    if (!first_objection) first_objection = std::move(objection);
+  }
+  const size_t member_count = context_.get_member_count();
+  if (2 * agreeing_count > member_count) return Result{.has_other_roster = has_other_roster};
+  if (answered_count == member_count || 2 * objecting_count >= member_count ||
+      (timer.is_due(deadline_) && (first_objection || 2 * answered_count >= member_count))) {
+    return Result{.failure = first_objection, .has_other_roster = has_other_roster};
+  }
+  if (timer.is_due(warning_time_)) {
+    warning_time_ = kInfiniteFuture;
+    context_.write_log(LogLevel::kWarning,
+                       "waiting for a majority before the stream resumes; no answer: {}. If they are gone for good, "
+                       "remove them from the roster and use --force-roster",
+                       survey_.format_names(is_silent));
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> ResumeCheck::find_objection(const StreamSurvey::Respondent& member) const {
+  const Announcement& own = context_.get_announcement();
+  const std::optional<Announcement>& held = member.announcement;
+  if (held && (member.spool->is_replaced ||
+               (held->transfer == own.transfer && held->get_branch_generation() > own.get_branch_generation()))) {
+    return fmt::format("a newer sender has taken over: {} follows {} from {}", member.name,
+                       member.spool->is_replaced ? "a later stream" : "a take-over", held->sender_address.to_string());
+  }
+  const bool is_abandoned = !own.take_overs.empty() && !own.take_overs.back().owns_run(member.spool->last_run_id);
+  if (is_abandoned || member.spool->synced_end <= spooled_end_) return std::nullopt;
+  return describe_fork(member.name);
+}
+
+}  // namespace treecast
