@@ -2,14 +2,13 @@
 
 import pytest
 
-from known_bugs import expect_bug, mark_open_bug
 from support import generate_source
 from test_slurm import Slurm
 from tools.testbed.polling import wait_until
 from tools.testbed.spec import DataPath
 
 
-@pytest.mark.parametrize("cancels_task", [False, pytest.param(True, marks=mark_open_bug("slurm-array-stays-held"))])
+@pytest.mark.parametrize("cancels_task", [False, True])
 def test_array_with_an_updated_task_is_released(start_cluster, cancels_task):
     slurm = Slurm(start_cluster(data_path=DataPath.MULTICAST))
     source = generate_source(slurm.cluster)
@@ -23,5 +22,4 @@ def test_array_with_an_updated_task_is_released(start_cluster, cancels_task):
     for _ in range(3):
         job_id = slurm.submit_job(source, "v1")
         wait_until(lambda: "JobHeldUser" not in slurm.get_job_state(job_id), f"job {job_id} is released")
-    with expect_bug():
-        assert "PENDING JobHeldUser" not in slurm.get_job_state(array_job)
+    assert "PENDING JobHeldUser" not in slurm.get_job_state(array_job)
