@@ -36,6 +36,9 @@ struct DatasetInventory {
   bool transfer_partial = false;
   std::optional<std::string> fleet_version;  ///< Last delivered to the whole roster. Unset after a retirement.
   uint64_t fleet_generation = 0;             ///< Of that delivery or retirement.
+  /// Of the earlier run that published `current`, while the latest transfer has not replaced it. Otherwise 0.
+  uint64_t predecessor_generation = 0;
+  bool predecessor_partial = false;
 };
 
 struct StreamInventory {

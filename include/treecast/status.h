@@ -108,6 +108,8 @@ struct SendStatus {
   std::optional<std::string> finished_at;  ///< The time of the verdict: RFC 3339, UTC.
   std::optional<std::string> error;        ///< Explains the state "failed".
   std::string operation = "send";          ///< Or "rollback", "revoke" or "retire".
+  uint64_t generation = 0;                 ///< See TransferStatus. Zero while `running` is true.
+  bool cancelled = false;  ///< The run failed because `cancel` stopped it, or was refused for revoked contents.
 };
 
 /// Returns the words that follow "limited by", such as "packet loss" for the cause "loss".

@@ -1,9 +1,10 @@
 # `reports`, `status` and the monitor omit a `revoke` from a new state directory, even a failed one
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** the clients tester, a model
 - **Symptom:** The report is on disk, but nothing shows it until the next push.
 - **Cause:** `list_sender_states` skipped a directory without a `transfer` record, which `revoke` never writes.
-- **Fix:** Not tried yet. List a directory that has reports or a control socket.
+- **Fix:** `list_sender_states` lists a directory with any sign of a run: a report, a final status or a control socket. So `status` and
+  `eject` also find a running `revoke` or `retire` there.
 - **Cost:** None
-- **Test:** `tests/process/test_stored_verdicts.py::test_revocation_from_a_new_state_directory_is_listed`.
+- **Test:** `tests/process/test_stored_verdicts.py::test_revocation_from_a_new_state_directory_is_listed`. It passes with the fix.

@@ -1,9 +1,10 @@
 # The monitor counts no ejected members after a `revoke` that ejected some
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** the clients tester, a model
 - **Symptom:** `send_ejected_members` is 0 beside `delivered_with_ejections`, no alert fires, and `/status.json` shows the earlier push.
 - **Cause:** The status that the monitor builds from the report lacked `ejected_count`, and `/status.json` bypassed that status.
-- **Fix:** Not tried yet. Count them, and serve one status on every path.
+- **Fix:** `query_send_status` builds the status of a `revoke` that missed members from its report, with the ejections, so `status`,
+  `/status.json` and the metrics agree. A `revoke` that is killed leaves no report, and the previous status remains.
 - **Cost:** None
-- **Test:** `tests/process/test_monitor_alerts.py::test_ejection_by_a_revocation_is_counted`.
+- **Test:** `tests/process/test_monitor_alerts.py::test_ejection_by_a_revocation_is_counted`. It passes with the fix.

@@ -47,7 +47,9 @@ groups:
         annotations:
           summary: "{{ $labels.name }} makes no progress. Run treecast status on the sender."
       - alert: TreecastSendFailed
-        expr: treecast_send_state{state=~"failed|interrupted|unresponsive"}
+        expr: >
+          treecast_send_state{state=~"failed|interrupted|unresponsive"}
+          unless ignoring (state) treecast_send_cancelled == 1
         for: 2m
         labels: {severity: critical}
         annotations:
@@ -69,8 +71,7 @@ groups:
       - alert: TreecastMembersEjected
         expr: >
           last_over_time(treecast_send_ejected_members[1h]) > 0
-          unless (time() - treecast_send_last_delivery_timestamp_seconds > 3600
-                  and ignoring (state) treecast_send_state{state="delivered_with_ejections"})
+          unless time() - treecast_send_last_verdict_timestamp_seconds > 3600
           unless ignoring (state) treecast_send_state{state="superseded"}
         labels: {severity: warning}
         annotations:

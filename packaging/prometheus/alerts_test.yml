@@ -130,6 +130,9 @@ tests:
       - {series: 'treecast_send_confirmed_bytes{name="grch38"}', values: 10+0x20}
       - {series: 'treecast_send_size_bytes{name="grch38"}', values: 100+0x20}
       - {series: 'treecast_send_racks_in_relay{name="grch38"}', values: 1+0x20}
+      - {series: 'treecast_send_cancelled{name="grch38"}', values: 0+0x20}
+      - {series: 'treecast_send_state{name="cancelled", state="failed"}', values: 1+0x20}
+      - {series: 'treecast_send_cancelled{name="cancelled"}', values: 1+0x20}
       - {series: 'treecast_send_state{name="retried", state="failed"}', values: 1 1 stale}
       - {series: 'treecast_send_state{name="healthy", state="delivered"}', values: 1+0x20}
       - {series: 'treecast_send_state{name="taken-over", state="superseded"}', values: 1+0x20}
@@ -149,6 +152,7 @@ tests:
   - interval: 30s
     input_series:
       - {series: 'treecast_send_last_delivery_timestamp_seconds{kind="dataset", name="grch38"}', values: 0+0x3300}
+      - {series: 'treecast_send_last_verdict_timestamp_seconds{kind="dataset", name="grch38"}', values: 0+0x3300}
       - {series: 'treecast_send_state{kind="dataset", name="grch38", state="delivered_with_ejections"}', values: 1+0x3300}
       - {series: 'treecast_send_ejected_members{kind="dataset", name="grch38"}', values: 3+0x3300}
       - {series: 'treecast_send_last_delivery_timestamp_seconds{kind="dataset", name="nightly"}', values: 0+0x2880 86400+0x420}

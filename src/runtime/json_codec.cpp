@@ -45,7 +45,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SendStatus, kind, name, version,
                                                 sent_offset, confirmed_offset, spooled_offset, rate_bps, limit,
                                                 member_count, joined_count, complete_count, ejected_count, slowest,
                                                 racks_in_relay, members, counters, sent_rate_bps, remaining_s, buffer,
-                                                finished_at, error, operation)
+                                                finished_at, error, operation, generation, cancelled)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReportedFile, path, bytes, sha256)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReportedEjection, name, reason, detail, durable_offset, notice_acknowledged)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RepairOrigins, sender_repair_bytes, head_repair_bytes, head_relay_bytes)
@@ -58,7 +58,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SendEvent, time, event, dataset, version, mem
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VersionInventory, version, checksum, gate_open)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatasetInventory, name, current, checksum, gate_open, versions, transfer_version,
                                    transfer_state, transfer_generation, transfer_partial, fleet_version,
-                                   fleet_generation)
+                                   fleet_generation, predecessor_generation, predecessor_partial)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StreamInventory, name, state, durable_offset, base, generation)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberInventory, name, address, site, rack, reachable, error, software_version,
                                    datasets, streams, retired_datasets)

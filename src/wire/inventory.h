@@ -28,10 +28,12 @@ struct InventoryEntry {
   bool is_transfer_partial = false;
   std::optional<std::string> fleet_label;
   uint64_t fleet_generation = 0;
+  uint64_t predecessor_generation = 0;  ///< See DatasetInventory.
+  bool is_predecessor_partial = false;
 
   void visit_fields(auto& visit) {
     visit(name, versions, transfer_label, transfer_state, durable_offset, base, transfer_generation,
-          is_transfer_partial, fleet_label, fleet_generation);
+          is_transfer_partial, fleet_label, fleet_generation, predecessor_generation, is_predecessor_partial);
   }
 };
 

@@ -1,11 +1,9 @@
 """The status of a failed --on-complete hook while a later hook runs."""
 
-from known_bugs import expect_bug, mark_open_bug
 from monitor_support import start_version
 from tools.testbed.polling import wait_until
 
 
-@mark_open_bug("failed-hook-hidden-during-rerun")
 def test_failure_is_shown_until_a_later_hook_has_succeeded(create_cluster):
     cluster = create_cluster(1)
     (receiver,) = cluster.receivers
@@ -29,5 +27,4 @@ def test_failure_is_shown_until_a_later_hook_has_succeeded(create_cluster):
     failures = list_failures()
     marker_path.unlink()
     wait_until(lambda: list_failures() == [other_failure], "the hook of v2 has succeeded")
-    with expect_bug():
-        assert failures == [("v1", "exited with code 7"), other_failure]
+    assert failures == [("v1", "exited with code 7"), other_failure]

@@ -22,7 +22,6 @@ def cancel_push(sender):
     sender.wait_for_report(1)
 
 
-@mark_open_bug("monitor-forgets-latest-version")
 @pytest.mark.parametrize("is_canary", [False, True])
 def test_latest_version_is_unchanged_by_a_push_that_nobody_published(cluster, is_canary):
     *publishers, other = cluster.receivers
@@ -39,24 +38,20 @@ def test_latest_version_is_unchanged_by_a_push_that_nobody_published(cluster, is
     address = start_monitor_with_inventory(cluster)
     inventory = json.load(open_url(address, "/overview.json"))["inventory"]
     expected_states = ["up_to_date", "up_to_date", "not_selected" if is_canary else "unreachable"]
-    with expect_bug():
-        assert (inventory["version"], [member["state"] for member in inventory["members"]]) == ("v2", expected_states)
+    assert (inventory["version"], [member["state"] for member in inventory["members"]]) == ("v2", expected_states)
 
 
-@mark_open_bug("revoke-ejections-counted-as-zero")
 def test_ejection_by_a_revocation_is_counted(cluster):
     for number in 1, 2:
         start_version(cluster, number).wait_for_report()
     cluster.receivers[-1].kill()
     start_operation(cluster, "revoke", "--version", "v1", *EARLY_EJECTION).wait_for_report(3)
     address = start_monitor_with_inventory(cluster)
-    with expect_bug():
-        assert read_metric(address, "send_ejected_members") == 1
-        assert json.load(open_url(address, "/status.json"))["operation"] == "revoke"
-        assert list_firing_alerts(cluster, address, 5) == {"TreecastMembersEjected"}
+    assert read_metric(address, "send_ejected_members") == 1
+    assert json.load(open_url(address, "/status.json"))["operation"] == "revoke"
+    assert list_firing_alerts(cluster, address, 5) == {"TreecastMembersEjected"}
 
 
-@mark_open_bug("canary-ejection-raises-no-alert")
 @pytest.mark.parametrize("operation", ["canary", "retire"])
 def test_ejection_alert_lasts_an_hour_from_the_latest_verdict(cluster, operation):
     start_version(cluster, 1).wait_for_report()
@@ -68,12 +63,10 @@ def test_ejection_alert_lasts_an_hour_from_the_latest_verdict(cluster, operation
     else:
         start_operation(cluster, "retire", *EARLY_EJECTION).wait_for_report(3)
     address = start_monitor_with_inventory(cluster)
-    with expect_bug():
-        assert "TreecastMembersEjected" in list_firing_alerts(cluster, address, 5)
-        assert "TreecastMembersEjected" not in list_firing_alerts(cluster, address, 65)
+    assert "TreecastMembersEjected" in list_firing_alerts(cluster, address, 5)
+    assert "TreecastMembersEjected" not in list_firing_alerts(cluster, address, 65)
 
 
-@mark_open_bug("no-push-missing-alert-on-new-sender")
 def test_dataset_that_this_state_never_delivered_raises_an_alert_until_it_is_retired(cluster):
     start_version(cluster, 1, state_name="lost-state").wait_for_report()
     assert start_operation(cluster, "send", cluster.directory / "missing").wait_for_exit() == 2
@@ -81,8 +74,7 @@ def test_dataset_that_this_state_never_delivered_raises_an_alert_until_it_is_ret
     alerts = [list_firing_alerts(cluster, address, hours * 60) for hours in (25, 27)]
     start_operation(cluster, "retire").wait_for_report()
     alerts.append(list_firing_alerts(cluster, start_monitor_with_inventory(cluster), 27 * 60))
-    with expect_bug():
-        assert alerts == [set(), {"TreecastPushMissing"}, set()]
+    assert alerts == [set(), {"TreecastPushMissing"}, set()]
 
 
 @mark_open_bug("cancelled-run-raises-alert")
@@ -103,7 +95,6 @@ def test_refused_push_of_revoked_contents_raises_no_alert(cluster):
         assert list_firing_alerts(cluster, start_monitor_with_inventory(cluster), 20) == set()
 
 
-@mark_open_bug("cancelled-run-raises-alert")
 def test_push_that_a_newer_sender_stopped_is_superseded(cluster):
     start_version(cluster, 1).wait_for_report()
     sender, _ = start_slow_push(cluster, 30, "--max-rate", "2mbit", seed=2)
@@ -112,5 +103,4 @@ def test_push_that_a_newer_sender_stopped_is_superseded(cluster):
     address = start_monitor_with_inventory(cluster)
     alerts = list_firing_alerts(cluster, address, 20)
     start_operation(cluster, "revoke", "--version", "v1").wait_for_report()
-    with expect_bug():
-        assert (alerts, read_metric(address, "send_state", state="superseded")) == (set(), 1)
+    assert (alerts, read_metric(address, "send_state", state="superseded")) == (set(), 1)

@@ -29,15 +29,13 @@ def interrupt_stream(cluster, *options):
     sender.terminate()
 
 
-@mark_open_bug("dead-stream-shown-as-delivered")
 def test_stream_whose_producer_cannot_start_is_not_shown_as_delivered(cluster):
     interrupt_stream(cluster, "--base", f"{DATASET}@v1")
     options = ["--base", f"{DATASET}@v2", "--end-previous", "--", cluster.directory / "missing-producer"]
     sender = cluster.start_sender(STREAM_NAME, ["stream", STREAM_NAME, *options])
     assert sender.wait_for_exit() == 2 and "missing-producer" in sender.read_log()
-    with expect_bug():
-        assert sender.read_stored_status()["transfers"][0]["state"] in ("interrupted", "failed")
-        assert "TreecastSendFailed" in list_firing_alerts(cluster, start_monitor_with_inventory(cluster), 5)
+    assert sender.read_stored_status()["transfers"][0]["state"] in ("interrupted", "failed")
+    assert "TreecastSendFailed" in list_firing_alerts(cluster, start_monitor_with_inventory(cluster), 5)
 
 
 @mark_open_bug("dead-stream-shown-as-delivered")
@@ -58,7 +56,6 @@ def test_push_that_fails_to_start_replaces_the_previous_report(start_cluster):
         assert report["unconfirmed"] == [cluster.receivers[0].name] and report["error"] in result.stderr
 
 
-@mark_open_bug("reports-omit-stateless-revoke")
 def test_revocation_from_a_new_state_directory_is_listed(cluster):
     for number in 1, 2:
         start_version(cluster, number, state_name="lost-state").wait_for_report()
@@ -69,9 +66,8 @@ def test_revocation_from_a_new_state_directory_is_listed(cluster):
     cluster.receivers[-1].start()
     start_operation(cluster, "revoke", "--version", "v1").wait_for_report()
     failure_counts += [read_metric(address, "send_state", state=state) for state in ("failed", "interrupted")]
-    with expect_bug():
-        assert list_report_values(cluster.directory / "state", "result") == ["failed", "delivered"]
-        assert failure_counts == [1, None, None]
+    assert list_report_values(cluster.directory / "state", "result") == ["failed", "delivered"]
+    assert failure_counts == [1, None, None]
 
 
 @mark_open_bug("reports-unordered-after-take-over")
@@ -84,7 +80,6 @@ def test_reports_are_in_order_of_time_after_a_take_over(cluster):
         assert list_report_values(cluster.directory / "state", "kind") == ["stream", "dataset"]
 
 
-@mark_open_bug("damaged-transfer-record-hides-reports")
 def test_damaged_transfer_record_hides_neither_reports_nor_status(cluster):
     for number in 1, 2:
         sender = start_version(cluster, number)
@@ -93,12 +88,10 @@ def test_damaged_transfer_record_hides_neither_reports_nor_status(cluster):
     contents = bytearray(path.read_bytes())
     contents[len(contents) // 2] ^= 1
     path.write_bytes(contents)
-    with expect_bug():
-        assert list_report_values(sender.state_directory, "version") == ["v1", "v2"]
-        assert [status["version"] for status in sender.read_stored_status()["transfers"]] == ["v2"]
+    assert list_report_values(sender.state_directory, "version") == ["v1", "v2"]
+    assert [status["version"] for status in sender.read_stored_status()["transfers"]] == ["v2"]
 
 
-@mark_open_bug("root-command-breaks-service-state")
 @requires_root
 @pytest.mark.parametrize("dataset", [DATASET, "new-dataset"])
 def test_root_leaves_no_files_in_the_state_directory_of_another_user(cluster, dataset):
@@ -108,6 +101,5 @@ def test_root_leaves_no_files_in_the_state_directory_of_another_user(cluster, da
     sender = start_version(cluster, 2, "--dataset", dataset)
     exit_code = sender.wait_for_exit()
     assert sender.read_stored_status()["transfers"]
-    with expect_bug():
-        assert {path.lstat().st_uid for path in state_directory.rglob("*")} == {SERVICE_USER_ID}
-        assert exit_code == 2 and "runuser" in sender.read_log()
+    assert {path.lstat().st_uid for path in state_directory.rglob("*")} == {SERVICE_USER_ID}
+    assert exit_code == 2 and "runuser" in sender.read_log()

@@ -114,7 +114,7 @@ class FanoutService {
   void reload_config() {
     try {
       load_config();
-    } catch (const UsageError& error) {
+    } catch (const Error& error) {
       options_.write_log(LogSeverity::kWarning, fmt::format("{}; keeping the previous configuration", error.what()));
       daemon_.count_config_error();
     }

@@ -52,7 +52,9 @@ DatasetInventory convert_dataset(const InventoryEntry& entry) {
                            .transfer_generation = entry.transfer_generation,
                            .transfer_partial = entry.is_transfer_partial,
                            .fleet_version = entry.fleet_label,
-                           .fleet_generation = entry.fleet_generation};
+                           .fleet_generation = entry.fleet_generation,
+                           .predecessor_generation = entry.predecessor_generation,
+                           .predecessor_partial = entry.is_predecessor_partial};
   for (const InventoryVersion& version : entry.versions) {
     dataset.versions.push_back({version.label, format_digest(version.checksum), version.is_gate_open});
     if (!version.is_current) continue;

@@ -6,6 +6,7 @@
 #include "storage/dataset/state_file.h"
 #include "storage/dataset/version_gate.h"
 #include "storage/fs/posix_file_system.h"
+#include "storage/records/transfer_records.h"
 #include "treecast/data_directory.h"
 #include "treecast/error.h"
 
@@ -29,6 +30,16 @@ std::vector<InventoryVersion> list_versions(const Catalog& catalog, const Datase
                         is_gate_open(catalog, query.data_directory, transfer), version.is_current});
   }
   return versions;
+}
+
+void read_predecessor(const Catalog& catalog, const Path& data_directory, InventoryEntry& dataset) {
+  const Path path = data_directory / "transfers" / TransferIdentity{.name = dataset.name}.get_slot_name();
+  const auto record = load_record_if_readable<ReceiverTransferRecord>(get_posix_file_system(), path);
+  if (!record || !record->predecessor) return;
+  const Announcement& predecessor = record->predecessor->value;
+  if (!catalog.is_current(dataset.name, predecessor.transfer.version)) return;
+  dataset.predecessor_generation = predecessor.generation;
+  dataset.is_predecessor_partial = predecessor.scope == TransferScope::kPartial;
 }
 
 /// Sets the fleet-wide version of each of `datasets`, and returns the retired datasets of which nothing else remains.
@@ -71,6 +82,7 @@ Inventory collect_local_inventory(const std::filesystem::path& data_directory, c
       if (!is_selected(dataset)) continue;
       datasets[dataset].name = dataset;
       datasets[dataset].versions = list_versions(catalog, {.data_directory = data_directory, .name = dataset});
+      read_predecessor(catalog, data_directory, datasets[dataset]);
     }
     inventory.retired_datasets = read_desired_states(data_directory, name, datasets);
   } catch (const Error& error) {

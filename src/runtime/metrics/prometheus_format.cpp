@@ -75,6 +75,7 @@ void add_send_metrics(const SendStatus& status, MetricSet& metrics) {
   metrics.add_gauge("send_ejected_members", "Members that are ejected", labels, status.ejected_count);
   metrics.add_gauge("send_racks_in_relay", "Racks without group data", labels, status.racks_in_relay.size());
   metrics.add_gauge("send_state", "1 for the run's state", append_label(labels, "state", status.state), 1);
+  metrics.add_gauge("send_cancelled", "1 if the run was cancelled or refused", labels, status.cancelled);
   if (status.buffer) {
     metrics.add_gauge("send_buffer_used_bytes", "A stream's unconfirmed data", labels, status.buffer->used_bytes);
     metrics.add_gauge("send_buffer_size_bytes", "A stream's --buffer", labels, status.buffer->total_bytes);

@@ -46,11 +46,15 @@ struct Target {
   bool operator<(const Target& other) const { return generation < other.generation; }
 };
 
-/// The member's latest transfer, if it is published and its `transfer_partial` equals `is_partial`.
+/// The run that published the member's current version, if its use of --only equals `is_partial`.
 Target get_published_target(const DatasetInventory& dataset, bool is_partial) {
   const bool is_published = dataset.transfer_state == "complete" && dataset.current == dataset.transfer_version;
-  if (!is_published || dataset.transfer_partial != is_partial) return {};
-  return {dataset.transfer_generation, dataset.current};
+  const uint64_t generation = is_published ? dataset.transfer_generation : dataset.predecessor_generation;
+  if (!dataset.current || generation == 0 ||
+      (is_published ? dataset.transfer_partial : dataset.predecessor_partial) != is_partial) {
+    return {};
+  }
+  return {generation, dataset.current};
 }
 
 Target get_fleet_target(const DatasetInventory& dataset) {
@@ -67,7 +71,9 @@ Holding classify_dataset(const DatasetInventory& dataset, const Target& fleet, c
   const bool has_canary = dataset.transfer_partial && dataset.transfer_generation > fleet.generation;
   const bool is_selected = !(fleet < latest) || (has_canary && dataset.transfer_version == latest.version &&
                                                  dataset.transfer_state != "complete");
-  const bool has_own_target = open_version == fleet.version || (has_canary && open_version == dataset.transfer_version);
+  const bool has_own_target = open_version == fleet.version ||
+                              (has_canary && open_version == dataset.transfer_version) ||
+                              (open_version && fleet < get_published_target(dataset, true));
   return {!is_selected && has_own_target ? Holding::State::kNotSelected : Holding::State::kOutdated, detail};
 }
 
@@ -97,6 +103,15 @@ Coverage compute_dataset_coverage(const FleetInventory& inventory, const std::st
           })};
 }
 
+std::optional<uint64_t> find_delivery_generation(const FleetInventory& inventory, const std::string& name) {
+  Target fleet;
+  for (const MemberInventory& member : inventory.members) {
+    const DatasetInventory& dataset = get_dataset(member, name);
+    fleet = std::max(fleet, {dataset.fleet_generation, dataset.fleet_version});
+  }
+  return fleet.version ? std::optional(fleet.generation) : std::nullopt;
+}
+
 Coverage compute_stream_coverage(const FleetInventory& inventory, const std::string& name) {
   return {std::nullopt, list_holdings(inventory, [&](const MemberInventory& member) {
             const StreamInventory* stream = find_entry(member.streams, name);
@@ -112,9 +127,9 @@ bool is_run_superseded(const FleetInventory& inventory, const TransferHistory& h
   const auto follows_later_run = [&](const MemberInventory& member) {
     if (status.kind == "stream") {
       const StreamInventory* stream = find_entry(member.streams, status.name);
-      return stream != nullptr && stream->generation > history.generation;
+      return stream != nullptr && stream->generation > status.generation;
     }
-    return get_fleet_target(get_dataset(member, status.name)).generation > history.generation;
+    return get_fleet_target(get_dataset(member, status.name)).generation > status.generation;
   };
   return 2 * std::ranges::count_if(inventory.members, follows_later_run) >
          std::ranges::count(inventory.members, true, &MemberInventory::reachable);

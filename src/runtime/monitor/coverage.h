@@ -27,6 +27,10 @@ struct Coverage {
 Coverage compute_dataset_coverage(const FleetInventory& inventory, const std::string& inventory_time,
                                   const std::string& name, const TransferHistory* history);
 
+/// Returns the generation of the latest delivery to the whole roster that a member has recorded, unless a retirement
+/// has followed it.
+std::optional<uint64_t> find_delivery_generation(const FleetInventory& inventory, const std::string& name);
+
 /// A member is up to date while it receives the stream, or once it has all of it.
 Coverage compute_stream_coverage(const FleetInventory& inventory, const std::string& name);
 

@@ -55,11 +55,9 @@ std::time_t parse_timestamp(const std::string& timestamp) {
 
 void add_history_metrics(const TransferHistory& history, const MetricLabels& labels, MetricSet& metrics) {
   add_send_metrics(history.status, metrics);
-  const auto delivery = std::find_if(history.verdicts.rbegin(), history.verdicts.rend(),
-                                     std::mem_fn(&VerdictSummary::sets_fleet_version));
-  if (delivery == history.verdicts.rend() || history.state.record.is_retired()) return;
-  metrics.add_gauge("send_last_delivery_timestamp_seconds", "The time of the latest delivery to the whole roster",
-                    labels, parse_timestamp(delivery->finished_at));
+  if (!history.status.finished_at) return;
+  metrics.add_gauge("send_last_verdict_timestamp_seconds", "The time of the latest run's verdict", labels,
+                    parse_timestamp(*history.status.finished_at));
 }
 
 void add_version_metrics(const FleetInventory& inventory, MetricSet& metrics) {
@@ -150,6 +148,10 @@ std::string FleetView::format_metrics() const {
   for (const auto& [key, transfer] : transfers_) {
     const MetricLabels labels{{"kind", transfer.kind}, {"name", transfer.name}};
     if (transfer.history) add_history_metrics(*transfer.history, labels, metrics);
+    if (const std::optional<std::time_t> time = find_delivery_time(transfer)) {
+      metrics.add_gauge("send_last_delivery_timestamp_seconds", "The time of the latest delivery to the whole roster",
+                        labels, *time);
+    }
     if (!inventory_) continue;
     metrics.add_gauge("inventory_outdated_members", "Members that answered, and lack the latest version or the stream",
                       labels, compute_coverage(transfer).count_members(Holding::State::kOutdated));
@@ -159,6 +161,21 @@ std::string FleetView::format_metrics() const {
 
 FleetView::Transfer& FleetView::add_transfer(const std::string& kind, const std::string& name) {
   return transfers_.try_emplace(kind + "/" + name, Transfer{kind, name}).first->second;
+}
+
+std::optional<std::time_t> FleetView::find_delivery_time(const Transfer& transfer) const {
+  if (transfer.history && !transfer.history->state.record.is_retired()) {
+    const std::vector<VerdictSummary>& verdicts = transfer.history->verdicts;
+    const auto delivery =
+        std::find_if(verdicts.rbegin(), verdicts.rend(), std::mem_fn(&VerdictSummary::sets_fleet_version));
+    if (delivery != verdicts.rend()) return parse_timestamp(delivery->finished_at);
+  }
+  if (!inventory_ || transfer.kind != "dataset") return std::nullopt;
+  const std::optional<uint64_t> generation = find_delivery_generation(inventory_->fleet, transfer.name);
+  const bool is_retired = transfer.history && transfer.history->state.record.is_retired() &&
+                          generation < transfer.history->status.generation;
+  if (!generation || is_retired) return std::nullopt;
+  return *generation / std::micro::den;  // See kGenerationPeriod.
 }
 
 Coverage FleetView::compute_coverage(const Transfer& transfer) const {

@@ -36,6 +36,8 @@ class FleetView {
   };
 
   Transfer& add_transfer(const std::string& kind, const std::string& name);
+  /// If the state directory has no delivery to the whole roster, returns the start of the one that members recorded.
+  std::optional<std::time_t> find_delivery_time(const Transfer& transfer) const;
   /// Requires an inventory.
   Coverage compute_coverage(const Transfer& transfer) const;
 

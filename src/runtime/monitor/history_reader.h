@@ -31,7 +31,6 @@ struct TransferHistory {
   SenderStateSummary state;
   SendStatus status;                     ///< Of the latest run. Without its members once it has ended.
   std::vector<VerdictSummary> verdicts;  ///< Oldest first.
-  uint64_t generation = 0;               ///< Of the latest run.
 };
 
 /// Reads a state directory repeatedly, and parses each report and each final status only once.
@@ -39,20 +38,21 @@ class HistoryReader {
  public:
   explicit HistoryReader(Path state_directory) : state_directory_(std::move(state_directory)) {}
 
-  /// Blocks, and throws Error.
-  std::vector<TransferHistory> read_histories();
+  /// Blocks, and throws Error. Appends to `errors` for each report whose read fails, and repeats it at the next call.
+  std::vector<TransferHistory> read_histories(std::vector<std::string>& errors);
 
  private:
   struct CachedStatus {
     std::optional<FileStatus> directory_status;  ///< Every run changes the transfer's directory.
+    size_t report_count = 0;
     SendStatus status;
   };
 
-  SendStatus read_status(const SenderStateSummary& state);
+  SendStatus read_status(const TransferHistory& history);
 
   Path state_directory_;
   std::map<Path, CachedStatus> final_statuses_;
-  std::map<Path, std::optional<VerdictSummary>> verdicts_;  ///< Unset for an unreadable report.
+  std::map<Path, std::optional<VerdictSummary>> verdicts_;  ///< Unset for a damaged report.
 };
 
 }  // namespace treecast

@@ -85,7 +85,7 @@ class Monitor::Implementation {
     std::vector<TransferHistory> histories;
     std::vector<std::string> errors;
     try {
-      histories = history_reader_.read_histories();
+      histories = history_reader_.read_histories(errors);
     } catch (const Error& error) {
       errors.push_back(fmt::format("Cannot read --state-dir: {}", error.what()));
     }

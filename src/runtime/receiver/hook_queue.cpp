@@ -23,6 +23,7 @@ namespace {
 constexpr Duration kReapInterval = 50ms;
 constexpr Duration kLockRetryInterval = 500ms;
 constexpr Duration kRerunDelay = 10s;
+constexpr char kInterruptedDetail[] = "was interrupted";
 
 void log_failure(const FailedHook& hook) {
   write_log(LogSeverity::kWarning,
@@ -111,7 +112,8 @@ TimePoint HookQueue::start_next_hook(TimePoint now) {
       return now + kReapInterval;
     }
     if (failure_ && failure_->will_rerun) {
-      failure_->detail = "was interrupted, and its remaining processes still lock " + lock_path_.string();
+      failure_->detail =
+          fmt::format("{}, and its remaining processes still lock {}", kInterruptedDetail, lock_path_.string());
       hold_ = catalog_.hold_version(dataset_, failure_->version);
     }
     return now + kLockRetryInterval;
@@ -128,7 +130,10 @@ bool HookQueue::try_start_hook(std::span<const PublishedVersion> versions) {
   check_system_call(result, "lock " + lock_path_.string());
 
   const std::string& label = versions.back().record.transfer.version;
-  save_failure(label, "was interrupted", true);
+  previous_failure_ = failure_;
+  // The processes of an interrupted hook have released the lock.
+  if (failure_ && failure_->detail.starts_with(kInterruptedDetail)) previous_failure_->detail = kInterruptedDetail;
+  save_failure(label, kInterruptedDetail, true);
   for (const PublishedVersion& version : versions) {
     if (version.is_hook_pending) catalog_.clear_pending_hook(dataset_, version.record.transfer.version);
   }

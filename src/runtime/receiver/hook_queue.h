@@ -19,7 +19,8 @@ class HookQueue {
 
   /// Reaps the running hook and starts the next one. Returns the time of the next call.
   TimePoint poll(TimePoint now);
-  std::optional<FailedHook> get_failure() const { return process_id_ ? std::nullopt : failure_; }
+  /// Returns the failure of the latest hook that has ended, also while a later one runs.
+  std::optional<FailedHook> get_failure() const { return process_id_ ? previous_failure_ : failure_; }
   /// True once after a hook was deferred because its version has changed.
   bool take_found_change() { return std::exchange(has_found_change_, false); }
 
@@ -39,6 +40,7 @@ class HookQueue {
   const Path lock_path_;
   /// Unset if the latest hook succeeded. While a hook runs, its outcome should the receiver stop.
   std::optional<FailedHook> failure_;
+  std::optional<FailedHook> previous_failure_;  ///< failure_ before the running hook started.
   std::optional<pid_t> process_id_;
   std::optional<VersionHold> hold_;  ///< Of the version whose hook runs.
   TimePoint rerun_time_ = kInfinitePast;

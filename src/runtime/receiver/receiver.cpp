@@ -148,7 +148,7 @@ class Receiver::Implementation final : private PacketSink {
       runtime_.get_key_ring().replace_keys(keys);
       node_.stop_untrusted_transfers(TimePoint::clock::now());
       write_log(LogSeverity::kInfo, fmt::format("reloaded {} key(s) from {}", keys.size(), options_.key_file.string()));
-    } catch (const UsageError& error) {
+    } catch (const Error& error) {
       write_log(LogSeverity::kError, fmt::format("keeping the previous keys: {}", error.what()));
     }
   }

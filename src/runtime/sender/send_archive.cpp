@@ -4,6 +4,7 @@
 #include "runtime/log.h"
 #include "runtime/naming.h"
 #include "runtime/node/counter_table.h"
+#include "runtime/sender/state_owner.h"
 #include "storage/fs/file_operations.h"
 #include "storage/fs/posix_file_system.h"
 #include "storage/migration/format_check.h"
@@ -14,14 +15,18 @@
 namespace treecast {
 namespace {
 
-constexpr char kStatusFileName[] = "status.json";
 constexpr char kDesiredStateFileName[] = "desired-state";
 constexpr char kAbsentMembersFileName[] = "absent-members";
+
+SenderStore open_store(const Path& state_directory, TransferKind kind, const std::string& name) {
+  check_state_owner(state_directory, kind, name);
+  return {get_posix_file_system(), state_directory, kind, name};
+}
 
 }  // namespace
 
 SendArchive::SendArchive(const Path& state_directory, TransferKind kind, const std::string& name)
-    : store_(get_posix_file_system(), state_directory, kind, name) {
+    : store_(open_store(state_directory, kind, name)) {
   require_known_formats(get_posix_file_system(), get_directory());
   const auto stored = load_sender_record(get_directory());
   record_ = stored.value_or(StoredSenderRecord{{kind, name}});
@@ -46,11 +51,11 @@ bool SendArchive::has_sent(const std::string& label) const {
 }
 
 uint64_t SendArchive::begin_run(bool is_withdrawal, uint64_t generation_floor) {
-  if (!is_withdrawal) get_posix_file_system().remove(get_directory() / kStatusFileName);
+  if (!is_withdrawal) get_posix_file_system().remove(get_directory() / kFinalStatusFileName);
   if (!is_withdrawal && store_.get_kind() == TransferKind::kDataset && !was_label_bound_.has_value()) {
     was_label_bound_ = is_current_label_bound(store_);
   }
-  generation_ = store_.advance_generation(generation_floor);
+  generation_ = store_.advance_generation(generation_floor, !is_withdrawal);
   return generation_;
 }
 
@@ -58,13 +63,15 @@ void SendArchive::end_run(const SendReport& report, const Verdict& verdict, cons
                           SendStatus status) {
   status.running = false;
   status.rate_bps = 0;
+  status.generation = generation_;
   try {
     if (report.operation == "revoke") {
+      store_.save_report(generation_, report_text);
       for (const LabelEntry& entry : record_.state.labels) {
         if (entry.is_revocation() && entry.label == report.version)
           save_conflicting_binding(store_, entry.label, entry);
       }
-      return store_.save_report(generation_, report_text);
+      return;
     }
     if (verdict.superseding_generation) store_.advance_generation(*verdict.superseding_generation);
     if (report.operation == "retire") store_.begin_transfer({.identity = {.name = store_.get_name()}});
@@ -78,7 +85,7 @@ void SendArchive::end_run(const SendReport& report, const Verdict& verdict, cons
     if (report.result == SendResult::kFailed) release_unproposed_label();
     if (store_.get_kind() == TransferKind::kDataset) update_absent_members(report);
     store_.save_report(generation_, report_text);
-    replace_file(get_posix_file_system(), get_directory() / kStatusFileName, as_bytes(format_json(status)));
+    replace_file(get_posix_file_system(), get_directory() / kFinalStatusFileName, as_bytes(format_json(status)));
   } catch (const Error& error) {
     write_log(LogSeverity::kWarning, std::string("cannot store the result in the state directory: ") + error.what());
   }
@@ -126,10 +133,15 @@ SendStatus load_final_status(const SenderStateSummary& summary) {
                     .version = transfer.version,
                     .state = "interrupted",
                     .counters = collect_counters({}, {}, {})};
-  if (const std::optional<Bytes> contents = read_file(file_system, summary.directory / kStatusFileName)) {
+  if (const std::optional<Bytes> contents = read_file(file_system, summary.directory / kFinalStatusFileName)) {
     status = parse_send_status(as_text(*contents));
   }
-  if (transfer.kind == TransferKind::kStream && summary.record.outcome == TransferOutcome::kUnfinished) {
+  if (status.generation == 0) {
+    const GenerationRecord record = load_generation_record(file_system, summary.directory);
+    status.generation = record.transfer_generation > 0 ? record.transfer_generation : record.generation;
+  }
+  if (transfer.kind == TransferKind::kStream && summary.has_record &&
+      summary.record.outcome == TransferOutcome::kUnfinished) {
     status.spooled_offset = status.bytes = read_spooled_offset(file_system, summary);
   }
   return status;

@@ -12,10 +12,22 @@ namespace {
 
 constexpr std::string_view kTransferFileName = "transfer";
 constexpr std::string_view kReportDirectoryName = "reports";
+/// Each of these shows that a run has begun. A revocation stores no transfer.
+constexpr std::array<std::string_view, 4> kRunFileNames{kTransferFileName, kReportDirectoryName, kFinalStatusFileName,
+                                                        "control.sock"};
 constexpr size_t kMaxDeliveredTransferCount = 8;
 
 Path get_kind_directory(const Path& state_directory, TransferKind kind) {
   return state_directory / (kind == TransferKind::kDataset ? "datasets" : "streams");
+}
+
+/// Leaves the files of another user, which a run as root with release 0.3.0 or earlier has created.
+void remove_if_permitted(FileSystem& file_system, const Path& path) {
+  try {
+    remove_recursively(file_system, path);
+  } catch (const IoError& error) {
+    if (error.error_number != EACCES && error.error_number != EPERM) throw;
+  }
 }
 
 }  // namespace
@@ -41,14 +53,18 @@ SenderStore::SenderStore(FileSystem& file_system, const Path& state_directory, T
   }
 }
 
-uint64_t SenderStore::load_generation() const {
-  return load_record<GenerationRecord>(file_system_, directory_ / "generation").value_or(GenerationRecord{}).generation;
+GenerationRecord load_generation_record(FileSystem& file_system, const Path& directory) {
+  return load_record<GenerationRecord>(file_system, directory / "generation").value_or(GenerationRecord{});
 }
 
-uint64_t SenderStore::advance_generation(uint64_t floor) {
-  const uint64_t generation = floor == 0 ? load_generation() + 1 : raise_generation(floor, load_generation());
-  save_record(file_system_, directory_ / "generation", GenerationRecord{generation});
-  return generation;
+uint64_t SenderStore::load_generation() const { return load_generation_record(file_system_, directory_).generation; }
+
+uint64_t SenderStore::advance_generation(uint64_t floor, bool is_transfer_run) {
+  GenerationRecord record = load_generation_record(file_system_, directory_);
+  record.generation = floor == 0 ? record.generation + 1 : raise_generation(floor, record.generation);
+  if (is_transfer_run) record.transfer_generation = record.generation;
+  save_record(file_system_, directory_ / "generation", record);
+  return record.generation;
 }
 
 void SenderStore::begin_transfer(TransferRecord record) {
@@ -56,6 +72,8 @@ void SenderStore::begin_transfer(TransferRecord record) {
       transfer_ && transfer_->identity.id == record.identity.id && transfer_->has_unfinished_run;
   const Path transfer_directory = get_transfer_directory(directory_, record.identity.id);
   create_directories(file_system_, transfer_directory);
+  if (!transfer_ || transfer_->identity.id != record.identity.id)
+    file_system_.remove(directory_ / kFinalStatusFileName);
   save_record(file_system_, directory_ / kTransferFileName, record);
   for (const std::string& name : file_system_.list_directory(transfer_directory.parent_path())) {
     const Path path = transfer_directory.parent_path() / name;
@@ -64,7 +82,7 @@ void SenderStore::begin_transfer(TransferRecord record) {
     };
     if (path != transfer_directory && std::ranges::none_of(record.delivered_ids, belongs_to) &&
         !belongs_to(record.abandoned_id)) {
-      remove_recursively(file_system_, path);
+      remove_if_permitted(file_system_, path);
     }
   }
   transfer_ = std::move(record);
@@ -109,19 +127,28 @@ Path get_transfer_directory(const Path& directory, TransferId transfer_id) {
   return directory / "transfers" / fmt::format("{:016x}", transfer_id);
 }
 
+uint64_t get_report_generation(const Path& report_path) {
+  return std::strtoull(report_path.stem().c_str(), nullptr, 10);
+}
+
 std::vector<SenderStateSummary> list_sender_states(FileSystem& file_system, const Path& state_directory) {
   std::vector<SenderStateSummary> summaries;
   for (const TransferKind kind : {TransferKind::kDataset, TransferKind::kStream}) {
     const Path kind_directory = get_kind_directory(state_directory, kind);
     for (const std::string& name : file_system.list_directory(kind_directory)) {
       const Path directory = kind_directory / name;
-      const auto record = load_record<TransferRecord>(file_system, directory / kTransferFileName);
-      if (!record) continue;
-      summaries.push_back({directory, *record});
+      if (!is_valid_label(name)) continue;
+      const auto record = load_record_if_readable<TransferRecord>(file_system, directory / kTransferFileName);
+      SenderStateSummary summary{
+          directory, record.value_or(TransferRecord{{.kind = kind, .name = name}}), {}, record.has_value()};
+      const auto has_file = [&](std::string_view file_name) {
+        return file_system.get_status(directory / file_name).has_value();
+      };
+      if (!record && std::ranges::none_of(kRunFileNames, has_file)) continue;
       for (const std::string& report : file_system.list_directory(directory / kReportDirectoryName)) {
-        if (report.ends_with(".json"))
-          summaries.back().report_paths.push_back(directory / kReportDirectoryName / report);
+        if (report.ends_with(".json")) summary.report_paths.push_back(directory / kReportDirectoryName / report);
       }
+      summaries.push_back(std::move(summary));
     }
   }
   return summaries;

@@ -9,6 +9,8 @@ namespace treecast {
 
 /// Exists in the data directory of each receiver that has been started.
 constexpr std::string_view kReceiverLockFileName = "receiver.lock";
+/// The runtime's final status of the current transfer.
+constexpr std::string_view kFinalStatusFileName = "status.json";
 
 enum class TransferOutcome : uint8_t { kUnfinished, kDelivered, kCancelled, kMaxValue = kCancelled };
 
@@ -52,10 +54,14 @@ struct TransferRecord {
 
 struct GenerationRecord {
   uint64_t generation = 0;
+  uint64_t transfer_generation = 0;  ///< Of the current transfer's latest run. Zero up to release 0.3.0.
 
   bool decode_version1(ByteView body);
-  void visit_fields(auto& visit) { visit(generation); }
+  void visit_fields(auto& visit) { visit(generation, transfer_generation); }
 };
+
+/// `directory` is SenderStore::get_directory(). Returns zeros if the record is missing or damaged.
+GenerationRecord load_generation_record(FileSystem& file_system, const Path& directory);
 
 /// The members that the latest push to them ejected as unreachable or never seen.
 struct AbsentMembersRecord {
@@ -73,7 +79,8 @@ class SenderStore {
   /// Returns 0 before the first run.
   uint64_t load_generation() const;
   /// Durably stores and returns max(previous generation + 1, `floor`).
-  uint64_t advance_generation(uint64_t floor);
+  /// `is_transfer_run` is true if it is for a run of the current transfer.
+  uint64_t advance_generation(uint64_t floor, bool is_transfer_run = false);
   /// Records the verdict of the transfer that open_dataset_transfer() or open_stream_transfer() returned.
   /// A failed send records nothing, and stays resumable.
   void record_outcome(TransferOutcome outcome, bool is_partial = false);
@@ -110,9 +117,12 @@ struct SenderStateSummary {
   Path directory;  ///< SenderStore::get_directory().
   TransferRecord record;
   std::vector<Path> report_paths;  ///< Oldest first.
+  bool has_record = true;          ///< If the record is missing or damaged, `record` has only the kind and the name.
 };
 
-/// Lists every dataset and stream under `state_directory`, without taking locks.
+uint64_t get_report_generation(const Path& report_path);
+
+/// Lists every dataset and stream that has a run under `state_directory`, without taking locks.
 std::vector<SenderStateSummary> list_sender_states(FileSystem& file_system, const Path& state_directory);
 
 }  // namespace treecast
