@@ -13,7 +13,9 @@ namespace treecast {
 void SealedTransport::send_message(const Destination& destination, const Message& message) {
   message_.clear();
   append_tagged(message, message_);
-  bundler_.add_message(destination, message.transfer_id, message_);
+  // A refused sender may lack the key under which its successor continues the transfer.
+  const bool uses_peer_key = std::holds_alternative<Refusal>(message.body);
+  bundler_.add_message(destination, uses_peer_key ? 0 : message.transfer_id, message_);
 }
 
 void SealedTransport::send_plaintext(const Destination& destination, TransferId transfer_id, ByteView plaintext) {

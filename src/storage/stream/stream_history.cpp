@@ -9,9 +9,10 @@ StreamHistory StreamHistory::load(FileSystem& file_system, const Path& path) {
   const LoadedRecord<StreamHistory> record = read_record<StreamHistory>(file_system, path);
   StreamHistory history = record.value.value_or(StreamHistory{});
   if (!record.is_damaged) return history;
-  for (const SpoolFiles& files : list_spools(file_system, path.parent_path()))
-    history.entries.push_back(
-        {.transfer_id = files.get_transfer_id(), .name_reuse = NameReuse::kSameBase, .is_lost = true});
+  const std::vector<SpoolFiles> spools = list_spools(file_system, path.parent_path());
+  const NameReuse reuse = spools.size() > 1 ? NameReuse::kSameBase : NameReuse::kNone;
+  for (const SpoolFiles& files : spools)
+    history.entries.push_back({.transfer_id = files.get_transfer_id(), .name_reuse = reuse, .is_lost = true});
   return history;
 }
 
