@@ -1,3 +1,12 @@
+#include <fcntl.h>
+#include <unistd.h>
+
 #include "cli/application.h"
 
-int main(int argument_count, char** arguments) { return treecast::run_application(argument_count, arguments); }
+int main(int argument_count, char** arguments) {
+  // A file must not get a closed standard descriptor. The opposite access mode keeps each use of that one an error.
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) < 0) open("/dev/null", descriptor == STDIN_FILENO ? O_WRONLY : O_RDONLY);
+  }
+  return treecast::run_application(argument_count, arguments);
+}

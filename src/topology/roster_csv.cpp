@@ -40,6 +40,15 @@ std::optional<size_t> find_column(const CsvRecord& header, std::string_view titl
   return column;
 }
 
+Columns find_columns(CsvRecord header) {
+  if (!header.fields.empty() && header.fields.front().starts_with(kUtf8ByteOrderMark)) {
+    header.fields.front().erase(0, kUtf8ByteOrderMark.size());
+    std::erase(header.fields.front(), '"');
+  }
+  return {find_column(header, "name"), find_column(header, "address"), find_column(header, "site"),
+          find_column(header, "rack")};
+}
+
 /// Removes the header and the lines above it from `text`.
 Header take_header(std::string_view& text) {
   for (size_t line_number = 1; line_number <= kMaxHeaderLineNumber; ++line_number) {
@@ -107,9 +116,8 @@ Roster parse_roster_csv(std::string_view text, const AddressResolver& resolver) 
   }
   if (text.starts_with(kUtf8ByteOrderMark)) text.remove_prefix(kUtf8ByteOrderMark.size());
   const std::string_view whole_text = text;
-  const auto [header, delimiter] = take_header(text);
-  const Columns columns{find_column(header, "name"), find_column(header, "address"), find_column(header, "site"),
-                        find_column(header, "rack")};
+  auto [header, delimiter] = take_header(text);
+  Columns columns = find_columns(header);
   if (const auto row = find_member_row(whole_text, header.line_number - 1, delimiter, columns)) {
     throw_line_error(row->line_number,
                      fmt::format("a row with an address precedes the header of line {}; move the header to the top",
@@ -120,7 +128,13 @@ Roster parse_roster_csv(std::string_view text, const AddressResolver& resolver) 
   std::vector<std::string> hosts;
   CsvReader reader(text, delimiter, header.line_number + 1);
   while (const auto record = reader.read_record()) {
-    if (record->fields == header.fields) continue;  // Concatenated rosters repeat the header.
+    // Concatenated rosters have several headers.
+    const bool has_title = find_column(*record, "name") || find_column(*record, "address");
+    if (const Columns next = has_title ? find_columns(*record) : Columns{}; next.name && next.address) {
+      header = *record;
+      columns = next;
+      continue;
+    }
     if (rows.size() == kMaxMemberCount) {
       throw_line_error(record->line_number, fmt::format("the roster exceeds the limit of {} members", kMaxMemberCount));
     }

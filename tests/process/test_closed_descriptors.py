@@ -2,14 +2,13 @@
 
 import pytest
 
-from known_bugs import expect_bug, mark_open_bug
 from support import DATASET, generate_source
 from tools.testbed.spec import DataPath
 
 
 @pytest.mark.parametrize(
     "redirection",
-    ["2>/dev/null", pytest.param("2>&-", marks=mark_open_bug("closed-stderr-corrupts-events"))],
+    ["2>/dev/null", "2>&-"],
     ids=["discarded", "closed"],
 )
 def test_events_file_has_no_log_lines(start_cluster, redirection):
@@ -19,5 +18,4 @@ def test_events_file_has_no_log_lines(start_cluster, redirection):
     cluster.start_sender(DATASET, arguments, wrapper=["sh", "-c", f'exec "$@" {redirection}', "sh"]).wait_for_report()
     lines = events_path.read_text().splitlines()
     assert lines
-    with expect_bug():
-        assert [line for line in lines if not line.startswith("{")] == []
+    assert [line for line in lines if not line.startswith("{")] == []

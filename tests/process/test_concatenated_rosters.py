@@ -2,20 +2,18 @@
 
 import pytest
 
-from known_bugs import expect_bug, mark_open_bug
 from support import DATASET, generate_source, get_ejections
 from tools.testbed.spec import DataPath
 
 HEADER = "name,address,site,rack"
-OPEN_BUG = mark_open_bug("repeated-roster-header-becomes-member")
 
 
 @pytest.mark.parametrize(
     "first_header, second_header",
     [
         pytest.param(HEADER, HEADER, id="equal"),
-        pytest.param("\ufeff" + HEADER, "\ufeff" + HEADER, id="byte_order_mark", marks=OPEN_BUG),
-        pytest.param(HEADER, HEADER.title(), id="letter_case", marks=OPEN_BUG),
+        pytest.param("\ufeff" + HEADER, "\ufeff" + HEADER, id="byte_order_mark"),
+        pytest.param(HEADER, HEADER.title(), id="letter_case"),
     ],
 )
 def test_repeated_header_is_not_a_member(start_cluster, first_header, second_header):
@@ -29,5 +27,4 @@ def test_repeated_header_is_not_a_member(start_cluster, first_header, second_hea
     exit_code = sender.wait_for_exit()
     report = sender.read_report()
     assert sorted(report["delivered"]) == [receiver.name for receiver in cluster.receivers]
-    with expect_bug():
-        assert (exit_code, get_ejections(report)) == (0, {})
+    assert (exit_code, get_ejections(report)) == (0, {})
