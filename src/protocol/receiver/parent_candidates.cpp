@@ -24,6 +24,7 @@ Fitness ParentRequirement::assess_head(const HeadState& head, Distance distance,
   if (is_parent && is_partitioned && !head.is_partitioned) is_out_of_order = false;
   if (is_parent && is_satisfied && !is_out_of_order) return kGood;
   if (*needed_offset < head.available.begin || (is_out_of_order && !is_held)) return kUnusable;
+  if (head.available.end < overdue_end) return is_held ? kPoor : kWaiting;
   // A node must be clearly better to become the parent than to stay it.
   const bool is_ahead =
       reuse_map->count_transmitted({*needed_offset, head.available.end}) > margin / (is_parent ? 4 : 2);

@@ -22,6 +22,9 @@ constexpr size_t kMaxEncodedRangeSize = 10;
 constexpr Duration kDataTimeout = 400ms;
 constexpr Duration kMaxBacklogTime = 1500ms;
 constexpr Duration kParentCheckInterval = 35ms;
+/// About one frame, the unit in which the durable offset advances.
+constexpr uint64_t kMinProgressSize = kMiB;
+constexpr Duration kMaxTrailingTime = 3s;
 constexpr Duration kPartitionTimeout = 1500ms;
 constexpr Duration kMaxCappedRepairTime = 500ms;
 
@@ -210,6 +213,7 @@ ParentRequirement Uplink::build_requirement(TimePoint now) const {
           .literal_end = demand_.literal_end,
           .reuse_map = &reuse_map,
           .stall_time = stall_.get_duration(now),
+          .overdue_end = trailing_.get_duration(now) >= kMaxTrailingTime ? trailing_end_ : 0,
           .is_relay = demand_.is_relay && !demand_.is_slow,
           .is_satisfied = !demand_.is_relay && needed_offset >= loss_detector_.get_expected_end(),
           .is_behind = reuse_map.count_transmitted({needed_offset, demand_.sent_end}) > demand_.margin ||
@@ -229,6 +233,7 @@ void Uplink::check_parent(TimePoint now) {
   const bool is_outstanding = needed_offset < std::min(demand_.window.end, sent_end);
   const Duration stall_time =
       stall_.update(std::exchange(checked_needed_offset_, needed_offset) == needed_offset && is_outstanding, now);
+  update_trailing_time(needed_offset, now);
   // The parent's progress reveals gaps that a group with beacons but without data does not.
   if (stall_time >= kDataTimeout && has_live_parent(now))
     advance_expected_end(std::min(binding_.get_head_state().available.end, sent_end));
@@ -244,6 +249,15 @@ void Uplink::check_parent(TimePoint now) {
     offer_time_ = now;
     context_.send_offer(binding_.get_parent());
   }
+}
+
+// A throttled parent delivers a few bytes now and then, and in a small or slow transfer never trails by a whole margin.
+void Uplink::update_trailing_time(Offset needed_offset, TimePoint now) {
+  const bool is_trailing = role_ == BindingRole::kLive && demand_.is_relay && context_.is_active() &&
+                           std::max(needed_offset, binding_.get_head_state().available.end) < trailing_end_;
+  trailing_.update(is_trailing, now);
+  if (!is_trailing)
+    trailing_end_ = std::min({demand_.leading_end, demand_.window.end, needed_offset + kMinProgressSize});
 }
 
 void Uplink::rebind(MemberIndex parent) {

@@ -82,6 +82,7 @@ class Uplink {
   void record_head_state(const Heartbeat& heartbeat, TimePoint now);
   void count_obtainable_bytes(Range available);
   void check_parent(TimePoint now);
+  void update_trailing_time(Offset needed_offset, TimePoint now);
   void rebind(MemberIndex parent);
   /// Makes the next request due at once.
   void expedite_request();
@@ -130,6 +131,8 @@ class Uplink {
   TimePoint offer_time_ = kInfinitePast;
   Offset checked_needed_offset_ = 0;
   ConditionTimer stall_;
+  Offset trailing_end_ = 0;  ///< Another stripe had reached this offset when trailing_ started.
+  ConditionTimer trailing_;  ///< Neither this member nor its parent holds the stripe up to trailing_end_.
   ConditionTimer capped_gap_;
   ConditionTimer data_silence_;  ///< Heartbeats arrive, and the data that they announce does not.
 };
