@@ -67,9 +67,9 @@ build-sanitize-address build-sanitize-thread: build-%: test-packages
 
 sanitize-address sanitize-thread: %: %-simulated %-real-time
 
-# The excluded simulation of 30,000 members takes a minute even without a sanitizer.
+# The excluded simulations of 5,000 and 30,000 members take a minute each even without a sanitizer.
 sanitize-%-simulated: build-sanitize-%
-	GTEST_FILTER='-Scenario.LargeRosterOnSlowLinks*' $(CTEST) --test-dir build/sanitize-$* --tests-regex '^sim'
+	GTEST_FILTER='-Scenario.LargeRosterOnSlowLinks*:LargeFleet.*' $(CTEST) --test-dir build/sanitize-$* --tests-regex '^sim'
 
 sanitize-%-real-time: build-sanitize-%
 	$(CTEST) --test-dir build/sanitize-$* --exclude-regex '^sim'

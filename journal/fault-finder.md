@@ -100,4 +100,4 @@ Three runs of 20,000 fresh seeds on successive commits found three, one and four
 | 4003472 | No verdict | The sender waits for a previous roster that no member supplies, and advises `--force-roster` |
 | 6009161 | Version 0 differs from its source | The copy equals the second source exactly, whose one file has the same name and size. The first sender lost power after 10 ms, and the next run kept the label. Whether the product or the check is wrong is not established |
 | 6002196 | A survivor stalls for 12.5 s | Not examined |
-| 6014564, 6018161 | A healthy member is ejected for `--min-rate` | Not examined |
+| 6014564, 6018161 | A healthy member is ejected for `--min-rate` | [Fixed](bugs/healthy-member-below-floor.md): a new path started too slowly to be measured |

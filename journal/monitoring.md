@@ -20,10 +20,10 @@ The network thread logs, so a stopped pipe reader would get a healthy receiver e
 
 | Option | Outcome |
 | --- | --- |
-| A logging thread | Would be a receiver's ninth thread; the limit is eight |
+| A logging thread | Chosen, as a receiver's ninth thread. The caller waits at most 20 ms per second; blocked lines are dropped and counted |
 | Log on a storage worker | Moves the stall to clean-up and verification |
 | `O_NONBLOCK` | Shared with the shell and the hooks, whose writes would fail |
-| `poll`, then write at most `PIPE_BUF` bytes | Chosen. Waits at most 20 ms per second, then drops and counts lines |
+| `poll`, then write at most `PIPE_BUF` bytes | [Still blocks](bugs/blocked-stderr-ejects.md) in the two cases below |
 
 A regular file always polls as writable, so a log file on a hung file system still blocks. So can another writer that fills
 the pipe between the `poll` and the `write`.
