@@ -182,6 +182,10 @@ void MemoryFileSystem::set_storage_sharing(StorageSharing sharing) { disk_->shar
 
 void MemoryFileSystem::advance_clock(int64_t duration_ns) { disk_->clock_ns += duration_ns; }
 
+void MemoryFileSystem::set_durable_size(const Path& path, uint64_t size) {
+  disk_->inodes.at(find_inode(*disk_, path)).durable.contents.resize(size);
+}
+
 void MemoryFileSystem::corrupt_byte(const Path& path, uint64_t offset) {
   MemoryInode& inode = disk_->inodes.at(find_inode(*disk_, path));
   inode.visible.contents.at(offset) ^= 0xff;

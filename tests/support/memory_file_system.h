@@ -44,6 +44,8 @@ class MemoryFileSystem : public FileSystem {
   void advance_clock(int64_t duration_ns);
   /// Inverts one stored byte without changing the file's times. `offset` is below the file's size.
   void corrupt_byte(const Path& path, uint64_t offset);
+  /// Changes only the size on the disk, as a failed resize does on XFS. No sync corrects it.
+  void set_durable_size(const Path& path, uint64_t size);
   /// The paths of all regular files below `directory`, sorted.
   std::vector<Path> list_files_recursively(const Path& directory);
 

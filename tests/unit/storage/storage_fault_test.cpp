@@ -76,14 +76,7 @@ TEST_F(StorageFaultTest, SizeThatAFailedAttemptLeftInMemoryBecomesDurable) {
   Transfer transfer(Dataset().add_file("zeros", Bytes(1000)));
   transfer.binding_state = BindingState::kProposed;
   Process(file_system_).receive(transfer);
-  file_system_.set_mode(kStagingDirectory / "zeros", 0600);
-  const std::unique_ptr<File> file = file_system_.open_file(kStagingDirectory / "zeros", OpenMode::kWrite);
-  file->resize(0);
-  file->sync();
-  file->write(0, Bytes(1000));
-  fail_operation(file_system_, FileOperation::kSync, kStagingDirectory / "zeros");
-  ASSERT_THROW(file->sync(), Error);
-  file_system_.set_fault_injector(nullptr);
+  file_system_.set_durable_size(kStagingDirectory / "zeros", 0);
   transfer.binding_state = BindingState::kCommitted;
   Process(file_system_).receive(transfer);
   EXPECT_EQ(file_system_.copy_durable_state().get_status(kVersionDirectory / "zeros").value().size, 1000U);
