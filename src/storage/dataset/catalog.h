@@ -17,12 +17,13 @@ struct VersionRecord {
   uint64_t generation = 0;          ///< Of the announcement at the publication. Zero before release 0.3.0.
   bool allows_revoked = false;      ///< See Announcement.
   uint64_t resumed_generation = 0;  ///< Of the latest run that found this version published already.
+  ContentHashes content_hashes;     ///< Of the label's binding. Zero before release 0.4.0.
 
   uint64_t get_latest_generation() const { return std::max(generation, resumed_generation); }
   bool decode_version1(ByteView body);
   void visit_fields(auto& visit) {
     visit(transfer, sequence_number, checksum, manifest_checksum, log_size, content_size, file_count, generation,
-          allows_revoked, resumed_generation);
+          allows_revoked, resumed_generation, content_hashes);
   }
 };
 

@@ -362,6 +362,7 @@ void DatasetSink::discard_unsynced_frames(RangeSet file_ranges) {
 std::optional<LabelState> DatasetSink::apply_announcement(const Announcement& announcement) {
   generation_ = announcement.generation;
   allows_revoked_ = announcement.allows_revoked;
+  if (announcement.binding) content_hashes_ = announcement.binding->value.content_hashes;
   is_partial_ = announcement.scope == TransferScope::kPartial;
   return label_register_.apply_binding(announcement.binding);
 }
@@ -369,6 +370,7 @@ std::optional<LabelState> DatasetSink::apply_announcement(const Announcement& an
 void DatasetSink::publish() {
   write_state_.record.generation = generation_;
   write_state_.record.allows_revoked = allows_revoked_;
+  write_state_.record.content_hashes = content_hashes_;
   // A sender that reaches only a minority may not know the revocation.
   DesiredState state;
   try {

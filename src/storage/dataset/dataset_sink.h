@@ -114,6 +114,7 @@ class DatasetSink final : public FrameSink {
   uint64_t generation_ = 0;  ///< This and the next two are from the latest announcement.
   bool is_partial_ = false;
   bool allows_revoked_ = false;
+  ContentHashes content_hashes_;
   Path frame_file_path_;
   bool has_discarded_staged_copy_ = false;
   Catalog catalog_{file_system_, data_directory_};

@@ -26,7 +26,7 @@ inline DesiredState load_intact_state_file(FileSystem& file_system, const Path& 
 
 /// True if `version` was sent after `entry` had revoked its contents.
 inline bool revokes_contents(const LabelEntry& entry, const VersionRecord& version) {
-  return entry.is_revocation() && entry.value.checksum == version.checksum &&
+  return entry.is_revocation() && entry.value.has_contents(version.checksum, version.content_hashes) &&
          entry.value.generation < version.generation && !version.allows_revoked;
 }
 
