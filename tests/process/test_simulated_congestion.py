@@ -1,0 +1,61 @@
+"""Congestion control under narrow links and busy hosts, in deterministic runs of treecast-sim."""
+
+import json
+import subprocess
+
+import pytest
+from known_bugs import expect_bug, mark_open_bug
+
+from tools.testbed.processes import get_binary_path
+
+MAX_COPY_COUNT = 1.1
+HEADER_OVERHEAD = 1514 / 1428  # The wire size of a full packet over its payload.
+NARROW_SITE_LINK = (
+    "--racks 8,8,8/6 --stripes 1 --data-path relay --size 60MB --max-rate 30mbit --min-rate 8mbit --site-rate 12mbit "
+    "--shared-queue 100kB --site-rtt 1ms"
+)
+
+
+def simulate_delivery(options):
+    simulator_path = get_binary_path().with_name("treecast-sim")
+    if not simulator_path.exists():
+        pytest.skip(f"{simulator_path} is not built")
+    return json.loads(subprocess.check_output([simulator_path, "run", "--batch-interval", "1ms", *options.split()]))
+
+
+@mark_open_bug("repairs-repeat-congestion")
+def test_one_copy_is_offered_to_a_site_link_that_halves():
+    options = (
+        "--racks 3,3/7,7,6 --receivers-per-host 2 --size 45MB --loss 0.1% --shared-queue 131kB --site-rate 36mbit "
+        "--max-rate 12mbit --min-rate 11.8mbit --rate-window 200s "
+        "--fault 6.5s:input-link-rate:site=1:6mbit 16.5s:input-link-rate:site=1:36mbit"
+    )
+    result = simulate_delivery(options)
+    with expect_bug():
+        assert result["links"]["site_input_over_size"][1] <= MAX_COPY_COUNT * HEADER_OVERHEAD
+
+
+@mark_open_bug("single-stripe-floods-shared-link")
+def test_single_stripe_crosses_a_narrow_site_link_once():
+    result = simulate_delivery(NARROW_SITE_LINK)
+    with expect_bug():
+        assert result["links"]["site_input_over_size"][1] <= 1.3 and result["ejections"]["count"] == 0
+
+
+@mark_open_bug("busy-host-throttles-all")
+def test_one_busy_host_does_not_slow_the_group():
+    options = "--racks 8 --size 700MB --max-rate 500mbit --cores 1"
+    idle_result = simulate_delivery(options)
+    busy_result = simulate_delivery(f"{options} --fault 0s:cpu-speed:node=7:9.6%")
+    with expect_bug():
+        assert busy_result["survivor_completion_s"]["max"] <= 1.15 * idle_result["survivor_completion_s"]["max"]
+
+
+@mark_open_bug("push-starves-tcp")
+def test_push_leaves_a_tcp_flow_a_quarter_of_a_site_link():
+    result = simulate_delivery(
+        "--racks 2/4 --data-path relay --size 200MB --site-rate 200mbit --shared-queue 100kB --site-rtt 1ms "
+        "--fault 0s:input-tcp:site=1:20ms"
+    )
+    with expect_bug():
+        assert result["links"]["tcp_over_fair_share"][0] >= 0.5
