@@ -204,12 +204,15 @@ class Replica : public LogReader {
   virtual void set_publication_blocked(bool /*is_blocked*/) {}
   /// Stores this receiver's latest notice.
   virtual void save_notice(const Signed<Notice>& notice) = 0;
+  /// Replaces StoredTransfer::neighbour_notices. A storage error is ignored.
+  virtual void save_neighbour_notices(const std::vector<Signed<Notice>>& /*notices*/) {}
 };
 
 struct StoredTransfer {
   Signed<Announcement> announcement;
   std::optional<Signed<Notice>> notice;
   std::optional<Signed<Announcement>> predecessor;  ///< Of the version that was current when this transfer began.
+  std::vector<Signed<Notice>> neighbour_notices;    ///< Other members' notices, which this receiver passes on.
 };
 
 struct TopologyLoad {

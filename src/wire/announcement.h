@@ -237,6 +237,11 @@ struct Notice {
   uint64_t generation = 0;         ///< For kRemoved: the first one without the member.
   std::optional<Address> address;  ///< For kRemoved: the member's last one.
 
+  /// True for a notice of an earlier run, unless it is a removal. A run repeats the ejections that still hold.
+  bool is_void_under(const Announcement& announcement) const {
+    return sequence_number <= announcement.get_notice_floor() ||
+           (sequence_number <= announcement.notice_floor && reason != EjectionReason::kRemoved);
+  }
   bool decode_version1(ByteView bytes);
   void visit_fields(auto& visit) {
     visit(Fixed{transfer_id}, member_name, sequence_number, reason, durable_offset, detail, generation, address);

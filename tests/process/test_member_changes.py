@@ -18,7 +18,6 @@ def wait_for_confirmation(sender, offset):
     wait_until(lambda: sender.get_status().get("confirmed_offset") == offset, f"offset {offset} is confirmed")
 
 
-@mark_open_bug("renamed-member-stays-removed")
 def test_renamed_member_does_not_keep_the_notice_of_its_previous_name(start_cluster):
     cluster = start_cluster(data_path=DataPath.LOOPBACK)
     *others, renamed = cluster.receivers
@@ -40,8 +39,7 @@ def test_renamed_member_does_not_keep_the_notice_of_its_previous_name(start_clus
     wait_for_offset(renamed, 4)
     wait_for_confirmation(sender, 4)
     assert sender.get_status()["ejected_count"] == 0
-    with expect_bug():
-        assert renamed.get_transfer(STREAM_NAME)["ejection_reason"] is None
+    assert renamed.get_transfer(STREAM_NAME)["ejection_reason"] is None
 
 
 @mark_open_bug("eject-returns-before-it-is-durable", strict=False)

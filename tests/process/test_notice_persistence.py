@@ -2,13 +2,11 @@
 
 import contextlib
 
-from known_bugs import expect_bug, mark_open_bug
 from support import DATASET, generate_source, get_ejections, wait_for_version
 
 from tools.testbed.polling import wait_until
 
 
-@mark_open_bug("neighbour-restarts-lose-notice")
 def test_notice_outlasts_a_rolling_restart_of_the_neighbours(create_cluster):
     cluster = create_cluster()
     *neighbours, member = cluster.receivers
@@ -23,5 +21,4 @@ def test_notice_outlasts_a_rolling_restart_of_the_neighbours(create_cluster):
     wait_for_version(member, "v1")
     with contextlib.suppress(TimeoutError):
         wait_until(lambda: member.get_transfer(DATASET)["ejection_reason"], "the member has its notice", 8)
-    with expect_bug():
-        assert member.get_transfer(DATASET)["ejection_reason"] == "never_seen"
+    assert member.get_transfer(DATASET)["ejection_reason"] == "never_seen"

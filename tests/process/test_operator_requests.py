@@ -37,7 +37,6 @@ def test_wait_fails_for_a_cancelled_push_that_a_rollback_has_replaced(cluster):
         assert has_exited and job.wait_for_exit() == 1
 
 
-@mark_open_bug("expired-data-undoes-operator-ejection")
 def test_operator_ejection_outlasts_an_outage_of_the_neighbours(start_cluster):
     cluster = start_cluster(data_path=DataPath.LOOPBACK)
     *neighbours, member = cluster.receivers
@@ -62,8 +61,7 @@ def test_operator_ejection_outlasts_an_outage_of_the_neighbours(start_cluster):
 
     sender_input.close()
     exit_code = sender.wait_for_exit(60)
-    with expect_bug():
-        assert (exit_code, get_ejections(sender.read_report())) == (3, {member.name: "operator"})
+    assert (exit_code, get_ejections(sender.read_report())) == (3, {member.name: "operator"})
 
 
 @mark_open_bug("resumed-canary-removes-unselected-members")

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "protocol/objects/object_responder.h"
+#include "wire/version1.h"
 
 namespace treecast {
 namespace {
@@ -18,6 +19,7 @@ HeldTransfer::HeldTransfer(const ReceiverContext& context, const Vote& vote, con
       is_standby_(is_standby),
       is_publication_blocked_(stored.announcement.value.transfer.kind == TransferKind::kDataset) {
   if (stored.notice) notice_ = stored.notice->value;
+  neighbour_notices_ = stored.neighbour_notices;
   restart(stored.announcement, true, now);
 }
 
@@ -58,6 +60,7 @@ void HeldTransfer::handle_message(const Message& message, const Address& source_
   if (!session_ && notice != nullptr && context_.name.may_match(NameHash::compute(notice->value.member_name)))
     early_notice_ = {*notice, message.origin};
   if (!session_ || (notice != nullptr && !handle_notice(*notice, message.origin))) return;
+  if (notice != nullptr) store_neighbour_notice(*notice);
   if (std::holds_alternative<ObjectQuery>(message.body)) {
     return answer_object_query(session_->get_context(), *replica_, message, source_address);
   }
@@ -97,10 +100,8 @@ void HeldTransfer::restart(const Signed<Announcement>& announcement, bool reopen
   stop_session(now);
   poll_limiter_.record_activity(now);
   announcement_ = announcement;
-  // A run repeats the ejections that still hold, and may know nothing of the others.
-  if (notice_ && notice_->reason != EjectionReason::kRemoved &&
-      notice_->sequence_number <= announcement.value.notice_floor)
-    notice_.reset();
+  if (notice_ && notice_->is_void_under(announcement.value)) notice_.reset();
+  std::erase_if(neighbour_notices_, [&](const auto& notice) { return notice.value.is_void_under(announcement.value); });
   start_time_ = now;
   is_absent_from_roster_ = false;
   if (reopens_replica) {
@@ -154,6 +155,13 @@ void HeldTransfer::start_session(TimePoint now) {
   session_.emplace(context_.environment,
                    MemberSession::Inputs{announcement_, topology, *self, *replica_, context_.verifier, notice_, vote_},
                    now);
+  // The receiver may have been renamed. A notice of release 0.1.0 has a placeholder for the name.
+  if (notice_ && notice_->member_name != version1::format_member_placeholder(*self) &&
+      notice_->member_name != topology->roster.members[*self].name) {
+    notice_.reset();
+    replica_->save_notice({});
+  }
+  for (const Signed<Notice>& notice : neighbour_notices_) session_->handle_message({notice, get_id(), *self}, {}, now);
   if (const auto early = std::exchange(early_notice_, std::nullopt)) handle_notice(early->first, early->second);
 }
 
@@ -199,6 +207,15 @@ bool HeldTransfer::handle_notice(const Signed<Notice>& notice, MemberIndex origi
   if (is_new || origin == kSenderIndex) context.send(kSenderIndex, acknowledgment);
   if (!context.is_active() && origin < context.get_member_count()) context.send(origin, acknowledgment);
   return false;
+}
+
+void HeldTransfer::store_neighbour_notice(const Signed<Notice>& notice) {
+  const auto get_name = [](const Signed<Notice>& other) { return other.value.member_name; };
+  auto stored = std::ranges::find(neighbour_notices_, notice.value.member_name, get_name);
+  if (stored == neighbour_notices_.end()) stored = neighbour_notices_.emplace(stored);
+  if (notice.value.sequence_number <= stored->value.sequence_number) return;
+  *stored = notice;
+  replica_->save_neighbour_notices(neighbour_notices_);
 }
 
 void HeldTransfer::write_warning(const std::string& text) const {

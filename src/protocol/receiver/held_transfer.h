@@ -56,6 +56,8 @@ class HeldTransfer {
   void handle_removal(const Signed<Notice>& notice, const Address& source_address, TimePoint now);
   /// Returns true if the notice is valid and concerns another member.
   bool handle_notice(const Signed<Notice>& notice, MemberIndex origin);
+  /// Takes a verified notice for another member.
+  void store_neighbour_notice(const Signed<Notice>& notice);
   /// A later run cannot remove a member from a delivered version, which the record still assigns to it.
   bool is_removable() const {
     return announcement_.value.phase != TransferPhase::kConcluded ||
@@ -70,6 +72,7 @@ class HeldTransfer {
   Signed<Announcement> announcement_;
   std::unique_ptr<Replica> replica_;
   std::optional<Notice> notice_;
+  std::vector<Signed<Notice>> neighbour_notices_;  ///< The latest of each member. They outlast the session.
   std::optional<std::pair<Signed<Notice>, MemberIndex>> early_notice_;  ///< With its origin. Not yet verified.
   std::unique_ptr<RosterFetcher> roster_fetcher_;
   std::optional<MemberSession> session_;

@@ -107,7 +107,7 @@ void EjectionPolicy::evaluate_faults(Decisions& decisions, TimePoint now) {
     if (reason == EjectionReason::kDataExpired && now < earliest_expiry_time_) continue;
     // A slow member's data expires sooner or later, and its slowness remains the reason to report.
     const bool has_expired = reason == EjectionReason::kDataExpired && record.is_ejected() &&
-                             record.notice->reason != reason &&
+                             record.notice->reason != reason && record.notice->reason != EjectionReason::kOperator &&
                              record.notice->reason != EjectionReason::kBelowRateFloor;
     if (!record.is_ejected() || has_expired) decisions.ejections.push_back(reported.fault);
   }

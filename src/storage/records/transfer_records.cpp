@@ -49,14 +49,17 @@ void TransferRecords::save_announcement(const Signed<Announcement>& announcement
       load_transfer_record(file_system_, get_path(announcement.value.transfer));
   const bool is_resumed = previous && previous->announcement.value.transfer.id == announcement.value.transfer.id;
   const bool keeps_notice =
-      is_resumed && previous->notice && previous->notice->value.sequence_number > announcement.value.get_notice_floor();
+      is_resumed && previous->notice && !previous->notice->value.is_void_under(announcement.value);
   save_transfer({announcement, keeps_notice ? previous->notice : std::nullopt});
 }
 
 void TransferRecords::save_transfer(const StoredTransfer& transfer) const {
   const TransferIdentity& identity = transfer.announcement.value.transfer;
-  const Bytes bytes =
-      encode_record(ReceiverTransferRecord{{transfer.announcement, transfer.notice, find_predecessor(identity)}});
+  ReceiverTransferRecord record{{transfer.announcement, transfer.notice, find_predecessor(identity)}};
+  const std::optional<ReceiverTransferRecord> previous = load_transfer_record(file_system_, get_path(identity));
+  if (previous && previous->announcement.value.transfer.id == identity.id)
+    record.neighbour_notices = previous->neighbour_notices;
+  const Bytes bytes = encode_record(record);
   // A restart on a full disk must still re-verify and serve a published version.
   if (identity.kind == TransferKind::kDataset && is_valid_label(identity.version) &&
       catalog_.has_record_file(identity.name, identity.version) &&
@@ -65,6 +68,14 @@ void TransferRecords::save_transfer(const StoredTransfer& transfer) const {
   }
   if (!file_system_.get_status(directory_)) create_directories(file_system_, directory_);
   replace_file(file_system_, get_path(identity), bytes);
+}
+
+void TransferRecords::save_neighbour_notices(const TransferIdentity& transfer,
+                                             const std::vector<Signed<Notice>>& notices) const {
+  std::optional<ReceiverTransferRecord> record = load_transfer_record(file_system_, get_path(transfer));
+  if (!record || record->announcement.value.transfer.id != transfer.id) return;
+  record->neighbour_notices = notices;
+  save_record(file_system_, get_path(transfer), *record);
 }
 
 void TransferRecords::remove_transfer(const TransferIdentity& transfer, uint64_t end_generation) const {

@@ -7,7 +7,7 @@ namespace treecast {
 
 struct ReceiverTransferRecord : StoredTransfer {
   bool decode_version1(ByteView body);
-  void visit_fields(auto& visit) { visit(announcement, notice, predecessor); }
+  void visit_fields(auto& visit) { visit(announcement, notice, predecessor, neighbour_notices); }
 };
 
 /// The directory of files that name a receiver's current transfers. Functions block and throw Error. Copyable.
@@ -22,7 +22,10 @@ class TransferRecords {
   std::vector<ObjectReference> list_rosters() const;
   /// Makes the announcement's transfer the current one of its name. Keeps the notice of the same transfer.
   void save_announcement(const Signed<Announcement>& announcement) const;
+  /// Keeps the neighbours' notices of the same transfer.
   void save_transfer(const StoredTransfer& transfer) const;
+  /// Has no effect unless `transfer` is the current one of its name.
+  void save_neighbour_notices(const TransferIdentity& transfer, const std::vector<Signed<Notice>>& notices) const;
   /// Deletes the current transfer of this name if its generation is below `end_generation`.
   void remove_transfer(const TransferIdentity& transfer, uint64_t end_generation) const;
   /// See ReplicaStatus::predecessor. Null if the record of `transfer` is not cancelled or has no predecessor.

@@ -217,6 +217,18 @@ void DiskReplica::save_notice(const Signed<Notice>& notice) {
   jobs_.submit(context_.executors.sync, save, [] {});
 }
 
+void DiskReplica::save_neighbour_notices(const std::vector<Signed<Notice>>& notices) {
+  if (!records_) return;
+  const auto save = [records = *records_, transfer = context_.transfer, notices] {
+    try {
+      records.save_neighbour_notices(transfer, notices);
+    } catch (const Error&) {
+      // Other neighbours store copies too, so a full disk must not fail this replica.
+    }
+  };
+  jobs_.submit(context_.executors.sync, save, [] {});
+}
+
 // Passing through the write and sync executors in turn waits for all jobs of earlier pipelines that change the disk.
 void DiskReplica::open_sink() {
   const auto do_nothing = [] {};

@@ -52,6 +52,7 @@ class DiskReplica final : public Replica {
   void save_announcement(const Signed<Announcement>& announcement) override;
   void set_publication_blocked(bool is_blocked) override { is_publication_blocked_ = is_blocked; }
   void save_notice(const Signed<Notice>& notice) override;
+  void save_neighbour_notices(const std::vector<Signed<Notice>>& notices) override;
 
  private:
   void read_label(Announcement announcement);
