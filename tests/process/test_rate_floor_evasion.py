@@ -3,7 +3,6 @@
 import time
 
 import pytest
-from known_bugs import expect_bug, mark_open_bug
 from stream_support import STREAM_NAME
 from support import ONE_MB_PER_S, start_slow_push
 
@@ -67,13 +66,10 @@ def test_stream_ejects_a_crashing_member_that_blocks_its_buffer(start_cluster):
     assert reason is not None
 
 
-# The losses are random, and some patterns lead to an ejection.
-@mark_open_bug("lossy-member-evades-rate-floor", strict=False)
 def test_stream_ejects_a_lossy_member_below_the_floor(start_cluster):
     cluster = start_cluster(5)
     receiver = cluster.receivers[-1]
     sender = start_endless_stream(cluster, "--max-rate", "16mbit", "--min-rate", "12mbit", "--buffer", "16MB")
     cluster.fabric.set_inbound_loss(receiver.placement.host, 0.35)
     reason = repeat_fault_until_ejection(sender, receiver, lambda _: None)
-    with expect_bug():
-        assert reason == "below_rate_floor", get_member_status(sender, receiver)
+    assert reason == "below_rate_floor", get_member_status(sender, receiver)

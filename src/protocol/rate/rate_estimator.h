@@ -49,6 +49,7 @@ class RateEstimator {
   const RateEstimate& get_estimate() const { return estimate_; }
   /// The estimate less the loss that the path has at any rate.
   Rate get_goodput() const { return estimate_.rate * (1 - get_tolerated_loss()); }
+  double get_loss() const { return loss_; }
   double get_random_loss() const { return random_loss_; }
   Rate get_sent_rate() const { return sent_rate_; }
   Rate get_delivered_rate() const { return delivered_rate_; }

@@ -20,6 +20,9 @@ constexpr double kMaxStripeImbalance = 1.3;
 constexpr uint64_t kStorageBatchSize = 8 * kMiB;
 /// Positions in the log that differ by less than this share of the window count as level.
 constexpr double kLevelWindowShare = 0.35;
+constexpr double kHeavyLoss = 0.1;
+/// Covers a change of the parent, and the variance of a slow stripe's loss.
+constexpr Duration kLossyLinkHoldTime = 2s;
 /// More than the largest frame.
 constexpr uint64_t kMinBackfillSize = kMiB * 5 / 4;
 
@@ -118,6 +121,7 @@ void Fetcher::poll(bool is_background, bool is_dormant, PollTimer& timer) {
   set_uplinks_open(live_uplinks_, BindingRole::kLive, true);
   if (timer.now >= sample_time_ + kSampleInterval) {
     sample_progress(timer.now);
+    detect_lossy_link(timer.now);
     move_live_cursor(timer.now);
     select_peers();
   }
@@ -266,6 +270,15 @@ void Fetcher::sample_progress(TimePoint now) {
   ++context_.environment.counters.group_leaves;
   context_.write_log(LogLevel::kInfo, "{} bytes behind the sender; catching up through the tree (limit: {})",
                      sample.distance, to_string(get_estimate().cause));
+}
+
+void Fetcher::detect_lossy_link(TimePoint now) {
+  const size_t lossy_count = std::ranges::count_if(
+      live_uplinks_, [](const Uplink& uplink) { return uplink.get_estimator().get_loss() > kHeavyLoss; });
+  const bool is_data_obtainable =
+      std::ranges::any_of(live_uplinks_, [](const Uplink& uplink) { return uplink.get_obtainable_size() > 0; });
+  if (is_lagging() && is_data_obtainable && 4 * lossy_count >= 3 * live_uplinks_.size())
+    lossy_link_end_ = now + kLossyLinkHoldTime;
 }
 
 void Fetcher::select_peers() {

@@ -56,6 +56,9 @@ class Fetcher {
   bool has_capped_gap(TimePoint now) const;
   /// See ProgressMonitor.
   bool is_slow() const { return progress_.is_slow() && needs_data(); }
+  /// True if this member recently lagged behind a link that loses packets from nearly all of its parents. Most stripes
+  /// then wait for a few, so it does not count as slow.
+  bool has_lossy_link(TimePoint now) const { return now < lossy_link_end_ && needs_data(); }
   bool is_slow_head() const { return progress_.is_slow_head() && needs_data(); }
   std::optional<Rate> get_backlogged_rate() const { return progress_.get_backlogged_rate(); }
   bool is_lagging() const { return progress_.is_lagging() && needs_data(); }
@@ -71,6 +74,7 @@ class Fetcher {
   uint32_t get_packet_size(bool is_final) const;
   void detect_discards();
   void sample_progress(TimePoint now);
+  void detect_lossy_link(TimePoint now);
   void select_peers();
   void move_live_cursor(TimePoint now);
   /// What the paths that bring live data can carry together.
@@ -88,6 +92,7 @@ class Fetcher {
   bool is_group_oversized_ = false;
   bool has_child_in_group_ = false;
   TimePoint sample_time_;
+  TimePoint lossy_link_end_ = kInfinitePast;
   TimePoint log_time_ = kInfinitePast;
   uint64_t arrived_size_ = 0;       ///< Since sample_time_.
   uint64_t live_arrived_size_ = 0;  ///< The same without back-fill.

@@ -33,6 +33,8 @@ void RateGovernor::apply_root_limits(TimePoint now) {
   std::ranges::stable_sort(roots, {}, &RootLimit::path_limit);
   const RootLimit& root = roots[roots.size() / 2];
   const Rate limit = std::max(root.path_limit, kLowestRate);
+  // By now, reports would show a bottleneck that most members share. This one is that of a rack with most roots.
+  if (slow_roots_.update(limit < followed_.rate * (1.0 / 3), now) > kBreakerSilence) return;
   if (limit < decision_.rate)
     decision_ = {limit, decision_.cause == RateLimitCause::kLoss ? decision_.cause : RateLimitCause::kQueueing,
                  root.member};

@@ -37,6 +37,7 @@ class RateGovernor {
   Decision followed_;
   Decision decision_;
   ConditionTimer floor_overload_;
+  ConditionTimer slow_roots_;  ///< The roots are far slower than the members that the sender follows.
   bool is_breaker_open_ = false;
 };
 

@@ -70,6 +70,25 @@ TEST(ThrottledHead, StallsNoChildInAPushOfFewFrames) {
   }
 }
 
+TEST(RackFault, RootsBehindASlowLinkDoNotSetTheRate) {
+  const Json result = check_survivors(
+      "--racks 6,2/4,4 --size 50MB --max-rate 20mbit --data-path relay --time-limit 50s "
+      "--fault 2s:link-rate:root-rack=0:500kbit");
+  EXPECT_LT(result["survivor_completion_s"]["max"], 38);
+}
+
+TEST(LossyLink, RateFloorEjectsOnlyAMemberWhoseOwnLinkIsLossy) {
+  for (const auto& [target, expected_count] : {std::pair{"node=2", 1}, {"site=1", 0}}) {
+    for (const std::string_view data_path : {"relay", "multicast"}) {
+      const Json result = run_scenario(parse_scenario(
+          fmt::format("--racks 5/4 --batch-interval 1ms --site-rtt 2ms --data-path {} --size 60MB --max-rate 16mbit "
+                      "--min-rate 12mbit --time-limit 20s --fault 0s:input-loss:{}:35%",
+                      data_path, target)));
+      EXPECT_EQ(result["ejections"]["count"], expected_count) << target << ", " << data_path;
+    }
+  }
+}
+
 TEST(AdoptionLimit, EverySiteContinuesFromTheSenderWithoutAnotherParent) {
   const Scenario scenario = parse_scenario(
       "--racks 1/2/2/2/2/2/2 --size 30MB --max-rate 10mbit --no-chain-sites --data-path relay --eject-after 15s "
