@@ -29,7 +29,8 @@ CommandProcess::CommandProcess(Node& node, World& world, Machine& machine, Comma
       quorum_(node.get_environment(), {.stored = load_desired_state(state_),
                                        .topology = build_topology(command_.roster),
                                        .signer = world.get_cluster().get_signer(),
-                                       .is_forced = command_.forces_roster}),
+                                       .is_forced = command_.forces_roster,
+                                       .eject_after = world.get_options().policy.eject_after}),
       transfer_(open_transfer(source_path)) {
   start_operation(world.get_time().time_since_epoch() / 1us);
 }
@@ -138,6 +139,7 @@ void CommandProcess::start_operation(uint64_t generation_floor,
   announcement.transfer = transfer_.identity;
   announcement.generation = generation;
   announcement.is_label_reused = transfer_.is_label_reused;
+  announcement.requires_label_vote = true;
   announcement.scope = command_.selection ? TransferScope::kPartial : TransferScope::kFleet;
   const NodeMap nodes(cluster, *topology_);
   for (MemberIndex member = 0; member < topology_->roster.members.size(); ++member) {

@@ -10,7 +10,7 @@ namespace treecast::sim {
 namespace {
 
 bool is_fleet_wide_publication(const Command& command) { return command.is_publication() && !command.selection; }
-bool needs_majority(const Command& command) { return command.is_publication() && !command.has_generated_label; }
+bool needs_majority(const Command& command) { return command.is_publication(); }
 bool is_send_of(const Command& command, const std::string& label, uint32_t content_id) {
   return command.kind == CommandKind::kSend && command.label == label && command.content_id == content_id;
 }
@@ -31,7 +31,7 @@ void FleetModel::record_reload(size_t index, NodeSet roster) {
 void FleetModel::finish_command(size_t index, const CommandResult& result, NodeSet reachable_nodes) {
   Run& run = runs_[index];
   run.end_index = runs_.size();
-  run.is_refused = result.is_usage_error || result.failure.starts_with("nothing was revoked");
+  run.is_refused = result.is_usage_error || result.failure.starts_with("nothing was ");
   run.generation = result.generation;
   if (!result.is_delivered) return;
   run.confirmed_nodes = result.confirmed_nodes;

@@ -52,7 +52,8 @@ uint64_t Announcement::get_revision() const {
 }
 
 bool Announcement::is_label_committed() const {
-  return transfer.kind != TransferKind::kDataset || (transfer.has_generated_label && !is_label_reused && !log_key) ||
+  return transfer.kind != TransferKind::kDataset ||
+         (transfer.has_generated_label && !requires_label_vote && !is_label_reused && !log_key) ||
          phase == TransferPhase::kConcluded || (binding && binding->value.is_final());
 }
 

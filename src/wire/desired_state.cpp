@@ -36,6 +36,12 @@ bool is_replaced(const Entry& entry, const std::vector<Entry>& entries) {
   });
 }
 
+bool is_replaced(const Cancellation& entry, const std::vector<Cancellation>& entries) {
+  return std::ranges::any_of(entries, [&](const Cancellation& other) {
+    return other.value.transfer.id == entry.value.transfer.id && other.value.generation >= entry.value.generation;
+  });
+}
+
 /// Keeps the newest `max_count` of the entries that satisfy `is_limited`, and all others.
 template <typename Entry>
 void merge_entries(std::vector<Entry>& entries, std::vector<Entry> added, size_t max_count, auto is_limited) {
@@ -68,6 +74,8 @@ DesiredState DesiredState::from_announcement(const Signed<Announcement>& announc
   if (state.kind == TransferKind::kStream || value.phase == TransferPhase::kConcluded) {
     state.announcements.push_back(announcement);
   }
+  if (state.kind == TransferKind::kDataset && value.phase == TransferPhase::kCancelled)
+    state.cancellations.push_back({announcement});
   if (value.binding) state.labels.push_back({*value.binding, value.transfer.version});
   return state;
 }
@@ -77,12 +85,15 @@ void DesiredState::merge(const DesiredState& other) {
   merge_entries(labels, other.labels, kMaxBindingCount, std::not_fn(&LabelEntry::is_revocation));
   merge_entries(announcements, other.announcements, kMaxCanaryCount,
                 [](const auto& entry) { return !entry.value.is_fleet_wide(); });
+  merge_entries(cancellations, other.cancellations, kMaxCancellationCount, [](const auto&) { return true; });
   const uint64_t min_generation = get_min_generation();
   std::erase_if(announcements, [&](const auto& entry) { return entry.value.generation < min_generation; });
+  std::erase_if(cancellations, [&](const auto& entry) { return entry.value.generation < min_generation; });
 }
 
 DesiredState DesiredState::find_missing_entries(DesiredState other) const {
   std::erase_if(other.announcements, [&](const auto& entry) { return is_replaced(entry, announcements); });
+  std::erase_if(other.cancellations, [&](const auto& entry) { return is_replaced(entry, cancellations); });
   std::erase_if(other.decisions, [&](const auto& entry) { return is_replaced(entry, decisions); });
   std::erase_if(other.labels, [&](const auto& entry) { return is_replaced(entry, labels); });
   return other;
@@ -92,6 +103,10 @@ void DesiredState::remove_invalid_entries(const Verifier& verifier) {
   const std::string slot_name = get_slot_name();
   std::erase_if(announcements, [&](const Signed<Announcement>& entry) {
     return entry.value.transfer.get_slot_name() != slot_name || from_announcement(entry).announcements.empty() ||
+           !entry.value.is_valid() || !entry.verify(verifier);
+  });
+  std::erase_if(cancellations, [&](const Cancellation& entry) {
+    return entry.value.transfer.get_slot_name() != slot_name || from_announcement(entry).cancellations.empty() ||
            !entry.value.is_valid() || !entry.verify(verifier);
   });
   std::erase_if(decisions, [&](const Signed<Decision>& entry) {
@@ -141,6 +156,15 @@ uint64_t DesiredState::get_min_generation() const {
   const Announcement* fleet = kind == TransferKind::kDataset ? find_fleet_announcement() : nullptr;
   const Signed<Decision>* retirement = find_retirement();
   return std::max(fleet ? fleet->generation : 0, retirement ? retirement->value.generation : 0);
+}
+
+const Cancellation* DesiredState::find_cancellation(const Announcement& announcement) const {
+  if (announcement.phase != TransferPhase::kActive) return nullptr;
+  for (const Cancellation& entry : cancellations) {
+    if (entry.value.transfer == announcement.transfer && entry.value.generation >= announcement.generation)
+      return &entry;
+  }
+  return nullptr;
 }
 
 bool DesiredState::is_withdrawn(const Announcement& announcement) const {

@@ -22,10 +22,11 @@ struct Decision {
   DecisionKind kind = DecisionKind::kProposedRoster;
   uint64_t generation = 0;
   ObjectReference roster;
-  PlanParameters plan;  ///< Lets a member share the Topology of its transfer.
+  PlanParameters plan;           ///< Lets a member share the Topology of its transfer.
+  bool is_withdrawable = false;  ///< A reload's proposal, which only its proposer may make final.
 
   bool decode_version1(ByteView bytes);
-  void visit_fields(auto& visit) { visit(slot_name, kind, generation, roster, plan); }
+  void visit_fields(auto& visit) { visit(slot_name, kind, generation, roster, plan, is_withdrawable); }
 };
 
 struct LabelEntry : Signed<LabelBinding> {
@@ -36,10 +37,14 @@ struct LabelEntry : Signed<LabelBinding> {
   void visit_fields(auto& visit) { visit(bytes, signature, format, label); }
 };
 
+/// The last announcement of a cancelled push.
+struct Cancellation : Signed<Announcement> {};
+
 /// A set of entries, each signed by a sender. Merging takes the union and drops the entries that others replace, so its
 /// result depends on neither order nor repetition. Each list is sorted, the newest entry first.
 struct DesiredState {
   static constexpr size_t kMaxCanaryCount = 16;
+  static constexpr size_t kMaxCancellationCount = 16;
   /// Members keep older bindings in their LabelRegister. Revocations have no limit.
   static constexpr size_t kMaxBindingCount = 64;
 
@@ -49,6 +54,8 @@ struct DesiredState {
   std::vector<Signed<Announcement>> announcements;
   std::vector<Signed<Decision>> decisions;
   std::vector<LabelEntry> labels;
+  std::vector<Cancellation> cancellations;
+  bool is_unconfirmed = false;  ///< Set only in a member's stored copy; see Vote::is_unconfirmed.
 
   /// Returns the entries that `announcement` implies, which may be none.
   static DesiredState from_announcement(const Signed<Announcement>& announcement);
@@ -60,7 +67,7 @@ struct DesiredState {
   /// Removes the entries of other names, and those that `verifier` does not accept.
   void remove_invalid_entries(const Verifier& verifier);
 
-  bool empty() const { return announcements.empty() && decisions.empty() && labels.empty(); }
+  bool empty() const { return announcements.empty() && decisions.empty() && labels.empty() && cancellations.empty(); }
   std::string get_slot_name() const { return TransferIdentity{.kind = kind, .name = name}.get_slot_name(); }
   const Announcement* find_fleet_announcement() const;
   const Signed<Decision>* find_retirement() const;
@@ -73,8 +80,10 @@ struct DesiredState {
   uint64_t get_min_generation() const;
   /// True if the label of `announcement` was revoked, or was committed to other contents later.
   bool is_withdrawn(const Announcement& announcement) const;
+  /// Returns the cancellation of the unfinished run `announcement`, or of a run that resumed it, or nullptr.
+  const Cancellation* find_cancellation(const Announcement& announcement) const;
 
-  void visit_fields(auto& visit) { visit(kind, name, announcements, decisions, labels); }
+  void visit_fields(auto& visit) { visit(kind, name, announcements, decisions, labels, cancellations, is_unconfirmed); }
 };
 
 }  // namespace treecast

@@ -3,6 +3,17 @@
 import time
 
 import pytest
+from decision_support import (
+    EJECT_SOON,
+    generate_small_source,
+    get_current_label,
+    kill_receivers,
+    push_versions,
+    run_operation,
+    select_members,
+    wait_for_current_label,
+    wipe_receivers,
+)
 from support import (
     DATASET,
     generate_source,
@@ -20,7 +31,6 @@ from tools.testbed.processes import get_binary_path
 from tools.testbed.removal import remove_path
 from tools.testbed.spec import DataPath
 
-EJECT_SOON = ("--eject-after", "3s")
 # Exceeds the 5 s for which a sender with a majority waits for the other members.
 DEADLINE = ("--deadline", "9s")
 REFUSAL_EXIT_CODES = (1, 2)
@@ -35,51 +45,10 @@ def start_fleet(start_cluster):
     return start
 
 
-def generate_small_source(cluster, seed):
-    return generate_source(cluster, 50_000, seed)
-
-
-def push_versions(cluster, count):
-    """Delivers v1, v2, ... to the whole roster, and returns their sources."""
-    sources = [generate_small_source(cluster, number) for number in range(1, count + 1)]
-    for number, source in enumerate(sources, 1):
-        cluster.start_send(source, DATASET, "--version", f"v{number}").wait_for_report()
-    return sources
-
-
-def run_operation(cluster, command, *options, state_name="state", expected_exit_code=0):
-    return start_operation(cluster, command, *options, state_name=state_name).wait_for_report(expected_exit_code, 60)
-
-
 def start_reload(cluster, sender, members):
     cluster.write_roster(members)
     command = [get_binary_path(), "reload", DATASET, "--state-dir", sender.state_directory]
     return cluster.start_process("reload", command)
-
-
-def select_members(*receivers):
-    return [word for receiver in receivers for word in ("--only", f"name={receiver.name}")]
-
-
-def kill_receivers(receivers):
-    for receiver in receivers:
-        receiver.kill()
-
-
-def wipe_receivers(cluster, receivers):
-    kill_receivers(receivers)
-    for receiver in receivers:
-        remove_path(receiver.data_directory)
-    cluster.start_receivers(receivers)
-
-
-def get_current_label(receiver):
-    directory = receiver.get_current_directory(DATASET)
-    return directory.resolve().name if directory.exists() else None
-
-
-def wait_for_current_label(receiver, label):
-    wait_until(lambda: get_current_label(receiver) == label, f"the current version of {receiver.name} is {label}", 30)
 
 
 def wait_for_closed_gate(receiver, label):

@@ -38,7 +38,7 @@ void KeptLogSurvey::handle_reply(MemberIndex member, const KeptLogs& logs, TimeP
 bool KeptLogSurvey::poll(PollTimer& timer) {
   const size_t sample_size = replies_.size() + request_times_.size();
   const bool has_majority = 2 * find_largest_group(&KeptLogs::published).size() > sample_size;
-  if (request_times_.empty() || has_majority || timer.is_due(deadline_)) return true;
+  if (request_times_.empty() || has_majority) return true;
   for (auto& [member, request_time] : request_times_) {
     if (timer.now >= request_time + kRetransmissionInterval) {
       request_time = timer.now;
@@ -46,14 +46,21 @@ bool KeptLogSurvey::poll(PollTimer& timer) {
     }
     timer.schedule(request_time + kRetransmissionInterval);
   }
-  return false;
+  return timer.is_due(deadline_);
+}
+
+bool KeptLogSurvey::is_conclusive() const {
+  const size_t empty_count = std::ranges::count_if(replies_, [](const Reply& reply) { return !reply.logs.published; });
+  return is_final() || 2 * empty_count > replies_.size() + request_times_.size();
 }
 
 std::optional<CommonLog> KeptLogSurvey::find_common_log(std::optional<KeptLog> KeptLogs::*field) const {
   std::vector<Reply> group = find_largest_group(field);
   const size_t voter_count =
       std::ranges::count_if(replies_, [&](const Reply& reply) { return (reply.logs.*field).has_value(); });
-  if (2 * group.size() <= voter_count || (group.size() == 1 && replies_.size() > 2)) return std::nullopt;
+  // Several transfers may have delivered one label.
+  const size_t supporter_count = request_.label && field == &KeptLogs::published ? voter_count : group.size();
+  if (2 * supporter_count <= voter_count || (supporter_count == 1 && replies_.size() > 2)) return std::nullopt;
 
   const auto get_size = [&](const Reply& reply) { return (reply.logs.*field)->frame_file_size; };
   std::ranges::sort(group, std::greater(), get_size);

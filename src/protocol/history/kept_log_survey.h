@@ -31,8 +31,12 @@ class KeptLogSurvey {
   /// Extends a sample that is silent by a member that is known to run.
   void add_member(MemberIndex member);
   void handle_reply(MemberIndex member, const KeptLogs& logs, TimePoint now);
-  /// Returns true once the result is final, which takes at least one reply.
+  /// Returns true once there is a result, which takes at least one reply. It may change until is_final().
   bool poll(PollTimer& timer);
+  /// True if the whole sample has answered, or the answers show a version.
+  bool is_final() const { return request_times_.empty() || find_median_log(); }
+  /// True if is_final(), or if most of the sample has answered that it has no such version.
+  bool is_conclusive() const;
   std::optional<CommonLog> find_common_log(std::optional<KeptLog> KeptLogs::*field) const;
   /// The published log of median content size, on which the members need not agree.
   std::optional<KeptLog> find_median_log() const;

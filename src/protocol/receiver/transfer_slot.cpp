@@ -128,17 +128,25 @@ void TransferSlot::poll(size_t name_count, PollTimer& timer) {
   if (follower_.get_state().kind == TransferKind::kDataset) block_unconfirmed_publications(timer);
 }
 
-// Without a sender, a version may come from a host that has missed its retirement or revocation.
+// Without a sender, a version may come from a host that has missed its retirement, revocation or cancellation.
 void TransferSlot::block_unconfirmed_publications(PollTimer& timer) {
   bool is_refreshing = false;
   for (HeldTransfer& transfer : transfers_) {
-    bool is_confirmed = transfer.is_attached(timer.now) || is_stored(transfer.get_id());
+    const Announcement& announcement = transfer.get_announcement().value;
+    const std::optional<StoredVersions>& stored = follower_.get_stored_versions();
+    const bool is_current = stored && stored->current && stored->current->transfer == announcement.transfer;
+    const bool is_attached = transfer.is_attached(timer.now);
+    // A sender commits only once it has read a majority.
+    if (is_attached && announcement.is_label_committed()) follower_.confirm_record();
+    bool is_confirmed =
+        is_attached || (is_stored(transfer.get_id()) && (is_current || announcement.phase != TransferPhase::kActive));
     if (!is_confirmed && transfer.get_replica().get_status().is_publishable) {
       is_refreshing = true;
       const Signed<Decision>* retirement = follower_.get_state().find_retirement();
       const bool may_be_retired = retirement && !follower_.has_roster(retirement->value.roster) &&
-                                  retirement->value.generation > transfer.get_announcement().value.generation;
-      is_confirmed = follower_.poll_refresh(transfer.get_context(), timer) && !may_be_retired;
+                                  retirement->value.generation > announcement.generation;
+      is_confirmed = follower_.poll_refresh(transfer.get_context(), timer) && !may_be_retired &&
+                     !follower_.get_state().find_cancellation(announcement);
     }
     transfer.set_publication_blocked(!is_confirmed, timer);
   }
@@ -199,6 +207,11 @@ void TransferSlot::reconcile_dataset(bool has_sender, TimePoint now) {
   if (!targets.empty() && (!latest_ || targets.front().value.get_revision() > latest_->value.get_revision())) {
     adopt_announcement(targets.front(), now);
   }
+  if (const Cancellation* cancellation = main_ ? state.find_cancellation(latest_->value) : nullptr;
+      cancellation && cancellation->value.roster == latest_->value.roster &&
+      cancellation->value.suppliers == latest_->value.suppliers) {
+    adopt_announcement(Cancellation(*cancellation), now);  // A copy, because the call changes the record.
+  }
   VersionGoal goal{.retirement_generation = find_retirement_generation()};
   if (latest_ && latest_->value.generation < goal.retirement_generation) latest_.reset();
   // A cancelled or abandoned run of a version that the record names gives way to the run that delivered it.
@@ -248,10 +261,12 @@ TransferSlot::Announcements TransferSlot::list_targets() const {
 uint64_t TransferSlot::find_retirement_generation() const {
   const Signed<Decision>* retirement = follower_.get_state().find_retirement();
   if (retirement == nullptr) return 0;
-  // A member outside the retirement's roster keeps its versions until a later push includes it.
   const bool is_superseded = latest_ && latest_->value.generation >= retirement->value.generation;
-  const bool applies = is_superseded ? retirement->format == SignedFormat::kTagged
-                                     : follower_.find_own_index(retirement->value.roster).has_value();
+  if (is_superseded && retirement->format != SignedFormat::kTagged) return 0;
+  // A member outside the retirement's roster keeps its versions until a later push that includes it is delivered.
+  const bool applies =
+      follower_.find_own_index(retirement->value.roster).has_value() ||
+      (is_superseded && (latest_->value.phase == TransferPhase::kConcluded || !list_targets().empty()));
   return applies ? retirement->value.generation : 0;
 }
 

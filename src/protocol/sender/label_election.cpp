@@ -44,7 +44,7 @@ std::optional<Signed<LabelBinding>> LabelElection::poll(bool is_nearly_sent, Pol
   if (std::exchange(quorum_revision_, quorum_.get_revision()) != quorum_.get_revision()) count_votes(timer.now);
   const std::optional<BindingState> state = select_binding_state(timer);
   const bool lacks_majority = !state && !conflict_ && !quorum_.get_answered_voters().empty() && source_.final_digest &&
-                              !quorum_.is_majority(find_supporters());
+                              (!quorum_.is_majority(find_supporters()) || !quorum_.has_read_majority(timer.now));
   const bool was_waiting =
       std::exchange(is_waiting_, wait_timer_.update(lacks_majority, timer.now) > kWaitWarningDelay);
   if (is_waiting_ && !was_waiting) context_.write_log(LogLevel::kWarning, "{}", describe_wait());
@@ -61,14 +61,18 @@ std::optional<BindingState> LabelElection::select_binding_state(PollTimer& timer
       source_.final_digest && quorum_.is_commit_majority(quorum_.find_voters([&](const Vote& vote) {
         return vote.checksum == source_.final_digest && (was_committed || vote.is_durable);
       }));
-  if (was_committed && is_accepted) return BindingState::kCommitted;
-  if (!quorum_.contains_all(answered_) && !timer.is_due(collection_deadline_)) return std::nullopt;
+  const bool has_read_majority = quorum_.has_read_majority(timer.now);
+  if (was_committed && is_accepted && has_read_majority) return BindingState::kCommitted;
+  // No absent member holds a label that this run has generated.
+  const Announcement& announcement = context_.get_announcement();
+  const bool is_label_new = announcement.transfer.has_generated_label && !announcement.is_label_reused;
+  if (!is_label_new && !quorum_.contains_all(answered_) && !timer.is_due(collection_deadline_)) return std::nullopt;
   collection_deadline_ = timer.now;
 
   if (is_contradicted && is_in_force(evidence_->value))
     report_conflict(describe_difference(evidence_->value), evidence_);
-  if (conflict_ || !source_.final_digest) return std::nullopt;
-  if ((was_committed && quorum_.has_read_majority(timer.now)) || is_accepted) return BindingState::kCommitted;
+  if (conflict_ || !source_.final_digest || !has_read_majority) return std::nullopt;
+  if (was_committed || is_accepted) return BindingState::kCommitted;
   RangeSet opponents = answered_;
   opponents.erase_all(get_voters(std::nullopt));
   opponents.erase_all(get_voters(source_.final_digest));
@@ -91,6 +95,12 @@ Signed<LabelBinding> LabelElection::sign_binding(BindingState state) const {
 }
 
 std::string LabelElection::describe_wait() const {
+  if (quorum_.is_majority(find_supporters())) {
+    return fmt::format(
+        "waiting up to --eject-after for the absent members before version {} is published, because most "
+        "members have no record of this dataset",
+        context_.get_announcement().transfer.version);
+  }
   std::string text = fmt::format("waiting for a majority of the roster to accept version {}: {}",
                                  context_.get_announcement().transfer.version,
                                  quorum_.describe_shortfall(find_supporters(), "publication"));

@@ -19,9 +19,11 @@ class SenderOperation {
   /// Returns false if the member is already ejected or the ejection would exceed max_ejected_count.
   virtual bool eject_member(MemberIndex member) = 0;
   virtual SessionProgress get_progress() const { return {}; }
+  /// True once `revoke` or `retire` has written its entry, which then takes effect even if the run fails.
+  virtual bool has_written_withdrawal() const { return false; }
 
   const std::optional<Verdict>& get_verdict() const { return verdict_; }
-  /// True once the verdict and the notices have been passed on, at most about a second after the verdict.
+  /// True once the verdict and the notices have been passed on. Until then, a delivery may still become a failure.
   bool is_finished() const { return is_finished_; }
   /// Set if the run failed at its start because the members' generation is ahead of this sender's clock and state. A
   /// new run from this generation on succeeds.
@@ -37,9 +39,12 @@ class SenderOperation {
 
   /// A generation that is at most `elapsed` above this run's, modulo kGenerationPeriod, may belong to a run that began
   /// later, and that run must win.
-  void allow_retry(uint64_t own_generation, uint64_t held_generation, Duration elapsed) {
+  static bool may_have_begun_later(uint64_t own_generation, uint64_t held_generation, Duration elapsed) {
     const uint64_t distance = (held_generation - own_generation) % kGenerationPeriod;
-    if (distance == 0 || distance > static_cast<uint64_t>(elapsed / 1us))
+    return distance > 0 && distance <= static_cast<uint64_t>(elapsed / 1us);
+  }
+  void allow_retry(uint64_t own_generation, uint64_t held_generation, Duration elapsed) {
+    if (!may_have_begun_later(own_generation, held_generation, elapsed))
       retry_generation_ = raise_generation(own_generation, held_generation);
   }
 

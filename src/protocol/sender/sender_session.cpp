@@ -18,6 +18,9 @@ constexpr Duration kVoteLeadTime = 2s;
 constexpr Duration kTickInterval = 50ms;
 constexpr Duration kRosterWarningDelay = 1s;
 constexpr Duration kMaxLingerTime = 1s;
+constexpr Duration kSampleInterval = 1s;
+/// `cancel` waits this long for the members to store a cancellation.
+constexpr Duration kCancellationTimeout = 8s;
 constexpr Duration kMaxVerdictOfferTime = 200ms;
 /// Up to this fraction of the members may have a smaller spool window than the sender uses.
 constexpr double kSpoolWindowQuantile = 0.25;
@@ -180,6 +183,9 @@ void SenderSession::cancel(TimePoint now) {
   if (verdict_) return;
   fail("the transfer was cancelled", now);
   verdict_->is_state_stale = true;
+  // Members can publish only after a commit, of this run or of an earlier one.
+  verdict_->is_unconfirmed =
+      !context_.is_stream() && (get_announcement().is_label_committed() || get_announcement().is_label_reused);
   announce_cancellation(now);
 }
 
@@ -311,7 +317,15 @@ void SenderSession::check_desired_state(TimePoint now) {
   }
   const Announcement* fleet = state.find_fleet_announcement();
   const Announcement newest = fleet ? *fleet : Announcement{.generation = state.get_min_generation()};
-  if (newest.generation > context_.sender.generation) yield_to_newer_run(newest, "the fleet", now);
+  const uint64_t generation = context_.sender.generation;
+  if (newest.generation > generation) return yield_to_newer_run(newest, "the fleet", now);
+  for (const Signed<Announcement>& canary : state.announcements) {
+    if (canary.value.generation <= generation) break;
+    // A later canary may have selected other members. Those that both have selected refuse this one.
+    if (get_announcement().is_fleet_wide() ||
+        !may_have_begun_later(generation, canary.value.generation, quorum_.get_run_time(now)))
+      return yield_to_newer_run(canary.value, "the fleet", now);
+  }
 }
 
 void SenderSession::answer_extent_query(const ExtentQuery& query, MemberIndex origin) const {
@@ -333,7 +347,8 @@ void SenderSession::poll_fork_detector(PollTimer& timer) {
 void SenderSession::poll_election(PollTimer& timer) {
   const uint64_t unsent_size = Range{context_.sender.sent_end, source_.get_status().produced_end}.size();
   const bool is_nearly_sent = unsent_size <= governor_.get_decision().rate.get_byte_count(kVoteLeadTime);
-  if (const auto binding = election_.poll(is_nearly_sent, timer)) announce(TransferPhase::kActive, binding, timer.now);
+  if (const auto binding = election_.poll(is_nearly_sent, timer); binding && !is_election_blocked_)
+    announce(TransferPhase::kActive, binding, timer.now);
   const std::optional<LabelConflict>& conflict = election_.get_conflict();
   if (!conflict) return;
   fail(conflict->description, timer.now);
@@ -378,6 +393,10 @@ void SenderSession::advance_tick(TimePoint now) {
 }
 
 void SenderSession::apply_policy(TimePoint now) {
+  for (MemberIndex member = 0; member < members_.size(); ++member) {
+    const std::optional<Notice>& notice = members_[member].notice;
+    if (notice && notice->reason == EjectionReason::kOperator) quorum_.skip_voter(member);
+  }
   SourceStatus source_status = source_.get_status();
   source_status.release_offset = confirmed_end_;  // A pending trim cannot be revoked for a readmitted member.
   EjectionPolicy::Decisions decisions = ejection_policy_.evaluate(source_status, now);
@@ -439,16 +458,12 @@ void SenderSession::release_confirmed_data(TimePoint now) {
       !quorum_.is_writing_roster(now) && context_.get_announcement().is_label_committed()) {
     TREECAST_CHECK(source.final_digest.has_value());
     verdict_ = Verdict{.is_delivered = true, .time = now};
+    verdict_->is_unconfirmed = !context_.is_stream();
     const Announcement& announcement = context_.get_announcement();
     announce(TransferPhase::kConcluded,
              announcement.transfer.has_generated_label ? election_.sign_binding(BindingState::kCommitted)
                                                        : announcement.binding,
              now);
-    std::vector<MemberIndex> confirmed_members;
-    for (MemberIndex member = 0; member < members_.size(); ++member) {
-      if (membership_.is_counted(member)) confirmed_members.push_back(member);
-    }
-    if (!context_.is_stream()) quorum_.poll_sample(confirmed_members);
   }
 }
 
@@ -497,6 +512,31 @@ void SenderSession::announce(TransferPhase phase, const std::optional<Signed<Lab
   quorum_.add_announcement(context_.signed_announcement, now);
 }
 
+bool SenderSession::poll_verdict_storage(PollTimer& timer) {
+  if (!verdict_->is_unconfirmed) return false;
+  if (timer.renew_if_due(sample_time_, kSampleInterval)) {
+    std::vector<MemberIndex> voters;
+    for (MemberIndex voter = 0; voter < quorum_.get_voter_count(); ++voter) {
+      if (!verdict_->is_delivered || (voter < members_.size() && membership_.is_counted(voter)))
+        voters.push_back(voter);
+    }
+    quorum_.poll_sample(voters);
+    timer.schedule(timer.now);
+  }
+  verdict_->is_unconfirmed = !quorum_.is_stored_by_sample();
+  if (!verdict_->is_unconfirmed) return false;
+  const bool is_cancelled = get_announcement().phase == TransferPhase::kCancelled;
+  if (!timer.is_due(verdict_->time + (is_cancelled ? kCancellationTimeout : policy_.eject_after))) return true;
+  if (std::exchange(verdict_->is_delivered, false)) {
+    verdict_->failure = fmt::format(
+        "the remaining members have published version {}, but too few have confirmed within {:g} s that they stored "
+        "the "
+        "verdict, so absent members may not fetch it; the same command resumes the send",
+        get_announcement().transfer.version, to_seconds(policy_.eject_after));
+  }
+  return false;
+}
+
 void SenderSession::poll_after_verdict(PollTimer& timer) {
   bool is_phase_known = true;
   if (!context_.is_active()) {
@@ -510,13 +550,9 @@ void SenderSession::poll_after_verdict(PollTimer& timer) {
                               request.revision < context_.get_announcement().get_revision();
                      });
   }
-  const bool is_verdict_stored = quorum_.is_stored_by_sample();
-  is_finished_ = (is_phase_known && is_verdict_stored && notice_sender_.are_notices_delivered(timer.now)) ||
-                 (timer.is_due(verdict_->time + kMaxLingerTime) && !notice_sender_.has_unsent_notices());
-  if (is_finished_ && !is_verdict_stored && quorum_.find_voters(&Vote::is_durable).empty()) {
-    context_.write_log(LogLevel::kWarning,
-                       "no member has confirmed that it stored the verdict; absent members may need another `send`");
-  }
+  is_finished_ = !poll_verdict_storage(timer) &&
+                 ((is_phase_known && notice_sender_.are_notices_delivered(timer.now)) ||
+                  (timer.is_due(verdict_->time + kMaxLingerTime) && !notice_sender_.has_unsent_notices()));
 }
 
 }  // namespace treecast

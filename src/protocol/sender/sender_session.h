@@ -50,6 +50,8 @@ class SenderSession final : public SenderOperation {
 
   /// Fails the send and tells the members not to publish.
   void cancel(TimePoint now);
+  /// While `is_blocked`, the label is neither proposed nor committed.
+  void set_election_blocked(bool is_blocked) { is_election_blocked_ = is_blocked; }
   bool eject_member(MemberIndex member) override;
 
   const Announcement& get_announcement() const { return context_.get_announcement(); }
@@ -89,6 +91,8 @@ class SenderSession final : public SenderOperation {
   void announce(TransferPhase phase, const std::optional<Signed<LabelBinding>>& binding, TimePoint now);
   void announce_cancellation(TimePoint now);
   void poll_after_verdict(PollTimer& timer);
+  /// Asks further members until enough have stored the verdict. Returns false once they have, or after the timeout.
+  bool poll_verdict_storage(PollTimer& timer);
 
   TransferContext context_;
   const SenderPolicy policy_;
@@ -120,9 +124,11 @@ class SenderSession final : public SenderOperation {
   TimePoint start_time_;
   TimePoint join_time_ = kInfiniteFuture;  ///< When the latest member joined.
   TimePoint tick_time_;
+  TimePoint sample_time_ = kInfinitePast;  ///< When poll_verdict_storage() extends its sample.
   uint64_t tick_byte_count_ = 0;
   std::pair<uint64_t, bool> checked_state_;  ///< The record's revision, and whether the checksum was known.
   bool is_announced_ = false;
+  bool is_election_blocked_ = false;
   bool has_logged_roster_wait_ = false;
   std::optional<std::pair<MemberIndex, TimePoint>> unproven_refusal_;  ///< The latest, with its origin.
 };

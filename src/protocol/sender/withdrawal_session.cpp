@@ -35,25 +35,12 @@ TimePoint WithdrawalSession::poll(TimePoint now) {
   if (is_finished_) return kInfiniteFuture;
   PollTimer timer(now);
   quorum_.poll(timer);
+  const bool was_paused = now >= check_time_ + kAnswerTimeout;
   if (!timer.renew_if_due(check_time_, kCheckInterval)) return timer.get_next_deadline();
-  if (!has_added_entry_ && has_read_records(now)) {
-    if (const auto refusal = inputs_.label.empty() ? check_retirement() : check_revocation()) {
-      fail(*refusal, now);
-      verdict_->is_usage_error = true;
-    } else {
-      inputs_.label.empty() ? add_retirement(now) : add_revocation();
-      has_added_entry_ = true;
-      quorum_.poll(timer);
-    }
-  }
-  // Members outside the roster of a later retirement store it without applying it.
-  if (const Signed<Decision>* retirement = quorum_.get_state().find_retirement();
-      !verdict_ && has_added_entry_ && inputs_.label.empty() && retirement->value.generation != inputs_.generation) {
-    fail("a newer sender has taken over: the members hold a later retirement", now);
-  }
-  if (!verdict_ && (has_added_entry_ || inputs_.label.empty() || quorum_.get_state().is_revoked(inputs_.label))) {
-    update_members(now);
-  }
+  if (was_paused || !has_added_entry_) query_time_ = now;
+  if (!has_added_entry_) poll_before_write(was_paused, timer);
+  if (!verdict_ && has_added_entry_) check_later_commands(now);
+  if (!verdict_ && has_added_entry_) update_members(now);
   if (const auto& deadline = inputs_.policy.deadline; !verdict_ && deadline && now - start_time_ >= *deadline) {
     fail(fmt::format("--deadline of {:g} s passed before every member had confirmed", to_seconds(*deadline)), now);
   }
@@ -66,21 +53,72 @@ bool WithdrawalSession::eject_member(MemberIndex member) {
          eject_members({{member, EjectionReason::kOperator, "ejected by an operator"}});
 }
 
+void WithdrawalSession::poll_before_write(bool was_paused, PollTimer& timer) {
+  if (!has_read_records(timer.now)) return;
+  if (const auto refusal = inputs_.label.empty() ? check_retirement() : check_revocation()) {
+    fail(*refusal, timer.now);
+    verdict_->is_usage_error = true;
+    return;
+  }
+  // Another command may have finished since the first answers.
+  if (repetition_time_ == kInfiniteFuture || was_paused) {
+    repetition_time_ = timer.now;
+    quorum_.repeat_read(timer.now);
+  } else if (!quorum_.has_repeated_read()) {
+    if (timer.now - repetition_time_ >= inputs_.policy.eject_after)
+      fail("nothing was changed, because the majority has stopped answering", timer.now);
+  } else {
+    if (inputs_.label.empty()) check_later_commands(timer.now);
+    if (verdict_) return;
+    inputs_.label.empty() ? add_retirement() : add_revocation();
+    has_added_entry_ = true;
+  }
+  quorum_.poll(timer);
+}
+
+void WithdrawalSession::check_later_commands(TimePoint now) {
+  const DesiredState& state = quorum_.get_state();
+  if (!inputs_.label.empty()) {
+    const Announcement* fleet = state.find_fleet_announcement();
+    if (!fleet || fleet->transfer.version != inputs_.label) return;
+    return fail(fmt::format("another sender has made version {:?} the fleet's version, so roll back or send another",
+                            inputs_.label),
+                now);
+  }
+  const uint64_t generation =
+      std::max({held_generation_, state.get_min_generation(),
+                state.announcements.empty() ? 0 : state.announcements.front().value.generation});
+  if (generation < inputs_.generation || (has_added_entry_ && generation == inputs_.generation)) return;
+  allow_retry(inputs_.generation, generation, quorum_.get_run_time(now));
+  fail(fmt::format("a newer sender has taken over: the members hold generation {}, and this sender has generation {}",
+                   generation, inputs_.generation),
+       now);
+}
+
 bool WithdrawalSession::has_read_records(TimePoint now) {
   if (const uint64_t count = quorum_.get_answered_voters().count_values(); count > answered_count_) {
     answered_count_ = count;
     answer_time_ = now;
   }
-  // A minority may not know that the label has become the fleet's version, and a revocation cannot be undone.
-  if (!inputs_.label.empty() && !quorum_.get_state().is_revoked(inputs_.label) && !quorum_.has_read_majority(now)) {
-    if (now - start_time_ >= std::max(inputs_.policy.eject_after, RosterQuorum::kAbsentVoterTimeout + kFaultTimeout)) {
-      fail("nothing was revoked, because no majority has answered: " +
-               quorum_.describe_shortfall(quorum_.get_answered_voters(), "`revoke`"),
-           now);
-    }
-    return false;
+  const RangeSet& voters = quorum_.get_answered_voters();
+  const bool is_retirement = inputs_.label.empty();
+  std::string shortfall;
+  const uint64_t absent_count = members_.size() - voters.count_values({0, members_.size()});
+  // A minority may not know the fleet's version, and neither entry can be undone.
+  if (!quorum_.is_majority(voters)) {
+    shortfall =
+        "no majority has answered: " + quorum_.describe_shortfall(voters, is_retirement ? "`retire`" : "`revoke`");
+  } else if (is_retirement && absent_count > inputs_.policy.max_ejected_count) {
+    shortfall = fmt::format("ejecting the {} member(s) that have not answered would exceed --max-ejected ({})",
+                            absent_count, inputs_.policy.max_ejected_count);
+  } else {
+    shortfall_timer_.update(false, now);
+    return quorum_.has_read_majority(now) && (quorum_.contains_all(voters) || now - answer_time_ >= kAnswerTimeout);
   }
-  return quorum_.contains_all(quorum_.get_answered_voters()) || now - answer_time_ >= kAnswerTimeout;
+  if (shortfall_timer_.update(true, now) >=
+      std::max(inputs_.policy.eject_after, RosterQuorum::kAbsentVoterTimeout + kFaultTimeout))
+    fail(fmt::format("nothing was {}, because {}", is_retirement ? "retired" : "revoked", shortfall), now);
+  return false;
 }
 
 // A few members that have missed a rollback must not prevent the revocation, which closes their gates too.
@@ -147,25 +185,14 @@ void WithdrawalSession::add_revocation() {
       {.labels = {{Signed<LabelBinding>::create(binding, inputs_.signer), inputs_.label}}});
 }
 
-void WithdrawalSession::add_retirement(TimePoint now) {
-  const DesiredState& state = quorum_.get_state();
-  const uint64_t generation =
-      std::max({held_generation_, state.get_min_generation(),
-                state.announcements.empty() ? 0 : state.announcements.front().value.generation});
-  if (generation >= inputs_.generation) {
-    allow_retry(inputs_.generation, generation, quorum_.get_run_time(now));
-    return fail(
-        fmt::format("a newer sender has taken over: the members hold generation {}, and this sender has generation {}",
-                    generation, inputs_.generation),
-        now);
-  }
+void WithdrawalSession::add_retirement() {
   quorum_.get_record().add_decision(DecisionKind::kRetirement, inputs_.generation,
                                     ObjectReference::compute(inputs_.topology->encoded_roster),
                                     inputs_.topology->parameters);
 }
 
 void WithdrawalSession::update_members(TimePoint now) {
-  const RangeSet confirmed_members = has_added_entry_ ? quorum_.find_voters(&Vote::is_durable) : RangeSet();
+  const RangeSet confirmed_members = quorum_.find_voters(&Vote::is_durable);
   std::vector<Fault> faults;
   size_t awaited_count = 0;
   for (MemberIndex member = 0; member < members_.size(); ++member) {
@@ -181,7 +208,8 @@ void WithdrawalSession::update_members(TimePoint now) {
     } else if (answer.reply && answer.reply->fault &&
                now - (answered_count_ > 0 ? answer_time_ : start_time_) >= kFaultTimeout) {
       faults.push_back({member, answer.reply->fault->reason, answer.reply->fault->detail});
-    } else if (now - answer.contact_time >= inputs_.policy.eject_after) {
+    } else if (now - std::max(answer.contact_time, answer.reply ? query_time_ : kInfinitePast) >=
+               inputs_.policy.eject_after) {
       faults.push_back({member, record.was_seen() ? EjectionReason::kUnreachable : EjectionReason::kNeverSeen,
                         fmt::format("no reply from {} for {:g} s", roster_.members[member].address.to_string(),
                                     to_seconds(inputs_.policy.eject_after))});

@@ -8,7 +8,7 @@ namespace treecast {
 
 /// One run of `revoke` or `retire`. Absent members get the record from their neighbours.
 ///
-///   read the members' records --> add the entry --> every remaining member has applied and stored it --> verdict
+///   read a majority, twice --> add the entry --> every remaining member has applied and stored it --> verdict
 class WithdrawalSession final : public SenderOperation {
  public:
   struct Inputs {
@@ -26,13 +26,17 @@ class WithdrawalSession final : public SenderOperation {
   void handle_message(const Message& message, const Address& source_address, TimePoint now) override;
   TimePoint poll(TimePoint now) override;
   bool eject_member(MemberIndex member) override;
+  bool has_written_withdrawal() const override { return has_added_entry_; }
 
  private:
+  void poll_before_write(bool was_paused, PollTimer& timer);
+  /// Fails the run if a later command has overruled it.
+  void check_later_commands(TimePoint now);
   bool has_read_records(TimePoint now);
   std::optional<std::string> check_revocation() const;
   std::optional<std::string> check_retirement() const;
   void add_revocation();
-  void add_retirement(TimePoint now);
+  void add_retirement();
   void update_members(TimePoint now);
   bool eject_members(const std::vector<Fault>& faults);
   void fail(std::string failure, TimePoint now) { verdict_ = Verdict{.failure = std::move(failure), .time = now}; }
@@ -46,6 +50,9 @@ class WithdrawalSession final : public SenderOperation {
   uint64_t answered_count_ = 0;
   TimePoint answer_time_ = kInfiniteFuture;  ///< When answered_count_ last rose.
   uint64_t held_generation_ = 0;             ///< The latest of the members' transfers.
+  TimePoint query_time_ = kInfinitePast;     ///< Members that have answered are asked again from this time on.
+  ConditionTimer shortfall_timer_;
+  TimePoint repetition_time_ = kInfiniteFuture;  ///< When the second read began.
   bool has_added_entry_ = false;
   size_t ejected_count_ = 0;
 };

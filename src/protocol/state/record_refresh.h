@@ -2,19 +2,22 @@
 
 #include <map>
 
+#include "protocol/state/voter_list.h"
 #include "protocol/timing.h"
 #include "wire/announcement.h"
 
 namespace treecast {
 
 /// One round in which a member reads the records of all its neighbours, because the one that it has heard from may be
-/// out of date.
+/// out of date. If some are silent, it reads those of a majority instead.
 class RecordRefresh {
  public:
   /// Neighbours that are silent for this long count as down.
   static constexpr Duration kTimeout = 2s;
+  /// A member that may have lost its record counts towards a majority after this time, the default of --eject-after.
+  static constexpr Duration kUnconfirmedTimeout = 60s;
 
-  explicit RecordRefresh(TimePoint now) : deadline_(now + kTimeout) {}
+  explicit RecordRefresh(TimePoint now) : start_time_(now), deadline_(now + kTimeout) {}
 
   void add_neighbour(const Address& address) { offered_references_.try_emplace(address); }
   void record_offer(const Address& address, const ObjectReference& reference) {
@@ -26,7 +29,8 @@ class RecordRefresh {
   /// Returns true if `is_merged(reference)` holds for the record of every neighbour. Periodically calls
   /// `request_offer(address)` for the others.
   bool poll(PollTimer& timer, const auto& is_merged, const auto& request_offer) {
-    const bool is_request_due = timer.renew_if_due(request_time_, kRequestInterval);
+    const bool is_request_due =
+        timer.renew_if_due(request_time_, timer.now < deadline_ + kTimeout ? kRequestInterval : kTimeout);
     bool is_complete = true;
     for (const auto& [address, reference] : offered_references_) {
       if (reference && is_merged(*reference)) continue;
@@ -36,10 +40,29 @@ class RecordRefresh {
     return is_complete;
   }
 
+  /// Adds an evenly spaced sample of `roster` to the neighbours. Returns true if `is_merged(reference)` holds for the
+  /// records of a majority of it.
+  bool poll_majority(const Roster& roster, MemberIndex self, bool is_unconfirmed, PollTimer& timer,
+                     const auto& is_merged) {
+    const size_t member_count = roster.members.size();
+    const size_t sample_size = std::min(member_count, kMaxSampleSize);
+    RangeSet members;
+    for (size_t index = 1; index < sample_size; ++index) {
+      const size_t member = (self + index * member_count / sample_size) % member_count;
+      const std::optional<ObjectReference>& reference = offered_references_[roster.members[member].address];
+      if (reference && is_merged(*reference)) members.insert_value(member);
+    }
+    if (!is_unconfirmed || members.count_values() + 1 == sample_size || timer.is_due(start_time_ + kUnconfirmedTimeout))
+      members.insert_value(self);
+    return sample_size == member_count ? is_majority(roster, members) : 2 * members.count_values() > sample_size;
+  }
+
  private:
+  static constexpr size_t kMaxSampleSize = 64;
   static constexpr Duration kRequestInterval = 200ms;
 
   std::map<Address, std::optional<ObjectReference>> offered_references_;
+  TimePoint start_time_;
   TimePoint deadline_;
   TimePoint request_time_ = kInfinitePast;
 };

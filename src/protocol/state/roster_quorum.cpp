@@ -19,6 +19,9 @@ constexpr size_t kMaxSampleSize = 5;
 RosterQuorum::RosterQuorum(Environment& environment, const Inputs& inputs)
     : environment_(environment),
       find_neighbour_budget_(inputs.find_neighbour_budget),
+      signer_(inputs.signer),
+      eject_after_(inputs.eject_after),
+      start_time_(inputs.start_time),
       record_(environment, inputs.signer, inputs.earlier_keys, inputs.stored),
       topology_(inputs.topology),
       roster_(record_.add_roster(topology_->encoded_roster)),
@@ -30,7 +33,8 @@ void RosterQuorum::start_vote(const std::string& label, const Topology* reportin
   label_ = label;
   vote_roster_ = roster_;
   voters_ = {};
-  polled_voters_ = sampled_voters_ = empty_voters_ = {};
+  polled_voters_ = stale_voters_ = skipped_voters_ = empty_voters_ = {};
+  sample_size_ = sample_count_ = 0;
   if (reporting) voters_.add_roster(record_.add_roster(reporting->encoded_roster), reporting->roster, true);
   const bool was_changing_roster = is_changing_roster_;
   set_roster(topology_);
@@ -42,6 +46,7 @@ void RosterQuorum::set_roster(std::shared_ptr<const Topology> topology) {
   roster_ = record_.add_roster(topology_->encoded_roster);
   is_changing_roster_ = true;
   votes_.clear();
+  answered_voters_ = {};
   majority_time_ = kInfiniteFuture;
   restart_poller(voters_.add_roster(roster_, topology_->roster, true));
   count_votes(kInfiniteFuture);
@@ -53,6 +58,9 @@ void RosterQuorum::advance_roster_change(uint64_t generation, PollTimer& timer) 
     if (is_writing_roster(timer.now) && is_majority(find_voters(&Vote::is_durable))) roster_write_deadline_ = timer.now;
     return;
   }
+  // A verdict during a reload would leave its proposal in force.
+  if (const Decision* proposal = find_own_proposal(); proposal && proposal->roster == roster_)
+    roster_write_deadline_ = timer.now + kRosterWriteTimeout;
   if (!has_read_majority(timer.now)) return;
   const std::vector<ObjectReference> rosters = get_state().list_voting_rosters();
   const Decision* found = get_state().find_latest_roster();
@@ -64,11 +72,11 @@ void RosterQuorum::advance_roster_change(uint64_t generation, PollTimer& timer) 
   }
   if (is_forced_) {
     record_.add_decision(DecisionKind::kRoster, next_generation, roster_, topology_->parameters);
-  } else if (latest.roster != roster_) {
+  } else if (latest.roster != roster_ || (latest.is_withdrawable && found != find_own_proposal())) {
     if (const Announcement* fleet = get_state().find_fleet_announcement(); !found && !rosters.empty()) {
       record_.add_decision(DecisionKind::kProposedRoster, 1, fleet->roster, fleet->plan);
     }
-    record_.add_decision(DecisionKind::kProposedRoster, next_generation, roster_, topology_->parameters);
+    propose_roster(next_generation);
   } else if (is_majority(find_voters(&Vote::is_durable))) {
     record_.add_decision(DecisionKind::kRoster, latest.generation, roster_, latest.plan);
   } else {
@@ -80,6 +88,22 @@ void RosterQuorum::advance_roster_change(uint64_t generation, PollTimer& timer) 
   timer.schedule(timer.now);
 }
 
+void RosterQuorum::propose_roster(uint64_t generation) {
+  const bool is_reload = roster_ != vote_roster_;
+  const auto proposal = Signed<Decision>::create({get_state().get_slot_name(), DecisionKind::kProposedRoster,
+                                                  generation, roster_, topology_->parameters, is_reload},
+                                                 signer_);
+  if (is_reload) proposal_signature_ = proposal.signature;
+  record_.add_entries({.decisions = {proposal}});
+}
+
+const Decision* RosterQuorum::find_own_proposal() const {
+  for (const Signed<Decision>& entry : get_state().decisions) {
+    if (entry.signature == proposal_signature_) return &entry.value;
+  }
+  return nullptr;
+}
+
 void RosterQuorum::add_announcement(const Signed<Announcement>& announcement, TimePoint now) {
   const DesiredState entries = DesiredState::from_announcement(announcement);
   if (entries.empty()) return;
@@ -89,13 +113,22 @@ void RosterQuorum::add_announcement(const Signed<Announcement>& announcement, Ti
 }
 
 void RosterQuorum::poll_sample(std::span<const MemberIndex> voters) {
+  RangeSet sample;
   for (size_t index = 0; index < kMaxSampleSize; ++index)
-    sampled_voters_.insert_value(voters[index * voters.size() / kMaxSampleSize]);
-  restart_poller(sampled_voters_);
+    sample.insert_value(voters[(index * voters.size() / kMaxSampleSize + sample_count_) % voters.size()]);
+  sample_size_ = sample.count_values();
+  ++sample_count_;
+  restart_poller(sample);
+}
+
+void RosterQuorum::repeat_read(TimePoint now) {
+  stale_voters_ = polled_voters_;
+  exchange_time_ = now;
 }
 
 void RosterQuorum::record_votes(std::span<const Vote> votes, TimePoint now) {
   for (const Vote& added : votes) {
+    stale_voters_.erase_all(added.members);
     const auto same = std::ranges::find(votes_, added.get_key(), &Vote::get_key);
     if (same != votes_.end() && !outranks(added.binding, same->binding) &&
         std::ranges::all_of(added.members.get_ranges(), [&](Range range) { return same->members.contains(range); })) {
@@ -104,7 +137,7 @@ void RosterQuorum::record_votes(std::span<const Vote> votes, TimePoint now) {
     Vote vote = added;
     vote.members.erase({voters_.get_voters().size(), std::numeric_limits<uint64_t>::max()});
     if (vote.members.empty()) continue;
-    if (vote.state.size == 0) empty_voters_.insert_all(vote.members);
+    if (vote.state.size == 0 || vote.is_unconfirmed) empty_voters_.insert_all(vote.members);
     if (same == votes_.end()) {
       exchange_time_ = std::min(exchange_time_, now);
     } else {
@@ -126,10 +159,14 @@ void RosterQuorum::handle_message(const Message& message, const Address& source_
 }
 
 void RosterQuorum::poll(PollTimer& timer) {
-  first_poll_time_ = std::min(first_poll_time_, timer.now);
+  start_time_ = std::min(start_time_, timer.now);
   record_.poll(timer);
   if (counted_revision_ != record_.get_revision() + vote_revision_) count_votes(timer.now);
-  if (std::exchange(exchanged_revision_, record_.get_revision()) != record_.get_revision()) {
+  // The stored entries may be those of another fleet, or of a command that the members have since overruled.
+  const bool starts_offers =
+      !may_offer_record_ && (get_state().kind == TransferKind::kStream || has_read_majority(timer.now));
+  may_offer_record_ |= starts_offers;
+  if (std::exchange(exchanged_revision_, record_.get_revision()) != record_.get_revision() || starts_offers) {
     exchange_count_ = 0;
     exchange_time_ = timer.now;
   }
@@ -173,13 +210,28 @@ bool RosterQuorum::has_read_majority(TimePoint now) const {
   if (!is_majority(answered_voters_)) return false;
   RangeSet informed_voters = answered_voters_;
   informed_voters.erase_all(empty_voters_);
-  return is_majority(informed_voters) || contains_all(answered_voters_) || now >= majority_time_ + kAbsentVoterTimeout;
+  RangeSet settled_voters = answered_voters_;
+  settled_voters.insert_all(skipped_voters_);
+  if (is_majority(informed_voters) || contains_all(settled_voters)) return true;
+  // The members that a roster change adds have had no record to lose.
+  const bool has_read_previous_rosters =
+      required_rosters_.size() > 1 && std::ranges::all_of(required_rosters_, [&](const auto& roster) {
+        return roster == roster_ || voters_.is_majority(roster, informed_voters) ||
+               voters_.contains_all(roster, settled_voters);
+      });
+  const bool awaits_ejection = get_state().kind == TransferKind::kDataset && !has_read_previous_rosters;
+  return now >= majority_time_ + std::max(kAbsentVoterTimeout, awaits_ejection ? eject_after_ : Duration());
+}
+
+bool RosterQuorum::has_repeated_read() const {
+  RangeSet voters = find_voters([](const Vote&) { return true; });
+  voters.erase_all(stale_voters_);
+  return is_majority(voters);
 }
 
 bool RosterQuorum::is_stored_by_sample() const {
-  RangeSet pending_voters = sampled_voters_;
-  pending_voters.erase_all(find_voters(&Vote::is_durable));
-  return pending_voters.empty() || 2 * pending_voters.count_values() < sampled_voters_.count_values();
+  const RangeSet voters = find_voters(&Vote::is_durable);
+  return sample_size_ == 0 || 2 * voters.count_values() > sample_size_ || is_majority(voters);
 }
 
 std::optional<Roster> RosterQuorum::find_stream_roster() const {
@@ -208,8 +260,13 @@ void RosterQuorum::restart_poller(const RangeSet& added_voters) {
 void RosterQuorum::count_votes(TimePoint now) {
   counted_revision_ = record_.get_revision() + vote_revision_;
   required_rosters_ = {roster_};
-  for (const ObjectReference& reference : get_state().list_voting_rosters()) {
-    if (reference != roster_ && !is_forced_) required_rosters_.push_back(reference);
+  const std::vector<ObjectReference> voting_rosters = get_state().list_voting_rosters();
+  for (const ObjectReference& reference : voting_rosters) {
+    // Nobody else may make the proposal of a failed reload final, so the change back needs no majority of it.
+    const Decision* proposal = find_own_proposal();
+    const bool is_withdrawn =
+        proposal && proposal->roster == reference && std::ranges::count(voting_rosters, reference) == 1;
+    if (reference != roster_ && !is_forced_ && !is_withdrawn) required_rosters_.push_back(reference);
     const std::optional<Roster> roster = voters_.has_roster(reference) ? std::nullopt : record_.find_roster(reference);
     const RangeSet added_voters = roster ? voters_.add_roster(reference, *roster, false) : RangeSet();
     if (!added_voters.empty()) restart_poller(added_voters);
@@ -220,19 +277,22 @@ void RosterQuorum::count_votes(TimePoint now) {
     if (state == nullptr) continue;
     counted_votes_.emplace_back(vote).is_durable = vote.is_durable && state->find_missing_entries(get_state()).empty();
   }
-  answered_voters_ = find_voters([](const Vote&) { return true; });
+  for (const Vote& vote : counted_votes_) answered_voters_.insert_all(vote.members);
   majority_time_ = is_majority(answered_voters_) ? std::min(majority_time_, now) : kInfiniteFuture;
 }
 
 void RosterQuorum::exchange_records(TimePoint now) {
   for (const Vote& vote : votes_) record_.fetch_record(vote.state, select_address(vote.members), now);
   for (const Vote& vote : counted_votes_) {
-    if (vote.is_durable || (polled_voters_.empty() && now < report_deadline_)) continue;
+    if (!may_offer_record_ || vote.is_durable || (polled_voters_.empty() && now < report_deadline_)) continue;
     for (uint64_t count = std::min(kMaxOfferCount, vote.members.count_values()); count > 0; --count) {
       record_.send_offer(select_address(vote.members));
     }
   }
-  poller_->repeat_queries(find_voters(&Vote::is_durable), now);
+  // Before the first offer, another answer would add nothing.
+  RangeSet settled_voters = may_offer_record_ ? find_voters(&Vote::is_durable) : answered_voters_;
+  settled_voters.erase_all(stale_voters_);
+  poller_->repeat_queries(settled_voters, now);
 }
 
 const Address& RosterQuorum::select_address(const RangeSet& voters) const {

@@ -13,7 +13,7 @@ namespace treecast {
 ///   read from all majorities --> propose the roster --> all majorities store the whole record --> the roster is final
 class RosterQuorum {
  public:
-  /// How long a read waits for the last members, if its majority may have lost its disks.
+  /// The minimum time that a read waits for the last members, if its majority may have lost its disks.
   static constexpr Duration kAbsentVoterTimeout = 5s;
 
   struct Inputs {
@@ -27,6 +27,8 @@ class RosterQuorum {
     std::function<NeighbourBudget(const Roster&)> find_neighbour_budget = [](const Roster&) {
       return NeighbourBudget();
     };
+    Duration eject_after{};                  ///< See has_read_majority().
+    TimePoint start_time = kInfiniteFuture;  ///< When the run's generation was chosen. The default is the first poll().
   };
 
   RosterQuorum(Environment& environment, const Inputs& inputs);
@@ -42,13 +44,18 @@ class RosterQuorum {
   void advance_roster_change(uint64_t generation, PollTimer& timer);
   /// Adds the entries that the reporting members learn from `announcement` itself.
   void add_announcement(const Signed<Announcement>& announcement, TimePoint now);
-  /// Also polls a few of `voters`, evenly spaced, because members send no reports after the verdict.
+  /// Also polls a few of `voters`, evenly spaced, because members send no reports after the verdict. Each call adds
+  /// others.
   void poll_sample(std::span<const MemberIndex> voters);
+  /// Asks the polled voters again. See has_repeated_read().
+  void repeat_read(TimePoint now);
+  /// A read no longer waits for `voter`, which an operator has ejected.
+  void skip_voter(MemberIndex voter) { skipped_voters_.insert_value(voter); }
   void record_votes(std::span<const Vote> votes, TimePoint now);
   void handle_message(const Message& message, const Address& source_address, TimePoint now);
   void poll(PollTimer& timer);
-  /// The time since the first poll(), which spans all sessions of the sender's run.
-  Duration get_run_time(TimePoint now) const { return now - std::min(first_poll_time_, now); }
+  /// The time since Inputs::start_time, which spans all sessions of the sender's run.
+  Duration get_run_time(TimePoint now) const { return now - std::min(start_time_, now); }
 
   NeighbourBudget find_neighbour_budget(const Roster& roster) const { return find_neighbour_budget_(roster); }
   SenderRecord& get_record() { return record_; }
@@ -67,14 +74,18 @@ class RosterQuorum {
   bool contains_all(const RangeSet& voters) const;
   /// Names the first roster of which `voters` is no majority.
   std::string describe_shortfall(const RangeSet& voters, std::string_view purpose) const;
-  /// The voters whose records have been merged.
+  /// The voters of which a record has been merged since set_roster().
   const RangeSet& get_answered_voters() const { return answered_voters_; }
-  /// True once the merged records hold every entry that a majority has stored.
+  /// True once the merged records hold every entry that a majority has stored. A member without a dataset's record may
+  /// have lost it, so it counts only once all members have answered or Inputs::eject_after has passed.
   bool has_read_majority(TimePoint now) const;
+  /// True once a majority has answered since repeat_read().
+  bool has_repeated_read() const;
+  size_t get_voter_count() const { return voters_.get_voters().size(); }
   /// The members that have confirmed a stream's latest bytes, at their newest addresses. Returns nullopt while that
   /// roster is unknown. With --force-roster, or without a stream, returns the run's roster.
   std::optional<Roster> find_stream_roster() const;
-  /// True once most of that sample have stored the record, and without a sample.
+  /// True once as many voters have stored the record as are a majority of one sample, and without a sample.
   bool is_stored_by_sample() const;
   bool is_roster_final() const { return !is_changing_roster_; }
   /// True while the record names another roster, which this run has yet to replace.
@@ -84,27 +95,38 @@ class RosterQuorum {
 
  private:
   void restart_poller(const RangeSet& added_voters);
+  /// Returns the proposal of this run's reload, or nullptr if there is none or another entry has replaced it.
+  const Decision* find_own_proposal() const;
+  void propose_roster(uint64_t generation);
   void count_votes(TimePoint now);
   void exchange_records(TimePoint now);
   const Address& select_address(const RangeSet& voters) const;
 
   Environment& environment_;
   const std::function<NeighbourBudget(const Roster&)> find_neighbour_budget_;
+  const Signer& signer_;
+  const Duration eject_after_;
+  TimePoint start_time_;
   SenderRecord record_;
   std::shared_ptr<const Topology> topology_;
   ObjectReference roster_;
   bool is_forced_;
   bool is_changing_roster_ = true;
+  bool may_offer_record_ = false;
+  std::optional<Signature> proposal_signature_;  ///< See find_own_proposal().
   TimePoint roster_write_deadline_ = kInfinitePast;
 
   std::string label_;
   ObjectReference vote_roster_;
   VoterList voters_;
   RangeSet polled_voters_;
-  RangeSet sampled_voters_;
+  RangeSet stale_voters_;  ///< Have not answered since repeat_read().
+  RangeSet skipped_voters_;
+  size_t sample_size_ = 0;
+  size_t sample_count_ = 0;
   std::optional<VotePoller> poller_;
   std::vector<Vote> votes_;  ///< Partitions the voters by their latest vote.
-  RangeSet empty_voters_;    ///< Have reported a record without entries.
+  RangeSet empty_voters_;    ///< Have reported a record that is empty or unconfirmed.
   uint64_t vote_revision_ = 0;
 
   // The results of count_votes().
@@ -112,7 +134,6 @@ class RosterQuorum {
   std::vector<ObjectReference> required_rosters_;
   std::vector<Vote> counted_votes_;
   RangeSet answered_voters_;
-  TimePoint first_poll_time_ = kInfiniteFuture;
   TimePoint majority_time_ = kInfiniteFuture;
 
   uint64_t exchanged_revision_ = 0;

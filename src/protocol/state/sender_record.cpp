@@ -98,6 +98,9 @@ std::vector<ObjectReference> SenderRecord::list_needed_rosters() const {
       std::ranges::count(rosters, latest->roster) == 0) {
     rosters.push_back(latest->roster);
   }
+  const Signed<Decision>* retirement = get_state().find_retirement();
+  if (retirement && retirement->value.roster.size > 0 && std::ranges::count(rosters, retirement->value.roster) == 0)
+    rosters.push_back(retirement->value.roster);
   return rosters;
 }
 

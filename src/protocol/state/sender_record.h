@@ -40,7 +40,7 @@ class SenderRecord {
   /// Returns nullptr unless that record has been merged.
   const DesiredState* find_merged_record(const ObjectReference& reference) const;
   std::optional<Roster> find_roster(const ObjectReference& reference) const;
-  /// The voting rosters, and the roster of a stream's latest sender.
+  /// The voting rosters, and those of a stream's latest sender and of a retirement.
   std::vector<ObjectReference> list_needed_rosters() const;
   StoredSenderRecord build_stored_record() const;
 

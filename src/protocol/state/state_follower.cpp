@@ -31,7 +31,10 @@ std::set<Address> list_neighbours(const Roster& roster, MemberIndex self) {
 }  // namespace
 
 StateFollower::StateFollower(const Inputs& inputs, DesiredState stored)
-    : inputs_(inputs), copy_(inputs.environment, std::move(stored)) {
+    : inputs_(inputs),
+      is_unconfirmed_(std::exchange(stored.is_unconfirmed, false) ||
+                      (stored.kind == TransferKind::kDataset && stored.empty())),
+      copy_(inputs.environment, std::move(stored)) {
   remove_untrusted_entries();
 }
 
@@ -82,8 +85,23 @@ bool StateFollower::poll_refresh(const TransferContext* transfer, PollTimer& tim
   // An entry takes effect only with its roster, which the neighbours' further offers supply.
   const auto is_usable = [this](const ObjectReference& reference) { return is_merged(reference) && has_all_rosters(); };
   const auto request_offer = [this](const Address& address) { copy_.request_offer(address); };
-  const bool has_ended = refresh_->has_timed_out(timer) || refresh_->poll(timer, is_usable, request_offer);
+  const bool has_ended = (refresh_->has_timed_out(timer) && poll_refresh_majority(transfer, timer)) ||
+                         refresh_->poll(timer, is_usable, request_offer);
+  if (has_ended) confirm_record();
   return has_ended && !is_loading_ && !has_changed_ && !needs_save_ && !is_saving_;
+}
+
+bool StateFollower::poll_refresh_majority(const TransferContext* transfer, PollTimer& timer) {
+  const auto poll_majority = [&](const Roster& roster, MemberIndex self) {
+    return refresh_->poll_majority(roster, self, is_unconfirmed_, timer,
+                                   std::bind_front(&StateFollower::is_merged, this));
+  };
+  const std::vector<ObjectReference> rosters = get_state().list_voting_rosters();
+  if (const std::optional<MemberIndex> self = rosters.empty() ? std::nullopt : find_own_index(rosters.back());
+      self && has_roster(rosters.back())) {
+    return poll_majority(rosters_.at(rosters.back()).load->topology->roster, *self);
+  }
+  return transfer == nullptr || poll_majority(transfer->topology->roster, transfer->self);
 }
 
 const Bytes* StateFollower::find_object(const Digest& digest) const {
@@ -136,19 +154,29 @@ void StateFollower::save_state(VersionGoal goal) {
   const Signed<Decision>* retirement = get_state().find_retirement();
   const Announcement* fleet = get_state().find_fleet_announcement();
   const bool is_complete = !retirement || goal.retirement_generation > 0 || (fleet && find_own_index(fleet->roster)) ||
-                           has_roster(retirement->value.roster);
-  const ObjectReference reference = is_complete ? copy_.get_reference() : ObjectReference();
+                           has_roster(retirement->value.roster) ||
+                           std::ranges::any_of(goal.generations, [&](const auto& entry) {
+                             return entry.second > retirement->value.generation;
+                           });
+  const ObjectReference reference = copy_.get_reference();
+  DesiredState state = get_state();
+  state.is_unconfirmed = is_unconfirmed_;
   is_saving_ = true;
   goal.namesakes = inputs_.name.get_namesakes();
-  inputs_.store.save_state(get_state(), std::move(goal), [this, labels, reference](StoredVersions versions) {
-    if (!versions.error) {
-      applied_labels_ = labels;
-      durable_reference_ = reference;
-    }
-    stored_versions_ = std::move(versions);
-    is_saving_ = false;
-    has_changed_ = true;
-  });
+  inputs_.store.save_state(
+      std::move(state), std::move(goal), [this, labels, reference, is_complete](StoredVersions versions) {
+        if (const auto recovered = std::exchange(versions.recovered_state, std::nullopt)) {
+          copy_.merge(*recovered);
+          is_unconfirmed_ &= recovered->is_unconfirmed;
+          remove_untrusted_entries();
+        } else if (!versions.error) {
+          applied_labels_ = labels;
+          durable_reference_ = is_complete || versions.transfer_ids.empty() ? reference : ObjectReference();
+        }
+        stored_versions_ = std::move(versions);
+        is_saving_ = false;
+        has_changed_ = true;
+      });
 }
 
 std::optional<MemberIndex> StateFollower::find_own_index(const ObjectReference& roster) const {
@@ -170,7 +198,9 @@ bool StateFollower::is_merged(const ObjectReference& reference) const {
 }
 
 Vote StateFollower::get_vote() const {
-  return {.state = copy_.get_reference(), .is_durable = durable_reference_ == copy_.get_reference()};
+  return {.state = copy_.get_reference(),
+          .is_durable = durable_reference_ == copy_.get_reference(),
+          .is_unconfirmed = is_unconfirmed_};
 }
 
 void StateFollower::record_change(const ObjectReference& previous) {

@@ -42,6 +42,10 @@ class StateFollower {
   /// null. Returns true once it has ended, and its result is applied.
   bool poll_refresh(const TransferContext* transfer, PollTimer& timer);
   void stop_refresh() { refresh_.reset(); }
+  /// Clears Vote::is_unconfirmed.
+  void confirm_record() {
+    if (std::exchange(is_unconfirmed_, false)) request_save();
+  }
 
   const DesiredState& get_state() const { return copy_.get_state(); }
   bool has_roster(const ObjectReference& roster) const;
@@ -62,6 +66,8 @@ class StateFollower {
     std::optional<MemberIndex> self;
   };
 
+  /// Counts in the recorded roster, or in that of `transfer` if the recorded one lacks this member.
+  bool poll_refresh_majority(const TransferContext* transfer, PollTimer& timer);
   bool has_all_rosters() const;
   bool is_merged(const ObjectReference& reference) const;
   void record_change(const ObjectReference& previous);
@@ -70,6 +76,7 @@ class StateFollower {
   void finish_loading();
 
   const Inputs inputs_;
+  bool is_unconfirmed_;  ///< See Vote.
   StateCopy copy_;
   DigestFetcher fetcher_{inputs_.environment};
   std::deque<ObjectReference> merged_references_;  ///< Recent records that have nothing new for this member.

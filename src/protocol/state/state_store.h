@@ -39,6 +39,7 @@ struct StoredVersions {
   std::vector<TransferId> transfer_ids;  ///< Includes the targets whose version another transfer has published again.
   bool has_held_version = false;         ///< A job holds a retired version, so the goal must be applied again later.
   std::optional<std::string> error;      ///< Set if the goal is not applied, or the record is not durable.
+  std::optional<DesiredState> recovered_state;  ///< A stored record that load_states() could not read. Merge it.
 };
 
 struct LocalLabel {

@@ -78,7 +78,7 @@ std::vector<SendStatus> get_send_statuses(const Path& state_directory) {
   return statuses;
 }
 
-void cancel_send(const SendReference& send) { send_control_request(send, {"cancel"}); }
+void cancel_send(const SendReference& send) { send_control_request(send, {"cancel"}, {.tv_sec = 15}); }
 
 void eject_member(const SendReference& send, const std::string& member_name) {
   send_control_request(send, {"eject", member_name});

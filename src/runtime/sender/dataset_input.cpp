@@ -8,6 +8,7 @@
 #include "runtime/naming.h"
 #include "runtime/sender/send_input.h"
 #include "storage/source/rollback_transfer.h"
+#include "storage/source/source_history.h"
 
 namespace treecast {
 namespace {
@@ -19,6 +20,17 @@ constexpr Duration kPushSurveyTimeout = 500ms;
 constexpr Duration kRollbackSurveyTimeout = 2s;
 constexpr size_t kMaxSupplierCount = 3;
 
+/// Lets MemberExchange wait for a conclusive survey.
+struct SurveyWaiter {
+  MemberHistory& history;
+
+  void handle_message(const Message&, TimePoint) const {}
+  bool poll(PollTimer& timer) const {
+    timer.schedule(history.poll(timer.now));
+    return !history.is_survey_inconclusive();
+  }
+};
+
 /// Copies the members' log of `version` into the state, unless it is there, and returns its id.
 std::optional<TransferId> import_version(const std::string& version, const InputContext& context) {
   check_label("version", version);
@@ -27,6 +39,12 @@ std::optional<TransferId> import_version(const std::string& version, const Input
   for (const bool includes_unselected : {true, false}) {
     context.history.start_survey(version, includes_unselected);
     context.history.wait_until_idle(TimePoint::clock::now() + kRollbackSurveyTimeout);
+    // Without the label in its state, the sender depends on the members' answers.
+    const SurveyWaiter waiter{context.history};
+    if (!load_sent_label(context.store.get_file_system(), context.store.get_directory(), version) &&
+        !context.exchange.run_session(waiter, TimePoint::clock::now() + context.eject_after)) {
+      throw Error("interrupted");
+    }
     context.history.cancel_survey();
     if (kept || &context.history.get_surveyed_roster() == &context.exchange.get_roster()) break;
   }
@@ -72,14 +90,16 @@ class PushInput final : public DatasetSendInput {
 
   TimePoint poll(TimePoint now) override {
     const TimePoint deadline = history_.poll(now);
+    // Answers may arrive after the transfer was opened.
+    if (!request_.previous_version && history_.get_median_log()) {
+      request_.previous_version = history_.get_median_log();
+      check_source_size(store_, request_, source_.get_manifest());
+    }
     if (!history_.is_idle() || is_started_) return deadline;
     if (base_ids_) {
       is_started_ = true;
       source_.start_production(base_ids_->empty() ? store_.get_transfer()->list_base_ids() : *base_ids_);
     } else {
-      // The first answer may have arrived after the transfer was opened.
-      request_.previous_version = history_.get_median_log();
-      if (request_.previous_version) check_source_size(store_, request_, source_.get_manifest());
       if (history_.has_only_errors() && !request_.allows_shrink && !find_delivered_version(store_)) {
         throw Error(
             "storage_error: no member that answers can read its current version, so the source's size cannot be "
@@ -90,6 +110,7 @@ class PushInput final : public DatasetSendInput {
     return now;
   }
 
+  bool is_size_check_pending() const override { return !request_.allows_shrink && history_.is_survey_inconclusive(); }
   bool allows_revoked_contents() const override { return request_.allows_revoked; }
 
  private:

@@ -25,6 +25,7 @@ MemberHistory::MemberHistory(NodeRuntime& runtime, const SendConfiguration& conf
 
 void MemberHistory::start_survey(std::optional<std::string> label, bool includes_unselected) {
   label_ = std::move(label);
+  result_time_.reset();
   topology_ = includes_unselected ? configuration_.whole_topology : configuration_.topology;
   survey_.emplace(KeptLogsRequest{store_.get_name(), label_, configuration_.announcement.dscp},
                   topology_->roster.members.size(), query_id_, std::bind_front(&MemberHistory::send_request, this));
@@ -55,7 +56,7 @@ void MemberHistory::handle_message(const Message& message, TimePoint now) {
 
 TimePoint MemberHistory::poll(TimePoint now) {
   if (error_) throw Error(*error_);
-  if (survey_ && topology_ != configuration_.topology && topology_ != configuration_.whole_topology)
+  if (survey_ && imports_.empty() && topology_ != configuration_.topology && topology_ != configuration_.whole_topology)
     start_survey(label_);
   PollTimer timer(now);
   if (survey_ && survey_->poll(timer)) {
@@ -63,7 +64,8 @@ TimePoint MemberHistory::poll(TimePoint now) {
     unfinished_log_ = survey_->find_common_log(&KeptLogs::unfinished);
     median_log_ = survey_->find_median_log();
     has_only_errors_ = survey_->has_only_errors();
-    survey_.reset();
+    result_time_ = result_time_.value_or(now);
+    if (survey_->is_final() || timer.is_due(*result_time_ + configuration_.policy.eject_after)) survey_.reset();
   }
   if (!imports_.empty() && !download_file_) start_download(now);
   poll_download(timer);

@@ -29,8 +29,10 @@ class MemberHistory {
   TimePoint poll(TimePoint now);
 
   const Roster& get_surveyed_roster() const { return topology_->roster; }
-  /// True if no survey or import is in progress. An import also ends if no holder answers.
-  bool is_idle() const { return !survey_ && imports_.empty(); }
+  /// True if the survey has a result, and no import is in progress. An import also ends if no holder answers.
+  bool is_idle() const { return (!survey_ || result_time_) && imports_.empty(); }
+  /// True while too few members have answered to show that there is no version, for at most --eject-after.
+  bool is_survey_inconclusive() const { return survey_ && !(result_time_ && survey_->is_conclusive()); }
   const std::optional<CommonLog>& get_published_log() const { return published_log_; }
   const std::optional<CommonLog>& get_unfinished_log() const { return unfinished_log_; }
   /// See KeptLogSurvey.
@@ -53,6 +55,7 @@ class MemberHistory {
   const TransferId query_id_;
   std::optional<std::string> label_;
   std::optional<KeptLogSurvey> survey_;
+  std::optional<TimePoint> result_time_;  ///< Of the survey's first result.
   std::optional<CommonLog> published_log_;
   std::optional<CommonLog> unfinished_log_;
   std::optional<KeptLog> median_log_;

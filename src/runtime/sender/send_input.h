@@ -19,6 +19,8 @@ class SendInput {
   /// True for `revoke` and `retire`, whose transfer has only a name, a label and an empty source.
   bool is_withdrawal() const { return !transfer_.journal; }
   virtual bool allows_revoked_contents() const { return true; }
+  /// True while the members' answers may still show that the source has shrunk too much.
+  virtual bool is_size_check_pending() const { return false; }
   /// Members outside --only that keep the version.
   virtual std::vector<std::string> list_supplier_names() const { return {}; }
   /// Feeds the source and returns the next deadline. Throws Error if the input cannot be read.

@@ -8,6 +8,7 @@
 #include "runtime/naming.h"
 #include "runtime/node/neighbour_budget.h"
 #include "runtime/node/network_options.h"
+#include "runtime/sender/stored_roster.h"
 #include "storage/fs/file_operations.h"
 #include "storage/fs/posix_file_system.h"
 #include "storage/migration/version1_roster.h"
@@ -51,8 +52,9 @@ SendRun::SendRun(const SenderOptions& options, TransferKind kind, const std::str
       runtime_(configuration_.endpoint, {derive_receiver_key(configuration_.key)}, *this),
       exchange_(runtime_, configuration_, stop_event),
       quorum_(runtime_.get_environment(),
-              {archive_.get_record(), configuration_.whole_topology, signer_, configuration_.earlier_keys,
-               options.forces_roster, configuration_.announcement.dscp, find_neighbour_budget}),
+              {archive_.get_record(), apply_stored_rosters(archive_.get_record(), options, configuration_), signer_,
+               configuration_.earlier_keys, options.forces_roster, configuration_.announcement.dscp,
+               find_neighbour_budget, configuration_.policy.eject_after, start_time_}),
       forces_roster_(options.forces_roster),
       http_server_(configuration_.metrics_address
                        ? std::make_unique<SenderHttpServer>(*configuration_.metrics_address, archive_.get_directory())
@@ -72,6 +74,7 @@ SendRun::SendRun(const SenderOptions& options, TransferKind kind, const std::str
   announcement_.transfer = input_->get_transfer().identity;
   announcement_.log_key = input_->get_transfer().log_key;
   announcement_.is_label_reused = input_->get_transfer().is_label_reused;
+  announcement_.requires_label_vote = kind == TransferKind::kDataset;
   announcement_.scope = options.selectors.empty() ? TransferScope::kFleet : TransferScope::kPartial;
   announcement_.sender_address.port = runtime_.get_local_address().port;
   // The wall clock puts a sender that has lost its state above its earlier generations.
@@ -99,6 +102,10 @@ SendReport SendRun::run(const StopEvent& stop_event) {
                         announcement_.max_packet_size));
   Verdict verdict = run_sessions(stop_event);
   if (!verdict.is_delivered) verdict.failure = input_->describe_failure(verdict.failure);
+  if (!verdict.is_delivered && has_written_withdrawal_) {
+    verdict.failure +=
+        fmt::format("; `{}` had already written its entry, which still takes effect", input_->get_operation());
+  }
   runtime_.get_workers().stop();
   if (verdict.is_usage_error && input_->is_withdrawal()) throw UsageError(verdict.failure);
   archive_.save_desired_state(quorum_.get_record().build_stored_record());
@@ -228,13 +235,17 @@ Verdict SendRun::run_sessions(const StopEvent& stop_event) {
   } catch (const Error& error) {
     failure = error.what();
   }
-  return operation_->get_verdict().value_or(Verdict{.failure = failure, .time = TimePoint::clock::now()});
+  control_server_.poll(TimePoint::clock::now());  // Writes the reply to `cancel`.
+  const std::optional<Verdict>& verdict = operation_->get_verdict();
+  if (verdict && !(verdict->is_delivered && verdict->is_unconfirmed)) return *verdict;
+  return {.failure = failure, .time = TimePoint::clock::now()};
 }
 
 std::optional<TimePoint> SendRun::poll(TimePoint now) {
   report_events(now);  // Their member indexes belong to the present roster.
   reloader_.poll(std::bind_front(&SendRun::switch_configuration, this));
   if (address_timer_.restart_if_due(now)) follow_address_change();
+  if (session_) session_->set_election_blocked(input_->is_size_check_pending());
   // The input follows the session, whose release of data makes room in a stream's buffer.
   const auto poll_input = [&] { return !session_ || session_->accepts_input() ? input_->poll(now) : kInfiniteFuture; };
   const TimePoint deadline = std::min({operation_->poll(now), poll_input(), control_server_.poll(now)});
@@ -251,6 +262,14 @@ std::optional<TimePoint> SendRun::poll(TimePoint now) {
     if (observer_.is_ready_for_progress()) observer_.report_progress(take_snapshot());
   }
   report_events(now);
+  has_written_withdrawal_ |= operation_->has_written_withdrawal();
+  if (cancel_responder_ && !operation_->get_verdict()->is_unconfirmed)
+    std::exchange(cancel_responder_, {})(kEmptyControlReply);
+  if (cancel_responder_ && operation_->is_finished()) {
+    cancel_responder_(format_control_error(
+        "the send has stopped, but too few members have confirmed the cancellation, so others may still publish the "
+        "version; the next command from this --state-dir passes the cancellation on"));
+  }
   if (operation_->is_finished()) return std::nullopt;
   return std::min(deadline, progress_timer_.get_deadline());
 }
@@ -326,7 +345,7 @@ void SendRun::handle_cancel_request(const ControlRequest&, const ControlResponde
   if (announcement_.transfer.kind == TransferKind::kStream)
     archive_.get_store().record_outcome(TransferOutcome::kCancelled);
   session_->cancel(TimePoint::clock::now());
-  respond(kEmptyControlReply);
+  cancel_responder_ = respond;
 }
 
 void SendRun::handle_eject_request(const ControlRequest& request, const ControlResponder& respond) {

@@ -73,6 +73,8 @@ class SendRun final : private PacketSink {
   std::unique_ptr<SenderOperation> operation_;
   SenderSession* session_ = nullptr;  ///< operation_, unless that is a withdrawal.
   std::optional<TimePoint> reload_deadline_;
+  ControlResponder cancel_responder_;    ///< Set while `cancel` waits for its reply.
+  bool has_written_withdrawal_ = false;  ///< In any session of this run.
   std::vector<ObjectReference> stored_rosters_ = quorum_.get_state().list_voting_rosters();
   ProgressMeter progress_meter_;
   IntervalTimer address_timer_{1s};

@@ -47,12 +47,18 @@ StateRecords::StateRecords(FileSystem& file_system, Path data_directory, const E
       executors_(executors),
       transfers_(std::move(transfers)) {}
 
-std::vector<DesiredState> StateRecords::load_all() const {
+std::vector<DesiredState> StateRecords::load_all() {
   std::map<std::string, DesiredState> states;
+  std::vector<std::string> lost_slot_names;
   const Path directory = get_state_directory(data_directory_);
   for (const std::string& slot_name : file_system_.list_directory(directory)) {
-    const auto state = try_load_record<DesiredState>(file_system_, directory / slot_name);
-    if (state && state->get_slot_name() == slot_name) states[slot_name] = *state;
+    try {
+      const auto state = load_record<DesiredState>(file_system_, directory / slot_name);
+      if (state && state->get_slot_name() == slot_name) states[slot_name] = *state;
+    } catch (const IoError&) {
+      unread_slot_names_.insert(slot_name);
+    }
+    if (!states.contains(slot_name)) lost_slot_names.push_back(slot_name);
   }
   for (const std::string& name : file_system_.list_directory(data_directory_ / "bindings")) {
     DesiredState bindings{.name = name};
@@ -72,6 +78,11 @@ std::vector<DesiredState> StateRecords::load_all() const {
     state.name = announcement.value.transfer.name;
     state.merge({.decisions = {retirement}});
   }
+  for (const std::string& slot_name : lost_slot_names) {
+    const DesiredState empty{.name = slot_name.substr(slot_name.find('-') + 1)};
+    if (is_valid_label(empty.name) && empty.get_slot_name() == slot_name)
+      states.try_emplace(slot_name, empty).first->second.is_unconfirmed = true;
+  }
   std::vector<DesiredState> result;
   result.reserve(states.size());
   for (auto& entry : states) result.push_back(std::move(entry.second));
@@ -82,13 +93,20 @@ Namesakes StateRecords::load_namesakes() const {
   return try_load_record<Namesakes>(file_system_, get_namesakes_path(data_directory_)).value_or(Namesakes{});
 }
 
-void StateRecords::save_state(DesiredState state, VersionGoal goal, std::function<void(StoredVersions)> callback) {
+void StateRecords::save_state(DesiredState state, VersionGoal goal, std::function<void(StoredVersions)> callback,
+                              std::function<void()> save_rosters) {
   const std::string name = state.name;
   const std::shared_ptr<Update> update(new Update{std::move(state),
                                                   {file_system_, data_directory_, name, std::move(goal)},
                                                   {file_system_, {data_directory_, name}},
                                                   std::move(callback)});
-  update->state.kind == TransferKind::kStream ? write_record(update) : apply_goal(update);
+  const bool is_stream = update->state.kind == TransferKind::kStream;
+  jobs_.submit(
+      executors_.sync, [update, step = std::move(save_rosters)] { update->run_step(step); },
+      [this, update, is_stream] {
+        if (is_stream) write_record(update);
+      });
+  if (!is_stream) apply_goal(update);
 }
 
 void StateRecords::apply_goal(const std::shared_ptr<Update>& update) {
@@ -124,19 +142,23 @@ void StateRecords::empty_trash(const std::shared_ptr<Update>& update) {
 
 // Not on the sync executor, where it would delay the publication that follows a commit.
 void StateRecords::write_record(const std::shared_ptr<Update>& update) {
-  const auto write = [update, &file_system = file_system_, directory = get_state_directory(data_directory_),
+  const bool is_unread = unread_slot_names_.contains(update->state.get_slot_name());
+  const auto write = [update, is_unread, &file_system = file_system_, directory = get_state_directory(data_directory_),
                       namesakes_path = get_namesakes_path(data_directory_)] {
     update->run_step([&] { save_namesakes(file_system, namesakes_path, update->applier.get_goal().namesakes); });
     update->run_step([&] {
       const Path path = directory / update->state.get_slot_name();
       const Bytes bytes = encode_record(update->state);
-      if (update->state.empty()) return;
+      if (is_unread) update->versions.recovered_state = load_record<DesiredState>(file_system, path);
+      if (update->state.empty() || update->versions.recovered_state) return;
       if (read_file(file_system, path) == bytes) return file_system.sync_directory(directory);
       if (!file_system.get_status(path)) create_directories(file_system, directory);
       replace_file(file_system, path, bytes);
     });
   };
-  jobs_.submit(executors_.background, write, [update] {
+  jobs_.submit(executors_.background, write, [this, update] {
+    if (update->versions.recovered_state || !update->first_error)
+      unread_slot_names_.erase(update->state.get_slot_name());
     update->versions.error = update->first_error;
     update->callback(update->versions);
   });

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "protocol/state/state_store.h"
 #include "storage/common/job_scope.h"
 #include "storage/records/transfer_records.h"
@@ -12,9 +14,11 @@ class StateRecords {
   StateRecords(FileSystem& file_system, Path data_directory, const Executors& executors, TransferRecords transfers);
 
   /// A record that is damaged, or that an earlier release did not write, is rebuilt from the stored bindings.
-  std::vector<DesiredState> load_all() const;
+  std::vector<DesiredState> load_all();
   Namesakes load_namesakes() const;
-  void save_state(DesiredState state, VersionGoal goal, std::function<void(StoredVersions)> callback);
+  /// `save_rosters` runs on the sync executor, before the record is written.
+  void save_state(DesiredState state, VersionGoal goal, std::function<void(StoredVersions)> callback,
+                  std::function<void()> save_rosters);
   void load_label(const std::string& dataset, const std::string& label, std::function<void(LocalLabel)> callback);
 
  private:
@@ -28,6 +32,7 @@ class StateRecords {
   const Path data_directory_;
   const Executors executors_;
   const TransferRecords transfers_;
+  std::set<std::string> unread_slot_names_;  ///< Their files must not be replaced before they have been read.
   JobScope jobs_{[](const std::exception_ptr&) {}};
 };
 

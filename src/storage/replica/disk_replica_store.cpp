@@ -50,7 +50,8 @@ void DiskReplicaStore::save_state(DesiredState state, VersionGoal goal, std::fun
     has_state_change_ = true;
     callback(std::move(versions));
   };
-  states_.save_state(std::move(state), std::move(goal), finish);
+  std::function<void()> save_rosters = rosters_.create_save_job(state);
+  states_.save_state(std::move(state), std::move(goal), finish, std::move(save_rosters));
 }
 
 void DiskReplicaStore::load_extent_reply(const ExtentQuery& query, std::function<void(ExtentReply)> callback) {

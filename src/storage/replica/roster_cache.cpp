@@ -23,11 +23,15 @@ Bytes RosterCache::Files::read_roster(const Announcement& announcement) const {
   }
 }
 
+void RosterCache::Files::write_roster(const ObjectReference& roster, ByteView bytes) const {
+  create_directories(file_system, get_path(roster).parent_path());
+  replace_file(file_system, get_path(roster), bytes, 0600);
+}
+
 void RosterCache::Files::save_roster(const ObjectReference& roster, ByteView bytes,
                                      std::vector<ObjectReference> used_rosters) const {
   const Path directory = get_path(roster).parent_path();
-  create_directories(file_system, directory);
-  replace_file(file_system, get_path(roster), bytes, 0600);
+  write_roster(roster, bytes);
   std::ranges::copy(TransferRecords(file_system, data_directory).list_rosters(), std::back_inserter(used_rosters));
   std::set<Path> used_paths;
   for (const ObjectReference& used : used_rosters) used_paths.insert(get_path(used));
@@ -75,6 +79,23 @@ std::shared_ptr<const TopologyLoad> RosterCache::load_topology(const Announcemen
             [] {});
       });
   return load;
+}
+
+std::function<void()> RosterCache::create_save_job(const DesiredState& state) const {
+  std::map<ObjectReference, std::shared_ptr<const Topology>> topologies;
+  for (const Entry& entry : entries_) {
+    const auto names_roster = [&](const auto& signed_entry) { return signed_entry.value.roster == entry.roster; };
+    const std::shared_ptr<const TopologyLoad> load = entry.load.lock();
+    if (load && load->topology &&
+        (std::ranges::any_of(state.decisions, names_roster) || std::ranges::any_of(state.announcements, names_roster)))
+      topologies[entry.roster] = load->topology;
+  }
+  return [files = files_, topologies] {
+    for (const auto& [roster, topology] : topologies) {
+      if (files.read_roster({.roster = roster}) != topology->encoded_roster)
+        files.write_roster(roster, topology->encoded_roster);
+    }
+  };
 }
 
 }  // namespace treecast

@@ -2,6 +2,7 @@
 
 #include "storage/common/job_scope.h"
 #include "storage/records/transfer_records.h"
+#include "wire/desired_state.h"
 
 namespace treecast {
 
@@ -14,6 +15,8 @@ class RosterCache {
   /// See ReplicaStore.
   std::shared_ptr<const TopologyLoad> load_topology(const Announcement& announcement,
                                                     std::optional<Bytes> fetched_roster);
+  /// Returns a job for the sync executor that stores each loaded roster of `state` whose file is missing or damaged.
+  std::function<void()> create_save_job(const DesiredState& state) const;
 
  private:
   struct Entry {
@@ -29,6 +32,7 @@ class RosterCache {
 
     Path get_path(const ObjectReference& roster) const;
     Bytes read_roster(const Announcement& announcement) const;
+    void write_roster(const ObjectReference& roster, ByteView bytes) const;
     /// Also deletes the rosters that no stored announcement refers to.
     void save_roster(const ObjectReference& roster, ByteView bytes, std::vector<ObjectReference> used_rosters) const;
   };

@@ -23,6 +23,22 @@ class Operator : public testing::Test {
     fleet.run_until_exit(host);
     ASSERT_TRUE(fleet.get_result(host).is_delivered) << fleet.get_result(host).failure;
   }
+  /// Delivers `command` to member 0 alone. The others vote but get no data and no retirement, and then stop.
+  void deliver_to_first_member(const Command& command, size_t host = 0) {
+    const TimePoint end_time = fleet.get_world().get_time() + 3s;
+    fleet.get_world().add_send_filter([this, command, end_time](const Transmission& transmission) {
+      const auto* message = std::get_if<Message>(&transmission.content);
+      const bool has_effect =
+          !message || (!command.is_publication() && std::holds_alternative<StateOffer>(message->body));
+      return !has_effect || transmission.destination == 0 || fleet.get_world().get_time() > end_time;
+    });
+    fleet.start_command(host, command);
+    fleet.run_for(3s);
+    fleet.set_running_nodes(0b001);
+    fleet.run_until_exit(host);
+    ASSERT_TRUE(fleet.get_result(host).is_delivered) << fleet.get_result(host).failure;
+    ASSERT_EQ(fleet.get_result(host).confirmed_nodes, NodeSet(0b001));
+  }
   /// Drops the messages that satisfy `predicate`, until the test ends.
   void drop_messages(std::function<bool(const Message&, const Transmission&)> predicate) {
     fleet.get_world().add_send_filter([predicate = std::move(predicate)](const Transmission& transmission) {

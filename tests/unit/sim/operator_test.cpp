@@ -25,8 +25,7 @@ TEST_F(Operator, FleetRosterSurvivesCanariesAndAPowerCutOfAllMembers) {
 
 TEST_F(Operator, AbandonedRollbackDoesNotKeepItsVersionFromAnUnselectedMember) {
   deliver_command(create_send(1));
-  fleet.set_running_nodes(0b001);
-  deliver_command(create_send(2));
+  deliver_to_first_member(create_send(2));
   fleet.start_command(0, create_rollback("v2", 0b001));
   fleet.run_for(2s);
   fleet.kill_command(0);
@@ -88,7 +87,6 @@ TEST_F(Operator, CanaryKeepsAFleetVersionWhoseVerdictItsMemberHasMissedBeforeAno
   drop_messages([](const Message& message, const Transmission& transmission) {
     return transmission.destination == 0 && std::holds_alternative<StateOffer>(message.body);
   });
-  fleet.set_running_nodes(0b001);
   drops_verdicts = false;
   deliver_command(create_send(3, 0b001), 1);
 
@@ -101,7 +99,10 @@ TEST_F(Operator, FailedPushKeepsAFleetVersionWhoseVerdictItsMemberHasMissed) {
   deliver_command(create_send(1));
   drop_verdicts_to(0);
   deliver_command(create_send(2));
-  fleet.set_running_nodes(0b001);
+  // The others vote, but get no data.
+  fleet.get_world().add_send_filter([](const Transmission& transmission) {
+    return std::holds_alternative<Message>(transmission.content) || transmission.destination == 0;
+  });
   fleet.start_command(1, create_send(3));
   fleet.run_for(3s);
 
@@ -366,7 +367,7 @@ TEST_F(Operator, StandbyKeepsItsPartialLogAcrossACanary) {
   });
   fleet.set_running_nodes(kAllNodes);
   fleet.run_for(5s);
-  fleet.set_running_nodes(0b100);
+  fleet.set_running_nodes(0b110);
   const Path marker_path = DatasetLayout(kDataDirectory, kDatasetName).get_log_directory(fleet_id) / "marker";
   replace_file(disk, marker_path, Bytes(1));
 

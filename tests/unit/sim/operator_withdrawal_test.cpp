@@ -7,8 +7,7 @@ namespace {
 
 TEST_F(Operator, VersionRestoredAfterARetirementStaysUntilTheNextOneArrives) {
   deliver_command(create_send(1));
-  fleet.set_running_nodes(0b001);
-  deliver_command({.kind = CommandKind::kRetire, .roster = kAllNodes}, 1);
+  deliver_to_first_member({.kind = CommandKind::kRetire, .roster = kAllNodes}, 1);
   fleet.set_running_nodes(0b110);
   deliver_command(create_rollback("v1"));
   fleet.run_until_settled();
@@ -49,14 +48,27 @@ TEST_F(Operator, MemberThatALaterPushOmitsConfirmsARetirementOnlyWithItsRoster) 
 
   fleet.run_until_exit(0);
 
-  EXPECT_TRUE(fleet.get_result(0).is_delivered) << fleet.get_result(0).failure;
+  EXPECT_TRUE(fleet.get_result(0).failure.starts_with("a newer sender has taken over"));
+  EXPECT_FALSE(fleet.get_result(0).confirmed_nodes[2]);
+}
+
+TEST_F(Operator, MemberConfirmsARetirementOnlyWithItsRoster) {
+  deliver_command({CommandKind::kSend, "v1", true, 1, 0b110});
+  const Digest roster_digest = compute_roster_digest({});
+  const TimePoint end_time = fleet.get_world().get_time() + 3s;
+  drop_messages([this, roster_digest, end_time](const Message& message, const Transmission&) {
+    const auto* query = std::get_if<ObjectQuery>(&message.body);
+    return query && query->object.digest == roster_digest && fleet.get_world().get_time() < end_time;
+  });
+
+  deliver_command({.kind = CommandKind::kRetire, .roster = kAllNodes});
+
   EXPECT_TRUE(fleet.get_view(2).open_gates.empty());
 }
 
 TEST_F(Operator, RestoredVersionSurvivesAnEarlierRetirementThatArrivesWithTheNextPush) {
   deliver_command(create_send(1));
-  fleet.set_running_nodes(0b001);
-  deliver_command({.kind = CommandKind::kRetire, .roster = kAllNodes}, 1);
+  deliver_to_first_member({.kind = CommandKind::kRetire, .roster = kAllNodes}, 1);
   fleet.set_running_nodes(0b110);
   drop_verdicts_to(2);
   deliver_command(create_rollback("v1", 0b100));
@@ -98,8 +110,7 @@ TEST_F(Operator, MemberOfARevokedCanaryServesAnEarlierOne) {
 
 TEST_F(Operator, WipedMemberWaitsForTheRecordOfANeighbourThatAnswers) {
   deliver_command(create_send(1));
-  fleet.set_running_nodes(0b001);
-  deliver_command({.kind = CommandKind::kRetire, .roster = kAllNodes});
+  deliver_to_first_member({.kind = CommandKind::kRetire, .roster = kAllNodes});
   fleet.wipe_member(2);
   // Only member 0 knows of the retirement. It offers its record, which nobody can fetch.
   drop_messages([](const Message& message, const Transmission& transmission) {
@@ -115,8 +126,7 @@ TEST_F(Operator, WipedMemberWaitsForTheRecordOfANeighbourThatAnswers) {
 
 TEST_F(Operator, WipedMemberDoesNotPublishARetiredVersionFromAnUninformedHolder) {
   deliver_command(create_send(1));
-  fleet.set_running_nodes(0b001);
-  deliver_command({.kind = CommandKind::kRetire, .roster = kAllNodes});
+  deliver_to_first_member({.kind = CommandKind::kRetire, .roster = kAllNodes});
   fleet.wipe_member(2);
   // Member 1 never learns of the retirement, and member 0 is unreachable for 2.5 s after the first data packet.
   TimePoint reconnection_time = kInfiniteFuture;
@@ -139,8 +149,7 @@ TEST_F(Operator, WipedMemberDoesNotPublishARetiredVersionFromAnUninformedHolder)
 
 TEST_F(Operator, RetirementWithAnUnknownRosterBlocksAPublication) {
   deliver_command(create_send(1));
-  fleet.set_running_nodes(0b001);
-  deliver_command({.kind = CommandKind::kRetire, .roster = 0b101});
+  deliver_to_first_member({.kind = CommandKind::kRetire, .roster = 0b101});
   fleet.wipe_member(2);
   drop_messages([digest = compute_roster_digest({{1, 2}})](const Message& message, const Transmission& transmission) {
     const auto* query = std::get_if<ObjectQuery>(&message.body);
