@@ -16,7 +16,6 @@ from decision_support import (
 )
 from support import (
     DATASET,
-    generate_source,
     probe_gate,
     push_dataset,
     start_operation,
@@ -28,7 +27,6 @@ from tools.testbed.datasets import hash_files, invert_bytes
 from tools.testbed.nodes import run_treecast
 from tools.testbed.polling import wait_until
 from tools.testbed.processes import get_binary_path
-from tools.testbed.removal import remove_path
 from tools.testbed.spec import DataPath
 
 # Exceeds the 5 s for which a sender with a majority waits for the other members.
