@@ -1,0 +1,9 @@
+# A directory that root creates in an earlier version, such as `__pycache__`, keeps that version's gate closed
+
+- **Status:** open
+- **Found by:** the tester of the storage fixes, a model
+- **Symptom:** The receiver rebuilds the version of its latest transfer in that case, but no other kept version.
+- **Cause:** The auditor calls `ContentTree::remove_differences`, which cannot empty another user's directory. Only `DatasetSink` can rebuild a version.
+- **Fix:** Not tried yet. Let the auditor link the intact files into a new directory, and exchange the two.
+- **Cost:** None
+- **Test:** `tests/process/test_blocked_repairs.py::test_earlier_version_with_a_directory_of_root_is_restored`. Fails in ten of ten runs, and passes without the trigger.
