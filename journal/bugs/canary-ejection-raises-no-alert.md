@@ -6,4 +6,5 @@
 - **Cause:** The rule measured its hour from the latest delivery to the whole roster.
 - **Fix:** The rule uses the new metric `send_last_verdict_timestamp_seconds`.
 - **Cost:** A new metric; copies of the alert rules need the change.
-- **Test:** `tests/process/test_monitor_alerts.py::test_ejection_alert_lasts_an_hour_from_the_latest_verdict`. It passes with the fix.
+- **Test:** `tests/process/test_monitor_alerts.py::test_ejection_alert_lasts_an_hour_from_the_latest_verdict`.
+  The reproduction and its control were rerun, and pass.

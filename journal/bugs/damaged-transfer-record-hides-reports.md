@@ -6,4 +6,5 @@
 - **Cause:** `list_sender_states` skipped the directory.
 - **Fix:** A directory whose record is damaged or unreadable is listed with its reports and its final status.
 - **Cost:** None
-- **Test:** `tests/process/test_stored_verdicts.py::test_damaged_transfer_record_hides_neither_reports_nor_status`. It passes with the fix.
+- **Test:** `tests/process/test_stored_verdicts.py::test_damaged_transfer_record_hides_neither_reports_nor_status`.
+  The reproduction and its control were rerun, and pass.

@@ -6,4 +6,5 @@
 - **Cause:** `HookQueue` had one record for both the latest failure and the running hook.
 - **Fix:** While a hook runs, the failure of the previous one is shown.
 - **Cost:** A hook that a restart of the receiver interrupted counts as failed until its rerun succeeds.
-- **Test:** `tests/process/test_hook_failure_status.py::test_failure_is_shown_until_a_later_hook_has_succeeded`. It passes with the fix.
+- **Test:** `tests/process/test_hook_failure_status.py::test_failure_is_shown_until_a_later_hook_has_succeeded`.
+  The reproduction and its control were rerun, and pass.

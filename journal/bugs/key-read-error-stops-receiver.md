@@ -6,4 +6,5 @@
 - **Cause:** `reload_keys` caught only `UsageError`.
 - **Fix:** It catches `Error`. The reload of the fan-out daemon's link configuration had the same mistake.
 - **Cost:** None
-- **Test:** `tests/process/test_key_read_errors.py::test_read_error_at_a_reload_keeps_the_previous_keys`. It passes with the fix.
+- **Test:** `tests/process/test_key_read_errors.py::test_read_error_at_a_reload_keeps_the_previous_keys`.
+  The reproduction and its control were rerun, and pass.

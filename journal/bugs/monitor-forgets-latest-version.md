@@ -7,5 +7,5 @@
 - **Fix:** The inventory reports the generation and scope of the earlier run that published `current`, which the receiver already stores
   with its latest transfer. This covers a canary's members too.
 - **Cost:** Two appended inventory fields. Members of 0.3.0 do not send them.
-- **Test:** `tests/process/test_monitor_alerts.py::test_latest_version_is_unchanged_by_a_push_that_nobody_published`. It passes with the
-  fix.
+- **Test:** `tests/process/test_monitor_alerts.py::test_latest_version_is_unchanged_by_a_push_that_nobody_published`.
+  The reproduction and its control were rerun, and pass.

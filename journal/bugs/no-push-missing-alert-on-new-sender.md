@@ -7,5 +7,5 @@
 - **Fix:** Without a delivery in the state directory, the metric is the start time of the latest delivery that members have recorded, which
   is its generation. A rule with `for: 26h` would restart at each failed scrape.
 - **Cost:** A generation that is ahead of the clock delays the alert by as much.
-- **Test:** `tests/process/test_monitor_alerts.py::test_dataset_that_this_state_never_delivered_raises_an_alert_until_it_is_retired`. It
-  passes with the fix.
+- **Test:** `tests/process/test_monitor_alerts.py::test_dataset_that_this_state_never_delivered_raises_an_alert_until_it_is_retired`.
+  The reproduction and its control were rerun, and pass.

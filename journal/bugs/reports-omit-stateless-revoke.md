@@ -7,4 +7,5 @@
 - **Fix:** `list_sender_states` lists a directory with any sign of a run: a report, a final status or a control socket. So `status` and
   `eject` also find a running `revoke` or `retire` there.
 - **Cost:** None
-- **Test:** `tests/process/test_stored_verdicts.py::test_revocation_from_a_new_state_directory_is_listed`. It passes with the fix.
+- **Test:** `tests/process/test_stored_verdicts.py::test_revocation_from_a_new_state_directory_is_listed`.
+  The reproduction and its control were rerun, and pass.

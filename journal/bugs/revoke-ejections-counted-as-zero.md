@@ -7,4 +7,5 @@
 - **Fix:** `query_send_status` builds the status of a `revoke` that missed members from its report, with the ejections, so `status`,
   `/status.json` and the metrics agree. A `revoke` that is killed leaves no report, and the previous status remains.
 - **Cost:** None
-- **Test:** `tests/process/test_monitor_alerts.py::test_ejection_by_a_revocation_is_counted`. It passes with the fix.
+- **Test:** `tests/process/test_monitor_alerts.py::test_ejection_by_a_revocation_is_counted`.
+  The reproduction and its control were rerun, and pass.

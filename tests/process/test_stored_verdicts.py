@@ -70,14 +70,12 @@ def test_revocation_from_a_new_state_directory_is_listed(cluster):
     assert failure_counts == [1, None, None]
 
 
-@mark_open_bug("reports-unordered-after-take-over")
 def test_reports_are_in_order_of_time_after_a_take_over(cluster):
     interrupt_stream(cluster)
     (cluster.directory / "state").rename(cluster.directory / "lost-state")
     send_stream(cluster, b"next", "--take-over", "--input-offset", 6)
     start_version(cluster, 1).wait_for_report()
-    with expect_bug():
-        assert list_report_values(cluster.directory / "state", "kind") == ["stream", "dataset"]
+    assert list_report_values(cluster.directory / "state", "kind") == ["stream", "dataset"]
 
 
 def test_damaged_transfer_record_hides_neither_reports_nor_status(cluster):

@@ -105,16 +105,26 @@ void visit_reports(const Path& state_directory, const ReportFilter& filter,
                    const std::function<void(const SendReport&)>& visit) {
   require_valid_date(filter.first_date);
   require_valid_date(filter.last_date);
-  std::vector<Path> paths;
-  for (const SenderStateSummary& summary : list_states(state_directory)) {
-    if (!filter.name.empty() && summary.record.identity.name != filter.name) continue;
-    paths.insert(paths.end(), summary.report_paths.begin(), summary.report_paths.end());
+  // Generations order the runs of one name even if the clock has stepped, but are not comparable between names.
+  using PendingReport = std::pair<SendReport, std::span<const Path>>;  // With the later paths of its name.
+  std::multimap<std::string, PendingReport> reports_by_time;
+  const auto load_next_report = [&](std::span<const Path> paths) {
+    for (; !paths.empty(); paths = paths.subspan(1)) {
+      std::optional<SendReport> report = load_report(paths.front());
+      if (!report || !matches_filter(*report, filter)) continue;
+      const std::string start_time = report->started_at;
+      reports_by_time.emplace(start_time, PendingReport{std::move(*report), paths.subspan(1)});
+      return;
+    }
+  };
+  const std::vector<SenderStateSummary> summaries = list_states(state_directory);
+  for (const SenderStateSummary& summary : summaries) {
+    if (filter.name.empty() || summary.record.identity.name == filter.name) load_next_report(summary.report_paths);
   }
-  // A report is named after its generation, which follows the wall clock.
-  std::ranges::sort(paths, {}, [](const Path& path) { return path.filename(); });
-  for (const Path& path : paths) {
-    const std::optional<SendReport> report = load_report(path);
-    if (report && matches_filter(*report, filter)) visit(*report);
+  while (!reports_by_time.empty()) {
+    const auto [report, later_paths] = std::move(reports_by_time.extract(reports_by_time.begin()).mapped());
+    visit(report);
+    load_next_report(later_paths);
   }
 }
 
