@@ -6,6 +6,7 @@
 - **Cause:** Every line above the header counted as a title.
 - **Fix:** A line above the header with a valid address in the address column is refused. So is a row between two ditto marks,
   which form one quoted field.
-- **Cost:** A title whose address column holds a single word is refused too.
+- **Cost:** If members have host names without a domain, a title with one word in that column is refused too. The first
+  attempt refused such a title in every roster, which a second tester found.
 - **Test:** `tests/process/test_ambiguous_options.py::test_roster_that_would_lose_a_row_is_refused`, which fails on 0.3.0. The
   tester's reproduction passed three times, and its control once.

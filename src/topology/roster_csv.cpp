@@ -80,9 +80,13 @@ std::pair<RosterRow, std::string> parse_row(const CsvRecord& record, const Colum
   }
 }
 
-/// Returns the first of the first `line_count` lines of `text` that has a valid address in the address column.
+/// True for a host name without a domain or a port, which any word of a title is too.
+bool is_bare_name(std::string_view address) { return address.find_first_of(".:") == std::string_view::npos; }
+
+/// Returns the first of the first `line_count` lines of `text` that has a valid address in the address column. A bare
+/// name counts only with `accepts_bare_names`, or if it starts with the row's name.
 std::optional<CsvRecord> find_member_row(std::string_view text, size_t line_count, char delimiter,
-                                         const Columns& columns) {
+                                         const Columns& columns, bool accepts_bare_names) {
   for (size_t line_number = 1; line_number <= line_count && !text.empty(); ++line_number) {
     std::string line(take_line(text));
     std::optional<CsvRecord> record = CsvReader(line, delimiter, line_number).read_record();
@@ -90,8 +94,10 @@ std::optional<CsvRecord> find_member_row(std::string_view text, size_t line_coun
     if (!record && std::erase(line, '"') > 0) record = CsvReader(line, delimiter, line_number).read_record();
     if (!record) continue;
     try {
-      parse_row(*record, columns);
-      return record;
+      const auto [row, host] = parse_row(*record, columns);
+      if (accepts_bare_names || !is_bare_name(record->fields.at(*columns.address)) ||
+          (!row.name.empty() && boost::istarts_with(host, row.name)))
+        return record;
     } catch (const UsageError&) {
       continue;
     }
@@ -103,7 +109,7 @@ std::optional<CsvRecord> find_member_row(std::string_view text, size_t line_coun
 void check_no_row_is_quoted(const CsvRecord& record, char delimiter, const Columns& columns) {
   for (const std::string& field : record.fields) {
     if (!field.starts_with(delimiter) && !field.ends_with(delimiter)) continue;
-    if (!find_member_row(field, SIZE_MAX, delimiter, columns)) continue;
+    if (!find_member_row(field, SIZE_MAX, delimiter, columns, /*accepts_bare_names=*/true)) continue;
     throw_line_error(record.line_number, "a quoted field contains a member's row; remove the stray quotation marks");
   }
 }
@@ -118,11 +124,6 @@ Roster parse_roster_csv(std::string_view text, const AddressResolver& resolver) 
   const std::string_view whole_text = text;
   auto [header, delimiter] = take_header(text);
   Columns columns = find_columns(header);
-  if (const auto row = find_member_row(whole_text, header.line_number - 1, delimiter, columns)) {
-    throw_line_error(row->line_number,
-                     fmt::format("a row with an address precedes the header of line {}; move the header to the top",
-                                 header.line_number));
-  }
 
   std::vector<RosterRow> rows;
   std::vector<std::string> hosts;
@@ -147,6 +148,12 @@ Roster parse_roster_csv(std::string_view text, const AddressResolver& resolver) 
   }
   if (const auto line_number = reader.get_error_line_number()) {
     throw_line_error(*line_number, "unbalanced quotation mark; quote the whole field, and double the marks inside it");
+  }
+  const bool has_bare_names = hosts.empty() || std::ranges::any_of(hosts, is_bare_name);
+  if (const auto row = find_member_row(whole_text, header.line_number - 1, delimiter, columns, has_bare_names)) {
+    throw_line_error(row->line_number,
+                     fmt::format("a row with an address precedes the header of line {}; move the header to the top",
+                                 header.line_number));
   }
   check_label_spellings(rows);
   resolve_roster_hosts(rows, hosts, resolver);

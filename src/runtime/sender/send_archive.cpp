@@ -92,7 +92,7 @@ void SendArchive::end_run(const SendReport& report, const Verdict& verdict, cons
 }
 
 void SendArchive::release_unproposed_label() const {
-  if (was_label_bound_.value_or(true)) return;
+  if (was_label_bound_.value_or(true) || store_.get_transfer().value().identity.has_generated_label) return;
   const std::string& label = store_.get_transfer().value().identity.version;
   if (std::ranges::count(record_.state.labels, label, &LabelEntry::label) == 0) release_current_label(store_);
 }

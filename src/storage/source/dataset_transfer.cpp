@@ -41,10 +41,11 @@ std::optional<Digest> find_earlier_manifest(const SenderStore& state, const Data
 
 /// Throws Error if a group of the previous transfer has lost its name. A directory service that is down may report
 /// every group as unknown.
-void check_previous_groups_resolve(const SenderStore& state, uint32_t unnamed_group_id) {
+void check_previous_groups_resolve(const SenderStore& state, uint32_t unnamed_group_id, size_t named_group_count) {
   if (!state.get_transfer()) return;
   const TransferIdentity& previous = state.get_transfer()->identity;
   const Manifest manifest = load_transfer_manifest(state, previous.id, previous.version).value_or(Manifest{});
+  if (named_group_count >= manifest.groups.size()) return;  // A group may have been renamed.
   for (const ManifestGroup& group : manifest.groups) {
     if (state.get_file_system().find_group_id(group.name)) continue;
     throw Error(
@@ -87,7 +88,7 @@ SourceTree scan_version_source(const SenderStore& state, const DatasetRequest& d
     }
   }
   for (const uint32_t group_id : tree.unnamed_group_ids) {
-    check_previous_groups_resolve(state, group_id);
+    check_previous_groups_resolve(state, group_id, tree.manifest.groups.size());
     dataset.log_warning(fmt::format(
         "the source's group {} has no name on this host, so the copies give it no access of its own", group_id));
   }

@@ -1,5 +1,6 @@
 #include "storage/source/directory_times.h"
 
+#include "crypto/sha256.h"
 #include "storage/fs/file_operations.h"
 #include "storage/source/source_history.h"
 
@@ -15,6 +16,20 @@ struct ManifestRecord {
 
 Path get_manifest_path(const SenderStore& state, TransferId id) {
   return get_transfer_directory(state.get_directory(), id) / "manifest";
+}
+
+/// False if `label` is known to name other contents than those of the transfer `id`, or if it names none yet and that
+/// transfer cannot be resumed.
+bool may_define_label(const SenderStore& state, const std::string& label, TransferId id, const Manifest& manifest) {
+  FileSystem& file_system = state.get_file_system();
+  if (const auto conflict = load_conflicting_binding(file_system, state.get_directory(), label)) {
+    const std::optional<LogSummary> summary = load_log_summary(file_system, state.get_directory(), id);
+    return summary && summary->trailer.checksum == conflict->value.checksum;
+  }
+  if (const auto sent = load_sent_label(file_system, state.get_directory(), label); sent && !sent->is_released) {
+    return sent->manifest_digest == compute_sha256(encode_manifest(manifest));
+  }
+  return id == state.get_transfer()->identity.id && state.get_transfer()->outcome != TransferOutcome::kCancelled;
 }
 
 }  // namespace
@@ -49,7 +64,7 @@ void restore_directory_times(const SenderStore& state, const std::string& label,
       ManifestEntry& entry = restored.entries[index];
       if (entry.type == EntryType::kDirectory) entry.modification_time_ns = stored->entries[index].modification_time_ns;
     }
-    if (encode_manifest(restored) != encode_manifest(*stored)) continue;
+    if (encode_manifest(restored) != encode_manifest(*stored) || !may_define_label(state, label, id, *stored)) continue;
     manifest = std::move(restored);
     return;
   }
