@@ -18,13 +18,14 @@ class StderrSink final : public spdlog::sinks::base_sink<std::mutex> {
 
   void sink_it_(const spdlog::details::log_msg& message) override {
     spdlog::memory_buf_t lines;
-    if (dropped_count_ > 0) {
-      const std::string text = fmt::format("dropped {} log lines because stderr was blocked", dropped_count_);
+    const uint64_t dropped_count = writer_.take_dropped_count();
+    if (dropped_count > 0) {
+      const std::string text = fmt::format("dropped {} log lines because stderr was blocked", dropped_count);
       formatter_->format({message.logger_name, spdlog::level::warn, text}, lines);
     }
     formatter_->format(message, lines);
-    dropped_count_ = writer_.enqueue_text({lines.data(), lines.size()}) ? 0 : dropped_count_ + 1;
-    if (dropped_count_ == 0) flush_();
+    writer_.enqueue_text({lines.data(), lines.size()}, dropped_count + 1);
+    flush_();
   }
 
   /// The wait keeps the lines in order with other output, and ahead of a crash.
@@ -36,7 +37,6 @@ class StderrSink final : public spdlog::sinks::base_sink<std::mutex> {
   }
 
   StderrWriter writer_;
-  uint64_t dropped_count_ = 0;
   IntervalTimer wait_reset_timer_{1s};
   Duration remaining_wait_{};
 };

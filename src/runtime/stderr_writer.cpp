@@ -9,6 +9,7 @@
 #include <deque>
 #include <string>
 #include <thread>
+#include <utility>
 
 namespace treecast {
 namespace {
@@ -16,16 +17,18 @@ namespace {
 constexpr Duration kWriteTimeout = 1s;
 constexpr size_t kMaxQueueLength = 16384;
 
-/// Gives up after an error. Another process may have set O_NONBLOCK on the shared file description.
-void write_to_stderr(std::string_view text) {
-  while (!text.empty()) {
+/// Returns false after an error, or if no byte is accepted within kWriteTimeout. Another process may have set
+/// O_NONBLOCK.
+bool write_to_stderr(std::string_view text) {
+  for (int timeout_ms = kWriteTimeout / 1ms; !text.empty(); timeout_ms = -1) {
     pollfd request{.fd = STDERR_FILENO, .events = POLLOUT};
-    poll(&request, 1, -1);
+    if (poll(&request, 1, timeout_ms) == 0) return false;
     const ssize_t size = write(STDERR_FILENO, text.data(), text.size());
     if (size < 0 && (errno == EINTR || errno == EAGAIN)) continue;
-    if (size <= 0) return;
+    if (size <= 0) return false;
     text.remove_prefix(size);
   }
+  return true;
 }
 
 }  // namespace
@@ -37,11 +40,12 @@ struct StderrWriter::State {
     while (true) {
       condition.wait(lock, [this] { return is_stopped || !queue.empty(); });
       if (is_stopped) return;
-      const std::string text = std::move(queue.front());
+      const auto [text, line_count] = std::move(queue.front());
       write_deadline = TimePoint::clock::now() + kWriteTimeout;
       lock.unlock();
-      write_to_stderr(text);
+      const bool is_written = write_to_stderr(text);
       lock.lock();
+      if (!is_written) dropped_count += line_count;
       write_deadline = kInfiniteFuture;
       queue.pop_front();
       condition.notify_all();
@@ -50,7 +54,9 @@ struct StderrWriter::State {
 
   std::mutex mutex;
   std::condition_variable condition;
-  std::deque<std::string> queue;  ///< Keeps its first element until that is written.
+  /// Texts and their line counts. The first remains until it is written.
+  std::deque<std::pair<std::string, uint64_t>> queue;
+  uint64_t dropped_count = 0;
   TimePoint write_deadline = kInfiniteFuture;
   bool is_stopped = false;
   std::thread thread;  ///< Starts with the first text.
@@ -69,13 +75,20 @@ StderrWriter::~StderrWriter() {
   is_blocked ? state_->thread.detach() : state_->thread.join();
 }
 
-bool StderrWriter::enqueue_text(std::string_view text) {
+void StderrWriter::enqueue_text(std::string_view text, uint64_t line_count) {
   const std::lock_guard lock(state_->mutex);
-  if (state_->queue.size() == kMaxQueueLength || TimePoint::clock::now() > state_->write_deadline) return false;
+  if (state_->queue.size() == kMaxQueueLength || TimePoint::clock::now() > state_->write_deadline) {
+    state_->dropped_count += line_count;
+    return;
+  }
   if (!state_->thread.joinable()) state_->thread = std::thread([state = state_] { state->write_queue(); });
-  state_->queue.emplace_back(text);
+  state_->queue.emplace_back(text, line_count);
   state_->condition.notify_all();
-  return true;
+}
+
+uint64_t StderrWriter::take_dropped_count() {
+  const std::lock_guard lock(state_->mutex);
+  return std::exchange(state_->dropped_count, 0);
 }
 
 void StderrWriter::wait_until_written(Duration timeout) {

@@ -17,8 +17,10 @@ class StderrWriter {
   /// Waits a bounded time for the queued text.
   ~StderrWriter();
 
-  /// Returns false, and drops `text`, if the queue is full or a write is blocked.
-  bool enqueue_text(std::string_view text);
+  /// If the queue is full or stderr is blocked for a second, drops `text`, which then counts as `line_count` lines.
+  void enqueue_text(std::string_view text, uint64_t line_count);
+  /// Returns the number of lines that were dropped since the previous call.
+  uint64_t take_dropped_count();
   void wait_until_written(Duration timeout);
 
  private:
