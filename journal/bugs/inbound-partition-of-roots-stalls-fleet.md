@@ -6,4 +6,4 @@
 - **Cause:** Those roots kept renewing their requests with a constant flow limit, and the sender follows its children's median.
 - **Fix:** A binding is no longer live once its requests have echoed no new timestamp for 2 s. It then neither limits the sender nor occupies an adoption slot.
 - **Cost:** None
-- **Test:** `RackFault.RootsThatSendButDoNotReceiveStallNoOtherRack` in `tests/unit/sim/rack_fault_test.cpp`. The reproduction with real processes passed once.
+- **Test:** `RackFault.RootsThatSendButDoNotReceiveStallNoOtherRack` in `tests/unit/sim/rack_fault_test.cpp`. The reproduction with real processes passed three times.

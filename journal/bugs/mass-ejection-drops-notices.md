@@ -6,4 +6,4 @@
 - **Cause:** The sender sends 400 notices a second, and exited one second after the verdict.
 - **Fix:** The sender exits only once it has sent every notice and its copies, those of removed members too. Copies go to neighbours that are not ejected.
 - **Cost:** The sender exits a second later for each 400 unacknowledged notices.
-- **Test:** `MassEjection.EveryMemberOfASiteThatStartsAfterTheVerdictGetsItsNotice` in `tests/unit/sim/mass_ejection_test.cpp`.
+- **Test:** `MassEjection.EveryMemberOfASiteThatStartsAfterTheVerdictGetsItsNotice` in `tests/unit/sim/mass_ejection_test.cpp`. The reproduction with 1,160 real receivers passed once.

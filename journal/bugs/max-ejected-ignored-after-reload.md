@@ -6,4 +6,4 @@
 - **Cause:** The limit was checked only when an ejection was added.
 - **Fix:** A push fails, resumably, as soon as its ejections exceed the limit. A stream continues, because it has released the data that those members lack; it ejects nobody else.
 - **Cost:** Such a push needs a higher limit, or a roster without the ejected members.
-- **Test:** `tests/process/test_ejection_notices.py::test_resume_fails_if_earlier_ejections_exceed_the_limit`. The reproduction with real processes passed once.
+- **Test:** `tests/process/test_ejection_notices.py::test_resume_fails_if_earlier_ejections_exceed_the_limit`. The reproduction with real processes passed three times.
