@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -35,6 +36,9 @@ struct StreamReaderOptions {
   StreamStart start = StreamStart::kOffset;
   /// "DATASET@LABEL". If set, reads the latest stream that was started with this base, and waits until there is one.
   std::string base;
+  /// For a caller that buffers what read() returns. read() calls it before it lets the receiver delete those bytes. It
+  /// blocks until they are consumed, or returns false, which leaves them unread. If `is_last`, no more bytes follow.
+  std::function<bool(bool is_last)> wait_until_consumed;
 };
 
 /// One stream in a receiver's spool. A replaced stream is kept until it was read and its space is needed.

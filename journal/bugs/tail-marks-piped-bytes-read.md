@@ -1,15 +1,17 @@
 # A consumer that hangs behind `tail` until the spool is full can lose the bytes that were still in its pipe
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** the connectors tester, a model
 - **Symptom:** In `treecast tail ... | consumer`, the only consumer hangs or crashes within 1 MiB before the end of a
   segment, and the spool then needs that segment's space. The restart from the consumer's stored offset fails with "this
   receiver does not hold it", and the gap is permanent. No `--stream-retention` is set, and the member is not ejected.
 - **Cause:** `SpoolReader::enter_next_segment` marks a segment as read and unlocks it at the next `read()`. `run_tail`
   calls that as soon as the bytes are in the pipe, which it enlarges to 1 MiB.
-- **Fix:** Not tried yet. Mark and unlock a segment only once the pipe (`FIONREAD`) holds none of its bytes. Keeping one
-  read segment would also cover a consumer's own buffer. The marks at a gap, at the end of a stream and at a replaced
-  stream have the same mistake.
-- **Cost:** None
+- **Fix:** `tail` waits until its pipe is empty (`FIONREAD`) before it marks or unlocks a segment, also at a gap, an end
+  or a replacement, and marks nothing if the consumer closes the pipe first. If the whole output fits the pipe, the last
+  wait ends after 1 s and the segment is marked, because a parent may await the exit before it reads. Bytes in a
+  consumer's own buffer count as read.
+- **Cost:** The pipe runs empty once per segment, and `tail` exits only after its consumer has emptied it. One field in
+  `StreamReaderOptions`.
 - **Test:** `tests/process/test_consumer_restart.py::test_consumer_resumes_at_bytes_that_it_left_in_the_pipe`, run ten
   times. A consumer that hangs 1,000 bytes after the segment's end resumes.

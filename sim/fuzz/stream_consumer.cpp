@@ -61,6 +61,7 @@ void StreamConsumer::handle_stop(const SpoolReadResult& result) {
                     static_cast<int>(state_), offset_);
   }
   if (!is_interrupted) return;
+  if (state_ == SpoolReadState::kTrimmed) term_ = get_latest_term(spool_->get_take_overs());
   spool_.reset();
   if (state_ == SpoolReadState::kAbandoned) {
     offset_ = std::min(offset_, result.resume_offset);

@@ -7,10 +7,15 @@
 #include "base/bytes.h"
 #include "cli/commands.h"
 #include "cli/options.h"
+#include "cli/output_pipe.h"
 #include "treecast/stream_reader.h"
 
 namespace treecast {
 namespace {
+
+constexpr uint64_t kPipeSize = kMiB;
+/// A parent process may await the exit before it reads an output that fits the pipe.
+constexpr Duration kShortOutputTimeout = 1s;
 
 struct TailArguments {
   std::string name;
@@ -36,18 +41,29 @@ int print_transfers(const TailArguments& arguments) {
 }
 
 int run_tail(const TailArguments& arguments) {
-  StreamReader reader(arguments.data_directory, arguments.name, arguments.offset, arguments.options);
+  uint64_t output_size = 0;
+  StreamReaderOptions options = arguments.options;
+  options.wait_until_consumed = [&](bool is_last) {
+    const bool is_short = is_last && output_size <= kPipeSize;
+    return output_size == 0 ||
+           wait_until_drained(STDOUT_FILENO,
+                              is_short ? TimePoint::clock::now() + kShortOutputTimeout : kInfiniteFuture);
+  };
+  StreamReader reader(arguments.data_directory, arguments.name, arguments.offset, options);
   // A buffered stdout would split each write in two, and wake the consumer twice.
   std::setvbuf(stdout, nullptr, _IONBF, 0);
   // Lets the consumer drain one frame while the next is verified. Fails harmlessly unless stdout is a pipe.
-  fcntl(STDOUT_FILENO, F_SETPIPE_SZ, static_cast<int>(kMiB));
+  fcntl(STDOUT_FILENO, F_SETPIPE_SZ, static_cast<int>(kPipeSize));
   try {
     auto bytes = reader.read();
     if (arguments.options.start != StreamStart::kOffset) {
       fmt::print(stderr, "treecast: reading transfer {} from offset {}\n", reader.get_transfer_id(),
                  reader.get_offset() - bytes.size());
     }
-    for (; !bytes.empty(); bytes = reader.read()) print_output(as_text(bytes));
+    for (; !bytes.empty(); bytes = reader.read()) {
+      print_output(as_text(bytes));
+      output_size += bytes.size();
+    }
   } catch (const EjectedError& error) {
     return print_error(error.what(), kExitEjected);
   }

@@ -8,7 +8,6 @@ from pathlib import Path
 
 import pytest
 
-from known_bugs import expect_bug, mark_open_bug
 from stream_support import STREAM_NAME, run_tail, wait_for_offset
 from support import MB
 from tools.testbed.polling import wait_until
@@ -29,7 +28,7 @@ def list_segment_offsets(receiver):
 
 @pytest.mark.parametrize(
     "distance",
-    [pytest.param(-UNCONSUMED_SIZE, marks=mark_open_bug("tail-marks-piped-bytes-read")), UNCONSUMED_SIZE],
+    [-UNCONSUMED_SIZE, UNCONSUMED_SIZE],
     ids=["before_segment_end", "after_segment_end"],
 )
 def test_consumer_resumes_at_bytes_that_it_left_in_the_pipe(start_cluster, distance):
@@ -54,7 +53,6 @@ def test_consumer_resumes_at_bytes_that_it_left_in_the_pipe(start_cluster, dista
     tail.kill()
 
     exit_code, output, log = run_tail(cluster, receiver, "--from-offset", consumer_offset, "--mark-skipped-read")
-    with expect_bug():
-        assert exit_code == 0, log
+    assert exit_code == 0, log
     assert output == content[consumer_offset:]
     sender.wait_for_report()

@@ -5,7 +5,6 @@ import os
 import pytest
 
 from installation import BUILD_DIRECTORY, run_command
-from known_bugs import expect_bug, mark_open_bug
 from stream_support import STREAM_NAME, send_stream
 from support import MB
 from tools.testbed.spec import DataPath
@@ -56,7 +55,6 @@ def reader_path(tmp_path):
     return build_directory / "reader"
 
 
-@mark_open_bug("reader-skips-frame-after-error")
 def test_read_skips_no_bytes_after_descriptor_exhaustion(start_cluster, reader_path):
     cluster = start_cluster(1, data_path=DataPath.LOOPBACK)
     content = os.urandom(3 * MB)
@@ -69,6 +67,5 @@ def test_read_skips_no_bytes_after_descriptor_exhaustion(start_cluster, reader_p
 
     assert read_stream(descriptor_limit=64) == content
     output = read_stream(descriptor_limit=4)
-    with expect_bug():
-        assert len(output) == len(content)
+    assert len(output) == len(content)
     assert output == content

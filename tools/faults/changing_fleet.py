@@ -43,6 +43,7 @@ class ChangingFleet:
         self._stream = StreamSpec("updates", trial.variant.seed, 10**12, STREAM_RATE, burst_bytes=16_384)
         self.cluster.write_roster(self.members)
         self.cluster.start_receivers(self.members)
+        self._transfer_options: dict[Receiver, list[str]] = {}
         self._readers = {member: StreamReader(self.cluster, member, self._stream) for member in self.members}
         self._producer = StreamProducer(self.cluster, self._stream)
         self._change_offset = 0
@@ -139,23 +140,30 @@ class ChangingFleet:
         """Its reader starts at the producer's current offset."""
         member.start("--listen", member.address)
         member.wait_until_ready()
+        self._transfer_options.pop(member, None)  # A new disk does not have the transfer yet.
         self._start_reader(member, self._producer.get_offset())
         self.late_names.add(member.name)
 
     def _supervise_reader(self, member: Receiver) -> StreamReader:
-        """Restarts the reader of a late server if it exits because the receiver is still ejected, or names a gap."""
+        """Restarts the reader of a late server if it exits because the receiver is still ejected, or names a gap or a
+        take-over."""
         reader = self._readers[member]
         if reader.tail.is_running():
             return reader
         is_ejected = reader.wait_for_exit() == 3
         gap = re.search(r"the earliest offset after it is (\d+)", reader.tail.read_log())
-        if member.name not in self.late_names or not (is_ejected or gap):
+        # The producer repeats its bytes, so each offset is valid after a take-over.
+        take_over = re.search(r"pass --transfer (\S+)", reader.tail.read_log())
+        if member.name not in self.late_names or not (is_ejected or gap or take_over):
             reader.tail.check_running()
+        if take_over:
+            self._transfer_options[member] = ["--transfer", take_over[1]]
         self._start_reader(member, int(gap[1]) if gap else reader.get_offset())
         return self._readers[member]
 
     def _start_reader(self, member: Receiver, offset: int) -> None:
-        self._readers[member] = StreamReader(self.cluster, member, self._stream, offset, "--mark-skipped-read")
+        options = ["--mark-skipped-read", *self._transfer_options.get(member, [])]
+        self._readers[member] = StreamReader(self.cluster, member, self._stream, offset, *options)
 
     def _stop_server(self, member: Receiver) -> None:
         self._readers.pop(member).tail.kill()

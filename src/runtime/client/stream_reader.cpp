@@ -200,7 +200,8 @@ StreamReader::StreamReader(const std::filesystem::path& data_directory, const st
                                  .marks_skipped_as_read = options.marks_skipped_as_read,
                                  .start = static_cast<SpoolStart>(options.start),
                                  .base = options.base,
-                                 .consumer_term = parse_term(options.transfer_id)};
+                                 .consumer_term = parse_term(options.transfer_id),
+                                 .wait_until_consumed = options.wait_until_consumed};
   if (!options.transfer_id.empty()) {
     spool_options.transfer_id = find_stored_transfer(data_directory, name, options.transfer_id);
   }

@@ -291,6 +291,9 @@ void DiskReplica::handle_job_error(const std::exception_ptr& error) {
     return restart_verification();
   } catch (const VersionConflictError& conflict) {
     context_.status.failure = {EjectionReason::kVersionConflict, conflict.what()};
+    // A stream's last frame proves the fork to the sender, and its re-verification may not have finished.
+    const LogExtent extent = get_extent(0);
+    context_.window.expose_stored({extent.last_frame_offset, extent.retained.end});
   } catch (const std::exception& cause) {
     const bool is_data_changed = dynamic_cast<const StoredDataChangedError*>(&cause) != nullptr;
     if (is_data_changed && ++change_restart_count_ <= kMaxChangeRestartCount) return restart_verification();

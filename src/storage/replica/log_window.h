@@ -64,6 +64,10 @@ class LogWindow {
   /// `range` is verified and the sink holds it.
   void mark_verified(Range range);
   void mark_trimmed(Range range);
+  /// Makes `range` available without verification, if it is stored.
+  void expose_stored(Range range) {
+    if (stored_.contains(range)) available_.insert(range);
+  }
   void mark_unavailable(Range range);
   /// Makes `range` unavailable until restore_unreadable().
   void mark_unreadable(Range range);

@@ -69,14 +69,15 @@ bool SpoolReader::open_transfer() {
     if (options_.start == SpoolStart::kLatest) options_.start = SpoolStart::kEarliest;
     return false;
   }
-  files_.emplace(file_system_, spool_directory_, *transfer_id);
+  const SpoolFiles files(file_system_, spool_directory_, *transfer_id);
   const auto abandoned = load_record<AbandonedRange>(file_system_, AbandonedRange::get_path(spool_directory_));
   if (abandoned && abandoned->transfer_id == transfer_id) abandoned_ = abandoned->content;
   const StreamHistory::Entry* entry = history.find_entry(*transfer_id);
   if (entry && !entry->has_all_take_overs) incomplete_entry_ = *entry;
-  if (options_.start == SpoolStart::kEarliest) offset_ = find_earliest_offset(*files_, 0);
-  if (options_.start == SpoolStart::kLatest) offset_ = find_latest_offset(*files_);
+  if (options_.start == SpoolStart::kEarliest) offset_ = find_earliest_offset(files, 0);
+  if (options_.start == SpoolStart::kLatest) offset_ = find_latest_offset(files);
   first_offset_ = offset_;
+  files_.emplace(files);  // Last, so that a call after an error starts again.
   return true;
 }
 
@@ -213,7 +214,7 @@ bool SpoolReader::enter_next_segment() {
   if (position == cursor_->get_begin()) return false;
   std::optional<SegmentCursor> next = open_segment(position);
   if (!next) return false;
-  mark_segment_read();
+  mark_segment_read(/*is_last=*/false);
   cursor_ = std::move(next);
   return true;
 }
@@ -227,7 +228,8 @@ SpoolReadResult SpoolReader::get_end_result() {
   return {SpoolReadState::kEnded};
 }
 
-void SpoolReader::mark_segment_read() {
+void SpoolReader::mark_segment_read(bool is_last) {
+  if (options_.wait_until_consumed && !options_.wait_until_consumed(is_last)) return;
   const LogPosition end = cursor_->get_position();
   const bool was_skipped = end.content_offset < first_offset_ && !options_.marks_skipped_as_read;
   // A segment that was fetched again after damage is another file, but has been read.

@@ -75,7 +75,7 @@ class SpoolReader {
   bool seek_segment();
   bool enter_next_segment();
   SpoolReadResult get_end_result();
-  void mark_segment_read();
+  void mark_segment_read(bool is_last = true);
   void create_mark(const Path& path);
   void create_pending_marks();
 

@@ -2,6 +2,8 @@
 
 // Where a stream's reader starts. The functions block and throw Error.
 
+#include <functional>
+
 #include "storage/stream/spool_files.h"
 #include "storage/stream/stream_history.h"
 
@@ -18,6 +20,7 @@ struct SpoolReadOptions {
   SpoolStart start = SpoolStart::kOffset;
   std::string base;
   uint64_t consumer_term = 0;  ///< Of the latest take-over that `offset` accounts for.
+  std::function<bool(bool is_last)> wait_until_consumed;
 };
 
 /// Returns nullopt if the stream has not begun. `current` is null if the receiver has no transfer of this name.
