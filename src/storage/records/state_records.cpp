@@ -8,6 +8,9 @@
 namespace treecast {
 namespace {
 
+/// A failed save is repeated every second.
+constexpr int kMaxRereadCount = 5;
+
 /// An unreadable file is treated like a damaged one, so that it cannot keep the receiver from starting.
 template <typename T>
 std::optional<T> try_load_record(FileSystem& file_system, const Path& path) try {
@@ -56,7 +59,7 @@ std::vector<DesiredState> StateRecords::load_all() {
       const auto state = load_record<DesiredState>(file_system_, directory / slot_name);
       if (state && state->get_slot_name() == slot_name) states[slot_name] = *state;
     } catch (const IoError&) {
-      unread_slot_names_.insert(slot_name);
+      remaining_read_counts_[slot_name] = kMaxRereadCount;
     }
     if (!states.contains(slot_name)) lost_slot_names.push_back(slot_name);
   }
@@ -142,7 +145,9 @@ void StateRecords::empty_trash(const std::shared_ptr<Update>& update) {
 
 // Not on the sync executor, where it would delay the publication that follows a commit.
 void StateRecords::write_record(const std::shared_ptr<Update>& update) {
-  const bool is_unread = unread_slot_names_.contains(update->state.get_slot_name());
+  const auto count = remaining_read_counts_.find(update->state.get_slot_name());
+  const bool is_unread = count != remaining_read_counts_.end() && count->second > 0;
+  if (is_unread) --count->second;
   const auto write = [update, is_unread, &file_system = file_system_, directory = get_state_directory(data_directory_),
                       namesakes_path = get_namesakes_path(data_directory_)] {
     update->run_step([&] { save_namesakes(file_system, namesakes_path, update->applier.get_goal().namesakes); });
@@ -151,14 +156,14 @@ void StateRecords::write_record(const std::shared_ptr<Update>& update) {
       const Bytes bytes = encode_record(update->state);
       if (is_unread) update->versions.recovered_state = load_record<DesiredState>(file_system, path);
       if (update->state.empty() || update->versions.recovered_state) return;
-      if (read_file(file_system, path) == bytes) return file_system.sync_directory(directory);
+      if (has_file_contents(file_system, path, bytes)) return file_system.sync_directory(directory);
       if (!file_system.get_status(path)) create_directories(file_system, directory);
       replace_file(file_system, path, bytes);
     });
   };
   jobs_.submit(executors_.background, write, [this, update] {
     if (update->versions.recovered_state || !update->first_error)
-      unread_slot_names_.erase(update->state.get_slot_name());
+      remaining_read_counts_.erase(update->state.get_slot_name());
     update->versions.error = update->first_error;
     update->callback(update->versions);
   });

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "protocol/state/state_store.h"
 #include "storage/common/job_scope.h"
@@ -32,7 +32,8 @@ class StateRecords {
   const Path data_directory_;
   const Executors executors_;
   const TransferRecords transfers_;
-  std::set<std::string> unread_slot_names_;  ///< Their files must not be replaced before they have been read.
+  /// By slot name, the reads that remain before a file that load_all() could not read is replaced.
+  std::map<std::string, int> remaining_read_counts_;
   JobScope jobs_{[](const std::exception_ptr&) {}};
 };
 
