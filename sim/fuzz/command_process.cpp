@@ -76,6 +76,7 @@ void CommandProcess::store_outcome() {
     return;
   }
   if (verdict.superseding_generation) state_.advance_generation(*verdict.superseding_generation);
+  if (command_.kind == CommandKind::kRetire && !operation_->has_written_withdrawal()) return;
   if (command_.kind == CommandKind::kRetire) state_.begin_transfer({.identity = transfer_.identity});
   if (verdict.is_delivered) {
     state_.record_outcome(TransferOutcome::kDelivered, command_.get_targets() != command_.roster);

@@ -120,6 +120,8 @@ def test_neighbours_repair_a_version_that_was_published_before_its_push_was_canc
     cluster = start_cluster(4)
     late_receiver, *holders = cluster.receivers
     receiver, source = holders[0], generate_source(cluster)
+    cluster.start_send(generate_source(cluster, seed=3), DATASET, "--version", "v0").wait_for_report()
+    cluster.start_sender(DATASET, ["retire", "--dataset", DATASET]).wait_for_report()  # Leaves only the records.
     late_receiver.kill()
     sender = cluster.start_send(source, DATASET, "--version", "v1")
     for holder in holders:

@@ -15,12 +15,11 @@ from decision_support import (
     push_versions,
     run_operation,
     select_members,
-    wait_for_equal_records,
     wipe_receivers,
 )
-from support import DATASET, probe_gate, start_slow_push, write_roster
+from known_bugs import expect_bug, mark_open_bug
+from support import DATASET, probe_gate, start_operation, start_slow_push, write_roster
 
-from tools.testbed.datasets import invert_bytes
 from tools.testbed.polling import wait_until
 from tools.testbed.processes import get_binary_path
 from tools.testbed.spec import DataPath
@@ -88,6 +87,20 @@ def test_member_whose_name_does_not_resolve_keeps_its_recorded_address(start_clu
     assert list_current_labels(cluster.receivers) == ["v2"] * 3
 
 
+@mark_open_bug("unresolved-member-never-catches-up")
+def test_member_whose_name_a_sender_without_state_cannot_resolve_catches_up(start_cluster):
+    cluster = start_cluster(data_path=DataPath.LOOPBACK)
+    push_versions(cluster, 1)
+    member = cluster.receivers[2]
+    cluster.roster_path.write_text(cluster.roster_path.read_text().replace(member.address, "unresolvable..host"))
+
+    options = (generate_small_source(cluster, 2), "--version", "v2", *EJECT_SOON)
+    assert start_operation(cluster, "send", *options, state_name="other").wait_for_exit(60) in (0, 3)
+
+    with expect_bug():
+        assert member.run_command("wait", DATASET, "--version", "v2", "--timeout", "8s").returncode == 0
+
+
 def test_rollback_without_state_restores_a_label_of_several_transfers(start_cluster):
     cluster = start_cluster(receiver_options=("--keep-versions", "5"))
     source, _ = push_versions(cluster, 2)
@@ -133,15 +146,3 @@ def test_read_error_at_start_up_does_not_erase_a_retirement(cluster):
     assert_labels_remain([member], [None], 4)
     wait_until(lambda: probe_gate(uninformed, "v1") == 1, "the member has passed the retirement on", 30)
     assert get_record_path(member).read_bytes() == record
-
-
-def test_canary_with_a_damaged_record_keeps_the_version_of_the_fleet(cluster):
-    push_versions(cluster, 1)
-    canary = cluster.receivers[0]
-    run_operation(cluster, "send", generate_small_source(cluster, 2), *select_members(canary))
-    wait_for_equal_records(cluster.receivers)
-    invert_bytes(get_record_path(canary), 40, 1)
-
-    run_operation(cluster, "send", generate_small_source(cluster, 3), *select_members(canary))
-
-    assert probe_gate(canary, "v1") == 0

@@ -5,6 +5,7 @@ import time
 import pytest
 from decision_support import (
     EJECT_SOON,
+    assert_labels_remain,
     generate_small_source,
     get_current_label,
     kill_receivers,
@@ -280,7 +281,7 @@ def test_member_with_a_damaged_vote_abstains(start_fleet):
     canary, voter, absent = cluster.receivers
     absent.kill()
     source = generate_small_source(cluster, 1)
-    run_operation(cluster, "send", source, "--version", "v1", *select_members(canary))
+    run_operation(cluster, "send", source, "--version", "v1", *EJECT_SOON, *select_members(canary))
     kill_receivers([canary, voter])
     for path in voter.data_directory.rglob("*"):
         if path.is_file() and path.stat().st_size > 0:
@@ -364,7 +365,7 @@ def test_revocation_needs_the_answers_of_a_majority(start_fleet):
     wait_for_current_label(uninformed, "v1")
 
 
-def test_revoked_contents_that_a_minority_publishes_do_not_spread(start_fleet):
+def test_revoked_contents_that_a_minority_has_received_do_not_spread(start_fleet):
     cluster = start_fleet()
     *others, uninformed = cluster.receivers
     _, bad_source = push_versions(cluster, 2)
@@ -374,12 +375,9 @@ def test_revoked_contents_that_a_minority_publishes_do_not_spread(start_fleet):
     kill_receivers(others)
     cluster.start_receivers([uninformed])
     report = run_operation(cluster, "send", bad_source, *EJECT_SOON, state_name="other-state", expected_exit_code=1)
-    assert get_current_label(uninformed) == report["version"]
+    assert get_current_label(uninformed) == "v1"
 
     cluster.start_receivers(others)
 
-    wait_for_current_label(uninformed, "v1")
-    for receiver in others:
-        wait_until(lambda: "which was revoked" in receiver.process.read_log(), "the member has refused the contents")
-    assert [get_current_label(receiver) for receiver in cluster.receivers] == ["v1"] * 3
+    assert_labels_remain(cluster.receivers, ["v1"] * 3, 4)
     assert all(probe_gate(receiver, report["version"]) != 0 for receiver in cluster.receivers)

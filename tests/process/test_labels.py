@@ -44,6 +44,7 @@ def wait_until_majority_is_awaited(sender, receiver):
 
 def test_two_senders_with_separate_state_publish_one_content(start_cluster):
     cluster = start_cluster(3)
+    push_dataset(cluster, generate_source(cluster, seed=3), "--version", "v0")
     minority, *majority = cluster.receivers
     for receiver in majority:
         receiver.kill()
@@ -82,12 +83,13 @@ def test_data_spreads_and_publication_waits_until_half_with_the_first_name_is_pr
     wait_for_version(third, "v1")
 
 
-def test_generated_label_needs_no_majority(start_cluster):
+def test_generated_label_needs_a_majority(start_cluster):
     cluster = start_cluster(3)
     for receiver in cluster.receivers[:2]:
         receiver.kill()
-    sender = cluster.start_send(generate_source(cluster), DATASET, "--eject-after", "3s", "--max-ejected", "2")
-    assert sender.wait_for_report(3)["delivered"] == [cluster.receivers[2].name]
+    sender = cluster.start_send(generate_source(cluster), DATASET, "--deadline", "4s")
+    assert "waiting for a majority" in sender.wait_for_report(1)["error"]
+    assert not cluster.receivers[2].get_current_directory(DATASET).exists()
 
 
 def test_copy_with_other_modification_times_fails_and_closes_no_gate(cluster):
@@ -267,6 +269,8 @@ def test_holder_without_a_free_inode_closes_its_gate_after_the_sender_was_killed
     source = prepare_label_reuse(cluster, MB)
     cluster.start_receivers([other_receiver])
     sender = cluster.start_send(source, DATASET, "--version", "v1")
+    wait_until(sender.get_status, "the sender is running")
+    run_treecast("eject", DATASET, holder.name, "--state-dir", sender.state_directory).check_returncode()
     wait_until(lambda: probe_gate(other_receiver, "v1") == 0, "the other contents are published")
     sender.kill()
     other_receiver.kill()

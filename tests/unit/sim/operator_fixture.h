@@ -23,14 +23,25 @@ class Operator : public testing::Test {
     fleet.run_until_exit(host);
     ASSERT_TRUE(fleet.get_result(host).is_delivered) << fleet.get_result(host).failure;
   }
+  /// Until `end_time`, the log of the transfer that was offered last reaches only member 0.
+  void restrict_data_to_first_member(TimePoint end_time) {
+    fleet.get_world().add_send_filter([this, end_time, tag = uint32_t{0}](const Transmission& transmission) mutable {
+      const auto* offer = std::get_if<Message>(&transmission.content)
+                              ? std::get_if<Offer>(&std::get<Message>(transmission.content).body)
+                              : nullptr;
+      if (offer) tag = offer->announcement.value.get_data_tag();
+      const auto* data = std::get_if<DataRun>(&transmission.content);
+      return !data || data->header.transfer_tag != tag || fleet.get_world().get_time() > end_time ||
+             (transmission.scope == Destination::Scope::kUnicast && transmission.destination == 0);
+    });
+  }
   /// Delivers `command` to member 0 alone. The others vote but get no data and no retirement, and then stop.
   void deliver_to_first_member(const Command& command, size_t host = 0) {
     const TimePoint end_time = fleet.get_world().get_time() + 3s;
-    fleet.get_world().add_send_filter([this, command, end_time](const Transmission& transmission) {
-      const auto* message = std::get_if<Message>(&transmission.content);
-      const bool has_effect =
-          !message || (!command.is_publication() && std::holds_alternative<StateOffer>(message->body));
-      return !has_effect || transmission.destination == 0 || fleet.get_world().get_time() > end_time;
+    restrict_data_to_first_member(end_time);
+    drop_messages([this, command, end_time](const Message& message, const Transmission& transmission) {
+      return !command.is_publication() && std::holds_alternative<StateOffer>(message.body) &&
+             transmission.destination != 0 && fleet.get_world().get_time() <= end_time;
     });
     fleet.start_command(host, command);
     fleet.run_for(3s);

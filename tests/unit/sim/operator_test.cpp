@@ -99,10 +99,8 @@ TEST_F(Operator, FailedPushKeepsAFleetVersionWhoseVerdictItsMemberHasMissed) {
   deliver_command(create_send(1));
   drop_verdicts_to(0);
   deliver_command(create_send(2));
-  // The others vote, but get no data.
-  fleet.get_world().add_send_filter([](const Transmission& transmission) {
-    return std::holds_alternative<Message>(transmission.content) || transmission.destination == 0;
-  });
+  drop_verdicts_to(1);
+  drop_verdicts_to(2);
   fleet.start_command(1, create_send(3));
   fleet.run_for(3s);
 

@@ -73,7 +73,6 @@ TEST_F(Operator, RestoredVersionSurvivesAnEarlierRetirementThatArrivesWithTheNex
   drop_verdicts_to(2);
   deliver_command(create_rollback("v1", 0b100));
   drops_verdicts = false;
-  fleet.set_running_nodes(0b100);
 
   deliver_command(create_send(2, 0b100), 1);
 
