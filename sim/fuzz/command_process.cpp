@@ -121,6 +121,11 @@ void CommandProcess::start_operation(uint64_t generation_floor,
   SenderPolicy policy = world_.get_options().policy;
   policy.max_ejected_count = command_.get_targets().count() - 1;
   policy.allows_revoked_contents = command_.allows_revoked || command_.kind == CommandKind::kRollback;
+  policy.find_sent_contents = [this](const std::string& label) {
+    const SentLabel sent =
+        load_sent_label(state_.get_file_system(), state_.get_directory(), label).value_or(SentLabel{});
+    return LabelBinding{.checksum = sent.checksum, .content_hashes = sent.content_hashes};
+  };
   const NodeSet suppliers = find_suppliers();
   operation_.reset();
   topology_ = build_topology(command_.get_targets() | suppliers);

@@ -225,7 +225,7 @@ class ReplicaStore {
  public:
   virtual ~ReplicaStore() = default;
 
-  /// The current transfers. Called once, at start-up; may block.
+  /// The current transfers of the trusted keys. Called at start-up and after a change of the keys; may block.
   virtual std::vector<StoredTransfer> load_transfers() = 0;
   /// Starts to build the announcement's topology from the cached roster, or from `fetched_roster`, which is then
   /// cached.

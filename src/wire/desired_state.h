@@ -56,6 +56,8 @@ struct DesiredState {
   std::vector<LabelEntry> labels;
   std::vector<Cancellation> cancellations;
   bool is_unconfirmed = false;  ///< Set only in a member's stored copy; see Vote::is_unconfirmed.
+  /// Only in a member's stored record: encoded records with the entries of keys that it no longer trusts.
+  std::vector<Bytes> untrusted_records;
 
   /// Returns the entries that `announcement` implies, which may be none.
   static DesiredState from_announcement(const Signed<Announcement>& announcement);
@@ -83,7 +85,9 @@ struct DesiredState {
   /// Returns the cancellation of the unfinished run `announcement`, or of a run that resumed it, or nullptr.
   const Cancellation* find_cancellation(const Announcement& announcement) const;
 
-  void visit_fields(auto& visit) { visit(kind, name, announcements, decisions, labels, cancellations, is_unconfirmed); }
+  void visit_fields(auto& visit) {
+    visit(kind, name, announcements, decisions, labels, cancellations, is_unconfirmed, untrusted_records);
+  }
 };
 
 }  // namespace treecast

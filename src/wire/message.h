@@ -38,8 +38,9 @@ struct Refusal {
   uint64_t offered_generation = 0;
   std::optional<Signed<Announcement>> held;  ///< The announcement that fences the offered one.
   std::string actual_name;
+  bool is_revoked = false;  ///< The record has a revocation of the offered label.
 
-  void visit_fields(auto& visit) { visit(offered_generation, held, actual_name); }
+  void visit_fields(auto& visit) { visit(offered_generation, held, actual_name, is_revoked); }
 };
 
 /// What a binding carries. A member has one binding for its reports, in the tree of stripe 0, and one per stripe for

@@ -34,9 +34,10 @@ def push_versions(cluster, count):
 
 
 def read_version_records(receiver):
-    """Omits the last field, number 10: the generation of the latest run that found the version published."""
+    """Omits field 10, before the content hashes: the latest generation that found the version published."""
     paths = get_dataset_directory(receiver).glob("labels/*/record")
-    return {path: re.sub(rb"\x50[\x80-\xff]{7}[\x01-\x7f]\Z", b"", read_record(path)) for path in paths}
+    field = rb"(?s)\x50[\x80-\xff]{7}[\x01-\x7f](?=\x5a\x12.{18}\Z)"
+    return {path: re.sub(field, b"", read_record(path)) for path in paths}
 
 
 def list_change_times(receiver):

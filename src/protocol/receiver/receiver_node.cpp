@@ -61,6 +61,10 @@ TimePoint ReceiverNode::poll(TimePoint now) {
 
 void ReceiverNode::stop_untrusted_transfers(TimePoint now) {
   for (TransferSlot& slot : slots_) slot.stop_untrusted_transfers(now);
+  for (const StoredTransfer& stored : context_.replicas.load_transfers()) {
+    TransferSlot& slot = open_slot(stored.announcement.value.transfer.kind, stored.announcement.value.transfer.name);
+    if (!slot.get_latest() && slot.get_transfers().empty()) slot.resume_stored_transfer(stored, now);
+  }
 }
 
 void ReceiverNode::apply_desired_states() {

@@ -27,7 +27,8 @@ class ReceiverNode {
   /// Sends what is due and returns the next deadline. Also call after each batch of datagrams or completions.
   TimePoint poll(TimePoint now);
 
-  /// Stops the transfers whose key the verifier no longer accepts. Their stored data remains.
+  /// Stops the transfers whose key the verifier no longer accepts. Their stored data remains. Resumes those whose
+  /// key it accepts again.
   void stop_untrusted_transfers(TimePoint now);
   /// Applies each desired-state record again, which restores a lost `current` link.
   void apply_desired_states();

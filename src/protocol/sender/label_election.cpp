@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "protocol/sender/revoked_contents.h"
 
 namespace treecast {
 namespace {
@@ -89,9 +90,11 @@ std::optional<BindingState> LabelElection::select_binding_state(PollTimer& timer
 
 Signed<LabelBinding> LabelElection::sign_binding(BindingState state) const {
   TREECAST_CHECK(source_.final_digest && !conflict_);
+  // A rollback reads no content, and its binding replaces the earlier one.
+  const ContentHashes hashes =
+      source_.content_hashes.data != 0 ? source_.content_hashes : find_content_hashes(quorum_, *source_.final_digest);
   return Signed<LabelBinding>::create(
-      {label_hash_, state, context_.get_announcement().generation, *source_.final_digest, source_.content_hashes},
-      signer_);
+      {label_hash_, state, context_.get_announcement().generation, *source_.final_digest, hashes}, signer_);
 }
 
 std::string LabelElection::describe_wait() const {

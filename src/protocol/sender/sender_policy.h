@@ -1,11 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <set>
 #include <string>
 
 #include "base/time.h"
+#include "wire/announcement.h"
 
 namespace treecast {
 
@@ -22,6 +24,10 @@ struct SenderPolicy {
   /// others are done.
   std::set<std::string, std::less<>> absent_member_names;
   bool allows_revoked_contents = false;
+  /// The checksum and the content hashes that the sender's state has for a label, or zeros.
+  std::function<LabelBinding(const std::string& label)> find_sent_contents = [](const std::string&) {
+    return LabelBinding();
+  };
 };
 
 }  // namespace treecast

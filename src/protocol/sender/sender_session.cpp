@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "protocol/head/aggregation.h"
 #include "protocol/objects/object_responder.h"
+#include "protocol/sender/revoked_contents.h"
 
 namespace treecast {
 namespace {
@@ -15,6 +16,9 @@ constexpr Duration kJoinTimeout = 400ms;
 constexpr int kJoinRosterCount = 4;
 /// The label is proposed about this long before the last byte is sent.
 constexpr Duration kVoteLeadTime = 2s;
+/// A year. The generation of another key counts up to this far ahead, so that a stolen key cannot exhaust the range.
+constexpr uint64_t kMaxForeignGenerationLead = kGenerationPeriod * 24 * 365;
+constexpr uint64_t kMinUnprovenRefusalCount = 3;
 constexpr Duration kTickInterval = 50ms;
 constexpr Duration kRosterWarningDelay = 1s;
 constexpr Duration kMaxLingerTime = 1s;
@@ -137,6 +141,7 @@ void SenderSession::handle_message(const Message& message, const Address& source
 TimePoint SenderSession::poll(TimePoint now) {
   PollTimer timer(now);
   quorum_.poll(timer);
+  if (!verdict_) complete_revocations(now);
   if (!verdict_) check_desired_state(now);
   if (awaits_roster_change() && timer.is_due(start_time_ + kRosterWarningDelay) &&
       !std::exchange(has_logged_roster_wait_, true)) {
@@ -258,6 +263,7 @@ void SenderSession::handle_report(const Report& report, TimePoint now) {
 
 void SenderSession::handle_refusal(const Refusal& refusal, MemberIndex origin, TimePoint now) {
   const uint64_t generation = context_.sender.generation;
+  if (refusal.is_revoked && refusal.offered_generation == generation) revocation_holder_ = origin;
   if (verdict_ || refusal.offered_generation != generation || !refusal.held) return;
   const TransferIdentity& transfer = context_.get_announcement().transfer;
   const Announcement& held = refusal.held->value;
@@ -269,9 +275,35 @@ void SenderSession::handle_refusal(const Refusal& refusal, MemberIndex origin, T
   if (refusal.held->verify(Verifier({signer_.get_public_key()}))) {
     return yield_to_newer_run(held, context_.get_name(origin), now);
   }
+  if (!context_.is_stream() && held.generation - generation <= kMaxForeignGenerationLead &&
+      (refusal.held->verify(Verifier(quorum_.get_record().get_trusted_keys())) || record_unproven_refusal(origin))) {
+    return yield_to_newer_run(held, context_.get_name(origin), now);
+  }
   if (std::exchange(unproven_refusal_, std::pair(origin, now))) return;
   context_.write_log(LogLevel::kWarning, "{} refuses the transfer for a later one that this key has not signed",
                      context_.get_name(origin));
+}
+
+bool SenderSession::record_unproven_refusal(MemberIndex origin) {
+  refusing_members_.insert_value(origin);
+  return 2 * ledger_.get_joined_count() <= members_.size() &&
+         refusing_members_.count_values() >= std::min<uint64_t>(kMinUnprovenRefusalCount, members_.size() / 2 + 1);
+}
+
+void SenderSession::complete_revocations(TimePoint now) {
+  if (are_revocations_complete_ || !quorum_.has_read_majority(now)) return;
+  are_revocations_complete_ = true;
+  for (const LabelEntry& entry : std::vector(quorum_.get_state().labels)) {
+    if (!entry.is_revocation() || entry.value.content_hashes.data != 0) continue;
+    revoke_label(quorum_, signer_, entry.label, {policy_.find_sent_contents(entry.label)}, context_.sender.generation);
+  }
+}
+
+bool SenderSession::allows_revoked_contents() const {
+  const SourceStatus& source = source_.get_status();
+  return context_.get_announcement().allows_revoked ||
+         (!context_.is_stream() && source.final_digest &&
+          has_fleet_contents(quorum_.get_record(), *source.final_digest, source.content_hashes));
 }
 
 void SenderSession::yield_to_newer_run(const Announcement& held, std::string_view holder, TimePoint now) {
@@ -296,8 +328,9 @@ void SenderSession::check_desired_state(TimePoint now) {
   const DesiredState& state = quorum_.get_state();
   const TransferIdentity& transfer = context_.get_announcement().transfer;
   for (const LabelEntry& entry : state.labels) {
-    const bool has_revoked_contents = source.final_digest && !policy_.allows_revoked_contents &&
-                                      entry.value.has_contents(*source.final_digest, source.content_hashes);
+    const bool has_revoked_contents = source.final_digest && entry.is_revocation() &&
+                                      entry.value.has_contents(*source.final_digest, source.content_hashes) &&
+                                      !allows_revoked_contents();
     if (!entry.is_revocation() || (entry.label != transfer.version && !has_revoked_contents)) continue;
     if (entry.label == transfer.version) {
       fail(fmt::format("version_conflict: version {} of dataset {} was revoked; send with a new --version", entry.label,
@@ -481,6 +514,11 @@ std::optional<std::string> SenderSession::find_failure(TimePoint now) const {
         context_.get_name(unproven_refusal_->first));
   }
   if (is_disconnected()) return "local network failure: " + *context_.environment.network_failure;
+  if (revocation_holder_) {
+    return fmt::format(
+        "version_conflict: {} reports that version {} was revoked with another key; send with a new --version",
+        context_.get_name(*revocation_holder_), context_.get_announcement().transfer.version);
+  }
   const bool has_joined = ledger_.get_joined_count() > 0;
   return fmt::format(
       "no feedback from any receiver for {:g} s while {}. Check that the receivers are running{}, and that they can "
@@ -504,6 +542,7 @@ void SenderSession::announce(TransferPhase phase, const std::optional<Signed<Lab
   Announcement announcement = context_.get_announcement();
   announcement.phase = phase;
   announcement.binding = binding;
+  if (binding && binding->value.is_final()) announcement.allows_revoked = allows_revoked_contents();
   TREECAST_CHECK(announcement.get_revision() > context_.get_announcement().get_revision());
   context_.signed_announcement = Signed<Announcement>::create(std::move(announcement), signer_);
   if (!context_.is_active()) context_.sender.rate = {};

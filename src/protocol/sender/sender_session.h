@@ -68,6 +68,11 @@ class SenderSession final : public SenderOperation {
   /// Fails the run for `held`, which `holder` has.
   void yield_to_newer_run(const Announcement& held, std::string_view holder, TimePoint now);
   /// Fails the run if the record supersedes it, or revokes its label or its contents.
+  /// Adds the contents to the revocations that lack them, as those of earlier releases may.
+  void complete_revocations(TimePoint now);
+  bool allows_revoked_contents() const;
+  /// True if enough members have refused the transfer for a generation that the sender cannot verify.
+  bool record_unproven_refusal(MemberIndex origin);
   void check_desired_state(TimePoint now);
   /// A stream with data must not leave the members that have confirmed it without their consent.
   bool awaits_roster_change() const {
@@ -130,6 +135,9 @@ class SenderSession final : public SenderOperation {
   bool is_announced_ = false;
   bool is_election_blocked_ = false;
   bool has_logged_roster_wait_ = false;
+  bool are_revocations_complete_ = false;
+  RangeSet refusing_members_;                                          ///< See record_unproven_refusal().
+  std::optional<MemberIndex> revocation_holder_;                       ///< Has refused the label as revoked.
   std::optional<std::pair<MemberIndex, TimePoint>> unproven_refusal_;  ///< The latest, with its origin.
 };
 

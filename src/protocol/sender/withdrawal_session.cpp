@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "protocol/sender/revoked_contents.h"
+
 namespace treecast {
 namespace {
 
@@ -127,8 +129,7 @@ std::optional<std::string> WithdrawalSession::check_revocation() const {
   if (state.is_revoked(inputs_.label)) return std::nullopt;
   const size_t current_count = std::ranges::count_if(
       quorum_.get_answers(), [](const VotePoller::Answer& answer) { return answer.reply && answer.reply->is_current; });
-  const Announcement* fleet = state.find_fleet_announcement();
-  if (2 * current_count > quorum_.get_answers().size() || (fleet && fleet->transfer.version == inputs_.label)) {
+  if (2 * current_count > quorum_.get_answers().size() || find_fleet_label(quorum_) == inputs_.label) {
     return fmt::format("cannot revoke version {:?}, which is the current one; roll back or send another first",
                        inputs_.label);
   }
@@ -153,36 +154,15 @@ std::optional<std::string> WithdrawalSession::check_retirement() const {
 }
 
 void WithdrawalSession::add_revocation() {
-  const DesiredState& state = quorum_.get_state();
-  // The contents are those of the signed binding of the highest rank, or else those that most members report.
-  LabelBinding binding;
+  LabelBinding reported;  // The contents that most members report.
   uint64_t holder_count = 0;
   for (const Vote& vote : quorum_.get_votes()) {
-    if (!vote.checksum || vote.members.count_values() <= holder_count) continue;
+    if (vote.checksum.value_or(Digest{}) == Digest{} || vote.members.count_values() <= holder_count) continue;
     holder_count = vote.members.count_values();
-    binding.checksum = *vote.checksum;
+    reported.checksum = *vote.checksum;
   }
-  std::optional<Signed<LabelBinding>> highest;
-  for (const LabelEntry& entry : state.labels) {
-    if (entry.label != inputs_.label) continue;
-    if (entry.is_revocation() && entry.value.checksum != Digest{}) return;
-    if (!entry.is_revocation() && outranks(entry, highest)) highest = entry;
-  }
-  if (highest) binding = highest->value;
-  // The same contents may be the fleet's version under another label.
-  const Announcement* fleet = state.find_fleet_announcement();
-  if (fleet && fleet->binding && fleet->binding->value.has_contents(binding.checksum, binding.content_hashes))
-    binding = {};
-  // A repetition bars the contents that the first revocation had to exempt, once a majority shows another version.
-  if (state.is_revoked(inputs_.label) &&
-      (binding.checksum == Digest{} || !quorum_.is_majority(quorum_.get_answered_voters()))) {
-    return;
-  }
-  binding.label_hash = TransferIdentity{.name = state.name, .version = inputs_.label}.compute_label_hash();
-  binding.state = BindingState::kRevoked;
-  binding.generation = inputs_.generation;
-  quorum_.get_record().add_entries(
-      {.labels = {{Signed<LabelBinding>::create(binding, inputs_.signer), inputs_.label}}});
+  revoke_label(quorum_, inputs_.signer, inputs_.label, {reported, inputs_.policy.find_sent_contents(inputs_.label)},
+               inputs_.generation);
 }
 
 void WithdrawalSession::add_retirement() {

@@ -14,6 +14,18 @@ constexpr Duration kReportTimeout = 500ms;
 constexpr Duration kRosterWriteTimeout = 1s;
 constexpr size_t kMaxSampleSize = 5;
 
+/// True if `record` has each entry of `required`, except for those that its limits would drop. It must have a proposal
+/// for `label` in any case.
+bool has_all_entries(const DesiredState& record, const DesiredState& required, const std::string& label) {
+  const DesiredState missing = record.find_missing_entries(required);
+  if (missing.empty()) return true;
+  const auto is_proposal = [&](const LabelEntry& entry) { return entry.label == label && !entry.value.is_final(); };
+  if (std::ranges::any_of(missing.labels, is_proposal) && !required.is_revoked(label)) return false;
+  DesiredState merged = record;
+  merged.merge(missing);
+  return record.find_missing_entries(std::move(merged)).empty();
+}
+
 }  // namespace
 
 RosterQuorum::RosterQuorum(Environment& environment, const Inputs& inputs)
@@ -275,7 +287,7 @@ void RosterQuorum::count_votes(TimePoint now) {
   for (const Vote& vote : votes_) {
     const DesiredState* state = record_.find_merged_record(vote.state);
     if (state == nullptr) continue;
-    counted_votes_.emplace_back(vote).is_durable = vote.is_durable && state->find_missing_entries(get_state()).empty();
+    counted_votes_.emplace_back(vote).is_durable = vote.is_durable && has_all_entries(*state, get_state(), label_);
   }
   for (const Vote& vote : counted_votes_) answered_voters_.insert_all(vote.members);
   majority_time_ = is_majority(answered_voters_) ? std::min(majority_time_, now) : kInfiniteFuture;

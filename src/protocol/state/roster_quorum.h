@@ -59,6 +59,7 @@ class RosterQuorum {
 
   NeighbourBudget find_neighbour_budget(const Roster& roster) const { return find_neighbour_budget_(roster); }
   SenderRecord& get_record() { return record_; }
+  const SenderRecord& get_record() const { return record_; }
   const DesiredState& get_state() const { return record_.get_state(); }
   /// Increases whenever the record or get_votes() changes.
   uint64_t get_revision() const { return counted_revision_; }

@@ -16,7 +16,8 @@ SenderRecord::SenderRecord(Environment& environment, const Signer& signer, std::
       copy_(environment, {stored.state.kind, stored.state.name}),
       fetcher_(environment) {
   trusted_keys_.insert(trusted_keys_.begin(), signer.get_public_key());
-  add_entries(stored.key == signer.get_public_key() ? stored.state : sign_with_current_key(stored.state));
+  earlier_.announcements = stored.earlier_announcements;
+  stored.key == signer.get_public_key() ? add_entries(stored.state) : import_entries(stored.state);
   for (const Bytes& roster : stored.encoded_rosters) add_roster(roster);
 }
 
@@ -74,11 +75,28 @@ void SenderRecord::poll(PollTimer& timer) {
     if (!fetched || fetched->get_slot_name() != get_state().get_slot_name()) continue;
     DesiredState added = get_state().find_missing_entries(*fetched);
     added.remove_invalid_entries(Verifier(trusted_keys_));
-    add_entries(trusted_keys_.size() > 1 ? sign_with_current_key(std::move(added)) : added);
+    trusted_keys_.size() > 1 ? import_entries(added) : add_entries(added);
     merged_records_[object.reference] = *fetched;
     ++revision_;
     fetch_record(object.reference, object.supplier, timer.now);
   }
+}
+
+const Announcement* SenderRecord::find_fleet_version() const {
+  const DesiredState& state = get_state();
+  if (const Announcement* fleet = state.find_fleet_announcement()) return fleet;
+  const Announcement* fleet = earlier_.find_fleet_announcement();
+  // A release before 0.3.0 signed no scope. Its fleet-wide version has the whole roster, or else is the oldest.
+  const std::vector<ObjectReference> rosters = state.list_voting_rosters();
+  for (const DesiredState* record : {&state, &earlier_}) {
+    if (fleet) break;
+    for (const Signed<Announcement>& entry : record->announcements) {
+      if (entry.value.scope != TransferScope::kUnspecified) continue;
+      fleet = &entry.value;
+      if (std::ranges::count(rosters, fleet->roster) > 0) break;
+    }
+  }
+  return fleet && fleet->generation >= state.get_min_generation() ? fleet : nullptr;
 }
 
 const DesiredState* SenderRecord::find_merged_record(const ObjectReference& reference) const {
@@ -106,6 +124,7 @@ std::vector<ObjectReference> SenderRecord::list_needed_rosters() const {
 
 StoredSenderRecord SenderRecord::build_stored_record() const {
   StoredSenderRecord stored{.state = get_state(), .key = signer_.get_public_key()};
+  if (!get_state().find_fleet_announcement()) stored.earlier_announcements = earlier_.announcements;
   for (const ObjectReference& roster : list_needed_rosters()) {
     if (encoded_rosters_.contains(roster)) stored.encoded_rosters.push_back(encoded_rosters_.at(roster));
   }
@@ -114,6 +133,13 @@ StoredSenderRecord SenderRecord::build_stored_record() const {
     return entry.value.kind == DecisionKind::kProposedRoster && !encoded_rosters_.contains(entry.value.roster);
   });
   return stored;
+}
+
+void SenderRecord::import_entries(const DesiredState& entries) {
+  const DesiredState signed_entries = sign_with_current_key(entries);
+  if (get_state().kind == TransferKind::kDataset)
+    earlier_.merge({.announcements = signed_entries.find_missing_entries(entries).announcements});
+  add_entries(signed_entries);
 }
 
 // The next generation makes members replace the earlier copy. An announcement is useless without the key of its frames.

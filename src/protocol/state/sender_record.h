@@ -9,9 +9,10 @@ namespace treecast {
 struct StoredSenderRecord {
   DesiredState state;
   std::vector<Bytes> encoded_rosters;
-  PublicKey key{};  ///< Has signed every entry.
+  PublicKey key{};                                          ///< Has signed every entry of `state`.
+  std::vector<Signed<Announcement>> earlier_announcements;  ///< Of earlier keys, until `key` has a fleet-wide one.
 
-  void visit_fields(auto& visit) { visit(state, encoded_rosters, key); }
+  void visit_fields(auto& visit) { visit(state, encoded_rosters, key, earlier_announcements); }
 };
 
 /// A sender's copy of a DesiredState, with the rosters that it names and the members' records that it has merged.
@@ -35,6 +36,8 @@ class SenderRecord {
   void send_offer(const Address& address) const { copy_.send_offer(address); }
 
   const DesiredState& get_state() const { return copy_.get_state(); }
+  /// The announcement of a dataset's fleet-wide version, even if an earlier key or release has signed it, or nullptr.
+  const Announcement* find_fleet_version() const;
   /// Increases whenever the results of the other functions change.
   uint64_t get_revision() const { return revision_; }
   /// Returns nullptr unless that record has been merged.
@@ -45,12 +48,15 @@ class SenderRecord {
   StoredSenderRecord build_stored_record() const;
 
  private:
+  /// Adds `entries`, which are authentic but may have the signature of an earlier key.
+  void import_entries(const DesiredState& entries);
   DesiredState sign_with_current_key(DesiredState entries) const;
 
   Environment& environment_;
   const Signer& signer_;
   std::vector<PublicKey> trusted_keys_;
   StateCopy copy_;
+  DesiredState earlier_;  ///< Has only StoredSenderRecord::earlier_announcements.
   DigestFetcher fetcher_;
   std::map<ObjectReference, DesiredState> merged_records_{{ObjectReference(), DesiredState()}};
   std::map<ObjectReference, Bytes> encoded_rosters_;

@@ -34,6 +34,7 @@ StateFollower::StateFollower(const Inputs& inputs, DesiredState stored)
     : inputs_(inputs),
       is_unconfirmed_(std::exchange(stored.is_unconfirmed, false) ||
                       (stored.kind == TransferKind::kDataset && stored.empty())),
+      untrusted_records_(std::exchange(stored.untrusted_records, {})),
       copy_(inputs.environment, std::move(stored)) {
   remove_untrusted_entries();
 }
@@ -47,10 +48,23 @@ void StateFollower::add_announcement(const Signed<Announcement>& announcement) {
   if (announcement.value.scope == TransferScope::kPartial) urgent_offer_count_ = kMaxMemberCount;
 }
 
+DesiredState StateFollower::separate_untrusted_entries(DesiredState entries) {
+  DesiredState trusted = entries;
+  trusted.remove_invalid_entries(inputs_.verifier);
+  const DesiredState untrusted = trusted.find_missing_entries(std::move(entries));
+  if (!untrusted.empty()) untrusted_records_.push_back(encode_tagged(untrusted));
+  return trusted;
+}
+
 void StateFollower::remove_untrusted_entries() {
   DesiredState trusted = get_state();
   std::vector<LabelEntry> labels = std::exchange(trusted.labels, {});
-  trusted.remove_invalid_entries(inputs_.verifier);
+  const std::vector<Bytes> earlier_records = std::exchange(untrusted_records_, {});
+  trusted = separate_untrusted_entries(std::move(trusted));
+  for (const Bytes& bytes : earlier_records) {
+    if (auto entries = decode_tagged<DesiredState>(bytes))
+      trusted.merge(separate_untrusted_entries(std::move(*entries)));
+  }
   // An untrusted binding does harm only by outranking the others, so the check ends at the first trusted one.
   bool is_trusted = false;
   for (LabelEntry& entry : labels) {
@@ -163,6 +177,7 @@ void StateFollower::save_state(VersionGoal goal) {
   state.is_unconfirmed = is_unconfirmed_;
   is_saving_ = true;
   goal.namesakes = inputs_.name.get_namesakes();
+  state.untrusted_records = untrusted_records_;
   inputs_.store.save_state(
       std::move(state), std::move(goal), [this, labels, reference, is_complete](StoredVersions versions) {
         if (const auto recovered = std::exchange(versions.recovered_state, std::nullopt)) {

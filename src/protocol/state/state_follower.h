@@ -28,7 +28,7 @@ class StateFollower {
 
   /// `announcement` must be verified.
   void add_announcement(const Signed<Announcement>& announcement);
-  /// Keeps revocations, which outlive their key.
+  /// Keeps revocations, which outlive their key. Restores the announcements and decisions whose key is trusted again.
   void remove_untrusted_entries();
   void handle_offer(const StateOffer& offer, const Address& source_address, TimePoint now);
   /// Returns the encoded record or roster with this digest, or nullptr.
@@ -68,6 +68,8 @@ class StateFollower {
 
   /// Counts in the recorded roster, or in that of `transfer` if the recorded one lacks this member.
   bool poll_refresh_majority(const TransferContext* transfer, PollTimer& timer);
+  /// Returns the trusted announcements and decisions of `entries`, and adds the others to untrusted_records_.
+  DesiredState separate_untrusted_entries(DesiredState entries);
   bool has_all_rosters() const;
   bool is_merged(const ObjectReference& reference) const;
   void record_change(const ObjectReference& previous);
@@ -76,7 +78,8 @@ class StateFollower {
   void finish_loading();
 
   const Inputs inputs_;
-  bool is_unconfirmed_;  ///< See Vote.
+  bool is_unconfirmed_;                   ///< See Vote.
+  std::vector<Bytes> untrusted_records_;  ///< See DesiredState.
   StateCopy copy_;
   DigestFetcher fetcher_{inputs_.environment};
   std::deque<ObjectReference> merged_references_;  ///< Recent records that have nothing new for this member.

@@ -45,6 +45,11 @@ void SendArchive::save_desired_state(StoredSenderRecord record) try {
   write_log(LogSeverity::kWarning, std::string("cannot store the record in the state directory: ") + error.what());
 }
 
+LabelBinding SendArchive::find_sent_contents(const std::string& label) const {
+  const SentLabel sent = load_sent_label(get_posix_file_system(), get_directory(), label).value_or(SentLabel{});
+  return {.checksum = sent.checksum, .content_hashes = sent.content_hashes};
+}
+
 bool SendArchive::has_sent(const std::string& label) const {
   return label.empty() ? store_.get_transfer().has_value()
                        : load_sent_label(get_posix_file_system(), get_directory(), label).has_value();

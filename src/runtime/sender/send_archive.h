@@ -26,6 +26,8 @@ class SendArchive {
   void save_desired_state(StoredSenderRecord record);
   /// True if this state has sent `label`, or if that is empty the dataset.
   bool has_sent(const std::string& label) const;
+  /// See SenderPolicy::find_sent_contents.
+  LabelBinding find_sent_contents(const std::string& label) const;
   /// See SenderPolicy::absent_member_names.
   std::set<std::string, std::less<>> load_absent_member_names() const;
 

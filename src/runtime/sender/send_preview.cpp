@@ -5,7 +5,7 @@
 #include <fmt/format.h>
 
 #include "crypto/random.h"
-#include "protocol/state/roster_quorum.h"
+#include "protocol/sender/revoked_contents.h"
 #include "runtime/log.h"
 #include "runtime/naming.h"
 #include "runtime/node/neighbour_budget.h"
@@ -66,15 +66,16 @@ class PreviewRun final : private PacketSink {
         quorum_(runtime_.get_environment(), {{{TransferKind::kDataset, name}},
                                              configuration_.whole_topology,
                                              signer_,
-                                             {},
+                                             configuration_.earlier_keys,
                                              /*is_forced=*/false,
                                              configuration_.announcement.dscp,
                                              find_neighbour_budget}) {}
 
   SendPreview preview_input(const DatasetInput& input, const StopEvent& stop_event) {
     const bool has_answer = survey_members();
-    DesiredState state = archive_.get_record().state;
-    if (has_answer) state.merge(read_member_records(stop_event));
+    if (has_answer) read_member_records(stop_event);
+    const SenderRecord sender_record(runtime_.get_environment(), signer_, {}, merge_records());
+    const DesiredState& state = sender_record.get_state();
     const SenderTransfer<DatasetSource> transfer = open_dataset_transfer(
         archive_.get_store(), {runtime_.get_workers().get_executors(), signer_, generate_random<TransferId>()},
         create_dataset_request(input, history_));
@@ -84,9 +85,13 @@ class PreviewRun final : private PacketSink {
     transfer.source->start_production(base_ids);
     const Digest checksum = produce_log(*transfer.source, stop_event);
     check_label_is_free(transfer, state, checksum);
+    const ContentHashes& hashes = transfer.source->get_status().content_hashes;
+    const bool allows_revoked = input.allows_revoked || has_fleet_contents(sender_record, checksum, hashes);
     for (const LabelEntry& entry : state.labels) {
-      if (input.allows_revoked || !entry.is_revocation()) continue;
-      if (!entry.value.has_contents(checksum, transfer.source->get_status().content_hashes)) continue;
+      if (allows_revoked || !entry.is_revocation()) continue;
+      const LabelBinding contents =
+          entry.value.checksum == Digest{} ? archive_.find_sent_contents(entry.label) : entry.value;
+      if (!contents.has_contents(checksum, hashes)) continue;
       throw UsageError(fmt::format("the source has the contents of the revoked version {}, so it needs --allow-revoked",
                                    entry.label));
     }
@@ -110,7 +115,7 @@ class PreviewRun final : private PacketSink {
     return false;
   }
 
-  const DesiredState& read_member_records(const StopEvent& stop_event) {
+  void read_member_records(const StopEvent& stop_event) {
     quorum_.start_vote("", nullptr);
     const TimePoint deadline = TimePoint::clock::now() + kSurveyTimeout;
     runtime_.run_until(stop_event, [&](TimePoint now) {
@@ -119,7 +124,15 @@ class PreviewRun final : private PacketSink {
       return quorum_.has_read_majority(now) || timer.is_due(deadline) ? std::nullopt
                                                                       : std::optional(timer.get_next_deadline());
     });
-    return quorum_.get_state();
+  }
+
+  /// The union of the sender's record and the members'.
+  StoredSenderRecord merge_records() const {
+    StoredSenderRecord merged = archive_.get_record();
+    const StoredSenderRecord fetched = quorum_.get_record().build_stored_record();
+    merged.state.merge(fetched.state);
+    if (!fetched.earlier_announcements.empty()) merged.earlier_announcements = fetched.earlier_announcements;
+    return merged;
   }
 
   /// Returns the checksum.
