@@ -64,6 +64,8 @@ struct SendReport {
   std::vector<ReportedLateJoin> joined_late;
   std::optional<std::string> base;  ///< Of a stream: "DATASET@LABEL".
   bool forced_roster = false;       ///< See SenderOptions::forces_roster.
+  /// With StreamInput::ends_previous: the members that were ejected from the previous stream.
+  std::vector<std::string> missed_previous_end;
 };
 
 /// Returns "delivered", "joined_late", "unconfirmed", "not_selected" or the ejection reason, or nullopt if the roster

@@ -135,6 +135,9 @@ class Sender {
   void stop();
   /// Makes the running send read `roster_file` again. A bad file is logged, and changes nothing. Safe like stop().
   void reload_roster();
+  /// Like reload_roster(), for a SIGHUP that may also have killed a piped producer: unless the roster has changed, an
+  /// end of that pipe within a minute leaves the stream unfinished.
+  void handle_sighup();
 
  private:
   struct Implementation;

@@ -13,11 +13,11 @@ namespace treecast {
 /// must not become the end of the stream. Construct it before a handler for SIGHUP is installed.
 class HangUpDetector {
  public:
-  explicit HangUpDetector(bool reads_stdin) {
+  HangUpDetector(bool is_stream, bool reads_stdin) {
     struct sigaction action {};
     sigaction(SIGHUP, nullptr, &action);
-    if (!reads_stdin) return;
-    descriptors_.front().fd = STDIN_FILENO;
+    if (!is_stream) return;
+    if (reads_stdin) descriptors_.front().fd = STDIN_FILENO;
     // Under `nohup`, the producer may survive the terminal.
     if (action.sa_handler != SIG_IGN) descriptors_.back().fd = open("/dev/tty", O_RDONLY | O_NONBLOCK | O_CLOEXEC);
   }
@@ -28,7 +28,8 @@ class HangUpDetector {
   /// True if stdin or the controlling terminal hangs up within 50 ms. Async-signal-safe.
   bool has_lost_input() const {
     auto descriptors = descriptors_;
-    return descriptors.front().fd >= 0 && poll(descriptors.data(), descriptors.size(), 50) > 0;
+    return (descriptors.front().fd >= 0 || descriptors.back().fd >= 0) &&
+           poll(descriptors.data(), descriptors.size(), 50) > 0;
   }
 
  private:

@@ -16,6 +16,7 @@ namespace {
 struct SendArguments {
   SenderOptions options;
   std::filesystem::path events_file;
+  bool is_stream = false;
   bool reads_stdin = false;
 };
 
@@ -25,14 +26,15 @@ void write_event(std::ostream& output, const SendEvent& event) {
   if (!output) std::cerr << "treecast: cannot write --events: " << std::strerror(errno) << "\n";
 }
 
-SendReport send_with_progress(SenderOptions options, bool reads_stdin, const SendFunction& send) {
+SendReport send_with_progress(const SendArguments& arguments, const SendFunction& send) {
+  SenderOptions options = arguments.options;
   ProgressDisplay display;
   options.on_progress = std::bind_front(&ProgressDisplay::update, &display);
   Sender sender(std::move(options));
-  const HangUpDetector hang_up(reads_stdin);
+  const HangUpDetector hang_up(arguments.is_stream, arguments.reads_stdin);
   const ScopedSignalHandler signal_handler(
       [&](int signal_number) {
-        signal_number == SIGHUP && !hang_up.has_lost_input() ? sender.reload_roster() : sender.stop();
+        signal_number == SIGHUP && !hang_up.has_lost_input() ? sender.handle_sighup() : sender.stop();
       },
       {SIGINT, SIGTERM, SIGHUP});
   return send(sender);
@@ -52,7 +54,7 @@ int run_send(SendArguments arguments, const SendFunction& send) {
     arguments.options.on_event = std::bind_front(write_event, std::ref(events_file));
   }
 
-  const SendReport report = send_with_progress(arguments.options, arguments.reads_stdin, send);
+  const SendReport report = send_with_progress(arguments, send);
   std::cerr << format_problems(report);
   (has_events_on_stdout ? std::cerr : std::cout) << format_result_line(report);
   if (report.result == SendResult::kFailed) return kExitFailure;
@@ -63,7 +65,7 @@ int run_send(SendArguments arguments, const SendFunction& send) {
 
 std::shared_ptr<const SenderOptions> add_send_action(CLI::App& command, SendFunction send, bool has_selectors) {
   const auto arguments = std::make_shared<SendArguments>();
-  arguments->reads_stdin = command.get_name() == "stream";
+  arguments->is_stream = command.get_name() == "stream";
   add_sender_options(command, arguments->options);
   if (has_selectors) {
     command
@@ -74,7 +76,10 @@ std::shared_ptr<const SenderOptions> add_send_action(CLI::App& command, SendFunc
         ->type_name("SELECTOR");
   }
   add_file_option(command, "--events", arguments->events_file, "Append a JSON line per member event; - is stdout");
-  set_command_action(command, [arguments, send_input = std::move(send)] { return run_send(*arguments, send_input); });
+  set_command_action(command, [&command, arguments, send_input = std::move(send)] {
+    arguments->reads_stdin = arguments->is_stream && command.count("COMMAND") + command.count("--end") == 0;
+    return run_send(*arguments, send_input);
+  });
   return {arguments, &arguments->options};
 }
 

@@ -151,6 +151,7 @@ std::string format_problems(const SendReport& report) {
   std::map<std::string, std::vector<std::string>> groups = report.conditions;
   for (const ReportedEjection& member : report.ejected) groups["ejected as " + member.reason].push_back(member.name);
   for (const ReportedLateJoin& member : report.joined_late) groups["joined late"].push_back(member.name);
+  if (!report.missed_previous_end.empty()) groups["missed the previous stream's end"] = report.missed_previous_end;
   if (!report.unconfirmed.empty()) groups["unconfirmed"] = report.unconfirmed;
   std::string text;
   for (const auto& [label, names] : groups) text += fmt::format("{}: {}\n", label, format_names(names));

@@ -31,7 +31,7 @@ std::vector<std::string> merge_environment(const std::map<std::string, std::stri
 }  // namespace
 
 pid_t spawn_process(std::vector<std::string> command, const std::map<std::string, std::string>& variables,
-                    const std::map<int, int>& redirections) {
+                    const std::map<int, int>& redirections, bool starts_session) {
   std::vector<std::string> entries = merge_environment(variables);
   const std::vector<char*> environment = build_pointer_array(entries);
   const std::vector<char*> arguments = build_pointer_array(command);
@@ -48,7 +48,8 @@ pid_t spawn_process(std::vector<std::string> command, const std::map<std::string
   posix_spawnattr_init(&attributes);
   posix_spawnattr_setsigdefault(&attributes, &all_signals);
   posix_spawnattr_setsigmask(&attributes, &no_signals);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGDEF | POSIX_SPAWN_SETSIGMASK);
+  posix_spawnattr_setflags(&attributes, static_cast<int16_t>(POSIX_SPAWN_SETSIGDEF | POSIX_SPAWN_SETSIGMASK |
+                                                             (starts_session ? POSIX_SPAWN_SETSID : 0)));
 
   pid_t process_id = 0;
   const int error =

@@ -2,16 +2,27 @@
 
 #include <sys/eventfd.h>
 
+#include <atomic>
+
 #include "net/descriptor.h"
 #include "net/event_loop.h"
 
 namespace treecast {
+
+/// Whether a SIGHUP may have been a hang-up, which also kills a piped producer, and not a request to reload.
+enum class HangUp : uint8_t { kNone, kUndecided, kSuspected };
 
 /// A request that a signal handler or another thread can make any number of times.
 class ReloadEvent {
  public:
   /// Async-signal-safe.
   void trigger() const { eventfd_write(descriptor_.get(), 1); }
+  /// Like trigger(), for a SIGHUP.
+  void trigger_by_signal() {
+    ++signal_count_;
+    trigger();
+  }
+  uint32_t get_signal_count() const { return signal_count_; }
   /// Calls `callback` on `loop` once for all triggers since its previous call, until unwatch().
   void watch(EventLoop& loop, const std::function<void()>& callback) const {
     loop.watch_descriptor(descriptor_.get(), [this, callback] {
@@ -21,6 +32,7 @@ class ReloadEvent {
   void unwatch(EventLoop& loop) const { loop.unwatch_descriptor(descriptor_.get()); }
 
  private:
+  std::atomic<uint32_t> signal_count_ = 0;
   Descriptor descriptor_{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd"};
 };
 

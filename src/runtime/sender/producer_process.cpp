@@ -6,6 +6,7 @@
 #include <array>
 #include <csignal>
 #include <thread>
+#include <utility>
 
 #include "base/process.h"
 #include "base/time.h"
@@ -26,19 +27,27 @@ ProducerProcess::ProducerProcess(const std::vector<std::string>& command, uint64
   const Descriptor write_end(pipe_ends[1], "pipe2");
   process_id_ =
       spawn_process(command, {{"TREECAST_INPUT_OFFSET", std::to_string(input_offset)}, {"TREECAST_STREAM_BASE", base}},
-                    {{STDOUT_FILENO, write_end.get()}});
+                    {{STDOUT_FILENO, write_end.get()}}, true);
 }
 
 ProducerProcess::~ProducerProcess() {
   const auto is_running = [this] { return waitpid(process_id_, nullptr, WNOHANG) == 0; };
   if (exit_code_ || !is_running()) return;
-  kill(process_id_, SIGTERM);
+  poll_termination(TimePoint::clock::now());
   output_.reset();  // Unblocks a write to the full pipe.
-  const TimePoint deadline = TimePoint::clock::now() + kTerminationTimeout;
   while (is_running()) {
-    if (TimePoint::clock::now() >= deadline) kill(process_id_, SIGKILL);
+    poll_termination(TimePoint::clock::now());
     std::this_thread::sleep_for(5ms);
   }
+}
+
+bool ProducerProcess::poll_termination(TimePoint now) {
+  if (!kill_time_) {
+    kill(-process_id_, SIGTERM);
+    kill_time_ = now + kTerminationTimeout;
+  }
+  if (now >= *kill_time_ && !std::exchange(is_killed_, true)) kill(-process_id_, SIGKILL);
+  return is_killed_;
 }
 
 std::optional<int> ProducerProcess::poll_exit_code() {

@@ -9,6 +9,12 @@
 #include "topology/roster_change.h"
 
 namespace treecast {
+namespace {
+
+/// The time that a producer may need to exit after a hang-up.
+constexpr Duration kHangUpWindow = 60s;
+
+}  // namespace
 
 RosterReloader::RosterReloader(EventLoop& loop, const ReloadEvent& event, const SenderOptions& options,
                                const SendConfiguration& configuration)
@@ -20,13 +26,18 @@ void RosterReloader::request_reload(const ControlResponder& respond) { waiting_r
 
 void RosterReloader::poll(const Applier& apply) {
   if (reload_) {
+    const bool changes_roster = reload_->is_loaded && reload_->configuration.whole_topology->encoded_roster !=
+                                                          configuration_.whole_topology->encoded_roster;
     const std::optional<std::string> reply = reload_->is_loaded ? finish_reload(apply) : std::nullopt;
     if (!reply) return;
+    if (std::exchange(decided_signal_count_, reload_->signal_count) != reload_->signal_count) {
+      suspicion_end_time_ = changes_roster ? kInfinitePast : TimePoint::clock::now() + kHangUpWindow;
+    }
     for (const ControlResponder& respond : reload_->responders) respond(*reply);
     reload_.reset();
   }
   if (waiting_responders_.empty()) return;
-  reload_ = Reload{std::exchange(waiting_responders_, {}), configuration_};
+  reload_ = Reload{std::exchange(waiting_responders_, {}), configuration_, event_.get_signal_count()};
   const auto load_roster = [this] {
     try {
       reload_->configuration = reload_send_roster(options_, reload_->configuration);
@@ -35,6 +46,11 @@ void RosterReloader::poll(const Applier& apply) {
     }
   };
   worker_.submit(load_roster, [this] { reload_->is_loaded = true; });
+}
+
+HangUp RosterReloader::get_hang_up(TimePoint now) const {
+  if (event_.get_signal_count() != decided_signal_count_) return HangUp::kUndecided;
+  return now < suspicion_end_time_ ? HangUp::kSuspected : HangUp::kNone;
 }
 
 std::optional<std::string> RosterReloader::finish_reload(const Applier& apply) const {

@@ -22,11 +22,14 @@ class RosterReloader {
   /// Responds once the roster is in force or refused.
   void request_reload(const ControlResponder& respond);
   void poll(const Applier& apply);
+  /// A SIGHUP is suspected for a while, unless it has changed the roster.
+  HangUp get_hang_up(TimePoint now) const;
 
  private:
   struct Reload {
     std::vector<ControlResponder> responders;
     SendConfiguration configuration;
+    uint32_t signal_count = 0;
     std::optional<std::string> error;
     bool is_loaded = false;
   };
@@ -40,6 +43,8 @@ class RosterReloader {
   const SendConfiguration& configuration_;
   std::vector<ControlResponder> waiting_responders_;  ///< The file may have changed since reload_ read it.
   std::optional<Reload> reload_;
+  uint32_t decided_signal_count_ = 0;
+  TimePoint suspicion_end_time_ = kInfinitePast;
   WorkerThread worker_{loop_, "reload"};
 };
 

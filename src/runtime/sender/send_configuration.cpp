@@ -105,7 +105,8 @@ SenderPolicy build_policy(const SenderOptions& options, size_t member_count) {
           .max_ejected_count = options.max_ejected_count.value_or(
               std::max(static_cast<uint32_t>(fraction_count), options.max_ejected_floor)),
           .deadline = options.deadline,
-          .ejects_lagging_members = !options.min_rate};
+          .ejects_lagging_members = !options.min_rate,
+          .awaits_silent_members = options.min_rate == 0};
 }
 
 Roster read_roster_file(const SenderOptions& options) {

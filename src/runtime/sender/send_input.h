@@ -3,6 +3,7 @@
 #include "net/event_loop.h"
 #include "protocol/sender/sender_status.h"
 #include "protocol/state/roster_quorum.h"
+#include "runtime/node/reload_event.h"
 #include "runtime/sender/member_exchange.h"
 #include "runtime/sender/member_history.h"
 #include "storage/source/sender_transfer.h"
@@ -25,6 +26,13 @@ class SendInput {
   virtual std::vector<std::string> list_supplier_names() const { return {}; }
   /// Feeds the source and returns the next deadline. Throws Error if the input cannot be read.
   virtual TimePoint poll(TimePoint now) = 0;
+  /// Replaces poll() after a resumable failure: stops the producer, and returns true once its output is stored. Throws
+  /// Error.
+  virtual bool drain_input(TimePoint /*now*/) { return true; }
+  virtual void set_hang_up(HangUp /*hang_up*/) {}
+  /// Adds what only the input knows. Returns false if the command goes on to another run, whose report replaces this
+  /// one.
+  virtual bool complete_report(SendReport& /*report*/) const { return true; }
   /// A dataset's size, or a stream's spooled offset.
   virtual uint64_t get_content_size() const = 0;
   virtual std::optional<StreamBuffer> get_buffer() const { return std::nullopt; }
@@ -61,6 +69,12 @@ struct InputContext {
   std::function<void()> save_record;  ///< Stores the record of `quorum` in the state directory.
 };
 
+/// A run's position in a command with StreamInput::ends_previous.
+struct StreamSuccession {
+  bool is_previous = false;
+  std::vector<std::string> missed_previous_end;
+};
+
 /// Throws UsageError if the fields of `input` are invalid or contradict each other.
 void check_stream_input(const StreamInput& input);
 
@@ -69,6 +83,7 @@ std::unique_ptr<SendInput> open_dataset_input(const DatasetInput& input, const I
 std::unique_ptr<SendInput> open_rollback_input(const std::string& version, const InputContext& context);
 /// Revokes `version`, or retires the dataset if that is empty.
 std::unique_ptr<SendInput> open_withdrawal_input(const std::string& version, const InputContext& context);
-std::unique_ptr<SendInput> open_stream_input(const StreamInput& input, const InputContext& context);
+std::unique_ptr<SendInput> open_stream_input(const StreamInput& input, const StreamSuccession& succession,
+                                             const InputContext& context);
 
 }  // namespace treecast

@@ -42,6 +42,24 @@ std::string get_event_name(MemberEvent::Kind kind, const SendInput& input) {
   return kEventNames.at(static_cast<size_t>(kind));
 }
 
+/// A failure does not change the verdict, but an earlier run's report must not pass for this one's.
+void write_report_file(const Path& path, const std::string& text) try {
+  replace_file(get_posix_file_system(), path, as_bytes(text));
+} catch (const Error& error) {
+  write_log(LogSeverity::kError, fmt::format("cannot write --report: {}", error.what()));
+  std::error_code removal_error;
+  std::filesystem::remove(path, removal_error);
+}
+
+/// Returns the text to add to the run's failure, which is empty unless the input could not be stored.
+std::string drain_input(SendInput& input, NodeRuntime& runtime) try {
+  runtime.run_until(StopEvent{},
+                    [&](TimePoint now) { return input.drain_input(now) ? std::nullopt : std::optional(now + 5ms); });
+  return "";
+} catch (const Error& error) {
+  return fmt::format("; the producer's last output is not spooled: {}", error.what());
+}
+
 }  // namespace
 
 SendRun::SendRun(const SenderOptions& options, TransferKind kind, const std::string& name,
@@ -106,6 +124,7 @@ SendReport SendRun::run(const StopEvent& stop_event) {
     verdict.failure +=
         fmt::format("; `{}` had already written its entry, which still takes effect", input_->get_operation());
   }
+  if (!verdict.is_delivered && !verdict.is_state_stale) verdict.failure += drain_input(*input_, runtime_);
   runtime_.get_workers().stop();
   if (verdict.is_usage_error && input_->is_withdrawal()) throw UsageError(verdict.failure);
   archive_.save_desired_state(quorum_.get_record().build_stored_record());
@@ -120,11 +139,10 @@ SendReport SendRun::run(const StopEvent& stop_event) {
   report.files = input_->list_files();
   report.forced_roster = forces_roster_;
   if (session_) report.removed = session_->list_removed_names();
+  const bool is_last_run = input_->complete_report(report);
   const std::string report_text = format_json(report) + "\n";
   archive_.end_run(report, verdict, report_text, final_status);
-  if (!configuration_.report_file.empty()) {
-    replace_file(get_posix_file_system(), configuration_.report_file, as_bytes(report_text));
-  }
+  if (is_last_run && !configuration_.report_file.empty()) write_report_file(configuration_.report_file, report_text);
   observer_.wait_until_idle();
   if (verdict.is_usage_error) throw UsageError(verdict.failure);
   return report;
@@ -244,6 +262,7 @@ Verdict SendRun::run_sessions(const StopEvent& stop_event) {
 std::optional<TimePoint> SendRun::poll(TimePoint now) {
   report_events(now);  // Their member indexes belong to the present roster.
   reloader_.poll(std::bind_front(&SendRun::switch_configuration, this));
+  input_->set_hang_up(reloader_.get_hang_up(now));
   if (address_timer_.restart_if_due(now)) follow_address_change();
   if (session_) session_->set_election_blocked(input_->is_size_check_pending());
   // The input follows the session, whose release of data makes room in a stream's buffer.

@@ -1,5 +1,10 @@
 #include "treecast/sender.h"
 
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "runtime/log.h"
 #include "runtime/sender/send_preview.h"
 #include "runtime/sender/send_run.h"
 
@@ -47,22 +52,31 @@ SendReport Sender::retire_dataset(const std::string& name) {
 }
 
 SendReport Sender::send_stream(const StreamInput& input) {
-  bool is_previous = false;
+  StreamSuccession succession;
   const auto open_input = [&](const InputContext& context) {
     const std::optional<TransferRecord>& stored = context.store.get_transfer();
-    is_previous = input.ends_previous && stored && stored->outcome == TransferOutcome::kUnfinished &&
-                  !input.base.empty() && input.base != stored->identity.base;
+    const bool is_previous = input.ends_previous && stored && stored->outcome == TransferOutcome::kUnfinished &&
+                             !input.base.empty() && input.base != stored->identity.base;
+    if (std::exchange(succession.is_previous, is_previous) && is_previous) {
+      throw Error("the previous stream has ended, but --state-dir could not record that; repeat the command");
+    }
     return open_stream_input(
         is_previous ? StreamInput{.name = input.name, .buffer_size = input.buffer_size, .only_ends = true} : input,
-        context);
+        succession, context);
   };
   check_stream_input(input);
   SendReport report = implementation_->send_to_whole_roster(TransferKind::kStream, input.name, open_input);
-  if (!is_previous || report.result == SendResult::kFailed) return report;
+  if (!succession.is_previous || report.result == SendResult::kFailed) return report;
+  for (const ReportedEjection& member : report.ejected) {
+    write_log(LogSeverity::kWarning,
+              fmt::format("{} missed the previous stream's end: {}", member.name, member.reason));
+    succession.missed_previous_end.push_back(member.name);
+  }
   return implementation_->send_to_whole_roster(TransferKind::kStream, input.name, open_input);
 }
 
 void Sender::stop() { implementation_->stop_event.set(); }
 void Sender::reload_roster() { implementation_->reload_event.trigger(); }
+void Sender::handle_sighup() { implementation_->reload_event.trigger_by_signal(); }
 
 }  // namespace treecast

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <utility>
 
@@ -18,6 +19,9 @@ constexpr Duration kEndOfFileDelay = 20ms;
 constexpr Duration kProducerPollInterval = 50ms;
 /// A failed producer's last output is spooled in this time. Its children may keep the pipe open for ever.
 constexpr Duration kFailedProducerDrainTime = 500ms;
+/// A stopping sender takes this much input before it kills the producer, and as much again afterwards, if a writer
+/// remains.
+constexpr uint64_t kMaxDrainSize = 64 * kMiB;
 /// A new stream's sender asks this many members for an earlier stream of the name, with one retransmission.
 constexpr size_t kHistorySampleSize = 64;
 constexpr Duration kHistoryTimeout = 500ms;
@@ -83,10 +87,13 @@ void take_stream_over(const StreamRequest& stream, const InputContext& context) 
 
 class StreamSendInput final : public SendInput {
  public:
-  StreamSendInput(const StreamInput& input, const StreamRequest& stream, const InputContext& context)
+  StreamSendInput(const StreamInput& input, StreamSuccession succession, const StreamRequest& stream,
+                  const InputContext& context)
       : source_(adopt_transfer(open_stream_transfer(context.store, context.request, stream))),
         buffer_size_(input.buffer_size),
         only_ends_(input.only_ends),
+        reads_file_(input.command.empty() && lseek(input.descriptor, 0, SEEK_CUR) >= 0),
+        succession_(std::move(succession)),
         producer_(input.command.empty() ? nullptr
                                         : std::make_unique<ProducerProcess>(
                                               input.command, input.input_offset.value_or(source_.get_spooled_offset()),
@@ -100,11 +107,47 @@ class StreamSendInput final : public SendInput {
     const bool may_end = !producer_ || check_producer(timer);
     if ((only_ends_ || (may_end && reader_.is_finished())) && !std::exchange(has_input_ended_, true))
       finish_time_ = now + kEndOfFileDelay;
-    if (timer.is_due(finish_time_)) {
+    if (hang_up_ != HangUp::kUndecided && timer.is_due(finish_time_)) {
+      if (hang_up_ == HangUp::kSuspected) {
+        throw Error(
+            "the input ended after a SIGHUP, which may have killed its producer, so the stream is unfinished; resume "
+            "it with --input-offset, or end it with --end");
+      }
       source_.finish();
       finish_time_ = kInfiniteFuture;
     }
     return std::min(source_.poll(now), timer.get_next_deadline());
+  }
+
+  bool drain_input(TimePoint now) override {
+    if (only_ends_ || reads_file_) return true;
+    if (const std::optional<std::string>& error = source_.get_status().error) throw Error(*error);
+    if (!std::exchange(is_draining_, true)) source_.extend_buffer(3 * kMaxDrainSize);  // Frames add headers.
+    if (reader_.is_finished() || !producer_ || producer_->poll_termination(now))
+      drain_end_time_ = std::min(drain_end_time_, now + kFailedProducerDrainTime);
+    const bool is_last_stage = drain_end_time_ != kInfiniteFuture;
+    const bool is_at_limit = drained_size_ >= (is_last_stage ? 2 : 1) * kMaxDrainSize;
+    const ByteView pending_bytes = reader_.get_pending_bytes();
+    is_drained_ |=
+        reader_.is_finished() || (is_last_stage && is_at_limit) || (now >= drain_end_time_ && pending_bytes.empty());
+    if (!is_drained_ && !is_at_limit) {
+      const size_t size = pending_bytes.empty() ? 0 : source_.append(pending_bytes);
+      drained_size_ += size;
+      reader_.consume(size);
+    }
+    source_.poll(now);
+    return is_drained_ && source_.is_input_spooled();
+  }
+
+  void set_hang_up(HangUp hang_up) override {
+    if (!producer_ && !only_ends_ && !reads_file_) hang_up_ = hang_up;
+  }
+
+  bool complete_report(SendReport& report) const override {
+    report.missed_previous_end = succession_.missed_previous_end;
+    if (report.result == SendResult::kFailed) return true;
+    if (!report.missed_previous_end.empty()) report.result = SendResult::kDeliveredWithEjections;
+    return !succession_.is_previous;
   }
 
   uint64_t get_content_size() const override { return source_.get_spooled_offset(); }
@@ -133,12 +176,19 @@ class StreamSendInput final : public SendInput {
   StreamSource& source_;
   const uint64_t buffer_size_;
   const bool only_ends_;
+  const bool reads_file_;  ///< Its unread bytes are not lost, and its end is no producer's death.
+  const StreamSuccession succession_;
   std::unique_ptr<ProducerProcess> producer_;  ///< Null if the input is a descriptor.
   DescriptorReader reader_;
   std::optional<int> exit_code_;
   TimePoint producer_poll_time_ = kInfinitePast;
   bool has_input_ended_ = false;
   TimePoint finish_time_ = kInfiniteFuture;
+  HangUp hang_up_ = HangUp::kNone;
+  bool is_draining_ = false;
+  bool is_drained_ = false;
+  uint64_t drained_size_ = 0;
+  TimePoint drain_end_time_ = kInfiniteFuture;
 };
 
 }  // namespace
@@ -157,7 +207,8 @@ void check_stream_input(const StreamInput& input) {
   }
 }
 
-std::unique_ptr<SendInput> open_stream_input(const StreamInput& input, const InputContext& context) {
+std::unique_ptr<SendInput> open_stream_input(const StreamInput& input, const StreamSuccession& succession,
+                                             const InputContext& context) {
   StreamRequest stream{input.buffer_size, input.input_offset, input.starts_at_spooled_offset || input.only_ends,
                        input.base};
   const std::optional<TransferRecord>& stored = context.store.get_transfer();
@@ -167,8 +218,12 @@ std::unique_ptr<SendInput> open_stream_input(const StreamInput& input, const Inp
     if (input.only_ends) throw UsageError(fmt::format("--end: --state-dir holds no unfinished stream {}", input.name));
     stream.name_reuse = query_name_reuse(context, input.base);
   }
-  auto result = std::make_unique<StreamSendInput>(input, stream, context);
-  if (result->get_transfer().is_resumed) {
+  auto result = std::make_unique<StreamSendInput>(input, succession, stream, context);
+  if (input.only_ends) {
+    write_log(LogSeverity::kInfo,
+              fmt::format("stream {} ends at offset {}; if its sender crashed, the producer may have written more",
+                          input.name, result->get_content_size()));
+  } else if (result->get_transfer().is_resumed) {
     write_log(LogSeverity::kInfo,
               fmt::format("stream {} continues at offset {}", input.name, result->get_content_size()));
   }

@@ -32,6 +32,8 @@ class SpoolSource final : public StreamSource {
   void finish() override;
   TimePoint poll(TimePoint now) override;
   uint64_t get_spooled_offset() const override { return commit_ends_.back().content_offset; }
+  bool is_input_spooled() const override { return input_offset_ <= get_spooled_offset(); }
+  void extend_buffer(uint64_t size) override { buffer_size_ += size; }
 
  private:
   struct FrameBoundary {
@@ -62,7 +64,7 @@ class SpoolSource final : public StreamSource {
   const std::shared_ptr<Spool> spool_;
   Executor& executor_;
   const FrameBuilder builder_;
-  const uint64_t buffer_size_;
+  uint64_t buffer_size_;
   const bool has_stored_trailer_;
   SourceStatus status_;
   SourceCache cache_;

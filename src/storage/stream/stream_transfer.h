@@ -18,6 +18,10 @@ class StreamSource : public SenderSource {
   virtual TimePoint poll(TimePoint now) = 0;
   /// The content offset below which the stream is durable: the highest --input-offset that a resume accepts.
   virtual uint64_t get_spooled_offset() const = 0;
+  /// True if all that append() has taken is durable.
+  virtual bool is_input_spooled() const = 0;
+  /// Lets append() take `size` more unreleased bytes.
+  virtual void extend_buffer(uint64_t size) = 0;
 };
 
 struct StreamRequest {
