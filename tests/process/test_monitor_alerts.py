@@ -4,7 +4,6 @@ import json
 
 import pytest
 
-from known_bugs import expect_bug, mark_open_bug
 from monitor_support import (
     EARLY_EJECTION,
     list_firing_alerts,
@@ -15,6 +14,7 @@ from monitor_support import (
 from operations_support import open_url, read_metric
 from support import DATASET, start_operation, start_slow_push, wait_for_version
 from tools.testbed.nodes import run_treecast
+from tools.testbed.polling import wait_until
 
 
 def cancel_push(sender):
@@ -77,22 +77,26 @@ def test_dataset_that_this_state_never_delivered_raises_an_alert_until_it_is_ret
     assert alerts == [set(), {"TreecastPushMissing"}, set()]
 
 
-@mark_open_bug("cancelled-run-raises-alert")
 def test_cancelled_push_raises_no_alert(cluster):
     start_version(cluster, 1).wait_for_report()
     cancel_push(start_slow_push(cluster, 30, "--max-rate", "2mbit", seed=2)[0])
-    with expect_bug():
-        assert list_firing_alerts(cluster, start_monitor_with_inventory(cluster), 20) == set()
+    assert list_firing_alerts(cluster, start_monitor_with_inventory(cluster), 20) == set()
 
 
-@mark_open_bug("cancelled-run-raises-alert")
+def test_cancelled_stream_raises_no_alert(cluster):
+    sender, _ = cluster.start_stream("updates")
+    wait_until(lambda: sender.get_status().get("joined_count") == 3, "every member has joined")
+    run_treecast("cancel", "updates", "--stream", "--state-dir", sender.state_directory).check_returncode()
+    sender.wait_for_report(1)
+    assert list_firing_alerts(cluster, start_monitor_with_inventory(cluster), 20) == set()
+
+
 def test_refused_push_of_revoked_contents_raises_no_alert(cluster):
     for number in 1, 2:
         start_version(cluster, number).wait_for_report()
     start_operation(cluster, "revoke", "--version", "v1").wait_for_report()
     assert start_version(cluster, 1, "--version", "v3").wait_for_exit() == 2
-    with expect_bug():
-        assert list_firing_alerts(cluster, start_monitor_with_inventory(cluster), 20) == set()
+    assert list_firing_alerts(cluster, start_monitor_with_inventory(cluster), 20) == set()
 
 
 def test_push_that_a_newer_sender_stopped_is_superseded(cluster):

@@ -187,6 +187,7 @@ TimePoint SenderSession::poll(TimePoint now) {
 void SenderSession::cancel(TimePoint now) {
   if (verdict_) return;
   fail("the transfer was cancelled", now);
+  verdict_->is_cancelled = true;
   verdict_->is_state_stale = true;
   // Members can publish only after a commit, of this run or of an earlier one.
   verdict_->is_unconfirmed =

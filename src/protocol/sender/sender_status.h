@@ -39,6 +39,7 @@ struct Verdict {
   std::optional<Signed<LabelBinding>> conflicting_binding;  ///< Set if this binding made the sender cancel the push.
   /// Of the run that has superseded a push. The next push begins later than that run, so it must exceed this.
   std::optional<uint64_t> superseding_generation;
+  bool is_cancelled = false;    ///< By the operator.
   bool is_unconfirmed = false;  ///< Too few members have confirmed that they stored the delivery or the cancellation.
 };
 

@@ -153,6 +153,7 @@ SendStatus summarize_send(const SendSnapshot& snapshot) {
                     .operation = snapshot.operation};
   if (snapshot.verdict) {
     status.finished_at = format_verdict_time(snapshot);
+    status.cancelled = snapshot.verdict->is_cancelled || snapshot.verdict->is_usage_error;
     if (!snapshot.verdict->is_delivered) status.error = snapshot.verdict->failure;
   } else {
     status.sent_rate_bps = snapshot.sent_rate.bits_per_second;
