@@ -42,7 +42,6 @@ def test_renamed_member_does_not_keep_the_notice_of_its_previous_name(start_clus
     assert renamed.get_transfer(STREAM_NAME)["ejection_reason"] is None
 
 
-@mark_open_bug("eject-returns-before-it-is-durable", strict=False)
 def test_ejections_that_eject_confirmed_survive_an_orderly_restart(start_cluster, system_call_faults):
     cluster = start_cluster(4, data_path=DataPath.LOOPBACK)
     ejected_names = [receiver.name for receiver in cluster.receivers[2:]]
@@ -57,8 +56,7 @@ def test_ejections_that_eject_confirmed_survive_an_orderly_restart(start_cluster
 
     sender, _ = cluster.start_stream(STREAM_NAME, "--end")
     assert sender.wait_for_exit(60) in (0, 3)
-    with expect_bug():
-        assert get_ejections(sender.read_report()) == dict.fromkeys(ejected_names, "operator")
+    assert get_ejections(sender.read_report()) == dict.fromkeys(ejected_names, "operator")
 
 
 @mark_open_bug("member-added-with-only-is-never-repaired")

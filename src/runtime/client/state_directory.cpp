@@ -81,7 +81,8 @@ std::vector<SendStatus> get_send_statuses(const Path& state_directory) {
 void cancel_send(const SendReference& send) { send_control_request(send, {"cancel"}, {.tv_sec = 15}); }
 
 void eject_member(const SendReference& send, const std::string& member_name) {
-  send_control_request(send, {"eject", member_name});
+  constexpr timeval kSyncTimeout{.tv_sec = 60};
+  send_control_request(send, {"eject", member_name}, kSyncTimeout);
 }
 
 std::string reload_roster(const SendReference& send) {

@@ -289,6 +289,7 @@ std::optional<TimePoint> SendRun::poll(TimePoint now) {
         "the send has stopped, but too few members have confirmed the cancellation, so others may still publish the "
         "version; the next command from this --state-dir passes the cancellation on"));
   }
+  answer_eject_requests();
   if (operation_->is_finished()) return std::nullopt;
   return std::min(deadline, progress_timer_.get_deadline());
 }
@@ -374,7 +375,20 @@ void SendRun::handle_eject_request(const ControlRequest& request, const ControlR
   if (!operation_->eject_member(*member)) {
     throw Error(fmt::format("'{}' is already ejected, or its ejection would exceed --max-ejected", request.member));
   }
-  respond(kEmptyControlReply);
+  eject_responders_.emplace(*member, respond);
+}
+
+// A reload waits for pending decisions, so the member indexes remain valid.
+void SendRun::answer_eject_requests() {
+  std::erase_if(eject_responders_, [&](const auto& entry) {
+    const auto& [member, respond] = entry;
+    const bool is_ejected = operation_->get_members().at(member).is_ejected();
+    // The request has no effect while another decision about the member is pending, such as its readmission.
+    if (!is_ejected && operation_->eject_member(member)) return false;
+    respond(is_ejected ? std::string(kEmptyControlReply)
+                       : R"({"error":"the send ended or reached --max-ejected before it stored the ejection"})");
+    return true;
+  });
 }
 
 }  // namespace treecast

@@ -41,6 +41,7 @@ class SendRun final : private PacketSink {
   bool switch_configuration(const SendConfiguration& next);
   Verdict run_sessions(const StopEvent& stop_event);
   std::optional<TimePoint> poll(TimePoint now);
+  void answer_eject_requests();
   void report_events(TimePoint now);
   SendSnapshot take_snapshot() const;
   std::optional<double> estimate_remaining_time(const SessionProgress& progress) const;
@@ -73,8 +74,9 @@ class SendRun final : private PacketSink {
   std::unique_ptr<SenderOperation> operation_;
   SenderSession* session_ = nullptr;  ///< operation_, unless that is a withdrawal.
   std::optional<TimePoint> reload_deadline_;
-  ControlResponder cancel_responder_;    ///< Set while `cancel` waits for its reply.
-  bool has_written_withdrawal_ = false;  ///< In any session of this run.
+  std::multimap<MemberIndex, ControlResponder> eject_responders_;  ///< Wait until their ejection is durable.
+  ControlResponder cancel_responder_;                              ///< Set while `cancel` waits for its reply.
+  bool has_written_withdrawal_ = false;                            ///< In any session of this run.
   std::vector<ObjectReference> stored_rosters_ = quorum_.get_state().list_voting_rosters();
   ProgressMeter progress_meter_;
   IntervalTimer address_timer_{1s};
