@@ -83,6 +83,18 @@ def test_refused_resume_marks_nothing_as_read(start_cluster):
     assert list((get_spool_directory(receiver) / "marks").iterdir()) == []
 
 
+def test_take_over_removes_the_read_marks_of_the_abandoned_branch(cluster):
+    receiver = cluster.receivers[0]
+    start_confirmed_stream(cluster, b"ab")[0].kill()
+    # As after a power cut that removed frames which a reader had passed.
+    mark_path = get_spool_directory(receiver) / "marks" / f"{get_transfer_id(receiver)}.read.{MB:016x}"
+    mark_path.touch()
+
+    start_on_standby(cluster, "cd", "--take-over").wait_for_report(timeout_s=60)
+
+    assert not mark_path.exists()
+
+
 def test_members_report_an_earlier_stream_of_the_same_base(cluster):
     receiver, *other_receivers = cluster.receivers
     send_stream(cluster, b"first stream", "--base", "ref@A")

@@ -1,10 +1,9 @@
 """Late joins and unsent input after a member or the sender of a stream has failed."""
 
-import contextlib
 import re
-import subprocess
 
-from known_bugs import expect_bug, mark_open_bug
+import pytest
+
 from stream_support import STREAM_NAME, wipe_receiver
 from support import MB
 from take_over_support import kill_and_eject, start_confirmed_stream, write_and_confirm
@@ -17,7 +16,7 @@ from tools.testbed.polling import wait_until
 LATE_JOIN_TIMEOUT_S = 85
 
 
-@mark_open_bug("late-join-awaits-dead-neighbour-twice")
+@pytest.mark.slow
 def test_wiped_member_awaits_a_dead_neighbour_only_once(start_cluster):
     cluster = start_cluster(5, receiver_options=("--stream-spool", "8MB", "--stream-retention", "4MB"))
     *_, neighbour, receiver = cluster.receivers
@@ -29,13 +28,9 @@ def test_wiped_member_awaits_a_dead_neighbour_only_once(start_cluster):
     def has_joined():
         return receiver.get_transfer(STREAM_NAME).get("durable_offset") == 12 * MB
 
-    with contextlib.suppress(TimeoutError):
-        wait_until(has_joined, "the member has joined", timeout_s=LATE_JOIN_TIMEOUT_S)
-    with expect_bug():
-        assert has_joined()
+    wait_until(has_joined, "the member has joined", timeout_s=LATE_JOIN_TIMEOUT_S)
 
 
-@mark_open_bug("tail-of-unsent-input-never-exits")
 def test_logged_command_exits_after_the_unsent_input(cluster):
     sender, sender_input = start_confirmed_stream(cluster, b"ab")
     for receiver in cluster.receivers:
@@ -51,8 +46,4 @@ def test_logged_command_exits_after_the_unsent_input(cluster):
     sender.wait_for_exit(60)
     arguments = re.search("`treecast (tail .*?)`", sender.read_log())[1].split()
 
-    output = None
-    with contextlib.suppress(subprocess.TimeoutExpired):
-        output = run_treecast(*arguments, timeout_s=8).stdout
-    with expect_bug():
-        assert output == "abunsent"
+    assert run_treecast(*arguments, timeout_s=30).stdout == "abunsent"

@@ -15,6 +15,8 @@ from tools.testbed.streams import StreamProducer, StreamReader, StreamSpec
 
 SPOOL_BYTES = 2 * MB
 STREAM_RATE = 2 * MBIT
+READ_TIMEOUT_S = 60
+SILENT_NEIGHBOUR_TIMEOUT_S = 60  # A member that joins late first waits this long for the stopped one.
 
 
 class ChangingFleet:
@@ -88,7 +90,8 @@ class ChangingFleet:
     def wait_for_readers(self) -> None:
         offset = self._producer.get_offset()
         for member in self.list_running():
-            wait_until(lambda: self._supervise_reader(member).get_offset() > offset, f"{member.name} reads")
+            timeout_s = READ_TIMEOUT_S + (SILENT_NEIGHBOUR_TIMEOUT_S if member.name in self.late_names else 0)
+            wait_until(lambda: self._supervise_reader(member).get_offset() > offset, f"{member.name} reads", timeout_s)
 
     def add_key(self) -> None:
         """Makes the receivers accept a new key beside the old one, and the senders use the new one."""

@@ -22,6 +22,8 @@ class CatchUpWatchdog {
     return true;
   }
 
+  void restart_timer() { stall_ = {}; }
+
  private:
   uint64_t progress_ = 0;
   ConditionTimer stall_;

@@ -137,6 +137,8 @@ void HeldTransfer::poll_session(PollTimer& timer) {
   const bool lacks_released_bytes =
       session_ && replica_->get_received().get_contiguous_end(0) < session_->get_context().sender.release_offset;
   const bool may_catch_up = (phase != TransferPhase::kActive || lacks_released_bytes) && !status.is_aborted(phase);
+  // Reopening would start that wait again.
+  if (session_ && session_->get_late_joiner().is_awaiting_node(timer.now)) watchdog_.restart_timer();
   const bool needs_reopening = failure ? failure->reason == EjectionReason::kStorageError && timer.is_due(reopen_time_)
                                        : may_catch_up && watchdog_.poll(*replica_, timer.now);
   if (needs_reopening) restart(announcement_, true, timer.now);

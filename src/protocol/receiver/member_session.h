@@ -36,6 +36,7 @@ class MemberSession {
   void stop(TimePoint now);
 
   const TransferContext& get_context() const { return context_; }
+  const LateJoiner& get_late_joiner() const { return late_joiner_; }
   /// True while a chain of live parents leads to the sender.
   bool is_attached(TimePoint now) const { return report_uplink_ && report_uplink_->is_attached(now); }
   TransferSnapshot get_snapshot(TimePoint now) const;

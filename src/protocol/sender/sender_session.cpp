@@ -209,7 +209,8 @@ RateGovernor::Decision SenderSession::find_rate_limit() const {
   if (is_disconnected()) return {{}, RateLimitCause::kLocalNetwork};
   const RateGovernor::Decision& decision = governor_.get_decision();
   const SourceStatus& source = source_.get_status();
-  if (election_.is_waiting_for_majority() || awaits_roster_change()) return {decision.rate, RateLimitCause::kMajority};
+  if (election_.is_waiting_for_majority() || resume_check_ || awaits_roster_change())
+    return {decision.rate, RateLimitCause::kMajority};
   const bool is_blocked =
       decision.cause == RateLimitCause::kStorage || transmitter_.is_spool_window_full() || source.buffer_usage >= 1;
   if (is_blocked && slowest_member_ && ejection_policy_.has_unread_spool(*slowest_member_)) {

@@ -112,7 +112,7 @@ bool LateJoiner::poll_search(PollTimer& timer) {
 bool LateJoiner::poll_queries(PollTimer& timer) {
   const bool is_query_due = timer.renew_if_due(search_->query_time, kQueryInterval);
   if (std::exchange(last_query_time_, timer.now) + kMaxQueryGap < timer.now) silence_start_times_.clear();
-  TimePoint deadline = kInfinitePast;
+  silence_deadline_ = kInfinitePast;
   for (const auto& [node, extent] : search_->extents) {
     // Replies are renewed, because their entries expire while a silent node is awaited.
     if (is_query_due && !(extent && node == kSenderIndex)) {
@@ -120,9 +120,10 @@ bool LateJoiner::poll_queries(PollTimer& timer) {
     }
     if (extent) continue;
     const TimePoint silence_start_time = silence_start_times_.try_emplace(node, timer.now).first->second;
-    deadline = std::max({deadline, silence_start_time + kSilenceTimeout, search_->start_time + kReplyTimeout});
+    silence_deadline_ = std::max(silence_deadline_, silence_start_time + kSilenceTimeout);
   }
-  return timer.is_due(deadline);
+  return silence_deadline_ == kInfinitePast ||
+         timer.is_due(std::max(silence_deadline_, search_->start_time + kReplyTimeout));
 }
 
 bool LateJoiner::poll_frame_check(MemberIndex holder, PollTimer& timer) {

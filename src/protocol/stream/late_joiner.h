@@ -17,6 +17,8 @@ class LateJoiner {
 
   void handle_message(const Message& message, TimePoint now);
   void poll(PollTimer& timer);
+  /// True while a skip waits for the timeout of a silent node.
+  bool is_awaiting_node(TimePoint now) const { return search_ && now < silence_deadline_; }
 
  private:
   struct Search {
@@ -63,6 +65,7 @@ class LateJoiner {
   std::optional<Search> search_;
   /// Since when each node has given no usable answer. It spans searches, or each skip would await a dead node again.
   std::map<MemberIndex, TimePoint> silence_start_times_;
+  TimePoint silence_deadline_ = kInfinitePast;
   TimePoint last_query_time_ = kInfinitePast;
   Offset consumed_end_ = 0;
   uint64_t corrupt_frame_count_ = 0;              ///< When consumed_end_ last changed, or a frame check passed.

@@ -105,6 +105,16 @@ Path SpoolFiles::get_read_mark_path(Offset segment_end) const {
   return directory_ / kMarkDirectoryName / format_file_name(fmt::format("read.{:016x}", segment_end));
 }
 
+void SpoolFiles::remove_read_marks_above(Offset offset) const {
+  const Path directory = directory_ / kMarkDirectoryName;
+  for (const std::string& name : file_system_.list_directory(directory)) {
+    if (name.starts_with(format_file_name("read.")) && directory / name > get_read_mark_path(offset)) {
+      remove_mark(directory / name);
+      file_system_.sync_directory(directory);
+    }
+  }
+}
+
 Path SpoolFiles::get_damage_mark_path() const { return directory_ / kMarkDirectoryName / format_file_name("damaged"); }
 
 bool SpoolFiles::has_mark(const Path& path) const {

@@ -70,6 +70,7 @@ class SpoolFiles {
   void create_mark_directory() const;
   /// Exists once a reader has read the segment that ends at `segment_end`.
   Path get_read_mark_path(Offset segment_end) const;
+  void remove_read_marks_above(Offset offset) const;
   Path get_damage_mark_path() const;
   /// Only a regular file counts as a mark.
   bool has_mark(const Path& path) const;

@@ -55,6 +55,8 @@ SpoolReadResult SpoolReader::read() {
     if (std::exchange(reported_damage_offset_, offset_) != offset_) create_mark(files_->get_damage_mark_path());
   }
   if (const auto result = current ? find_interruption(*current) : std::nullopt) return *result;
+  // Only a sender's checkpoint has these. A take-over has set this spool aside, so it does not grow.
+  if (checkpoint.signing_key || !checkpoint.take_overs.empty()) return {SpoolReadState::kReplaced};
   return {is_frame_missing ? SpoolReadState::kDamaged : SpoolReadState::kNoData};
 }
 

@@ -60,6 +60,10 @@ StoredLog StreamSink::open() {
   // A waiting reader locks this segment before it has any data.
   spool_.prepare_segment(spool_.get_checkpoint().retained_begin);
   const LogPosition last_frame_begin = load_last_frame();
+  // Readers may have marked abandoned frames that a power cut then removed. A new segment can have the same end.
+  for (const TakeOver& take_over : branch_.take_overs) {
+    if (spool_.get_end() <= take_over.offset) spool_.get_files().remove_read_marks_above(take_over.offset);
+  }
   write_chain_ = commit_chain_ = {};
   replaced_spools_.emplace(spool_.get_files(), capacity_);
   // A fenced member serves its frames unverified, so that a damaged one hides no others. The take-over verifies them.
