@@ -5,7 +5,6 @@ import json
 import pytest
 
 from installation import SERVICE_USER_ID, transfer_ownership
-from known_bugs import expect_bug, mark_open_bug
 from monitor_support import list_firing_alerts, start_monitor_with_inventory, start_version
 from operations_support import read_metric, start_monitor
 from storage_support import requires_root
@@ -38,7 +37,6 @@ def test_stream_whose_producer_cannot_start_is_not_shown_as_delivered(cluster):
     assert "TreecastSendFailed" in list_firing_alerts(cluster, start_monitor_with_inventory(cluster), 5)
 
 
-@mark_open_bug("dead-stream-shown-as-delivered")
 def test_push_that_fails_to_start_replaces_the_previous_report(start_cluster):
     cluster = start_cluster(1, data_path=DataPath.LOOPBACK)
     sender = start_version(cluster, 1)
@@ -51,9 +49,8 @@ def test_push_that_fails_to_start_replaces_the_previous_report(start_cluster):
     result = run_treecast("send", cluster.directory / "source1", "--dataset", DATASET, "--version", "v2", *options)
     assert result.returncode == 1, result.stderr
     report = sender.read_report()
-    with expect_bug():
-        assert (report["result"], report["version"]) == ("failed", "v2")
-        assert report["unconfirmed"] == [cluster.receivers[0].name] and report["error"] in result.stderr
+    assert (report["result"], report["version"]) == ("failed", "v2")
+    assert report["unconfirmed"] == [cluster.receivers[0].name] and report["error"] in result.stderr
 
 
 def test_revocation_from_a_new_state_directory_is_listed(cluster):

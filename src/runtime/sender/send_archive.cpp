@@ -4,6 +4,7 @@
 #include "runtime/log.h"
 #include "runtime/naming.h"
 #include "runtime/node/counter_table.h"
+#include "runtime/sender/report_summary.h"
 #include "runtime/sender/state_owner.h"
 #include "storage/fs/file_operations.h"
 #include "storage/fs/posix_file_system.h"
@@ -94,6 +95,14 @@ void SendArchive::end_run(const SendReport& report, const Verdict& verdict, cons
   } catch (const Error& error) {
     write_log(LogSeverity::kWarning, std::string("cannot store the result in the state directory: ") + error.what());
   }
+}
+
+void SendArchive::save_failed_start(const SendReport& report, uint64_t generation_floor) {
+  if (report.operation == "revoke") return;
+  const Path path = get_directory() / kFinalStatusFileName;
+  get_posix_file_system().remove(path);  // If the disk is full, the run is shown as interrupted.
+  const SendStatus status = summarize_report(report, std::max(generation_floor, store_.load_generation() + 1));
+  replace_file(get_posix_file_system(), path, as_bytes(format_json(status)));
 }
 
 void SendArchive::release_unproposed_label() const {

@@ -21,6 +21,8 @@ class SendArchive {
   uint64_t begin_run(bool is_withdrawal, uint64_t generation_floor);
   /// Stores the outcome, the report and the final status. A failure is only logged: it does not change the verdict.
   void end_run(const SendReport& report, const Verdict& verdict, const std::string& report_text, SendStatus status);
+  /// Replaces the final status with that of a run that has failed before it could announce anything.
+  void save_failed_start(const SendReport& report, uint64_t generation_floor);
   const StoredSenderRecord& get_record() const { return record_; }
   /// A failure is only logged, because the members hold the record too.
   void save_desired_state(StoredSenderRecord record);

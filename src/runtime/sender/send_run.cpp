@@ -62,9 +62,10 @@ std::string drain_input(SendInput& input, NodeRuntime& runtime) try {
 
 }  // namespace
 
-SendRun::SendRun(const SenderOptions& options, TransferKind kind, const std::string& name,
-                 const InputFactory& open_input, const StopEvent& stop_event, const ReloadEvent& reload_event)
-    : configuration_(resolve_send_configuration(options)),
+SendRun::SendRun(const SenderOptions& options, SendConfiguration configuration, TransferKind kind,
+                 const std::string& name, const InputFactory& open_input, const StopEvent& stop_event,
+                 const ReloadEvent& reload_event)
+    : configuration_(std::move(configuration)),
       signer_(configuration_.key.signing_seed),
       archive_(configuration_.state_directory, kind, name),
       runtime_(configuration_.endpoint, {derive_receiver_key(configuration_.key)}, *this),

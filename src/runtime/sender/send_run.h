@@ -20,8 +20,8 @@ class SendRun final : private PacketSink {
   using InputFactory = std::function<std::unique_ptr<SendInput>(const InputContext&)>;
 
   /// Locks the state and opens the input. `options` must outlive this object. Throws UsageError or Error.
-  SendRun(const SenderOptions& options, TransferKind kind, const std::string& name, const InputFactory& open_input,
-          const StopEvent& stop_event, const ReloadEvent& reload_event);
+  SendRun(const SenderOptions& options, SendConfiguration configuration, TransferKind kind, const std::string& name,
+          const InputFactory& open_input, const StopEvent& stop_event, const ReloadEvent& reload_event);
   ~SendRun() override { runtime_.get_workers().stop(); }
 
   /// Sends until the verdict or `stop_event`, and stores the report. Call once.

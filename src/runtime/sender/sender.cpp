@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "runtime/log.h"
+#include "runtime/sender/failed_start.h"
 #include "runtime/sender/send_preview.h"
 #include "runtime/sender/send_run.h"
 
@@ -15,13 +16,23 @@ struct Sender::Implementation {
   StopEvent stop_event;
   ReloadEvent reload_event;
 
-  SendReport send(TransferKind kind, const std::string& name, const SendRun::InputFactory& open_input) const {
-    return SendRun(options, kind, name, open_input, stop_event, reload_event).run(stop_event);
+  SendReport send(const RunDescription& description, const SendRun::InputFactory& open_input) const {
+    const auto start_time = std::chrono::system_clock::now();
+    const SendConfiguration configuration = resolve_send_configuration(options);
+    std::optional<SendRun> run;
+    try {
+      run.emplace(options, configuration, description.kind, description.name, open_input, stop_event, reload_event);
+    } catch (const UsageError&) {
+      throw;
+    } catch (const Error& error) {
+      record_failed_start(configuration, description, start_time, error.what());
+      throw;
+    }
+    return run->run(stop_event);
   }
-  SendReport send_to_whole_roster(TransferKind kind, const std::string& name,
-                                  const SendRun::InputFactory& open_input) const {
+  SendReport send_to_whole_roster(const RunDescription& description, const SendRun::InputFactory& open_input) const {
     if (!options.selectors.empty()) throw UsageError("--only applies to `send` and `rollback` alone");
-    return send(kind, name, open_input);
+    return send(description, open_input);
   }
 };
 
@@ -29,7 +40,8 @@ Sender::Sender(SenderOptions options) : implementation_(new Implementation{std::
 Sender::~Sender() = default;
 
 SendReport Sender::send_dataset(const DatasetInput& input) {
-  return implementation_->send(TransferKind::kDataset, input.name, std::bind_front(open_dataset_input, input));
+  return implementation_->send({TransferKind::kDataset, input.name, input.version, "send"},
+                               std::bind_front(open_dataset_input, input));
 }
 
 SendPreview Sender::preview_dataset(const DatasetInput& input) {
@@ -37,17 +49,18 @@ SendPreview Sender::preview_dataset(const DatasetInput& input) {
 }
 
 SendReport Sender::roll_back_dataset(const std::string& name, const std::string& version) {
-  return implementation_->send(TransferKind::kDataset, name, std::bind_front(open_rollback_input, version));
+  return implementation_->send({TransferKind::kDataset, name, version, "rollback"},
+                               std::bind_front(open_rollback_input, version));
 }
 
 SendReport Sender::revoke_version(const std::string& name, const std::string& version) {
   check_label("version", version);
-  return implementation_->send_to_whole_roster(TransferKind::kDataset, name,
+  return implementation_->send_to_whole_roster({TransferKind::kDataset, name, version, "revoke"},
                                                std::bind_front(open_withdrawal_input, version));
 }
 
 SendReport Sender::retire_dataset(const std::string& name) {
-  return implementation_->send_to_whole_roster(TransferKind::kDataset, name,
+  return implementation_->send_to_whole_roster({TransferKind::kDataset, name, "", "retire"},
                                                std::bind_front(open_withdrawal_input, ""));
 }
 
@@ -65,14 +78,15 @@ SendReport Sender::send_stream(const StreamInput& input) {
         succession, context);
   };
   check_stream_input(input);
-  SendReport report = implementation_->send_to_whole_roster(TransferKind::kStream, input.name, open_input);
+  SendReport report =
+      implementation_->send_to_whole_roster({TransferKind::kStream, input.name, "", "send"}, open_input);
   if (!succession.is_previous || report.result == SendResult::kFailed) return report;
   for (const ReportedEjection& member : report.ejected) {
     write_log(LogSeverity::kWarning,
               fmt::format("{} missed the previous stream's end: {}", member.name, member.reason));
     succession.missed_previous_end.push_back(member.name);
   }
-  return implementation_->send_to_whole_roster(TransferKind::kStream, input.name, open_input);
+  return implementation_->send_to_whole_roster({TransferKind::kStream, input.name, "", "send"}, open_input);
 }
 
 void Sender::stop() { implementation_->stop_event.set(); }

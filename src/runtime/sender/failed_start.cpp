@@ -1,0 +1,45 @@
+#include "runtime/sender/failed_start.h"
+
+#include "runtime/log.h"
+#include "runtime/naming.h"
+#include "runtime/node/counter_table.h"
+#include "runtime/sender/send_archive.h"
+#include "storage/fs/file_operations.h"
+#include "storage/fs/posix_file_system.h"
+
+namespace treecast {
+
+void record_failed_start(const SendConfiguration& configuration, const RunDescription& run,
+                         std::chrono::system_clock::time_point start_time, const std::string& failure) {
+  const auto now = std::chrono::system_clock::now();
+  SendReport report{.error = failure,
+                    .kind = get_kind_name(run.kind),
+                    .dataset = run.name,
+                    .version = run.version,
+                    .started_at = format_timestamp(start_time),
+                    .finished_at = format_timestamp(now),
+                    .duration_s = to_seconds(now - start_time),
+                    .counters = collect_counters({}, {}, {}),
+                    .operation = run.operation};
+  const Roster& roster = configuration.whole_topology->roster;
+  for (const MemberIndex index : roster.members_by_name) {
+    const std::string& name = roster.members[index].name;
+    (configuration.topology->roster.find_member(name) ? report.unconfirmed : report.not_selected).push_back(name);
+  }
+  try {
+    SendArchive(configuration.state_directory, run.kind, run.name)
+        .save_failed_start(report, static_cast<uint64_t>(start_time.time_since_epoch() / 1us));
+  } catch (const Error& error) {
+    write_log(LogSeverity::kDebug, error.what());  // Usually `failure` itself, such as another sender's lock.
+  }
+  if (configuration.report_file.empty()) return;
+  try {
+    replace_file(get_posix_file_system(), configuration.report_file, as_bytes(format_json(report) + "\n"));
+  } catch (const Error& error) {
+    write_log(LogSeverity::kWarning, std::string("cannot write --report: ") + error.what());
+    std::error_code ignored_error;
+    std::filesystem::remove(configuration.report_file, ignored_error);
+  }
+}
+
+}  // namespace treecast
