@@ -63,6 +63,10 @@ struct SenderOptions {
   bool has_independent_sites = false;
   /// Accepts `roster_file` without a majority of the previous roster. Only for members that are gone for good.
   bool forces_roster = false;
+  /// Called, on any thread, if a push has ended but a system call on its source has not returned, as on a hung NFS
+  /// mount. The report is written. The function may end the process; send_dataset() cannot return before that call
+  /// does.
+  std::function<void(const SendReport&)> on_blocked_input;
 };
 
 struct DatasetInput {

@@ -27,7 +27,8 @@ std::string format_preview(const std::string& name, const SendPreview& preview) 
              format_size(reused_size), preview.checksum);
 }
 
-int run_preview(const SenderOptions& options, const DatasetInput& input) {
+int run_preview(SenderOptions options, const DatasetInput& input) {
+  options.on_blocked_input = [](const SendReport& report) { std::_Exit(print_error(*report.error, kExitFailure)); };
   Sender sender(options);
   const ScopedSignalHandler signal_handler([&sender](int) { sender.stop(); }, {SIGINT, SIGTERM, SIGHUP});
   print_output(format_preview(input.name, sender.preview_dataset(input)));

@@ -54,6 +54,11 @@ int run_send(SendArguments arguments, const SendFunction& send) {
     arguments.options.on_event = std::bind_front(write_event, std::ref(events_file));
   }
 
+  arguments.options.on_blocked_input = [&](const SendReport& report) {
+    std::cerr << format_problems(report);
+    (has_events_on_stdout ? std::cerr : std::cout) << format_result_line(report) << std::flush;
+    std::_Exit(kExitFailure);
+  };
   const SendReport report = send_with_progress(arguments, send);
   std::cerr << format_problems(report);
   (has_events_on_stdout ? std::cerr : std::cout) << format_result_line(report);

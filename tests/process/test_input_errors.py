@@ -84,6 +84,21 @@ def test_failed_group_lookup_fails_the_send_and_leaves_the_label_free(cluster, s
     assert "cannot look up the group" in masked.read_log()
 
 
+@pytest.mark.parametrize("fault", ["FAULT_BLOCKED_LSTAT", "FAULT_BLOCKED_READ"])
+@pytest.mark.parametrize("options", [["--deadline", "2s"], [], ["--dry-run"]])
+def test_blocked_source_defeats_neither_the_deadline_nor_sigterm(cluster, start_faulty_send, fault, options):
+    source = write_seeded_file(cluster.directory / "source/remote", 1000, seed=1).parent
+    sender = start_faulty_send(source, *options, TMPDIR=cluster.directory, **{fault: "remote"})
+    if "--deadline" not in options:
+        wait_until(lambda: "the call is blocked" in sender.read_log(), "the sender is blocked")
+        sender.terminate()
+    assert sender.wait_for_exit(60) == 1
+    if "--dry-run" not in options:
+        report = sender.read_report()
+        assert ("--deadline" if options else "interrupted") in report["error"]
+        assert report["unconfirmed"] == [receiver.name for receiver in cluster.receivers]
+
+
 def test_locked_state_is_a_failure_and_not_a_usage_error(cluster):
     first, source = start_slow_push(cluster, 30)
     second = cluster.start_send(source, DATASET)

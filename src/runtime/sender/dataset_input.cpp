@@ -195,6 +195,7 @@ std::vector<TransferId> start_base_imports(MemberHistory& history, const Transfe
 std::unique_ptr<SendInput> open_dataset_input(const DatasetInput& input, const InputContext& context) {
   context.history.start_survey(std::nullopt);
   context.history.wait_until_idle(TimePoint::clock::now() + kPushSurveyTimeout);
+  const std::unique_ptr<InputWatchdog> watchdog = context.watch_scan(input.version);
   return std::make_unique<PushInput>(create_dataset_request(input, context.history), context);
 }
 

@@ -4,6 +4,7 @@
 #include "protocol/sender/sender_status.h"
 #include "protocol/state/roster_quorum.h"
 #include "runtime/node/reload_event.h"
+#include "runtime/sender/input_watchdog.h"
 #include "runtime/sender/member_exchange.h"
 #include "runtime/sender/member_history.h"
 #include "storage/source/sender_transfer.h"
@@ -66,6 +67,8 @@ struct InputContext {
   Duration eject_after{};
   MemberExchange& exchange;
   RosterQuorum& quorum;
+  /// Returns the watchdog for the scan of a source, or nullptr. `version` is empty without --version.
+  std::function<std::unique_ptr<InputWatchdog>(const std::string& version)> watch_scan;
   std::function<void()> save_record;  ///< Stores the record of `quorum` in the state directory.
 };
 

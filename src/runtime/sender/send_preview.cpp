@@ -11,6 +11,7 @@
 #include "runtime/node/neighbour_budget.h"
 #include "runtime/scratch_directory.h"
 #include "runtime/sender/dataset_input.h"
+#include "runtime/sender/input_watchdog.h"
 #include "runtime/sender/send_archive.h"
 #include "runtime/sender/state_snapshot.h"
 
@@ -161,6 +162,9 @@ class PreviewRun final : private PacketSink {
 SendPreview preview_push(const SenderOptions& options, const DatasetInput& input, const StopEvent& stop_event) try {
   const ScratchDirectory directory(std::filesystem::temp_directory_path() / "treecast-dry-run");
   const SendConfiguration configuration = resolve_send_configuration(options);
+  const InputWatchdog watchdog(stop_event, kInfiniteFuture, [&] {
+    if (options.on_blocked_input) options.on_blocked_input({.error = "interrupted while the source does not answer"});
+  });
   const StateSnapshot snapshot(configuration.state_directory, input.name, directory.get_path());
   return PreviewRun(redirect_configuration(configuration, directory.get_path()), input.name)
       .preview_input(input, stop_event);

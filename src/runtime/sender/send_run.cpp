@@ -6,6 +6,7 @@
 #include "runtime/log.h"
 #include "runtime/metrics/status_page.h"
 #include "runtime/naming.h"
+#include "runtime/node/counter_table.h"
 #include "runtime/node/neighbour_budget.h"
 #include "runtime/node/network_options.h"
 #include "runtime/sender/stored_roster.h"
@@ -75,10 +76,11 @@ SendRun::SendRun(const SenderOptions& options, SendConfiguration configuration, 
                configuration_.earlier_keys, options.forces_roster, configuration_.announcement.dscp,
                find_neighbour_budget, configuration_.policy.eject_after, start_time_}),
       forces_roster_(options.forces_roster),
+      on_blocked_input_(options.on_blocked_input),
       http_server_(configuration_.metrics_address
                        ? std::make_unique<SenderHttpServer>(*configuration_.metrics_address, archive_.get_directory())
                        : nullptr),
-      input_(create_input(open_input)),
+      input_(create_input(open_input, options, stop_event)),
       control_server_(runtime_.get_loop(), archive_.get_directory(), kControlSocketMode,
                       {{"status", std::bind_front(&SendRun::handle_status_request, this)},
                        {"trees", std::bind_front(&SendRun::handle_trees_request, this)},
@@ -100,13 +102,38 @@ SendRun::SendRun(const SenderOptions& options, SendConfiguration configuration, 
   start_session(static_cast<uint64_t>(start_wall_time_.time_since_epoch() / 1us));
 }
 
-std::unique_ptr<SendInput> SendRun::create_input(const InputFactory& open_input) {
+std::unique_ptr<SendInput> SendRun::create_input(const InputFactory& open_input, const SenderOptions& options,
+                                                 const StopEvent& stop_event) {
+  renewal_.renew_all(archive_.get_directory(), stop_event);
+  const auto watch_scan = [&](const std::string& version) -> std::unique_ptr<InputWatchdog> {
+    if (!options.on_blocked_input) return nullptr;
+    return std::make_unique<InputWatchdog>(
+        stop_event, options.deadline ? start_time_ + *options.deadline : kInfiniteFuture,
+        [&, version] { report_blocked_scan(options, version, stop_event.is_set()); });
+  };
   const TransferRequest request{
       runtime_.get_workers().get_executors(), signer_, generate_random<TransferId>(), {}, configuration_.earlier_keys};
   version1::upgrade_sender_transfer(archive_.get_store(), request, *configuration_.topology);
   return open_input({runtime_.get_loop(), archive_.get_store(), history_, request, configuration_.policy.eject_after,
-                     exchange_, quorum_,
+                     exchange_, quorum_, watch_scan,
                      [this] { archive_.save_desired_state(quorum_.get_record().build_stored_record()); }});
+}
+
+void SendRun::report_blocked_scan(const SenderOptions& options, const std::string& version, bool is_interrupted) const {
+  const TimePoint now = TimePoint::clock::now();
+  const std::string cause = is_interrupted ? "interrupted" : "--deadline passed";
+  SendReport report =
+      build_send_report({.transfer = {.name = archive_.get_directory().filename(), .version = version},
+                         .topology = configuration_.topology,
+                         .start_time = start_time_,
+                         .start_wall_time = start_wall_time_,
+                         .time = now,
+                         .verdict = Verdict{.failure = cause + " during the scan of the source", .time = now},
+                         .members = std::vector<MemberRecord>(configuration_.topology->roster.members.size()),
+                         .counters = collect_counters({}, {}, {})});
+  report.not_selected = list_unselected_members(configuration_);
+  if (!configuration_.report_file.empty()) write_report_file(configuration_.report_file, format_json(report) + "\n");
+  options.on_blocked_input(report);
 }
 
 SendReport SendRun::run(const StopEvent& stop_event) {
@@ -126,7 +153,10 @@ SendReport SendRun::run(const StopEvent& stop_event) {
         fmt::format("; `{}` had already written its entry, which still takes effect", input_->get_operation());
   }
   if (!verdict.is_delivered && !verdict.is_state_stale) verdict.failure += drain_input(*input_, runtime_);
-  runtime_.get_workers().stop();
+  const bool may_block = transfer.kind == TransferKind::kDataset && !verdict.is_delivered;
+  const bool is_blocked =
+      may_block && !runtime_.get_workers().try_stop_until(TimePoint::clock::now() + kBlockedInputTimeout);
+  if (!is_blocked) runtime_.get_workers().stop();
   if (verdict.is_usage_error && input_->is_withdrawal()) throw UsageError(verdict.failure);
   archive_.save_desired_state(quorum_.get_record().build_stored_record());
 
@@ -145,11 +175,13 @@ SendReport SendRun::run(const StopEvent& stop_event) {
   archive_.end_run(report, verdict, report_text, final_status);
   if (is_last_run && !configuration_.report_file.empty()) write_report_file(configuration_.report_file, report_text);
   observer_.wait_until_idle();
+  if (is_blocked && on_blocked_input_) on_blocked_input_(report);
   if (verdict.is_usage_error) throw UsageError(verdict.failure);
   return report;
 }
 
 void SendRun::handle_message(const Message& message, const Address& source_address, TimePoint now) {
+  if (renewal_.handle_message(message, source_address, now)) return;
   history_.handle_message(message, now);
   exchange_.handle_message(message, now);
   is_running_ ? operation_->handle_message(message, source_address, now)
@@ -203,6 +235,7 @@ void SendRun::create_session(const std::optional<SenderSession::Handover>& hando
   SenderPolicy policy = configuration_.policy;
   if (configuration_.ejects_absent_members_early) policy.absent_member_names = archive_.load_absent_member_names();
   policy.allows_revoked_contents = input_->allows_revoked_contents();
+  policy.find_sent_contents = std::bind_front(&SendArchive::find_sent_contents, &archive_);
   const SenderTransfer<SenderSource>& transfer = input_->get_transfer();
   const std::string& label = transfer.identity.version;
   topology_ = add_suppliers();

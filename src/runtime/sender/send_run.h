@@ -5,6 +5,7 @@
 #include "runtime/control/control_server.h"
 #include "runtime/node/node_runtime.h"
 #include "runtime/sender/progress_meter.h"
+#include "runtime/sender/retirement_renewal.h"
 #include "runtime/sender/roster_reloader.h"
 #include "runtime/sender/send_archive.h"
 #include "runtime/sender/send_configuration.h"
@@ -31,7 +32,10 @@ class SendRun final : private PacketSink {
   void handle_message(const Message& message, const Address& source_address, TimePoint now) override;
   void handle_data(const DataHeader&, ByteView, TimePoint) override {}
 
-  std::unique_ptr<SendInput> create_input(const InputFactory& open_input);
+  std::unique_ptr<SendInput> create_input(const InputFactory& open_input, const SenderOptions& options,
+                                          const StopEvent& stop_event);
+  /// Runs on the thread of an InputWatchdog.
+  void report_blocked_scan(const SenderOptions& options, const std::string& version, bool is_interrupted) const;
   void start_session(uint64_t generation_floor);
   /// The selected members and their suppliers. Sets Announcement::suppliers.
   std::shared_ptr<const Topology> add_suppliers();
@@ -61,8 +65,10 @@ class SendRun final : private PacketSink {
   MemberExchange exchange_;
   RosterQuorum quorum_;
   const bool forces_roster_;
+  const std::function<void(const SendReport&)> on_blocked_input_;
   std::unique_ptr<SenderHttpServer> http_server_;  ///< Null without --metrics.
   MemberHistory history_{runtime_, configuration_, archive_.get_store()};
+  RetirementRenewal renewal_{runtime_, configuration_, signer_};
   bool is_running_ = false;  ///< Opening the input may receive messages before the later members exist.
   std::unique_ptr<SendInput> input_;
   ControlServer control_server_;
