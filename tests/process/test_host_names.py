@@ -34,6 +34,7 @@ def test_host_name_matches_if_unambiguous(create_cluster, host_name, roster_name
     cluster.start_process("unnamed", [*command, "--listen", unnamed.address])
     cluster.start_receivers([named, voter])
     source = generate_source(cluster)
-    report = cluster.start_send(source, DATASET, "--max-ejected", 2).wait_for_report(3 if expected_ejections else 0)
+    sender = cluster.start_send(source, DATASET, "--max-ejected", 2, "--eject-after", "10s")
+    report = sender.wait_for_report(3 if expected_ejections else 0)
     assert get_ejections(report) == expected_ejections
     assert list(cluster.find_wrong_copies(source, DATASET)) == [unnamed.name] * (roster_names[0] in expected_ejections)

@@ -268,7 +268,7 @@ def test_holder_without_a_free_inode_closes_its_gate_after_the_sender_was_killed
     cluster.start_receivers()
     source = prepare_label_reuse(cluster, MB)
     cluster.start_receivers([other_receiver])
-    sender = cluster.start_send(source, DATASET, "--version", "v1")
+    sender = cluster.start_send(source, DATASET, "--version", "v1", "--allow-shrink")
     wait_until(sender.get_status, "the sender is running")
     run_treecast("eject", DATASET, holder.name, "--state-dir", sender.state_directory).check_returncode()
     wait_until(lambda: probe_gate(other_receiver, "v1") == 0, "the other contents are published")

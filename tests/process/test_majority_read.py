@@ -18,6 +18,7 @@ from decision_support import (
 )
 from support import DATASET, probe_gate, start_operation, write_roster
 
+from tools.testbed.nodes import run_treecast
 from tools.testbed.polling import wait_until
 
 
@@ -53,6 +54,7 @@ def test_retire_that_cannot_succeed_changes_nothing(cluster, absent_count, optio
     assert "nothing was retired" in report["error"]
     cluster.start_receivers(absent)
     assert_labels_remain(cluster.receivers, ["v1"] * 3, 2)
+    assert run_treecast("status", "--state-dir", cluster.directory / "state", "--json").stdout.count('"v1"') > 0
 
 
 def test_interrupted_retire_reports_its_effect_and_the_next_send_succeeds(cluster):

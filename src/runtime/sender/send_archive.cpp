@@ -80,6 +80,9 @@ void SendArchive::end_run(const SendReport& report, const Verdict& verdict, cons
       return;
     }
     if (verdict.superseding_generation) store_.advance_generation(*verdict.superseding_generation);
+    const Signed<Decision>* retirement = record_.state.find_retirement();
+    if (report.operation == "retire" && (!retirement || retirement->value.generation < generation_))
+      return store_.save_report(generation_, report_text);
     if (report.operation == "retire") store_.begin_transfer({.identity = {.name = store_.get_name()}});
     if (report.result != SendResult::kFailed) {
       store_.record_outcome(TransferOutcome::kDelivered, !report.not_selected.empty());
