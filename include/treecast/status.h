@@ -34,6 +34,7 @@ struct TransferStatus {
   bool cancelled = false;           ///< The state is "failed" because the sender withdrew the transfer.
   uint64_t generation = 0;          ///< Orders the runs of all senders.
   bool partial = false;             ///< The run has --only.
+  bool will_retry = false;          ///< A running receiver retries after this failure by itself.
 };
 
 /// The latest on-complete hook of a dataset, if it did not succeed.

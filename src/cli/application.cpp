@@ -4,6 +4,7 @@
 #include <iostream>
 #include <span>
 
+#include <csignal>
 #include "cli/commands.h"
 #include "cli/config_file.h"
 #include "treecast/error.h"
@@ -97,6 +98,8 @@ void set_command_action(CLI::App& command, std::function<int()> action) {
 }
 
 int run_application(int argument_count, const char* const* arguments) {
+  // If the parent process ignores SIGCHLD, the kernel would discard the exit codes of commands and hooks.
+  std::signal(SIGCHLD, SIG_DFL);
   CLI::App application("Pushes datasets and streams to thousands of servers, and proves that each holds every byte.",
                        "treecast");
   application.set_version_flag("--version", std::string("treecast ") + get_software_version());

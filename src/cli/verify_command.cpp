@@ -20,12 +20,11 @@ int run_verify(const DatasetQuery& query) {
     print_output("damaged: " + escape_text(path + ": " + entry.description) + "\n");
   }
   const std::string gate_state =
-      result.gate_error
-          ? "could not be closed: " + *result.gate_error
-          : fmt::format(
-                "is closed until the receiver has repaired it. If a later push of this dataset is unfinished, "
-                "the repair needs `treecast rollback --dataset {} --version {}` on the sender",
-                query.name, result.version);
+      result.gate_error ? "could not be closed: " + *result.gate_error
+                        : fmt::format(
+                              "is closed until the receiver has repaired it. If it is not the current version, "
+                              "the repair needs `treecast rollback --dataset {} --version {}` on the sender",
+                              query.name, result.version);
   return print_error(title + " is damaged; its job gate " + gate_state, kExitFailure);
 }
 

@@ -25,7 +25,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(SendResult, {{SendResult::kFailed, "failed"},
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TransferStatus, kind, name, version, state, durable_offset,
                                                 reused_bytes, parents, children, ejection_reason, detail,
                                                 relayed_stripes, rate_bps, limit_cause, lagging, base, cancelled,
-                                                generation, partial)
+                                                generation, partial, will_retry)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FailedHook, dataset, version, detail, will_rerun)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReceiverStatus, name, running, transfers, warnings, counters,
                                                 failed_hooks)

@@ -18,13 +18,13 @@ def get_version_directory(receiver, version):
     return get_dataset_directory(receiver) / "versions" / version
 
 
-def mount_data_disk(cluster, receiver, file_system, size_bytes=320 * MB, mount_options="defaults"):
+def mount_data_disk(cluster, receiver, file_system, size_bytes=320 * MB, mount_options="defaults", format_options=()):
     """Returns the path of the disk's image."""
     skip_unless_mounting_is_allowed()
     if not os.path.exists("/dev/loop-control") or not os.path.exists(f"/sys/fs/{file_system}"):
         pytest.skip(f"the kernel lacks loop devices or {file_system}")
     image_path = cluster.directory / f"{receiver.name}.image"
-    disk = mount_loop_disk(receiver.data_directory, image_path, file_system, size_bytes, mount_options)
+    disk = mount_loop_disk(receiver.data_directory, image_path, file_system, size_bytes, mount_options, format_options)
     cluster.resources.enter_context(disk)
     return image_path
 

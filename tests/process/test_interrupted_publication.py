@@ -3,7 +3,6 @@
 import shutil
 
 import pytest
-from known_bugs import expect_bug, mark_open_bug
 from support import DATASET, generate_source, get_dataset_directory, probe_gate, push_dataset, start_operation
 
 from tools.testbed.nodes import run_treecast
@@ -47,7 +46,6 @@ def cancel_after_crash(cluster, link_name, start_command):
     return receiver
 
 
-@mark_open_bug("cancelled-version-activated-after-crash")
 def test_next_push_does_not_open_the_cancelled_version(start_cluster):
     cluster = start_cluster(receiver_options=HOOK_OPTIONS)
     push_version(cluster, 1)
@@ -55,11 +53,9 @@ def test_next_push_does_not_open_the_cancelled_version(start_cluster):
     receiver = cancel_after_crash(cluster, ".next", lambda: cluster.start_send(source, DATASET, "--version", "v2"))
     assert probe_gate(receiver, "v2") == 1
     push_version(cluster, 3)
-    with expect_bug():
-        assert (probe_gate(receiver, "v2"), read_hook_versions(receiver)) == (1, ["v1", "v3"])
+    assert (probe_gate(receiver, "v2"), read_hook_versions(receiver)) == (1, ["v1", "v3"])
 
 
-@mark_open_bug("cancelled-version-activated-after-crash")
 def test_cancelled_rollback_runs_no_hook(start_cluster):
     cluster = start_cluster(receiver_options=(*HOOK_OPTIONS, "--keep-versions", "3"))
     push_version(cluster, 1)
@@ -68,5 +64,4 @@ def test_cancelled_rollback_runs_no_hook(start_cluster):
     receiver = cancel_after_crash(cluster, ".current.tmp", lambda: start_operation(*arguments))
     assert receiver.get_current_directory(DATASET).resolve().name == "v2"
     push_version(cluster, 3)
-    with expect_bug():
-        assert read_hook_versions(receiver) == ["v1", "v2", "v3"]
+    assert read_hook_versions(receiver) == ["v1", "v2", "v3"]

@@ -18,7 +18,6 @@ def poll_condition(get_value, timeout_s):
         return False
 
 
-@mark_open_bug("wait-misses-cancel-before-next-command")
 def test_wait_fails_for_a_cancelled_push_that_a_rollback_has_replaced(cluster):
     push_dataset(cluster, generate_source(cluster), "--version", "v1")
     sender, _ = start_slow_push(cluster, 40, "--version", "v2", seed=2)
@@ -33,8 +32,7 @@ def test_wait_fails_for_a_cancelled_push_that_a_rollback_has_replaced(cluster):
     job.resume()
 
     has_exited = poll_condition(lambda: not job.is_running(), 10)
-    with expect_bug():
-        assert has_exited and job.wait_for_exit() == 1
+    assert has_exited and job.wait_for_exit() == 1
 
 
 def test_operator_ejection_outlasts_an_outage_of_the_neighbours(start_cluster):

@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 from storage_support import get_version_directory, mount_data_disk, requires_root, start_as_service_user
-from support import DATASET, MB, generate_source, get_dataset_directory, probe_gate, push_dataset
+from support import DATASET, MB, generate_source, get_dataset_directory, probe_gate, push_dataset, start_operation
 
 from tools.testbed.polling import wait_until
 from tools.testbed.processes import get_binary_path
@@ -120,6 +120,17 @@ def test_restart_during_a_push_deletes_a_released_version_and_keeps_the_current_
         receiver.kill()
     receiver.start("--keep-versions", "1")
     wait_until(lambda: list_versions(receiver) == ["v2"], "only the current version is left")
+
+
+def test_retired_version_is_deleted_despite_an_abandoned_transfer_of_its_label(cluster, receiver):
+    cluster.start_receivers()
+    push_versions(cluster, 1, size_bytes=20 * MB)
+    with lock_version(receiver, "v1"):
+        start_operation(cluster, "retire").wait_for_report()
+        sender = cluster.start_send(cluster.directory / "source1", DATASET, "--version", "v1", "--max-rate", "8mbit")
+        wait_until(lambda: receiver.get_transfer(DATASET, "v1").get("durable_offset"), "a part is stored")
+        sender.kill()
+    wait_until(lambda: list_versions(receiver) == [], "the retired version is deleted")
 
 
 @requires_root

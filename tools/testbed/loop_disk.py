@@ -4,7 +4,7 @@ import contextlib
 import mmap
 import os
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 _FORMAT_OPTIONS = {"ext4": ["-m", "0", "-b", "4096", "-E", "lazy_itable_init=0,lazy_journal_init=0"]}
@@ -12,7 +12,12 @@ _FORMAT_OPTIONS = {"ext4": ["-m", "0", "-b", "4096", "-E", "lazy_itable_init=0,l
 
 @contextlib.contextmanager
 def mount_loop_disk(
-    directory: Path, image_path: Path, file_system: str, size_bytes: int, mount_options: str = "defaults"
+    directory: Path,
+    image_path: Path,
+    file_system: str,
+    size_bytes: int,
+    mount_options: str = "defaults",
+    format_options: Sequence[str] = (),
 ) -> Iterator[Path]:
     """Formats a sparse image and mounts it at `directory`. Yields the path of the loop device."""
     directory.mkdir(parents=True, exist_ok=True)
@@ -20,7 +25,8 @@ def mount_loop_disk(
         image_path.touch()
         resources.callback(image_path.unlink)
         os.truncate(image_path, size_bytes)
-        subprocess.run([f"mkfs.{file_system}", "-q", *_FORMAT_OPTIONS.get(file_system, []), image_path], check=True)
+        options = [*_FORMAT_OPTIONS.get(file_system, []), *format_options]
+        subprocess.run([f"mkfs.{file_system}", "-q", *options, image_path], check=True)
         attach_command = ["losetup", "--find", "--show", "--direct-io=on", str(image_path)]
         device = subprocess.run(attach_command, check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
         resources.callback(subprocess.check_call, ["losetup", "--detach", device])

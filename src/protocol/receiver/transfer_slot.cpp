@@ -239,6 +239,8 @@ void TransferSlot::reconcile_dataset(bool has_sender, TimePoint now) {
     goal.generations[main_->get_id()] = latest_->value.generation;
   for (const HeldTransfer& transfer : transfers_)
     goal.running_labels.push_back(transfer.get_announcement().value.transfer.version);
+  if (main_ && !has_sender && !latest_->value.is_label_committed())
+    goal.abandoned_label = latest_->value.transfer.version;
   if (std::exchange(goal_, goal) != goal) follower_.request_save();
 }
 
@@ -296,8 +298,9 @@ void TransferSlot::select_standbys(const Announcements& targets, bool has_sender
     const bool is_current =
         stored && stored->current && stored->current->transfer.version == target.value.transfer.version;
     // The fleet's version comes last. It is fetched beside a canary, of which no copy may be left.
-    if ((is_behind && (&target == &targets.front() || &target == &targets.back())) || (is_current && is_main_useless) ||
-        id == requested_id_ || find_transfer(id) != nullptr) {
+    if ((is_behind && (&target == &targets.front() || &target == &targets.back())) ||
+        (is_current && (is_main_useless || stored->is_current_damaged)) || id == requested_id_ ||
+        find_transfer(id) != nullptr) {
       selected[id] = &target;
     }
   }

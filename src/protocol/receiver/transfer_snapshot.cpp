@@ -19,7 +19,8 @@ TransferSnapshot build_transfer_snapshot(const Announcement& announcement, const
   };
   if (replica.published_digest) {
     set_state(TransferState::kComplete, "");
-  } else if (snapshot.ejection_reason) {
+  } else if (snapshot.ejection_reason &&
+             !(announcement.transfer.kind == TransferKind::kDataset && replica.is_aborted(announcement.phase))) {
     set_state(TransferState::kEjected, notice->detail);
   } else if (replica.failure) {
     set_state(TransferState::kFailed, replica.failure->detail);

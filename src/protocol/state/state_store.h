@@ -28,6 +28,8 @@ struct VersionGoal {
   uint64_t retirement_generation = 0;  ///< Zero if no retirement applies to this member.
   /// The labels of the running transfers. Without any, a retirement also removes the dataset's directory.
   std::vector<std::string> running_labels;
+  /// One of those, whose transfer has lost its sender before the commit, and so has installed nothing.
+  std::optional<std::string> abandoned_label;
   Namesakes namesakes;  ///< Of the receiver. Durable before the record, which may drop the roster that shows them.
 
   bool operator==(const VersionGoal&) const = default;
@@ -39,6 +41,7 @@ struct StoredVersions {
   std::vector<TransferId> transfer_ids;  ///< Includes the targets whose version another transfer has published again.
   bool has_held_version = false;         ///< A job holds a retired version, so the goal must be applied again later.
   std::optional<std::string> error;      ///< Set if the goal is not applied, or the record is not durable.
+  bool is_current_damaged = false;
   std::optional<DesiredState> recovered_state;  ///< A stored record that load_states() could not read. Merge it.
 };
 

@@ -21,7 +21,7 @@ namespace {
 constexpr Duration kStatusInterval = 200ms;
 constexpr Duration kFirstLogDelay = 1s;
 constexpr Duration kLogInterval = 60s;
-/// A storage failure is followed by the sender's ejection notice, which is the more exact result.
+/// A version conflict is followed by the sender's ejection notice, which is the more exact result.
 constexpr Duration kEjectionNoticeTimeout = 2s;
 /// After a reboot, a running receiver gets this long to re-hash a version, so that not every waiting job does.
 constexpr Duration kReceiverRehashTimeout = 60s;
@@ -108,6 +108,7 @@ WaitResult check_dataset(const Catalog& catalog, const DatasetQuery& query, Reha
   // The version's directory, its record or `current` may have been deleted.
   if (is_queried_transfer && transfer->state == "complete") query_control_socket(query.data_directory, {"check_files"});
   if (version && version->is_damaged && !is_queried_transfer) {
+    query_control_socket(query.data_directory, {"check_files"});
     result.message = describe_query(query) + " is not complete: its copy is marked as damaged";
   }
   if (version && query.version && checksum && version->record.checksum != *checksum) {
@@ -120,9 +121,15 @@ WaitResult check_dataset(const Catalog& catalog, const DatasetQuery& query, Reha
     // A transfer in progress may reopen the gate.
     if (!is_queried_transfer || transfer->state != "receiving") result.outcome = WaitOutcome::kFailed;
   }
+  if (query.version && !version && !is_queried_transfer &&
+      get_posix_file_system().get_status(
+          DatasetLayout(query.data_directory, query.name).get_cancellation_mark_path(*query.version))) {
+    return {.outcome = WaitOutcome::kFailed,
+            .message = describe_query(query) + " is not complete: the sender cancelled the transfer"};
+  }
   if (is_queried_transfer) {
     if (transfer->state == "ejected") result.outcome = WaitOutcome::kEjected;
-    if (transfer->state == "failed") result.outcome = WaitOutcome::kFailed;
+    if (transfer->state == "failed" && !transfer->will_retry) result.outcome = WaitOutcome::kFailed;
   }
   return result;
 }

@@ -22,6 +22,7 @@ void reconcile_with_catalog(const Catalog& catalog, TransferStatus& transfer) {
   } else if (!version && transfer.state == "complete") {
     transfer.state = "failed";
     transfer.detail = "the published version is damaged or missing";
+    transfer.will_retry = true;
     transfer.durable_offset = 0;
   }
 }

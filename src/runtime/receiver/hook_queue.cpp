@@ -89,7 +89,10 @@ void HookQueue::reap_hook(TimePoint now) {
 }
 
 TimePoint HookQueue::start_next_hook(TimePoint now) {
-  const std::vector<PublishedVersion> versions = catalog_.list_versions(dataset_);
+  std::vector<PublishedVersion> versions = catalog_.list_versions(dataset_);
+  // A publication writes the record first, and may be cancelled before it switches `current`.
+  const auto current = std::ranges::find_if(versions, &PublishedVersion::is_current);
+  if (current != versions.end()) versions.erase(current + 1, versions.end());
   if (versions.empty() && failure_) clear_failure();  // The dataset was retired.
   // Only the versions after the latest one whose hook has started may run theirs.
   auto next =

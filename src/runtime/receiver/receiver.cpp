@@ -68,6 +68,12 @@ std::vector<std::string> list_member_names(const TransferSnapshot& snapshot, con
   return names;
 }
 
+bool will_retry(const TransferSnapshot& snapshot) {
+  const ReplicaStatus& replica = snapshot.replica;
+  return replica.failure && replica.failure->reason == EjectionReason::kStorageError &&
+         !replica.is_aborted(snapshot.announcement.phase);
+}
+
 TransferStatus convert_snapshot(const TransferSnapshot& snapshot) {
   const TransferIdentity& transfer = snapshot.announcement.transfer;
   return {
@@ -88,7 +94,8 @@ TransferStatus convert_snapshot(const TransferSnapshot& snapshot) {
       .base = transfer.base.empty() ? std::nullopt : std::optional(transfer.base),
       .cancelled = snapshot.state == TransferState::kFailed && snapshot.replica.is_aborted(snapshot.announcement.phase),
       .generation = snapshot.announcement.generation,
-      .partial = !snapshot.announcement.is_fleet_wide()};
+      .partial = !snapshot.announcement.is_fleet_wide(),
+      .will_retry = will_retry(snapshot)};
 }
 
 /// An ejected member may still be catching up.
@@ -231,6 +238,7 @@ class Receiver::Implementation final : private PacketSink {
     };
     const auto handle_damage_check = [this](const ControlRequest& request, const ControlResponder& respond) {
       disk_store_.handle_damage_report(/*name=*/request.member);
+      node_.apply_desired_states();
       disk_store_.check_damage_marks();
       respond(kEmptyControlReply);
     };

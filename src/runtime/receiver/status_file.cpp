@@ -28,7 +28,8 @@ std::string format_stored_status(const ReceiverStatus& status) {
                                 .base = transfer.base,
                                 .cancelled = transfer.cancelled,
                                 .generation = transfer.generation,
-                                .partial = transfer.partial});
+                                .partial = transfer.partial,
+                                .will_retry = transfer.will_retry});
   }
   return format_json(stored);
 }

@@ -126,7 +126,13 @@ std::optional<VersionHold> Catalog::try_hold_version(const std::string& name, co
   if (!lock_shared(layout.get_record_path(label))) return std::nullopt;
   const std::optional<PublishedVersion> version = find_usable_version(name, label, checksum);
   if (!version) return std::nullopt;
-  return VersionHold{*version, std::move(label_lock), lock_shared(version->directory)};
+  VersionHold hold{*version, std::move(label_lock)};
+  try {
+    hold.directory_lock = lock_shared(version->directory);
+  } catch (const IoError& error) {
+    if (error.error_number != EACCES) throw;  // A user who cannot list the directory holds only the label.
+  }
+  return hold;
 } catch (const IoError& error) {
   if (error.error_number != ENOENT) throw;
   return std::nullopt;  // The receiver has just withdrawn the version.

@@ -3,6 +3,7 @@
 #include <set>
 #include <unordered_set>
 
+#include <chrono>
 #include "storage/dataset/hard_link_breaker.h"
 #include "storage/fs/file_operations.h"
 #include "storage/fs/io_error.h"
@@ -13,6 +14,15 @@ namespace {
 FileType get_file_type(EntryType type) {
   if (type == EntryType::kFile) return FileType::kRegular;
   return type == EntryType::kDirectory ? FileType::kDirectory : FileType::kSymlink;
+}
+
+/// A change time without nanoseconds shows that the file system truncates times to seconds.
+bool has_modification_time(const FileStatus& status, int64_t time_ns) {
+  const bool is_truncated =
+      status.change_time_ns % std::nano::den == 0 && status.modification_time_ns % std::nano::den == 0;
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(std::chrono::nanoseconds(time_ns));
+  return is_truncated ? status.modification_time_ns / std::nano::den == seconds.count()
+                      : status.modification_time_ns == time_ns;
 }
 
 }  // namespace
@@ -219,7 +229,7 @@ void ContentTree::apply_attributes(const ManifestEntry& entry, const Path& path,
     apply_group(entry.group_index, path, status);
     if (status.mode != entry.mode) file_system_->set_mode(path, entry.mode);
   }
-  if (status.modification_time_ns != entry.modification_time_ns) {
+  if (!has_modification_time(status, entry.modification_time_ns)) {
     file_system_->set_modification_time(path, entry.modification_time_ns);
   }
 }

@@ -40,6 +40,7 @@ class DatasetLayout {
   Path get_record_path(const std::string& label) const { return get_label_directory(label) / "record"; }
   Path get_damage_mark_path(const std::string& label) const { return get_label_directory(label) / "damaged"; }
   Path get_conflict_mark_path(const std::string& label) const { return get_label_directory(label) / "conflict"; }
+  Path get_cancellation_mark_path(const std::string& label) const { return get_label_directory(label) / "cancelled"; }
   Path get_hook_mark_path(const std::string& label) const { return get_label_directory(label) / "hook-pending"; }
 
   Path get_logs_directory() const { return root_ / "logs"; }

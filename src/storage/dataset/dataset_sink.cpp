@@ -359,11 +359,22 @@ void DatasetSink::discard_unsynced_frames(RangeSet file_ranges) {
   file_system_.open_file(get_sync_failure_mark_path(), OpenMode::kWrite);
 }
 
+void DatasetSink::save_cancellation(bool is_cancelled) try {
+  const Path path = layout_.get_cancellation_mark_path(transfer_.version);
+  if (file_system_.get_status(path).has_value() == is_cancelled) return;
+  if (!is_cancelled) return file_system_.remove(path);
+  treecast::create_directories(file_system_, path.parent_path());
+  file_system_.open_file(path, OpenMode::kWrite);
+} catch (const IoError&) {
+  if (!is_cancelled) throw;  // On a full disk, only the status shows the cancellation.
+}
+
 std::optional<LabelState> DatasetSink::apply_announcement(const Announcement& announcement) {
   generation_ = announcement.generation;
   allows_revoked_ = announcement.allows_revoked;
   if (announcement.binding) content_hashes_ = announcement.binding->value.content_hashes;
   is_partial_ = announcement.scope == TransferScope::kPartial;
+  save_cancellation(announcement.phase == TransferPhase::kCancelled);
   return label_register_.apply_binding(announcement.binding);
 }
 

@@ -98,6 +98,8 @@ class DatasetSink final : public FrameSink {
   void mark_directories_dirty();
   Path get_sync_failure_mark_path() const;
   void rewrite_frame(const FrameHeader& header);
+  /// Lets `wait` see a cancellation after another transfer has replaced this one.
+  void save_cancellation(bool is_cancelled);
   void discard_unsynced_frames(RangeSet file_ranges);
   /// Throws ReverificationRequest if the staged files must not be installed as they are.
   void check_installation();

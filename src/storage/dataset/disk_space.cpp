@@ -22,6 +22,7 @@ bool is_disk_nearly_full(FileSystem& file_system, const Path& directory, uint64_
 }
 
 void require_disk_space(FileSystem& file_system, const Path& directory, uint64_t size, uint64_t inode_count) {
+  if (file_system.get_free_space(directory) < size) file_system.wait_for_released_space(directory);
   if (file_system.get_free_space(directory) < size) {
     throw_io_error(fmt::format("reserve {} bytes in", size), directory, ENOSPC);
   }

@@ -36,7 +36,7 @@ bool GoalApplier::withdraw_versions() const {
       return !goal_.running_labels.empty() || !goal_.targets.empty();
     return version ? std::max(get_generation(version->record), version->record.resumed_generation) >=
                          goal_.retirement_generation
-                   : std::ranges::count(goal_.running_labels, label) > 0;
+                   : std::ranges::count(goal_.running_labels, label) > (label == goal_.abandoned_label ? 1 : 0);
   });
   for (const std::string& label : labels) get_register(label).withdraw_version();
   VersionCleaner cleaner(file_system_, data_directory_, {.name = name_});
@@ -90,6 +90,7 @@ StoredVersions GoalApplier::list_stored_versions() const {
         versions.transfer_ids.push_back(target.transfer.id);
       }
     }
+    versions.is_current_damaged |= version.is_current && version.is_damaged;
     if (version.is_current) versions.current = {version.record.transfer, get_generation(version.record)};
   }
   return versions;

@@ -138,6 +138,11 @@ void VersionCleaner::retire_version(const std::string& label) {
   retire_unless_held(layout_.get_version_directory(label), layout_.get_version_directory(label));
 }
 
+void VersionCleaner::retire_current_directory() {
+  const Path path = layout_.get_current_link();
+  if (file_system_.get_status(path).value_or(FileStatus()).type == FileType::kDirectory) retire_unless_held(path, path);
+}
+
 bool VersionCleaner::retire_staging_directory() {
   const Path staging = DatasetLayout::get_staging_directory(layout_.get_log_directory(transfer_.id));
   return retire_unless_held(staging, staging);

@@ -22,6 +22,9 @@ class VersionCleaner {
   /// The same between publications, for the versions that jobs have held. Never retires the version that `current`
   /// names, one that is or may be the fleet's, or one of `running_labels`.
   void retire_surplus_versions(uint32_t kept_count, const std::set<std::string>& running_labels);
+  /// Retires a `current` that a copy of the data directory has turned into a directory, unless it is held. Throws
+  /// Error.
+  void retire_current_directory();
   /// Retires the current transfer's staged files. Returns false if a process holds them. Throws Error.
   bool retire_staging_directory();
   /// Does nothing if a job holds the version. Throws Error.

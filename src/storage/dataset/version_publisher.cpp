@@ -1,6 +1,7 @@
 #include "storage/dataset/version_publisher.h"
 
 #include "storage/dataset/frame_file.h"
+#include "storage/dataset/version_cleaner.h"
 #include "storage/dataset/version_locks.h"
 #include "storage/fs/file_operations.h"
 #include "storage/log/trailer.h"
@@ -15,6 +16,7 @@ bool was_log_installed(FileSystem& file_system, const Path& log_directory) {
 VersionPublisher::VersionPublisher(FileSystem& file_system, const Path& data_directory,
                                    const TransferIdentity& transfer, bool is_standby)
     : file_system_(file_system),
+      data_directory_(data_directory),
       catalog_(file_system, data_directory),
       layout_(data_directory, transfer.name),
       transfer_(transfer),
@@ -66,6 +68,7 @@ std::optional<uint64_t> VersionPublisher::get_damage_mark_size() const {
 }
 
 void VersionPublisher::prepare_installation(const VersionRecord& record) const {
+  undo_interrupted_publications();
   // While an earlier copy occupies the version directory, the record must keep naming that copy's transfer.
   if (file_system_.get_status(get_version_directory())) return;
   create_version_link(layout_.get_next_link());
@@ -84,6 +87,8 @@ void VersionPublisher::install_directory() const {
 
 void VersionPublisher::activate_version(const VersionRecord& record, std::optional<uint64_t> repaired_mark_size) const {
   file_system_.sync_directory(layout_.get_versions_directory());
+  undo_interrupted_publications();
+  if (!is_standby_) VersionCleaner(file_system_, data_directory_, transfer_).retire_current_directory();
   const std::optional<PublishedVersion> version = catalog_.find_version(transfer_.name, transfer_.version);
   // After an exchange with a withdrawn copy, the record alone would open the gate before `current` exists.
   if (!version && !catalog_.is_current(transfer_.name, transfer_.version)) create_version_link(layout_.get_next_link());
@@ -135,6 +140,20 @@ uint64_t VersionPublisher::find_next_sequence_number() const {
     if (version.record.transfer.version != transfer_.version) highest_number = version.record.sequence_number;
   }
   return highest_number + 1;
+}
+
+void VersionPublisher::undo_interrupted_publications() const {
+  bool is_after_current = false;
+  for (const PublishedVersion& version : catalog_.list_versions(transfer_.name)) {
+    const std::string& label = version.record.transfer.version;
+    is_after_current |= version.is_current;
+    if (label == transfer_.version || version.is_current) continue;
+    const bool is_next = catalog_.is_next(transfer_.name, label);
+    if ((is_next || is_after_current) && version.is_hook_pending) catalog_.clear_pending_hook(transfer_.name, label);
+    if (!is_next) continue;
+    file_system_.remove(layout_.get_record_path(label));
+    file_system_.sync_directory(layout_.get_label_directory(label));
+  }
 }
 
 void VersionPublisher::create_version_link(const Path& link) const {

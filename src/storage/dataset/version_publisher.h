@@ -47,9 +47,12 @@ class VersionPublisher {
   void save_version_record(VersionRecord record) const;
   Bytes encode_directory_inode() const;
   uint64_t find_next_sequence_number() const;
+  /// Undoes the interrupted publications of other versions, whose gates and hooks this one would otherwise release.
+  void undo_interrupted_publications() const;
   void create_version_link(const Path& link) const;
 
   FileSystem& file_system_;
+  Path data_directory_;
   Catalog catalog_;
   DatasetLayout layout_;
   TransferIdentity transfer_;

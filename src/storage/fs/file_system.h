@@ -115,6 +115,8 @@ class FileSystem {
   virtual std::string read_symlink(const Path& path) = 0;
   /// The bytes that can still be allocated on the file system that holds `path`.
   virtual uint64_t get_free_space(const Path& path) = 0;
+  /// Waits until get_free_space() includes the files that were deleted.
+  virtual void wait_for_released_space(const Path& /*directory*/) {}
   /// The number of entries that can still be created there.
   virtual uint64_t get_free_inode_count(const Path& /*path*/) { return std::numeric_limits<uint64_t>::max(); }
   /// True if `path` has an access ACL, which may admit users whom its mode denies. Follows a symbolic link.

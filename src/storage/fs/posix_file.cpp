@@ -215,7 +215,8 @@ void PosixFile::allocate(uint64_t size) {
   const Range extension{get_status().size, size};
   if (extension.empty()) return;
   // On tmpfs, fallocate() takes time in proportion to the size, during which nothing could be written.
-  if (!is_memory_backed()) {
+  // Btrfs frees no part of an allocated extent for a hole.
+  if (!is_memory_backed() && get_file_system_type() != BTRFS_SUPER_MAGIC) {
     if (TEMP_FAILURE_RETRY(fallocate(descriptor_, 0, extension.begin, extension.size())) == 0) return;
     if (const int error_number = errno; error_number != EOPNOTSUPP) {
       throw_io_error(fmt::format("allocate {} bytes for", size), path_, error_number);

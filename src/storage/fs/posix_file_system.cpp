@@ -12,6 +12,7 @@
 #include <climits>
 #include <future>
 
+#include <thread>
 #include "storage/fs/io_error.h"
 #include "storage/fs/posix_access.h"
 #include "storage/fs/posix_file.h"
@@ -24,6 +25,8 @@ namespace {
 /// Threads take long slices of a tree, so that they seldom wait for the lock of the same directory.
 constexpr size_t kSliceSize = 1024;
 constexpr size_t kMaxThreadCount = 8;
+constexpr std::chrono::milliseconds kReleasePollInterval{100};
+constexpr int kMaxReleasePollCount = 50;
 
 bool is_missing_error(int error_number) { return error_number == ENOENT || error_number == ENOTDIR; }
 
@@ -111,6 +114,17 @@ class PosixFileSystem final : public FileSystem {
     const auto status = get_file_system_status(path);
     // A file system without a size limit, such as ramfs, reports no blocks at all.
     return status.f_blocks == 0 ? std::numeric_limits<uint64_t>::max() : uint64_t{status.f_bavail} * status.f_frsize;
+  }
+
+  // Btrfs frees the blocks at its next commit, and XFS in a background worker.
+  void wait_for_released_space(const Path& directory) override {
+    const PosixFile file(directory, O_RDONLY);
+    for (int count = 0; count < kMaxReleasePollCount; ++count) {
+      const uint64_t previous_size = get_free_space(directory);
+      check_io_result(syncfs(file.get_descriptor()), "sync", directory);
+      std::this_thread::sleep_for(kReleasePollInterval);
+      if (get_free_space(directory) <= previous_size) return;
+    }
   }
 
   uint64_t get_free_inode_count(const Path& path) override {
