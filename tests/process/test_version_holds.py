@@ -122,14 +122,15 @@ def test_restart_during_a_push_deletes_a_released_version_and_keeps_the_current_
     wait_until(lambda: list_versions(receiver) == ["v2"], "only the current version is left")
 
 
-def test_retired_version_is_deleted_despite_an_abandoned_transfer_of_its_label(cluster, receiver):
-    cluster.start_receivers()
-    push_versions(cluster, 1, size_bytes=20 * MB)
+def test_retired_version_is_deleted_despite_a_failed_rollback(start_cluster):
+    cluster = start_cluster(data_path=DataPath.LOOPBACK)
+    receiver, *others = cluster.receivers
+    push_versions(cluster, 1)
     with lock_version(receiver, "v1"):
-        start_operation(cluster, "retire").wait_for_report()
-        sender = cluster.start_send(cluster.directory / "source1", DATASET, "--version", "v1", "--max-rate", "8mbit")
-        wait_until(lambda: receiver.get_transfer(DATASET, "v1").get("durable_offset"), "a part is stored")
-        sender.kill()
+        start_operation(cluster, "retire", state_name="standby").wait_for_report()
+        for other in others:
+            other.kill()
+        assert start_operation(cluster, "rollback", "--version", "v1", "--deadline", "3s").wait_for_exit(60) != 0
     wait_until(lambda: list_versions(receiver) == [], "the retired version is deleted")
 
 
