@@ -66,6 +66,8 @@ struct SendReport {
   bool forced_roster = false;       ///< See SenderOptions::forces_roster.
   /// With StreamInput::ends_previous: the members that were ejected from the previous stream.
   std::vector<std::string> missed_previous_end;
+  /// The run was cancelled, or superseded by a later one, so it should not be repeated automatically. Not in the JSON.
+  bool is_failure_permanent = false;
 };
 
 /// Returns "delivered", "joined_late", "unconfirmed", "not_selected" or the ejection reason, or nullopt if the roster

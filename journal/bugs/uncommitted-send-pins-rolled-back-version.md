@@ -4,7 +4,7 @@
 - **Found by:** the decisions tester, a model
 - **Symptom:** A member misses a rollback to v1, and then hears a `send` of v2 that reaches no majority. It keeps v2 until the next command.
 - **Cause:** `TransferSlot::reconcile_dataset` gives the stored v2 the generation of the uncommitted run, which outranks the rollback.
-- **Fix:** Not tried yet. Only a committed run may raise the generation that decides `current`. Any run must still protect its version from
-  an earlier retirement.
+- **Fix:** Not tried yet. Drop the uncommitted run's generation once its sender is gone and a refresh of the record has found no verdict.
+  The refresh is needed because a member confirms its current version before the commit.
 - **Cost:** None
 - **Test:** `tests/process/test_current_version.py::test_member_follows_a_missed_rollback_after_a_send_without_a_majority`.

@@ -18,6 +18,7 @@ struct SendArguments {
   std::filesystem::path events_file;
   bool is_stream = false;
   bool reads_stdin = false;
+  int permanent_failure_exit_code = kExitFailure;
 };
 
 void write_event(std::ostream& output, const SendEvent& event) {
@@ -62,6 +63,7 @@ int run_send(SendArguments arguments, const SendFunction& send) {
   const SendReport report = send_with_progress(arguments, send);
   std::cerr << format_problems(report);
   (has_events_on_stdout ? std::cerr : std::cout) << format_result_line(report);
+  if (report.is_failure_permanent) return arguments.permanent_failure_exit_code;
   if (report.result == SendResult::kFailed) return kExitFailure;
   return report.result == SendResult::kDelivered ? kExitSuccess : kExitEjected;
 }
@@ -80,6 +82,12 @@ std::shared_ptr<const SenderOptions> add_send_action(CLI::App& command, SendFunc
         ->allow_extra_args(false)
         ->type_name("SELECTOR");
   }
+  command
+      .add_option("--permanent-failure-exit-code", arguments->permanent_failure_exit_code,
+                  "The exit code if the run is cancelled, or superseded by a later one")
+      ->check(CLI::Range(1, 255).description(""))
+      ->capture_default_str()
+      ->type_name("CODE");
   add_file_option(command, "--events", arguments->events_file, "Append a JSON line per member event; - is stdout");
   set_command_action(command, [&command, arguments, send_input = std::move(send)] {
     arguments->reads_stdin = arguments->is_stream && command.count("COMMAND") + command.count("--end") == 0;

@@ -97,7 +97,7 @@ void SenderSession::poll_resume_check(PollTimer& timer) {
   std::optional<ResumeCheck::Result> result = resume_check_->poll(timer);
   if (result && result->failure) {
     fail(std::move(*result->failure), timer.now);
-    verdict_->is_state_stale = result->is_cancelled;
+    verdict_->is_cancelled = verdict_->is_state_stale = result->is_cancelled;
   } else if (result && (!result->has_other_roster || quorum_.has_read_majority(timer.now))) {
     resume_check_.reset();
     if (!awaits_roster_change()) start_vote(timer.now);
@@ -320,6 +320,13 @@ void SenderSession::yield_to_newer_run(const Announcement& held, std::string_vie
                   holder, held.generation, held.transfer.is_retirement() ? "`retire`" : held.sender_address.to_string(),
                   context_.sender.generation),
       now);
+  // After a whole period, the remainders cannot tell a later run from a slow clock.
+  const Duration elapsed = quorum_.get_run_time(now);
+  const auto elapsed_us = static_cast<uint64_t>(elapsed / 1us);
+  const bool has_begun_later = elapsed_us < kGenerationPeriod
+                                   ? may_have_begun_later(context_.sender.generation, held.generation, elapsed)
+                                   : held.generation - context_.sender.generation <= elapsed_us;
+  verdict_->is_superseded = is_superseded || has_begun_later;
   if (!context_.is_stream()) verdict_->superseding_generation = held.generation;
 }
 

@@ -40,6 +40,7 @@ struct Verdict {
   /// Of the run that has superseded a push. The next push begins later than that run, so it must exceed this.
   std::optional<uint64_t> superseding_generation;
   bool is_cancelled = false;    ///< By the operator.
+  bool is_superseded = false;   ///< By a run that began later, which a repetition of this one would undo.
   bool is_unconfirmed = false;  ///< Too few members have confirmed that they stored the delivery or the cancellation.
 };
 

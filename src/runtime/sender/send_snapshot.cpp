@@ -204,6 +204,7 @@ SendReport build_send_report(const SendSnapshot& snapshot) {
                     .counters = snapshot.counters,
                     .operation = snapshot.operation};
   if (!snapshot.verdict->is_delivered) report.error = snapshot.verdict->failure;
+  report.is_failure_permanent = report.error && (snapshot.verdict->is_cancelled || snapshot.verdict->is_superseded);
   if (!snapshot.transfer.base.empty()) report.base = snapshot.transfer.base;
   if (snapshot.checksum) report.checksum = format_digest(*snapshot.checksum);
   for (MemberIndex index = 0; index < snapshot.members.size(); ++index) {
