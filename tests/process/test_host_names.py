@@ -23,16 +23,16 @@ from tools.testbed.spec import DataPath
 def test_host_name_matches_if_unambiguous(create_cluster, host_name, roster_names, expected_ejections):
     if subprocess.run(["unshare", "--uts", "true"], capture_output=True).returncode != 0:
         pytest.skip("setting the host name requires root")
-    cluster = create_cluster(3, data_path=DataPath.LOOPBACK)
-    named, voter, unnamed = cluster.receivers
-    rows = [(named.name, named.address), (voter.name, voter.address)]
+    cluster = create_cluster(4, data_path=DataPath.LOOPBACK)
+    *voters, unnamed = cluster.receivers
+    rows = [(voter.name, voter.address) for voter in voters]
     rows += zip(roster_names, [unnamed.address, "unresolvable..host"])
-    lines = [f"{name},{address},{named.placement.site}\n" for name, address in rows]
+    lines = [f"{name},{address},{unnamed.placement.site}\n" for name, address in rows]
     cluster.roster_path.write_text("".join(["name,address,site\n", *lines]))
     command = ["unshare", "--uts", "sh", "-c", 'hostname "$0" && exec "$@"', host_name, get_binary_path(), "receive"]
     command += ["--key", cluster.key_directory / "receiver.key", "--data-dir", unnamed.data_directory]
     cluster.start_process("unnamed", [*command, "--listen", unnamed.address])
-    cluster.start_receivers([named, voter])
+    cluster.start_receivers(voters)
     source = generate_source(cluster)
     sender = cluster.start_send(source, DATASET, "--max-ejected", 2, "--eject-after", "10s")
     report = sender.wait_for_report(3 if expected_ejections else 0)
