@@ -178,6 +178,8 @@ void apply_roster(const SenderOptions& options, Roster roster, SendConfiguration
 }
 
 SendConfiguration resolve_send_configuration(const SenderOptions& options) {
+  const TimePoint start_time = TimePoint::clock::now();
+  const auto start_wall_time = std::chrono::system_clock::now();
   require_range("--stripes", options.stripe_count, 1, kMaxStripeCount);
   const std::vector<SenderKey> keys = parse_key_file(options.key_file, parse_sender_keys);
   std::vector<PublicKey> earlier_keys;
@@ -189,6 +191,8 @@ SendConfiguration resolve_send_configuration(const SenderOptions& options) {
       resolve_address_option("--listen", options.listen_address, 0).value_or(route->local_address);
   const Announcement announcement = build_announcement(options, listen_address, *route);
   SendConfiguration configuration{
+      .start_time = start_time,
+      .start_wall_time = start_wall_time,
       .key = keys.front(),
       .earlier_keys = earlier_keys,
       .endpoint = {listen_address, options.interface_name, resolve_address_option("--fanout", options.fanout_address)},

@@ -9,6 +9,9 @@ namespace treecast {
 
 /// SenderOptions after validation, with files read and defaults resolved.
 struct SendConfiguration {
+  /// These precede the name lookups, so that commands are ordered by their start.
+  TimePoint start_time;
+  std::chrono::system_clock::time_point start_wall_time;
   SenderKey key;
   std::vector<PublicKey> earlier_keys;             ///< Those of the key file's other lines.
   std::shared_ptr<const Topology> topology;        ///< Of the selected members.

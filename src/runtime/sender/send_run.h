@@ -56,9 +56,9 @@ class SendRun final : private PacketSink {
   void handle_cancel_request(const ControlRequest& request, const ControlResponder& respond);
   void handle_eject_request(const ControlRequest& request, const ControlResponder& respond);
 
-  const TimePoint start_time_ = TimePoint::clock::now();
-  const std::chrono::system_clock::time_point start_wall_time_ = std::chrono::system_clock::now();
   SendConfiguration configuration_;
+  const TimePoint start_time_ = configuration_.start_time;
+  const std::chrono::system_clock::time_point start_wall_time_ = configuration_.start_wall_time;
   const Signer signer_;
   SendArchive archive_;
   NodeRuntime runtime_;
