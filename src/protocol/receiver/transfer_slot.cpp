@@ -15,11 +15,11 @@ uint64_t get_comparable_generation(const Announcement& announcement) {
 }  // namespace
 
 void refuse_offer(const ReceiverContext& context, const Offer& offer, const std::optional<Signed<Announcement>>& held,
-                  const Address& source_address) {
+                  const Address& source_address, bool is_revoked) {
   const Announcement& offered = offer.announcement.value;
   context.environment.transport.send_message(
       {.address = source_address, .channel = offered.get_channel()},
-      {Refusal{offered.generation, held, context.name.get_text()}, offered.transfer.id, offer.recipient});
+      {Refusal{offered.generation, held, context.name.get_text(), is_revoked}, offered.transfer.id, offer.recipient});
 }
 
 void TransferSlot::stop_transfers(const auto& predicate, TimePoint now) {
@@ -46,7 +46,8 @@ bool TransferSlot::accept_offer(const Offer& offer, MemberIndex origin, const Ad
   const DesiredState& state = follower_.get_state();
   if (offered.generation < state.get_min_generation() || state.is_withdrawn(offered)) {
     follower_.send_offer(source_address);
-    if (origin == kSenderIndex) refuse_offer(context_, offer, latest_, source_address);
+    if (origin == kSenderIndex)
+      refuse_offer(context_, offer, latest_, source_address, state.is_revoked(offered.transfer.version));
     return false;
   }
   const HeldTransfer* transfer = find_transfer(offered.transfer.id);

@@ -72,6 +72,6 @@ class TransferSlot {
 
 /// Answers an offer that this receiver does not accept. See Refusal.
 void refuse_offer(const ReceiverContext& context, const Offer& offer, const std::optional<Signed<Announcement>>& held,
-                  const Address& source_address);
+                  const Address& source_address, bool is_revoked = false);
 
 }  // namespace treecast
