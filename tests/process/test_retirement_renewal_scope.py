@@ -1,12 +1,10 @@
 """A command that signs another dataset's retirement again deletes nothing that the retirement did not cover."""
 
 from decision_support import assert_labels_remain, generate_small_source, push_versions, run_operation
-from known_bugs import expect_bug, mark_open_bug
 
 from tools.testbed.spec import DataPath
 
 
-@mark_open_bug("renewed-retirement-deletes-other-fleets-dataset")
 def test_send_does_not_apply_the_retirement_of_another_fleet_with_equal_names(start_cluster):
     production, staging = [start_cluster(data_path=DataPath.LOOPBACK) for _ in range(2)]
     push_versions(production, 1)
@@ -16,5 +14,4 @@ def test_send_does_not_apply_the_retirement_of_another_fleet_with_equal_names(st
     arguments = ["send", generate_small_source(production, 2), "--dataset", "unrelated"]
     production.start_sender("unrelated", arguments, state_directory=staging.directory / "state").wait_for_report()
 
-    with expect_bug():
-        assert_labels_remain(production.receivers, ["v1"] * 3, 2)
+    assert_labels_remain(production.receivers, ["v1"] * 3, 2)

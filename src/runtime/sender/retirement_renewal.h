@@ -19,6 +19,9 @@ class RetirementRenewal {
   bool handle_message(const Message& message, const Address& source_address, TimePoint now);
 
  private:
+  /// Starts quorum_ from `record`, and polls it. Returns false if `is_done` is still false at `deadline`.
+  bool run_quorum(const StoredSenderRecord& record, const std::function<bool(TimePoint)>& is_done, TimePoint deadline,
+                  const StopEvent& stop_event);
   void renew_dataset(const std::string& name, TimePoint deadline, const StopEvent& stop_event);
 
   NodeRuntime& runtime_;
