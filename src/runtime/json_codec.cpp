@@ -53,7 +53,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReportedLateJoin, name, first_offset)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SendReport, result, error, kind, dataset, version, bytes, checksum,
                                                 started_at, finished_at, duration_s, files, delivered, ejected,
                                                 unconfirmed, completion_s, conditions, repair_origins, counters,
-                                                operation, not_selected, joined_late, base, removed, forced_roster)
+                                                operation, not_selected, joined_late, base, removed, forced_roster,
+                                                missed_previous_end)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SendEvent, time, event, dataset, version, member, reason, elapsed_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VersionInventory, version, checksum, gate_open)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatasetInventory, name, current, checksum, gate_open, versions, transfer_version,

@@ -122,8 +122,10 @@ Roster parse_roster_csv(std::string_view text, const AddressResolver& resolver) 
   }
   if (text.starts_with(kUtf8ByteOrderMark)) text.remove_prefix(kUtf8ByteOrderMark.size());
   const std::string_view whole_text = text;
-  auto [header, delimiter] = take_header(text);
-  Columns columns = find_columns(header);
+  const auto [header, delimiter] = take_header(text);
+  const Columns first_columns = find_columns(header);
+  Columns columns = first_columns;
+  size_t field_count = header.fields.size();
 
   std::vector<RosterRow> rows;
   std::vector<std::string> hosts;
@@ -132,16 +134,16 @@ Roster parse_roster_csv(std::string_view text, const AddressResolver& resolver) 
     // Concatenated rosters have several headers.
     const bool has_title = find_column(*record, "name") || find_column(*record, "address");
     if (const Columns next = has_title ? find_columns(*record) : Columns{}; next.name && next.address) {
-      header = *record;
+      field_count = record->fields.size();
       columns = next;
       continue;
     }
     if (rows.size() == kMaxMemberCount) {
       throw_line_error(record->line_number, fmt::format("the roster exceeds the limit of {} members", kMaxMemberCount));
     }
-    if (record->fields.size() > header.fields.size()) {
-      throw_line_error(record->line_number, fmt::format("the row has {} fields, but the header has {}",
-                                                        record->fields.size(), header.fields.size()));
+    if (record->fields.size() > field_count) {
+      throw_line_error(record->line_number,
+                       fmt::format("the row has {} fields, but the header has {}", record->fields.size(), field_count));
     }
     check_no_row_is_quoted(*record, delimiter, columns);
     std::tie(rows.emplace_back(), hosts.emplace_back()) = parse_row(*record, columns);
@@ -150,7 +152,7 @@ Roster parse_roster_csv(std::string_view text, const AddressResolver& resolver) 
     throw_line_error(*line_number, "unbalanced quotation mark; quote the whole field, and double the marks inside it");
   }
   const bool has_bare_names = hosts.empty() || std::ranges::any_of(hosts, is_bare_name);
-  if (const auto row = find_member_row(whole_text, header.line_number - 1, delimiter, columns, has_bare_names)) {
+  if (const auto row = find_member_row(whole_text, header.line_number - 1, delimiter, first_columns, has_bare_names)) {
     throw_line_error(row->line_number,
                      fmt::format("a row with an address precedes the header of line {}; move the header to the top",
                                  header.line_number));
