@@ -152,7 +152,8 @@ SendReport SendRun::run(const StopEvent& stop_event) {
     verdict.failure +=
         fmt::format("; `{}` had already written its entry, which still takes effect", input_->get_operation());
   }
-  if (!verdict.is_delivered && !verdict.is_state_stale) verdict.failure += drain_input(*input_, runtime_);
+  if (!verdict.is_delivered && !verdict.is_state_stale && (!session_ || session_->accepts_input()))
+    verdict.failure += drain_input(*input_, runtime_);
   const bool may_block = transfer.kind == TransferKind::kDataset && !verdict.is_delivered;
   const bool is_blocked =
       may_block && !runtime_.get_workers().try_stop_until(TimePoint::clock::now() + kBlockedInputTimeout);
