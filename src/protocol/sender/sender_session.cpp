@@ -353,6 +353,8 @@ void SenderSession::check_desired_state(TimePoint now) {
                       entry.label, transfer.name),
           now);
       verdict_->is_usage_error = verdict_->is_state_stale = true;
+      // The members must store a revocation that this run has completed.
+      verdict_->is_unconfirmed = entry.value.generation >= context_.sender.generation;
     }
     if (ledger_.get_joined_count() > 0 || verdict_->is_usage_error) announce_cancellation(now);
     return;
