@@ -9,4 +9,4 @@
   next sync. That also covers a failed allocation.
 - **Cost:** A resume reads one byte of each stored file.
 - **Test:** `StorageFaultTest.SizeThatAFailedAttemptLeftInMemoryBecomesDurable` in
-  `tests/unit/storage/storage_fault_test.cpp`. The reproduction scripts passed three times with the real binary.
+  `tests/unit/storage/storage_fault_test.cpp`. The reproduction scripts pass with the real binary.

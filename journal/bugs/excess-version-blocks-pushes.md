@@ -8,5 +8,4 @@
   current version, the fleet's and those of open transfers, and waits while a hook runs. Inventories take no hold.
 - **Cost:** An idle receiver lists two directories of each dataset every 30 s.
 - **Test:** `tests/process/test_version_holds.py::test_released_version_leaves_room_for_the_next_push` and
-  `test_restart_during_a_push_deletes_a_released_version_and_keeps_the_current_one`. The reproduction scripts passed
-  three times with the real binary.
+  `test_restart_during_a_push_deletes_a_released_version_and_keeps_the_current_one`. The reproduction scripts pass with the real binary.

@@ -7,5 +7,4 @@
 - **Fix:** An intact directory is no longer exchanged. The exchange of a damaged one is recorded beside the label, and
   `is_version_held` tests the label, the directory and every replaced copy.
 - **Cost:** One empty file for each exchange.
-- **Test:** `tests/process/test_version_holds.py::test_flock_outlasts_a_repeated_send`. The reproduction scripts passed
-  three times with the real binary.
+- **Test:** `tests/process/test_version_holds.py::test_flock_outlasts_a_repeated_send`. The reproduction scripts pass with the real binary.

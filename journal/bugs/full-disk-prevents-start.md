@@ -6,5 +6,4 @@
 - **Cause:** A failed `bind` was fatal, and only a running receiver frees that space.
 - **Fix:** After `ENOSPC` or `EDQUOT`, the process starts without the socket and retries every second.
 - **Cost:** Until then, local commands see the receiver as stopped.
-- **Test:** `tests/process/test_known_damage.py::test_receiver_starts_on_a_full_disk`. The reproduction scripts passed
-  three times with the real binary.
+- **Test:** `tests/process/test_known_damage.py::test_receiver_starts_on_a_full_disk`. The reproduction scripts pass with the real binary.

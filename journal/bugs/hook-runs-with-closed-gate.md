@@ -10,4 +10,4 @@
   forever.
 - **Cost:** One `stat` of each entry before a hook.
 - **Test:** `tests/process/test_hook_gate.py::test_hook_waits_for_the_repair_of_its_version`. The reproduction scripts
-  passed three times with the real binary.
+  pass with the real binary.

@@ -8,4 +8,4 @@
   own, and unlocks them when the command ends. A command that closes all descriptors still depends on `wait`.
 - **Cost:** The command has two more open descriptors.
 - **Test:** `tests/process/test_version_holds.py::test_job_keeps_its_version_after_wait_is_killed`. The reproduction
-  scripts passed three times with the real binary.
+  scripts pass with the real binary.

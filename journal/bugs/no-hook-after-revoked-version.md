@@ -8,4 +8,4 @@
 - **Fix:** `activate_version` requests the hook before every switch of `current`.
 - **Cost:** The hook also runs when a deleted `current` link is restored.
 - **Test:** `tests/process/test_hook_gate.py::test_hook_runs_when_a_revoked_canary_returns_to_the_fleet_version`. The
-  reproduction scripts passed three times with the real binary.
+  reproduction scripts pass with the real binary.

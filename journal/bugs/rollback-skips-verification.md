@@ -8,4 +8,4 @@
   higher value. A `reload` keeps the value.
 - **Cost:** One announcement field. Such a rollback takes as long as a re-hash.
 - **Test:** `tests/process/test_known_damage.py::test_rollback_to_the_latest_transfer_repairs_a_corrupt_copy`. The
-  reproduction scripts passed three times with the real binary.
+  reproduction scripts pass with the real binary.

@@ -43,7 +43,6 @@ def fail_return_to_v1(cluster, source, command):
 
 
 @requires_root
-@mark_open_bug("failed-rollback-suspends-audits")
 @pytest.mark.parametrize("command", ["rollback", "send"])
 def test_verify_without_write_access_closes_the_version_of_a_failed_command(create_cluster, command):
     cluster = create_cluster(3, data_path=DataPath.LOOPBACK)
@@ -58,24 +57,20 @@ def test_verify_without_write_access_closes_the_version_of_a_failed_command(crea
     def is_closed_or_repaired():
         return probe_gate(receiver, "v1") != 0 or run_as_user(cluster, *arguments).returncode == 0
 
-    with expect_bug():
-        try:
-            wait_until(is_closed_or_repaired, "v1 is closed or repaired", timeout_s=REPAIR_TIMEOUT_S)
-        except TimeoutError as error:
-            raise AssertionError(error) from error
+    try:
+        wait_until(is_closed_or_repaired, "v1 is closed or repaired", timeout_s=REPAIR_TIMEOUT_S)
+    except TimeoutError as error:
+        raise AssertionError(error) from error
 
 
-@mark_open_bug("failed-rollback-suspends-audits")
 @pytest.mark.parametrize("command", ["rollback", "send"])
 def test_extra_file_is_removed_from_the_version_of_a_failed_command(create_cluster, command):
     cluster = create_cluster(3, data_path=DataPath.LOOPBACK)
     fail_return_to_v1(cluster, write_seeded_file(cluster.directory / "source/file", MB, "file").parent, command)
     (get_version_directory(cluster.receivers[0], "v1") / "extra").touch()
-    with expect_bug():
-        check_gate_opens(cluster.receivers[0], "v1")
+    check_gate_opens(cluster.receivers[0], "v1")
 
 
-@mark_open_bug("running-executable-blocks-repair")
 def test_version_is_repaired_while_a_job_runs_one_of_its_programs(start_cluster):
     cluster = start_cluster(3, data_path=DataPath.LOOPBACK)
     receiver = cluster.receivers[0]
@@ -88,8 +83,7 @@ def test_version_is_repaired_while_a_job_runs_one_of_its_programs(start_cluster)
     directory.chmod(0o755)
     (directory / "file").unlink()
     receiver.run_command("verify", DATASET)
-    with expect_bug():
-        check_gate_opens(receiver, "v1")
+    check_gate_opens(receiver, "v1")
 
 
 @requires_root

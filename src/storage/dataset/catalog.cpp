@@ -139,13 +139,13 @@ std::optional<VersionHold> Catalog::try_hold_version(const std::string& name, co
 }
 
 // Each call extends the mark, so that a repair in progress can tell that new damage was reported.
-void Catalog::mark_damaged(const std::string& name, const std::string& label) const {
+void Catalog::mark_damaged(const std::string& name, const std::string& label, bool raises_count) const {
   const DatasetLayout layout(data_directory_, name);
   const Path path = layout.get_damage_mark_path(label);
   try {
     // The receiver creates the counter before it stages files, so it owns the file, and this needs no free space.
     const Path counter_path = layout.get_damage_counter_path();
-    if (file_system_.get_status(counter_path)) extend_file(file_system_, counter_path);
+    if (raises_count && file_system_.get_status(counter_path)) extend_file(file_system_, counter_path);
     create_directories(file_system_, path.parent_path());
     extend_file(file_system_, path);
     file_system_.sync_paths(std::array{path, path.parent_path()});

@@ -73,8 +73,9 @@ class Catalog {
 
   /// Durably closes the job gate for a version, until a receiver has re-verified and repaired it. If the mark cannot be
   /// stored, deletes the version's snapshot, which closes the gate without free space, and then throws.
-  void mark_damaged(const std::string& name, const std::string& label) const;
-  /// Rises with each mark_damaged() for any version of the dataset.
+  /// Pass false for `raises_count` if no staged tree can have been verified long before the damage was found.
+  void mark_damaged(const std::string& name, const std::string& label, bool raises_count = true) const;
+  /// Rises with mark_damaged() for any version of the dataset.
   uint64_t get_damage_count(const std::string& name) const;
   /// Records that the on-complete hook has run.
   void clear_pending_hook(const std::string& name, const std::string& label) const;

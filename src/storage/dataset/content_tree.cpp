@@ -192,7 +192,13 @@ void ContentTree::rewrite_file_sizes() const {
     if (!status || status->link_count > 1 || status->size != entry.size) continue;
     uint8_t last_byte = 0;
     if (!read(entry.get_content_end() - 1, {&last_byte, 1}, OpenMode::kRead).empty() || last_byte != 0) continue;
-    const std::unique_ptr<File> file = open_for_writing(index);
+    std::unique_ptr<File> file;
+    try {
+      file = open_for_writing(index);
+    } catch (const IoError& error) {
+      if (error.error_number != ETXTBSY) throw;
+      continue;  // A job executes the file, so no repair has written it.
+    }
     file->resize(entry.size);
     file->set_mode(status->mode & 0777);
     file->set_modification_time(status->modification_time_ns);

@@ -97,7 +97,7 @@ class VersionAuditor::Audit {
     }
     is_damaged_ = !checker_.emplace(file_system_, data_directory_, version_).get_tree();
     // Damage is likely in this scope, and then the tree is left as it is.
-    is_restoration_deferred_ = is_changed && scope_ == Scope::kVerifiedVersions;
+    is_restoration_deferred_ = is_changed && scope_ >= Scope::kVerifiedVersions;
     return is_changed && !is_damaged_ && !is_restoration_deferred_ ? Step::kRestoreTree : Step::kCheckContent;
   }
 
@@ -124,7 +124,9 @@ class VersionAuditor::Audit {
   void save_result() {
     if (is_damaged_) {
       if (mark_status_) return;
-      Catalog(file_system_, data_directory_).mark_damaged(get_transfer().name, get_transfer().version);
+      Catalog(file_system_, data_directory_)
+          .mark_damaged(get_transfer().name, get_transfer().version,
+                        /*raises_count=*/scope_ == Scope::kReportedVersions);
       has_stored_mark_ = true;
       return;
     }
@@ -188,7 +190,9 @@ void VersionAuditor::request_dataset_audit(const std::string& name) {
 
 void VersionAuditor::handle_damage_report(const std::string& name) {
   if (!is_valid_label(name) || report_counts_.size() >= kMaxReportedDatasetCount) return;
-  if (++report_counts_[name] == 1) request_dataset_audit(name);
+  if (++report_counts_[name] > 1) return;
+  reported_datasets_.insert(name);
+  request_dataset_audit(name);
 }
 
 void VersionAuditor::retry_audits() {
@@ -213,7 +217,7 @@ void VersionAuditor::resume_deferred_audits() {
     const ReplicaState state = get_replica_state_(entry.second->get_transfer());
     if (state == ReplicaState::kVerifying) return false;
     // The replica may have read the suspect storage before it was damaged.
-    if (state == ReplicaState::kAbsent || entry.second->get_scope() == Scope::kVerifiedVersions)
+    if (state == ReplicaState::kAbsent || entry.second->get_scope() >= Scope::kVerifiedVersions)
       audits_.push_back(entry.second);
     return true;
   });
@@ -225,7 +229,7 @@ void VersionAuditor::start_next_job() {
     Audit& audit = *audits_.back();
     const ReplicaState state = get_replica_state_(audit.get_transfer());
     if (state == ReplicaState::kAbsent) break;
-    if (state == ReplicaState::kVerified && audit.get_scope() == Scope::kVerifiedVersions) {
+    if (state == ReplicaState::kVerified && audit.get_scope() >= Scope::kVerifiedVersions) {
       audit.disable_restoration();
       break;
     }
@@ -257,12 +261,14 @@ void VersionAuditor::finish_audit(const Audit& audit) {
 
 void VersionAuditor::start_pass(Scope scope) {
   const auto list_audits = [&file_system = file_system_, data_directory = data_directory_, scope,
-                            suspect_datasets = std::exchange(suspect_datasets_, {})] {
+                            suspect_datasets = std::exchange(suspect_datasets_, {}),
+                            reported_datasets = std::exchange(reported_datasets_, {})] {
     const Catalog catalog(file_system, data_directory);
     std::vector<std::shared_ptr<Audit>> audits;
     std::set<std::string> failed_datasets;
     for (const std::string& name : catalog.list_datasets()) {
-      const Scope dataset_scope = suspect_datasets.contains(name) ? Scope::kVerifiedVersions : scope;
+      Scope dataset_scope = suspect_datasets.contains(name) ? Scope::kVerifiedVersions : scope;
+      if (reported_datasets.contains(name)) dataset_scope = Scope::kReportedVersions;
       try {
         for (const PublishedVersion& version : catalog.list_versions(name)) {
           audits.push_back(std::make_shared<Audit>(file_system, data_directory, version, dataset_scope));

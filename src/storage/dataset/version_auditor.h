@@ -19,6 +19,7 @@ class VersionAuditor {
     kMarkedVersions,
     kAllVersions,
     kVerifiedVersions,  ///< Also those that a replica has verified already.
+    kReportedVersions,  ///< After a user's report. Damage also makes staged trees verify again.
   };
   enum class ReplicaState : uint8_t { kAbsent, kVerifying, kVerified };
   using ReplicaQuery = std::function<ReplicaState(const TransferIdentity& transfer)>;
@@ -51,6 +52,7 @@ class VersionAuditor {
   ReplicaQuery get_replica_state_;
   std::function<void()> handle_damage_;
   std::map<std::string, size_t> report_counts_;  ///< By dataset, since the last retry_audits().
+  std::set<std::string> reported_datasets_;      ///< Among suspect_datasets_.
   std::set<std::string> failed_datasets_;
   bool has_failed_pass_ = false;
   bool has_marked_version_ = false;  ///< An audit has found damage since the last retry.

@@ -77,6 +77,8 @@ void DiskReplica::check_files() {
 }
 
 bool DiskReplica::is_publishing(const TransferIdentity& transfer) const {
+  // Without a commit, a verified log may wait forever.
+  if (pipeline_ && pipeline_->get_checksum() && !may_publish()) return false;
   return transfer == context_.transfer && !context_.status.is_aborted(announcement_.value.phase);
 }
 
