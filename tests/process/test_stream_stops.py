@@ -3,7 +3,6 @@
 import contextlib
 import signal
 
-from known_bugs import expect_bug, mark_open_bug
 from stream_support import STREAM_NAME, wait_for_offset
 from support import MB
 from take_over_support import copy_directory, kill_and_eject, start_confirmed_stream, write_and_confirm
@@ -28,7 +27,6 @@ def wait_for_joined_count(sender, joined_count):
     wait_until(has_joined_count, f"{joined_count} members have joined")
 
 
-@mark_open_bug("stop-bypasses-resume-check")
 def test_restored_sender_that_is_stopped_without_a_majority_does_not_fork_the_stream(cluster):
     lagging_receiver, *holders = cluster.receivers
     sender, sender_input = start_confirmed_stream(cluster, b"ab")
@@ -49,11 +47,9 @@ def test_restored_sender_that_is_stopped_without_a_majority_does_not_fork_the_st
     exit_code = wait_for_exit_code(resume_stream(cluster, "backup"), 20)
 
     durable_offset = lagging_receiver.get_transfer(STREAM_NAME).get("durable_offset", 0)
-    with expect_bug():
-        assert durable_offset <= 4 and (exit_code, spooled_offset) == (1, 2)
+    assert durable_offset <= 4 and (exit_code, spooled_offset) == (1, 2)
 
 
-@mark_open_bug("stop-hangs-on-full-sender-spool")
 def test_repeatedly_stopped_sender_exits_while_no_input_is_released(cluster):
     cluster.receivers[-1].kill()
     script = f"trap 'head -c {60 * MB} /dev/zero; exit' TERM; echo trap is set >&2; while :; do sleep 0.1; done"
@@ -64,11 +60,9 @@ def test_repeatedly_stopped_sender_exits_while_no_input_is_released(cluster):
         sender.send_signal(signal.SIGTERM)
         exit_code = wait_for_exit_code(sender, 20)
         sender.kill()
-        with expect_bug():
-            assert exit_code == 1
+        assert exit_code == 1
 
 
-@mark_open_bug("reload-during-previous-end-hangs-pipe")
 def test_pipe_ends_the_stream_after_a_reload_during_the_previous_end(cluster):
     stop_first_stream(cluster)
     cluster.receivers[-1].kill()
@@ -81,5 +75,4 @@ def test_pipe_ends_the_stream_after_a_reload_during_the_previous_end(cluster):
 
     sender_input.close()
 
-    with expect_bug():
-        assert wait_for_exit_code(sender, 15) == 0
+    assert wait_for_exit_code(sender, 15) == 0

@@ -23,6 +23,15 @@ class ReloadEvent {
     trigger();
   }
   uint32_t get_signal_count() const { return signal_count_; }
+  /// Records that a reload has answered the first `signal_count` signals. These two functions run on the event loop.
+  void decide_signals(uint32_t signal_count, TimePoint suspicion_end_time) const {
+    if (decided_signal_count_ != signal_count) suspicion_end_time_ = suspicion_end_time;
+    decided_signal_count_ = signal_count;
+  }
+  HangUp get_hang_up(TimePoint now) const {
+    if (signal_count_ != decided_signal_count_) return HangUp::kUndecided;
+    return now < suspicion_end_time_ ? HangUp::kSuspected : HangUp::kNone;
+  }
   /// Calls `callback` on `loop` once for all triggers since its previous call, until unwatch().
   void watch(EventLoop& loop, const std::function<void()>& callback) const {
     loop.watch_descriptor(descriptor_.get(), [this, callback] {
@@ -33,6 +42,8 @@ class ReloadEvent {
 
  private:
   std::atomic<uint32_t> signal_count_ = 0;
+  mutable uint32_t decided_signal_count_ = 0;
+  mutable TimePoint suspicion_end_time_ = kInfinitePast;
   Descriptor descriptor_{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd"};
 };
 

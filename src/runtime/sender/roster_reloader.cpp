@@ -20,6 +20,8 @@ RosterReloader::RosterReloader(EventLoop& loop, const ReloadEvent& event, const 
                                const SendConfiguration& configuration)
     : loop_(loop), event_(event), options_(options), configuration_(configuration) {
   event_.watch(loop_, [this] { request_reload([](const std::string&) {}); });
+  // The command's previous run may have ended before its reload did.
+  if (get_hang_up(TimePoint::clock::now()) == HangUp::kUndecided) event_.trigger();
 }
 
 void RosterReloader::request_reload(const ControlResponder& respond) { waiting_responders_.push_back(respond); }
@@ -30,9 +32,8 @@ void RosterReloader::poll(const Applier& apply) {
                                                           configuration_.whole_topology->encoded_roster;
     const std::optional<std::string> reply = reload_->is_loaded ? finish_reload(apply) : std::nullopt;
     if (!reply) return;
-    if (std::exchange(decided_signal_count_, reload_->signal_count) != reload_->signal_count) {
-      suspicion_end_time_ = changes_roster ? kInfinitePast : TimePoint::clock::now() + kHangUpWindow;
-    }
+    event_.decide_signals(reload_->signal_count,
+                          changes_roster ? kInfinitePast : TimePoint::clock::now() + kHangUpWindow);
     for (const ControlResponder& respond : reload_->responders) respond(*reply);
     reload_.reset();
   }
@@ -46,11 +47,6 @@ void RosterReloader::poll(const Applier& apply) {
     }
   };
   worker_.submit(load_roster, [this] { reload_->is_loaded = true; });
-}
-
-HangUp RosterReloader::get_hang_up(TimePoint now) const {
-  if (event_.get_signal_count() != decided_signal_count_) return HangUp::kUndecided;
-  return now < suspicion_end_time_ ? HangUp::kSuspected : HangUp::kNone;
 }
 
 std::optional<std::string> RosterReloader::finish_reload(const Applier& apply) const {

@@ -23,7 +23,7 @@ class RosterReloader {
   void request_reload(const ControlResponder& respond);
   void poll(const Applier& apply);
   /// A SIGHUP is suspected for a while, unless it has changed the roster.
-  HangUp get_hang_up(TimePoint now) const;
+  HangUp get_hang_up(TimePoint now) const { return event_.get_hang_up(now); }
 
  private:
   struct Reload {
@@ -43,8 +43,6 @@ class RosterReloader {
   const SendConfiguration& configuration_;
   std::vector<ControlResponder> waiting_responders_;  ///< The file may have changed since reload_ read it.
   std::optional<Reload> reload_;
-  uint32_t decided_signal_count_ = 0;
-  TimePoint suspicion_end_time_ = kInfinitePast;
   WorkerThread worker_{loop_, "reload"};
 };
 

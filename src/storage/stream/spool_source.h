@@ -33,7 +33,7 @@ class SpoolSource final : public StreamSource {
   TimePoint poll(TimePoint now) override;
   uint64_t get_spooled_offset() const override { return commit_ends_.back().content_offset; }
   bool is_input_spooled() const override { return input_offset_ <= get_spooled_offset(); }
-  void extend_buffer(uint64_t size) override { buffer_size_ += size; }
+  void extend_buffer(uint64_t size) override { buffer_size_ = std::max(buffer_size_, get_unreleased_size()) + size; }
 
  private:
   struct FrameBoundary {
