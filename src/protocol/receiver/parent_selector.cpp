@@ -104,7 +104,8 @@ ParentSelector::Problem ParentSelector::diagnose_parent(const Inputs& inputs) {
   if (is_distrusted_) return kDistrusted;
   if (requirement.stall_time >= kStallTimeout + 4 * round_trip_time) return kStalled;
   if (unfit_time > kUnfitTimeout || parent_fitness_ == Fitness::kUnusable) return kUnfit;
-  if (now < optional_move_time_) return kNone;
+  // A planned entry yields its share of the site cap only while its replacement probes it.
+  if (now < optional_move_time_) return is_replacement_entry(inputs) ? kImprovable : kNone;
   if (requirement.is_path_slow) return kSlowPath;
   return is_improvable(inputs) ? kImprovable : kNone;
 }
@@ -158,6 +159,7 @@ void ParentSelector::send_probes(const Inputs& inputs) {
   std::array<size_t, 3> near_counts{};
   const auto should_probe = [&](const ParentCandidate& candidate) {
     if (&candidate == &candidates_.front()) return true;
+    if (problem_ == Problem::kImprovable && inputs.now < optional_move_time_) return false;
     if (candidate.node == kSenderIndex) return is_wide && should_probe_sender(inputs);
     if (is_wide) return true;
     if (candidate.is_out_of_order && !inputs.requirement.is_behind) return false;

@@ -95,7 +95,8 @@ class ParentSelector {
   bool is_parent_out_of_order_ = false;
   bool is_distrusted_ = false;
   bool was_replacement_entry_ = false;
-  TimePoint optional_move_time_ = kInfinitePast;  ///< Before it, kImprovable and kSlowPath are ignored.
+  /// Before it, kImprovable and kSlowPath are ignored, except that a replacement entry probes its planned parent.
+  TimePoint optional_move_time_ = kInfinitePast;
   ConditionTimer unfitness_;
   ConditionTimer starvation_;  ///< Continues across changes of the parent.
 
