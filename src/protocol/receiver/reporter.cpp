@@ -7,6 +7,10 @@ namespace {
 
 /// Limits each child, the sender's included, to 100 report datagrams per second.
 constexpr Duration kDatagramInterval = 10ms;
+/// A larger roster joins for seconds, during which every report is urgent. The sender's children then leave
+/// kLargeRosterReportInterval between reports.
+constexpr uint32_t kLargeRosterMemberCount = 10'000;
+constexpr Duration kLargeRosterReportInterval = 30ms;
 /// The start and the verdict wait for the last member, so one lost report would delay them by a period at each level.
 constexpr uint32_t kRepetitionCount = 2;
 /// Members whose offsets are this close, at the sender's rate, share a claim.
@@ -60,6 +64,8 @@ void Reporter::send(Summary summary, const ParentBinding& binding, PollTimer& ti
   report_time_ = timer.now;
   earliest_time_ = timer.now + std::min(std::max(kDatagramInterval, binding.get_round_trip_time() / 4) * part_count,
                                         4 * kHeartbeatInterval);
+  if (binding.get_parent() == kSenderIndex && context_.get_member_count() > kLargeRosterMemberCount)
+    earliest_time_ = std::max(earliest_time_, timer.now + kLargeRosterReportInterval);
   timer.schedule(repetition_count_ > 0 ? earliest_time_ : timer.now + kHeartbeatInterval);
 }
 
