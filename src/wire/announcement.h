@@ -41,7 +41,7 @@ struct TransferIdentity {
   std::string version;
   /// The offset of the first frame. Nonzero only in logs of release 0.1.0, which began with their roster.
   Offset log_begin = 0;
-  bool has_generated_label = false;  ///< No other push can use the version label, so it needs no majority.
+  bool has_generated_label = false;  ///< The sender chose the version label.
   std::string base;                  ///< "DATASET@LABEL", the version that a stream updates, or empty.
   NameReuse name_reuse = NameReuse::kNone;
 

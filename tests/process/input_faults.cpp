@@ -6,6 +6,8 @@
 //   FAULT_BLOCKED_LSTAT    blocks lstat of the entries with this name forever, as a hard NFS mount does.
 //   FAULT_BLOCKED_READ     does the same to pread of the files with this name.
 
+#undef _FORTIFY_SOURCE  // It defines pread as an inline function.
+
 #include <dirent.h>
 #include <dlfcn.h>
 #include <fcntl.h>

@@ -14,6 +14,8 @@ DOTTED_KEY = "a." * 100 + "a"
 
 def test_unresolvable_host_name_ejects_only_its_member(start_cluster):
     cluster = start_cluster(data_path=DataPath.LOOPBACK)
+    # A dataset's first push waits for --eject-after, because any absent member may hold the only record.
+    cluster.start_send(generate_source(cluster, seed=2), DATASET).wait_for_report()
     placement = cluster.receivers[0].placement
     with cluster.roster_path.open("a") as roster:
         roster.write(f"retired,{UNRESOLVABLE_HOST},{placement.site},{placement.rack}\n")

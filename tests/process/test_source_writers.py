@@ -47,8 +47,10 @@ def test_continuous_writer_of_another_user_fails_the_send(cluster, file_system):
         path = write_seeded_file(source / "mapped", 2 * MB, seed=1)
         os.chown(path, SERVICE_USER_ID, -1)
         writer = start_mapped_writer(cluster, path, 2 * MB, 2**63)
+        writer.pause()  # A store after a write-back would fail the send before it signs anything.
         with start_blocked_send(cluster, source, wrapper=UNPRIVILEGED_WRAPPER) as sender:
             signed_bytes = path.read_bytes()
+            writer.resume()
             wait_until(lambda: path.read_bytes() != signed_bytes, "the writer has changed the signed bytes")
             writer.kill()
         check_failure(cluster, sender, "mapped")

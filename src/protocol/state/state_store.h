@@ -66,6 +66,7 @@ class StateStore {
   virtual void load_label(const std::string& dataset, const std::string& label,
                           std::function<void(LocalLabel)> callback) = 0;
   /// Answers a query by name from the disk; see ExtentQuery::transfer.
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): an override keeps the callback.
   virtual void load_extent_reply(const ExtentQuery& query, std::function<void(ExtentReply)> callback) {
     callback({.token = query.token, .extent = LogExtent{}, .spool = SpoolSummary{.is_informed = true}});
   }

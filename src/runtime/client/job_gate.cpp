@@ -91,8 +91,9 @@ WaitResult check_held_version(const DatasetQuery& query, VersionHold hold, Rehas
   return result;
 }
 
-/// Returns kTimedOut if the version may still arrive.
-WaitResult check_dataset(const Catalog& catalog, const DatasetQuery& query, RehashState& rehash) {
+/// Returns kTimedOut if the version may still arrive. Sets `will_retry` with a kFailed that the receiver can recover
+/// from.
+WaitResult check_dataset(const Catalog& catalog, const DatasetQuery& query, RehashState& rehash, bool& will_retry) {
   const std::optional<Digest> checksum = parse_checksum(query);
   if (std::optional<VersionHold> hold = catalog.hold_version(query.name, query.version, checksum)) {
     return check_held_version(query, std::move(*hold), rehash);
@@ -129,7 +130,10 @@ WaitResult check_dataset(const Catalog& catalog, const DatasetQuery& query, Reha
   }
   if (is_queried_transfer) {
     if (transfer->state == "ejected") result.outcome = WaitOutcome::kEjected;
-    if (transfer->state == "failed" && !transfer->will_retry) result.outcome = WaitOutcome::kFailed;
+    if (transfer->state == "failed") {
+      will_retry = transfer->will_retry && result.outcome != WaitOutcome::kFailed;
+      result.outcome = WaitOutcome::kFailed;
+    }
   }
   return result;
 }
@@ -147,10 +151,11 @@ WaitResult wait_for_dataset(const DatasetQuery& query, std::optional<Duration> t
   RehashState rehash{start_time + std::min(timeout.value_or(Duration::max()), kReceiverRehashTimeout)};
   while (true) {
     const TimePoint now = TimePoint::clock::now();
-    WaitResult result = check_dataset(catalog, query, rehash);
+    bool will_retry = false;
+    WaitResult result = check_dataset(catalog, query, rehash, will_retry);
     if (result.outcome == WaitOutcome::kPublished) return result;
     // An ejected receiver catches up by itself.
-    if (result.outcome != WaitOutcome::kFailed) last_healthy_time = now;
+    if (result.outcome != WaitOutcome::kFailed || will_retry) last_healthy_time = now;
     const Duration remaining_time = timeout.value_or(Duration::max()) - (now - start_time);
     if (remaining_time <= 0s || now - last_healthy_time >= kEjectionNoticeTimeout) return result;
     if (now >= next_log_time && result.message != logged_message) {

@@ -4,7 +4,6 @@
 
 #include <utility>
 
-#include <ranges>
 #include "storage/dataset/boot_id.h"
 #include "storage/dataset/disk_space.h"
 #include "storage/dataset/entry_access.h"
@@ -348,7 +347,9 @@ void DatasetSink::discard_unsynced_frames(RangeSet file_ranges) {
   const std::lock_guard lock(state_mutex_);
   has_sync_failed_ = true;
   file_ranges.insert_all(dirty_.new_frame_ranges);
-  for (const Range range : file_ranges.get_ranges() | std::views::reverse) {
+  std::vector<Range> ranges = file_ranges.get_ranges();
+  std::ranges::reverse(ranges);
+  for (const Range range : ranges) {
     const uint64_t size = frame_file_->get_status().size;
     if (range.end >= size) {
       frame_file_->resize(std::min(range.begin, size));

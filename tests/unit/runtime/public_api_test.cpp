@@ -128,15 +128,22 @@ TEST_F(PublicApiTest, InterruptedSendIsReportedAndResumesUnderItsLabel) {
 
 TEST_F(PublicApiTest, OperatorEjectsMember) {
   add_silent_member();
+  ReceiverOptions voter_options = receiver_options;
+  voter_options.name = "b";
+  voter_options.listen_address =
+      UdpSocket({Address::from_ipv4(0x7f000002, 0)}, counters).get_local_address().to_string();
+  voter_options.data_directory = directory / "voter";
+  std::ofstream(sender_options.roster_file, std::ios::app) << "b," << voter_options.listen_address << "\n";
+  const RunningReceiver voter(voter_options);
   sender_options.on_event = [&](const SendEvent& event) {
-    if (event.event != "joined") return;
+    if (event.event != "joined" || event.member != "a") return;
     EXPECT_THROW(eject_member(send, "unknown"), Error);
     eject_member(send, "silent");
   };
   const RunningReceiver receiver(receiver_options);
   const SendReport report = Sender(sender_options).send_dataset(dataset);
   EXPECT_EQ(report.result, SendResult::kDeliveredWithEjections);
-  EXPECT_THAT(report.delivered, ElementsAre("a"));
+  EXPECT_THAT(report.delivered, ElementsAre("a", "b"));
   EXPECT_EQ(find_member_outcome(report, "silent"), "operator");
 }
 

@@ -13,7 +13,9 @@ class RosterFetch : public ScriptedTree {
           run->payload.back() ^= 1;
       } else if (const auto* request = std::get_if<ObjectQuery>(&std::get<Message>(transmission.content).body)) {
         tags.insert(request->transfer_tag);
-        suppliers[transmission.source].insert(transmission.destination);
+        const auto roster = ObjectReference::compute(world.get_cluster().get_topology()->encoded_roster);
+        if (request->object == ObjectId::from_reference(roster))
+          suppliers[transmission.source].insert(transmission.destination);
       }
       return true;
     });
