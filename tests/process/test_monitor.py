@@ -227,6 +227,8 @@ def test_invalid_roster_is_refused_at_the_start_and_reported_later(cluster):
 @pytest.mark.skipif(len(os.sched_getaffinity(0)) < 16, reason="1,000 receivers need 16 cores")
 def test_pages_with_1000_live_receivers(start_cluster, browser):
     cluster = start_cluster(1000, data_path=DataPath.LOOPBACK, site_count=3, rack_size=40)
+    # In a dataset's first push, no member publishes while one is silent.
+    cluster.start_send(generate_source(cluster, 1000, seed=2), DATASET, "--stripes", 2).wait_for_report()
     (_, monitor_address), sender_address = start_monitor(cluster, "--interval", "5s"), reserve_address(cluster)
     last = cluster.receivers[-1]
     last.process.pause()
