@@ -146,7 +146,6 @@ void add_config_option(CLI::App& command) {
           "TOML file with values for any option; repeatable; later ones and the command line win")
       ->take_all()
       ->allow_extra_args(false)
-      ->check(CLI::ExistingFile.description(""))
       ->configurable(false)
       ->type_name("FILE");
 }

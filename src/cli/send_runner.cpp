@@ -1,8 +1,9 @@
 #include "cli/send_runner.h"
 
-#include <cstring>
+#include <atomic>
 
 #include "cli/commands.h"
+#include "cli/event_writer.h"
 #include "cli/hang_up_detector.h"
 #include "cli/options.h"
 #include "cli/progress_display.h"
@@ -21,48 +22,57 @@ struct SendArguments {
   int permanent_failure_exit_code = kExitFailure;
 };
 
-void write_event(std::ostream& output, const SendEvent& event) {
-  if (!output) return;
-  output << format_json(event) + "\n" << std::flush;
-  if (!output) std::cerr << "treecast: cannot write --events: " << std::strerror(errno) << "\n";
+void print_result(const SendArguments& arguments, const SendReport& report) {
+  std::cerr << format_problems(report);
+  (arguments.events_file == "-" ? std::cerr : std::cout) << format_result_line(report) << std::flush;
 }
 
 SendReport send_with_progress(const SendArguments& arguments, const SendFunction& send) {
   SenderOptions options = arguments.options;
+  const TimePoint start_time = TimePoint::clock::now();
+  std::atomic<bool> is_interrupted = false;
+  std::optional<EventWriter> events;
+  if (!arguments.events_file.empty()) {
+    events.emplace(arguments.events_file);
+    options.on_event = [&](const SendEvent& event) { events->enqueue_line(format_json(event) + "\n"); };
+  }
+  const auto finish_events = [&] {
+    if (!events) return;
+    events->finish_writing([&] {
+      return is_interrupted ||
+             TimePoint::clock::now() - start_time >= arguments.options.deadline.value_or(Duration::max());
+    });
+  };
+  options.on_blocked_input = [&](const SendReport& report) {
+    finish_events();
+    print_result(arguments, report);
+    std::_Exit(kExitFailure);
+  };
   ProgressDisplay display;
   options.on_progress = std::bind_front(&ProgressDisplay::update, &display);
   Sender sender(std::move(options));
   const HangUpDetector hang_up(arguments.is_stream, arguments.reads_stdin);
   const ScopedSignalHandler signal_handler(
       [&](int signal_number) {
-        signal_number == SIGHUP && !hang_up.has_lost_input() ? sender.handle_sighup() : sender.stop();
+        if (signal_number == SIGHUP && !hang_up.has_lost_input()) return sender.handle_sighup();
+        is_interrupted = true;
+        sender.stop();
       },
       {SIGINT, SIGTERM, SIGHUP});
-  return send(sender);
+  try {
+    SendReport report = send(sender);
+    finish_events();
+    return report;
+  } catch (const Error&) {
+    finish_events();
+    throw;
+  }
 }
 
-int run_send(SendArguments arguments, const SendFunction& send) {
+int run_send(const SendArguments& arguments, const SendFunction& send) {
   std::signal(SIGPIPE, SIG_IGN);  // A closed log or event pipe must not stop the send.
-  const bool has_events_on_stdout = arguments.events_file == "-";
-  std::ofstream events_file;
-  if (has_events_on_stdout) {
-    arguments.options.on_event = std::bind_front(write_event, std::ref(std::cout));
-  } else if (!arguments.events_file.empty()) {
-    events_file.open(arguments.events_file, std::ios::app);
-    if (!events_file) {
-      throw UsageError("cannot write --events " + arguments.events_file.string() + ": " + std::strerror(errno));
-    }
-    arguments.options.on_event = std::bind_front(write_event, std::ref(events_file));
-  }
-
-  arguments.options.on_blocked_input = [&](const SendReport& report) {
-    std::cerr << format_problems(report);
-    (has_events_on_stdout ? std::cerr : std::cout) << format_result_line(report) << std::flush;
-    std::_Exit(kExitFailure);
-  };
   const SendReport report = send_with_progress(arguments, send);
-  std::cerr << format_problems(report);
-  (has_events_on_stdout ? std::cerr : std::cout) << format_result_line(report);
+  print_result(arguments, report);
   if (report.is_failure_permanent) return arguments.permanent_failure_exit_code;
   if (report.result == SendResult::kFailed) return kExitFailure;
   return report.result == SendResult::kDelivered ? kExitSuccess : kExitEjected;

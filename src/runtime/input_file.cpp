@@ -9,6 +9,12 @@
 
 namespace treecast {
 
+void throw_option_path_error(std::string_view context, int error_number) {
+  const std::string message = fmt::format("{}: {}", context, std::strerror(error_number));
+  if (is_path_error(error_number) || error_number == EROFS) throw UsageError(message);
+  throw IoError(message, error_number);
+}
+
 std::string read_input_file(const std::filesystem::path& path) {
   constexpr size_t kMaxFileSize = 64 * kMiB;
   std::ifstream file(path, std::ios::binary);
@@ -27,8 +33,9 @@ std::string read_input_file(const std::filesystem::path& path) {
 void require_regular_file(std::string_view description, const std::filesystem::path& path) {
   std::error_code error;
   if (is_regular_file(path, error)) return;
-  throw UsageError(
-      fmt::format("{} {}: {}", description, path.string(), error ? error.message() : "not a regular file"));
+  const std::string context = fmt::format("{} {}", description, path.string());
+  if (error) throw_option_path_error(context, error.value());
+  throw UsageError(context + ": not a regular file");
 }
 
 void warn_if_world_readable(const std::filesystem::path& path) {

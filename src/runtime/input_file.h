@@ -8,6 +8,9 @@
 
 namespace treecast {
 
+/// Throws "`context`: REASON", as a UsageError if only another path can avoid `error_number`, and else as an Error.
+[[noreturn]] void throw_option_path_error(std::string_view context, int error_number);
+
 /// Reads a file or a pipe. Throws UsageError if it is missing, inaccessible or larger than 64 MiB, and else Error.
 std::string read_input_file(const std::filesystem::path& path);
 
@@ -20,7 +23,7 @@ auto parse_input_file(std::string_view description, const std::filesystem::path&
   }
 }
 
-/// Throws UsageError unless `path` can be read a second time, which a pipe cannot.
+/// Throws UsageError unless `path` can be read a second time, which a pipe cannot. Throws Error for an I/O error.
 void require_regular_file(std::string_view description, const std::filesystem::path& path);
 
 /// Logs a warning if the mode of the regular file `path` lets all users read it.

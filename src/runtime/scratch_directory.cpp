@@ -2,8 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <cstring>
-
+#include "runtime/input_file.h"
 #include "storage/fs/file_operations.h"
 #include "storage/fs/posix_file_system.h"
 
@@ -12,7 +11,8 @@ namespace treecast {
 ScratchDirectory::ScratchDirectory(const Path& prefix) {
   std::string path = absolute(prefix).string() + "-XXXXXX";
   if (mkdtemp(path.data()) == nullptr) {
-    throw UsageError(fmt::format("cannot create a directory in {}: {}", prefix.parent_path().c_str(), strerror(errno)));
+    const int error_number = errno;
+    throw_option_path_error("cannot create a directory in " + prefix.parent_path().string(), error_number);
   }
   path_ = path;
 }

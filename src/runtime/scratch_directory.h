@@ -7,7 +7,7 @@ namespace treecast {
 /// A new private directory, deleted with its contents on destruction.
 class ScratchDirectory {
  public:
-  /// Its path is `prefix` and a random suffix. Throws UsageError.
+  /// Its path is `prefix` and a random suffix. Throws UsageError or Error.
   explicit ScratchDirectory(const std::filesystem::path& prefix);
   ScratchDirectory(const ScratchDirectory&) = delete;
   ScratchDirectory& operator=(const ScratchDirectory&) = delete;

@@ -5,7 +5,6 @@ import os
 import struct
 
 import pytest
-from known_bugs import expect_bug, mark_open_bug
 from storage_support import mount_data_disk
 from support import DATASET, generate_source, push_dataset, skip_unless_mounting_is_allowed, wait_for_version
 
@@ -84,7 +83,6 @@ def test_source_with_an_unnamed_group_is_sent_after_another_group_is_renamed(clu
     assert exit_code == 0
 
 
-@mark_open_bug("io-error-on-option-path-stops-units")
 @pytest.mark.parametrize("option", ["--report", "--events", "--config"])
 def test_io_error_on_the_path_of_an_option_has_exit_code_1(create_cluster, option):
     cluster = create_cluster(1, data_path=DataPath.LOOPBACK)
@@ -97,5 +95,4 @@ def test_io_error_on_the_path_of_an_option_has_exit_code_1(create_cluster, optio
 
     result = run_treecast("send", generate_source(cluster), "--dataset", DATASET, *options)
 
-    with expect_bug():
-        assert result.returncode == 1, result.stderr
+    assert result.returncode == 1, result.stderr

@@ -114,10 +114,11 @@ def test_stream_unit_resumes_its_producer(cluster):
     producer_path.chmod(0o755)
     (cluster.directory / "treecast.toml").symlink_to(PACKAGING_DIRECTORY / "treecast.toml")
     unit = (PACKAGING_DIRECTORY / "systemd/treecast-stream@.service").read_text()
-    unit = unit.replace("\\\n", " ").replace("$STREAM_OPTIONS", "--base=reference@1")
-    command = re.search("^ExecStart=treecast (.*)", unit, re.M)[1].replace("%i", "updates")
+    unit = unit.replace("\\\n", " ").replace(" $STREAM_OPTIONS", " --base=reference@1")
+    command = re.search("^ExecStart=(.*)", unit, re.M)[1].replace("$$", "$").replace("%i", "updates").replace("%%", "%")
+    command = command.replace("/etc/treecast", str(cluster.directory)).replace("exec treecast", "exec echo")
+    arguments = run_command(*shlex.split(command)).split()
     for exit_code in 1, 0:
-        arguments = command.replace("/etc/treecast", str(cluster.directory)).split()
         cluster.start_sender("updates", arguments).wait_for_report(exit_code)
     assert cluster.receivers[0].run_command("tail", "updates").stdout == "from 0\nfrom 7\n"
 

@@ -1,10 +1,12 @@
-"""treecast-send@.service under a real systemd."""
+"""The packaged units under a real systemd."""
+
+import re
 
 import pytest
 
-from known_bugs import expect_bug, mark_open_bug
 from systemd_support import boot_host
 from tools.testbed.polling import wait_until
+from tools.testbed.processes import REPOSITORY_ROOT
 
 # Like the mount of an unreachable file server, this one fails while /run/server-is-down exists.
 MOUNT_UNIT = """
@@ -34,16 +36,15 @@ def wait_for_push(host, dataset):
     return (host.root_directory / "var/lib/treecast/datasets" / dataset / "current/file").exists()
 
 
-@pytest.mark.parametrize("dataset", ["hg-19", pytest.param("hg19+alt", marks=mark_open_bug("unit-refuses-plus-sign"))])
+@pytest.mark.parametrize("dataset", ["hg-19", "hg-19+alt"])
 def test_unit_pushes_dataset(host, dataset):
     host.write_file(f"/srv/treecast/{dataset}/file", "content")
     host.run_script(f"systemctl daemon-reload; systemctl start treecast-send@{dataset}")
     is_published = wait_for_push(host, dataset)
-    with expect_bug():
-        assert is_published
+    assert is_published
 
 
-@pytest.mark.parametrize("has_outage", [False, pytest.param(True, marks=mark_open_bug("failed-mount-skips-push"))])
+@pytest.mark.parametrize("has_outage", [False, True])
 def test_unit_retries_until_its_source_is_mounted(host, has_outage):
     host.write_file("/srv/export/reference/file", "content")
     host.write_file("/etc/systemd/system/srv-treecast.mount", MOUNT_UNIT)
@@ -52,5 +53,26 @@ def test_unit_retries_until_its_source_is_mounted(host, has_outage):
         host.run_script("touch /run/server-is-down")
     host.run_script("systemctl start treecast-send@reference || true; rm -f /run/server-is-down")
     is_published = wait_for_push(host, "reference")
-    with expect_bug():
-        assert is_published
+    assert is_published
+
+
+@pytest.mark.parametrize("name", ["a-b", "a-b+c"])
+def test_unit_streams_with_its_options(host, name):
+    host.write_file(f"/etc/treecast/producers/{name}", "#!/bin/sh\necho content\n")
+    host.write_file(f"/etc/treecast/stream-{name}.env", 'STREAM_OPTIONS="--events /var/log/treecast/events"\n')
+    host.run_script(f"chmod +x /etc/treecast/producers/*; systemctl start treecast-stream@{name}")
+    events_path = host.root_directory / "var/log/treecast/events"
+    wait_until(lambda: events_path.exists() and '"published"' in events_path.read_text(), "the stream has ended")
+    assert host.run_script(f"treecast tail {name} --data-dir /var/lib/treecast") == "content\n"
+
+
+def test_documented_drop_in_retries_until_the_data_directory_is_mounted(host):
+    text = (REPOSITORY_ROOT / "docs/deployment.md").read_text()
+    drop_in = re.search(r"```ini\n([^`]*/data/treecast[^`]*)```", text)[1].replace("/data/treecast", "/srv/treecast")
+    host.write_file("/etc/systemd/system/treecast.service.d/data.conf", drop_in)
+    host.write_file("/srv/export/file", "content")
+    host.write_file("/etc/systemd/system/srv-treecast.mount", MOUNT_UNIT)
+    host.run_script("systemctl daemon-reload; touch /run/server-is-down; ! systemctl restart treecast")
+    host.run_script("rm /run/server-is-down")
+    wait_until(lambda: host.run_script("systemctl is-active treecast || true") == "active\n", "the receiver runs")
+    assert host.run_script("cat /srv/treecast/file") == "content"

@@ -151,7 +151,7 @@ std::filesystem::path resolve_report_file(const std::filesystem::path& report_fi
   std::error_code error;
   std::filesystem::path path = weakly_canonical(absolute(report_file), error);
   if (!error && access(path.parent_path().c_str(), W_OK) < 0) error.assign(errno, std::generic_category());
-  if (error) throw UsageError(fmt::format("cannot write --report {}: {}", report_file.string(), error.message()));
+  if (error) throw_option_path_error("cannot write --report " + report_file.string(), error.value());
   if (!path.has_filename() || (exists(path) && !is_regular_file(path))) {
     throw UsageError(fmt::format("--report {} is not a regular file", report_file.string()));
   }
