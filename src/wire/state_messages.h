@@ -14,9 +14,10 @@ struct StateOffer {
   ObjectReference state;
   bool is_reply = false;
   uint8_t dscp = 0;
-  bool needs_reply = false;  ///< The recipient replies even if its record is the same, or empty.
+  bool needs_reply = false;     ///< The recipient replies even if its record is the same, or empty.
+  bool is_unconfirmed = false;  ///< See Vote.
 
-  void visit_fields(auto& visit) { visit(kind, name, state, is_reply, dscp, needs_reply); }
+  void visit_fields(auto& visit) { visit(kind, name, state, is_reply, dscp, needs_reply, is_unconfirmed); }
 };
 
 /// Sender to a member whose vote no report carries.

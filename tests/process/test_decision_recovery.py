@@ -17,7 +17,6 @@ from decision_support import (
     select_members,
     wipe_receivers,
 )
-from known_bugs import expect_bug, mark_open_bug
 from support import DATASET, probe_gate, start_operation, start_slow_push, write_roster
 
 from tools.testbed.polling import wait_until
@@ -87,7 +86,6 @@ def test_member_whose_name_does_not_resolve_keeps_its_recorded_address(start_clu
     assert list_current_labels(cluster.receivers) == ["v2"] * 3
 
 
-@mark_open_bug("unresolved-member-never-catches-up")
 def test_member_whose_name_a_sender_without_state_cannot_resolve_catches_up(start_cluster):
     cluster = start_cluster(data_path=DataPath.LOOPBACK)
     push_versions(cluster, 1)
@@ -97,8 +95,7 @@ def test_member_whose_name_a_sender_without_state_cannot_resolve_catches_up(star
     options = (generate_small_source(cluster, 2), "--version", "v2", *EJECT_SOON)
     assert start_operation(cluster, "send", *options, state_name="other").wait_for_exit(60) in (0, 3)
 
-    with expect_bug():
-        assert member.run_command("wait", DATASET, "--version", "v2", "--timeout", "8s").returncode == 0
+    assert member.run_command("wait", DATASET, "--version", "v2", "--timeout", "8s").returncode == 0
 
 
 def test_rollback_without_state_restores_a_label_of_several_transfers(start_cluster):

@@ -35,7 +35,6 @@ def poll_condition(is_satisfied):
     return False
 
 
-@mark_open_bug("revocation-without-roster-never-spreads")
 def test_absent_member_learns_a_revocation_from_a_sender_with_new_key_and_state(start_cluster):
     cluster = start_cluster(data_path=DataPath.LOOPBACK)
     absent = cluster.receivers[-1]
@@ -48,8 +47,7 @@ def test_absent_member_learns_a_revocation_from_a_sender_with_new_key_and_state(
     start_operation(cluster, "revoke", *options, state_name="empty-state").wait_for_report(3)
     cluster.start_receivers([absent])
 
-    with expect_bug():
-        assert poll_condition(lambda: probe_gate(absent, "v1") == 1)
+    assert poll_condition(lambda: probe_gate(absent, "v1") == 1)
 
 
 @mark_open_bug("canary-after-rotation-deletes-fleet-version")

@@ -1,13 +1,11 @@
 """A dataset moves to a roster that shares no name with the recorded one."""
 
 from decision_support import generate_small_source, kill_receivers, push_versions
-from known_bugs import expect_bug, mark_open_bug
 from support import start_operation
 
 from tools.testbed.spec import DataPath
 
 
-@mark_open_bug("renamed-fleet-is-refused")
 def test_force_roster_accepts_a_fleet_whose_members_were_all_renamed(start_cluster):
     cluster = start_cluster(data_path=DataPath.LOOPBACK)
     push_versions(cluster, 1)
@@ -22,5 +20,4 @@ def test_force_roster_accepts_a_fleet_whose_members_were_all_renamed(start_clust
     sender = start_operation(cluster, "send", generate_small_source(cluster, 2), "--version", "v2", "--force-roster")
 
     exit_code = sender.wait_for_exit(60)
-    with expect_bug():
-        assert exit_code == 0, sender.describe_log()
+    assert exit_code == 0, sender.describe_log()

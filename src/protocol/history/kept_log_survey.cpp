@@ -49,6 +49,14 @@ bool KeptLogSurvey::poll(PollTimer& timer) {
   return timer.is_due(deadline_);
 }
 
+bool KeptLogSurvey::is_final() const {
+  const std::optional<KeptLog> median = find_median_log();
+  if (request_times_.empty() || (median && request_.label)) return true;
+  const std::vector<KeptLog> logs = list_published_logs();
+  const size_t max_median_index = (logs.size() + request_times_.size()) / 2;
+  return median && max_median_index < logs.size() && logs[max_median_index].content_size == median->content_size;
+}
+
 bool KeptLogSurvey::is_conclusive() const {
   const size_t empty_count = std::ranges::count_if(replies_, [](const Reply& reply) { return !reply.logs.published; });
   return is_final() || 2 * empty_count > replies_.size() + request_times_.size();
@@ -74,13 +82,18 @@ std::optional<CommonLog> KeptLogSurvey::find_common_log(std::optional<KeptLog> K
 }
 
 std::optional<KeptLog> KeptLogSurvey::find_median_log() const {
+  const std::vector<KeptLog> logs = list_published_logs();
+  if (logs.empty() || (logs.size() == 1 && replies_.size() > 2)) return std::nullopt;
+  return logs[logs.size() / 2];
+}
+
+std::vector<KeptLog> KeptLogSurvey::list_published_logs() const {
   std::vector<KeptLog> logs;
   for (const Reply& reply : replies_) {
     if (reply.logs.published) logs.push_back(*reply.logs.published);
   }
-  if (logs.empty() || (logs.size() == 1 && replies_.size() > 2)) return std::nullopt;
   std::ranges::sort(logs, {}, &KeptLog::content_size);
-  return logs[logs.size() / 2];
+  return logs;
 }
 
 std::vector<KeptLogSurvey::Reply> KeptLogSurvey::find_largest_group(std::optional<KeptLog> KeptLogs::*field) const {

@@ -33,8 +33,9 @@ class KeptLogSurvey {
   void handle_reply(MemberIndex member, const KeptLogs& logs, TimePoint now);
   /// Returns true once there is a result, which takes at least one reply. It may change until is_final().
   bool poll(PollTimer& timer);
-  /// True if the whole sample has answered, or the answers show a version.
-  bool is_final() const { return request_times_.empty() || find_median_log(); }
+  /// True if the whole sample has answered, or the answers show a version. Without a label, the missing answers must
+  /// be too few to raise its size.
+  bool is_final() const;
   /// True if is_final(), or if most of the sample has answered that it has no such version.
   bool is_conclusive() const;
   std::optional<CommonLog> find_common_log(std::optional<KeptLog> KeptLogs::*field) const;
@@ -49,6 +50,8 @@ class KeptLogSurvey {
     KeptLogs logs;
   };
 
+  /// The published logs, sorted by content size.
+  std::vector<KeptLog> list_published_logs() const;
   /// The largest group of replies that name one log.
   std::vector<Reply> find_largest_group(std::optional<KeptLog> KeptLogs::*field) const;
 

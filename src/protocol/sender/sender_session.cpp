@@ -565,12 +565,7 @@ void SenderSession::announce(TransferPhase phase, const std::optional<Signed<Lab
 bool SenderSession::poll_verdict_storage(PollTimer& timer) {
   if (!verdict_->is_unconfirmed) return false;
   if (timer.renew_if_due(sample_time_, kSampleInterval)) {
-    std::vector<MemberIndex> voters;
-    for (MemberIndex voter = 0; voter < quorum_.get_voter_count(); ++voter) {
-      if (!verdict_->is_delivered || (voter < members_.size() && membership_.is_counted(voter)))
-        voters.push_back(voter);
-    }
-    quorum_.poll_sample(voters);
+    quorum_.poll_sample();
     timer.schedule(timer.now);
   }
   verdict_->is_unconfirmed = !quorum_.is_stored_by_sample();
@@ -580,8 +575,7 @@ bool SenderSession::poll_verdict_storage(PollTimer& timer) {
   if (std::exchange(verdict_->is_delivered, false)) {
     verdict_->failure = fmt::format(
         "the remaining members have published version {}, but too few have confirmed within {:g} s that they stored "
-        "the "
-        "verdict, so absent members may not fetch it; the same command resumes the send",
+        "the verdict, so absent members may not fetch it; the same command resumes the send",
         get_announcement().transfer.version, to_seconds(policy_.eject_after));
   }
   return false;

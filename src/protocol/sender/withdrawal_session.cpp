@@ -163,6 +163,12 @@ void WithdrawalSession::add_revocation() {
   }
   revoke_label(quorum_, inputs_.signer, inputs_.label, {reported, inputs_.policy.find_sent_contents(inputs_.label)},
                inputs_.generation);
+  // Members offer a record only within a roster that it names. Any other roster decision has a higher generation.
+  if (quorum_.get_state().list_voting_rosters().empty()) {
+    quorum_.get_record().add_decision(DecisionKind::kProposedRoster, 1,
+                                      ObjectReference::compute(inputs_.topology->encoded_roster),
+                                      inputs_.topology->parameters);
+  }
 }
 
 void WithdrawalSession::add_retirement() {

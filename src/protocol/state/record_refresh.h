@@ -4,7 +4,7 @@
 
 #include "protocol/state/voter_list.h"
 #include "protocol/timing.h"
-#include "wire/announcement.h"
+#include "wire/state_messages.h"
 
 namespace treecast {
 
@@ -19,9 +19,9 @@ class RecordRefresh {
 
   explicit RecordRefresh(TimePoint now) : start_time_(now), deadline_(now + kTimeout) {}
 
-  void add_neighbour(const Address& address) { offered_references_.try_emplace(address); }
-  void record_offer(const Address& address, const ObjectReference& reference) {
-    if (offered_references_.contains(address)) offered_references_[address] = reference;
+  void add_neighbour(const Address& address) { offers_.try_emplace(address); }
+  void record_offer(const Address& address, const StateOffer& offer) {
+    if (offers_.contains(address)) offers_[address] = offer;
   }
   void restart_timeout(TimePoint now) { deadline_ = now + kTimeout; }
   bool has_timed_out(PollTimer& timer) const { return timer.is_due(deadline_); }
@@ -32,8 +32,8 @@ class RecordRefresh {
     const bool is_request_due =
         timer.renew_if_due(request_time_, timer.now < deadline_ + kTimeout ? kRequestInterval : kTimeout);
     bool is_complete = true;
-    for (const auto& [address, reference] : offered_references_) {
-      if (reference && is_merged(*reference)) continue;
+    for (const auto& [address, offer] : offers_) {
+      if (offer && is_merged(offer->state)) continue;
       is_complete = false;
       if (is_request_due) request_offer(address);
     }
@@ -46,22 +46,24 @@ class RecordRefresh {
                      const auto& is_merged) {
     const size_t member_count = roster.members.size();
     const size_t sample_size = std::min(member_count, kMaxSampleSize);
-    RangeSet members;
+    RangeSet members{Range::from_value(self)};
+    RangeSet unconfirmed_members = is_unconfirmed ? members : RangeSet();
     for (size_t index = 1; index < sample_size; ++index) {
       const size_t member = (self + index * member_count / sample_size) % member_count;
-      const std::optional<ObjectReference>& reference = offered_references_[roster.members[member].address];
-      if (reference && is_merged(*reference)) members.insert_value(member);
+      const std::optional<StateOffer>& offer = offers_[roster.members[member].address];
+      if (!offer || !is_merged(offer->state)) continue;
+      members.insert_value(member);
+      if (offer->is_unconfirmed) unconfirmed_members.insert_value(member);
     }
-    if (!is_unconfirmed || members.count_values() + 1 == sample_size || timer.is_due(start_time_ + kUnconfirmedTimeout))
-      members.insert_value(self);
+    if (members.count_values() < sample_size && !timer.is_due(start_time_ + kUnconfirmedTimeout))
+      members.erase_all(unconfirmed_members);
     return sample_size == member_count ? is_majority(roster, members) : 2 * members.count_values() > sample_size;
   }
 
  private:
-  static constexpr size_t kMaxSampleSize = 64;
   static constexpr Duration kRequestInterval = 200ms;
 
-  std::map<Address, std::optional<ObjectReference>> offered_references_;
+  std::map<Address, std::optional<StateOffer>> offers_;
   TimePoint start_time_;
   TimePoint deadline_;
   TimePoint request_time_ = kInfinitePast;

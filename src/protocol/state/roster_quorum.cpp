@@ -12,7 +12,6 @@ constexpr uint64_t kMaxOfferCount = 8;
 /// The time for an announcement to reach the members, and for their votes to return.
 constexpr Duration kReportTimeout = 500ms;
 constexpr Duration kRosterWriteTimeout = 1s;
-constexpr size_t kMaxSampleSize = 5;
 
 /// True if `record` has each entry of `required`, except for those that its limits would drop. It must have a proposal
 /// for `label` in any case.
@@ -46,7 +45,7 @@ void RosterQuorum::start_vote(const std::string& label, const Topology* reportin
   vote_roster_ = roster_;
   voters_ = {};
   polled_voters_ = stale_voters_ = skipped_voters_ = empty_voters_ = {};
-  sample_size_ = sample_count_ = 0;
+  samples_.clear();
   if (reporting) voters_.add_roster(record_.add_roster(reporting->encoded_roster), reporting->roster, true);
   const bool was_changing_roster = is_changing_roster_;
   set_roster(topology_);
@@ -124,12 +123,14 @@ void RosterQuorum::add_announcement(const Signed<Announcement>& announcement, Ti
   count_votes(now);
 }
 
-void RosterQuorum::poll_sample(std::span<const MemberIndex> voters) {
+void RosterQuorum::poll_sample() {
+  const size_t voter_count = voters_.get_voters().size();
+  if (samples_.size() * kMaxSampleSize >= voter_count) return;
   RangeSet sample;
   for (size_t index = 0; index < kMaxSampleSize; ++index)
-    sample.insert_value(voters[(index * voters.size() / kMaxSampleSize + sample_count_) % voters.size()]);
-  sample_size_ = sample.count_values();
-  ++sample_count_;
+    sample.insert_value((index * voter_count / kMaxSampleSize + samples_.size()) % voter_count);
+  if (samples_.empty()) polled_voters_ = {};
+  samples_.push_back(sample);
   restart_poller(sample);
 }
 
@@ -243,7 +244,12 @@ bool RosterQuorum::has_repeated_read() const {
 
 bool RosterQuorum::is_stored_by_sample() const {
   const RangeSet voters = find_voters(&Vote::is_durable);
-  return sample_size_ == 0 || 2 * voters.count_values() > sample_size_ || is_majority(voters);
+  const auto has_stored = [&](RangeSet sample) {
+    sample.erase_all(voters);
+    return 2 * sample.count_values() < kMaxSampleSize;
+  };
+  return is_majority(voters) ||
+         (voters_.get_voters().size() > kMaxSampleSize && std::ranges::any_of(samples_, has_stored));
 }
 
 std::optional<Roster> RosterQuorum::find_stream_roster() const {

@@ -44,9 +44,9 @@ class RosterQuorum {
   void advance_roster_change(uint64_t generation, PollTimer& timer);
   /// Adds the entries that the reporting members learn from `announcement` itself.
   void add_announcement(const Signed<Announcement>& announcement, TimePoint now);
-  /// Also polls a few of `voters`, evenly spaced, because members send no reports after the verdict. Each call adds
+  /// Polls up to kMaxSampleSize evenly spaced voters, because members send no reports after the verdict. Each call adds
   /// others.
-  void poll_sample(std::span<const MemberIndex> voters);
+  void poll_sample();
   /// Asks the polled voters again. See has_repeated_read().
   void repeat_read(TimePoint now);
   /// A read no longer waits for `voter`, which an operator has ejected.
@@ -82,11 +82,10 @@ class RosterQuorum {
   bool has_read_majority(TimePoint now) const;
   /// True once a majority has answered since repeat_read().
   bool has_repeated_read() const;
-  size_t get_voter_count() const { return voters_.get_voters().size(); }
   /// The members that have confirmed a stream's latest bytes, at their newest addresses. Returns nullopt while that
   /// roster is unknown. With --force-roster, or without a stream, returns the run's roster.
   std::optional<Roster> find_stream_roster() const;
-  /// True once as many voters have stored the record as are a majority of one sample, and without a sample.
+  /// True once a majority has stored the record. With over kMaxSampleSize voters, that of one sample is enough.
   bool is_stored_by_sample() const;
   bool is_roster_final() const { return !is_changing_roster_; }
   /// True while the record names another roster, which this run has yet to replace.
@@ -123,8 +122,7 @@ class RosterQuorum {
   RangeSet polled_voters_;
   RangeSet stale_voters_;  ///< Have not answered since repeat_read().
   RangeSet skipped_voters_;
-  size_t sample_size_ = 0;
-  size_t sample_count_ = 0;
+  std::vector<RangeSet> samples_;
   std::optional<VotePoller> poller_;
   std::vector<Vote> votes_;  ///< Partitions the voters by their latest vote.
   RangeSet empty_voters_;    ///< Have reported a record that is empty or unconfirmed.

@@ -42,14 +42,15 @@ class StateCopy {
   void send_reply(const Address& address) const { send_digest(address, /*is_reply=*/true, /*needs_reply=*/false); }
   void request_offer(const Address& address) const { send_digest(address, /*is_reply=*/false, /*needs_reply=*/true); }
 
-  uint8_t dscp = 0;  ///< For the messages about this record: that of the latest run.
+  uint8_t dscp = 0;             ///< For the messages about this record: that of the latest run.
+  bool is_unconfirmed = false;  ///< See Vote.
 
  private:
   void send_digest(const Address& address, bool is_reply, bool needs_reply) const {
     if (address == Address{}) return;
     environment_.transport.send_message(
         {.address = address, .channel = {.dscp = dscp}},
-        {StateOffer{state_.kind, state_.name, get_reference(), is_reply, dscp, needs_reply}});
+        {StateOffer{state_.kind, state_.name, get_reference(), is_reply, dscp, needs_reply, is_unconfirmed}});
   }
 
   Environment& environment_;

@@ -31,11 +31,10 @@ std::set<Address> list_neighbours(const Roster& roster, MemberIndex self) {
 }  // namespace
 
 StateFollower::StateFollower(const Inputs& inputs, DesiredState stored)
-    : inputs_(inputs),
-      is_unconfirmed_(std::exchange(stored.is_unconfirmed, false) ||
-                      (stored.kind == TransferKind::kDataset && stored.empty())),
-      untrusted_records_(std::exchange(stored.untrusted_records, {})),
-      copy_(inputs.environment, std::move(stored)) {
+    : inputs_(inputs), untrusted_records_(std::exchange(stored.untrusted_records, {})), copy_(inputs.environment, {}) {
+  copy_.is_unconfirmed =
+      std::exchange(stored.is_unconfirmed, false) || (stored.kind == TransferKind::kDataset && stored.empty());
+  copy_.assign(std::move(stored));
   remove_untrusted_entries();
 }
 
@@ -80,7 +79,7 @@ void StateFollower::remove_untrusted_entries() {
 void StateFollower::handle_offer(const StateOffer& offer, const Address& source_address, TimePoint now) {
   if (get_state().empty()) copy_.dscp = offer.dscp;
   if (offer.state.size > 0 && !has_all_rosters()) roster_supplier_ = source_address;
-  if (refresh_) refresh_->record_offer(source_address, offer.state);
+  if (refresh_) refresh_->record_offer(source_address, offer);
   if (refresh_ && offer.is_reply && !is_merged(offer.state)) refresh_->restart_timeout(now);
   if (!is_merged(offer.state)) fetcher_.start_fetch(offer.state, source_address, copy_.dscp, now);
   const bool has_other_record = !get_state().empty() && offer.state != copy_.get_reference();
@@ -107,7 +106,7 @@ bool StateFollower::poll_refresh(const TransferContext* transfer, PollTimer& tim
 
 bool StateFollower::poll_refresh_majority(const TransferContext* transfer, PollTimer& timer) {
   const auto poll_majority = [&](const Roster& roster, MemberIndex self) {
-    return refresh_->poll_majority(roster, self, is_unconfirmed_, timer,
+    return refresh_->poll_majority(roster, self, copy_.is_unconfirmed, timer,
                                    std::bind_front(&StateFollower::is_merged, this));
   };
   const std::vector<ObjectReference> rosters = get_state().list_voting_rosters();
@@ -174,7 +173,7 @@ void StateFollower::save_state(VersionGoal goal) {
                            });
   const ObjectReference reference = copy_.get_reference();
   DesiredState state = get_state();
-  state.is_unconfirmed = is_unconfirmed_;
+  state.is_unconfirmed = copy_.is_unconfirmed;
   is_saving_ = true;
   goal.namesakes = inputs_.name.get_namesakes();
   state.untrusted_records = untrusted_records_;
@@ -182,7 +181,7 @@ void StateFollower::save_state(VersionGoal goal) {
       std::move(state), std::move(goal), [this, labels, reference, is_complete](StoredVersions versions) {
         if (const auto recovered = std::exchange(versions.recovered_state, std::nullopt)) {
           copy_.merge(*recovered);
-          is_unconfirmed_ &= recovered->is_unconfirmed;
+          copy_.is_unconfirmed &= recovered->is_unconfirmed;
           remove_untrusted_entries();
         } else if (!versions.error) {
           applied_labels_ = labels;
@@ -215,7 +214,7 @@ bool StateFollower::is_merged(const ObjectReference& reference) const {
 Vote StateFollower::get_vote() const {
   return {.state = copy_.get_reference(),
           .is_durable = durable_reference_ == copy_.get_reference(),
-          .is_unconfirmed = is_unconfirmed_};
+          .is_unconfirmed = copy_.is_unconfirmed};
 }
 
 void StateFollower::record_change(const ObjectReference& previous) {

@@ -44,7 +44,7 @@ class StateFollower {
   void stop_refresh() { refresh_.reset(); }
   /// Clears Vote::is_unconfirmed.
   void confirm_record() {
-    if (std::exchange(is_unconfirmed_, false)) request_save();
+    if (std::exchange(copy_.is_unconfirmed, false)) request_save();
   }
 
   const DesiredState& get_state() const { return copy_.get_state(); }
@@ -78,7 +78,6 @@ class StateFollower {
   void finish_loading();
 
   const Inputs inputs_;
-  bool is_unconfirmed_;                   ///< See Vote.
   std::vector<Bytes> untrusted_records_;  ///< See DesiredState.
   StateCopy copy_;
   DigestFetcher fetcher_{inputs_.environment};

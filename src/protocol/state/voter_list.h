@@ -4,6 +4,9 @@
 
 namespace treecast {
 
+/// Where polling a whole roster is too expensive, a majority is counted among this many evenly spaced members.
+constexpr size_t kMaxSampleSize = 64;
+
 /// True if `members` is over half of the roster, or exactly half with its first name. Of a set and its complement,
 /// exactly one is a majority.
 bool is_majority(const Roster& roster, const RangeSet& members);

@@ -17,6 +17,8 @@ namespace {
 constexpr Duration kStallMargin = 10s;
 /// A push begins without an answer after this time, so that `status` and `cancel` work while no member runs.
 constexpr Duration kPushSurveyTimeout = 500ms;
+/// The members that complete a majority get this long to answer the survey too.
+constexpr Duration kLateAnswerTimeout = 1s;
 constexpr Duration kRollbackSurveyTimeout = 2s;
 constexpr size_t kMaxSupplierCount = 3;
 
@@ -83,16 +85,25 @@ class PushInput final : public DatasetSendInput {
       : DatasetSendInput(open_dataset_transfer(context.store, context.request, request)),
         request_(std::move(request)),
         store_(context.store),
-        history_(context.history) {
+        history_(context.history),
+        quorum_(context.quorum) {
     // After a push with --only, only the members know which version most of them hold.
-    if (find_delivered_version(store_) && !store_.get_transfer()->is_delivery_partial) history_.cancel_survey();
+    if (!store_.get_transfer()->is_delivery_partial) delivered_version_ = find_delivered_version(store_);
+    if (delivered_version_) history_.skip_survey_result(TimePoint::clock::now());
   }
 
   TimePoint poll(TimePoint now) override {
+    const std::optional<CommonLog>& published = history_.get_published_log();
+    if (!quorum_.has_read_majority(now)) {
+      history_.extend_survey(now + kLateAnswerTimeout);
+    } else if (delivered_version_ && published && published->log.identity == delivered_version_->identity) {
+      history_.cancel_survey();
+    }
     const TimePoint deadline = history_.poll(now);
     // Answers may arrive after the transfer was opened.
-    if (!request_.previous_version && history_.get_median_log()) {
-      request_.previous_version = history_.get_median_log();
+    if (const std::optional<KeptLog> median = history_.get_median_log();
+        median && (!request_.previous_version || request_.previous_version->content_size < median->content_size)) {
+      request_.previous_version = median;
       check_source_size(store_, request_, source_.get_manifest());
     }
     if (!history_.is_idle() || is_started_) return deadline;
@@ -117,6 +128,8 @@ class PushInput final : public DatasetSendInput {
   DatasetRequest request_;
   const SenderStore& store_;
   MemberHistory& history_;
+  const RosterQuorum& quorum_;
+  std::optional<KeptLog> delivered_version_;  ///< The latest that this state directory has sent to the whole roster.
   std::optional<std::vector<TransferId>> base_ids_;  ///< Set after the survey.
   bool is_started_ = false;
 };

@@ -65,7 +65,11 @@ TimePoint MemberHistory::poll(TimePoint now) {
     median_log_ = survey_->find_median_log();
     has_only_errors_ = survey_->has_only_errors();
     result_time_ = result_time_.value_or(now);
-    if (survey_->is_final() || timer.is_due(*result_time_ + configuration_.policy.eject_after)) survey_.reset();
+    if (survey_->is_final()) survey_.reset();
+  }
+  if (survey_ && result_time_ &&
+      timer.is_due(std::max(*result_time_ + configuration_.policy.eject_after, min_survey_end_))) {
+    survey_.reset();
   }
   if (!imports_.empty() && !download_file_) start_download(now);
   poll_download(timer);

@@ -21,6 +21,10 @@ class MemberHistory {
   /// Call it after the survey. See TransferRecord for `configuration_digest`.
   void start_import(const CommonLog& log, const Digest& configuration_digest);
   void cancel_survey() { survey_.reset(); }
+  /// Lets is_idle() hold without a result. The survey continues.
+  void skip_survey_result(TimePoint now) { result_time_ = result_time_.value_or(now); }
+  /// The survey does not time out before `time`.
+  void extend_survey(TimePoint time) { min_survey_end_ = time; }
   /// Runs the event loop until is_idle() or `deadline`.
   void wait_until_idle(TimePoint deadline);
 
@@ -31,12 +35,12 @@ class MemberHistory {
   const Roster& get_surveyed_roster() const { return topology_->roster; }
   /// True if the survey has a result, and no import is in progress. An import also ends if no holder answers.
   bool is_idle() const { return (!survey_ || result_time_) && imports_.empty(); }
-  /// True while too few members have answered to show that there is no version, for at most --eject-after.
+  /// True while too few members have answered to show the version or that there is none, for at most --eject-after.
   bool is_survey_inconclusive() const { return survey_ && !(result_time_ && survey_->is_conclusive()); }
   const std::optional<CommonLog>& get_published_log() const { return published_log_; }
   const std::optional<CommonLog>& get_unfinished_log() const { return unfinished_log_; }
-  /// See KeptLogSurvey.
-  const std::optional<KeptLog>& get_median_log() const { return median_log_; }
+  /// See KeptLogSurvey. Returns nullopt while is_survey_inconclusive().
+  std::optional<KeptLog> get_median_log() const { return is_survey_inconclusive() ? std::nullopt : median_log_; }
   bool has_only_errors() const { return has_only_errors_; }
 
  private:
@@ -56,6 +60,7 @@ class MemberHistory {
   std::optional<std::string> label_;
   std::optional<KeptLogSurvey> survey_;
   std::optional<TimePoint> result_time_;  ///< Of the survey's first result.
+  TimePoint min_survey_end_ = kInfinitePast;
   std::optional<CommonLog> published_log_;
   std::optional<CommonLog> unfinished_log_;
   std::optional<KeptLog> median_log_;

@@ -73,7 +73,7 @@ class PreviewRun final : private PacketSink {
                                              find_neighbour_budget}) {}
 
   SendPreview preview_input(const DatasetInput& input, const StopEvent& stop_event) {
-    const bool has_answer = survey_members();
+    const bool has_answer = survey_members(stop_event);
     if (has_answer) read_member_records(stop_event);
     const SenderRecord sender_record(runtime_.get_environment(), signer_, {}, merge_records());
     const DesiredState& state = sender_record.get_state();
@@ -106,11 +106,17 @@ class PreviewRun final : private PacketSink {
     history_.handle_message(message, now);
   }
 
-  /// Returns false after kSurveyTimeout.
-  bool survey_members() {
+  /// Returns false if nobody answers within kSurveyTimeout. Otherwise waits for as many answers as a send does.
+  bool survey_members(const StopEvent& stop_event) {
     history_.start_survey(std::nullopt);
     history_.wait_until_idle(TimePoint::clock::now() + kSurveyTimeout);
-    if (history_.is_idle()) return true;
+    if (history_.is_idle()) {
+      runtime_.run_until(stop_event, [&](TimePoint now) {
+        const TimePoint deadline = history_.poll(now);
+        return history_.is_survey_inconclusive() ? std::optional(deadline) : std::nullopt;
+      });
+      return true;
+    }
     history_.cancel_survey();
     write_log(LogSeverity::kWarning, "the members do not answer; assuming that they hold what this sender last sent");
     return false;

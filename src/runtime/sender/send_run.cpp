@@ -9,6 +9,7 @@
 #include "runtime/node/counter_table.h"
 #include "runtime/node/neighbour_budget.h"
 #include "runtime/node/network_options.h"
+#include "runtime/sender/retirement_renewal.h"
 #include "runtime/sender/stored_roster.h"
 #include "storage/fs/file_operations.h"
 #include "storage/fs/posix_file_system.h"
@@ -71,10 +72,12 @@ SendRun::SendRun(const SenderOptions& options, SendConfiguration configuration, 
       archive_(configuration_.state_directory, kind, name),
       runtime_(configuration_.endpoint, {derive_receiver_key(configuration_.key)}, *this),
       exchange_(runtime_, configuration_, stop_event),
-      quorum_(runtime_.get_environment(),
-              {archive_.get_record(), apply_stored_rosters(archive_.get_record(), options, configuration_), signer_,
-               configuration_.earlier_keys, options.forces_roster, configuration_.announcement.dscp,
-               find_neighbour_budget, configuration_.policy.eject_after, start_time_}),
+      quorum_runner_(runtime_, configuration_, signer_, stop_event),
+      quorum_(
+          runtime_.get_environment(),
+          {archive_.get_record(), apply_stored_rosters(archive_.get_record(), options, configuration_, quorum_runner_),
+           signer_, configuration_.earlier_keys, options.forces_roster, configuration_.announcement.dscp,
+           find_neighbour_budget, configuration_.policy.eject_after, start_time_}),
       forces_roster_(options.forces_roster),
       on_blocked_input_(options.on_blocked_input),
       http_server_(configuration_.metrics_address
@@ -104,7 +107,7 @@ SendRun::SendRun(const SenderOptions& options, SendConfiguration configuration, 
 
 std::unique_ptr<SendInput> SendRun::create_input(const InputFactory& open_input, const SenderOptions& options,
                                                  const StopEvent& stop_event) {
-  renewal_.renew_all(archive_.get_directory(), stop_event);
+  RetirementRenewal(quorum_runner_, configuration_, signer_).renew_all(archive_.get_directory());
   const auto watch_scan = [&](const std::string& version) -> std::unique_ptr<InputWatchdog> {
     if (!options.on_blocked_input) return nullptr;
     return std::make_unique<InputWatchdog>(
@@ -182,7 +185,7 @@ SendReport SendRun::run(const StopEvent& stop_event) {
 }
 
 void SendRun::handle_message(const Message& message, const Address& source_address, TimePoint now) {
-  if (renewal_.handle_message(message, source_address, now)) return;
+  if (quorum_runner_.handle_message(message, source_address, now)) return;
   history_.handle_message(message, now);
   exchange_.handle_message(message, now);
   is_running_ ? operation_->handle_message(message, source_address, now)

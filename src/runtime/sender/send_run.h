@@ -5,7 +5,7 @@
 #include "runtime/control/control_server.h"
 #include "runtime/node/node_runtime.h"
 #include "runtime/sender/progress_meter.h"
-#include "runtime/sender/retirement_renewal.h"
+#include "runtime/sender/quorum_runner.h"
 #include "runtime/sender/roster_reloader.h"
 #include "runtime/sender/send_archive.h"
 #include "runtime/sender/send_configuration.h"
@@ -63,12 +63,12 @@ class SendRun final : private PacketSink {
   SendArchive archive_;
   NodeRuntime runtime_;
   MemberExchange exchange_;
+  QuorumRunner quorum_runner_;
   RosterQuorum quorum_;
   const bool forces_roster_;
   const std::function<void(const SendReport&)> on_blocked_input_;
   std::unique_ptr<SenderHttpServer> http_server_;  ///< Null without --metrics.
   MemberHistory history_{runtime_, configuration_, archive_.get_store()};
-  RetirementRenewal renewal_{runtime_, configuration_, signer_};
   bool is_running_ = false;  ///< Opening the input may receive messages before the later members exist.
   std::unique_ptr<SendInput> input_;
   ControlServer control_server_;

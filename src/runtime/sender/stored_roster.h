@@ -1,15 +1,18 @@
 #pragma once
 
-// Compares a run's roster with those in the sender's state.
+// Compares a run's roster with those that the sender's state and the members have stored.
 
-#include "protocol/state/sender_record.h"
-#include "runtime/sender/send_configuration.h"
+#include "runtime/sender/quorum_runner.h"
 
 namespace treecast {
 
-/// Gives the members whose names did not resolve their addresses in `stored`, and returns the whole topology.
-/// Throws UsageError if `stored` is a dataset's record from another fleet, whose decisions this one must not get.
+/// True if a roster of `stored` has a member of `roster`, with the same name and address.
+bool shares_member(const StoredSenderRecord& stored, const Roster& roster);
+
+/// Gives the members whose names did not resolve their addresses in `stored` or in the members' record, and returns the
+/// whole topology. Throws UsageError if `stored` is a dataset's record from another fleet, whose decisions this one
+/// must not get, and Error if too few members answer to decide that.
 std::shared_ptr<const Topology> apply_stored_rosters(const StoredSenderRecord& stored, const SenderOptions& options,
-                                                     SendConfiguration& configuration);
+                                                     SendConfiguration& configuration, QuorumRunner& runner);
 
 }  // namespace treecast
