@@ -48,10 +48,13 @@ build-tests: test-packages
 	cmake --build build --parallel $(JOBS)
 
 test-unit: build-tests
-	$(CTEST) --test-dir build
+	GTEST_FILTER='-LargeFleet.*' $(CTEST) --test-dir build
 
+# Each simulation of a large fleet takes minutes on one core, so they run beside the process tests.
 test-process: build-tests
-	$(PYTHON) -m pytest tests/process --numprocesses $(PYTEST_JOBS) --dist loadgroup -m 'not exclusive'
+	GTEST_FILTER='LargeFleet.*' $(CTEST) --test-dir build --tests-regex '^sim_[0-9]' >build/large-fleet.log 2>&1 & \
+	$(PYTHON) -m pytest tests/process --numprocesses $(PYTEST_JOBS) --dist loadgroup -m 'not exclusive'; \
+	pytest_status=$$?; wait $$!; ctest_status=$$?; cat build/large-fleet.log; exit $$((pytest_status || ctest_status))
 
 test-exclusive: build-tests
 	$(PYTHON) -m pytest tests/process -m exclusive

@@ -1,7 +1,7 @@
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 
-treecast_add_module(sim treecast_protocol treecast_test_support treecast_fanout nlohmann_json::nlohmann_json TEST_SHARDS 4)
+treecast_add_module(sim treecast_protocol treecast_test_support treecast_fanout nlohmann_json::nlohmann_json TEST_SHARDS 16)
 target_include_directories(treecast_sim PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_options(treecast_sim PUBLIC LINKER:--wrap=crypto_sign_verify_detached,--undefined=__wrap_crypto_sign_verify_detached)
 

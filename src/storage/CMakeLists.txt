@@ -1,1 +1,1 @@
-treecast_add_module(storage treecast_protocol TEST_SHARDS 4)
+treecast_add_module(storage treecast_protocol TEST_SHARDS 8)
