@@ -127,6 +127,8 @@ void Fetcher::poll(bool is_background, bool is_dormant, PollTimer& timer) {
   }
   set_uplinks_open(backfill_uplinks_, BindingRole::kBackfill, !window_.get_backfill_window().empty());
   detect_discards();
+  if (std::ranges::any_of(live_uplinks_, &ParentBinding::is_packet_size_final, &Uplink::get_binding))
+    final_packet_size_ = get_packet_size(true);
   is_group_oversized_ =
       (is_group_oversized_ || group_.is_data_blocked()) && get_packet_size(false) < kStandardPacketSize;
   group_.set_joined(context_.is_active() && !is_lagging() && !context_.sender.is_group_suspended, timer.now);
@@ -180,9 +182,8 @@ uint32_t Fetcher::get_packet_size(bool is_final) const {
 uint32_t Fetcher::get_group_packet_size() const {
   if (is_group_oversized_) return get_packet_size(false);
   // At the start, oversized packets would take the roots out of the group before any probes have finished.
-  const bool is_any_final =
-      std::ranges::any_of(live_uplinks_, &ParentBinding::is_packet_size_final, &Uplink::get_binding);
-  return std::max(is_lagging() ? kMaxPacketSize : get_packet_size(is_any_final), kStandardPacketSize);
+  const uint32_t packet_size = final_packet_size_.value_or(get_packet_size(false));
+  return std::max(is_lagging() ? kMaxPacketSize : packet_size, kStandardPacketSize);
 }
 
 bool Fetcher::is_data_expired() const {

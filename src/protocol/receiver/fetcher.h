@@ -89,6 +89,7 @@ class Fetcher {
   std::vector<Uplink> live_uplinks_;
   std::vector<Uplink> backfill_uplinks_;        ///< Empty without a hole.
   std::map<StripeIndex, Uplink> peer_uplinks_;  ///< For the group's stripes whose parent is in another site.
+  std::optional<uint32_t> final_packet_size_;   ///< The latest result of finished probes. Outlasts a change of parents.
   bool is_group_oversized_ = false;
   bool has_child_in_group_ = false;
   TimePoint sample_time_;

@@ -41,7 +41,7 @@ class ParentBinding {
   const HeadState& get_head_state() const { return head_state_; }
   uint32_t get_packet_size() const { return packet_size_; }
   /// False while the parent may still repeat lost probes of a larger size.
-  bool is_packet_size_final() const { return reply_count_ >= kMaxMtuProbeCount; }
+  bool is_packet_size_final() const { return reply_count_ > kMaxMtuProbeCount; }
   Duration get_round_trip_time() const { return round_trip_time_; }
   Duration get_latest_round_trip_time() const { return latest_round_trip_time_; }
   /// The parent's silence; in State::kRequested, the time since the first request.

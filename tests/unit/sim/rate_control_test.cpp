@@ -55,12 +55,13 @@ TEST(RateControl, PushMovesToRelayUnderStormControl) {
   EXPECT_LT(result["completion_s"]["max"], 20) << result;
 }
 
-TEST(RateControl, UnfinishedProbesOfANewParentDoNotShrinkTheGroupsPackets) {
+void expect_large_packets_after_a_failure(const std::string& head, int failed_round_count, int stripe_count) {
   for (const std::string path_mtu : {"9000", "8900"}) {
-    Scenario scenario{.faults = {"0s:input-mtu:leaf:" + path_mtu, "2s:kill:node=1"}, .time_limit = 5s};
+    Scenario scenario{.faults = {"0s:input-mtu:leaf:" + path_mtu, "2s:kill:" + head}, .time_limit = 5s};
     scenario.transfer.content_size = 100'000'000;
     ClusterOptions& cluster = scenario.transfer.cluster;
     cluster.receiver_count = 12;
+    cluster.plan.stripe_count = stripe_count;
     cluster.host_link.rate = Rate::from_mbit(100);
     scenario.transfer.sender.announcement.max_packet_size = 9000;
     std::map<Token, int> probe_counts;
@@ -73,13 +74,21 @@ TEST(RateControl, UnfinishedProbesOfANewParentDoNotShrinkTheGroupsPackets) {
       if (run != nullptr && run->header.is_from_group) min_payload_size = std::min(min_payload_size, run->payload_size);
       const auto* probe =
           run != nullptr ? nullptr : std::get_if<MtuProbe>(&std::get<Message>(transmission.content).body);
-      // Drops the two large probes in the first half of the rounds.
+      // Drops the two large probes in the first `failed_round_count` rounds.
       return probe == nullptr || probe->packet_size <= kStandardPacketSize ||
-             std::cmp_greater(++probe_counts[probe->child_token], kMaxMtuProbeCount);
+             std::cmp_greater(++probe_counts[probe->child_token], 2 * failed_round_count);
     });
     const Json result = run_scenario(scenario);
     EXPECT_FALSE(probe_counts.empty()) << result;
-    EXPECT_GT(min_payload_size, 8000) << path_mtu;
+    EXPECT_GT(min_payload_size, 8000) << path_mtu << " " << head;
+  }
+}
+
+TEST(RateControl, UnfinishedProbesOfANewParentDoNotShrinkTheGroupsPackets) {
+  for (const int stripe_count : {8, 1}) {
+    SCOPED_TRACE(stripe_count);
+    expect_large_packets_after_a_failure("node=1", kMaxMtuProbeCount / 2, stripe_count);
+    expect_large_packets_after_a_failure("busiest-head", kMaxMtuProbeCount - 1, stripe_count);
   }
 }
 
