@@ -1,6 +1,9 @@
 """Steps that many tests share."""
 
+import contextlib
+import fcntl
 import os
+import signal
 import subprocess
 
 import pytest
@@ -31,6 +34,15 @@ def fill_file_system(directory):
         while True:
             file.write(bytes(MB))
     return path
+
+
+@contextlib.contextmanager
+def block_opening(path):
+    """Blocks other processes that open `path`. Yields a predicate that is true once one has tried."""
+    with path.open() as file:
+        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        yield lambda: fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK
 
 
 def generate_source(cluster, total_bytes=MB, seed=1):

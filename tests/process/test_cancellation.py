@@ -4,6 +4,7 @@ import time
 
 import pytest
 
+from decision_support import assert_labels_remain, get_record_path
 from support import DATASET, generate_source, probe_gate, push_dataset, start_slow_push, wait_for_version
 from tools.testbed.datasets import invert_bytes, list_files_by_size
 from tools.testbed.nodes import run_treecast
@@ -111,6 +112,8 @@ def test_gate_without_a_label_waits_for_a_repair_despite_a_cancelled_push(cluste
     assert receiver.run_command("verify", DATASET).returncode == 1
     command = [get_binary_path(), "wait", DATASET, "--data-dir", receiver.data_directory]
     gates = [cluster.start_process("wait", [*command, word]) for word in (f"--checksum={checksum}", "--any-version")]
+    for gate in gates:
+        wait_until(lambda: "waiting: " in gate.read_log(), "the gate has seen the damaged version")
     time.sleep(3)
     cluster.fabric.set_inbound_loss(receiver.name, 0.0)
     assert [gate.wait_for_exit() for gate in gates] == [0, 0]
@@ -157,5 +160,6 @@ def test_current_version_stays_usable_after_a_cancelled_push_and_the_retirement_
     run_treecast("keygen", "--output-dir", cluster.key_directory).check_returncode()
     cluster.start_receivers()
     cancel_push(cluster, 2)
-    time.sleep(1)
+    assert receiver.get_transfer(DATASET, "v2")["cancelled"] and b"v2" in get_record_path(receiver).read_bytes()
+    assert_labels_remain([receiver], ["v1"], 1)
     assert probe_gate(receiver, "v1") == 0

@@ -1,7 +1,5 @@
 """No later command, absence or roster change undoes an operator's decision about a dataset."""
 
-import time
-
 import pytest
 from decision_support import (
     EJECT_SOON,
@@ -9,6 +7,7 @@ from decision_support import (
     generate_small_source,
     get_current_label,
     kill_receivers,
+    list_current_labels,
     push_versions,
     run_operation,
     select_members,
@@ -17,6 +16,7 @@ from decision_support import (
 )
 from support import (
     DATASET,
+    block_opening,
     probe_gate,
     push_dataset,
     start_operation,
@@ -44,8 +44,7 @@ def start_fleet(start_cluster):
     return start
 
 
-def start_reload(cluster, sender, members):
-    cluster.write_roster(members)
+def start_reload(cluster, sender):
     command = [get_binary_path(), "reload", DATASET, "--state-dir", sender.state_directory]
     return cluster.start_process("reload", command)
 
@@ -66,7 +65,8 @@ def test_removing_absent_holders_from_the_roster_does_not_free_their_label(start
     sender = start_operation(cluster, "send", other_source, "--version", "v2", *DEADLINE, state_name="other-state")
     wait_until(sender.get_status, "the sender is running")
 
-    start_reload(cluster, sender, [holders[-1], *others])
+    cluster.write_roster([holders[-1], *others])
+    start_reload(cluster, sender)
 
     assert sender.wait_for_exit(60) == 1
     assert [probe_gate(receiver, "v2") for receiver in others] == [1, 1]
@@ -125,9 +125,11 @@ def test_reload_does_not_revive_a_superseded_sender(start_fleet, command, expect
     kill_receivers(cluster.receivers)
     old_sender.resume()
 
-    reload = start_reload(cluster, old_sender, cluster.receivers[:-1])
-    deadline = time.monotonic() + 3  # `reload` may wait for the members.
-    wait_until(lambda: not reload.is_running() or time.monotonic() > deadline, "the sender has read the roster")
+    cluster.write_roster(cluster.receivers[:-1])
+    with block_opening(cluster.roster_path) as is_opening:
+        start_reload(cluster, old_sender)
+        wait_until(is_opening, "the sender opens the roster")
+    assert_labels_remain(cluster.receivers, [expected_label] * 4, 3)  # The sender proposes the roster meanwhile.
     cluster.start_receivers()
 
     assert "a newer sender has taken over" in old_sender.wait_for_report(1, 60)["error"]
@@ -381,3 +383,22 @@ def test_revoked_contents_that_a_minority_has_received_do_not_spread(start_fleet
 
     assert_labels_remain(cluster.receivers, ["v1"] * 3, 4)
     assert all(probe_gate(receiver, report["version"]) != 0 for receiver in cluster.receivers)
+
+
+def test_member_refuses_revoked_contents_that_a_wiped_majority_has_published(start_fleet):
+    cluster = start_fleet()
+    informed, *wiped = cluster.receivers
+    _, bad_source = push_versions(cluster, 2)
+    run_operation(cluster, "rollback", "--version", "v1")
+    run_operation(cluster, "revoke", "--version", "v2")
+    informed.kill()
+    wipe_receivers(cluster, wiped)
+    report = run_operation(cluster, "send", bad_source, *EJECT_SOON, state_name="other-state", expected_exit_code=3)
+    assert list_current_labels(wiped) == [report["version"]] * 2
+
+    cluster.start_receivers([informed])
+
+    wait_until(lambda: "which was revoked" in informed.process.read_log(), "the member has refused the contents")
+    for receiver in wiped:
+        wait_for_closed_gate(receiver, report["version"])
+    assert get_current_label(informed) == "v1" and probe_gate(informed, report["version"]) != 0

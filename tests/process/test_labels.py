@@ -87,7 +87,8 @@ def test_generated_label_needs_a_majority(start_cluster):
     cluster = start_cluster(3)
     for receiver in cluster.receivers[:2]:
         receiver.kill()
-    sender = cluster.start_send(generate_source(cluster), DATASET, "--deadline", "4s")
+    options = ["--eject-after", "3s", "--max-ejected", "2", "--deadline", "10s"]
+    sender = cluster.start_send(generate_source(cluster), DATASET, *options)
     assert "waiting for a majority" in sender.wait_for_report(1)["error"]
     assert not cluster.receivers[2].get_current_directory(DATASET).exists()
 

@@ -156,6 +156,15 @@ def test_interrupted_send_keeps_its_label_after_hard_links_unless_sent_bytes_cha
     assert push_dataset(cluster, source, *options)["version"] == "v1"
 
 
+def test_interrupted_send_does_not_resume_after_hard_links_if_sent_bytes_changed(cluster):
+    source = write_seeded_file(cluster.directory / "source/first", 1000, seed=1).parent
+    with start_blocked_send(cluster, source) as sender:
+        sender.kill()
+    create_linked_snapshot(source)
+    invert_bytes(source / "first", 0)
+    assert push_dataset(cluster, source, "--version", "v1")["version"] == "v1"
+
+
 def test_members_own_version_can_be_the_source(cluster):
     source = generate_source(cluster, 100 * MB)
     push_dataset(cluster, source, "--version", "v1")

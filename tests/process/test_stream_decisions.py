@@ -103,7 +103,7 @@ def test_refused_resumption_does_not_change_the_roster_that_a_take_over_fences(s
     cluster.start_receivers(absent_receivers)
     cluster.write_roster(absent_receivers)
     sender, _ = cluster.start_stream(STREAM_NAME, "--input-offset", size + 4, "--deadline", "3s")
-    assert sender.wait_for_exit() == 1
+    assert sender.wait_for_exit() == 1 and "--force-roster" in sender.read_log()
     cluster.start_receivers(holders)
     cluster.write_roster(cluster.receivers)
 

@@ -55,6 +55,7 @@ def test_full_buffer_blocks_the_producer_and_drops_nothing(cluster):
     cluster.receivers[0].process.pause()
     producer = StreamProducer(cluster, stream, "--buffer", "4MB", "--max-ejected", "0")
     wait_until(lambda: readers[1].get_offset() > 2 * MB, "the others have read most of the buffer")
+    wait_until(lambda: producer.sender.get_status()["limit"]["cause"] == "buffer_full", "the buffer is full")
     time.sleep(3)
     assert producer.get_offset() < 8 * MB
     cluster.receivers[0].process.resume()
@@ -150,6 +151,7 @@ def start_paused_reader(start_cluster, *options):
 
 def test_paused_reader_loses_nothing_to_a_running_one(start_cluster):
     sender, paused_reader, running_reader = start_paused_reader(start_cluster, "--rate-window", "60s")
+    wait_until(lambda: sender.get_status()["limit"]["cause"] == "spool_unread", "the paused reader's spool is full")
     time.sleep(8)
     paused_reader.tail.resume()
     paused_reader.wait_for_end()
@@ -218,37 +220,27 @@ def test_sender_with_restored_state_fails_on_a_fork(start_cluster, lost_record, 
     def wait_for_offset(receiver, offset):
         wait_until(lambda: (receiver.get_transfer(STREAM_NAME) or {}).get("durable_offset") == offset, "it is stored")
 
-    def resume_and_kill(receiver):
-        sender, sender_input = cluster.start_stream(STREAM_NAME, "--input-offset", 1)
-        wait_until(lambda: sender.get_status().get("joined_count") == 2, "the stream has resumed")
-        receiver.kill()
-        return sender, sender_input
-
     sender, sender_input = cluster.start_stream(STREAM_NAME)
     sender_input.write(b"A")
     wait_for_offset(behind_receiver, 1)
+    behind_receiver.kill()
     sender.kill()
     backup = cluster.directory / "backup"
     subprocess.run(["cp", "-a", sender.state_directory, backup], check=True)
-    sender, sender_input = resume_and_kill(behind_receiver)
+    sender, sender_input = cluster.start_stream(STREAM_NAME, "--input-offset", 1, "--eject-after", "6s")
     sender_input.write(lost_record)
     wait_for_offset(ahead_receiver, 1 + len(lost_record))
     sender.kill()
     shutil.rmtree(sender.state_directory)
     backup.rename(sender.state_directory)
 
-    # The sender would not resume if it saw this disk.
-    hidden_directory = ahead_receiver.data_directory.with_name("hidden")
-    ahead_receiver.kill()
-    ahead_receiver.data_directory.rename(hidden_directory)
-    cluster.start_receivers()
-    sender, sender_input = resume_and_kill(ahead_receiver)
+    ahead_receiver.process.pause()
+    cluster.start_receivers([behind_receiver])
+    sender, sender_input = cluster.start_stream(STREAM_NAME, "--input-offset", 1, "--eject-after", "6s")
     for offset, record in enumerate(new_records, start=2):
         sender_input.write(record)
         wait_for_offset(behind_receiver, offset)
-    shutil.rmtree(ahead_receiver.data_directory)
-    hidden_directory.rename(ahead_receiver.data_directory)
-    cluster.start_receivers([ahead_receiver])
+    ahead_receiver.process.resume()
     assert sender.wait_for_exit(60) == 1
     assert "other stream contents" in sender.read_log()
 

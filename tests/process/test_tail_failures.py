@@ -1,11 +1,10 @@
 """`tail` fails only for a lasting fault of the stream that it reads."""
 
-import fcntl
 import shutil
-import signal
 
 import pytest
 from stream_support import STREAM_NAME, send_stream, wait_for_offset
+from support import block_opening
 
 from tools.testbed.nodes import run_treecast
 from tools.testbed.polling import wait_until
@@ -27,12 +26,10 @@ def test_awaited_stream_begins_between_two_reads_of_the_state(start_cluster):
     # A lease blocks the reader as it opens the old transfer record. The directory changes meanwhile.
     link = cluster.directory / "link"
     link.symlink_to(old_directory)
-    with next(old_directory.glob(f"transfers/*{STREAM_NAME}")).open() as record:
-        fcntl.fcntl(record, fcntl.F_SETSIG, signal.SIGURG)
-        fcntl.fcntl(record, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+    with block_opening(next(old_directory.glob(f"transfers/*{STREAM_NAME}"))) as is_opening:
         options = ("--base", "reference@2", "--from-offset", 1, "--data-dir", link)
         tail = cluster.start_tail(receiver, STREAM_NAME, *options)
-        wait_until(lambda: fcntl.fcntl(record, fcntl.F_GETLEASE) != fcntl.F_WRLCK, "the reader opens the record")
+        wait_until(is_opening, "the reader opens the record")
         link.unlink()
         link.symlink_to(receiver.data_directory)
     with pytest.raises(TimeoutError):

@@ -41,9 +41,10 @@ def run_gate(receiver, dataset, *options):
 
 
 def compute_checksums(*command):
-    """Hashes the files in $TREECAST_PATH under the wrapper `command`. Returns None if that fails."""
+    """Hashes the files in $TREECAST_PATH under the wrapper `command`. Returns None if a gate stays closed."""
     script = 'cd "$TREECAST_PATH" && find . -type f -exec sha256sum {} + | sort'
     result = subprocess.run([*command, "sh", "-c", script], capture_output=True)
+    assert result.returncode in (0, 1), result
     return result.stdout if result.returncode == 0 else None
 
 

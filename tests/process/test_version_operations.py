@@ -1,10 +1,9 @@
 """Canaries, revocation, retirement, and rollback after changes of the fleet."""
 
 import re
-import time
-
 import pytest
 from stored_release import read_record
+from decision_support import assert_labels_remain, wait_for_equal_records
 from support import (
     DATASET,
     MB,
@@ -182,7 +181,8 @@ def test_earlier_retirement_spares_a_new_version_whose_transfer_record_is_damage
     cluster.start_receivers([canary])
 
     wait_until(lambda: canary.get_transfer(DATASET, "v2").get("state") == "complete", "the record restores v2")
-    time.sleep(5)  # Each neighbour has now offered the retirement.
+    wait_for_equal_records(cluster.receivers)
+    assert_labels_remain([canary], ["v2"], 5)
     assert probe_gate(canary, "v2") == 0 and cluster.find_wrong_copies(source, DATASET, [canary]) == {}
     start_operation(cluster, "retire").wait_for_report()
     assert not get_dataset_directory(canary).exists()

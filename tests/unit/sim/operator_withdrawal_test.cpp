@@ -29,7 +29,8 @@ TEST_F(Operator, RetirementIsNotConfirmedByAMemberThatALaterOneOmits) {
 
   fleet.run_until_settled();
 
-  EXPECT_TRUE(!fleet.get_result(0).is_delivered || fleet.get_view(2).open_gates.empty());
+  EXPECT_FALSE(fleet.get_result(0).confirmed_nodes[2]);
+  EXPECT_TRUE(fleet.get_result(0).failure.starts_with("a newer sender has taken over")) << fleet.get_result(0).failure;
 }
 
 TEST_F(Operator, MemberThatALaterPushOmitsConfirmsARetirementOnlyWithItsRoster) {

@@ -43,6 +43,11 @@ TEST_P(Reuse, MissingAndDamagedBasesAreFilledWithinTheSite) {
   EXPECT_LT(result["links"]["site_input_over_size"][1], 0.08) << result;
 }
 
+TEST_P(Reuse, RackThatLinksFilesDoesNotDelayASmallChange) {
+  const Json result = run_push("--fault 0s:linking-time:rack=1:3s --fault 0s:linking-time:node=19:3s");
+  EXPECT_LT(result["verdict_s"], 8) << result;
+}
+
 TEST_P(Reuse, MembersThatLinkFilesDoNotLag) {
   const Json result = run_large_change("linking-time:all:3s");
   EXPECT_EQ(result["counters"]["group_leaves"], 0) << result;

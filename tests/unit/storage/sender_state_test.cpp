@@ -38,7 +38,13 @@ class SenderStoreTest : public testing::Test {
 };
 
 TEST_F(SenderStoreTest, LockIsPerKindAndName) {
-  EXPECT_THROW(SenderStore(file_system_, "/state", TransferKind::kDataset, "genome"), Error);
+  try {
+    const SenderStore store(file_system_, "/state", TransferKind::kDataset, "genome");
+    ADD_FAILURE() << "a second SenderStore has taken the lock";
+  } catch (const Error& error) {
+    EXPECT_TRUE(std::string_view(error.what()).starts_with("another sender of")) << error.what();
+    EXPECT_EQ(dynamic_cast<const UsageError*>(&error), nullptr);
+  }
   EXPECT_NO_THROW(SenderStore(file_system_, "/state", TransferKind::kStream, "genome"));
   EXPECT_NO_THROW(SenderStore(file_system_, "/state", TransferKind::kDataset, "other"));
 }
