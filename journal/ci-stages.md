@@ -34,3 +34,9 @@ idle connections in the kernel instead.
 | Omit the simulations under TSan | Rejected: the simulator's scheduler can start threads |
 
 The upgrade tests share one port, and workers waited for it for up to 29 s each. They now form one `xdist_group`.
+
+## Shards
+
+With the tests of 0.4.0, a run took 46 to 50 minutes, of which the four shards of the simulations took 27 under TSan while most cores
+were idle. There are now 16, and 8 for the storage tests. The two simulations of 5,000 members took 222 s of `make test` on two cores,
+so they run beside the process tests.

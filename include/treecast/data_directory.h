@@ -20,7 +20,7 @@ struct DatasetQuery {
   std::filesystem::path data_directory;
   std::string name;
   std::optional<std::string> version;
-  /// SendReport::checksum. Unlike a label, it names one content even after the loss of the sender's state.
+  /// SendReport::checksum. Unlike a label, it names one content even after a majority has lost its disks.
   std::optional<std::string> checksum;
 };
 
@@ -55,7 +55,8 @@ struct VerificationResult {
   std::optional<std::string> gate_error;
 };
 
-/// Re-hashes a published version. Damage closes its job gate, and makes a running receiver repair it.
+/// Re-hashes a published version. Damage closes its job gate. A running receiver repairs the latest or the current
+/// version; a rollback repairs an older one.
 /// Throws Error if the version is not published.
 VerificationResult verify_dataset(const DatasetQuery& query);
 

@@ -23,6 +23,7 @@ struct ReceiverOptions {
   std::string fanout_address;
   std::string metrics_address;
   /// A shell command that runs asynchronously, at least once, after each dataset version is published.
+  /// A version that is deleted while an earlier version's command runs gets none.
   std::string completion_command;
   uint32_t kept_version_count = 2;
   /// Without reflinks, versions share unchanged files through hard links, each of which changes the file's ctime.

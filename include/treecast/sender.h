@@ -31,8 +31,9 @@ struct SenderOptions {
   std::string site;  ///< The sender's site in the roster. Default: that of the member with the most similar address.
   uint32_t stripe_count = 8;
   uint32_t max_children = 0;  ///< Per head and stripe. 0 selects the default.
-  /// Lets remote sites relay to each other, which lowers the upload of the sender's site. Off because it adds a WAN hop
-  /// and makes remote sites depend on each other; turn it on to relay over a full WAN mesh (journal/tree-planner.md).
+  /// Lets remote sites relay to each other, which lowers the upload of the sender's site. It adds a WAN hop and makes
+  /// remote sites depend on each other, so it is off with a group (journal/tree-planner.md). Without a group, sites are
+  /// chained unless has_independent_sites is set.
   bool chains_sites = false;
 
   std::optional<uint64_t> max_rate;
@@ -130,7 +131,7 @@ class Sender {
   SendReport send_stream(const StreamInput& input);
   /// Makes a recently delivered version current again, from the receivers' own copies.
   SendReport roll_back_dataset(const std::string& name, const std::string& version);
-  /// Closes a version's job gate at every receiver, for good. Throws UsageError for the current version.
+  /// Closes a version's job gate at every receiver, for good. Throws UsageError for the fleet's version.
   SendReport revoke_version(const std::string& name, const std::string& version);
   /// Closes all gates of a dataset at every receiver, which deletes each version once no job holds it.
   SendReport retire_dataset(const std::string& name);
