@@ -32,6 +32,7 @@ void TransferContext::count_sent_bytes(uint64_t repair_size, uint64_t relay_size
 }
 
 void TransferContext::send_offer(MemberIndex member, bool is_unreported) const {
+  if (roster_tag != 0) return;  // An offer names its recipient by an index in the announcement's roster.
   send(member, Offer{signed_announcement, member, NameHash::compute(get_name(member)), is_unreported, sender.tick});
 }
 

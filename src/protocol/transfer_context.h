@@ -18,12 +18,21 @@ struct TransferCounters {
   uint64_t relay_bytes_sent = 0;
 };
 
+/// Identifies the roster to which a session's member indexes refer.
+struct SessionKey {
+  uint64_t generation = 0;
+  uint64_t roster_tag = 0;  ///< See Request.
+
+  bool operator==(const SessionKey&) const = default;
+};
+
 /// What all components of one node share for one generation of a transfer.
 struct TransferContext {
   Environment& environment;
   Signed<Announcement> signed_announcement;
   MemberIndex self = kSenderIndex;
   std::shared_ptr<const Topology> topology;
+  uint64_t roster_tag = 0;  ///< Nonzero if `topology` has the recorded roster instead of the announcement's.
   StripeLayout layout{signed_announcement.value};
   SenderState sender{.generation = signed_announcement.value.generation};  ///< The latest known.
   ReuseMap reuse_map;
@@ -32,6 +41,7 @@ struct TransferContext {
   TimePoint tick_time = kInfinitePast;  ///< When a receiver last saw sender.tick increase.
 
   const Announcement& get_announcement() const { return signed_announcement.value; }
+  SessionKey get_key() const { return {get_announcement().generation, roster_tag}; }
   bool is_stream() const { return get_announcement().transfer.kind == TransferKind::kStream; }
   bool is_active() const { return get_announcement().phase == TransferPhase::kActive; }
   uint32_t get_member_count() const { return static_cast<uint32_t>(topology->roster.members.size()); }

@@ -126,6 +126,8 @@ struct ObjectReference {
   uint64_t size = 0;  ///< Zero in an announcement of release 0.1.0.
 
   static ObjectReference compute(ByteView bytes);
+  /// A nonzero abbreviation of the digest.
+  uint64_t get_tag() const { return load_little_endian<uint64_t>(digest.data()) | 1; }
   auto operator<=>(const ObjectReference&) const = default;
   void visit_fields(auto& visit) { visit(digest, size); }
 };
@@ -236,6 +238,7 @@ struct Notice {
   std::string detail;
   uint64_t generation = 0;         ///< For kRemoved: the first one without the member.
   std::optional<Address> address;  ///< For kRemoved: the member's last one.
+  bool is_deselection = false;     ///< For kRemoved: the roster still lists the member, but --only omits it.
 
   /// True for a notice of an earlier run, unless it is a removal. A run repeats the ejections that still hold.
   bool is_void_under(const Announcement& announcement) const {
@@ -244,7 +247,8 @@ struct Notice {
   }
   bool decode_version1(ByteView bytes);
   void visit_fields(auto& visit) {
-    visit(Fixed{transfer_id}, member_name, sequence_number, reason, durable_offset, detail, generation, address);
+    visit(Fixed{transfer_id}, member_name, sequence_number, reason, durable_offset, detail, generation, address,
+          is_deselection);
   }
 };
 

@@ -58,6 +58,8 @@ struct DesiredState {
   bool is_unconfirmed = false;  ///< Set only in a member's stored copy; see Vote::is_unconfirmed.
   /// Only in a member's stored record: encoded records with the entries of keys that it no longer trusts.
   std::vector<Bytes> untrusted_records;
+  /// Only in a member's stored record: the label of the fleet-wide version, even if no entry is marked as such.
+  std::string fleet_label;
 
   /// Returns the entries that `announcement` implies, which may be none.
   static DesiredState from_announcement(const Signed<Announcement>& announcement);
@@ -86,7 +88,7 @@ struct DesiredState {
   const Cancellation* find_cancellation(const Announcement& announcement) const;
 
   void visit_fields(auto& visit) {
-    visit(kind, name, announcements, decisions, labels, cancellations, is_unconfirmed, untrusted_records);
+    visit(kind, name, announcements, decisions, labels, cancellations, is_unconfirmed, untrusted_records, fleet_label);
   }
 };
 

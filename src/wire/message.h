@@ -60,9 +60,12 @@ struct Probe {
   Offset literal_end = 0;             ///< See Request.
   bool is_starved = false;            ///< See Request.
   bool is_replacement_entry = false;  ///< The child brings the stripe into a capped site in place of a predecessor.
+  uint64_t generation = 0;            ///< Of the child's announcement. Zero before the verdict.
+  uint64_t roster_tag = 0;            ///< See Request.
 
   void visit_fields(auto& visit) {
-    visit(stripe, Fixed{child_token}, role, needed_offset, literal_end, is_starved, is_replacement_entry);
+    visit(stripe, Fixed{child_token}, role, needed_offset, literal_end, is_starved, is_replacement_entry, generation,
+          roster_tag);
   }
 };
 
@@ -95,11 +98,14 @@ struct Request {
   Range scope;
   RangeSet missing;
   bool is_starved = false;  ///< The child has found no parent that delivers, so it may exceed the adoption limit.
+  /// Nonzero if the announcement's roster lacks the child. Member indexes then refer to the recorded roster with this
+  /// ObjectReference::get_tag().
+  uint64_t roster_tag = 0;
 
   void visit_fields(auto& visit) {
     visit(stripe, Fixed{child_token}, Fixed{parent_token}, revision, Fixed{timestamp}, Fixed{echoed_timestamp}, rate,
           path_limit, packet_size, needed_offset, flow_limit, received_end, literal_end, reuse_end, is_relay, role,
-          reception, is_group_policed, is_loss_limited, scope, missing, is_starved);
+          reception, is_group_policed, is_loss_limited, scope, missing, is_starved, roster_tag);
   }
 };
 

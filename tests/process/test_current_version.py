@@ -6,25 +6,21 @@ import signal
 
 import pytest
 
-from known_bugs import expect_bug, mark_open_bug
 from monitor_support import EARLY_EJECTION, select_receivers, start_version
 from support import DATASET, start_operation, wait_for_version, write_roster
 from tools.testbed.nodes import run_treecast
 from tools.testbed.polling import wait_until
 
-OPEN_BUG_TIMEOUT_S = 12
 
-
-def check_current_label(receiver, expected_label, timeout_s=60):
+def check_current_label(receiver, expected_label):
     def get_label():
         return receiver.get_current_directory(DATASET).resolve().name
 
     with contextlib.suppress(TimeoutError):
-        wait_until(lambda: get_label() == expected_label, f"{expected_label} is current", timeout_s)
+        wait_until(lambda: get_label() == expected_label, f"{expected_label} is current", 60)
     assert get_label() == expected_label
 
 
-@mark_open_bug("revoked-canary-hides-missed-rollback")
 @pytest.mark.parametrize("has_rollback", [False, True])
 def test_member_that_missed_a_revoked_canary_returns_to_the_fleet_version(cluster, has_rollback):
     absent, present, _ = cluster.receivers
@@ -38,11 +34,9 @@ def test_member_that_missed_a_revoked_canary_returns_to_the_fleet_version(cluste
     start_operation(cluster, "revoke", "--version", "v3", *EARLY_EJECTION).wait_for_report(3)
     check_current_label(present, "v1")
     absent.start()
-    with expect_bug():
-        check_current_label(absent, "v1", OPEN_BUG_TIMEOUT_S)
+    check_current_label(absent, "v1")
 
 
-@mark_open_bug("uncommitted-send-pins-rolled-back-version")
 def test_member_follows_a_missed_rollback_after_a_send_without_a_majority(cluster):
     *majority, isolated = cluster.receivers
     for number in 1, 2:
@@ -54,22 +48,18 @@ def test_member_follows_a_missed_rollback_after_a_send_without_a_majority(cluste
     cluster.start_receivers([isolated])
     assert start_version(cluster, 2, *EARLY_EJECTION).wait_for_exit() == 1
     cluster.start_receivers(majority)
-    with expect_bug():
-        check_current_label(isolated, "v1", 2 * OPEN_BUG_TIMEOUT_S)
+    check_current_label(isolated, "v1")
 
 
-@mark_open_bug("revoked-canary-on-new-member")
 def test_new_member_gets_the_fleet_version_after_its_canary_is_revoked(start_cluster):
     cluster = start_cluster(4)
     *others, added = cluster.receivers
     start_version(cluster, 1, "--roster", write_roster(cluster, others)).wait_for_report()
     start_version(cluster, 2, *select_receivers(others[-1], added)).wait_for_report()
     start_operation(cluster, "revoke", "--version", "v2").wait_for_report()
-    with expect_bug():
-        check_current_label(added, "v1", OPEN_BUG_TIMEOUT_S)
+    check_current_label(added, "v1")
 
 
-@mark_open_bug("revoked-canary-loses-current")
 def test_revoked_canary_returns_to_a_version_whose_key_was_removed(cluster):
     key_path, new_keys = cluster.key_directory / "receiver.key", cluster.directory / "new-keys"
     run_treecast("keygen", "--output-dir", new_keys).check_returncode()
@@ -87,11 +77,9 @@ def test_revoked_canary_returns_to_a_version_whose_key_was_removed(cluster):
     start_version(cluster, 2, *select_receivers(cluster.receivers[0]), *key_option).wait_for_report()
     reload_keys(new_line)
     start_operation(cluster, "revoke", "--version", "v2", *key_option).wait_for_report()
-    with expect_bug():
-        check_current_label(cluster.receivers[0], "v1", OPEN_BUG_TIMEOUT_S)
+    check_current_label(cluster.receivers[0], "v1")
 
 
-@mark_open_bug("absent-canary-member")
 def test_absent_member_gets_a_canary_that_was_repeated_with_another_selection(cluster):
     absent, second, third = cluster.receivers
     start_version(cluster, 1).wait_for_report()
@@ -99,11 +87,9 @@ def test_absent_member_gets_a_canary_that_was_repeated_with_another_selection(cl
     start_version(cluster, 2, *select_receivers(absent, second), *EARLY_EJECTION).wait_for_report(3)
     start_version(cluster, 2, *select_receivers(second, third)).wait_for_report()
     absent.start()
-    with expect_bug():
-        check_current_label(absent, "v2", OPEN_BUG_TIMEOUT_S)
+    check_current_label(absent, "v2")
 
 
-@mark_open_bug("clone-of-canary-keeps-canary")
 def test_unselected_member_with_a_copy_of_a_canary_disk_returns_to_the_fleet_version(cluster):
     canary, _, clone = cluster.receivers
     start_version(cluster, 1).wait_for_report()
@@ -113,12 +99,10 @@ def test_unselected_member_with_a_copy_of_a_canary_disk_returns_to_the_fleet_ver
     clone.data_directory.rename(cluster.directory / "replaced-data")
     shutil.copytree(canary.data_directory, clone.data_directory, symlinks=True, ignore=shutil.ignore_patterns("*.sock"))
     cluster.start_receivers([canary, clone])
-    with expect_bug():
-        check_current_label(clone, "v1", OPEN_BUG_TIMEOUT_S)
+    check_current_label(clone, "v1")
     check_current_label(canary, "v2")
 
 
-@mark_open_bug("cancelled-push-leaves-no-fleet-version")
 def test_wiped_member_gets_the_fleet_version_after_a_cancelled_push_with_one_kept_version(start_cluster):
     cluster = start_cluster(receiver_options=("--keep-versions", "1"))
     *others, wiped = cluster.receivers
@@ -131,5 +115,4 @@ def test_wiped_member_gets_the_fleet_version_after_a_cancelled_push_with_one_kep
     run_treecast("cancel", DATASET, "--state-dir", sender.state_directory).check_returncode()
     sender.wait_for_report(1)
     wiped.start()
-    with expect_bug():
-        check_current_label(wiped, "v1", OPEN_BUG_TIMEOUT_S)
+    check_current_label(wiped, "v1")

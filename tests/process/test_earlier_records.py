@@ -4,7 +4,6 @@ import contextlib
 import shutil
 
 import pytest
-from known_bugs import expect_bug, mark_open_bug
 from stored_release import StoredCluster
 from support import DATASET, generate_source, probe_gate, start_operation
 
@@ -50,7 +49,6 @@ def test_absent_member_learns_a_revocation_from_a_sender_with_new_key_and_state(
     assert poll_condition(lambda: probe_gate(absent, "v1") == 1)
 
 
-@mark_open_bug("canary-after-rotation-deletes-fleet-version")
 def test_canary_keeps_the_fleets_version_across_a_key_rotation(start_cluster):
     cluster = start_cluster(data_path=DataPath.LOOPBACK)
     canary = cluster.receivers[0]
@@ -61,12 +59,10 @@ def test_canary_keeps_the_fleets_version_across_a_key_rotation(start_cluster):
     send_version(cluster, 3, "--only", f"name={canary.name}")
     send_version(cluster, 4, "--only", f"name={canary.name}")  # Its publication follows the clean-up of v3's.
 
-    with expect_bug():
-        assert probe_gate(canary, "v1") == 0
+    assert probe_gate(canary, "v1") == 0
 
 
 @pytest.mark.xdist_group("stored-cluster")
-@mark_open_bug("cancelled-push-hides-rollback-of-earlier-release")
 def test_member_follows_a_missed_rollback_of_an_earlier_release_after_a_cancelled_push(tmp_path):
     dataset = "missed-rollback"
     with StoredCluster(tmp_path) as cluster:
@@ -81,5 +77,4 @@ def test_member_follows_a_missed_rollback_of_an_earlier_release_after_a_cancelle
         cluster.run_sender_command("cancel", dataset).check_returncode()
         sender.wait_for_exit()
 
-        with expect_bug():
-            assert poll_condition(lambda: absent.get_current_directory(dataset).resolve().name == "v1")
+        assert poll_condition(lambda: absent.get_current_directory(dataset).resolve().name == "v1")

@@ -1,6 +1,5 @@
 """An operator renames, adds or ejects a member."""
 
-from known_bugs import expect_bug, mark_open_bug
 from stream_support import STREAM_NAME, wait_for_offset
 from support import DATASET, build_preload_wrapper, generate_source, get_ejections
 
@@ -59,7 +58,6 @@ def test_ejections_that_eject_confirmed_survive_an_orderly_restart(start_cluster
     assert get_ejections(sender.read_report()) == dict.fromkeys(ejected_names, "operator")
 
 
-@mark_open_bug("member-added-with-only-is-never-repaired")
 def test_member_that_got_the_fleets_version_with_only_is_repaired(start_cluster):
     cluster = start_cluster(data_path=DataPath.LOOPBACK)
     *others, added = cluster.receivers
@@ -72,5 +70,4 @@ def test_member_that_got_the_fleets_version_with_only_is_repaired(start_cluster)
     invert_bytes(list_files_by_size(added.get_current_directory(DATASET))[0], 0)
     assert added.run_command("verify", DATASET).returncode == 1
 
-    with expect_bug():
-        assert added.run_command("wait", DATASET, "--version", "v1", "--timeout", "20s").returncode == 0
+    assert added.run_command("wait", DATASET, "--version", "v1", "--timeout", "20s").returncode == 0

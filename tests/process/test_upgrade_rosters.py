@@ -8,7 +8,6 @@ This command creates the archive:
 import subprocess
 
 import pytest
-from known_bugs import expect_bug, mark_open_bug
 from stored_release import StoredCluster, get_archive_path, write_source
 from support import DATASET, wait_for_version
 
@@ -35,7 +34,6 @@ def generate_archive():
         subprocess.run(["tar", "-cJf", ARCHIVE_PATH, *options, "keys", "data", "state"], check=True)
 
 
-@mark_open_bug("revoked-canary-returns-to-older-version", strict=False)
 def test_revoked_canary_returns_to_the_version_of_the_latest_roster(tmp_path):
     with StoredCluster(tmp_path) as cluster:
         subprocess.run(["tar", "-xpf", ARCHIVE_PATH, "--no-same-owner", "-C", cluster.directory], check=True)
@@ -52,8 +50,7 @@ def test_revoked_canary_returns_to_the_version_of_the_latest_roster(tmp_path):
 
         label_path = canary.get_current_directory(DATASET) / "label"
         wait_until(label_path.exists, "the canary has a current version")
-        with expect_bug():
-            assert label_path.read_text() == "v2"
+        assert label_path.read_text() == "v2"
 
 
 if __name__ == "__main__":

@@ -12,6 +12,14 @@ constexpr char kAbsentFromRoster[] = "this receiver's name matches no member of 
 
 }  // namespace
 
+std::optional<SessionKey> find_session_key(const Message& message) {
+  if (const auto* request = std::get_if<Request>(&message.body))
+    return SessionKey{request->revision / Announcement::kRevisionsPerGeneration, request->roster_tag};
+  const auto* probe = std::get_if<Probe>(&message.body);
+  if (probe == nullptr || probe->generation == 0) return std::nullopt;
+  return SessionKey{probe->generation, probe->roster_tag};
+}
+
 HeldTransfer::HeldTransfer(const ReceiverContext& context, const Vote& vote, const StoredTransfer& stored,
                            bool is_standby, TimePoint now)
     : context_(context),
@@ -47,11 +55,29 @@ void HeldTransfer::follow_announcement(const Signed<Announcement>& announcement,
   if (session_) session_->update_announcement(announcement);
 }
 
+void HeldTransfer::use_recorded_roster(std::shared_ptr<const Topology> topology, uint64_t roster_tag, TimePoint now) {
+  restart(announcement_, false, now);
+  recorded_topology_ = std::move(topology);
+  roster_tag_ = roster_tag;
+}
+
+bool HeldTransfer::has_session(const SessionKey& key) const {
+  return key == get_key() || std::ranges::count(servers_, key, &SelectionServer::get_key) > 0;
+}
+
 void HeldTransfer::handle_message(const Message& message, const Address& source_address, TimePoint now) {
   if (const auto* offer = std::get_if<Offer>(&message.body)) {
     roster_fetcher_->handle_offer(*offer, source_address);
   } else {
     poll_limiter_.record_activity(now);
+  }
+  if (std::holds_alternative<Unbind>(message.body)) {
+    for (SelectionServer& server : servers_) server.handle_message(message, source_address, now);
+  }
+  if (const std::optional<SessionKey> key = find_session_key(message); key && key != get_key()) {
+    const auto server = std::ranges::find(servers_, *key, &SelectionServer::get_key);
+    if (server != servers_.end()) return server->handle_message(message, source_address, now);
+    if (key->roster_tag != roster_tag_) return;
   }
   const auto* notice = std::get_if<Signed<Notice>>(&message.body);
   if (notice != nullptr && notice->value.reason == EjectionReason::kRemoved)
@@ -99,6 +125,10 @@ TransferSnapshot HeldTransfer::get_snapshot(TimePoint now) const {
 void HeldTransfer::restart(const Signed<Announcement>& announcement, bool reopens_replica, TimePoint now) {
   stop_session(now);
   poll_limiter_.record_activity(now);
+  if (announcement.value.generation != announcement_.value.generation) {
+    recorded_topology_.reset();
+    roster_tag_ = 0;
+  }
   announcement_ = announcement;
   if (notice_ && notice_->is_void_under(announcement.value)) notice_.reset();
   std::erase_if(neighbour_notices_, [&](const auto& notice) { return notice.value.is_void_under(announcement.value); });
@@ -144,19 +174,22 @@ void HeldTransfer::poll_session(PollTimer& timer) {
   if (needs_reopening) restart(announcement_, true, timer.now);
   if (!session_ && !is_absent_from_roster_ && !is_removed()) {
     roster_fetcher_->poll(timer);
-    if (roster_fetcher_->get_topology()) start_session(timer.now);
+    if (recorded_topology_ || roster_fetcher_->get_topology()) start_session(timer.now);
   }
   if (session_) session_->poll(timer);
+  servers_.remove_if([&](SelectionServer& server) { return !server.poll(timer); });
 }
 
 void HeldTransfer::start_session(TimePoint now) {
-  const std::shared_ptr<const Topology>& topology = roster_fetcher_->get_topology();
+  const std::shared_ptr<const Topology>& topology =
+      recorded_topology_ ? recorded_topology_ : roster_fetcher_->get_topology();
   const std::optional<MemberIndex> self = context_.name.find_member(topology->roster);
   is_absent_from_roster_ = !self;
   if (!self) return write_warning(kAbsentFromRoster);
-  session_.emplace(context_.environment,
-                   MemberSession::Inputs{announcement_, topology, *self, *replica_, context_.verifier, notice_, vote_},
-                   now);
+  session_.emplace(
+      context_.environment,
+      MemberSession::Inputs{announcement_, topology, *self, *replica_, context_.verifier, notice_, vote_, roster_tag_},
+      now);
   // The receiver may have been renamed. A notice of release 0.1.0 has a placeholder for the name.
   if (notice_ && notice_->member_name != version1::format_member_placeholder(*self) &&
       notice_->member_name != topology->roster.members[*self].name) {

@@ -1,10 +1,13 @@
 #pragma once
 
+#include <list>
+
 #include "protocol/receiver/catch_up_watchdog.h"
 #include "protocol/receiver/idle_poll_limiter.h"
 #include "protocol/receiver/member_session.h"
 #include "protocol/receiver/replica_recovery.h"
 #include "protocol/receiver/roster_fetcher.h"
+#include "protocol/receiver/selection_server.h"
 #include "protocol/state/state_follower.h"
 
 namespace treecast {
@@ -13,6 +16,9 @@ namespace treecast {
 struct ReceiverContext : StateFollower::Inputs {
   ReplicaStore& replicas;
 };
+
+/// Returns the key of the session that has sent a Request, or a Probe after the verdict.
+std::optional<SessionKey> find_session_key(const Message& message);
 
 /// One transfer at a receiver: its replica, and once the roster is known its session.
 class HeldTransfer {
@@ -27,6 +33,11 @@ class HeldTransfer {
   void resume(const Signed<Announcement>& announcement, TimePoint now);
   /// Runs under another announcement of the same transfer, without storing it.
   void follow_announcement(const Signed<Announcement>& announcement, TimePoint now);
+  /// Runs among the recorded roster in `topology`, which has `roster_tag`, until the announcement changes.
+  void use_recorded_roster(std::shared_ptr<const Topology> topology, uint64_t roster_tag, TimePoint now);
+  /// Serves the members that run under `context`, unless has_session() for its key.
+  void add_server(TransferContext context, TimePoint now) { servers_.emplace_back(std::move(context), replica_, now); }
+  bool has_session(const SessionKey& key) const;
   void handle_message(const Message& message, const Address& source_address, TimePoint now);
   /// Returns false if the packet belongs to another transfer.
   bool handle_data(const DataHeader& header, uint64_t size, ByteView payload, TimePoint now);
@@ -41,6 +52,7 @@ class HeldTransfer {
 
   const Signed<Announcement>& get_announcement() const { return announcement_; }
   TransferId get_id() const { return announcement_.value.transfer.id; }
+  SessionKey get_key() const { return {announcement_.value.generation, roster_tag_}; }
   const Replica& get_replica() const { return *replica_; }
   /// Null until the roster is known, and if it lacks this receiver.
   const TransferContext* get_context() const { return session_ ? &session_->get_context() : nullptr; }
@@ -76,6 +88,9 @@ class HeldTransfer {
   std::optional<std::pair<Signed<Notice>, MemberIndex>> early_notice_;  ///< With its origin. Not yet verified.
   std::unique_ptr<RosterFetcher> roster_fetcher_;
   std::optional<MemberSession> session_;
+  std::shared_ptr<const Topology> recorded_topology_;  ///< These two are set by use_recorded_roster().
+  uint64_t roster_tag_ = 0;
+  std::list<SelectionServer> servers_;
   bool is_absent_from_roster_ = false;
   bool is_publication_blocked_;
   TimePoint start_time_;

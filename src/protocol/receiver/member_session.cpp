@@ -32,7 +32,7 @@ Offset find_served_begin(const Replica& replica) {
 }  // namespace
 
 MemberSession::MemberSession(Environment& environment, const Inputs& inputs, TimePoint now)
-    : context_{environment, inputs.announcement, inputs.self, inputs.topology},
+    : context_{environment, inputs.announcement, inputs.self, inputs.topology, inputs.roster_tag},
       replica_(inputs.replica),
       notice_(inputs.notice),
       fetcher_(context_, replica_, now),

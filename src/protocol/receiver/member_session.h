@@ -22,6 +22,7 @@ class MemberSession {
     const Verifier& verifier;
     const std::optional<Notice>& notice;  ///< This receiver's latest; kept up to date by the owner.
     const Vote& vote;                     ///< Likewise. Has no members and no label.
+    uint64_t roster_tag = 0;              ///< See TransferContext.
   };
 
   MemberSession(Environment& environment, const Inputs& inputs, TimePoint now);

@@ -44,6 +44,7 @@ void ParentBinding::send_request(Request request, TimePoint now) {
   request.child_token = child_token_;
   request.parent_token = parent_token_;
   request.revision = context_->get_announcement().get_revision();
+  request.roster_tag = context_->roster_tag;
   request.timestamp = timestamps_.allocate(now);
   request.packet_size = packet_size_;
   send(std::move(request));

@@ -175,7 +175,8 @@ void ParentSelector::send_probes(const Inputs& inputs) {
       if (!context_.peers[candidate.node].allow_probe(inputs.now) && !is_urgent) continue;
       context_.send(candidate.node,
                     Probe{stripe_, probe_token_, role_, inputs.requirement.needed_offset.value_or(0),
-                          inputs.requirement.literal_end, is_starved(inputs.now), needs_level_parent(inputs)});
+                          inputs.requirement.literal_end, is_starved(inputs.now), needs_level_parent(inputs),
+                          context_.is_active() ? 0 : context_.sender.generation, context_.roster_tag});
     }
   }
 }

@@ -35,8 +35,9 @@ void ReceiverNode::handle_message(const Message& message, const Address& source_
   }
   const auto* offer = std::get_if<Offer>(&message.body);
   if (offer != nullptr && !accept_offer(*offer, message.origin, source_address, now)) return;
-  if (HeldTransfer* transfer = find_transfer(message.transfer_id))
-    return transfer->handle_message(message, source_address, now);
+  for (TransferSlot& slot : slots_) {
+    if (slot.handle_message(message, source_address, now)) return;
+  }
   if (!std::holds_alternative<Request>(message.body) && !std::holds_alternative<Probe>(message.body)) return;
   for (TransferSlot& slot : slots_) slot.request_standby(message.transfer_id);
 }

@@ -7,11 +7,6 @@ constexpr Duration kMinOfferInterval = 2s;
 /// The names of a receiver share one rate of offers.
 constexpr Duration kSharedOfferInterval = 200ms;
 
-/// Earlier releases stored no generation with a version, so their announcements cannot be ordered against one.
-uint64_t get_comparable_generation(const Announcement& announcement) {
-  return announcement.scope == TransferScope::kUnspecified ? 0 : announcement.generation;
-}
-
 }  // namespace
 
 void refuse_offer(const ReceiverContext& context, const Offer& offer, const std::optional<Signed<Announcement>>& held,
@@ -37,6 +32,11 @@ void TransferSlot::resume_stored_transfer(const StoredTransfer& stored, TimePoin
   follower_.add_announcement(*latest_);
   if (stored.predecessor && stored.predecessor->verify(context_.verifier))
     follower_.add_announcement(*stored.predecessor);
+  for (const Signed<Announcement>& earlier : {stored.predecessor.value_or(*latest_), *latest_}) {
+    const Announcement& value = earlier.value;
+    if (value.scope == TransferScope::kUnspecified && value.phase != TransferPhase::kCancelled)
+      earlier_generations_[value.transfer.id] = value.generation;
+  }
   if (follower_.get_state().is_withdrawn(latest_->value)) return;
   main_ = &transfers_.emplace_front(context_, vote_, stored, /*is_standby=*/false, now);
 }
@@ -96,6 +96,33 @@ bool TransferSlot::accept_offer(const Offer& offer, MemberIndex origin, const Ad
   return !is_supplier;
 }
 
+bool TransferSlot::handle_message(const Message& message, const Address& source_address, TimePoint now) {
+  HeldTransfer* transfer = find_transfer(message.transfer_id);
+  if (transfer == nullptr) return false;
+  if (const std::optional<SessionKey> key = find_session_key(message); key && !transfer->has_session(*key)) {
+    if (auto context = create_server_context(message.transfer_id, *key)) transfer->add_server(std::move(*context), now);
+  }
+  transfer->handle_message(message, source_address, now);
+  return true;
+}
+
+std::optional<TransferContext> TransferSlot::create_server_context(TransferId id, const SessionKey& key) const {
+  const DesiredState& state = follower_.get_state();
+  if (state.kind != TransferKind::kDataset) return std::nullopt;
+  for (const Signed<Announcement>& entry : state.announcements) {
+    if (entry.value.transfer.id != id || entry.value.generation != key.generation) continue;
+    ObjectReference roster = key.roster_tag == 0 ? entry.value.roster : ObjectReference();
+    for (const ObjectReference& recorded : state.list_voting_rosters()) {
+      if (recorded.get_tag() == key.roster_tag) roster = recorded;
+    }
+    if (const std::optional<MemberIndex> self = follower_.find_own_index(roster)) {
+      return TransferContext{context_.environment, entry, *self, follower_.build_topology(roster, entry.value.plan),
+                             key.roster_tag};
+    }
+  }
+  return std::nullopt;
+}
+
 bool TransferSlot::is_stored(TransferId id) const {
   const std::optional<StoredVersions>& stored = follower_.get_stored_versions();
   return stored && std::ranges::count(stored->transfer_ids, id) > 0;
@@ -126,11 +153,29 @@ void TransferSlot::poll(size_t name_count, PollTimer& timer) {
     vote_ = follower_.get_vote();
   }
   for (HeldTransfer& transfer : transfers_) transfer.poll(name_count, timer);
-  if (follower_.get_state().kind == TransferKind::kDataset) block_unconfirmed_publications(timer);
+  if (follower_.get_state().kind != TransferKind::kDataset) return;
+  const bool is_refreshing = block_unconfirmed_publications(timer);
+  if (!stop_abandoned_run(has_sender, timer) && !is_refreshing) follower_.stop_refresh();
+}
+
+// An uncommitted run of the current version must not outrank a decision that this member has missed. A member confirms
+// its current version before the commit, though, so only a refresh shows that the run has no verdict.
+bool TransferSlot::stop_abandoned_run(bool has_sender, PollTimer& timer) {
+  const std::optional<StoredVersions>& stored = follower_.get_stored_versions();
+  if (!main_ || has_sender || !latest_->value.needs_label_votes() || !stored || !stored->current ||
+      stored->current->transfer != latest_->value.transfer || goal_.targets.empty() ||
+      goal_.targets.front().generation <= stored->published_generation) {
+    return false;
+  }
+  if (!follower_.poll_refresh(main_->get_context(), timer)) return true;
+  stop_transfers([&](const HeldTransfer& transfer) { return &transfer == main_; }, timer.now);
+  reconciled_inputs_.reset();
+  timer.schedule(timer.now);
+  return false;
 }
 
 // Without a sender, a version may come from a host that has missed its retirement, revocation or cancellation.
-void TransferSlot::block_unconfirmed_publications(PollTimer& timer) {
+bool TransferSlot::block_unconfirmed_publications(PollTimer& timer) {
   bool is_refreshing = false;
   for (HeldTransfer& transfer : transfers_) {
     const Announcement& announcement = transfer.get_announcement().value;
@@ -151,7 +196,7 @@ void TransferSlot::block_unconfirmed_publications(PollTimer& timer) {
     }
     transfer.set_publication_blocked(!is_confirmed, timer);
   }
-  if (!is_refreshing) follower_.stop_refresh();
+  return is_refreshing;
 }
 
 void TransferSlot::stop_untrusted_transfers(TimePoint now) {
@@ -213,29 +258,39 @@ void TransferSlot::reconcile_dataset(bool has_sender, TimePoint now) {
       cancellation->value.suppliers == latest_->value.suppliers) {
     adopt_announcement(Cancellation(*cancellation), now);  // A copy, because the call changes the record.
   }
-  VersionGoal goal{.retirement_generation = find_retirement_generation()};
+  VersionGoal goal{.generations = earlier_generations_,
+                   .retirement_generation = find_retirement_generation(),
+                   .undone_generation = find_undone_generation(has_sender)};
   if (latest_ && latest_->value.generation < goal.retirement_generation) latest_.reset();
   // A cancelled or abandoned run of a version that the record names gives way to the run that delivered it.
+  // The replica of an undone run would make its version current whenever it is reopened.
   if (!latest_ || state.is_withdrawn(latest_->value) ||
+      (latest_->value.generation <= goal.undone_generation &&
+       (targets.empty() || targets.front().signature != latest_->signature)) ||
       (latest_->value.phase != TransferPhase::kConcluded && !has_sender && is_target(latest_->value))) {
     stop_transfers([&](const HeldTransfer& transfer) { return &transfer == main_; }, now);
   }
 
-  // The current version may be one that a push without a verdict has published.
-  const auto predecessor = main_ ? main_->get_replica().get_status().predecessor : nullptr;
-  if (predecessor && !is_target(predecessor->value) && !state.is_withdrawn(predecessor->value) &&
-      predecessor->value.generation >
-          (targets.empty() ? goal.retirement_generation : targets.front().value.generation) &&
-      predecessor->verify(context_.verifier)) {
+  if (const Signed<Announcement>* predecessor = find_predecessor_target(targets, goal);
+      predecessor && !is_target(predecessor->value)) {
     targets.insert(targets.begin(), *predecessor);
   }
-  select_standbys(targets, has_sender && main_, now);
+  select_standbys(targets, goal.undone_generation, has_sender && main_, now);
 
   for (const Signed<Announcement>& target : targets) {
     const std::optional<Signed<LabelBinding>>& binding = target.value.binding;
     goal.targets.push_back({target.value.transfer, get_comparable_generation(target.value),
                             binding ? binding->value.checksum : Digest{}, target.value.allows_revoked});
   }
+  // Such a version cannot be fetched, but a stored copy of it can become current again.
+  const Announcement* earlier_fleet = follower_.find_untrusted_fleet_version();
+  if (goal.undone_generation > 0 && earlier_fleet) {
+    goal.targets.push_back({earlier_fleet->transfer, 0,
+                            earlier_fleet->binding ? earlier_fleet->binding->value.checksum : Digest{},
+                            earlier_fleet->allows_revoked});
+  }
+  goal.restores_previous_version =
+      goal.undone_generation > 0 && goal.targets.empty() && !state.find_fleet_announcement();
   if (main_ && latest_->value.phase != TransferPhase::kCancelled)
     goal.generations[main_->get_id()] = latest_->value.generation;
   for (const HeldTransfer& transfer : transfers_)
@@ -245,20 +300,87 @@ void TransferSlot::reconcile_dataset(bool has_sender, TimePoint now) {
   if (std::exchange(goal_, goal) != goal) follower_.request_save();
 }
 
+const Signed<Announcement>* TransferSlot::find_predecessor_target(const Announcements& targets,
+                                                                  const VersionGoal& goal) const {
+  const Signed<Announcement>* predecessor = main_ ? main_->get_replica().get_status().predecessor.get() : nullptr;
+  if (predecessor == nullptr || follower_.get_state().is_withdrawn(predecessor->value)) return nullptr;
+  const Announcement& run = predecessor->value;
+  const std::optional<StoredVersions>& stored = follower_.get_stored_versions();
+  // A run that was cancelled or not committed may only have found the version current.
+  const bool is_decisive =
+      run.scope == TransferScope::kUnspecified || (run.is_label_committed() && run.phase != TransferPhase::kCancelled);
+  const uint64_t generation = is_decisive || targets.empty() ? run.generation
+                              : stored                       ? std::min(stored->published_generation, run.generation)
+                                                             : 0;
+  const uint64_t replaced_generation =
+      std::max(goal.undone_generation, targets.empty() ? goal.retirement_generation : targets.front().value.generation);
+  return generation > replaced_generation && predecessor->verify(context_.verifier) ? predecessor : nullptr;
+}
+
+// Releases before 0.3.0 stored no generation with a version. Their announcements can be ordered only against a current
+// version whose generation is known otherwise.
+uint64_t TransferSlot::get_comparable_generation(const Announcement& announcement) const {
+  const std::optional<StoredVersions>& stored = follower_.get_stored_versions();
+  const bool is_comparable = announcement.scope != TransferScope::kUnspecified ||
+                             (stored && stored->current && stored->current->generation > 0);
+  return is_comparable ? announcement.generation : 0;
+}
+
+bool TransferSlot::is_selected(const Announcement& entry) const {
+  const std::optional<MemberIndex> self = follower_.find_own_index(entry.roster);
+  return self && !entry.suppliers.contains_value(*self);
+}
+
+std::optional<ObjectReference> TransferSlot::find_substitute_roster(const Announcement& entry) const {
+  const DesiredState& state = follower_.get_state();
+  if (follower_.find_own_index(entry.roster) || (entry.roster.size > 0 && !follower_.has_roster(entry.roster)))
+    return std::nullopt;
+  const Signed<Announcement>* fleet = follower_.find_fleet_entry();
+  const std::vector<ObjectReference> rosters = state.list_voting_rosters();
+  if (!fleet || fleet->value.get_revision() != entry.get_revision() || rosters.empty() ||
+      !follower_.find_own_index(rosters.back()) ||
+      std::ranges::none_of(state.announcements, [&](const auto& other) { return is_selected(other.value); })) {
+    return std::nullopt;
+  }
+  return rosters.back();
+}
+
 TransferSlot::Announcements TransferSlot::list_targets() const {
   const DesiredState& state = follower_.get_state();
+  const Signed<Announcement>* fleet = follower_.find_fleet_entry();
+  // A dataset that has only canaries has the oldest in place of a fleet-wide version.
+  if (!fleet && !state.announcements.empty() && !follower_.find_untrusted_fleet_version())
+    fleet = &state.announcements.back();
   Announcements targets;
   bool skips_canaries = false;  // The members of a revoked canary return to the fleet's version.
   for (const Signed<Announcement>& entry : state.announcements) {
-    const std::optional<MemberIndex> self = follower_.find_own_index(entry.value.roster);
-    if (!self || entry.value.suppliers.contains_value(*self)) continue;
+    if (!is_selected(entry.value) && !find_substitute_roster(entry.value)) continue;
     if (state.is_withdrawn(entry.value)) {
       skips_canaries = true;
-    } else if (!skips_canaries || &entry == &state.announcements.back()) {
+    } else if (!skips_canaries || &entry == fleet) {
       targets.push_back(entry);
+      if (&entry == fleet) break;
     }
   }
   return targets;
+}
+
+uint64_t TransferSlot::find_undone_generation(bool has_sender) const {
+  const DesiredState& state = follower_.get_state();
+  uint64_t generation = 0;
+  for (const Signed<Announcement>& entry : state.announcements) {
+    if (state.is_withdrawn(entry.value) && is_selected(entry.value))
+      generation = std::max(generation, entry.value.generation);
+  }
+  // A stored run that has not selected this member shows that the data directory is a copy of another member's.
+  const Signed<Announcement>* predecessor = main_ ? main_->get_replica().get_status().predecessor.get() : nullptr;
+  for (const Signed<Announcement>* run : {latest_ ? &*latest_ : nullptr, predecessor}) {
+    if (run && run->value.scope == TransferScope::kPartial && follower_.has_roster(run->value.roster) &&
+        !is_selected(run->value))
+      generation = std::max(generation, run->value.generation);
+  }
+  // A sender that still runs may count this member's publication.
+  return has_sender && latest_ && latest_->value.generation < generation ? 0 : generation;
 }
 
 uint64_t TransferSlot::find_retirement_generation() const {
@@ -274,9 +396,13 @@ uint64_t TransferSlot::find_retirement_generation() const {
 }
 
 // Opening a standby re-verifies its version, so a member opens only those that it or a neighbour needs.
-void TransferSlot::select_standbys(const Announcements& targets, bool has_sender, TimePoint now) {
+void TransferSlot::select_standbys(const Announcements& targets, uint64_t undone_generation, bool has_sender,
+                                   TimePoint now) {
   const std::optional<StoredVersions>& stored = follower_.get_stored_versions();
   const bool is_main_useless = main_ == nullptr || main_->get_replica().get_status().is_aborted(latest_->value.phase);
+  const auto is_fleet_entry = [fleet = follower_.find_fleet_entry()](const Signed<Announcement>& entry) {
+    return fleet && fleet->signature == entry.signature;
+  };
   std::map<TransferId, const Signed<Announcement>*> selected;
   // A member also serves entries that are not its targets: as a rollback's supplier, or after a revoked canary.
   for (const Signed<Announcement>& entry : follower_.get_state().announcements) {
@@ -293,9 +419,10 @@ void TransferSlot::select_standbys(const Announcements& targets, bool has_sender
     const TransferId id = target.value.transfer.id;
     // Of several selections for one version, the latest serves it.
     const auto has_same_id = [&](const auto& other) { return other.value.transfer.id == id; };
-    if (!target.value.is_fleet_wide() && &*std::ranges::find_if(targets, has_same_id) != &target) continue;
+    if (!is_fleet_entry(target) && &*std::ranges::find_if(targets, has_same_id) != &target) continue;
     const bool is_behind =
-        stored && (!stored->current || stored->current->generation < get_comparable_generation(target.value));
+        stored && (!stored->current || stored->current->generation < get_comparable_generation(target.value) ||
+                   (undone_generation > 0 && stored->current->generation <= undone_generation && !is_stored(id)));
     const bool is_current =
         stored && stored->current && stored->current->transfer.version == target.value.transfer.version;
     // The fleet's version comes last. It is fetched beside a canary, of which no copy may be left.
@@ -309,7 +436,7 @@ void TransferSlot::select_standbys(const Announcements& targets, bool has_sender
   if (main_) selected[main_->get_id()] = &*latest_;
   // After a rollback with --only to the fleet's version, the member serves and fetches it among the whole fleet again.
   if (main_ && latest_->value.phase == TransferPhase::kConcluded && !targets.empty() &&
-      targets.back().value.is_fleet_wide() && targets.back().value.transfer == latest_->value.transfer) {
+      is_fleet_entry(targets.back()) && targets.back().value.transfer == latest_->value.transfer) {
     selected[main_->get_id()] = &targets.back();
   }
   if (is_supplying_ && supplied_->value.phase == TransferPhase::kActive && latest_ &&
@@ -319,12 +446,18 @@ void TransferSlot::select_standbys(const Announcements& targets, bool has_sender
   }
   stop_transfers([&](const HeldTransfer& transfer) { return !selected.contains(transfer.get_id()); }, now);
   for (const auto& [id, announcement] : selected) {
-    if (HeldTransfer* transfer = find_transfer(id)) {
+    HeldTransfer* transfer = find_transfer(id);
+    if (transfer) {
       transfer->follow_announcement(*announcement, now);
       // The member that offered the transfer may have left it, while the record has brought its roster.
       if (!transfer->get_context() && follower_.find_own_index(announcement->value.roster)) transfer->load_roster();
     } else {
-      transfers_.emplace_back(context_, vote_, StoredTransfer{*announcement}, /*is_standby=*/true, now);
+      transfer = &transfers_.emplace_back(context_, vote_, StoredTransfer{*announcement}, /*is_standby=*/true, now);
+    }
+    if (const std::optional<ObjectReference> roster = find_substitute_roster(announcement->value);
+        roster && roster->get_tag() != transfer->get_key().roster_tag) {
+      transfer->use_recorded_roster(follower_.build_topology(*roster, announcement->value.plan), roster->get_tag(),
+                                    now);
     }
   }
 }

@@ -19,6 +19,8 @@ class TransferSlot {
   void resume_stored_transfer(const StoredTransfer& stored, TimePoint now);
   /// Returns false if the offer is not for this receiver, is invalid, or is superseded.
   bool accept_offer(const Offer& offer, MemberIndex origin, const Address& source_address, TimePoint now);
+  /// Returns false unless the message is for one of the slot's transfers.
+  bool handle_message(const Message& message, const Address& source_address, TimePoint now);
   /// Starts a standby if a neighbour has asked for this transfer, and the record and the disk have it.
   void request_standby(TransferId id);
   void poll(size_t name_count, PollTimer& timer);
@@ -47,18 +49,33 @@ class TransferSlot {
   void adopt_announcement(const Signed<Announcement>& announcement, TimePoint now);
   void stop_transfers(const auto& predicate, TimePoint now);
   void reconcile_dataset(bool has_sender, TimePoint now);
-  void block_unconfirmed_publications(PollTimer& timer);
+  /// Each of the next two returns true while it needs a refresh of the record.
+  bool block_unconfirmed_publications(PollTimer& timer);
+  bool stop_abandoned_run(bool has_sender, PollTimer& timer);
+  /// Returns nullopt if `key` names no entry of the record for this member and the transfer `id`.
+  std::optional<TransferContext> create_server_context(TransferId id, const SessionKey& key) const;
+  /// True if the roster of `entry` lists this member, other than as a supplier.
+  bool is_selected(const Announcement& entry) const;
+  /// Returns the recorded roster if `entry` is the fleet's version, and only that roster and a canary list this member.
+  std::optional<ObjectReference> find_substitute_roster(const Announcement& entry) const;
+  /// Returns the announcement of a current version that a push without a verdict has published, or nullptr.
+  const Signed<Announcement>* find_predecessor_target(const Announcements& targets, const VersionGoal& goal) const;
+  uint64_t get_comparable_generation(const Announcement& announcement) const;
+  /// See VersionGoal::undone_generation.
+  uint64_t find_undone_generation(bool has_sender) const;
   /// The record's announcements that include this member, the newest first.
   Announcements list_targets() const;
   uint64_t find_retirement_generation() const;
   bool is_stored(TransferId id) const;
-  void select_standbys(const Announcements& targets, bool has_sender, TimePoint now);
+  void select_standbys(const Announcements& targets, uint64_t undone_generation, bool has_sender, TimePoint now);
 
   const ReceiverContext& context_;
   StateFollower follower_;
   Vote vote_ = follower_.get_vote();
   std::optional<Signed<Announcement>> latest_;
   std::optional<Signed<Announcement>> supplied_;  ///< The latest that lists this member among its suppliers.
+  /// Of the stored announcements of releases before 0.3.0, which stored no generation with a version.
+  std::map<TransferId, uint64_t> earlier_generations_;
   std::list<HeldTransfer> transfers_;
   HeldTransfer* main_ = nullptr;
   std::optional<TransferId> requested_id_;

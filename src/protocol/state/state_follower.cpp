@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "protocol/state/fleet_version.h"
+
 namespace treecast {
 namespace {
 
@@ -51,6 +53,7 @@ DesiredState StateFollower::separate_untrusted_entries(DesiredState entries) {
   DesiredState trusted = entries;
   trusted.remove_invalid_entries(inputs_.verifier);
   const DesiredState untrusted = trusted.find_missing_entries(std::move(entries));
+  untrusted_entries_.merge(untrusted);
   if (!untrusted.empty()) untrusted_records_.push_back(encode_tagged(untrusted));
   return trusted;
 }
@@ -59,6 +62,8 @@ void StateFollower::remove_untrusted_entries() {
   DesiredState trusted = get_state();
   std::vector<LabelEntry> labels = std::exchange(trusted.labels, {});
   const std::vector<Bytes> earlier_records = std::exchange(untrusted_records_, {});
+  untrusted_entries_ = {};
+  trusted.fleet_label.clear();
   trusted = separate_untrusted_entries(std::move(trusted));
   for (const Bytes& bytes : earlier_records) {
     if (auto entries = decode_tagged<DesiredState>(bytes))
@@ -177,6 +182,8 @@ void StateFollower::save_state(VersionGoal goal) {
   is_saving_ = true;
   goal.namesakes = inputs_.name.get_namesakes();
   state.untrusted_records = untrusted_records_;
+  if (const Signed<Announcement>* entry = find_fleet_entry()) state.fleet_label = entry->value.transfer.version;
+  if (const Announcement* earlier = find_untrusted_fleet_version()) state.fleet_label = earlier->transfer.version;
   inputs_.store.save_state(
       std::move(state), std::move(goal), [this, labels, reference, is_complete](StoredVersions versions) {
         if (const auto recovered = std::exchange(versions.recovered_state, std::nullopt)) {
@@ -196,6 +203,27 @@ void StateFollower::save_state(VersionGoal goal) {
 std::optional<MemberIndex> StateFollower::find_own_index(const ObjectReference& roster) const {
   const auto entry = rosters_.find(roster);
   return entry != rosters_.end() ? entry->second.self : std::nullopt;
+}
+
+std::shared_ptr<const Topology> StateFollower::build_topology(const ObjectReference& roster,
+                                                              const PlanParameters& plan) const {
+  const std::shared_ptr<const Topology>& known = rosters_.at(roster).load->topology;
+  PlanParameters parameters = plan;
+  parameters.sender_site = known->parameters.sender_site;
+  return parameters == known->parameters ? known : treecast::build_topology(known->roster, parameters);
+}
+
+const Signed<Announcement>* StateFollower::find_fleet_entry() const {
+  return treecast::find_fleet_entry(get_state(), [this](const ObjectReference& roster) {
+    return has_roster(roster) ? &rosters_.at(roster).load->topology->roster : nullptr;
+  });
+}
+
+const Announcement* StateFollower::find_untrusted_fleet_version() const {
+  const Signed<Announcement>* entry =
+      treecast::find_fleet_entry(untrusted_entries_, [](const ObjectReference&) { return nullptr; });
+  return entry && !find_fleet_entry() && entry->value.generation >= get_state().get_min_generation() ? &entry->value
+                                                                                                     : nullptr;
 }
 
 bool StateFollower::has_roster(const ObjectReference& roster) const {
@@ -274,6 +302,7 @@ void StateFollower::finish_loading() {
   std::vector<ObjectReference> fleets = get_state().list_voting_rosters();
   if (!get_state().announcements.empty()) {
     fleets.push_back(get_state().announcements.back().value.roster);
+    if (const Signed<Announcement>* fleet = find_fleet_entry()) fleets.push_back(fleet->value.roster);
   } else if (const Signed<Decision>* retirement = get_state().find_retirement()) {
     fleets.push_back(retirement->value.roster);
   }

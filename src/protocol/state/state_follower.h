@@ -51,6 +51,12 @@ class StateFollower {
   bool has_roster(const ObjectReference& roster) const;
   /// Returns nullopt while the roster is unknown, and if it lacks this member.
   std::optional<MemberIndex> find_own_index(const ObjectReference& roster) const;
+  /// Requires has_roster(). The result has the stripes of `plan`, which may be that of another roster.
+  std::shared_ptr<const Topology> build_topology(const ObjectReference& roster, const PlanParameters& plan) const;
+  /// See treecast::find_fleet_entry().
+  const Signed<Announcement>* find_fleet_entry() const;
+  /// Returns the fleet-wide version of a key that is no longer trusted, unless a trusted entry replaces it, or nullptr.
+  const Announcement* find_untrusted_fleet_version() const;
   /// Unset until the first save_state() has finished.
   const std::optional<StoredVersions>& get_stored_versions() const { return stored_versions_; }
   /// True once, if the record or a roster has changed or a retry is due, and no save is pending.
@@ -79,6 +85,7 @@ class StateFollower {
 
   const Inputs inputs_;
   std::vector<Bytes> untrusted_records_;  ///< See DesiredState.
+  DesiredState untrusted_entries_;        ///< The union of those.
   StateCopy copy_;
   DigestFetcher fetcher_{inputs_.environment};
   std::deque<ObjectReference> merged_references_;  ///< Recent records that have nothing new for this member.

@@ -31,6 +31,10 @@ struct VersionGoal {
   /// One of those, whose transfer has lost its sender before the commit, and so has installed nothing.
   std::optional<std::string> abandoned_label;
   Namesakes namesakes;  ///< Of the receiver. Durable before the record, which may drop the roster that shows them.
+  /// If nonzero, a current version up to this generation gives way to the first stored target.
+  uint64_t undone_generation = 0;
+  /// The record names no version to return to. Without a current version, the one that was current last returns.
+  bool restores_previous_version = false;
 
   bool operator==(const VersionGoal&) const = default;
 };
@@ -43,6 +47,7 @@ struct StoredVersions {
   std::optional<std::string> error;      ///< Set if the goal is not applied, or the record is not durable.
   bool is_current_damaged = false;
   std::optional<DesiredState> recovered_state;  ///< A stored record that load_states() could not read. Merge it.
+  uint64_t published_generation = 0;            ///< Of the run that made `current` current. Zero before release 0.3.0.
 };
 
 struct LocalLabel {

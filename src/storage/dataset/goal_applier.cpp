@@ -50,13 +50,26 @@ bool GoalApplier::withdraw_versions() const {
   return has_held_version || !file_system_.list_directory(layout_.get_logs_directory()).empty();
 }
 
+void GoalApplier::restore_previous_version() const {
+  if (file_system_.get_status(layout_.get_current_link())) return;
+  const std::vector<PublishedVersion> versions = catalog_.list_versions(name_);
+  for (auto version = versions.rbegin(); version != versions.rend(); ++version) {
+    const VersionRecord& record = version->record;
+    if (record.sequence_number == 0 || !catalog_.find_usable_version(name_, record.transfer.version)) continue;
+    return VersionPublisher(file_system_, data_directory_, record.transfer).activate_version(record, std::nullopt);
+  }
+}
+
 void GoalApplier::switch_current_version() const {
+  if (goal_.restores_previous_version) return restore_previous_version();
   const std::optional<PublishedVersion> current = catalog_.find_version(name_, std::nullopt);
+  bool is_undone = current && goal_.undone_generation > 0 && get_generation(current->record) <= goal_.undone_generation;
   for (const VersionGoal::Target& target : goal_.targets) {
+    is_undone = is_undone && !is_copy_of(current->record, target);
     const auto version = catalog_.find_usable_version(name_, target.transfer.version);
     if (!version || !is_copy_of(version->record, target)) continue;
     const bool is_restored = version->is_current && version->record.sequence_number == 0;
-    if (current && !is_restored && get_generation(current->record) >= target.generation) return;
+    if (current && !is_restored && !is_undone && get_generation(current->record) >= target.generation) return;
     // The record of the current version is damaged, and its transfer is going to restore it.
     const auto is_current = [&](const std::string& label) { return catalog_.is_current(name_, label); };
     if (!current && std::ranges::any_of(goal_.running_labels, is_current)) return;
@@ -91,7 +104,9 @@ StoredVersions GoalApplier::list_stored_versions() const {
       }
     }
     versions.is_current_damaged |= version.is_current && version.is_damaged;
-    if (version.is_current) versions.current = {version.record.transfer, get_generation(version.record)};
+    if (!version.is_current) continue;
+    versions.current = {version.record.transfer, get_generation(version.record)};
+    versions.published_generation = version.record.generation;
   }
   return versions;
 }

@@ -24,6 +24,8 @@ class GoalApplier {
  private:
   /// An earlier retirement may arrive after a later entry has replaced the announcement that restored a version.
   void store_generations() const;
+  /// See VersionGoal::restores_previous_version.
+  void restore_previous_version() const;
   LabelRegister get_register(const std::string& label) const { return {file_system_, data_directory_, name_, label}; }
   uint64_t get_generation(const VersionRecord& record) const;
 

@@ -44,7 +44,7 @@ VersionCleaner::VersionCleaner(FileSystem& file_system, const Path& data_directo
 void VersionCleaner::retire_versions(uint32_t kept_count, bool is_partial) {
   if (is_partial) kept_count = std::max(kept_count, 2U);
   try_action([&] {
-    for (const std::string& label : list_surplus_labels(transfer_.version, kept_count, kept_count > 1)) {
+    for (const std::string& label : list_surplus_labels(transfer_.version, kept_count)) {
       try_action([&] { retire_version(label); });
     }
   });
@@ -65,8 +65,8 @@ void VersionCleaner::retire_surplus_versions(uint32_t kept_count, const std::set
       // An interrupted publication has not displaced a version yet.
       if (catalog_.is_next(transfer_.name, label) && running_labels.contains(label)) return;
     }
-    for (const std::string& label : list_surplus_labels(current_label, kept_count, /*keeps_fleet_version=*/true)) {
-      if (!running_labels.contains(label)) try_action([&] { retire_version(label); });
+    for (const std::string& label : list_surplus_labels(current_label, kept_count)) {
+      if (!running_labels.contains(label)) try_action([&] { retire_version_and_log(label); });
     }
   });
 }
@@ -97,7 +97,7 @@ std::vector<VersionRecord> VersionCleaner::list_stored_versions() const {
 }
 
 std::vector<std::string> VersionCleaner::list_surplus_labels(const std::optional<std::string>& current_label,
-                                                             uint32_t kept_count, bool keeps_fleet_version) const {
+                                                             uint32_t kept_count) const {
   const std::vector<VersionRecord> records = list_stored_versions();
   std::set<std::string> kept_labels;
   if (current_label) kept_labels.insert(*current_label);
@@ -106,14 +106,12 @@ std::vector<std::string> VersionCleaner::list_surplus_labels(const std::optional
       if (predicate(record) && kept_labels.insert(record.transfer.version).second) return;
     }
   };
-  if (keeps_fleet_version) {
-    const DesiredState state = load_state();
-    keep_newest_version([&](const VersionRecord& record) {
-      return !state.announcements.empty() &&
-             state.announcements.back().value.transfer.version == record.transfer.version;
-    });
-    keep_newest_version([&](const VersionRecord& record) { return may_lack_verdict(state, record); });
-  }
+  const DesiredState state = load_state();
+  const bool uses_oldest_entry = state.fleet_label.empty() && !state.announcements.empty();
+  const std::string& fleet_label =
+      uses_oldest_entry ? state.announcements.back().value.transfer.version : state.fleet_label;
+  keep_newest_version([&](const VersionRecord& record) { return record.transfer.version == fleet_label; });
+  keep_newest_version([&](const VersionRecord& record) { return may_lack_verdict(state, record); });
   std::vector<std::string> surplus_labels;
   for (const VersionRecord& record : records) {
     if (kept_labels.size() < kept_count) kept_labels.insert(record.transfer.version);
@@ -136,6 +134,15 @@ void VersionCleaner::retire_version(const std::string& label) {
   if ((record && !record->try_lock_record(LockMode::kExclusive)) || is_version_held(file_system_, layout_, label))
     return;
   retire_unless_held(layout_.get_version_directory(label), layout_.get_version_directory(label));
+}
+
+void VersionCleaner::retire_version_and_log(const std::string& label) {
+  const std::optional<PublishedVersion> version = catalog_.find_version(transfer_.name, label);
+  retire_version(label);
+  if (!version || file_system_.get_status(layout_.get_version_directory(label))) return;
+  file_system_.sync_directory(layout_.get_versions_directory());  // See retire_logs().
+  const Path log = layout_.get_log_directory(version->record.transfer.id);
+  retire_unless_held(log, DatasetLayout::get_staging_directory(log));
 }
 
 void VersionCleaner::retire_current_directory() {

@@ -15,12 +15,12 @@ class VersionCleaner {
   /// `transfer` is the current transfer, whose log is always kept.
   VersionCleaner(FileSystem& file_system, const Path& data_directory, const TransferIdentity& transfer);
 
-  /// Retires all but `kept_count` versions, unless a job holds them. The current version is kept first, then the
-  /// fleet-wide one, then the newest others. The newest version without a known verdict may be the fleet-wide one, and
-  /// is kept even beyond a `kept_count` of 2. A canary (`is_partial`) raises `kept_count` to 2.
+  /// Retires all but `kept_count` versions, unless a job holds them. The current version, the fleet-wide one and
+  /// the newest without a known verdict, which may be the fleet-wide one, are kept even beyond `kept_count`. The newest
+  /// others follow. A canary (`is_partial`) raises `kept_count` to 2.
   void retire_versions(uint32_t kept_count, bool is_partial = false);
-  /// The same between publications, for the versions that jobs have held. Never retires the version that `current`
-  /// names, one that is or may be the fleet's, or one of `running_labels`.
+  /// The same between publications, for the versions that jobs have held or a verdict has replaced. Never retires the
+  /// version that `current` names, one that is or may be the fleet's, or one of `running_labels`.
   void retire_surplus_versions(uint32_t kept_count, const std::set<std::string>& running_labels);
   /// Retires a `current` that a copy of the data directory has turned into a directory, unless it is held. Throws
   /// Error.
@@ -37,13 +37,14 @@ class VersionCleaner {
   std::vector<BaseVersion> list_bases() const;
 
  private:
+  void retire_version_and_log(const std::string& label);
   /// Throws Error if the record is damaged, so that nothing is retired until it is restored.
   DesiredState load_state() const;
   /// The newest first. The result has only a label and a sequence number for a version without an intact record.
   std::vector<VersionRecord> list_stored_versions() const;
   /// The labels beyond `kept_count`, which includes `current_label`.
-  std::vector<std::string> list_surplus_labels(const std::optional<std::string>& current_label, uint32_t kept_count,
-                                               bool keeps_fleet_version) const;
+  std::vector<std::string> list_surplus_labels(const std::optional<std::string>& current_label,
+                                               uint32_t kept_count) const;
   /// The log directories that belong neither to a version nor to the current transfer, the largest unfinished one
   /// first.
   std::vector<Path> list_abandoned_logs() const;

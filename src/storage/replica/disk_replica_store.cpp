@@ -48,6 +48,9 @@ void DiskReplicaStore::save_state(DesiredState state, VersionGoal goal, std::fun
       if (const auto replica = entry.lock()) replica->load_label(name);
     }
     has_state_change_ = true;
+    // The fleet's previous version was kept beyond the limit until the verdict.
+    if (versions.transfer_ids.size() > options_.kept_version_count)
+      sweeper_.start_sweep(options_.kept_version_count, list_running_labels());
     callback(std::move(versions));
   };
   std::function<void()> save_rosters = rosters_.create_save_job(state);
