@@ -6,6 +6,6 @@
 - **Cause:** Revocations of that release have no checksum.
 - **Fix:** After its majority read, a push signs such a revocation again with the contents that the record or its state directory
   has.
-- **Cost:** That release stored no content hashes at the sender, so its contents may be barred only with their original times.
+- **Cost:** None
 - **Test:** `tests/process/test_revoked_contents.py::test_revocation_of_release_0_2_0_bars_its_contents`, which fails on 0.3.0.
   The tester's reproduction passed three times, and its control once.

@@ -1,13 +1,11 @@
 """A sender without state repeats a rollback while members still fetch the version."""
 
-from known_bugs import expect_bug, mark_open_bug
 from support import DATASET, MB, generate_source, get_dataset_directory, start_operation
 
 from tools.testbed.polling import wait_until
 from tools.testbed.spec import DataPath
 
 
-@mark_open_bug("repeated-rollback-imports-partial-log")
 def test_sender_without_state_finishes_an_interrupted_rollback(create_cluster):
     cluster = create_cluster(9, data_path=DataPath.LOOPBACK)
     fetching_members = cluster.receivers[:7]  # Most members of any majority.
@@ -26,5 +24,15 @@ def test_sender_without_state_finishes_an_interrupted_rollback(create_cluster):
     sender = start_operation(cluster, "rollback", "--version", "v1", state_name="empty-state")
 
     exit_code = sender.wait_for_exit(120)
-    with expect_bug():
-        assert exit_code == 0, sender.read_log()
+    assert exit_code == 0, sender.read_log()
+
+
+def test_sender_without_state_imports_the_log_from_an_intact_copy(start_cluster):
+    cluster = start_cluster(7, data_path=DataPath.LOOPBACK)
+    for number in (1, 2):
+        cluster.start_send(generate_source(cluster, seed=number), DATASET, "--version", f"v{number}").wait_for_report()
+    for member in cluster.receivers[:3]:  # Any majority has an intact copy.
+        for path in get_dataset_directory(member).glob("logs/*/frames"):
+            path.write_bytes(bytes(path.stat().st_size))
+
+    start_operation(cluster, "rollback", "--version", "v1", state_name="empty-state").wait_for_report()

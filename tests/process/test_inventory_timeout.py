@@ -1,10 +1,11 @@
 """The duration of an inventory that includes a member whose disk does not respond."""
 
 import contextlib
+import fcntl
 import json
+import signal
 import subprocess
 
-from known_bugs import expect_bug, mark_open_bug
 from operations_support import run_doctor
 from support import skip_unless_mounting_is_allowed
 
@@ -23,6 +24,15 @@ def freeze_file_system(mount_point):
         subprocess.run(["fsfreeze", "--unfreeze", mount_point], check=True)
 
 
+@contextlib.contextmanager
+def block_opening(path):
+    """Creates `path` with a write lease, for which other processes' open() waits up to 45 s."""
+    with path.open("w") as file:
+        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # Unlike SIGIO, it is ignored by default.
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        yield
+
+
 def list_reachable_names(cluster, timeout_s):
     """Returns None if `inventory` does not exit within `timeout_s`."""
     options = ["--roster", cluster.roster_path, "--key", cluster.key_directory / "receiver.key", "--json"]
@@ -33,7 +43,6 @@ def list_reachable_names(cluster, timeout_s):
     return [member["name"] for member in inventory["members"] if member["reachable"]]
 
 
-@mark_open_bug("hung-disk-delays-inventory")
 def test_member_with_a_hung_disk_does_not_delay_the_inventory(create_cluster, tmp_path):
     skip_unless_mounting_is_allowed()
     cluster = create_cluster(2, data_path=DataPath.LOOPBACK)
@@ -44,5 +53,15 @@ def test_member_with_a_hung_disk_does_not_delay_the_inventory(create_cluster, tm
             assert "the measurement timed out" in run_doctor(cluster, expected_exit_code=1)
             reachable_names = list_reachable_names(cluster, timeout_s=20)
         hung.kill()
-    with expect_bug():
-        assert reachable_names and healthy.name in reachable_names
+    assert reachable_names and healthy.name in reachable_names
+
+
+def test_member_whose_reads_block_does_not_delay_the_inventory(start_cluster):
+    cluster = start_cluster(2, data_path=DataPath.LOOPBACK)
+    healthy, hung = cluster.receivers
+    (hung.data_directory / "desired").mkdir(exist_ok=True)
+
+    with block_opening(hung.data_directory / "desired/dataset-blocked"):
+        reachable_names = list_reachable_names(cluster, timeout_s=20)
+
+    assert reachable_names and healthy.name in reachable_names

@@ -98,3 +98,19 @@ def test_revocation_of_release_0_2_0_bars_its_contents(tmp_path):
             sender = cluster.start_operation("send", "revoked", *options, state_name=state_name)
             assert sender.wait_for_exit(60) == 2
             assert "--allow-revoked" in sender.read_log()
+
+
+@pytest.mark.slow
+@pytest.mark.xdist_group("stored-cluster")
+def test_revocation_of_release_0_2_0_bars_its_contents_with_other_modification_times(tmp_path):
+    with StoredCluster(tmp_path) as cluster:
+        cluster.unpack_archive("0.2.0")
+        cluster.start_receivers()
+        source = cluster.get_source("v2")
+        for path in source.rglob("*"):
+            if path.is_file():
+                path.touch()
+        for state_name in ("state", "empty-state"):
+            sender = cluster.start_operation("send", "revoked", source, "--version", state_name, state_name=state_name)
+            assert sender.wait_for_exit(60) == 2
+            assert "--allow-revoked" in sender.read_log()

@@ -38,7 +38,7 @@ void KeptLogSurvey::handle_reply(MemberIndex member, const KeptLogs& logs, TimeP
 bool KeptLogSurvey::poll(PollTimer& timer) {
   const size_t sample_size = replies_.size() + request_times_.size();
   const bool has_majority = 2 * find_largest_group(&KeptLogs::published).size() > sample_size;
-  if (request_times_.empty() || has_majority) return true;
+  if (request_times_.empty() || (has_majority && (!request_.label || has_holder()))) return true;
   for (auto& [member, request_time] : request_times_) {
     if (timer.now >= request_time + kRetransmissionInterval) {
       request_time = timer.now;
@@ -51,11 +51,14 @@ bool KeptLogSurvey::poll(PollTimer& timer) {
 
 bool KeptLogSurvey::is_final() const {
   const std::optional<KeptLog> median = find_median_log();
-  if (request_times_.empty() || (median && request_.label)) return true;
+  if (request_times_.empty()) return true;
+  if (request_.label) return median && has_holder();
   const std::vector<KeptLog> logs = list_published_logs();
   const size_t max_median_index = (logs.size() + request_times_.size()) / 2;
   return median && max_median_index < logs.size() && logs[max_median_index].content_size == median->content_size;
 }
+
+bool KeptLogSurvey::has_holder() const { return std::ranges::any_of(list_published_logs(), &KeptLog::frame_file_size); }
 
 bool KeptLogSurvey::is_conclusive() const {
   const size_t empty_count = std::ranges::count_if(replies_, [](const Reply& reply) { return !reply.logs.published; });

@@ -33,8 +33,8 @@ class KeptLogSurvey {
   void handle_reply(MemberIndex member, const KeptLogs& logs, TimePoint now);
   /// Returns true once there is a result, which takes at least one reply. It may change until is_final().
   bool poll(PollTimer& timer);
-  /// True if the whole sample has answered, or the answers show a version. Without a label, the missing answers must
-  /// be too few to raise its size.
+  /// True if the whole sample has answered, or the answers show a version. With a label, one must be from a holder.
+  /// Without one, the missing answers must be too few to raise the version's size.
   bool is_final() const;
   /// True if is_final(), or if most of the sample has answered that it has no such version.
   bool is_conclusive() const;
@@ -50,6 +50,8 @@ class KeptLogSurvey {
     KeptLogs logs;
   };
 
+  /// True if a member has the frame file of its published log.
+  bool has_holder() const;
   /// The published logs, sorted by content size.
   std::vector<KeptLog> list_published_logs() const;
   /// The largest group of replies that name one log.

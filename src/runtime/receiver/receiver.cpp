@@ -11,7 +11,7 @@
 #include "runtime/control/control_server.h"
 #include "runtime/doctor/disk_measurement.h"
 #include "runtime/input_file.h"
-#include "runtime/inventory/local_inventory.h"
+#include "runtime/inventory/inventory_collector.h"
 #include "runtime/log.h"
 #include "runtime/metrics/http_server.h"
 #include "runtime/metrics/prometheus_format.h"
@@ -171,20 +171,14 @@ class Receiver::Implementation final : private PacketSink {
   }
 
   void handle_inventory_message(const InventoryMessage& message, const Address& source_address, size_t key_index,
-                                TimePoint) override {
+                                TimePoint now) override {
+    inventory_collector_.fail_blocked_collections(now);
     const std::optional<InventoryMessage> reply = inventory_responder_.handle_message(message);
     if (reply) runtime_.send_inventory_message(*reply, source_address, key_index);
   }
 
   void collect_inventory(const std::string& name, const InventoryResponder::Callback& callback) {
-    const ReceiverStatus status = get_transfer_statuses(TimePoint::clock::now());
-    const auto result = std::make_shared<Inventory>();
-    executors_.background.submit(
-        [=, this] {
-          *result = collect_local_inventory(options_.data_directory, status, name);
-          result->is_host_name = is_named_after_host_;
-        },
-        [=] { callback(*result); });
+    inventory_collector_.collect_inventory(get_transfer_statuses(TimePoint::clock::now()), name, callback);
   }
 
   TimePoint poll(TimePoint now) {
@@ -300,6 +294,7 @@ class Receiver::Implementation final : private PacketSink {
   DoctorResponder doctor_responder_;
   InventoryResponder inventory_responder_{{get_software_version(), runtime_.get_environment().generate_random,
                                            std::bind_front(&Implementation::collect_inventory, this)}};
+  InventoryCollector inventory_collector_{runtime_.get_loop(), options_.data_directory, is_named_after_host_};
   KeptLogServer kept_log_server_{runtime_.get_environment(), executors_.read, options_.data_directory};
   ReceiverNode node_;  ///< Constructed last, because it submits the first jobs.
   IntervalTimer refresh_timer_{kRefreshInterval};

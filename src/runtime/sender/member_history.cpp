@@ -140,7 +140,12 @@ void MemberHistory::finish_download() {
       },
       [this] {
         download_file_.reset();
-        imports_.pop_front();
+        const CommonLog& source = imports_.front();
+        // A rollback needs the log, and another holder's copy may be intact.
+        if (!label_ || source.holders.empty() ||
+            load_log_summary(store_.get_file_system(), store_.get_directory(), source.log.identity.id)) {
+          imports_.pop_front();
+        }
       });
 }
 

@@ -9,6 +9,7 @@
 #include "storage/fs/file_operations.h"
 #include "storage/fs/posix_file_system.h"
 #include "storage/migration/format_check.h"
+#include "storage/source/content_hashes.h"
 #include "storage/source/source_history.h"
 #include "storage/stream/stream_transfer.h"
 #include "treecast/error.h"
@@ -48,7 +49,9 @@ void SendArchive::save_desired_state(StoredSenderRecord record) try {
 
 LabelBinding SendArchive::find_sent_contents(const std::string& label) const {
   const SentLabel sent = load_sent_label(get_posix_file_system(), get_directory(), label).value_or(SentLabel{});
-  return {.checksum = sent.checksum, .content_hashes = sent.content_hashes};
+  return {.checksum = sent.checksum,
+          .content_hashes =
+              sent.content_hashes.data != 0 ? sent.content_hashes : recover_content_hashes(store_, sent.checksum)};
 }
 
 bool SendArchive::has_sent(const std::string& label) const {

@@ -66,7 +66,11 @@ KeptLogs find_kept_logs(FileSystem& file_system, const Path& data_directory, con
   }
   KeptLogs logs;
   if (record) {
-    const uint64_t size = get_frame_file_size(file_system, layout.get_log_directory(record->transfer.id));
+    // A record outlives its version, whose frame file is incomplete while the member fetches it again.
+    const Path log_directory = layout.get_log_directory(record->transfer.id);
+    const bool is_complete =
+        std::ranges::count(published_ids, record->transfer.id) > 0 || was_log_installed(file_system, log_directory);
+    const uint64_t size = is_complete ? get_frame_file_size(file_system, log_directory) : 0;
     logs.published = {record->transfer, record->content_size, size};
   }
   // VersionCleaner keeps the largest unfinished log as a base.

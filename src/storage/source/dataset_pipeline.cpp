@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "storage/source/content_hashes.h"
+
 namespace treecast {
 namespace {
 
@@ -9,11 +11,6 @@ namespace {
 constexpr uint64_t kFramesPerBlock = 4;
 /// For blocks and for content checks. Keeps all threads of the pool busy.
 constexpr size_t kMaxPendingJobCount = 16;
-
-uint64_t compute_layout_hash(Manifest manifest) {
-  for (ManifestEntry& entry : manifest.entries) entry.modification_time_ns = 0;
-  return load_little_endian<uint64_t>(compute_sha256(encode_manifest(manifest)).data());
-}
 
 }  // namespace
 
@@ -152,7 +149,7 @@ void DatasetPipeline::start_content_checks() {
         });
   }
   if (pending_check_count_ > 0) return;
-  const ContentHashes hashes{status_.content_hashes.layout, load_little_endian<uint64_t>(data_hasher_.finish().data())};
+  const ContentHashes hashes{status_.content_hashes.layout, finish_data_hash(data_hasher_)};
   jobs_.submit(
       executors_.sync,
       [this, hashes, digests = digester_.collect_digests()]() mutable { log_->finish(std::move(digests), hashes); },
