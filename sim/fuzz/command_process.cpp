@@ -89,7 +89,7 @@ void CommandProcess::store_outcome() {
 
 std::optional<CommandResult> CommandProcess::get_result() const {
   const std::optional<Verdict>& verdict = operation_->get_verdict();
-  if (!verdict) return std::nullopt;
+  if (!verdict || (verdict->is_unconfirmed && !is_finished())) return std::nullopt;
   CommandResult result{verdict->is_delivered, verdict->is_usage_error, verdict->failure, command_.roster};
   const NodeMap nodes(world_.get_cluster(), *topology_);
   for (MemberIndex member = 0; member < operation_->get_members().size(); ++member) {
@@ -98,7 +98,12 @@ std::optional<CommandResult> CommandProcess::get_result() const {
   }
   result.confirmed_nodes &= command_.get_targets();
   result.generation = generation_;
+  result.has_announced_delivery = has_announced_delivery();
   return result;
+}
+
+bool CommandProcess::has_announced_delivery() const {
+  return session_ != nullptr && session_->get_announcement().phase == TransferPhase::kConcluded;
 }
 
 SenderTransfer<SenderSource> CommandProcess::open_transfer(const Path& source_path) {

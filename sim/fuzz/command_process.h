@@ -25,8 +25,9 @@ class CommandProcess final : public Process {
   void store_outcome();
 
   const std::string& get_label() const { return transfer_.identity.version; }
-  /// Returns nullopt before the verdict.
+  /// Returns nullopt before the verdict, and while the sender waits for the members to store it.
   std::optional<CommandResult> get_result() const;
+  bool has_announced_delivery() const;
   bool is_finished() const { return operation_->is_finished(); }
 
  private:

@@ -10,7 +10,7 @@ namespace treecast::sim {
 namespace {
 
 bool is_fleet_wide_publication(const Command& command) { return command.is_publication() && !command.selection; }
-bool needs_majority(const Command& command) { return command.is_publication(); }
+bool records_roster(const Command& command) { return command.is_publication(); }
 bool is_send_of(const Command& command, const std::string& label, uint32_t content_id) {
   return command.kind == CommandKind::kSend && command.label == label && command.content_id == content_id;
 }
@@ -28,17 +28,23 @@ void FleetModel::record_reload(size_t index, NodeSet roster) {
   runs_[index].reachable_nodes &= roster;
 }
 
-void FleetModel::finish_command(size_t index, const CommandResult& result, NodeSet reachable_nodes) {
+void FleetModel::finish_command(size_t index, const CommandResult& result, NodeSet verdict_holders) {
   Run& run = runs_[index];
   run.end_index = runs_.size();
   run.is_refused = result.is_usage_error || result.failure.starts_with("nothing was ");
   run.generation = result.generation;
+  run.may_have_verdict = result.is_delivered || result.has_announced_delivery;
   if (!result.is_delivered) return;
+  const bool was_any_wiped =
+      std::ranges::any_of(members_, [&](const Member& member) { return member.wipe_index > index; });
+  if (run.command.is_publication() && verdict_holders.none() && !was_any_wiped) {
+    throw Violation("verdict: {} was delivered, but no disk has its verdict", describe_run(index));
+  }
   run.confirmed_nodes = result.confirmed_nodes;
-  run.informed_nodes = reachable_nodes & result.roster;
+  run.informed_nodes = verdict_holders;
   run.is_delivered = true;
   run.command.roster = result.roster;
-  run.has_majority = std::ranges::all_of(list_rosters_since(needs_majority), [&](NodeSet roster) {
+  run.has_majority = std::ranges::all_of(list_rosters_since(records_roster), [&](NodeSet roster) {
     return 2 * (roster & result.confirmed_nodes).count() > roster.count();
   });
   for (size_t node = 0; node < members_.size(); ++node) {
@@ -158,10 +164,7 @@ bool FleetModel::must_know(size_t index, size_t earlier_index) const {
   const Run& run = runs_[index];
   const Run& earlier = runs_[earlier_index];
   if (!earlier.is_delivered || earlier.end_index > index) return false;
-  const bool is_label_new = std::ranges::none_of(
-      runs_.begin(), runs_.begin() + index, [&](const Run& other) { return other.command.label == run.command.label; });
-  const bool reads_majority = needs_majority(run.command) || !is_label_new;
-  if (reads_majority && earlier.has_majority && earlier.quorum_loss_count == quorum_loss_count_) return true;
+  if (earlier.has_majority && earlier.quorum_loss_count == quorum_loss_count_) return true;
   NodeSet informed_nodes;
   for (size_t node = 0; node < members_.size(); ++node) {
     informed_nodes[node] = run.reachable_nodes[node] && members_[node].known_indexes.contains(earlier_index) &&
@@ -177,7 +180,8 @@ std::optional<size_t> FleetModel::find_blocking_revocation(size_t index) const {
   for (size_t earlier_index = 0; earlier_index < index; ++earlier_index) {
     const Command& earlier = runs_[earlier_index].command;
     if (earlier.kind != CommandKind::kRevoke || !must_know(index, earlier_index)) continue;
-    const bool checks_content = command.kind == CommandKind::kSend && !command.allows_revoked;
+    const bool checks_content =
+        command.kind == CommandKind::kSend && !command.allows_revoked && !may_find_fleet_content(index);
     if (earlier.label == command.label || (checks_content && revokes_content(earlier_index, command.content_id))) {
       return earlier_index;
     }
@@ -185,36 +189,47 @@ std::optional<size_t> FleetModel::find_blocking_revocation(size_t index) const {
   return std::nullopt;
 }
 
+bool FleetModel::may_find_fleet_content(size_t send_index) const {
+  const Run& send = runs_[send_index];
+  for (size_t index = send.end_index.value_or(runs_.size()); index-- > 0;) {
+    const Command& command = runs_[index].command;
+    if (command.kind == CommandKind::kRetire && must_know(send_index, index)) break;
+    if (index == send_index || !runs_[index].may_have_verdict || !is_fleet_wide_publication(command)) continue;
+    const auto is_its_send = [&](const Run& run) {
+      return is_send_of(run.command, command.label, send.command.content_id);
+    };
+    if (std::ranges::any_of(runs_, is_its_send)) return true;
+    if (must_know(send_index, index)) break;
+  }
+  return false;
+}
+
 bool FleetModel::revokes_content(size_t revocation_index, uint32_t content_id) const {
   const Run& revocation = runs_[revocation_index];
-  for (size_t index = revocation.end_index.value(); index-- > 0;) {
-    const Command& command = runs_[index].command;
-    if (!runs_[index].is_delivered || !is_fleet_wide_publication(command)) continue;
-    const auto is_its_send = [&](const Run& run) { return is_send_of(run.command, command.label, content_id); };
-    if (std::ranges::any_of(runs_, is_its_send)) return false;  // The fleet's version has the same contents.
-    if (runs_[index].end_index <= revocation_index) break;
-  }
   return std::ranges::any_of(runs_, [&](const Run& run) {
     return is_send_of(run.command, revocation.command.label, content_id) && run.end_index <= revocation_index &&
            (run.confirmed_nodes & revocation.reachable_nodes).any() && run.quorum_loss_count == quorum_loss_count_;
   });
 }
 
-bool FleetModel::permits_content(size_t revocation_index, uint32_t content_id) const {
-  for (size_t index = runs_[revocation_index].end_index.value_or(runs_.size()); index-- > 0;) {
+bool FleetModel::must_find_fleet_content(size_t send_index) const {
+  const uint32_t content_id = runs_[send_index].command.content_id;
+  for (size_t index = runs_[send_index].end_index.value_or(runs_.size()); index-- > 0;) {
     const Run& run = runs_[index];
     if (run.command.kind == CommandKind::kRetire && !run.is_refused) return false;
-    if (!run.is_delivered || !is_fleet_wide_publication(run.command)) continue;
+    if (index == send_index || !run.may_have_verdict || !is_fleet_wide_publication(run.command)) continue;
     const auto contents = published_content_ids_.find(run.command.label);
     if (contents == published_content_ids_.end() || contents->second != std::set{content_id}) return false;
-    if (run.end_index <= revocation_index && must_know(revocation_index, index)) return true;
+    if (must_know(send_index, index)) return !may_have_revoked_content(index);
   }
   return false;
 }
 
 bool FleetModel::may_have_revoked_content(size_t index) const {
   const Run& send = runs_[index];
-  if (send.command.allows_revoked || send.is_refused || !(send.is_delivered || send.has_published)) return false;
+  if (send.command.kind != CommandKind::kSend || send.command.allows_revoked || send.is_refused ||
+      !(send.is_delivered || send.has_published))
+    return false;
   for (size_t revocation_index = 0; revocation_index < index; ++revocation_index) {
     const Run& revocation = runs_[revocation_index];
     const auto has_bound_content = [&](const Run& run) {
@@ -222,7 +237,7 @@ bool FleetModel::may_have_revoked_content(size_t index) const {
     };
     if (revocation.command.kind == CommandKind::kRevoke && !revocation.is_refused &&
         std::any_of(runs_.begin(), runs_.begin() + revocation.end_index.value_or(runs_.size()), has_bound_content) &&
-        !permits_content(revocation_index, send.command.content_id)) {
+        !must_know(index, revocation_index) && !must_find_fleet_content(index)) {
       return true;
     }
   }

@@ -26,7 +26,8 @@ class FleetModel {
   /// Returns the command's index. `command.label` is the label that the sender has selected.
   size_t start_command(const Command& command, NodeSet reachable_nodes);
   void record_reload(size_t index, NodeSet roster);
-  void finish_command(size_t index, const CommandResult& result, NodeSet reachable_nodes);
+  /// `verdict_holders` are the members whose disks have the command's verdict, or a later entry that replaces it.
+  void finish_command(size_t index, const CommandResult& result, NodeSet verdict_holders);
   /// The running senders may fail to reach `nodes` from now on.
   void record_outage(NodeSet nodes);
   void record_wipe(size_t node);
@@ -49,8 +50,9 @@ class FleetModel {
     size_t quorum_loss_count = 0;     ///< At the start.
     std::optional<size_t> end_index;  ///< The number of commands that had started when this one ended.
     NodeSet confirmed_nodes;
-    NodeSet informed_nodes;  ///< Could receive its verdict, and have not been wiped since.
+    NodeSet informed_nodes;  ///< Had stored its verdict when it ended, and have not been wiped since.
     bool is_delivered = false;
+    bool may_have_verdict = true;  ///< It is running, or has announced a delivery.
     uint64_t generation = 0;
     bool is_verdict_lost = false;  ///< It has no informed_nodes, and no member's disk has it.
     bool is_refused = false;       ///< Its report says that it has changed nothing.
@@ -72,8 +74,9 @@ class FleetModel {
   bool revokes_content(size_t revocation_index, uint32_t content_id) const;
   /// True if the send `index` has published contents that an earlier revocation may have barred without its knowledge.
   bool may_have_revoked_content(size_t index) const;
-  /// True if the revocation must have found these contents in the fleet's version, and so has permitted them.
-  bool permits_content(size_t revocation_index, uint32_t content_id) const;
+  /// A send may publish revoked contents while the fleet's version has them.
+  bool may_find_fleet_content(size_t send_index) const;
+  bool must_find_fleet_content(size_t send_index) const;
   /// True if `label` may have been revoked, published with revoked contents, or bound to other contents.
   bool may_be_withdrawn(const std::string& label) const;
   std::string describe_forbidden_gate(size_t node, const IndexSet& known_indexes) const;

@@ -44,14 +44,30 @@ MemberView read_view(FileSystem& disk) {
   return view;
 }
 
+/// Of the record that would survive a power loss.
+DesiredState read_durable_record(const Machine& machine) {
+  MemoryFileSystem disk = machine.file_system.copy_durable_state();
+  return load_state_file(disk, kDataDirectory, TransferIdentity{.name = kDatasetName}.get_slot_name())
+      .value_or(DesiredState());
+}
+
+NodeSet find_verdict_holders(World& world, uint64_t generation) {
+  NodeSet nodes;
+  for (size_t node = 0; node < world.get_options().cluster.receiver_count; ++node) {
+    const DesiredState record = read_durable_record(world.get_receiver(node));
+    nodes[node] = record.get_min_generation() >= generation ||
+                  std::ranges::any_of(record.announcements,
+                                      [&](const auto& entry) { return entry.value.generation >= generation; });
+  }
+  return nodes;
+}
+
 /// Returns their generations.
 std::set<uint64_t> read_stored_verdicts(World& world) {
   std::set<uint64_t> generations;
   for (size_t node = 0; node < world.get_options().cluster.receiver_count; ++node) {
-    const auto state = load_state_file(world.get_receiver(node).file_system, kDataDirectory,
-                                       TransferIdentity{.name = kDatasetName}.get_slot_name());
-    if (!state) continue;
-    for (const Signed<Announcement>& entry : state->announcements) generations.insert(entry.value.generation);
+    const DesiredState record = read_durable_record(world.get_receiver(node));
+    for (const Signed<Announcement>& entry : record.announcements) generations.insert(entry.value.generation);
   }
   return generations;
 }
@@ -94,7 +110,9 @@ void FleetOperator::cancel_command(size_t host) {
 }
 
 void FleetOperator::kill_command(size_t host) {
-  record_result(hosts_[host], {.failure = "killed"});
+  if (!is_running(host)) return;
+  record_result(hosts_[host],
+                {.failure = "killed", .has_announced_delivery = get_process(host)->has_announced_delivery()});
   hosts_[host].machine.get_node().kill();
 }
 
@@ -188,7 +206,7 @@ void FleetOperator::record_result(Host& host, const CommandResult& result) {
                         result.is_delivered ? "was delivered to " + describe_nodes(result.confirmed_nodes)
                                             : "failed: " + result.failure));
   host.result = result;
-  model_.finish_command(*index, result, host.partition_removals.empty() ? running_nodes_ : NodeSet());
+  model_.finish_command(*index, result, find_verdict_holders(world_, result.generation));
 }
 
 void FleetOperator::write_log(const std::string& text) const {

@@ -34,6 +34,7 @@ struct CommandResult {
   NodeSet roster;  ///< After the last accepted reload.
   NodeSet confirmed_nodes;
   uint64_t generation = 0;
+  bool has_announced_delivery = false;  ///< Members may have its verdict, even if it has failed since.
 };
 
 }  // namespace treecast::sim

@@ -60,6 +60,19 @@ TEST_F(FleetModelTest, RefusedSendAndRollbackOfPermittedContentsExcuseNoLoss) {
   EXPECT_THROW(model.check_view(0, {}), Violation);
 }
 
+TEST_F(FleetModelTest, RevokedContentsAreBarredOnceTheFleetHasOthers) {
+  deliver_versions(1);
+  run_command(revocation, delivery);
+  run_command(create_send("v3", 1), delivery);
+  run_command(create_send("v4", 2), delivery);
+
+  EXPECT_THROW(run_command(create_send("v5", 1), delivery), Violation);
+}
+
+TEST_F(FleetModelTest, DeliveryNeedsAStoredVerdict) {
+  EXPECT_THROW(run_command(create_send("v1", 1), delivery, /*informed_nodes=*/{}), Violation);
+}
+
 TEST_F(FleetModelTest, VerdictIsDueWhileADiskHasIt) {
   run_command(create_send("v1", 1), delivery, /*informed_nodes=*/0b100);
   model.check_view(0, {"v1", {{"v1", 1}}});
