@@ -68,10 +68,8 @@ DatasetWorkload::DatasetWorkload(const WorkloadContext& context)
 
 std::string DatasetWorkload::describe_pending_work() {
   if (has_data_to_send()) return describe_sender();
-  // Without --version, a send of unchanged files resumes the abandoned version.
-  const bool is_resumed =
-      context_.options.has_generated_labels && versions_.at(std::stoul(sent_label_)) == versions_.back();
-  const std::string label = is_resumed ? sent_label_ : format_label(versions_.size() - 1);
+  // Without --version, the sender may keep the label of an abandoned version.
+  const std::string label = context_.options.has_generated_labels ? sent_label_ : format_label(versions_.size() - 1);
   std::optional<MemberIndex> incomplete_member;
   bool has_intact_copy = false;
   bool has_roster = false;
@@ -85,6 +83,9 @@ std::string DatasetWorkload::describe_pending_work() {
     const bool is_complete = snapshot && snapshot->replica.published_digest &&
                              snapshot->announcement.transfer.version == label &&
                              check_current_version(machine.file_system) == label;
+    if (is_complete && versions_[published_source_indexes_.at(label)] != versions_.back()) {
+      throw Violation("copy: the delivered version {} differs from the last source", label);
+    }
     if (!is_complete) incomplete_member = member;
     const bool is_undamaged_holder =
         machine.get_data_loss_count() == 0 && !get_deliveries().back()[member].is_ejected();
@@ -111,6 +112,7 @@ SenderTransfer<SenderSource> DatasetWorkload::open_transfer(SenderStore& state, 
   const auto version = context_.options.has_generated_labels ? std::nullopt : std::optional(label);
   auto transfer = open_dataset_transfer(state, request, {get_source_directory(index), version, label});
   sent_label_ = transfer.identity.version;
+  source_indexes_.try_emplace(transfer.identity.id, index);
   transfer.source->start_production(state.get_transfer()->list_base_ids());
   return upcast_transfer(std::move(transfer));
 }
@@ -142,7 +144,10 @@ bool DatasetWorkload::has_source_contents(MemoryFileSystem& disk, const Publishe
   for (const Path& path : disk.list_files_recursively(version.directory)) {
     files[path.lexically_relative(version.directory)] = read_file(disk, path).value();
   }
-  return files == versions_.at(std::stoul(version.record.transfer.version));
+  const TransferIdentity& transfer = version.record.transfer;
+  const size_t index = source_indexes_.at(transfer.id);
+  const size_t label_index = published_source_indexes_.try_emplace(transfer.version, index).first->second;
+  return files == versions_[index] && files == versions_[label_index];
 }
 
 void DatasetWorkload::check_kept_versions(MemoryFileSystem& disk) const {

@@ -32,6 +32,9 @@ class DatasetWorkload final : public Workload {
 
   std::vector<Files> versions_;
   std::string sent_label_ = "0";  ///< Of the latest run.
+  /// Indexes in versions_, by transfer. A generated label may pass to another source until a member publishes it.
+  std::map<TransferId, size_t> source_indexes_;
+  mutable std::map<std::string, size_t> published_source_indexes_;  ///< By label.
   bool is_first_version_abandoned_ = false;
 };
 
