@@ -13,9 +13,9 @@ void StreamConsumer::read_available_bytes() {
   try {
     if (!spool_ || has_lost_power || state_ == SpoolReadState::kEjected || state_ == SpoolReadState::kEnded) {
       // After a data loss, the receiver fetches segments again that the reader has already passed.
-      const SpoolReadOptions options{
+      spool_options_ = {
           .offset = offset_, .marks_skipped_as_read = machine_.get_data_loss_count() > 0, .consumer_term = term_};
-      spool_ = std::make_unique<SpoolReader>(machine_.file_system, kDataDirectory, stream_name_, options);
+      spool_ = std::make_unique<SpoolReader>(machine_.file_system, kDataDirectory, stream_name_, spool_options_);
     }
     // After a power cut inside the sync of a read mark, read() would never have returned.
     for (SpoolReadResult result = spool_->read(); machine_.can_run_applications(); result = spool_->read()) {
@@ -45,6 +45,11 @@ void StreamConsumer::check_data(ByteView data) {
 
 void StreamConsumer::handle_stop(const SpoolReadResult& result) {
   if (state_ == SpoolReadState::kUnknownBranch) {
+    if (!has_missed_take_over(result.resume_offset)) {
+      throw Violation("reader: member {} refuses offset {} of term {}, but no later take-over is at offset {}",
+                      machine_.get_node().get_index(), spool_options_.offset, spool_options_.consumer_term,
+                      result.resume_offset);
+    }
     spool_.reset();
     offset_ = result.resume_offset;
     return;
@@ -70,6 +75,12 @@ void StreamConsumer::handle_stop(const SpoolReadResult& result) {
   offset_ = result.resume_offset;
   branch_index_.reset();
   gap_data_loss_count_ = machine_.get_data_loss_count();
+}
+
+bool StreamConsumer::has_missed_take_over(uint64_t offset) const {
+  return offset < spool_options_.offset &&
+         std::any_of(take_over_offsets_.upper_bound(spool_options_.consumer_term), take_over_offsets_.end(),
+                     [&](const auto& entry) { return entry.second == offset; });
 }
 
 bool StreamConsumer::continues_into(size_t branch_index) const {

@@ -9,8 +9,13 @@ namespace treecast::sim {
 class StreamConsumer {
  public:
   /// `branches` has the producer's input before the first take-over, and after each one.
-  StreamConsumer(Machine& machine, std::string stream_name, const std::vector<Bytes>& branches)
-      : machine_(machine), stream_name_(std::move(stream_name)), branches_(branches) {}
+  /// `take_over_offsets` has the content offset of each take-over, by term.
+  StreamConsumer(Machine& machine, std::string stream_name, const std::vector<Bytes>& branches,
+                 const std::map<uint64_t, uint64_t>& take_over_offsets)
+      : machine_(machine),
+        stream_name_(std::move(stream_name)),
+        branches_(branches),
+        take_over_offsets_(take_over_offsets) {}
 
   /// Throws Violation.
   void read_available_bytes();
@@ -24,13 +29,17 @@ class StreamConsumer {
  private:
   void check_data(ByteView data);
   void handle_stop(const SpoolReadResult& result);
+  /// True if a take-over at `offset` is later than the reader's term, and precedes the offset at which it resumed.
+  bool has_missed_take_over(uint64_t offset) const;
   /// True if the bytes that were read are also those of this branch.
   bool continues_into(size_t branch_index) const;
 
   Machine& machine_;
   std::string stream_name_;
   const std::vector<Bytes>& branches_;
+  const std::map<uint64_t, uint64_t>& take_over_offsets_;
   std::unique_ptr<SpoolReader> spool_;
+  SpoolReadOptions spool_options_;  ///< With which spool_ was opened.
   uint64_t offset_ = 0;
   uint64_t term_ = 0;                   ///< See SpoolReadOptions::consumer_term.
   std::optional<size_t> branch_index_;  ///< Of the bytes that were read since the last gap.

@@ -84,7 +84,7 @@ class StreamWorkload::TakeOverProcess final : public Process {
 StreamWorkload::StreamWorkload(const WorkloadContext& context)
     : Workload(context, TransferKind::kStream, "stream", 1),
       branches_{context.random.draw_bytes(context.options.stream_size)} {
-  for (Machine& machine : context.receivers) consumers_.emplace_back(machine, name_, branches_);
+  for (Machine& machine : context.receivers) consumers_.emplace_back(machine, name_, branches_, take_over_offsets_);
 }
 
 std::string StreamWorkload::describe_pending_work() {
@@ -147,6 +147,10 @@ SenderTransfer<SenderSource> StreamWorkload::open_transfer(SenderStore& state, c
   appended_offset_ = spooled_offset_ - context_.random.draw_integer(0, std::min<uint64_t>(spooled_offset_, 5000));
   is_input_closed_ = false;
   auto transfer = open_stream_transfer(state, request, {context_.options.stream_buffer_size, appended_offset_});
+  Announcement announcement;
+  transfer.source->complete_announcement(announcement);
+  if (!announcement.take_overs.empty())
+    take_over_offsets_.try_emplace(get_latest_term(announcement.take_overs), take_over_offset_);
   return upcast_transfer(std::move(transfer));
 }
 
@@ -253,7 +257,7 @@ void StreamWorkload::finish_take_over(const FrameHeader& last_header) {
     throw Violation("take-over: it continues at offset {}, but a majority had confirmed {}", offset, confirmed_offset_);
   }
   needs_take_over_ = false;
-  spooled_offset_ = offset;
+  spooled_offset_ = take_over_offset_ = offset;
   // A take-over that no majority has learned of may be undone by the next one.
   const auto imported = std::find_if(branches_.rbegin(), branches_.rend(), [&](const Bytes& branch) {
     return last_header.kind == FrameKind::kTrailer ||

@@ -36,7 +36,9 @@ class StreamWorkload final : public Workload {
   /// True if a member lost released data and cannot be ejected, so that the stream rightly waits forever.
   bool is_blocked_by_ejection_limit() const;
 
-  std::vector<Bytes> branches_;  ///< See StreamConsumer.
+  std::vector<Bytes> branches_;                     ///< See StreamConsumer.
+  std::map<uint64_t, uint64_t> take_over_offsets_;  ///< Likewise.
+  uint64_t take_over_offset_ = 0;                   ///< The end of the last frame that the latest take-over imported.
   bool needs_take_over_ = false;
   bool is_stream_lost_ = false;
   uint64_t produced_offset_ = 0;
