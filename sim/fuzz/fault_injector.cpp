@@ -230,7 +230,8 @@ Callback FaultInjector::crash_sender() {
 }
 
 Callback FaultInjector::suspend_sender() {
-  const Machine& machine = draw_workload().get_sender_machine();
+  Machine& machine = draw_workload().get_sender_machine();
+  machine.unhealthy_until = std::max(machine.unhealthy_until, end_time_);
   if (random_.draw_boolean(0.5)) return isolate_nodes(get_node_range(machine));
   log_fault(machine, "pause");
   machine.get_node().pause();
@@ -244,6 +245,12 @@ Callback FaultInjector::partition_randomly() {
             fmt::format("no packets to nodes {}..{}", destination.nodes.begin, destination.nodes.end - 1));
   mark_unhealthy(get_receivers(source));
   mark_unhealthy(get_receivers(destination));
+  if (std::max(source.nodes.end, destination.nodes.end) > cluster_.get_receiver_count()) {
+    for (const auto& workload : world_.get_workloads()) {
+      Machine& machine = workload->get_sender_machine();
+      machine.unhealthy_until = std::max(machine.unhealthy_until, end_time_);
+    }
+  }
   return cluster_.get_network().add_partition({source.nodes}, {destination.nodes});
 }
 

@@ -8,6 +8,13 @@ namespace treecast::sim {
 
 constexpr Duration kRetryDelay = 1s;
 constexpr Duration kAbstentionTimeout = 10s;
+constexpr Duration kNoticeTimeout = 10s;
+
+namespace {
+
+bool is_ejected_member(const MemberRecord& record) { return record.is_ejected() && !is_omitted(record); }
+
+}  // namespace
 
 /// One run of the production sender on production storage.
 class Workload::SenderProcess final : public Process, private MembershipJournal {
@@ -118,6 +125,7 @@ Workload::Workload(const WorkloadContext& context, TransferKind kind, std::strin
       kind_(kind),
       first_sender_node_(2 * sender_index),
       sender_(context.cluster.get_sender(first_sender_node_), context.options.max_job_latency),
+      notice_timers_(context.receivers.size()),
       stall_meters_(context.receivers.size()),
       longest_stalls_(context.receivers.size()) {}
 
@@ -126,6 +134,7 @@ void Workload::run_step() {
   auto* process = sender_.get_node().get_process<SenderProcess>();
   if (process && process->session->is_finished()) finish_sender(*process);
   if (is_sole_sender()) measure_stalls();
+  if (is_sole_sender()) check_notices();
   if (context_.have_faults_ended) replace_blocked_label();
   run_applications();
 }
@@ -186,6 +195,7 @@ void Workload::finish_sender(SenderProcess& process) {
       process.state.record_outcome(TransferOutcome::kCancelled);
     } else {
       if (!verdict.is_delivered) throw Error(verdict.failure);
+      delivered_transfer_ = process.transfer.identity;
       deliveries_.emplace_back();
       for (NodeIndex index = 0; index < context_.receivers.size(); ++index)
         deliveries_.back().push_back(get_record(index));
@@ -217,6 +227,39 @@ void Workload::measure_stalls() {
                                          record && !record->published_time && !awaits_majority);
     longest_stalls_[member] = std::max(longest_stalls_[member], stall);
   }
+}
+
+void Workload::check_notices() {
+  const TimePoint now = context_.cluster.get_time();
+  const SenderSession* session = get_session();
+  const bool can_send = session && session->accepts_input() && sender_.unhealthy_until < now;
+  for (MemberIndex member = 0; member < notice_timers_.size(); ++member) {
+    const bool is_missing = can_send && is_ejected_member(get_record(member)) &&
+                            context_.receivers[member].unhealthy_until < now &&
+                            !shows_notice(member, session->get_announcement().transfer);
+    if (notice_timers_[member].update(is_missing, now) <= kNoticeTimeout) continue;
+    throw Violation("notice: the running sender has ejected {}, which shows no notice", describe_receiver(member));
+  }
+}
+
+std::string Workload::describe_missing_notice() const {
+  if (deliveries_.empty() || !is_sole_sender()) return "";
+  const std::vector<MemberRecord>& records = deliveries_.back();
+  // After the verdict, only the member and its neighbours have a notice, and the sender sends their copies twice.
+  const bool has_healthy_holder = std::ranges::count(context_.receivers, kInfinitePast, &Machine::unhealthy_until) > 0;
+  for (MemberIndex member = 0; member < records.size(); ++member) {
+    if (!is_ejected_member(records[member]) || shows_notice(member, delivered_transfer_)) continue;
+    const bool is_acknowledged = records[member].is_notice_acknowledged;
+    if (is_acknowledged ? context_.receivers[member].get_data_loss_count() > 0 : !has_healthy_holder) continue;
+    return fmt::format("the {} is delivered, but the ejected {} shows no notice ({}acknowledged)", name_,
+                       describe_receiver(member), is_acknowledged ? "" : "not ");
+  }
+  return "";
+}
+
+bool Workload::shows_notice(MemberIndex member, const TransferIdentity& transfer) const {
+  const std::optional<TransferSnapshot> snapshot = find_snapshot(member);
+  return snapshot && snapshot->announcement.transfer == transfer && snapshot->ejection_reason;
 }
 
 bool Workload::is_blocked_by_abstentions() const {

@@ -42,6 +42,8 @@ class Workload : public DiskReader {
   void check_message(const Message& message);
   /// Describes what remains to be done once all faults have ended; empty if nothing does.
   virtual std::string describe_pending_work() = 0;
+  /// The same for the notices of the members that the last delivery lists as ejected.
+  std::string describe_missing_notice() const;
 
   Machine& get_sender_machine() { return sender_; }
   /// Replaces the sender with one that has no state, if the workload supports that.
@@ -95,6 +97,9 @@ class Workload : public DiskReader {
 
   void finish_sender(SenderProcess& process);
   void measure_stalls();
+  /// Demands that an ejected member shows its notice while it and the sender are healthy.
+  void check_notices();
+  bool shows_notice(MemberIndex member, const TransferIdentity& transfer) const;
   /// True if half of the members have a damaged vote, so that the label may never get its majority.
   bool is_blocked_by_abstentions() const;
   /// Cancels such a send, and demands that its failure advises a new label.
@@ -112,6 +117,8 @@ class Workload : public DiskReader {
   std::map<TransferId, TransferChecker> checkers_;
   std::vector<std::string> failures_;
   std::vector<std::vector<MemberRecord>> deliveries_;
+  TransferIdentity delivered_transfer_;  ///< Of the last delivery.
+  std::vector<ConditionTimer> notice_timers_;
   std::vector<StallMeter> stall_meters_;
   std::vector<Duration> longest_stalls_;
 };

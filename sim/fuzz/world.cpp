@@ -57,7 +57,8 @@ void World::run_to_completion() {
   for (const auto& workload : workloads_) {
     while (true) {
       run_for(kCompletionCheckInterval);
-      const std::string pending_work = workload->describe_pending_work();
+      std::string pending_work = workload->describe_pending_work();
+      if (pending_work.empty()) pending_work = workload->describe_missing_notice();
       if (pending_work.empty()) break;
       if (get_time() >= deadline) throw Violation("completion: {}", pending_work);
     }
