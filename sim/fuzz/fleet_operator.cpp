@@ -190,7 +190,10 @@ void FleetOperator::run_step() {
 
 void FleetOperator::check_members() {
   for (size_t node = 0; node < get_all_nodes().count(); ++node) {
-    const MemberView view = read_view(world_.get_receiver(node).file_system);
+    Machine& machine = world_.get_receiver(node);
+    const bool has_changed =
+        std::exchange(checked_change_counts_[node], machine.get_change_count()) != machine.get_change_count();
+    const MemberView view = has_changed ? read_view(machine.file_system) : model_.get_view(node);
     if (view != model_.get_view(node)) {
       write_log(fmt::format("sees on member {}: current {}, gates {}", node, view.current_label.value_or("none"),
                             view.open_gates));

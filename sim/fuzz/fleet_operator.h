@@ -62,6 +62,7 @@ class FleetOperator {
   std::deque<Host> hosts_;
   NodeSet running_nodes_ = get_all_nodes();
   uint64_t step_count_ = 0;
+  std::map<size_t, uint64_t> checked_change_counts_;  ///< By node.
 };
 
 }  // namespace treecast::sim

@@ -4,6 +4,15 @@
 
 namespace treecast::sim {
 
+Machine::Machine(Node& node, Duration job_latency) : max_job_latency(job_latency), node_(&node) {
+  file_system.set_fault_injector(std::bind_front(&Machine::handle_operation, this));
+}
+
+bool Machine::handle_operation(FileOperation operation, const Path& path) {
+  write_count_ += operation == FileOperation::kWrite;
+  return fault_injector_ && fault_injector_(operation, path);
+}
+
 void Machine::kill() {
   node_->kill();
   is_enabled_ = false;
@@ -11,21 +20,21 @@ void Machine::kill() {
 
 void Machine::cut_power() {
   kill();
-  file_system.set_fault_injector({});
+  fault_injector_ = {};
   if (interrupted_image_) file_system = *std::exchange(interrupted_image_, std::nullopt);
   file_system.crash(node_->get_random().draw_bits());
   ++power_cut_count_;
 }
 
 void Machine::cut_power_after(uint64_t operation_count) {
-  file_system.set_fault_injector([this, operation_count](FileOperation operation, const Path&) mutable {
+  fault_injector_ = [this, operation_count](FileOperation operation, const Path&) mutable {
     if (operation != FileOperation::kRead && operation_count-- == 0) {
       // The job runs on, but its later writes are not in the image, and the paused process never learns of them.
       interrupted_image_.emplace(file_system);
       node_->pause();
     }
     return false;
-  });
+  };
 }
 
 void Machine::start() {
@@ -35,9 +44,9 @@ void Machine::start() {
 
 void Machine::set_error_probability(FileOperation operation, double probability) {
   has_disk_errors_ = probability > 0;
-  file_system.set_fault_injector([this, operation, probability](FileOperation attempted, const Path&) {
+  fault_injector_ = [this, operation, probability](FileOperation attempted, const Path&) {
     return attempted == operation && probability > 0 && node_->get_random().draw_boolean(probability);
-  });
+  };
 }
 
 void Machine::replace_disk(const MemoryFileSystem& image) {

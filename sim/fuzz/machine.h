@@ -11,7 +11,7 @@ inline const Path kDataDirectory = "/data";
 /// The disk and the power switch of a receiver or a sender. Call its functions between steps of the World.
 class Machine {
  public:
-  Machine(Node& node, Duration job_latency) : max_job_latency(job_latency), node_(&node) {}
+  Machine(Node& node, Duration job_latency);
   Machine(const Machine&) = delete;
   ~Machine() { node_->kill(); }
 
@@ -54,15 +54,23 @@ class Machine {
   /// Changes whenever synced data may have been lost.
   uint64_t get_data_loss_count() const { return data_loss_count_; }
 
+  /// Changes whenever the visible state of the disk may have changed.
+  uint64_t get_change_count() const { return write_count_ + power_cut_count_; }
+
   MemoryFileSystem file_system;
   Duration max_job_latency;
   /// The end of the latest fault that can make the machine slow or unreachable. Set by whoever injects network faults.
   TimePoint unhealthy_until = kInfinitePast;
 
  private:
+  /// The file system's fault injector.
+  bool handle_operation(FileOperation operation, const Path& path);
+
   Node* node_;
   bool is_enabled_ = true;
   bool has_disk_errors_ = false;
+  MemoryFileSystem::FaultInjector fault_injector_;
+  uint64_t write_count_ = 0;
   std::optional<MemoryFileSystem> interrupted_image_;
   uint64_t power_cut_count_ = 0;
   uint64_t data_loss_count_ = 0;
