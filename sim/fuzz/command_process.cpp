@@ -24,7 +24,7 @@ CommandProcess::CommandProcess(Node& node, World& world, Machine& machine, Comma
     : node_(node),
       world_(world),
       command_(std::move(command)),
-      executors_(node, machine.max_job_latency),
+      executors_(node, machine),
       state_(machine.file_system, kStateDirectory, TransferKind::kDataset, kDatasetName),
       quorum_(node.get_environment(), {.stored = load_desired_state(state_),
                                        .topology = build_topology(command_.roster),

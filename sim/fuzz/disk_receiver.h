@@ -12,7 +12,7 @@ namespace treecast::sim {
 class DiskStorage {
  public:
   DiskStorage(Node& node, Machine& machine, const Verifier& verifier, const WorldOptions& options)
-      : executors_(node, machine.max_job_latency),
+      : executors_(node, machine),
         store_(machine.file_system, executors_.get_executors(), verifier,
                {.data_directory = kDataDirectory, .stream_spool_size = options.stream_spool_size}) {}
 

@@ -151,6 +151,10 @@ void FaultInjector::start_random_fault() {
     actions_.emplace(end_time_, (this->*start_outage)(draw_receivers()));
     return;
   }
+  if (random_.draw_boolean(0.1)) {
+    actions_.emplace(end_time_, hang_storage(draw_receivers()));
+    return;
+  }
   const auto start_fault =
       random_.draw_element({&Self::lose_receiver_data, &Self::lose_receiver_data, &Self::fail_disk,
                             &Self::interrupt_storage_job, &Self::crash_sender, &Self::suspend_sender,
@@ -174,6 +178,12 @@ Callback FaultInjector::pause_receivers(Range members) {
 Callback FaultInjector::isolate_receivers(Range members) {
   mark_unhealthy(members);
   return isolate_nodes(members);
+}
+
+Callback FaultInjector::hang_storage(Range members) {
+  log_fault(members, "hung storage");
+  apply_to_receivers(members, [](Machine& machine) { ++machine.storage_hang_count; });
+  return [this, members] { apply_to_receivers(members, [](Machine& machine) { --machine.storage_hang_count; }); };
 }
 
 Callback FaultInjector::lose_receiver_data() {

@@ -29,6 +29,7 @@ class FaultInjector {
   Callback crash_receivers(Range members);
   Callback pause_receivers(Range members);
   Callback isolate_receivers(Range members);
+  Callback hang_storage(Range members);
   Callback lose_receiver_data();
   Callback fail_disk();
   Callback interrupt_storage_job();

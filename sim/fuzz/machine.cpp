@@ -93,7 +93,7 @@ bool Machine::prepare_step() {
     is_enabled_ = was_enabled;
   }
   const TimePoint now = node_->get_virtual_time();
-  if ((!node_->is_started() && now > TimePoint{}) || node_->is_paused() || has_disk_errors_) {
+  if ((!node_->is_started() && now > TimePoint{}) || node_->is_paused() || has_disk_errors_ || storage_hang_count > 0) {
     unhealthy_until = std::max(unhealthy_until, now);
   }
   return is_enabled_ && !node_->is_started();

@@ -47,7 +47,9 @@ class Machine {
     return node_->is_started();
   }
   /// False if applications on the machine would be down or meet disk errors.
-  bool can_run_applications() const { return node_->is_started() && !node_->is_paused() && !has_disk_errors_; }
+  bool can_run_applications() const {
+    return node_->is_started() && !node_->is_paused() && !has_disk_errors_ && storage_hang_count == 0;
+  }
   Node& get_node() const { return *node_; }
   /// Changes whenever unsynced or synced data may have been lost.
   uint64_t get_power_cut_count() const { return power_cut_count_; }
@@ -59,6 +61,7 @@ class Machine {
 
   MemoryFileSystem file_system;
   Duration max_job_latency;
+  uint32_t storage_hang_count = 0;  ///< While it is nonzero, no storage job starts.
   /// The end of the latest fault that can make the machine slow or unreachable. Set by whoever injects network faults.
   TimePoint unhealthy_until = kInfinitePast;
 

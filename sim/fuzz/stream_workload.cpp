@@ -16,7 +16,7 @@ class StreamWorkload::TakeOverProcess final : public Process {
       : node_(node),
         owner_(owner),
         cluster_(owner.context_.cluster),
-        executors_(node, 1ms),
+        executors_(node, owner.get_sender_machine()),
         state_(owner.get_sender_machine().file_system, kStateDirectory, TransferKind::kStream, owner.name_),
         quorum_(node.get_environment(),
                 {{{TransferKind::kStream, owner.name_}}, owner.get_topology(), cluster_.get_signer()}) {

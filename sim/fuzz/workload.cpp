@@ -23,7 +23,7 @@ class Workload::SenderProcess final : public Process, private MembershipJournal 
       : workload(owner),
         cluster(owner.context_.cluster),
         options(owner.context_.options),
-        executors(node, owner.sender_.max_job_latency),
+        executors(node, owner.sender_),
         topologies(owner.prepare_run()),
         state(owner.sender_.file_system, kStateDirectory, owner.kind_, owner.name_),
         transfer(owner.open_transfer(
