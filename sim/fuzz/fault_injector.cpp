@@ -152,7 +152,8 @@ void FaultInjector::start_random_fault() {
     return;
   }
   if (random_.draw_boolean(0.1)) {
-    actions_.emplace(end_time_, hang_storage(draw_receivers()));
+    const Outage start_outage = draw_storage_outage();
+    actions_.emplace(end_time_, (this->*start_outage)(draw_receivers()));
     return;
   }
   const auto start_fault =
@@ -184,6 +185,13 @@ Callback FaultInjector::hang_storage(Range members) {
   log_fault(members, "hung storage");
   apply_to_receivers(members, [](Machine& machine) { ++machine.storage_hang_count; });
   return [this, members] { apply_to_receivers(members, [](Machine& machine) { --machine.storage_hang_count; }); };
+}
+
+Callback FaultInjector::stop_readers(Range members) {
+  log_fault(members, "no readers");
+  mark_unhealthy(members);
+  apply_to_receivers(members, [](Machine& machine) { ++machine.reader_absence_count; });
+  return [this, members] { apply_to_receivers(members, [](Machine& machine) { --machine.reader_absence_count; }); };
 }
 
 Callback FaultInjector::lose_receiver_data() {
@@ -319,6 +327,11 @@ Callback FaultInjector::isolate_nodes(Range nodes) {
 FaultInjector::Outage FaultInjector::draw_outage() {
   return random_.draw_element(
       {&FaultInjector::crash_receivers, &FaultInjector::pause_receivers, &FaultInjector::isolate_receivers});
+}
+
+FaultInjector::Outage FaultInjector::draw_storage_outage() {
+  const bool stops_readers = world_.get_options().stream_size > 0 && random_.draw_boolean(0.5);
+  return stops_readers ? &FaultInjector::stop_readers : &FaultInjector::hang_storage;
 }
 
 Domain& FaultInjector::draw_domain() {

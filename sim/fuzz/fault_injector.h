@@ -30,6 +30,7 @@ class FaultInjector {
   Callback pause_receivers(Range members);
   Callback isolate_receivers(Range members);
   Callback hang_storage(Range members);
+  Callback stop_readers(Range members);
   Callback lose_receiver_data();
   Callback fail_disk();
   Callback interrupt_storage_job();
@@ -46,6 +47,7 @@ class FaultInjector {
   void start_random_fault();
   Callback isolate_nodes(Range nodes);
   Outage draw_outage();
+  Outage draw_storage_outage();
   Domain& draw_domain();
   Range draw_receivers() { return get_receivers(draw_domain()); }
   Range get_receivers(const Domain& domain) const { return domain.nodes.intersect({0, cluster_.get_receiver_count()}); }

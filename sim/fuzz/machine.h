@@ -61,7 +61,8 @@ class Machine {
 
   MemoryFileSystem file_system;
   Duration max_job_latency;
-  uint32_t storage_hang_count = 0;  ///< While it is nonzero, no storage job starts.
+  uint32_t storage_hang_count = 0;    ///< While it is nonzero, no storage job starts.
+  uint32_t reader_absence_count = 0;  ///< While it is nonzero, no reader of a stream runs.
   /// The end of the latest fault that can make the machine slow or unreachable. Set by whoever injects network faults.
   TimePoint unhealthy_until = kInfinitePast;
 

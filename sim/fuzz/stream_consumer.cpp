@@ -7,6 +7,7 @@
 namespace treecast::sim {
 
 void StreamConsumer::read_available_bytes() {
+  if (machine_.reader_absence_count > 0) return spool_.reset();
   if (!machine_.can_run_applications()) return;
   const bool has_lost_power =
       std::exchange(power_cut_count_, machine_.get_power_cut_count()) != machine_.get_power_cut_count();
