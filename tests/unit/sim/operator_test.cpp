@@ -25,7 +25,10 @@ TEST_F(Operator, FleetRosterSurvivesCanariesAndAPowerCutOfAllMembers) {
 
 TEST_F(Operator, AbandonedRollbackDoesNotKeepItsVersionFromAnUnselectedMember) {
   deliver_command(create_send(1));
-  deliver_to_first_member(create_send(2));
+  fleet.set_running_nodes(0b011);
+  deliver_command(create_send(2));
+  fleet.set_running_nodes(0b001);
+  fleet.wipe_member(1);
   fleet.start_command(0, create_rollback("v2", 0b001));
   fleet.run_for(2s);
   fleet.kill_command(0);
@@ -33,6 +36,17 @@ TEST_F(Operator, AbandonedRollbackDoesNotKeepItsVersionFromAnUnselectedMember) {
   fleet.run_until_settled();
 
   EXPECT_EQ(fleet.get_view(2).current_label, "v2");
+}
+
+TEST_F(Operator, SenderThatIsCutOffAtItsVerdictReportsNoDelivery) {
+  deliver_command(create_send(1));
+  for (const NodeIndex node : {0, 1, 2}) drop_verdicts_to(node);
+
+  fleet.start_command(0, create_send(2));
+  fleet.run_until_exit(0);
+
+  EXPECT_TRUE(fleet.get_result(0).has_announced_delivery);
+  EXPECT_FALSE(fleet.get_result(0).is_delivered);
 }
 
 TEST_F(Operator, RollbackToTheFleetVersionContinuesAfterItsSenderWasCutOff) {

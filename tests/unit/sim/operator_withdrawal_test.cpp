@@ -72,7 +72,9 @@ TEST_F(Operator, RestoredVersionSurvivesAnEarlierRetirementThatArrivesWithTheNex
   deliver_to_first_member({.kind = CommandKind::kRetire, .roster = kAllNodes}, 1);
   fleet.set_running_nodes(0b110);
   drop_verdicts_to(2);
-  deliver_command(create_rollback("v1", 0b100));
+  fleet.start_command(0, create_rollback("v1", 0b100));
+  fleet.run_until_exit(0);
+  ASSERT_TRUE(fleet.get_result(0).has_announced_delivery);
   drops_verdicts = false;
 
   deliver_command(create_send(2, 0b100), 1);
