@@ -97,8 +97,8 @@ void FleetModel::check_view(size_t node, const MemberView& view) {
         !view.open_gates.contains(command.label)) {
       throw Violation("removed: member {} lacks the fleet-wide version of {}", node, describe_run(index));
     }
-    const bool has_failed = runs_[index].end_index && !runs_[index].is_delivered;
-    if (command.kind == CommandKind::kRetire || (is_fleet_wide_publication(command) && !has_failed)) break;
+    if (command.kind == CommandKind::kRetire || (is_fleet_wide_publication(command) && runs_[index].may_have_verdict))
+      break;
   }
 }
 
