@@ -126,7 +126,8 @@ class Sender {
   ~Sender();
 
   SendReport send_dataset(const DatasetInput& input);
-  /// Reads the whole source and asks the members what they keep, but changes nothing. Throws UsageError or Error.
+  /// Reads the whole source and asks the members what they keep. It sends no data and decides nothing, but passes
+  /// earlier decisions on to members that have missed them. Throws UsageError or Error.
   SendPreview preview_dataset(const DatasetInput& input);
   SendReport send_stream(const StreamInput& input);
   /// Makes a recently delivered version current again, from the receivers' own copies.
