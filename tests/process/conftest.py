@@ -53,10 +53,19 @@ def browser(tmp_path):
         yield driver
 
 
-@pytest.fixture(scope="session")
-def system_call_faults(tmp_path_factory):
-    """Returns the path of the library built from system_call_faults.cpp."""
-    library_path = tmp_path_factory.mktemp("preload") / "system_call_faults.so"
-    source_path = Path(__file__).with_name("system_call_faults.cpp")
+def build_preload_library(tmp_path_factory, name):
+    """Returns the path of the library built from `name`.cpp."""
+    library_path = tmp_path_factory.mktemp("preload") / f"{name}.so"
+    source_path = Path(__file__).with_name(f"{name}.cpp")
     subprocess.run(["c++", "-shared", "-fPIC", "-o", library_path, source_path], check=True)
     return library_path
+
+
+@pytest.fixture(scope="session")
+def system_call_faults(tmp_path_factory):
+    return build_preload_library(tmp_path_factory, "system_call_faults")
+
+
+@pytest.fixture(scope="session")
+def input_faults(tmp_path_factory):
+    return build_preload_library(tmp_path_factory, "input_faults")

@@ -3,8 +3,6 @@
 import errno
 import os
 import socket
-import subprocess
-from pathlib import Path
 
 import pytest
 from support import (
@@ -26,14 +24,6 @@ from tools.testbed.spec import DataPath
 @pytest.fixture
 def cluster(start_cluster):
     return start_cluster(2, data_path=DataPath.LOOPBACK, mtu=60000)
-
-
-@pytest.fixture(scope="session")
-def input_faults(tmp_path_factory):
-    library_path = tmp_path_factory.mktemp("preload") / "input_faults.so"
-    source_path = Path(__file__).with_name("input_faults.cpp")
-    subprocess.run(["c++", "-shared", "-fPIC", "-o", library_path, source_path], check=True)
-    return library_path
 
 
 @pytest.fixture

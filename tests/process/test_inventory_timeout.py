@@ -1,13 +1,11 @@
 """The duration of an inventory that includes a member whose disk does not respond."""
 
 import contextlib
-import fcntl
 import json
-import signal
 import subprocess
 
 from operations_support import run_doctor
-from support import skip_unless_mounting_is_allowed
+from support import build_preload_wrapper, skip_unless_mounting_is_allowed
 
 from tools.testbed.loop_disk import mount_loop_disk
 from tools.testbed.nodes import run_treecast
@@ -22,15 +20,6 @@ def freeze_file_system(mount_point):
         yield
     finally:
         subprocess.run(["fsfreeze", "--unfreeze", mount_point], check=True)
-
-
-@contextlib.contextmanager
-def block_opening(path):
-    """Creates `path` with a write lease, for which other processes' open() waits up to 45 s."""
-    with path.open("w") as file:
-        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # Unlike SIGIO, it is ignored by default.
-        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
-        yield
 
 
 def list_reachable_names(cluster, timeout_s):
@@ -56,12 +45,16 @@ def test_member_with_a_hung_disk_does_not_delay_the_inventory(create_cluster, tm
     assert reachable_names and healthy.name in reachable_names
 
 
-def test_member_whose_reads_block_does_not_delay_the_inventory(start_cluster):
+def test_member_whose_reads_block_does_not_delay_the_inventory(start_cluster, input_faults):
     cluster = start_cluster(2, data_path=DataPath.LOOPBACK)
     healthy, hung = cluster.receivers
+    hung.kill()
+    hung.start(wrapper=build_preload_wrapper(input_faults, FAULT_BLOCKED_READ="dataset-blocked"))
+    hung.wait_until_ready()
     (hung.data_directory / "desired").mkdir(exist_ok=True)
+    (hung.data_directory / "desired/dataset-blocked").write_bytes(bytes(100))
 
-    with block_opening(hung.data_directory / "desired/dataset-blocked"):
-        reachable_names = list_reachable_names(cluster, timeout_s=20)
+    reachable_names = list_reachable_names(cluster, timeout_s=20)
 
-    assert reachable_names and healthy.name in reachable_names
+    hung.kill()
+    assert reachable_names == [healthy.name]
