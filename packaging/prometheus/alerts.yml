@@ -54,6 +54,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The latest run of {{ $labels.name }} is in the state {{ $labels.state }}. See the monitor's page."
+      # Each restart of a stream's unit resets TreecastSendFailed.
+      - alert: TreecastStreamFailingRepeatedly
+        expr: treecast_send_recent_failures{kind="stream"} >= 3
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.name }} has failed {{ $value }} times in an hour. See the log of treecast-stream@{{ $labels.name }}."
       # For datasets that are not pushed every night, add a matcher such as name!~"a|b".
       - alert: TreecastPushMissing
         expr: time() - treecast_send_last_delivery_timestamp_seconds{kind="dataset"} > 26 * 3600

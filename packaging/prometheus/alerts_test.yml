@@ -190,6 +190,18 @@ tests:
 
   - interval: 30s
     input_series:
+      - {series: 'treecast_send_recent_failures{kind="stream", name="updates"}', values: 2 3}
+    alert_rule_test:
+      - {alertname: TreecastStreamFailingRepeatedly, eval_time: 0s, exp_alerts: []}
+      - alertname: TreecastStreamFailingRepeatedly
+        eval_time: 30s
+        exp_alerts:
+          - exp_labels: {severity: critical, kind: stream, name: updates}
+            exp_annotations:
+              summary: updates has failed 3 times in an hour. See the log of treecast-stream@updates.
+
+  - interval: 30s
+    input_series:
       - {series: 'treecast_inventory_outdated_members{kind="dataset", name="grch38"}', values: 2+0x40}
       - {series: 'treecast_inventory_outdated_members{kind="dataset", name="caught-up"}', values: 2+0x10 0+0x30}
       - {series: 'treecast_inventory_unreachable_members', values: 4+0x40}

@@ -113,11 +113,19 @@ std::optional<uint64_t> find_delivery_generation(const FleetInventory& inventory
 }
 
 Coverage compute_stream_coverage(const FleetInventory& inventory, const std::string& name) {
+  uint64_t latest_generation = 0;
+  for (const MemberInventory& member : inventory.members) {
+    if (const StreamInventory* stream = find_entry(member.streams, name))
+      latest_generation = std::max(latest_generation, stream->generation);
+  }
   return {std::nullopt, list_holdings(inventory, [&](const MemberInventory& member) {
             const StreamInventory* stream = find_entry(member.streams, name);
             if (stream == nullptr) return create_holding(false, "no data");
-            return create_holding(stream->state == "receiving" || stream->state == "complete",
-                                  stream->base ? stream->state + ", base " + *stream->base : stream->state);
+            const std::string detail = stream->base ? stream->state + ", base " + *stream->base : stream->state;
+            // Release 0.2.0 reports no generations.
+            if (stream->generation != 0 && stream->generation < latest_generation)
+              return create_holding(false, detail + ", of an earlier run");
+            return create_holding(stream->state == "receiving" || stream->state == "complete", detail);
           })};
 }
 

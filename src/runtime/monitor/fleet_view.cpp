@@ -53,8 +53,24 @@ std::time_t parse_timestamp(const std::string& timestamp) {
   return timegm(&fields);
 }
 
+size_t count_recent_failures(const std::vector<VerdictSummary>& verdicts) {
+  const std::string begin_time = format_timestamp(std::chrono::system_clock::now() - 1h);
+  size_t count = 0;
+  for (const VerdictSummary& verdict : verdicts) {
+    if (verdict.result != SendResult::kFailed) {
+      count = 0;
+    } else if (verdict.finished_at >= begin_time && !verdict.error.starts_with("interrupted")) {
+      ++count;
+    }
+  }
+  return count;
+}
+
 void add_history_metrics(const TransferHistory& history, const MetricLabels& labels, MetricSet& metrics) {
   add_send_metrics(history.status, metrics);
+  metrics.add_gauge("send_recent_failures",
+                    "Runs that failed in the last hour and since the latest delivery, except by a signal", labels,
+                    count_recent_failures(history.verdicts));
   if (!history.status.finished_at) return;
   metrics.add_gauge("send_last_verdict_timestamp_seconds", "The time of the latest run's verdict", labels,
                     parse_timestamp(*history.status.finished_at));
