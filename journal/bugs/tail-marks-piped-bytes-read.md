@@ -8,8 +8,8 @@
 - **Cause:** `SpoolReader::enter_next_segment` marks a segment as read and unlocks it at the next `read()`. `run_tail`
   calls that as soon as the bytes are in the pipe, which it enlarges to 1 MiB.
 - **Fix:** `tail` waits until its pipe is empty (`FIONREAD`) before it marks or unlocks a segment, also at a gap, an end
-  or a replacement, and marks nothing if the consumer closes the pipe first. If the whole output fits the pipe, the last
-  wait ends after 1 s and the segment is marked, because a parent may await the exit before it reads. Bytes in a
+  or a replacement, and marks nothing if the consumer closes the pipe first. An output that fits the pipe
+  [was fixed later](tail-marks-short-output-read.md). Bytes in a
   consumer's own buffer count as read.
 - **Cost:** The pipe runs empty once per segment, and `tail` exits only after its consumer has emptied it. One field in
   `StreamReaderOptions`.

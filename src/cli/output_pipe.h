@@ -1,11 +1,18 @@
 #pragma once
 
+#include <cstdint>
+
 #include "base/time.h"
 
 namespace treecast {
 
-/// Blocks until the pipe at `descriptor` is empty or `deadline` passes. Returns false if its consumer has closed it
-/// first. Returns true at once for any other kind of file.
-bool wait_until_drained(int descriptor, TimePoint deadline);
+enum class PipeState : uint8_t {
+  kDrained,
+  kClosed,  ///< The consumer has closed the pipe before it was empty.
+  kUnread,
+};
+
+/// Blocks until the pipe at `descriptor` is empty or closed, or `deadline` passes. Any other kind of file is drained.
+PipeState wait_until_drained(int descriptor, TimePoint deadline);
 
 }  // namespace treecast

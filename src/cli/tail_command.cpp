@@ -8,6 +8,7 @@
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "cli/output_pipe.h"
+#include "net/descriptor.h"
 #include "treecast/stream_reader.h"
 
 namespace treecast {
@@ -40,14 +41,28 @@ int print_transfers(const TailArguments& arguments) {
   return kExitSuccess;
 }
 
-int run_tail(const TailArguments& arguments) {
+/// Lets this process exit before its output is consumed. A child keeps the segment locked, and returns true once the
+/// consumer has emptied the pipe. Returns false in the parent.
+bool wait_in_child_process() {
+  if (check_system_call(fork(), "fork") != 0) return false;
+  // Only the parent reports the result. The caller may also await the end of stderr before it reads stdout.
+  const Descriptor null_device(open("/dev/null", O_RDWR | O_CLOEXEC), "/dev/null");
+  for (const int descriptor : {STDIN_FILENO, STDERR_FILENO}) dup2(null_device.get(), descriptor);
+  if (wait_until_drained(STDOUT_FILENO, kInfiniteFuture) != PipeState::kDrained) _exit(kExitSuccess);
+  return true;
+}
+
+int copy_stream(const TailArguments& arguments, bool& is_child_process) {
   uint64_t output_size = 0;
   StreamReaderOptions options = arguments.options;
   options.wait_until_consumed = [&](bool is_last) {
+    if (output_size == 0) return true;
     const bool is_short = is_last && output_size <= kPipeSize;
-    return output_size == 0 ||
-           wait_until_drained(STDOUT_FILENO,
-                              is_short ? TimePoint::clock::now() + kShortOutputTimeout : kInfiniteFuture);
+    const PipeState state =
+        wait_until_drained(STDOUT_FILENO, is_short ? TimePoint::clock::now() + kShortOutputTimeout : kInfiniteFuture);
+    if (state != PipeState::kUnread) return state == PipeState::kDrained;
+    is_child_process = wait_in_child_process();
+    return is_child_process;
   };
   StreamReader reader(arguments.data_directory, arguments.name, arguments.offset, options);
   // A buffered stdout would split each write in two, and wake the consumer twice.
@@ -68,6 +83,17 @@ int run_tail(const TailArguments& arguments) {
     return print_error(error.what(), kExitEjected);
   }
   return kExitSuccess;
+}
+
+int run_tail(const TailArguments& arguments) {
+  bool is_child_process = false;
+  try {
+    const int exit_code = copy_stream(arguments, is_child_process);
+    if (!is_child_process) return exit_code;
+  } catch (const Error&) {
+    if (!is_child_process) throw;
+  }
+  _exit(kExitSuccess);  // The destructors would join threads that only the parent has.
 }
 
 }  // namespace
