@@ -2,7 +2,7 @@
 
 import contextlib
 
-from known_bugs import expect_bug, mark_open_bug
+import pytest
 from stream_support import STREAM_NAME, wait_for_offset
 from support import MB, ONE_MB_PER_S
 
@@ -14,8 +14,8 @@ RETAINED_BYTES = 60 * MB
 LIVE_BYTES = 3 * MB
 
 
-@mark_open_bug("added-members-stall-stream")
-def test_stream_continues_while_added_members_fetch_released_data(start_cluster):
+@pytest.mark.parametrize("floor_options", [(), ("--min-rate", "1mbit")], ids=["no_floor", "floor"])
+def test_stream_continues_while_added_members_fetch_released_data(start_cluster, floor_options):
     cluster = start_cluster(6, data_path=DataPath.LOOPBACK)
     members = cluster.receivers[:3]
     cluster.write_roster(members)
@@ -26,7 +26,7 @@ def test_stream_continues_while_added_members_fetch_released_data(start_cluster)
     sender.terminate()
     trigger_path = cluster.directory / "trigger"
     script = f"until [ -e {trigger_path} ]; do sleep 0.1; done; head -c {LIVE_BYTES} /dev/zero"
-    options = ("--input-offset", "spooled", "--buffer", "1MB", *ONE_MB_PER_S)
+    options = ("--input-offset", "spooled", "--buffer", "1MB", *ONE_MB_PER_S, *floor_options)
     sender, _ = cluster.start_stream(STREAM_NAME, *options, "--", "timeout", "120", "sh", "-c", script)
     wait_until(lambda: sender.get_status().get("confirmed_offset") == RETAINED_BYTES, "the stream is resumed")
 
@@ -39,5 +39,4 @@ def test_stream_continues_while_added_members_fetch_released_data(start_cluster)
 
     with contextlib.suppress(TimeoutError):
         wait_until(lambda: get_live_byte_count() == LIVE_BYTES, "the live data has arrived", timeout_s=20)
-    with expect_bug():
-        assert get_live_byte_count() == LIVE_BYTES
+    assert get_live_byte_count() == LIVE_BYTES

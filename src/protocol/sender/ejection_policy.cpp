@@ -90,7 +90,7 @@ EjectionPolicy::Decisions EjectionPolicy::evaluate(SourceStatus source, TimePoin
   if (decisions.ejections.empty()) evaluate_absent_members(decisions);
   if (context_.is_stream()) {
     limit_buffer(source, spool_window_);
-    const Offset majority_end = find_majority_end();
+    const Offset majority_end = find_majority_end(source.release_offset);
     evaluate_stream_buffer(source, majority_end, elapsed, decisions);
     evaluate_readmissions(source, majority_end, decisions);
   }
@@ -154,11 +154,16 @@ void EjectionPolicy::evaluate_absent_members(Decisions& decisions) const {
   for (const MemberIndex member : absent_members) decisions.ejections.push_back(describe_absence(member));
 }
 
-Offset EjectionPolicy::find_majority_end() const {
+Offset EjectionPolicy::find_majority_end(Offset release_offset) const {
   std::vector<Offset> offsets;
   for (const MemberRecord& record : members_) {
     if (!record.is_ejected()) offsets.push_back(record.confirmed_end);
   }
+  // Members that fetch released data, such as new ones, need a time that the buffer does not bound.
+  const auto is_catching_up = [&](Offset offset) { return offset < release_offset; };
+  const size_t ejected_count = members_.size() - offsets.size();
+  const auto catching_up_count = static_cast<size_t>(std::ranges::count_if(offsets, is_catching_up));
+  if (ejected_count + catching_up_count <= policy_.max_ejected_count) std::erase_if(offsets, is_catching_up);
   if (offsets.empty()) return 0;
   // The members below this rank are the minority that the sender's rate does not follow.
   const auto majority = offsets.begin() + static_cast<ptrdiff_t>((offsets.size() + 2) / 4);
@@ -177,10 +182,12 @@ void EjectionPolicy::evaluate_stream_buffer(const SourceStatus& source, Offset m
     if (!is_blocked) timers.lag += elapsed;
     if (!is_member || compute_buffer_share(source, {confirmed_end, majority_end}) <= kMaxLagShare) timers.lag = 0s;
     if (!is_member || compute_buffer_share(source, {confirmed_end, source.produced_end}) < kNearlyFullUsage) continue;
+    // A member that fetches released data may stay above --min-rate while all others receive nothing.
+    const bool is_catching_up = members_[member].confirmed_end < source.release_offset;
+    const bool may_eject_for_lag = policy_.ejects_lagging_members || (is_catching_up && !policy_.awaits_silent_members);
     if (timers.silence >= kBlockingSilence && !policy_.awaits_silent_members) {
       decisions.ejections.push_back(describe_absence(member));
-    } else if (policy_.ejects_lagging_members && timers.lag >= kBlockingLag &&
-               timers.lag - timers.silence >= kMinReportedLag) {
+    } else if (may_eject_for_lag && timers.lag >= kBlockingLag && timers.lag - timers.silence >= kMinReportedLag) {
       decisions.ejections.push_back(
           {member, has_unread_spool(member) ? EjectionReason::kSpoolFull : EjectionReason::kBelowRateFloor,
            "fell a whole --buffer behind the other members"});

@@ -47,8 +47,9 @@ class EjectionPolicy {
   void evaluate_faults(Decisions& decisions, TimePoint now);
   void evaluate_outages(MemberIndex member, Duration elapsed, Decisions& decisions);
   void evaluate_absent_members(Decisions& decisions) const;
-  /// The offset that all remaining members but a slow minority have confirmed.
-  Offset find_majority_end() const;
+  /// The offset that all remaining members but a slow minority have confirmed. It leaves out the members below
+  /// `release_offset`, if --max-ejected permits their ejection.
+  Offset find_majority_end(Offset release_offset) const;
   void evaluate_stream_buffer(const SourceStatus& source, Offset majority_end, Duration elapsed, Decisions& decisions);
   void evaluate_readmissions(const SourceStatus& source, Offset majority_end, Decisions& decisions) const;
   Fault describe_absence(MemberIndex member) const;
