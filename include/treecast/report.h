@@ -68,6 +68,7 @@ struct SendReport {
   std::vector<std::string> missed_previous_end;
   /// The run was cancelled, or superseded by a later one, so it should not be repeated automatically. Not in the JSON.
   bool is_failure_permanent = false;
+  bool is_stopped = false;  ///< Sender::stop() is the only cause of the failure. Not in the JSON.
 };
 
 /// Returns "delivered", "joined_late", "unconfirmed", "not_selected" or the ejection reason, or nullopt if the roster

@@ -7,5 +7,5 @@
 - **Cause:** `SendRun::run` drains the input even if the session has not accepted input yet, so it signs frames before the resume check.
   That check compares only the ends of the spools, and the next run's spool is no longer shorter than the members'.
 - **Fix:** The sender drains its input only after the resume check has passed.
-- **Cost:** A producer's output is discarded if its sender stops before that.
+- **Cost:** None
 - **Test:** `tests/process/test_stream_stops.py::test_restored_sender_that_is_stopped_without_a_majority_does_not_fork_the_stream`

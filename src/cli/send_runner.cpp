@@ -20,6 +20,7 @@ struct SendArguments {
   bool is_stream = false;
   bool reads_stdin = false;
   int permanent_failure_exit_code = kExitFailure;
+  int stop_exit_code = kExitFailure;
 };
 
 void print_result(const SendArguments& arguments, const SendReport& report) {
@@ -74,6 +75,7 @@ int run_send(const SendArguments& arguments, const SendFunction& send) {
   const SendReport report = send_with_progress(arguments, send);
   print_result(arguments, report);
   if (report.is_failure_permanent) return arguments.permanent_failure_exit_code;
+  if (report.is_stopped) return arguments.stop_exit_code;
   if (report.result == SendResult::kFailed) return kExitFailure;
   return report.result == SendResult::kDelivered ? kExitSuccess : kExitEjected;
 }
@@ -98,6 +100,14 @@ std::shared_ptr<const SenderOptions> add_send_action(CLI::App& command, SendFunc
       ->check(CLI::Range(1, 255).description(""))
       ->capture_default_str()
       ->type_name("CODE");
+  if (arguments->is_stream) {
+    command
+        .add_option("--stop-exit-code", arguments->stop_exit_code,
+                    "The exit code if a signal stops the run without another failure")
+        ->check(CLI::Range(1, 255).description(""))
+        ->capture_default_str()
+        ->type_name("CODE");
+  }
   add_file_option(command, "--events", arguments->events_file, "Append a JSON line per member event; - is stdout");
   set_command_action(command, [&command, arguments, send_input = std::move(send)] {
     arguments->reads_stdin = arguments->is_stream && command.count("COMMAND") + command.count("--end") == 0;

@@ -15,9 +15,10 @@ struct LogExtent {
   bool is_damaged = false;  ///< The node may be unable to serve all of `retained`.
   /// The node has not reached a sender's release point since it created its spool, so it may lack confirmed bytes.
   bool is_catching_up = false;
+  uint64_t last_run_id = 0;  ///< Of the frame at last_frame_offset, or 0 if unknown.
 
   void visit_fields(auto& visit) {
-    visit(retained, last_frame_offset, release_offset, entry_offset, is_damaged, is_catching_up);
+    visit(retained, last_frame_offset, release_offset, entry_offset, is_damaged, is_catching_up, last_run_id);
   }
 };
 
@@ -38,8 +39,11 @@ struct SpoolSummary {
   Offset synced_end = 0;
   uint64_t last_run_id = 0;
   NameReuse name_reuse = NameReuse::kNone;
+  uint64_t synced_run_id = 0;  ///< Of the frame that ends at synced_end, or 0 if unknown.
 
-  void visit_fields(auto& visit) { visit(is_informed, is_replaced, synced_end, last_run_id, name_reuse); }
+  void visit_fields(auto& visit) {
+    visit(is_informed, is_replaced, synced_end, last_run_id, name_reuse, synced_run_id);
+  }
 };
 
 struct ExtentQuery {

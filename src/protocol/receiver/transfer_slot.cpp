@@ -1,5 +1,6 @@
 #include "protocol/receiver/transfer_slot.h"
 
+#include "protocol/stream/fence_conflict.h"
 namespace treecast {
 namespace {
 
@@ -64,6 +65,7 @@ bool TransferSlot::accept_offer(const Offer& offer, MemberIndex origin, const Ad
     reconciled_inputs_.reset();
     return true;
   }
+  if (latest_ && is_second_fence_of_term(offered, latest_->value)) return false;
   if (latest_ && offered.transfer == latest_->value.transfer &&
       offered.get_branch_generation() < latest_->value.get_branch_generation()) {
     if (origin == kSenderIndex) refuse_offer(context_, offer, latest_, source_address);

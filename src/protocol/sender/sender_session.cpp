@@ -70,7 +70,7 @@ SenderSession::SenderSession(Environment& environment, const Inputs& inputs, Tim
     return members_[member].last_seen_time && inviter_.is_unreported(member, time);
   });
   if (context_.is_stream() && inputs.is_resumed && !handover) {
-    resume_check_.emplace(context_, quorum_.get_record().get_trusted_keys(), source_.get_status().produced_end,
+    resume_check_.emplace(context_, quorum_.get_record().get_trusted_keys(), source_, members_,
                           quorum_.find_neighbour_budget(context_.topology->roster), policy_.eject_after, now);
   }
   start_vote(now);
@@ -382,10 +382,7 @@ void SenderSession::answer_extent_query(const ExtentQuery& query, MemberIndex or
 }
 
 void SenderSession::poll_fork_detector(PollTimer& timer) {
-  std::optional<std::string> failure = fork_detector_.poll(timer);
-  if (!failure) return;
-  fail(std::move(*failure), timer.now);
-  verdict_->is_state_stale = true;
+  if (std::optional<std::string> failure = fork_detector_.poll(timer)) fail(std::move(*failure), timer.now);
 }
 
 void SenderSession::poll_election(PollTimer& timer) {

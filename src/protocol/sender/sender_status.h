@@ -42,6 +42,7 @@ struct Verdict {
   bool is_cancelled = false;    ///< By the operator.
   bool is_superseded = false;   ///< By a run that began later, which a repetition of this one would undo.
   bool is_unconfirmed = false;  ///< Too few members have confirmed that they stored the delivery or the cancellation.
+  bool is_stopped = false;      ///< By a signal, and not by an error.
 };
 
 struct SessionProgress {

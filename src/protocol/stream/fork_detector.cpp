@@ -66,7 +66,11 @@ std::optional<std::string> ForkDetector::poll(PollTimer& timer) {
       proven_conflict_ = {queried_member_, EjectionReason::kVersionConflict,
                           "holds a branch that a take-over has abandoned"};
     } else if (run_id) {
-      return describe_fork(context_.get_name(queried_member_));
+      forked_members_.insert_value(queried_member_);
+      if (2 * forked_members_.count_values() >= context_.get_member_count())
+        return describe_fork(context_.get_name(queried_member_));
+      proven_conflict_ = {queried_member_, EjectionReason::kVersionConflict,
+                          "holds frames that --state-dir lacks, as after a restore from a backup"};
     }
     header_fetcher_.reset();
   }

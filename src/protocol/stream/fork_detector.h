@@ -20,9 +20,9 @@ class ForkDetector {
   std::vector<BranchMatch> check_summary(const Summary& summary, TimePoint now);
   void handle_message(const Message& message, TimePoint now);
   /// Removes the conflicts of new suspects. An ejection would release the frames that the proof is compared with.
-  /// Adds one for each member that is proven to hold a branch from before the latest take-over.
+  /// Adds one for each member that is proven to hold another branch.
   void revise_conflicts(std::vector<Fault>& faults, TimePoint now);
-  /// Returns the sender's error message once a fork is proven.
+  /// Returns the sender's error message once half of the members are proven to hold a fork.
   std::optional<std::string> poll(PollTimer& timer);
 
  private:
@@ -33,6 +33,7 @@ class ForkDetector {
   const Offset initial_produced_end_;  ///< Bounds what earlier runs have sent.
   std::map<MemberIndex, TimePoint> first_suspicion_times_;
   RangeSet unqueried_suspects_;
+  RangeSet forked_members_;
   std::optional<Fault> proven_conflict_;
   MemberIndex queried_member_ = 0;
   Token token_ = 0;  ///< Of the query to queried_member_.

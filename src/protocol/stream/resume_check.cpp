@@ -11,10 +11,13 @@ bool is_silent(const StreamSurvey::Respondent& member) { return !member.spool; }
 
 }  // namespace
 
-ResumeCheck::ResumeCheck(const TransferContext& context, std::vector<PublicKey> trusted_keys, Offset spooled_end,
-                         NeighbourBudget budget, Duration timeout, TimePoint now)
+ResumeCheck::ResumeCheck(const TransferContext& context, std::vector<PublicKey> trusted_keys, const LogSource& source,
+                         const std::vector<MemberRecord>& members, NeighbourBudget budget, Duration timeout,
+                         TimePoint now)
     : context_(context),
-      spooled_end_(spooled_end),
+      source_(source),
+      members_(members),
+      timeout_(timeout),
       deadline_(now + timeout),
       warning_time_(now + kWarningDelay),
       survey_(
@@ -23,7 +26,7 @@ ResumeCheck::ResumeCheck(const TransferContext& context, std::vector<PublicKey> 
           std::move(budget)) {}
 
 std::optional<ResumeCheck::Result> ResumeCheck::poll(PollTimer& timer) {
-  survey_.poll(timer);
+  const bool has_asked_all = survey_.poll(timer);
   survey_.repeat_queries(is_silent, timer);
   const std::optional<Announcement>& latest = survey_.get_announcement();
   if (latest && latest->transfer == context_.get_announcement().transfer && latest->phase == TransferPhase::kCancelled)
@@ -34,7 +37,10 @@ std::optional<ResumeCheck::Result> ResumeCheck::poll(PollTimer& timer) {
   size_t objecting_count = 0;
   std::optional<std::string> first_objection;
   bool has_other_roster = false;
-  for (const StreamSurvey::Respondent& member : survey_.get_respondents()) {
+  bool awaits_member = !has_asked_all;
+  for (MemberIndex index = 0; index < members_.size(); ++index) {
+    const StreamSurvey::Respondent& member = survey_.get_respondents()[index];
+    awaits_member |= is_silent(member) && !members_[index].is_ejected();
     if (is_silent(member)) continue;
     std::optional<std::string> objection = find_objection(member);
     ++answered_count;
@@ -44,17 +50,20 @@ std::optional<ResumeCheck::Result> ResumeCheck::poll(PollTimer& timer) {
     if (!first_objection) first_objection = std::move(objection);
   }
   const size_t member_count = context_.get_member_count();
-  if (2 * agreeing_count > member_count) return Result{.has_other_roster = has_other_roster};
+  if (2 * agreeing_count > member_count || (2 * agreeing_count == member_count && !awaits_member && !first_objection))
+    return Result{.has_other_roster = has_other_roster};
   if (answered_count == member_count || 2 * objecting_count >= member_count ||
       (timer.is_due(deadline_) && (first_objection || 2 * answered_count >= member_count))) {
     return Result{.failure = first_objection, .has_other_roster = has_other_roster};
   }
-  if (timer.is_due(warning_time_)) {
+  if (has_asked_all && timer.is_due(warning_time_)) {
     warning_time_ = kInfiniteFuture;
-    context_.write_log(LogLevel::kWarning,
-                       "waiting for a majority before the stream resumes; no answer: {}. If they are gone for good, "
-                       "remove them from the roster and use --force-roster",
-                       survey_.format_names(is_silent));
+    const std::string outlook =
+        2 * answered_count >= member_count && !first_objection
+            ? fmt::format("The stream resumes without them after --eject-after ({:g} s)", to_seconds(timeout_))
+            : "If they are gone for good, remove them from the roster and use --force-roster";
+    context_.write_log(LogLevel::kWarning, "waiting for a majority before the stream resumes; no answer: {}. {}",
+                       survey_.format_names(is_silent), outlook);
   }
   return std::nullopt;
 }
@@ -68,7 +77,9 @@ std::optional<std::string> ResumeCheck::find_objection(const StreamSurvey::Respo
                        member.spool->is_replaced ? "a later stream" : "a take-over", held->sender_address.to_string());
   }
   const bool is_abandoned = !own.take_overs.empty() && !own.take_overs.back().owns_run(member.spool->last_run_id);
-  if (is_abandoned || member.spool->synced_end <= spooled_end_) return std::nullopt;
+  if (is_abandoned ||
+      source_.match_branch(member.spool->synced_end, member.spool->synced_run_id) != BranchMatch::kForked)
+    return std::nullopt;
   return describe_fork(member.name);
 }
 

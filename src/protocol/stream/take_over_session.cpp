@@ -1,5 +1,8 @@
 #include "protocol/stream/take_over_session.h"
 
+#include <map>
+
+#include "protocol/stream/fence_conflict.h"
 #include "protocol/stream/retired_keys.h"
 #include "treecast/error.h"
 
@@ -51,6 +54,11 @@ bool TakeOverSession::poll_survey(PollTimer& timer) {
   if (fence_ && latest && latest->generation > fence_->generation) {
     throw Error(fmt::format("a newer sender at {} has taken over", latest->sender_address.to_string()));
   }
+  for (const StreamSurvey::Respondent& member : survey_->get_respondents()) {
+    if (!fence_ || !member.announcement || !is_second_fence_of_term(*fence_, *member.announcement)) continue;
+    throw Error(fmt::format("{} follows a concurrent take-over from {}; repeat --take-over if that one has failed",
+                            member.name, member.announcement->sender_address.to_string()));
+  }
   if (!survey_->poll(timer)) return false;
   if (std::ranges::none_of(survey_->get_respondents(), lacks_extent)) return true;
   // The fence awaits every member, because one that is ahead and misses it ends up on another branch. No majority
@@ -95,15 +103,17 @@ bool TakeOverSession::has_found_stream() const {
 bool TakeOverSession::can_resume() const {
   if (!has_found_stream()) return false;
   const Announcement& latest = *survey_->get_announcement();
-  Offset end = 0;
+  std::map<std::pair<Offset, uint64_t>, LogExtent> distinct_extents;
   for (const StreamSurvey::Respondent& member : survey_->get_respondents()) {
     // A member that has yet to learn the offset of the latest take-over may hold an abandoned branch.
     if (holds_frames(member) && member.announcement && member.announcement->transfer == latest.transfer &&
         get_fence_generation(member.announcement->take_overs) == latest.get_branch_generation()) {
-      end = std::max(end, member.extent->retained.end);
+      distinct_extents.try_emplace({member.extent->retained.end, member.extent->last_run_id}, *member.extent);
     }
   }
-  return inputs_.store.can_resume(latest, end);
+  std::vector<LogExtent> extents;
+  for (const auto& [key, extent] : distinct_extents) extents.push_back(extent);
+  return inputs_.store.can_resume(latest, extents);
 }
 
 void TakeOverSession::start_fence(TimePoint now) {

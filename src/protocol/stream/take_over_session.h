@@ -10,8 +10,8 @@ class TakeOverStore {
  public:
   virtual ~TakeOverStore() = default;
 
-  /// True if the state has the branch of `latest`, up to at least `end`.
-  virtual bool can_resume(const Announcement& latest, Offset end) const = 0;
+  /// True if the state has the branch of `latest`, and the last frame of each of `extents` unless it is trimmed.
+  virtual bool can_resume(const Announcement& latest, std::span<const LogExtent> extents) const = 0;
   /// Prepares an empty log for the transfer of `fence`, in place of an earlier import.
   virtual void begin_import(const Announcement& fence) = 0;
   /// Returns the offset of the first intact frame in `bytes`, which begin at `offset`.

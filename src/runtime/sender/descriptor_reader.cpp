@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <cstring>
@@ -18,6 +19,8 @@ DescriptorReader::DescriptorReader(EventLoop& loop, int descriptor)
 
 void DescriptorReader::consume(size_t size) {
   pending_bytes_ = pending_bytes_.subspan(size);
+  buffered_size_ -= size;
+  consumed_size_ += size;
   if (is_reading_ || !pending_bytes_.empty() || result_.is_end_of_file) return;
   if (result_.error != 0) throw Error(std::string("cannot read the stream's input: ") + std::strerror(result_.error));
   is_reading_ = true;
@@ -28,6 +31,13 @@ void DescriptorReader::consume(size_t size) {
                  });
 }
 
+uint64_t DescriptorReader::count_unconsumed_bytes() const {
+  const uint64_t buffered_size = buffered_size_;  // First, so that a concurrent read is not counted twice.
+  int piped_size = 0;
+  ioctl(descriptor_, FIONREAD, &piped_size);
+  return buffered_size + static_cast<uint64_t>(piped_size);
+}
+
 DescriptorReader::ReadResult DescriptorReader::fill_buffer() {
   ReadResult result;
   while (result.size < buffer_.size() && !result.is_end_of_file && result.error == 0) {
@@ -35,7 +45,10 @@ DescriptorReader::ReadResult DescriptorReader::fill_buffer() {
     poll(descriptors.data(), descriptors.size(), result.size == 0 ? -1 : 0);
     if (descriptors.front().revents == 0) break;
     const ssize_t size = read(descriptor_, buffer_.data() + result.size, buffer_.size() - result.size);
-    if (size > 0) result.size += static_cast<size_t>(size);
+    if (size > 0) {
+      result.size += static_cast<size_t>(size);
+      buffered_size_ += static_cast<size_t>(size);
+    }
     if (size < 0 && errno != EINTR && errno != EAGAIN) result.error = errno;
     // A terminal that has hung up also reads as end of file, but fails every ioctl with EIO.
     if (size == 0 && isatty(descriptor_) == 0 && errno == EIO) result.error = EIO;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <optional>
 
 #include "base/bytes.h"
@@ -22,6 +23,9 @@ class DescriptorReader {
   void consume(size_t size);
   /// True once every byte up to the end of the file is consumed.
   bool is_finished() const { return !is_reading_ && result_.is_end_of_file && pending_bytes_.empty(); }
+  uint64_t get_consumed_size() const { return consumed_size_; }
+  /// A lower bound on the bytes that were written to the pipe and are not consumed.
+  uint64_t count_unconsumed_bytes() const;
 
  private:
   struct ReadResult {
@@ -37,6 +41,8 @@ class DescriptorReader {
   Bytes buffer_;
   ReadResult result_;  ///< Belongs to the worker thread while is_reading_ is true.
   ByteView pending_bytes_;
+  std::atomic<uint64_t> buffered_size_ = 0;  ///< Includes the bytes of a read in progress.
+  uint64_t consumed_size_ = 0;
   bool is_reading_ = false;
   StopEvent stop_event_;
   WorkerThread worker_;

@@ -1,20 +1,23 @@
 #include "runtime/sender/producer_process.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 #include <thread>
-#include <utility>
 
 #include "base/process.h"
 #include "base/time.h"
+#include "runtime/sender/process_group.h"
 #include "runtime/spawn.h"
 
 namespace treecast {
 namespace {
 
+/// For a process whose output is discarded.
 constexpr Duration kTerminationTimeout = 5s;
 
 }  // namespace
@@ -33,22 +36,38 @@ ProducerProcess::ProducerProcess(const std::vector<std::string>& command, uint64
 ProducerProcess::~ProducerProcess() {
   const auto is_running = [this] { return waitpid(process_id_, nullptr, WNOHANG) == 0; };
   if (exit_code_ || !is_running()) return;
-  poll_termination(TimePoint::clock::now());
+  signal_group(SIGTERM);
   output_.reset();  // Unblocks a write to the full pipe.
+  const TimePoint kill_time = TimePoint::clock::now() + kTerminationTimeout;
   while (is_running()) {
-    poll_termination(TimePoint::clock::now());
+    if (TimePoint::clock::now() >= kill_time) signal_group(SIGKILL);
     std::this_thread::sleep_for(5ms);
   }
 }
 
-bool ProducerProcess::poll_termination(TimePoint now) {
-  if (!kill_time_) {
-    kill(-process_id_, SIGTERM);
-    kill_time_ = now + kTerminationTimeout;
+bool ProducerProcess::terminate_sources() const {
+  struct stat output {};
+  fstat(output_->get(), &output);
+  const std::vector<GroupProcess> processes = list_group_processes(process_id_);
+  const auto is_last_filter = [&](const GroupProcess& process) {
+    return process.is_filter && process.stdout_inode == output.st_ino;
+  };
+  const auto is_terminable_filter = [](const GroupProcess& process) {
+    return process.is_filter && !process.ignores_sigterm;
+  };
+  if (std::ranges::none_of(processes, is_last_filter) || std::ranges::none_of(processes, is_terminable_filter)) {
+    signal_group(SIGTERM);
+    return false;
   }
-  if (now >= *kill_time_ && !std::exchange(is_killed_, true)) kill(-process_id_, SIGKILL);
-  return is_killed_;
+  for (const GroupProcess& process : processes) {
+    if (!process.is_filter) kill(process.process_id, SIGTERM);
+  }
+  return true;
 }
+
+void ProducerProcess::signal_group(int signal_number) const { kill(-process_id_, signal_number); }
+
+bool ProducerProcess::is_group_running() const { return !list_group_processes(process_id_).empty(); }
 
 std::optional<int> ProducerProcess::poll_exit_code() {
   int status = 0;

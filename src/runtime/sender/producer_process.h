@@ -6,7 +6,6 @@
 #include <string>
 #include <vector>
 
-#include "base/time.h"
 #include "net/descriptor.h"
 
 namespace treecast {
@@ -24,16 +23,16 @@ class ProducerProcess {
   int get_output_descriptor() const { return output_->get(); }
   /// Returns the exit code, 128 plus the number of the fatal signal, or nullopt while the process runs. Throws Error.
   std::optional<int> poll_exit_code();
-  /// Sends SIGTERM to the process group at the first call. Returns true once a later call, after a timeout, has sent
-  /// SIGKILL.
-  bool poll_termination(TimePoint now);
+  /// Sends SIGTERM to the process group, except to the filters of a pipeline, which would lose their buffers. They exit
+  /// at the end of their input. Returns true if it has spared a filter that does not ignore the signal.
+  bool terminate_sources() const;
+  void signal_group(int signal_number) const;
+  bool is_group_running() const;
 
  private:
   std::optional<Descriptor> output_;
   pid_t process_id_ = 0;
   std::optional<int> exit_code_;
-  std::optional<TimePoint> kill_time_;
-  bool is_killed_ = false;
 };
 
 }  // namespace treecast

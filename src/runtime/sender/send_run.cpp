@@ -155,8 +155,9 @@ SendReport SendRun::run(const StopEvent& stop_event) {
     verdict.failure +=
         fmt::format("; `{}` had already written its entry, which still takes effect", input_->get_operation());
   }
-  if (!verdict.is_delivered && !verdict.is_state_stale && (!session_ || session_->accepts_input()))
-    verdict.failure += drain_input(*input_, runtime_);
+  const bool needs_drain = !verdict.is_delivered && !verdict.is_state_stale && (!session_ || session_->accepts_input());
+  const std::string drain_failure = needs_drain ? drain_input(*input_, runtime_) : "";
+  verdict.failure += drain_failure;
   const bool may_block = transfer.kind == TransferKind::kDataset && !verdict.is_delivered;
   const bool is_blocked =
       may_block && !runtime_.get_workers().try_stop_until(TimePoint::clock::now() + kBlockedInputTimeout);
@@ -173,6 +174,7 @@ SendReport SendRun::run(const StopEvent& stop_event) {
   report.not_selected = list_unselected_members(configuration_);
   report.files = input_->list_files();
   report.forced_roster = forces_roster_;
+  report.is_stopped = verdict.is_stopped && drain_failure.empty();
   if (session_) report.removed = session_->list_removed_names();
   const bool is_last_run = input_->complete_report(report);
   const std::string report_text = format_json(report) + "\n";
@@ -280,6 +282,8 @@ Verdict SendRun::run_sessions(const StopEvent& stop_event) {
   std::string failure = announcement_.transfer.kind == TransferKind::kDataset
                             ? "interrupted; the same command resumes the send"
                             : "interrupted; resume with --input-offset, at most the spooled offset that `status` shows";
+  bool has_error = false;
+  bool is_usage_error = false;
   try {
     runtime_.run_until(stop_event, std::bind_front(&SendRun::poll, this));
     while (const std::optional<uint64_t> generation = operation_->get_retry_generation()) {
@@ -290,11 +294,14 @@ Verdict SendRun::run_sessions(const StopEvent& stop_event) {
     }
   } catch (const Error& error) {
     failure = error.what();
+    has_error = true;
+    is_usage_error = dynamic_cast<const UsageError*>(&error) != nullptr;
   }
   control_server_.poll(TimePoint::clock::now());  // Writes the reply to `cancel`.
   const std::optional<Verdict>& verdict = operation_->get_verdict();
   if (verdict && !(verdict->is_delivered && verdict->is_unconfirmed)) return *verdict;
-  return {.failure = failure, .time = TimePoint::clock::now()};
+  return {
+      .failure = failure, .time = TimePoint::clock::now(), .is_usage_error = is_usage_error, .is_stopped = !has_error};
 }
 
 std::optional<TimePoint> SendRun::poll(TimePoint now) {

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <utility>
 
 #include "runtime/log.h"
@@ -8,6 +9,7 @@
 #include "runtime/sender/descriptor_reader.h"
 #include "runtime/sender/producer_process.h"
 #include "runtime/sender/send_input.h"
+#include "storage/stream/final_input.h"
 #include "storage/stream/stream_importer.h"
 
 namespace treecast {
@@ -22,6 +24,11 @@ constexpr Duration kFailedProducerDrainTime = 500ms;
 /// A stopping sender takes this much input before it kills the producer, and as much again afterwards, if a writer
 /// remains.
 constexpr uint64_t kMaxDrainSize = 64 * kMiB;
+/// A stopped producer is killed after this time, which is below systemd's default TimeoutStopSec of 90 s.
+constexpr Duration kProducerStopTimeout = 60s;
+constexpr Duration kForeignWriterTimeout = 5s;
+/// A filter may ignore the end of its input, so it gets SIGTERM too after this time.
+constexpr Duration kFilterStopTimeout = 30s;
 /// A new stream's sender asks this many members for an earlier stream of the name, with one retransmission.
 constexpr size_t kHistorySampleSize = 64;
 constexpr Duration kHistoryTimeout = 500ms;
@@ -94,19 +101,28 @@ class StreamSendInput final : public SendInput {
         only_ends_(input.only_ends),
         reads_file_(input.command.empty() && lseek(input.descriptor, 0, SEEK_CUR) >= 0),
         succession_(std::move(succession)),
-        producer_(input.command.empty() ? nullptr
-                                        : std::make_unique<ProducerProcess>(
-                                              input.command, input.input_offset.value_or(source_.get_spooled_offset()),
-                                              get_transfer().identity.base)),
-        reader_(context.loop, producer_ ? producer_->get_output_descriptor() : input.descriptor) {}
+        command_(input.command),
+        input_offset_(input.input_offset.value_or(source_.get_spooled_offset())),
+        loop_(context.loop),
+        file_system_(context.store.get_file_system()),
+        final_input_path_(
+            FinalInput::get_path(get_transfer_directory(context.store.get_directory(), get_transfer().identity.id))) {
+    if (command_.empty()) reader_.emplace(loop_, input.descriptor);
+    // The members may refuse a resume, so its producer starts at the first poll().
+    if (!get_transfer().is_resumed) start_input();
+    if (only_ends_) load_final_input();
+  }
 
   TimePoint poll(TimePoint now) override {
+    start_input();
     PollTimer timer(now);
-    const ByteView pending_bytes = reader_.get_pending_bytes();
-    if (!only_ends_) reader_.consume(pending_bytes.empty() ? 0 : source_.append(pending_bytes));
+    const ByteView pending_bytes = reader_->get_pending_bytes();
+    if (!only_ends_) reader_->consume(pending_bytes.empty() ? 0 : source_.append(pending_bytes));
+    if (!unspooled_final_input_.empty())
+      unspooled_final_input_ = unspooled_final_input_.subspan(source_.append(unspooled_final_input_));
     const bool may_end = !producer_ || check_producer(timer);
-    if ((only_ends_ || (may_end && reader_.is_finished())) && !std::exchange(has_input_ended_, true))
-      finish_time_ = now + kEndOfFileDelay;
+    const bool is_at_end = only_ends_ ? unspooled_final_input_.empty() : may_end && reader_->is_finished();
+    if (is_at_end && !std::exchange(has_input_ended_, true)) finish_time_ = now + kEndOfFileDelay;
     if (hang_up_ != HangUp::kUndecided && timer.is_due(finish_time_)) {
       if (hang_up_ == HangUp::kSuspected) {
         throw Error(
@@ -120,27 +136,26 @@ class StreamSendInput final : public SendInput {
   }
 
   bool drain_input(TimePoint now) override {
-    if (only_ends_ || reads_file_) return true;
+    if (only_ends_ || reads_file_ || !reader_) return true;
     if (const std::optional<std::string>& error = source_.get_status().error) throw Error(*error);
-    if (!std::exchange(is_draining_, true)) source_.extend_buffer(3 * kMaxDrainSize);  // Frames add headers.
-    if (reader_.is_finished() || !producer_ || producer_->poll_termination(now))
+    if (!drain_begin_time_) begin_drain(now);
+    if (reader_->is_finished() || !producer_ || poll_producer_stop(now))
       drain_end_time_ = std::min(drain_end_time_, now + kFailedProducerDrainTime);
     const bool is_last_stage = drain_end_time_ != kInfiniteFuture;
     const bool is_at_limit = drained_size_ >= (is_last_stage ? 2 : 1) * kMaxDrainSize;
-    const ByteView pending_bytes = reader_.get_pending_bytes();
+    const ByteView pending_bytes = reader_->get_pending_bytes();
     is_drained_ |=
-        reader_.is_finished() || (is_last_stage && is_at_limit) || (now >= drain_end_time_ && pending_bytes.empty());
-    if (!is_drained_ && !is_at_limit) {
-      const size_t size = pending_bytes.empty() ? 0 : source_.append(pending_bytes);
-      drained_size_ += size;
-      reader_.consume(size);
-    }
+        reader_->is_finished() || (is_last_stage && is_at_limit) || (now >= drain_end_time_ && pending_bytes.empty());
+    if (!is_drained_ && !is_at_limit) reader_->consume(pending_bytes.empty() ? 0 : store_drained_bytes(pending_bytes));
     source_.poll(now);
-    return is_drained_ && source_.is_input_spooled();
+    if (!is_drained_ || !source_.is_input_spooled()) return false;
+    save_final_input();
+    if (kill_cause_) throw Error(fmt::format("the producer was killed, because it {} after SIGTERM", *kill_cause_));
+    return true;
   }
 
   void set_hang_up(HangUp hang_up) override {
-    if (!producer_ && !only_ends_ && !reads_file_) hang_up_ = hang_up;
+    if (command_.empty() && !only_ends_ && !reads_file_) hang_up_ = hang_up;
   }
 
   bool complete_report(SendReport& report) const override {
@@ -150,6 +165,7 @@ class StreamSendInput final : public SendInput {
     return !succession_.is_previous;
   }
 
+  uint64_t get_end_offset() const { return source_.get_spooled_offset() + unspooled_final_input_.size(); }
   uint64_t get_content_size() const override { return source_.get_spooled_offset(); }
   std::vector<ReportedFile> list_files() const override { return {}; }
 
@@ -159,6 +175,84 @@ class StreamSendInput final : public SendInput {
   }
 
  private:
+  void start_input() {
+    if (only_ends_ || std::exchange(is_started_, true)) return;
+    if (!command_.empty()) {
+      producer_ = std::make_unique<ProducerProcess>(command_, input_offset_, get_transfer().identity.base);
+      reader_.emplace(loop_, producer_->get_output_descriptor());
+    }
+    if (!file_system_.get_status(final_input_path_)) return;
+    write_log(LogSeverity::kInfo,
+              "discarding what the stopped pipeline flushed, because a resumed producer repeats it");
+    file_system_.remove(final_input_path_);
+    file_system_.sync_directory(final_input_path_.parent_path());
+  }
+
+  void load_final_input() {
+    LoadedRecord<FinalInput> record = read_record<FinalInput>(file_system_, final_input_path_);
+    if (record.is_damaged) {
+      throw Error(fmt::format("the producer's last output in {:?} is damaged; delete it to end the stream without it",
+                              final_input_path_.string()));
+    }
+    if (!record.value) return;
+    final_input_ = std::move(record.value->content);
+    // An interrupted end has spooled a prefix.
+    const Range unspooled{source_.get_spooled_offset(), record.value->offset + final_input_.size()};
+    if (record.value->offset <= unspooled.begin) unspooled_final_input_ = ByteView(final_input_).last(unspooled.size());
+  }
+
+  /// Omits the bytes that only repeat the spool.
+  void save_final_input() const {
+    const uint64_t offset = source_.get_spooled_offset();
+    const uint64_t size = Range{offset, input_offset_ + reader_->get_consumed_size()}.size();
+    if (size == 0 || final_input_.empty()) return;
+    const ByteView content = ByteView(final_input_).last(size);
+    save_record(file_system_, final_input_path_, FinalInput{offset, {content.begin(), content.end()}});
+  }
+
+  void begin_drain(TimePoint now) {
+    drain_begin_time_ = now;
+    source_.extend_buffer(3 * kMaxDrainSize);  // Frames add headers.
+    const uint64_t written_size = reader_->count_unconsumed_bytes();
+    if (!producer_ || !producer_->terminate_sources()) return;
+    max_spooled_drain_size_ = written_size;
+    filter_stop_time_ = now + kFilterStopTimeout;
+  }
+
+  /// Returns the size of the prefix of `bytes` that it has taken.
+  size_t store_drained_bytes(ByteView bytes) {
+    size_t size = bytes.size();
+    if (drained_size_ < max_spooled_drain_size_) {
+      size = source_.append(bytes.first(std::min<uint64_t>(size, max_spooled_drain_size_ - drained_size_)));
+    } else {
+      final_input_.insert(final_input_.end(), bytes.begin(), bytes.end());
+    }
+    drained_size_ += size;
+    return size;
+  }
+
+  /// Returns true once the producer's process group has exited or is killed.
+  bool poll_producer_stop(TimePoint now) {
+    if (drain_end_time_ != kInfiniteFuture) return true;
+    if (!PollTimer(now).renew_if_due(producer_poll_time_, kProducerPollInterval)) return false;
+    if (now >= filter_stop_time_) {
+      filter_stop_time_ = kInfiniteFuture;
+      producer_->signal_group(SIGTERM);
+      kill_cause_ = fmt::format("had a filter that still ran {:g} s", to_seconds(kFilterStopTimeout));
+    }
+    // A process outside the group may still write to the pipe, or only keep it open.
+    if (!producer_->is_group_running()) return now >= *drain_begin_time_ + kForeignWriterTimeout;
+    if (drained_size_ >= kMaxDrainSize) {
+      kill_cause_ = fmt::format("wrote over {} MiB", kMaxDrainSize / kMiB);
+    } else if (now >= *drain_begin_time_ + kProducerStopTimeout) {
+      kill_cause_ = fmt::format("still ran {:g} s", to_seconds(kProducerStopTimeout));
+    } else {
+      return false;
+    }
+    producer_->signal_group(SIGKILL);
+    return true;
+  }
+
   /// Returns true once the producer has exited with code 0. Throws Error if it has failed.
   bool check_producer(PollTimer& timer) {
     if (!exit_code_ && timer.renew_if_due(producer_poll_time_, kProducerPollInterval)) {
@@ -178,14 +272,25 @@ class StreamSendInput final : public SendInput {
   const bool only_ends_;
   const bool reads_file_;  ///< Its unread bytes are not lost, and its end is no producer's death.
   const StreamSuccession succession_;
-  std::unique_ptr<ProducerProcess> producer_;  ///< Null if the input is a descriptor.
-  DescriptorReader reader_;
+  const std::vector<std::string> command_;
+  const uint64_t input_offset_;
+  EventLoop& loop_;
+  FileSystem& file_system_;
+  const Path final_input_path_;
+  bool is_started_ = false;
+  std::unique_ptr<ProducerProcess> producer_;  ///< Null if the input is a descriptor, and until the producer starts.
+  std::optional<DescriptorReader> reader_;     ///< Unset until the producer starts.
   std::optional<int> exit_code_;
   TimePoint producer_poll_time_ = kInfinitePast;
   bool has_input_ended_ = false;
   TimePoint finish_time_ = kInfiniteFuture;
   HangUp hang_up_ = HangUp::kNone;
-  bool is_draining_ = false;
+  Bytes final_input_;  ///< See FinalInput.
+  ByteView unspooled_final_input_;
+  std::optional<TimePoint> drain_begin_time_;
+  TimePoint filter_stop_time_ = kInfiniteFuture;
+  std::optional<std::string> kill_cause_;
+  uint64_t max_spooled_drain_size_ = kMaxOffset;  ///< Later bytes go to final_input_.
   bool is_drained_ = false;
   uint64_t drained_size_ = 0;
   TimePoint drain_end_time_ = kInfiniteFuture;
@@ -222,7 +327,7 @@ std::unique_ptr<SendInput> open_stream_input(const StreamInput& input, const Str
   if (input.only_ends) {
     write_log(LogSeverity::kInfo,
               fmt::format("stream {} ends at offset {}; if its sender crashed, the producer may have written more",
-                          input.name, result->get_content_size()));
+                          input.name, result->get_end_offset()));
   } else if (result->get_transfer().is_resumed) {
     write_log(LogSeverity::kInfo,
               fmt::format("stream {} continues at offset {}", input.name, result->get_content_size()));

@@ -32,6 +32,8 @@ class VersionConflictError : public Error {
 class StoredDataChangedError : public Error {
  public:
   explicit StoredDataChangedError(const std::string& path) : Error("another process changed " + path) {}
+  /// For a fault of the disk that another verification repairs.
+  explicit StoredDataChangedError(const Error& cause) : Error(cause) {}
 };
 
 /// Thrown by FrameSink::publish() if the replica must open the sink and verify the stored bytes again. Not a failure.

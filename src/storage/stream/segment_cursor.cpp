@@ -62,4 +62,12 @@ std::optional<FrameHeader> find_last_header(const SpoolFiles& files, LogPosition
   return std::nullopt;
 }
 
+std::optional<FrameHeader> find_header_before(const SpoolFiles& files, Offset end) {
+  std::vector<LogPosition> segments = files.list_segments();
+  std::erase_if(segments, [&](LogPosition segment) { return segment.log_offset >= end; });
+  auto cursor = segments.empty() ? std::nullopt : SegmentCursor::open(files, segments.back(), segments.back());
+  const std::optional<FrameHeader> header = cursor ? cursor->advance_to(end) : std::nullopt;
+  return header && header->get_log_end() >= end ? header : std::nullopt;
+}
+
 }  // namespace treecast

@@ -35,5 +35,7 @@ class SegmentCursor {
 
 /// Returns the last readable header in the segments from `begin` on, synced or not.
 std::optional<FrameHeader> find_last_header(const SpoolFiles& files, LogPosition begin);
+/// Returns the first header whose frame ends at or above `end`, or nullopt if that frame is trimmed or unreadable.
+std::optional<FrameHeader> find_header_before(const SpoolFiles& files, Offset end);
 
 }  // namespace treecast

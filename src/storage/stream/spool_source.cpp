@@ -93,7 +93,8 @@ Offset SpoolSource::find_frame_begin(Offset offset) const {
 }
 
 BranchMatch SpoolSource::match_branch(Offset offset, uint64_t run_id) const {
-  if (offset <= frame_boundaries_.front().offset) return BranchMatch::kSame;
+  const FrameBoundary& first = frame_boundaries_.front();
+  if (offset < first.offset || (offset == first.offset && first.run_id == 0)) return BranchMatch::kSame;
   const auto boundary = std::partition_point(frame_boundaries_.begin(), frame_boundaries_.end(),
                                              [&](const FrameBoundary& other) { return other.offset < offset; });
   if (boundary == frame_boundaries_.end() || boundary->offset != offset) return BranchMatch::kForked;

@@ -38,7 +38,7 @@ class SpoolSource final : public StreamSource {
  private:
   struct FrameBoundary {
     Offset offset = 0;
-    uint64_t run_id = 0;  ///< Of the frame that ends at `offset`. Unused in the first of frame_boundaries_.
+    uint64_t run_id = 0;  ///< Of the frame that ends at `offset`. May be 0 in the first of frame_boundaries_.
   };
 
   struct Commit {

@@ -13,11 +13,13 @@ SpoolSummary load_spool_summary(const SpoolFiles& files, const TransferIdentity&
   const StreamHistory history = StreamHistory::load(file_system, get_history_path(files.get_directory()));
   const SpoolCheckpoint checkpoint = files.load_checkpoint();
   const std::optional<FrameHeader> last_header = find_last_header(files, checkpoint.retained_begin);
+  const std::optional<FrameHeader> synced_header = find_header_before(files, checkpoint.synced_end.log_offset);
   return {.is_informed = !history.entries.empty() && !file_system.get_status(files.get_catch_up_path()),
           .is_replaced = current && current->value.transfer.id != transfer.id && history.find_entry(transfer.id),
           .synced_end = checkpoint.synced_end.log_offset,
           .last_run_id = last_header ? last_header->run_id : checkpoint.first_run_id,
-          .name_reuse = history.find_name_reuse(transfer)};
+          .name_reuse = history.find_name_reuse(transfer),
+          .synced_run_id = synced_header ? synced_header->run_id : 0};
 }
 
 }  // namespace

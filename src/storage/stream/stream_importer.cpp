@@ -6,25 +6,42 @@
 #include "storage/fs/file_operations.h"
 #include "storage/log/trailer.h"
 #include "storage/source/notice_journal.h"
+#include "storage/stream/segment_cursor.h"
 #include "treecast/error.h"
 
 namespace treecast {
+namespace {
 
 static_assert(compute_header_size(kMaxStreamChunkCount, /*is_chained=*/true) <= kMaxStreamHeaderSize);
 
-bool StreamImporter::can_resume(const Announcement& latest, Offset end) const {
+/// True if `files` has another frame in place of the one of the run `run_id` that ends at `end`.
+bool has_other_frame(const SpoolFiles& files, Offset end, uint64_t run_id) {
+  const std::optional<FrameHeader> header = find_header_before(files, end);
+  return header && run_id != 0 && (header->get_log_end() != end || header->run_id != run_id);
+}
+
+}  // namespace
+
+bool StreamImporter::can_resume(const Announcement& latest, std::span<const LogExtent> extents) const {
   const std::optional<SpoolCheckpoint> stored = load_stored_checkpoint(latest.transfer);
+  const auto is_missing = [&](const LogExtent& extent) {
+    return extent.retained.end > stored->synced_end.log_offset ||
+           has_other_frame(get_stored_files(latest.transfer.id), extent.retained.end, extent.last_run_id);
+  };
   return stored && !stored->is_rebuilt && state_.load_generation() >= latest.generation &&
          get_fence_generation(stored->take_overs) >= latest.get_branch_generation() &&
-         stored->synced_end.log_offset >= end;
+         std::ranges::none_of(extents, is_missing);
+}
+
+SpoolFiles StreamImporter::get_stored_files(TransferId transfer_id) const {
+  return {state_.get_file_system(), get_transfer_directory(state_.get_directory(), transfer_id), transfer_id};
 }
 
 std::optional<SpoolCheckpoint> StreamImporter::load_stored_checkpoint(const TransferIdentity& transfer) const {
   const std::optional<TransferRecord>& stored = state_.get_transfer();
   if (!stored || stored->outcome != TransferOutcome::kUnfinished || stored->identity.id != transfer.id)
     return std::nullopt;
-  const SpoolFiles files(state_.get_file_system(), get_transfer_directory(state_.get_directory(), transfer.id),
-                         transfer.id);
+  const SpoolFiles files = get_stored_files(transfer.id);
   SpoolCheckpoint checkpoint = files.load_checkpoint();
   // After a power loss, the stored end may be below the synced frames.
   if (const std::vector<LogPosition> segments = files.list_segments(); !segments.empty())
@@ -96,7 +113,11 @@ void StreamImporter::keep_unsent_input(std::span<const TakeOver> take_overs) {
     return take_over.generation > get_fence_generation(stored->take_overs) &&
            take_over.offset < stored->synced_end.log_offset;
   };
-  if (!stored || std::ranges::none_of(take_overs, abandons_input)) return;
+  if (!stored) return;
+  const SpoolFiles stored_files = get_stored_files(transfer_.id);
+  const std::optional<FrameHeader> last_header = find_header_before(stored_files, stored->synced_end.log_offset);
+  const bool is_forked = last_header && has_other_frame(get_files(), last_header->get_log_end(), last_header->run_id);
+  if (!is_forked && std::ranges::none_of(take_overs, abandons_input)) return;
   FileSystem& file_system = state_.get_file_system();
   unsent_directory_ = state_.get_directory() / fmt::format("unsent-{}", take_overs.back().generation);
   const Path spool_directory = get_spool_directory(*unsent_directory_, transfer_.name);

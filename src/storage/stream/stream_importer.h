@@ -17,7 +17,7 @@ class StreamImporter final : public TakeOverStore {
         stream_(std::move(stream)),
         stream_roster_(std::move(stream_roster)) {}
 
-  bool can_resume(const Announcement& latest, Offset end) const override;
+  bool can_resume(const Announcement& latest, std::span<const LogExtent> extents) const override;
   void begin_import(const Announcement& fence) override;
   std::optional<Offset> find_intact_frame(Offset offset, ByteView bytes) const override;
   uint64_t append_frames(Offset offset, ByteView bytes) override;
@@ -31,6 +31,7 @@ class StreamImporter final : public TakeOverStore {
   std::optional<SpoolCheckpoint> load_stored_checkpoint(const TransferIdentity& transfer) const;
   void keep_unsent_input(std::span<const TakeOver> take_overs);
   SpoolFiles get_files() const;
+  SpoolFiles get_stored_files(TransferId transfer_id) const;
   void open_spool(LogPosition begin, const Digest& checksum);
 
   SenderStore& state_;

@@ -4,9 +4,11 @@
 
 #include <utility>
 
+#include "storage/fs/bad_blocks.h"
 #include "storage/fs/file_operations.h"
 #include "storage/stream/segment_cursor.h"
 #include "storage/stream/stream_history.h"
+#include "storage/stream/unreadable_segments.h"
 
 namespace treecast {
 namespace {
@@ -42,6 +44,16 @@ StreamSink::StreamSink(FileSystem& file_system, const Path& data_directory, cons
       ahead_frames_(file_system, spool_.get_files().get_directory() / "ahead", capacity) {}
 
 StoredLog StreamSink::open() {
+  if (std::exchange(has_bad_block_, false)) replace_unreadable_segments(spool_.get_files());
+  try {
+    return open_spool();
+  } catch (const IoError& error) {
+    if (error.error_number != EIO || !replace_unreadable_segments(spool_.get_files())) throw;
+    return open_spool();
+  }
+}
+
+StoredLog StreamSink::open_spool() {
   create_streams_directory(file_system_, spool_.get_files().get_directory().parent_path());
   create_directories(file_system_, spool_.get_files().get_directory());
   set_directory_permissions(file_system_, spool_.get_files().get_directory(), is_public_ ? 0755 : 0750);
@@ -112,6 +124,7 @@ LogPosition StreamSink::load_last_frame() {
   if (end == begin) check_join_position();
   const std::lock_guard lock(mutex_);
   last_frame_ = {position.log_offset, end.log_offset};
+  last_run_id_ = run_id;
   return position;
 }
 
@@ -168,7 +181,7 @@ LogExtent StreamSink::get_extent(uint64_t entry_margin) const {
       entry_margin == 0 ? begin : spool_.find_segment(begin + std::min(entry_margin, kMaxOffset) - 1).second;
   return {
       {begin, last_frame_.end}, last_frame_.begin, release_offset, std::max(begin, std::min(entry, max_entry)), false,
-      is_catching_up_};
+      is_catching_up_,          last_run_id_};
 }
 
 void StreamSink::request_skip(const FrameHeader& header) {
@@ -248,11 +261,22 @@ void StreamSink::commit(const FrameHeader& header, ByteView /*section*/) {
 }
 
 void StreamSink::write_to_spool(const FrameHeader& header, std::span<const ByteView> pieces) {
-  write_chain_.verify_frame(spool_, header);
-  spool_.evict_cache();
-  spool_.write(get_begin_position(header), pieces);
+  try {
+    write_chain_.verify_frame(spool_, header);
+    spool_.evict_cache();
+    spool_.write(get_begin_position(header), pieces);
+  } catch (const IoError& error) {
+    // The chain check reads earlier frames of the segment, so the bad block may be anywhere in it.
+    const LogPosition segment = spool_.find_segment(header.log_offset).first;
+    const Range range{0, header.get_log_end() - segment.log_offset};
+    has_bad_block_ = is_caused_by_bad_block(error, file_system_, spool_.get_files().get_segment_path(segment), range);
+    if (has_bad_block_) throw StoredDataChangedError(error);
+    throw;
+  }
   const std::lock_guard lock(mutex_);
-  if (header.log_offset >= last_frame_.begin) last_frame_ = {header.log_offset, header.get_log_end()};
+  if (header.log_offset < last_frame_.begin) return;
+  last_frame_ = {header.log_offset, header.get_log_end()};
+  last_run_id_ = header.run_id;
 }
 
 FrameSink::WriteResult StreamSink::trim_to_capacity(Offset end, Offset release_offset) {

@@ -42,6 +42,7 @@ class StreamSink final : public FrameSink {
   bool has_damage_mark() override;
 
  private:
+  StoredLog open_spool();
   WriteResult write_ahead(const FrameHeader& header, std::span<const ByteView> pieces, Offset release_offset);
   void write_to_spool(const FrameHeader& header, std::span<const ByteView> pieces);
   RangeSet read_stored(Offset offset, MutableByteView output, OpenMode mode) const;
@@ -73,9 +74,11 @@ class StreamSink final : public FrameSink {
   RangeSet unverified_;  ///< Retained bytes that the pipeline does not re-verify, and that read() has not verified yet.
   std::optional<ReplacedSpools> replaced_spools_;
   uint64_t unread_replaced_size_ = 0;  ///< What trim_to_capacity() last failed to trim from replaced_spools_.
+  bool has_bad_block_ = false;  ///< A write has failed for an unreadable block, so open() must replace its segment.
 
   mutable std::mutex mutex_;  ///< Guards the members below, and is never held during I/O.
   Range last_frame_;
+  uint64_t last_run_id_ = 0;  ///< Of last_frame_.
   bool is_catching_up_ = false;
   std::optional<FrameHeader> requested_skip_;
 };
