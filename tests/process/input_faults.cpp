@@ -5,6 +5,7 @@
 //   FAULT_REMOVED_NAME     removes the empty directories with this name just before their lstat.
 //   FAULT_BLOCKED_LSTAT    blocks lstat of the entries with this name forever, as a hard NFS mount does.
 //   FAULT_BLOCKED_READ     does the same to pread of the files with this name.
+//   FAULT_NFS4_ACL_DIRECTORY  has the attribute "system.nfs4_acl" of each entry, in a file with the entry's name.
 
 #undef _FORTIFY_SOURCE  // It defines pread as an inline function.
 
@@ -14,12 +15,14 @@
 #include <grp.h>
 #include <netdb.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <cstdio>
 #include <cstdlib>
 #include <filesystem>
+#include <fstream>
 #include <string>
 
 namespace {
@@ -68,6 +71,15 @@ extern "C" int getgrnam_r(const char* name, group* entry, char* buffer, size_t s
   *result = nullptr;
   if (const char* error_number = std::getenv("FAULT_GROUP_ERROR")) return std::atoi(error_number);
   return find_next_definition(getgrnam_r, "getgrnam_r")(name, entry, buffer, size, result);
+}
+
+extern "C" ssize_t getxattr(const char* path, const char* name, void* value, size_t size) noexcept {
+  const char* directory = std::getenv("FAULT_NFS4_ACL_DIRECTORY");
+  const std::filesystem::path acl_path = (directory ? directory : "") / std::filesystem::path(path).filename();
+  if (directory == nullptr || name != std::string("system.nfs4_acl") || !is_regular_file(acl_path))
+    return find_next_definition(getxattr, "getxattr")(path, name, value, size);
+  std::ifstream(acl_path).read(static_cast<char*>(value), static_cast<std::streamsize>(size));
+  return static_cast<ssize_t>(file_size(acl_path));
 }
 
 extern "C" int lstat(const char* path, struct stat* status) noexcept {

@@ -6,6 +6,7 @@ import signal
 
 import pytest
 
+from decision_support import wipe_receivers
 from monitor_support import EARLY_EJECTION, select_receivers, start_version
 from support import DATASET, start_operation, wait_for_version, write_roster
 from tools.testbed.nodes import run_treecast
@@ -51,6 +52,50 @@ def test_member_follows_a_missed_rollback_after_a_send_without_a_majority(cluste
     check_current_label(isolated, "v1")
 
 
+def test_member_fetches_a_missed_version_after_a_rollback_without_a_majority(cluster):
+    *majority, isolated = cluster.receivers
+    start_version(cluster, 1).wait_for_report()
+    isolated.kill()
+    start_version(cluster, 2, *EARLY_EJECTION, state_name="other").wait_for_report(3)
+    for receiver in majority:
+        receiver.process.terminate()
+    cluster.start_receivers([isolated])
+    assert start_operation(cluster, "rollback", "--version", "v1", *EARLY_EJECTION).wait_for_exit() == 1
+    cluster.start_receivers(majority)
+    check_current_label(isolated, "v2")
+
+
+def test_member_follows_a_missed_rollback_after_a_send_without_a_majority_and_a_cancelled_push(cluster):
+    *majority, isolated = cluster.receivers
+    for number in 1, 2:
+        start_version(cluster, number).wait_for_report()
+    isolated.kill()
+    start_operation(cluster, "rollback", "--version", "v1", *EARLY_EJECTION, state_name="other").wait_for_report(3)
+    for receiver in majority:
+        receiver.process.terminate()
+    cluster.start_receivers([isolated])
+    assert start_version(cluster, 2, *EARLY_EJECTION).wait_for_exit() == 1
+    sender = start_version(cluster, 3)
+    wait_until(lambda: isolated.get_transfer(DATASET, "v3"), "the member has joined the push")
+    run_treecast("cancel", DATASET, "--state-dir", sender.state_directory).check_returncode()
+    sender.wait_for_exit()
+    cluster.start_receivers(majority)
+    check_current_label(isolated, "v1")
+
+
+def test_new_rack_gets_the_fleet_version_after_its_canary_with_other_stripes_is_revoked(start_cluster):
+    cluster = start_cluster(12)
+    others, added = cluster.receivers[:7], cluster.receivers[7:]
+    start_version(cluster, 1, "--roster", write_roster(cluster, others), "--stripes", 8).wait_for_report()
+    start_version(cluster, 2, *select_receivers(*added), "--stripes", 2).wait_for_report()
+    start_operation(cluster, "revoke", "--version", "v2").wait_for_report()
+    for receiver in added:
+        check_current_label(receiver, "v1")
+    wipe_receivers(cluster, added[:1])
+    check_current_label(added[0], "v1")
+    assert cluster.find_wrong_copies(cluster.directory / "source1", DATASET) == {}
+
+
 def test_new_member_gets_the_fleet_version_after_its_canary_is_revoked(start_cluster):
     cluster = start_cluster(4)
     *others, added = cluster.receivers
@@ -72,6 +117,7 @@ def test_revoked_canary_returns_to_a_version_whose_key_was_removed(cluster):
             wait_until(lambda: f"reloaded {len(lines)} key" in process.read_log(), "the keys are reloaded")
 
     start_version(cluster, 1).wait_for_report()
+    start_version(cluster, 3, *select_receivers(cluster.receivers[0])).wait_for_report()  # It must not return.
     reload_keys(old_line, new_line)
     key_option = ["--key", new_keys / "sender.key"]
     start_version(cluster, 2, *select_receivers(cluster.receivers[0]), *key_option).wait_for_report()

@@ -3,6 +3,7 @@
 import errno
 import os
 import socket
+import struct
 
 import pytest
 from support import (
@@ -28,9 +29,10 @@ def cluster(start_cluster):
 
 @pytest.fixture
 def start_faulty_send(cluster, input_faults):
-    def start(source, *options, **faults):
+    def start(source, *options, state_name="state", **faults):
         arguments = ["send", source, "--dataset", DATASET, "--version", "v1", *options]
-        return cluster.start_sender(DATASET, arguments, wrapper=build_preload_wrapper(input_faults, **faults))
+        wrapper = build_preload_wrapper(input_faults, **faults)
+        return cluster.start_sender(DATASET, arguments, wrapper=wrapper, state_directory=cluster.directory / state_name)
 
     return start
 
@@ -72,6 +74,47 @@ def test_failed_group_lookup_fails_the_send_and_leaves_the_label_free(cluster, s
     masked = start_faulty_send(source, "--version", "v2", FAULT_GROUP_ERROR=0)
     assert masked.wait_for_exit(60) == 1
     assert "cannot look up the group" in masked.read_log()
+
+
+def test_sender_without_state_refuses_a_group_that_has_lost_its_name(cluster, start_faulty_send):
+    source = generate_source(cluster)
+    source.chmod(0o750)
+    push_dataset(cluster, source, "--version", "v1")
+    for _ in range(2):  # The second run has the manifest of the first.
+        sender = start_faulty_send(source, "--version", "v2", state_name="new", FAULT_GROUP_ERROR=0)
+        assert sender.wait_for_exit(60) == 1
+        assert "cannot look up the group" in sender.read_log()
+    start_faulty_send(source, "--version", "v2", state_name="new").wait_for_report()
+    assert cluster.receivers[0].get_current_directory(DATASET).stat().st_mode & 0o777 == 0o550
+
+
+def encode_nfs4_acl(entries):
+    """Takes entries in the notation of nfs4_acl(5), with the flag "i" and the permissions "r", "w" and "x"."""
+    encoded = struct.pack(">I", len(entries))
+    for kind, flags, name, permissions in (entry.split(":") for entry in entries):
+        access = sum({"r": 0x1, "w": 0x2, "x": 0x20}[permission] for permission in permissions)
+        encoded += struct.pack(">4I", "AD".index(kind), 0x8 if "i" in flags else 0, access, len(name))
+        encoded += name.encode() + bytes(-len(name) % 4)
+    return encoded
+
+
+def test_copy_denies_what_an_nfs4_acl_denies_to_a_named_user(cluster, start_faulty_send):
+    cases = {
+        "denied": (["D::ann@lab:r", "A::EVERYONE@:r"], 0o400),
+        "allowed-first": (["A::EVERYONE@:r", "D::ann@lab:r"], 0o444),
+        "group-allowed-first": (["A::GROUP@:r", "D::ann@lab:r", "A::EVERYONE@:r"], 0o440),
+        "inherit-only": (["D:i:ann@lab:r", "A::EVERYONE@:r"], 0o444),
+        "write-denied": (["D::ann@lab:w", "A::EVERYONE@:r"], 0o444),
+    }
+    source, acl_directory = cluster.directory / "source", cluster.directory / "acls"
+    acl_directory.mkdir()
+    for name, (entries, _) in cases.items():
+        write_seeded_file(source / name, 100, seed=1).chmod(0o644)
+        (acl_directory / name).write_bytes(encode_nfs4_acl(entries))
+    start_faulty_send(source, FAULT_NFS4_ACL_DIRECTORY=acl_directory).wait_for_report()
+    copies = cluster.receivers[0].get_current_directory(DATASET).iterdir()
+    modes = {path.name: path.stat().st_mode & 0o777 for path in copies}
+    assert modes == {name: expected_mode for name, (_, expected_mode) in cases.items()}
 
 
 @pytest.mark.parametrize("fault", ["FAULT_BLOCKED_LSTAT", "FAULT_BLOCKED_READ"])

@@ -3,6 +3,7 @@
 #include "protocol/objects/object_responder.h"
 #include "storage/dataset/kept_logs.h"
 #include "storage/fs/posix_file_system.h"
+#include "storage/replica/label_log.h"
 #include "treecast/error.h"
 
 namespace treecast {
@@ -10,8 +11,9 @@ namespace {
 
 constexpr size_t kMaxPendingRequestCount = 32;
 
-KeptLogs build_reply(const Path& data_directory, const KeptLogsRequest& request) {
+KeptLogs build_reply(const Path& data_directory, const KeptLogsRequest& request, uint64_t seed) {
   try {
+    if (request.is_label_search) return find_label_log(get_posix_file_system(), data_directory, request, seed);
     return find_kept_logs(get_posix_file_system(), data_directory, request);
   } catch (const Error&) {
     return {.has_error = true};  // The sender waits for an answer. The transfer then reports the error.
@@ -26,7 +28,7 @@ void KeptLogServer::handle_message(const Message& message, const Address& source
     const Destination destination{.address = source_address, .channel = {.dscp = request->dscp}};
     ++pending_request_count_;
     jobs_.submit(
-        executor_, std::bind_front(build_reply, data_directory_, *request),
+        executor_, std::bind_front(build_reply, data_directory_, *request, environment_.generate_random()),
         [this, message, destination](KeptLogs logs) {
           environment_.transport.send_message(destination, {std::move(logs), message.transfer_id, message.origin});
         });

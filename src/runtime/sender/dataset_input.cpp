@@ -107,6 +107,8 @@ class PushInput final : public DatasetSendInput {
       check_source_size(store_, request_, source_.get_manifest());
     }
     if (!history_.is_idle() || is_started_) return deadline;
+    // Only the members' version may show that a group has lost its name.
+    if (source_.has_unnamed_groups() && !delivered_version_ && history_.is_survey_inconclusive()) return deadline;
     if (base_ids_) {
       is_started_ = true;
       source_.start_production(base_ids_->empty() ? store_.get_transfer()->list_base_ids() : *base_ids_);
@@ -178,7 +180,22 @@ class RollbackSendInput final : public DatasetSendInput {
 
 }  // namespace
 
-DatasetRequest create_dataset_request(const DatasetInput& input, const MemberHistory& history) {
+std::optional<ImportedLog> import_label_log(const DatasetInput& input, MemberHistory& history, const SenderStore& store,
+                                            const TransferRequest& request) {
+  if (!is_valid_label(input.version)) return std::nullopt;
+  const std::optional<TransferRecord>& stored = store.get_transfer();
+  const std::optional<SentLabel> sent = load_sent_label(store.get_file_system(), store.get_directory(), input.version);
+  if ((sent && !sent->is_released) ||
+      (stored && stored->identity.version == input.version && stored->outcome != TransferOutcome::kCancelled))
+    return std::nullopt;
+  const auto result = history.import_label(input.version, request.build_record(store).configuration_digest,
+                                           stored ? kPushSurveyTimeout : kRollbackSurveyTimeout);
+  if (!result) return std::nullopt;
+  return ImportedLog{result->log.log.identity, result->is_published};
+}
+
+DatasetRequest create_dataset_request(const DatasetInput& input, const MemberHistory& history,
+                                      std::optional<ImportedLog> imported_log) {
   // A colon in a directory name would break search paths such as PATH.
   std::string timestamp = format_timestamp(std::chrono::system_clock::now());
   std::erase_if(timestamp, [](char character) { return character == ':' || character == '-'; });
@@ -192,7 +209,8 @@ DatasetRequest create_dataset_request(const DatasetInput& input, const MemberHis
           .allows_shrink = input.allows_shrink,
           .log_warning = [](const std::string& message) { write_log(LogSeverity::kWarning, message); },
           .previous_version = history.get_median_log(),
-          .allows_revoked = input.allows_revoked};
+          .allows_revoked = input.allows_revoked,
+          .imported_log = std::move(imported_log)};
 }
 
 std::vector<TransferId> start_base_imports(MemberHistory& history, const TransferRecord& record) {
@@ -206,10 +224,12 @@ std::vector<TransferId> start_base_imports(MemberHistory& history, const Transfe
 }
 
 std::unique_ptr<SendInput> open_dataset_input(const DatasetInput& input, const InputContext& context) {
+  const std::optional<ImportedLog> imported_log =
+      import_label_log(input, context.history, context.store, context.request);
   context.history.start_survey(std::nullopt);
   context.history.wait_until_idle(TimePoint::clock::now() + kPushSurveyTimeout);
   const std::unique_ptr<InputWatchdog> watchdog = context.watch_scan(input.version);
-  return std::make_unique<PushInput>(create_dataset_request(input, context.history), context);
+  return std::make_unique<PushInput>(create_dataset_request(input, context.history, imported_log), context);
 }
 
 std::unique_ptr<SendInput> open_rollback_input(const std::string& version, const InputContext& context) {

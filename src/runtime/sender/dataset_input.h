@@ -7,7 +7,11 @@
 
 namespace treecast {
 
-DatasetRequest create_dataset_request(const DatasetInput& input, const MemberHistory& history);
+/// Copies the members' log of the requested label, if another state directory has sent it. Call it before the survey.
+std::optional<ImportedLog> import_label_log(const DatasetInput& input, MemberHistory& history, const SenderStore& store,
+                                            const TransferRequest& request);
+DatasetRequest create_dataset_request(const DatasetInput& input, const MemberHistory& history,
+                                      std::optional<ImportedLog> imported_log);
 /// Starts to copy the members' logs that the transfer `record` can reuse, and returns their ids.
 std::vector<TransferId> start_base_imports(MemberHistory& history, const TransferRecord& record);
 

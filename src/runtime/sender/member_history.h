@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "protocol/history/kept_log_survey.h"
+#include "protocol/history/label_search.h"
 #include "protocol/objects/object_fetcher.h"
 #include "runtime/node/node_runtime.h"
 #include "runtime/sender/send_configuration.h"
@@ -18,6 +18,10 @@ class MemberHistory {
 
   /// `label` selects the published version; the default is the current one.
   void start_survey(std::optional<std::string> label, bool includes_unselected = false);
+  /// Runs the event loop to copy the members' log of `label`. Gives up if no member answers within `timeout`. Call it
+  /// before the survey.
+  std::optional<LabelSearch::Result> import_label(const std::string& label, const Digest& configuration_digest,
+                                                  Duration timeout);
   /// Call it after the survey. See TransferRecord for `configuration_digest`.
   void start_import(const CommonLog& log, const Digest& configuration_digest);
   void cancel_survey() { survey_.reset(); }
@@ -44,7 +48,7 @@ class MemberHistory {
   bool has_only_errors() const { return has_only_errors_; }
 
  private:
-  void send_request(MemberIndex member, MessageBody request);
+  void send_request(TransferId query_id, MemberIndex member, MessageBody request);
   Path get_download_path() const;
   void start_download(TimePoint now);
   /// Fetches the rest of the frame file from its first holder, and removes that holder from the list.
@@ -59,6 +63,7 @@ class MemberHistory {
   const TransferId query_id_;
   std::optional<std::string> label_;
   std::optional<KeptLogSurvey> survey_;
+  std::optional<LabelSearch> search_;     ///< Its messages have the complement of query_id_.
   std::optional<TimePoint> result_time_;  ///< Of the survey's first result.
   TimePoint min_survey_end_ = kInfinitePast;
   std::optional<CommonLog> published_log_;

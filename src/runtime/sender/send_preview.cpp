@@ -73,13 +73,14 @@ class PreviewRun final : private PacketSink {
                                              find_neighbour_budget}) {}
 
   SendPreview preview_input(const DatasetInput& input, const StopEvent& stop_event) {
+    const TransferRequest request{runtime_.get_workers().get_executors(), signer_, generate_random<TransferId>()};
+    const std::optional<ImportedLog> imported_log = import_label_log(input, history_, archive_.get_store(), request);
     const bool has_answer = survey_members(stop_event);
     if (has_answer) read_member_records(stop_event);
     const SenderRecord sender_record(runtime_.get_environment(), signer_, {}, merge_records());
     const DesiredState& state = sender_record.get_state();
-    const SenderTransfer<DatasetSource> transfer = open_dataset_transfer(
-        archive_.get_store(), {runtime_.get_workers().get_executors(), signer_, generate_random<TransferId>()},
-        create_dataset_request(input, history_));
+    const SenderTransfer<DatasetSource> transfer =
+        open_dataset_transfer(archive_.get_store(), request, create_dataset_request(input, history_, imported_log));
     const TransferRecord& record = archive_.get_store().get_transfer().value();
     const std::vector<TransferId> base_ids = has_answer ? start_base_imports(history_, record) : record.list_base_ids();
     history_.wait_until_idle(kInfiniteFuture);

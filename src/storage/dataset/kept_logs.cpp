@@ -8,6 +8,7 @@
 #include "storage/dataset/version_publisher.h"
 #include "storage/fs/file_operations.h"
 #include "storage/log/manifest.h"
+#include "storage/source/directory_times.h"
 #include "storage/source/source_history.h"
 
 namespace treecast {
@@ -34,6 +35,11 @@ class SummaryBuilder {
     summary_.log_size = header.get_log_end();
     Bytes& section = header.kind == FrameKind::kManifest ? summary_.encoded_manifest : encoded_trailer_;
     section.insert(section.end(), payload.begin(), payload.end());
+  }
+
+  /// Returns nullptr unless the manifest is complete and signed.
+  const Bytes* find_manifest() const {
+    return is_valid_ && decode_manifest(summary_.encoded_manifest) ? &summary_.encoded_manifest : nullptr;
   }
 
   std::optional<LogSummary> finish() {
@@ -114,6 +120,8 @@ void import_frame_file(FileSystem& file_system, const Path& state_directory, Fil
   if (const std::optional<LogSummary> summary = builder.finish()) {
     header_file->sync();
     save_log_summary(file_system, state_directory, *summary);
+  } else if (const Bytes* manifest = identity.version.empty() ? nullptr : builder.find_manifest()) {
+    save_transfer_manifest(file_system, state_directory, identity, *manifest);
   }
 }
 

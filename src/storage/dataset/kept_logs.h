@@ -15,7 +15,8 @@ KeptLogs find_kept_logs(FileSystem& file_system, const Path& data_directory, con
 std::map<Offset, Bytes> read_frame_file(FileSystem& file_system, const Path& data_directory, const ObjectQuery& query);
 
 /// Stores the content headers of `frame_file` as those of a transfer in `state_directory`, which is
-/// SenderStore::get_directory(). Also stores its LogSummary if a signed trailer confirms the manifest and every header.
+/// SenderStore::get_directory(). Also stores its LogSummary if a signed trailer confirms the manifest and every header,
+/// or else its manifest if `identity` has a label.
 void import_frame_file(FileSystem& file_system, const Path& state_directory, File& frame_file,
                        const TransferIdentity& identity, const Digest& configuration_digest, const Verifier& verifier);
 

@@ -11,11 +11,13 @@
 #include <fstream>
 
 #include "storage/fs/io_error.h"
+#include "storage/fs/nfs4_acl.h"
 
 namespace treecast {
 namespace {
 
 constexpr char kAclAttributeName[] = "system.posix_acl_access";
+constexpr char kNfs4AclAttributeName[] = "system.nfs4_acl";
 
 struct Group {
   std::string name;
@@ -50,6 +52,17 @@ std::vector<posix_acl_xattr_entry> read_acl(const Path& path) {
   return entries;
 }
 
+uint32_t read_nfs4_mode_mask(const Path& path) {
+  const ssize_t size = getxattr(path.c_str(), kNfs4AclAttributeName, nullptr, 0);
+  if (size == 0 || (size < 0 && (errno == ENODATA || errno == ENOTSUP))) return 0777;
+  Bytes bytes(XATTR_SIZE_MAX);
+  bytes.resize(check_io_result(getxattr(path.c_str(), kNfs4AclAttributeName, bytes.data(), bytes.size()),
+                               "read the ACL of", path));
+  const std::optional<uint32_t> mask = compute_nfs4_mode_mask(bytes);
+  if (!mask) throw Error(fmt::format("the NFSv4 ACL of {:?} is malformed", path.string()));
+  return *mask;
+}
+
 }  // namespace
 
 std::optional<std::string> find_posix_group_name(uint32_t group_id) {
@@ -82,7 +95,7 @@ uint32_t read_posix_acl_mode_mask(const Path& path) {
     if (tag == ACL_USER || tag == ACL_GROUP_OBJ) group_bits &= le16toh(entry.e_perm);
     if (tag == ACL_USER || tag == ACL_GROUP || tag == ACL_MASK) other_bits &= le16toh(entry.e_perm);
   }
-  return 0700 | group_bits << 3 | other_bits;
+  return (0700 | group_bits << 3 | other_bits) & read_nfs4_mode_mask(path);
 }
 
 }  // namespace treecast

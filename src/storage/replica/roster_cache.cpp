@@ -10,7 +10,7 @@
 
 namespace treecast {
 
-Path RosterCache::Files::get_path(const ObjectReference& roster) const {
+Path get_roster_path(const Path& data_directory, const ObjectReference& roster) {
   return data_directory / "rosters" / fmt::format("{:02x}", fmt::join(roster.digest, ""));
 }
 

@@ -6,6 +6,8 @@
 
 namespace treecast {
 
+Path get_roster_path(const Path& data_directory, const ObjectReference& roster);
+
 /// Keeps the rosters of a receiver's transfers in files named by their digests, and shares equal topologies.
 /// A roster that cannot be stored or read is fetched again.
 class RosterCache {
@@ -30,7 +32,7 @@ class RosterCache {
     Path data_directory;
     Verifier verifier;
 
-    Path get_path(const ObjectReference& roster) const;
+    Path get_path(const ObjectReference& roster) const { return get_roster_path(data_directory, roster); }
     Bytes read_roster(const Announcement& announcement) const;
     void write_roster(const ObjectReference& roster, ByteView bytes) const;
     /// Also deletes the rosters that no stored announcement refers to.

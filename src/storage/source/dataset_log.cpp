@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "storage/source/source_access.h"
 #include "storage/source/source_cache.h"
 #include "storage/source/source_history.h"
 #include "storage/source/source_scanner.h"
@@ -38,6 +39,14 @@ DatasetLog::DatasetLog(const SenderStore& state, const TransferRequest& request,
     const FrameHeader header = decode_frame_header(ByteView(leading_frames_).subspan(offset)).value();
     trailer_.checksum = extend_checksum(trailer_.checksum, header);
     offset = header.get_log_end();
+  }
+}
+
+void DatasetLog::check_base_groups(const std::vector<TransferId>& base_ids) const {
+  for (const TransferId id : base_ids) {
+    if (const std::optional<LogSummary> base = load_log_summary(file_system_, state_directory_, id))
+      check_groups_resolve(file_system_, tree_, decode_manifest(base->encoded_manifest).value_or(Manifest{}),
+                           base->identity.version);
   }
 }
 

@@ -29,6 +29,8 @@ class DatasetLog {
  public:
   DatasetLog(const SenderStore& state, const TransferRequest& request, SourceTree tree);
 
+  /// Calls check_groups_resolve() for each complete log of `base_ids`.
+  void check_base_groups(const std::vector<TransferId>& base_ids) const;
   /// Indexes the chunks of the transfers that the receivers are expected to hold, and returns their files.
   KnownFiles index_bases(const std::vector<TransferId>& base_ids);
   ContentReader create_reader() const { return {file_system_, tree_}; }

@@ -30,6 +30,7 @@ DatasetPipeline::DatasetPipeline(const SenderStore& state, const TransferRequest
 }
 
 void DatasetPipeline::start_production(const std::vector<TransferId>& base_ids) {
+  if (has_unnamed_groups()) log_->check_base_groups(base_ids);
   unread_content_ = {0, get_manifest().get_content_size()};
   start_reads();
   jobs_.submit(

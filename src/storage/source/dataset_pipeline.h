@@ -28,6 +28,7 @@ class DatasetPipeline final : public DatasetSource {
   void set_has_base(bool has_base) override { has_base_ = has_base; }
   Offset find_frame_begin(Offset offset) const override { return log_->find_frame_begin(offset); }
   void start_production(const std::vector<TransferId>& base_ids) override;
+  bool has_unnamed_groups() const override { return !log_->get_tree().unnamed_group_ids.empty(); }
   uint64_t get_content_offset(Offset log_offset) const override { return log_->get_content_offset(log_offset); }
   const Manifest& get_manifest() const override { return log_->get_tree().manifest; }
   const std::vector<Digest>& get_file_digests() const override;

@@ -6,6 +6,7 @@
 #include "storage/source/dataset_pipeline.h"
 #include "storage/source/directory_times.h"
 #include "storage/source/notice_journal.h"
+#include "storage/source/source_access.h"
 #include "storage/source/source_history.h"
 #include "storage/source/source_scanner.h"
 
@@ -39,26 +40,11 @@ std::optional<Digest> find_earlier_manifest(const SenderStore& state, const Data
                                                                      : std::nullopt;
 }
 
-/// Throws Error if a group of the previous transfer has lost its name. A directory service that is down may report
-/// every group as unknown.
-void check_previous_groups_resolve(const SenderStore& state, uint32_t unnamed_group_id, size_t named_group_count) {
-  if (!state.get_transfer()) return;
-  const TransferIdentity& previous = state.get_transfer()->identity;
-  const Manifest manifest = load_transfer_manifest(state, previous.id, previous.version).value_or(Manifest{});
-  if (named_group_count >= manifest.groups.size()) return;  // A group may have been renamed.
-  for (const ManifestGroup& group : manifest.groups) {
-    if (state.get_file_system().find_group_id(group.name)) continue;
-    throw Error(
-        fmt::format("cannot look up the group {} of the source, nor the group {:?} of version {:?}; if that group was "
-                    "deleted, give the source another",
-                    unnamed_group_id, group.name, previous.version));
-  }
-}
-
 /// Scans the source, with the directory times of the version that `dataset` may continue.
 SourceTree scan_continued_source(const SenderStore& state, const DatasetRequest& dataset,
                                  const SourceOptions& options) {
   SourceTree tree = scan_source(state.get_file_system(), dataset.source_path, options);
+  if (dataset.imported_log && copy_directory_times(state, dataset.imported_log->identity, tree.manifest)) return tree;
   if (dataset.version) {
     restore_directory_times(state, *dataset.version, tree.manifest);
   } else if (is_continuable(state.get_transfer())) {
@@ -88,7 +74,12 @@ SourceTree scan_version_source(const SenderStore& state, const DatasetRequest& d
     }
   }
   for (const uint32_t group_id : tree.unnamed_group_ids) {
-    check_previous_groups_resolve(state, group_id, tree.manifest.groups.size());
+    if (const std::optional<TransferRecord>& previous = state.get_transfer()) {
+      const TransferIdentity& identity = previous->identity;
+      check_groups_resolve(state.get_file_system(), tree,
+                           load_transfer_manifest(state, identity.id, identity.version).value_or(Manifest{}),
+                           identity.version);
+    }
     dataset.log_warning(fmt::format(
         "the source's group {} has no name on this host, so the copies give it no access of its own", group_id));
   }
@@ -175,6 +166,26 @@ void restore_delivered_transfer(SenderStore& state, TransferRecord record) {
   }
 }
 
+/// Makes the members' published log of the version in `record` the current transfer if `tree` is its source, so that
+/// its holders fetch nothing. Reads the source.
+void adopt_imported_log(SenderStore& state, const TransferRequest& request, const ImportedLog& log,
+                        const SourceTree& tree, TransferRecord record) {
+  const TransferId id = log.identity.id;
+  const std::optional<LogSummary> summary = load_log_summary(state.get_file_system(), state.get_directory(), id);
+  if (!log.is_published || !summary || summary->identity != log.identity || log.identity.log_begin != 0 ||
+      compute_sha256(summary->encoded_manifest) != record.source.manifest_digest ||
+      !is_dataset_signed_by(state, id, request.signer.get_public_key()) ||
+      !matches_stored_headers(state.get_file_system(), tree, get_header_path(state.get_directory(), id))) {
+    return;
+  }
+  record.identity = log.identity;
+  if (const std::optional<TransferRecord>& previous = state.get_transfer()) {
+    record.delivered_ids = previous->delivered_ids;
+    record.is_delivery_partial = previous->is_delivery_partial;
+  }
+  state.begin_transfer(std::move(record));
+}
+
 bool is_resumable(const SenderStore& state, const TransferRecord& record) {
   const std::optional<TransferRecord>& stored = state.get_transfer();
   if (!stored || stored->identity.version != record.identity.version) return false;
@@ -223,6 +234,7 @@ SenderTransfer<DatasetSource> open_dataset_transfer(SenderStore& state, const Tr
   record.source = tree.compute_fingerprint();
   assign_label(state, dataset, tree, record);
   restore_delivered_transfer(state, record);
+  if (dataset.imported_log) adopt_imported_log(state, request, *dataset.imported_log, tree, record);
 
   const bool is_label_reused =
       state.get_transfer() && state.get_transfer()->identity.version == record.identity.version;

@@ -10,11 +10,19 @@ namespace treecast {
 class DatasetSource : public SenderSource {
  public:
   /// A push produces no content before this call. The chunks of the stored transfers `base_ids` become reusable.
+  /// Throws Error if has_unnamed_groups(), and a group of a base has lost its name.
   virtual void start_production(const std::vector<TransferId>& /*base_ids*/) {}
+  virtual bool has_unnamed_groups() const { return false; }
   /// Manifest::get_content_size() is the dataset's size.
   virtual const Manifest& get_manifest() const = 0;
   /// The SHA-256 of each regular file, in manifest order. Empty until SourceStatus::final_digest is set.
   virtual const std::vector<Digest>& get_file_digests() const = 0;
+};
+
+/// A log of the requested label that was copied from the members into the state.
+struct ImportedLog {
+  TransferIdentity identity;
+  bool is_published = false;
 };
 
 struct DatasetRequest {
@@ -26,6 +34,7 @@ struct DatasetRequest {
   std::function<void(const std::string&)> log_warning = [](const std::string&) {};
   std::optional<KeptLog> previous_version;  ///< The members' current version. Default: the last one that was delivered.
   bool allows_revoked = false;              ///< --allow-revoked.
+  std::optional<ImportedLog> imported_log;
 };
 
 /// The version that `state` delivered last. Returns nullopt if there is none, or if its summary is lost or damaged.

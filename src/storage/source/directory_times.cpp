@@ -14,8 +14,8 @@ struct ManifestRecord {
   void visit_fields(auto& visit) { visit(label, encoded_manifest); }
 };
 
-Path get_manifest_path(const SenderStore& state, TransferId id) {
-  return get_transfer_directory(state.get_directory(), id) / "manifest";
+Path get_manifest_path(const Path& directory, TransferId id) {
+  return get_transfer_directory(directory, id) / "manifest";
 }
 
 /// False if `label` is known to name other contents than those of the transfer `id`, or if it names none yet and that
@@ -35,7 +35,8 @@ bool may_define_label(const SenderStore& state, const std::string& label, Transf
 }  // namespace
 
 std::optional<Manifest> load_transfer_manifest(const SenderStore& state, TransferId id, const std::string& label) {
-  if (const auto record = load_record<ManifestRecord>(state.get_file_system(), get_manifest_path(state, id))) {
+  if (const auto record =
+          load_record<ManifestRecord>(state.get_file_system(), get_manifest_path(state.get_directory(), id))) {
     return record->label == label ? decode_manifest(record->encoded_manifest) : std::nullopt;
   }
   const std::optional<LogSummary> summary = load_log_summary(state.get_file_system(), state.get_directory(), id);
@@ -43,9 +44,27 @@ std::optional<Manifest> load_transfer_manifest(const SenderStore& state, Transfe
 }
 
 void save_transfer_manifest(const SenderStore& state, const Manifest& manifest) {
-  const TransferIdentity& identity = state.get_transfer().value().identity;
-  save_record(state.get_file_system(), get_manifest_path(state, identity.id),
-              ManifestRecord{identity.version, encode_manifest(manifest)});
+  save_transfer_manifest(state.get_file_system(), state.get_directory(), state.get_transfer().value().identity,
+                         encode_manifest(manifest));
+}
+
+void save_transfer_manifest(FileSystem& file_system, const Path& directory, const TransferIdentity& transfer,
+                            const Bytes& encoded_manifest) {
+  save_record(file_system, get_manifest_path(directory, transfer.id),
+              ManifestRecord{transfer.version, encoded_manifest});
+}
+
+bool copy_directory_times(const SenderStore& state, const TransferIdentity& transfer, Manifest& manifest) {
+  const std::optional<Manifest> stored = load_transfer_manifest(state, transfer.id, transfer.version);
+  if (!stored || stored->entries.size() != manifest.entries.size()) return false;
+  Manifest restored = manifest;
+  for (size_t index = 0; index < restored.entries.size(); ++index) {
+    ManifestEntry& entry = restored.entries[index];
+    if (entry.type == EntryType::kDirectory) entry.modification_time_ns = stored->entries[index].modification_time_ns;
+  }
+  if (encode_manifest(restored) != encode_manifest(*stored)) return false;
+  manifest = std::move(restored);
+  return true;
 }
 
 void restore_directory_times(const SenderStore& state, const std::string& label, Manifest& manifest) {
@@ -57,14 +76,10 @@ void restore_directory_times(const SenderStore& state, const std::string& label,
   ids.insert(ids.begin(), current->identity.id);
   if (current->abandoned_id) ids.push_back(*current->abandoned_id);
   for (const TransferId id : ids) {
-    const std::optional<Manifest> stored = load_transfer_manifest(state, id, label);
-    if (!stored || stored->entries.size() != manifest.entries.size()) continue;
     Manifest restored = manifest;
-    for (size_t index = 0; index < restored.entries.size(); ++index) {
-      ManifestEntry& entry = restored.entries[index];
-      if (entry.type == EntryType::kDirectory) entry.modification_time_ns = stored->entries[index].modification_time_ns;
-    }
-    if (encode_manifest(restored) != encode_manifest(*stored) || !may_define_label(state, label, id, *stored)) continue;
+    if (!copy_directory_times(state, {.id = id, .version = label}, restored) ||
+        !may_define_label(state, label, id, restored))
+      continue;
     manifest = std::move(restored);
     return;
   }

@@ -10,9 +10,15 @@ namespace treecast {
 
 /// Stores the manifest of the current transfer, whose log summary exists only once the whole source is read.
 void save_transfer_manifest(const SenderStore& state, const Manifest& manifest);
+/// The same for any transfer. `directory` is SenderStore::get_directory().
+void save_transfer_manifest(FileSystem& file_system, const Path& directory, const TransferIdentity& transfer,
+                            const Bytes& encoded_manifest);
 
 /// Returns nullopt unless the state has the manifest of the transfer `id`, and that has the label `label`.
 std::optional<Manifest> load_transfer_manifest(const SenderStore& state, TransferId id, const std::string& label);
+
+/// Replaces `manifest` with that of `transfer`, and returns true, if they differ at most in the times of directories.
+bool copy_directory_times(const SenderStore& state, const TransferIdentity& transfer, Manifest& manifest);
 
 /// Replaces `manifest` with that of a stored transfer of `label` if they differ only in the times of directories.
 void restore_directory_times(const SenderStore& state, const std::string& label, Manifest& manifest);

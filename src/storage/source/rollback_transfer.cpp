@@ -4,22 +4,12 @@
 
 #include "crypto/sha256.h"
 #include "protocol/empty_log.h"
-#include "storage/log/header_file.h"
 #include "storage/source/notice_journal.h"
 #include "storage/source/source_history.h"
 #include "treecast/error.h"
 
 namespace treecast {
 namespace {
-
-/// True if `signer` signed the frame headers that the sender has stored for a dataset.
-bool is_dataset_signed_by(const SenderStore& state, TransferId transfer_id, const PublicKey& key) {
-  const Path path = get_transfer_directory(state.get_directory(), transfer_id) / "headers";
-  if (!state.get_file_system().get_status(path)) return false;
-  const Bytes bytes = read_header_bytes(*state.get_file_system().open_file(path, OpenMode::kRead), 0);
-  const std::optional<FrameHeader> header = decode_frame_header(bytes);
-  return header && verify_frame_header(bytes, transfer_id, header->log_offset, Verifier({key}));
-}
 
 /// A log that is complete and released, so that the sender transmits none of it and members look elsewhere.
 class RollbackSource final : public EmptyLog<DatasetSource> {

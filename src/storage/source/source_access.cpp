@@ -1,5 +1,7 @@
 #include "storage/source/source_access.h"
 
+#include <fmt/format.h>
+
 #include "storage/source/source_links.h"
 
 namespace treecast {
@@ -24,6 +26,19 @@ Access intersect_access(Access access, Access directory) {
 }
 
 }  // namespace
+
+void check_groups_resolve(FileSystem& file_system, const SourceTree& tree, const Manifest& previous,
+                          const std::string& label) {
+  // With as many named groups as before, one may have been renamed.
+  if (tree.unnamed_group_ids.empty() || tree.manifest.groups.size() >= previous.groups.size()) return;
+  for (const ManifestGroup& group : previous.groups) {
+    if (file_system.find_group_id(group.name)) continue;
+    throw Error(
+        fmt::format("cannot look up the group {} of the source, nor the group {:?} of version {:?}; if that group was "
+                    "deleted, give the source another",
+                    *tree.unnamed_group_ids.begin(), group.name, label));
+  }
+}
 
 Access SourceAccessReader::read_access(const Path& path, const FileStatus& status) {
   const uint32_t mask = status.type == FileType::kSymlink ? 0777 : file_system_.read_acl_mode_mask(path);

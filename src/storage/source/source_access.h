@@ -6,6 +6,11 @@
 
 namespace treecast {
 
+/// Throws Error if `tree` has a group without a name, and a group of `previous`, the manifest of the version `label`,
+/// has lost its name. A directory service that is down may report every group as unknown.
+void check_groups_resolve(FileSystem& file_system, const SourceTree& tree, const Manifest& previous,
+                          const std::string& label);
+
 /// Translates the permissions of source entries into a mode and a named group that admit no further user. Every
 /// function throws Error.
 class SourceAccessReader {

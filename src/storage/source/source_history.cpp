@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "storage/fs/file_operations.h"
+#include "storage/log/header_file.h"
 
 namespace treecast {
 namespace {
@@ -87,6 +88,14 @@ void save_log_summary(FileSystem& file_system, const Path& directory, const LogS
 
 std::optional<LogSummary> load_log_summary(FileSystem& file_system, const Path& directory, TransferId transfer_id) {
   return load_record<LogSummary>(file_system, get_summary_path(directory, transfer_id));
+}
+
+bool is_dataset_signed_by(const SenderStore& state, TransferId transfer_id, const PublicKey& key) {
+  const Path path = get_transfer_directory(state.get_directory(), transfer_id) / "headers";
+  if (!state.get_file_system().get_status(path)) return false;
+  const Bytes bytes = read_header_bytes(*state.get_file_system().open_file(path, OpenMode::kRead), 0);
+  const std::optional<FrameHeader> header = decode_frame_header(bytes);
+  return header && verify_frame_header(bytes, transfer_id, header->log_offset, Verifier({key}));
 }
 
 std::vector<PublicKey> list_signing_keys(const SenderStore& state, const std::string& label) {

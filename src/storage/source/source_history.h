@@ -65,6 +65,8 @@ Path get_header_path(const Path& directory, TransferId transfer_id);
 
 void save_log_summary(FileSystem& file_system, const Path& directory, const LogSummary& summary);
 std::optional<LogSummary> load_log_summary(FileSystem& file_system, const Path& directory, TransferId transfer_id);
+/// True if `key` has signed the frame headers that `state` stores for a transfer.
+bool is_dataset_signed_by(const SenderStore& state, TransferId transfer_id, const PublicKey& key);
 /// The keys with which `state` has signed its delivered transfers of `label`.
 std::vector<PublicKey> list_signing_keys(const SenderStore& state, const std::string& label);
 

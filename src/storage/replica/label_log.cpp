@@ -1,0 +1,51 @@
+#include "storage/replica/label_log.h"
+
+#include "storage/dataset/kept_logs.h"
+#include "storage/dataset/label_register.h"
+#include "storage/dataset/state_file.h"
+#include "storage/records/transfer_records.h"
+#include "storage/replica/roster_cache.h"
+
+namespace treecast {
+namespace {
+
+/// Names of the maximum length still fit one datagram.
+constexpr size_t kMaxSelectedNameCount = 2;
+
+std::vector<std::string> list_selected_names(FileSystem& file_system, const Path& data_directory,
+                                             const TransferIdentity& version, uint64_t seed) {
+  std::vector<std::string> names;
+  const DesiredState state = load_intact_state_file(file_system, data_directory, version.get_slot_name());
+  for (const Signed<Announcement>& entry : state.announcements) {
+    if (entry.value.transfer.version != version.version || entry.value.is_fleet_wide()) continue;
+    const std::optional<Roster> roster =
+        decode_roster(read_file(file_system, get_roster_path(data_directory, entry.value.roster)).value_or(Bytes()));
+    if (!roster || roster->members.empty()) continue;
+    if (names.size() < kMaxSelectedNameCount) names.push_back(roster->members[seed % roster->members.size()].name);
+  }
+  return names;
+}
+
+}  // namespace
+
+KeptLogs find_label_log(FileSystem& file_system, const Path& data_directory, const KeptLogsRequest& request,
+                        uint64_t seed) {
+  const TransferIdentity version{.name = request.dataset, .version = request.label.value_or("")};
+  check_label("dataset", version.name);
+  check_label("version", version.version);
+  const std::optional<LabelState> label =
+      LabelRegister(file_system, data_directory, version.name, version.version).load_state();
+  if (!label || label->checksum.value_or(Digest{}) == Digest{}) return {};
+  KeptLogs logs = find_kept_logs(file_system, data_directory, request);
+  logs.is_label_bound = true;
+  logs.selected_names = list_selected_names(file_system, data_directory, version, seed);
+  const std::optional<KeptLog> unfinished = std::exchange(logs.unfinished, std::nullopt);
+  if (logs.published || !unfinished) return logs;
+  for (const StoredTransfer& stored : TransferRecords(file_system, data_directory).load_all()) {
+    const TransferIdentity& transfer = stored.announcement.value.transfer;
+    if (transfer.id == unfinished->identity.id) logs.unfinished = {transfer, 0, unfinished->frame_file_size};
+  }
+  return logs;
+}
+
+}  // namespace treecast
