@@ -3,7 +3,6 @@
 import shutil
 
 import pytest
-from known_bugs import expect_bug, mark_open_bug
 from storage_support import (
     copy_binary,
     get_version_directory,
@@ -87,7 +86,6 @@ def test_version_is_repaired_while_a_job_runs_one_of_its_programs(start_cluster)
 
 
 @requires_root
-@mark_open_bug("foreign-directory-closes-kept-version")
 def test_earlier_version_with_a_directory_of_root_is_restored(create_cluster):
     cluster = create_cluster(1, data_path=DataPath.LOOPBACK)
     receiver = cluster.receivers[0]
@@ -95,5 +93,4 @@ def test_earlier_version_with_a_directory_of_root_is_restored(create_cluster):
     for seed in (1, 2):
         push_dataset(cluster, generate_source(cluster, seed=seed), "--version", f"v{seed}")
     write_seeded_file(get_version_directory(receiver, "v1") / "__pycache__/module.pyc", 10, "module")
-    with expect_bug():
-        check_gate_opens(receiver, "v1")
+    check_gate_opens(receiver, "v1")

@@ -5,7 +5,6 @@ import shutil
 import subprocess
 
 import pytest
-from known_bugs import expect_bug, mark_open_bug
 from storage_support import get_version_directory, mount_data_disk
 from support import (
     DATASET,
@@ -118,7 +117,6 @@ def test_holes_free_space_on_btrfs(single_host):
     assert shutil.disk_usage(receiver.data_directory).used < 30 * MB
 
 
-@mark_open_bug("restart-fills-sparse-file")
 def test_sparse_file_stays_sparse_across_a_restart(single_host):
     cluster, receiver = single_host
     mount_data_disk(cluster, receiver, "ext4")
@@ -130,25 +128,26 @@ def test_sparse_file_stays_sparse_across_a_restart(single_host):
     receiver.kill()
     receiver.start()
     check_delivery(cluster, sender, path.parent)
-    with expect_bug():
-        assert (get_version_directory(receiver, "v1") / "sparse").stat().st_blocks * 512 < 20 * MB
+    assert (get_version_directory(receiver, "v1") / "sparse").stat().st_blocks * 512 < 20 * MB
 
 
-@mark_open_bug("members-with-disjoint-damage-never-repair")
-def test_members_that_lack_different_files_of_one_frame_repair_each_other(cluster):
+@pytest.mark.parametrize("fault", ["deleted", "overwritten"])
+def test_members_that_lack_different_files_of_one_frame_repair_each_other(cluster, fault):
     for receiver in cluster.receivers:
         write_seeded_file(cluster.directory / "source" / receiver.name, 20_000, receiver.name)
     push_dataset(cluster, cluster.directory / "source", "--version", "v1")
     for receiver in cluster.receivers:
         receiver.kill()
         delete_published_file(receiver, receiver.name)
+        if fault == "overwritten":
+            write_seeded_file(get_version_directory(receiver, "v1") / receiver.name, 20_000, "other")
     cluster.start_receivers()
-    with expect_bug():
-        assert cluster.receivers[0].run_command("wait", DATASET, "--version", "v1", "--timeout", "12s").returncode == 0
+    for receiver in cluster.receivers:
+        wait_for_version(receiver, "v1")
+    assert cluster.find_wrong_copies(cluster.directory / "source", DATASET) == {}
 
 
 # Not strict, because a mount namespace of a concurrent test can keep the file system mounted during debugfs.
-@mark_open_bug("backward-clock-step-closes-gate", strict=False)
 def test_linking_keeps_the_gate_open_on_change_times_that_are_ahead_of_the_clock(single_host):
     cluster, receiver = single_host
     mount_data_disk(cluster, receiver, "ext4", 64 * MB)
@@ -162,11 +161,9 @@ def test_linking_keeps_the_gate_open_on_change_times_that_are_ahead_of_the_clock
     wait_for_version(receiver, "v1")
     push_dataset(cluster, source, "--version", "v2")
     receiver.kill()
-    with expect_bug():
-        assert probe_gate(receiver, "v1") == 0
+    assert probe_gate(receiver, "v1") == 0
 
 
-@mark_open_bug("hard-linking-jobs-eject-host", strict=False)
 def test_jobs_that_hard_link_a_shared_file_do_not_fail_the_next_push(single_host):
     cluster, receiver = single_host
     mount_data_disk(cluster, receiver, "ext4")
@@ -179,5 +176,4 @@ def test_jobs_that_hard_link_a_shared_file_do_not_fail_the_next_push(single_host
     while sender.is_running():
         link_path.hardlink_to(get_version_directory(receiver, "v1") / "file")
         link_path.unlink()
-    with expect_bug():
-        assert sender.wait_for_exit(1) == 0
+    assert sender.wait_for_exit(1) == 0

@@ -25,11 +25,15 @@ constexpr Duration kLogInterval = 60s;
 constexpr Duration kEjectionNoticeTimeout = 2s;
 /// After a reboot, a running receiver gets this long to re-hash a version, so that not every waiting job does.
 constexpr Duration kReceiverRehashTimeout = 60s;
+/// A read error may be transient. The delay doubles after each failed re-hash.
+constexpr Duration kFirstRehashRetryDelay = 2s;
 
 /// One call's own re-hash of a version that the receiver has not hashed since the host started.
 struct RehashState {
   TimePoint start_time;                 ///< Applies while the receiver runs.
-  std::optional<TransferId> failed_id;  ///< Its re-hash has failed, and is not repeated.
+  std::optional<TransferId> failed_id;  ///< Its re-hash has failed, and is repeated at `retry_time`.
+  TimePoint retry_time;
+  Duration retry_delay = kFirstRehashRetryDelay;
 };
 
 std::string describe_transfer(const DatasetQuery& query, const std::optional<TransferStatus>& transfer) {
@@ -58,10 +62,11 @@ bool selects_transfer(const Catalog& catalog, const DatasetQuery& query, const T
 }
 
 bool try_rehash_version(const DatasetQuery& query, const PublishedVersion& version, RehashState& rehash) {
-  if (rehash.failed_id == version.record.transfer.id) return false;
+  if (rehash.failed_id == version.record.transfer.id && TimePoint::clock::now() < rehash.retry_time) return false;
   if (TimePoint::clock::now() < rehash.start_time && is_control_socket_open(query.data_directory)) return false;
   if (find_damage(VersionChecker(get_posix_file_system(), query.data_directory, version)).empty()) return true;
   rehash.failed_id = version.record.transfer.id;
+  rehash.retry_time = TimePoint::clock::now() + std::exchange(rehash.retry_delay, 2 * rehash.retry_delay);
   return false;
 }
 
@@ -78,7 +83,10 @@ WaitResult check_held_version(const DatasetQuery& query, VersionHold hold, Rehas
     return {.message = fmt::format("{}: {:?} changed or was deleted after the receiver verified it", subject,
                                    gate.changed_path->string())};
   }
-  if (gate.needs_rehash) return {.message = subject + ": it has not passed a re-hash since this host started"};
+  if (gate.needs_rehash) {
+    query_control_socket(query.data_directory, {"check_files"});
+    return {.message = subject + ": it has not passed a re-hash since this host started or its receiver crashed"};
+  }
   WaitResult result{.outcome = WaitOutcome::kPublished,
                     .version = version.record.transfer.version,
                     .checksum = format_digest(version.record.checksum),

@@ -7,6 +7,7 @@
 #include "storage/dataset/dataset_layout.h"
 #include "storage/dataset/version_checker.h"
 #include "storage/dataset/version_gate.h"
+#include "storage/fs/io_error.h"
 #include "storage/fs/posix_file_system.h"
 #include "treecast/data_directory.h"
 
@@ -36,6 +37,20 @@ std::optional<std::set<Damage>> check_version(const Catalog& catalog, const Data
   if (damage.empty()) return damage;
   const std::optional<PublishedVersion> latest = catalog.find_version(query.name, label);
   return latest && latest->record.transfer == version.record.transfer ? std::optional(damage) : std::nullopt;
+}
+
+/// Throws Error if the re-hash has read a file from the page cache, which says nothing about the disk.
+void require_uncached_reads(const DatasetQuery& query, const PublishedVersion& version) {
+  FileSystem& file_system = get_posix_file_system();
+  const VersionChecker checker(file_system, query.data_directory, version);
+  for (size_t index = 0; checker.get_tree() && index < checker.get_tree()->get_manifest().entries.size(); ++index) {
+    const Path path = checker.get_tree()->get_path(index);
+    if (checker.get_tree()->get_manifest().entries[index].size > 0 &&
+        file_system.open_file(path, OpenMode::kReadUncached)->has_pinned_pages()) {
+      throw Error(fmt::format("cannot verify {:?}: a process has mapped it, and its file system has no direct I/O",
+                              path.string()));
+    }
+  }
 }
 
 /// Returns the error if the gate stays open.
@@ -73,7 +88,14 @@ VerificationResult verify_dataset(const DatasetQuery& query) {
   if (!damages) return verify_dataset(query);
   VerificationResult result{version.record.transfer.version, version.record.content_size, version.record.file_count};
   for (const Damage& damage : *damages) result.damage.push_back({damage.path, damage.description});
-  if (result.damage.empty()) return result;
+  if (result.damage.empty()) {
+    try {
+      require_uncached_reads(query, version);
+    } catch (const IoError& error) {
+      if (error.error_number != ENOENT) throw;  // Otherwise the intact version has just been cleaned up.
+    }
+    return result;
+  }
   result.gate_error = close_damaged_gates(catalog, query, version);
   // The receiver re-hashes the dataset, and so closes the gates that this user could not.
   query_control_socket(query.data_directory, {"check_damage", query.name});

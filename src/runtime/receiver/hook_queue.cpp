@@ -133,6 +133,8 @@ bool HookQueue::try_start_hook(std::span<const PublishedVersion> versions) {
   check_system_call(result, "lock " + lock_path_.string());
 
   const std::string& label = versions.back().record.transfer.version;
+  replace_file(get_posix_file_system(), DatasetLayout(options_.data_directory, dataset_).get_hook_version_path(),
+               as_bytes(label));
   previous_failure_ = failure_;
   // The processes of an interrupted hook have released the lock.
   if (failure_ && failure_->detail.starts_with(kInterruptedDetail)) previous_failure_->detail = kInterruptedDetail;

@@ -30,16 +30,22 @@ TimePoint HookRunner::poll(TimePoint now) {
 HookRunner::ScanResult HookRunner::scan_datasets() {
   const TimePoint now = TimePoint::clock::now();
   ScanResult result;
+  std::optional<std::vector<std::string>> datasets;
   try {
-    for (const std::string& dataset : catalog_.list_datasets()) {
+    datasets = catalog_.list_datasets();
+    for (const std::string& dataset : *datasets) {
       HookQueue& queue = queues_.try_emplace(dataset, options_, catalog_, dataset).first->second;
       result.next_scan_time = std::min(result.next_scan_time, queue.poll(now));
       result.has_found_change |= queue.take_found_change();
-      if (const std::optional<FailedHook> failure = queue.get_failure()) result.failed_hooks.push_back(*failure);
     }
   } catch (const Error& error) {
     write_log(LogSeverity::kWarning, fmt::format("--on-complete: {}", error.what()));
     result.next_scan_time = now + kRetryInterval;
+  }
+  for (const auto& [dataset, queue] : queues_) {
+    const std::optional<FailedHook> failure = queue.get_failure();
+    if (failure && (!datasets || std::ranges::binary_search(*datasets, dataset)))
+      result.failed_hooks.push_back(*failure);
   }
   return result;
 }

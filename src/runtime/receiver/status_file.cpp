@@ -61,16 +61,23 @@ void StatusFile::save_in_background(const ReceiverStatus& status, Executor& exec
   if (text == saved_text_) return;
   saved_text_ = text;
   is_write_pending_ = true;
-  executor.submit([this, text] { write_text(text); }, [this] { is_write_pending_ = false; });
+  const auto is_written = std::make_shared<bool>();
+  executor.submit([this, text, is_written] { *is_written = write_text(text); },
+                  [this, is_written] {
+                    is_write_pending_ = false;
+                    if (!*is_written) saved_text_.clear();
+                  });
 }
 
 void StatusFile::save(const ReceiverStatus& status) { write_text(format_stored_status(status)); }
 
-void StatusFile::write_text(const std::string& text) {
+bool StatusFile::write_text(const std::string& text) {
   try {
     file_->write(0, wrap_record(as_bytes(text)));
+    return true;
   } catch (const Error& error) {
     write_log(LogSeverity::kDebug, error.what());  // The replicas report a failing disk.
+    return false;
   }
 }
 

@@ -23,7 +23,8 @@ class StatusFile {
   void save(const ReceiverStatus& status);
 
  private:
-  void write_text(const std::string& text);
+  /// Returns false after an error.
+  bool write_text(const std::string& text);
 
   std::unique_ptr<File> lock_file_;  ///< No other user can open it, and thus none can hold its lock.
   std::unique_ptr<File> file_;

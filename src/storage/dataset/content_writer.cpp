@@ -64,11 +64,12 @@ void ContentWriter::write_file_range(uint64_t file_offset, const Pieces& pieces)
   }
   // The change time does not show a change during the write itself, which takes long for a large file.
   FileStatus status;
-  const bool has_other_writer = tree.get_file_system().detect_other_writer(path, [&] {
+  const std::optional<bool> has_other_writer = tree.get_file_system().detect_other_writer(path, [&] {
     write_pieces();
     status = file_->get_status();
   });
-  if (has_other_writer || status.size != file_size) throw StoredDataChangedError(path);
+  has_unwatched_write_ |= !has_other_writer.has_value();
+  if (has_other_writer == true || status.size != file_size) throw StoredDataChangedError(path);
   snapshot_.record_entry(entry_index_, status);
 }
 

@@ -15,6 +15,8 @@ class ContentWriter {
   /// The memory of `content` must stay valid until flush().
   void write(uint64_t content_offset, std::span<const ByteView> content);
   void flush();
+  /// True if another process may have written to a file during one of the writes, unnoticed.
+  bool has_unwatched_write() const { return has_unwatched_write_; }
 
  private:
   void write_file_range(uint64_t file_offset, const Pieces& pieces);
@@ -26,6 +28,7 @@ class ContentWriter {
   size_t entry_index_ = 0;      ///< Of file_.
   Range pending_range_;         ///< In file_.
   Pieces pending_pieces_;
+  bool has_unwatched_write_ = false;
 };
 
 }  // namespace treecast

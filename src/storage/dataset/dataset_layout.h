@@ -24,6 +24,8 @@ class DatasetLayout {
   /// Its size counts the reports of damage in any version.
   Path get_damage_counter_path() const { return root_ / "damage-count"; }
   Path get_hook_lock_path() const { return root_ / "hook.lock"; }
+  /// Holds the label of the latest hook.
+  Path get_hook_version_path() const { return root_ / "hook.version"; }
   Path get_trash_directory() const { return root_ / "trash"; }
 
   Path get_versions_directory() const { return root_ / "versions"; }

@@ -2,11 +2,14 @@
 
 #include <malloc.h>
 
+#include <numeric>
+
 #include <utility>
 
 #include "storage/dataset/boot_id.h"
 #include "storage/dataset/disk_space.h"
 #include "storage/dataset/entry_access.h"
+#include "storage/dataset/hard_link_breaker.h"
 #include "storage/dataset/snapshot_file.h"
 #include "storage/dataset/state_file.h"
 #include "storage/dataset/tree_seeder.h"
@@ -35,6 +38,7 @@ DatasetSink::DatasetSink(FileSystem& file_system, const Path& data_directory, co
 StoredLog DatasetSink::open() {
   const std::scoped_lock lock(location_mutex_, state_mutex_);
   is_installed_ = publisher_.is_installed();
+  if (write_state_.snapshot && !is_installed_) changed_link_indexes_ = write_state_.snapshot->list_changed_hard_links();
   encoded_manifest_.clear();
   manifest_ = cached_manifest_ = nullptr;
   write_state_ = {.record = {.transfer = transfer_},
@@ -245,6 +249,8 @@ SeededContent DatasetSink::prepare_tree(const ContentTree& tree) try {
     tree.remove_differences(differences);
     seed_tree(tree, bases_, uses_hard_links_, seeded_byte_count_);
   }
+  write_state_.is_resumed = !is_installed_;
+  if (!is_installed_) unshare_changed_files(tree);
   if (!is_known_durable() && !is_read_only_) tree.rewrite_file_sizes();
   return find_seeded_ranges(tree);
 } catch (const IoError& error) {
@@ -255,6 +261,24 @@ SeededContent DatasetSink::prepare_tree(const ContentTree& tree) try {
   mark_damaged();
   publisher_.request_rebuild();
   throw StoredDataChangedError(tree.get_root());
+}
+
+void DatasetSink::unshare_changed_files(const ContentTree& tree) {
+  constexpr size_t kMaxPartialUnsharingCount = 2;
+  std::vector<size_t> indexes = std::exchange(changed_link_indexes_, {});
+  if (indexes.empty()) return;
+  // If jobs link other files each time, the last pass before the replica fails shares none.
+  if (++unsharing_count_ > kMaxPartialUnsharingCount &&
+      !is_disk_nearly_full(file_system_, layout_.get_root(), get_content_size(), /*inode_count=*/0)) {
+    indexes.resize(manifest_->entries.size());
+    std::iota(indexes.begin(), indexes.end(), 0);
+  }
+  for (const size_t index : indexes) {
+    const ManifestEntry& entry = manifest_->entries[index];
+    if (entry.size == 0 || tree.get_status(index).value_or(FileStatus()).link_count == 1) continue;
+    replace_with_unverified_copy(tree, entry);
+    seeded_byte_count_ += entry.size;
+  }
 }
 
 void DatasetSink::require_free_space(uint64_t required_size, uint64_t possible_size) {
@@ -274,6 +298,9 @@ void DatasetSink::finish_entries(uint64_t content_end) {
   size_t& index = write_state_.finished_entry_count;
   const size_t first_index = index;
   for (; index < entries.size() && entries[index].get_content_end() <= content_end; ++index) {
+    // Zeros that were verified in an allocated file were never written, and only a write makes holes.
+    if (write_state_.is_resumed && entries[index].size >= kMinAllocatedFileSize)
+      snapshot.release_unwritten_blocks(index);
     if (entries[index].type != EntryType::kDirectory) snapshot.finish_entry(index);
   }
   const bool has_partial_file = index < entries.size() && entries[index].content_offset < content_end;
@@ -290,6 +317,7 @@ void DatasetSink::commit_trailer(ByteView section) {
                             transfer_.version));
   }
   record.file_count = manifest_->count_files();
+  write_state_.has_unwatched_write = write_state_.content_writer && write_state_.content_writer->has_unwatched_write();
   write_state_.content_writer.reset();
   finish_entries(record.content_size);
   for (size_t index = 0; index < manifest_->entries.size(); ++index) {
@@ -396,6 +424,7 @@ void DatasetSink::publish() {
         fmt::format("version {} has the contents of version {}, which was revoked", transfer_.version, entry.label));
   }
   label_register_.check_publication(write_state_.record.checksum);
+  if (write_state_.has_unwatched_write) throw ReverificationRequest();
   if (!is_installed_) check_installation();
   get_snapshot().require_unchanged_tree();
   get_snapshot().save(layout_.get_snapshot_path(transfer_.id));
@@ -454,7 +483,7 @@ bool DatasetSink::has_changed_files() {
   const auto label = kept_version_count_ ? std::nullopt : std::optional(transfer_.version);
   const auto version = catalog_.find_usable_version(transfer_.name, label);
   return !version || (kept_version_count_ ? version->record.transfer != transfer_ : !publisher_.is_installed()) ||
-         TreeSnapshot::find_changed_path(file_system_, data_directory_, *version) ||
+         needs_new_snapshot(file_system_, data_directory_, *version) ||
          !VersionChecker(file_system_, data_directory_, *version).check_structure().empty();
 }
 

@@ -70,7 +70,9 @@ class DatasetSink final : public FrameSink {
     std::unique_ptr<ContentWriter> content_writer;
     std::vector<UnflushedFrame> unflushed_frames;
     std::optional<uint64_t> repaired_mark_size;
-    uint64_t damage_count = 0;  ///< Catalog::get_damage_count() at open().
+    bool is_resumed = false;           ///< An earlier pass has allocated files in the staging directory.
+    bool has_unwatched_write = false;  ///< See ContentWriter. Set with the trailer.
+    uint64_t damage_count = 0;         ///< Catalog::get_damage_count() at open().
   };
 
   RangeSet read_log(Offset offset, MutableByteView output, OpenMode content_mode);
@@ -90,6 +92,9 @@ class DatasetSink final : public FrameSink {
   /// Removes what does not belong in the tree, and seeds it. If that is denied in an installed tree, requests a
   /// rebuild.
   SeededContent prepare_tree(const ContentTree& tree);
+  /// Replaces the staged hard links that other processes change with copies. Each link that a job adds to the
+  /// previous version's file would otherwise restart the verification.
+  void unshare_changed_files(const ContentTree& tree);
   /// Tries to free `possible_size` bytes, and throws Error unless `required_size` are free.
   void require_free_space(uint64_t required_size, uint64_t possible_size);
   /// Applies the attributes of the files and links that end at or below `content_end`.
@@ -119,6 +124,8 @@ class DatasetSink final : public FrameSink {
   ContentHashes content_hashes_;
   Path frame_file_path_;
   bool has_discarded_staged_copy_ = false;
+  std::vector<size_t> changed_link_indexes_;  ///< TreeSnapshot::list_changed_hard_links() of the previous pass.
+  size_t unsharing_count_ = 0;                ///< The passes that had such links.
   Catalog catalog_{file_system_, data_directory_};
   LabelRegister label_register_;
   VersionPublisher publisher_;

@@ -5,13 +5,9 @@
 #include "storage/fs/file_operations.h"
 
 namespace treecast {
+namespace {
 
-bool break_hard_link(const ContentTree& tree, const ManifestEntry& entry, uint64_t verified_size) {
-  const std::optional<FileStatus> status = tree.get_file_system().get_status(tree.get_root() / entry.path);
-  return !status || status->link_count == 1 || replace_with_copy(tree, entry, verified_size);
-}
-
-bool replace_with_copy(const ContentTree& tree, const ManifestEntry& entry, uint64_t verified_size) {
+bool copy_and_rename(const ContentTree& tree, const ManifestEntry& entry, uint64_t verified_size, bool allows_change) {
   FileSystem& file_system = tree.get_file_system();
   const Path path = tree.get_root() / entry.path;
   const std::optional<FileStatus> status = file_system.get_status(path);
@@ -26,12 +22,27 @@ bool replace_with_copy(const ContentTree& tree, const ManifestEntry& entry, uint
   const std::unique_ptr<File> source = file_system.open_file(path, OpenMode::kReadUncached);
   const bool is_complete =
       copy_contents(*source, *file_system.open_file(copy_path, OpenMode::kWritePrivate), entry.size, verified_size);
-  if (!tree.get_link_journal().is_unchanged_since(status->change_time_ns, source->get_status())) {
+  if (!allows_change && !tree.get_link_journal().is_unchanged_since(status->change_time_ns, source->get_status())) {
     throw StoredDataChangedError(path);
   }
   tree.get_link_journal().change_links({&path, 1}, [&](size_t) { file_system.rename(copy_path, path); });
   file_system.sync_directory(path.parent_path());
   return is_complete;
+}
+
+}  // namespace
+
+bool break_hard_link(const ContentTree& tree, const ManifestEntry& entry, uint64_t verified_size) {
+  const std::optional<FileStatus> status = tree.get_file_system().get_status(tree.get_root() / entry.path);
+  return !status || status->link_count == 1 || replace_with_copy(tree, entry, verified_size);
+}
+
+bool replace_with_copy(const ContentTree& tree, const ManifestEntry& entry, uint64_t verified_size) {
+  return copy_and_rename(tree, entry, verified_size, /*allows_change=*/false);
+}
+
+void replace_with_unverified_copy(const ContentTree& tree, const ManifestEntry& entry) {
+  copy_and_rename(tree, entry, /*verified_size=*/0, /*allows_change=*/true);
 }
 
 }  // namespace treecast

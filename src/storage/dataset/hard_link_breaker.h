@@ -10,5 +10,7 @@ namespace treecast {
 bool break_hard_link(const ContentTree& tree, const ManifestEntry& entry, uint64_t verified_size);
 /// The same for an existing file with any number of links.
 bool replace_with_copy(const ContentTree& tree, const ManifestEntry& entry, uint64_t verified_size);
+/// The same for a file that other processes may keep changing. No byte of the copy counts as verified.
+void replace_with_unverified_copy(const ContentTree& tree, const ManifestEntry& entry);
 
 }  // namespace treecast

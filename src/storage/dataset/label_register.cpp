@@ -72,7 +72,7 @@ void LabelRegister::check_publication(const Digest& checksum) const {
     throw VersionConflictError(fmt::format("version {} of dataset {} {}", label_, name_,
                                            is_revoked() ? "was revoked" : "already names different contents"));
   }
-  if (load_checksum(contradicted_path_).value_or(checksum) == checksum) return;
+  if (!file_system_.get_status(contradicted_path_) || load_checksum(contradicted_path_) == checksum) return;
   if (is_version_held(file_system_, layout_, label_)) {
     throw Error(fmt::format("a job still holds other contents as version {} of dataset {}", label_, name_));
   }

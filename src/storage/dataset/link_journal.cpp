@@ -16,16 +16,8 @@ constexpr uint64_t kMinRemainingTimeNs = kAnnouncedDurationNs / 2;
 /// A journal with fewer intervals is not rewritten.
 constexpr size_t kMinCompactionCount = 512;
 
-struct LinkInterval {
-  uint64_t inode = 0;
-  uint64_t begin_ns = 0;
-  uint64_t end_ns = 0;
-
-  void visit_fields(auto& visit) { visit(inode, begin_ns, end_ns); }
-};
-
 struct LinkRecord {
-  std::vector<LinkInterval> intervals;
+  std::vector<LinkHistory> intervals;
 
   void visit_fields(auto& visit) { visit(intervals); }
 };
@@ -40,8 +32,7 @@ uint64_t read_file_system_clock(File& file) {
 }
 
 struct PendingInode {
-  uint64_t inode = 0;
-  Range interval;                    ///< The change times that are confirmed so far.
+  LinkHistory history;
   std::vector<size_t> path_indexes;  ///< Of the links that are still to be changed.
 };
 
@@ -56,7 +47,7 @@ std::vector<PendingInode> group_by_inode(FileSystem& file_system, std::span<cons
     if (!status) continue;
     const uint64_t time_ns = status->change_time_ns;
     const auto [entry, is_new] = inode_indexes.emplace(status->inode, inodes.size());
-    if (is_new) inodes.push_back({status->inode, {time_ns, time_ns + 1}});
+    if (is_new) inodes.push_back({{status->inode, Range::from_value(time_ns)}});
     inodes[entry->second].path_indexes.push_back(index);
   }
   return inodes;
@@ -64,11 +55,16 @@ std::vector<PendingInode> group_by_inode(FileSystem& file_system, std::span<cons
 
 }  // namespace
 
-bool LinkJournal::is_unchanged_since(uint64_t time_ns, const FileStatus& status) {
-  if (static_cast<uint64_t>(status.change_time_ns) == time_ns) return true;
+LinkVerdict LinkJournal::compare_status(uint64_t time_ns, const FileStatus& status) {
+  if (static_cast<uint64_t>(status.change_time_ns) == time_ns) return LinkVerdict::kUnchanged;
   load_new_records();
   const auto entry = intervals_.find(status.inode);
-  return entry != intervals_.end() && entry->second.contains(time_ns) && entry->second.contains(status.change_time_ns);
+  if (entry == intervals_.end()) return LinkVerdict::kChanged;
+  const LinkVerdict verdict = entry->second.compare_times(time_ns, status.change_time_ns, /*is_linking=*/false);
+  if (verdict != LinkVerdict::kUnconfirmed || !announced_inodes_.contains(status.inode)) return verdict;
+  if (loaded_file_->has_record_lock()) return entry->second.compare_times(time_ns, status.change_time_ns, true);
+  // The change of links may have finished since the records were loaded.
+  return file_system_.get_status(path_) == loaded_status_ ? verdict : compare_status(time_ns, status);
 }
 
 void LinkJournal::change_links(std::span<const Path> paths, const std::function<void(size_t)>& change_link) {
@@ -82,30 +78,34 @@ void LinkJournal::change_links(std::span<const Path> paths, const std::function<
   const std::unique_ptr<File> journal = open_for_appending();
   std::vector<PendingInode> inodes = group_by_inode(file_system_, paths);
   for (PendingInode& pending : inodes) {
-    // After any other change a new interval begins, which leaves the earlier snapshots invalid.
-    const auto previous = intervals_.find(pending.inode);
-    if (previous != intervals_.end() && previous->second.contains(pending.interval.begin))
-      pending.interval.begin = previous->second.begin;
+    const auto previous = intervals_.find(pending.history.inode);
+    if (previous != intervals_.end()) pending.history = previous->second.continue_from(pending.history.times.begin);
   }
+  // Tells readers that the announcement below is going to be replaced by the exact times.
+  std::ignore = journal->try_lock_record(LockMode::kShared);
+  const uint64_t start_time_ns = read_file_system_clock(*journal);
 
   uint64_t deadline_ns = 0;
   const auto has_remaining_time = [&] { return read_file_system_clock(*journal) + kMinRemainingTimeNs < deadline_ns; };
   const auto append_intervals = [&](uint64_t announced_end_ns) {
     Intervals intervals;
-    for (const auto& [inode, interval, path_indexes] : inodes)
-      intervals[inode] = {interval.begin, std::max(interval.end, path_indexes.empty() ? 0 : announced_end_ns)};
+    for (const auto& [history, path_indexes] : inodes) {
+      LinkHistory& entry = intervals[history.inode] = history;
+      if (announced_end_ns > 0 && !path_indexes.empty())
+        entry.announced_times = {std::min(history.times.end, start_time_ns), announced_end_ns};
+    }
     append_record(*journal, intervals);
   };
   const auto change_inode = [&](size_t inode_index) {
-    auto& [inode, interval, path_indexes] = inodes[inode_index];
+    auto& [history, path_indexes] = inodes[inode_index];
     for (; !path_indexes.empty() && has_remaining_time(); path_indexes.pop_back()) {
       const std::unique_ptr<File> file = file_system_.open_file(paths[path_indexes.back()], OpenMode::kStatus);
       const FileStatus status = file->get_status();
       change_link(path_indexes.back());
-      if (status.inode != inode) continue;
+      if (status.inode != history.inode) continue;
       const FileStatus new_status = file->get_status();
-      if (interval.contains(status.change_time_ns)) interval.end = new_status.change_time_ns + 1;
-      if (new_status.link_count == 0) interval = {};
+      if (history.times.contains(status.change_time_ns)) history.append_time(new_status.change_time_ns);
+      if (new_status.link_count == 0) history = {history.inode};
     }
   };
 
@@ -131,7 +131,7 @@ void LinkJournal::forget_inodes(std::span<const uint64_t> inodes) {
   load_new_records();
   Intervals deleted;
   for (const uint64_t inode : inodes) {
-    if (intervals_.contains(inode)) deleted[inode] = {};
+    if (intervals_.contains(inode)) deleted[inode] = {inode};
   }
   if (!deleted.empty()) append_record(*open_for_appending(), deleted);
 }
@@ -144,14 +144,17 @@ void LinkJournal::load_new_records() {
     loaded_status_.reset();
     loaded_size_ = loaded_interval_count_ = 0;
     intervals_.clear();
+    announced_inodes_.clear();
   }
   if (!status) return;
   Bytes bytes(Range{loaded_size_, loaded_file_->get_status().size}.size());
   bytes.resize(loaded_file_->read(loaded_size_, bytes));
   for (ByteView rest = bytes; const std::optional<RecordBody> body = unwrap_record(rest, path_);) {
-    for (const LinkInterval& interval : decode_record<LinkRecord>(*body, path_).value_or(LinkRecord{}).intervals) {
-      intervals_[interval.inode] = {interval.begin_ns, interval.end_ns};
-      if (interval.end_ns == 0) intervals_.erase(interval.inode);
+    announced_inodes_.clear();
+    for (const LinkHistory& history : decode_record<LinkRecord>(*body, path_).value_or(LinkRecord{}).intervals) {
+      intervals_[history.inode] = history;
+      if (history.times.end == 0) intervals_.erase(history.inode);
+      if (!history.announced_times.empty()) announced_inodes_.insert(history.inode);
       ++loaded_interval_count_;
     }
     const size_t record_size = body->bytes.data() + body->bytes.size() - rest.data();
@@ -179,7 +182,7 @@ void LinkJournal::append_record(File& file, const Intervals& intervals) {
 
 Bytes LinkJournal::encode_intervals(const Intervals& intervals) {
   LinkRecord record;
-  for (const auto& [inode, interval] : intervals) record.intervals.push_back({inode, interval.begin, interval.end});
+  for (const auto& [inode, history] : intervals) record.intervals.push_back(history);
   return encode_record(record);
 }
 

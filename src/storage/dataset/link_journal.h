@@ -1,8 +1,10 @@
 #pragma once
 
 #include <unordered_map>
+#include <unordered_set>
 
 #include "base/range_set.h"
+#include "storage/dataset/link_history.h"
 #include "storage/fs/file_system.h"
 
 namespace treecast {
@@ -17,8 +19,11 @@ class LinkJournal {
 
   LinkJournal(FileSystem& file_system, Path path) : file_system_(file_system), path_(std::move(path)) {}
 
-  /// True if nothing but the link count changed between the change time `time_ns` and `status`. Needs no write access.
-  bool is_unchanged_since(uint64_t time_ns, const FileStatus& status);
+  /// Tells whether only the link count changed between the change time `time_ns` and `status`. Needs no write access.
+  LinkVerdict compare_status(uint64_t time_ns, const FileStatus& status);
+  bool is_unchanged_since(uint64_t time_ns, const FileStatus& status) {
+    return compare_status(time_ns, status) == LinkVerdict::kUnchanged;
+  }
   /// Calls `change_link(index)`, which adds or removes one link of the file `paths[index]`, for at most kMaxBatchSize
   /// paths. Skips those that are missing. Calls for different inodes may be concurrent.
   void change_links(std::span<const Path> paths, const std::function<void(size_t index)>& change_link);
@@ -26,7 +31,7 @@ class LinkJournal {
   void forget_inodes(std::span<const uint64_t> inodes);
 
  private:
-  using Intervals = std::unordered_map<uint64_t, Range>;  ///< Change times by inode. An empty range deletes one.
+  using Intervals = std::unordered_map<uint64_t, LinkHistory>;  ///< By inode.
 
   /// Reads the records that were appended since the last call.
   void load_new_records();
@@ -42,7 +47,8 @@ class LinkJournal {
   uint64_t loaded_size_ = 0;          ///< The end of the last intact record.
   size_t loaded_interval_count_ = 0;  ///< Includes the superseded ones.
   Intervals intervals_;
-  bool is_disk_state_loaded_ = false;  ///< change_links() has evicted the file from the page cache.
+  std::unordered_set<uint64_t> announced_inodes_;  ///< Those that the last record announces.
+  bool is_disk_state_loaded_ = false;              ///< change_links() has evicted the file from the page cache.
 };
 
 }  // namespace treecast

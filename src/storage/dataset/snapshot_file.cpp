@@ -20,17 +20,20 @@ std::vector<Path> list_partial_paths(FileSystem& file_system, const Path& path) 
   return paths;
 }
 
+Path get_public_path(const Path& path) { return path.string() + ".other"; }
+
+Path get_group_path(const Path& path, uint32_t group_id) { return fmt::format("{}.group-{}", path.string(), group_id); }
+
 /// One partial snapshot for every user, and one for each group of a directory that cannot read the whole snapshot.
 std::map<Path, GroupIndex> plan_partial_snapshots(const Path& path, const Manifest& manifest,
                                                   std::optional<GroupIndex> whole_readers) {
   if (whole_readers == kNoGroup) return {};
-  std::map<Path, GroupIndex> readers_by_path{{path.string() + ".other", kNoGroup}};
+  std::map<Path, GroupIndex> readers_by_path{{get_public_path(path), kNoGroup}};
   const auto add_group = [&](const ManifestEntry& entry) {
     if (entry.type != EntryType::kDirectory || entry.group_index == kNoGroup || entry.group_index == whole_readers) {
       return;
     }
-    readers_by_path[fmt::format("{}.group-{}", path.string(), manifest.groups[entry.group_index].id)] =
-        entry.group_index;
+    readers_by_path[get_group_path(path, manifest.groups[entry.group_index].id)] = entry.group_index;
   };
   add_group(manifest.get_root_entry());
   std::ranges::for_each(manifest.entries, add_group);
@@ -38,8 +41,9 @@ std::map<Path, GroupIndex> plan_partial_snapshots(const Path& path, const Manife
 }
 
 void save_snapshot_file(FileSystem& file_system, const Path& path, const Manifest& manifest,
-                        const std::vector<uint64_t>& change_times_ns, std::optional<GroupIndex> readers) {
-  SnapshotRecord record{encode_manifest(manifest), change_times_ns, {}, true};
+                        const std::vector<uint64_t>& change_times_ns, std::optional<GroupIndex> readers,
+                        const std::vector<uint32_t>& partial_group_ids = {}) {
+  SnapshotRecord record{encode_manifest(manifest), change_times_ns, {}, true, partial_group_ids};
   for (const ManifestGroup& group : manifest.groups) record.group_ids.push_back(group.id);
   const Bytes bytes = encode_record(record);
   const auto set_readers = [&](const Path& target) { set_metadata_readers(file_system, target, manifest, readers); };
@@ -54,13 +58,17 @@ void save_snapshot(FileSystem& file_system, const Path& path, const Manifest& ma
                    const std::vector<uint64_t>& change_times_ns) {
   const std::optional<GroupIndex> whole_readers = find_metadata_readers(manifest, MetadataScope::kNames);
   const std::map<Path, GroupIndex> readers_by_path = plan_partial_snapshots(path, manifest, whole_readers);
+  std::vector<uint32_t> group_ids;
+  for (const auto& [partial_path, readers] : readers_by_path) {
+    if (readers != kNoGroup) group_ids.push_back(manifest.groups[readers].id);
+  }
   for (const auto& [partial_path, readers] : readers_by_path) {
     StoredSnapshot partial{{{}, manifest.root_mode, manifest.root_group_index, manifest.groups}};
     for (const size_t index : list_visible_entries(manifest, readers)) {
       partial.manifest.entries.push_back(manifest.entries[index]);
       partial.change_times_ns.push_back(change_times_ns[index]);
     }
-    save_snapshot_file(file_system, partial_path, partial.manifest, partial.change_times_ns, readers);
+    save_snapshot_file(file_system, partial_path, partial.manifest, partial.change_times_ns, readers, group_ids);
   }
   save_snapshot_file(file_system, path, manifest, change_times_ns, whole_readers);
   for (const Path& partial_path : list_partial_paths(file_system, path)) {
@@ -79,17 +87,29 @@ std::optional<StoredSnapshot> load_snapshot(FileSystem& file_system, const Path&
   }
   const bool is_partial = path.has_extension();
   return StoredSnapshot{std::move(*manifest), std::move(record->change_times_ns), is_partial,
-                        !is_partial || record->has_root_mode_if_partial};
+                        !is_partial || record->has_root_mode_if_partial, std::move(record->partial_group_ids)};
+}
+
+bool has_partial_snapshots(FileSystem& file_system, const Path& path) {
+  const std::optional<StoredSnapshot> whole = load_snapshot(file_system, path);
+  if (!whole) return false;
+  const std::optional<GroupIndex> whole_readers = find_metadata_readers(whole->manifest, MetadataScope::kNames);
+  return std::ranges::all_of(plan_partial_snapshots(path, whole->manifest, whole_readers),
+                             [&](const auto& entry) { return load_snapshot(file_system, entry.first).has_value(); });
 }
 
 std::vector<StoredSnapshot> load_readable_snapshots(FileSystem& file_system, const Path& path) {
   std::vector<Path> paths = list_partial_paths(file_system, path);
-  paths.insert(paths.begin(), path);
+  std::erase(paths, get_public_path(path));
+  paths.insert(paths.begin(), {path, get_public_path(path)});
   std::vector<StoredSnapshot> snapshots;
   for (const Path& candidate : paths) {
     try {
       std::optional<StoredSnapshot> snapshot = load_snapshot(file_system, candidate);
-      if (!snapshot) return {};
+      const auto is_missing = [&](uint32_t group_id) {
+        return std::ranges::count(paths, get_group_path(path, group_id)) == 0;
+      };
+      if (!snapshot || std::ranges::any_of(snapshot->partial_group_ids, is_missing)) return {};
       snapshots.push_back(std::move(*snapshot));
       if (candidate == path) break;
     } catch (const IoError& error) {

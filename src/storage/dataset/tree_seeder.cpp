@@ -109,7 +109,15 @@ class TreeSeeder {
       return {is_unchanged ? predecessor : nullptr};
     }
     can_clone_ = false;
-    return {can_link_ && is_unchanged && tree_.has_published_access(entry, *status) ? predecessor : nullptr, true};
+    const bool may_link = can_link_ && is_unchanged && tree_.has_published_access(entry, *status);
+    return {may_link && can_verify_on_disk(source) ? predecessor : nullptr, true};
+  }
+
+  /// False if the verification would read the page cache, and so miss corrupt blocks. A copy has none of them.
+  bool can_verify_on_disk(const Path& path) const try {
+    return !file_system_.open_file(path, OpenMode::kReadUncached)->has_pinned_pages();
+  } catch (const IoError&) {
+    return false;
   }
 
   /// A base that is inaccessible only costs time.

@@ -54,6 +54,28 @@ void TreeSnapshot::unshare_entry(size_t entry_index, uint64_t verified_size) {
   record_entry(entry_index, *copy_status);
 }
 
+std::vector<size_t> TreeSnapshot::list_changed_hard_links() const {
+  std::vector<size_t> indexes;
+  for (size_t index = 0; index < change_times_ns_.size(); ++index) {
+    if (change_times_ns_[index] == 0 || tree_.get_manifest().entries[index].size == 0) continue;
+    const std::optional<FileStatus> status = tree_.get_status(index);
+    if (status && status->link_count > 1 && !has_recorded_time(index, status)) indexes.push_back(index);
+  }
+  return indexes;
+}
+
+void TreeSnapshot::release_unwritten_blocks(size_t entry_index) {
+  const std::optional<FileStatus> status = tree_.get_status(entry_index);
+  if (!status || status->link_count > 1) return;
+  const std::vector<Range> holes =
+      tree_.get_file_system().open_file(tree_.get_path(entry_index), OpenMode::kRead)->list_holes();
+  if (holes.empty()) return;
+  require_unchanged_entry(entry_index);
+  const std::unique_ptr<File> file = tree_.open_for_writing(entry_index);
+  for (const Range hole : holes) std::ignore = file->try_punch_hole(hole);
+  record_entry(entry_index, file->get_status());
+}
+
 void TreeSnapshot::finish_entry(size_t entry_index) {
   if (is_finished_[entry_index]) return;
   const Path path = tree_.get_path(entry_index);
@@ -88,7 +110,8 @@ void TreeSnapshot::save(const Path& path) const {
 }
 
 std::optional<Path> TreeSnapshot::find_changed_path(FileSystem& file_system, const Path& data_directory,
-                                                    const PublishedVersion& version) {
+                                                    const PublishedVersion& version, bool* needs_rehash) {
+  bool is_unconfirmed = false;
   const TransferIdentity& transfer = version.record.transfer;
   const DatasetLayout layout(data_directory, transfer.name);
   const Path path = layout.get_snapshot_path(transfer.id);
@@ -99,6 +122,7 @@ std::optional<Path> TreeSnapshot::find_changed_path(FileSystem& file_system, con
     TreeSnapshot snapshot(
         {file_system, version.directory, std::make_shared<Manifest>(std::move(stored.manifest)), journal});
     snapshot.change_times_ns_ = std::move(stored.change_times_ns);
+    snapshot.needs_rehash_ = needs_rehash ? needs_rehash : &is_unconfirmed;
     if (auto changed_path = snapshot.find_change(stored.is_partial, stored.has_root_mode)) return changed_path;
   }
   return std::nullopt;
@@ -143,8 +167,11 @@ std::optional<Path> TreeSnapshot::find_extra_child(const std::string& prefix) co
 bool TreeSnapshot::has_recorded_time(size_t entry_index, const std::optional<FileStatus>& status) const {
   if (!status) return false;
   if (static_cast<uint64_t>(status->change_time_ns) == change_times_ns_[entry_index]) return true;
-  return status->modification_time_ns == tree_.get_manifest().entries[entry_index].modification_time_ns &&
-         tree_.get_link_journal().is_unchanged_since(change_times_ns_[entry_index], *status);
+  if (status->modification_time_ns != tree_.get_manifest().entries[entry_index].modification_time_ns) return false;
+  const LinkVerdict verdict = tree_.get_link_journal().compare_status(change_times_ns_[entry_index], *status);
+  if (verdict != LinkVerdict::kUnconfirmed || !needs_rehash_) return verdict == LinkVerdict::kUnchanged;
+  *needs_rehash_ = true;
+  return true;
 }
 
 bool TreeSnapshot::is_entry_changed(size_t entry_index) const {
@@ -154,6 +181,14 @@ bool TreeSnapshot::is_entry_changed(size_t entry_index) const {
   // Release 0.1.0 recorded only files.
   const bool needs_time = entry.type == EntryType::kFile || change_times_ns_[entry_index] != 0;
   return needs_time && !has_recorded_time(entry_index, status);
+}
+
+bool needs_new_snapshot(FileSystem& file_system, const Path& data_directory, const PublishedVersion& version) {
+  const TransferIdentity& transfer = version.record.transfer;
+  bool needs_rehash = false;
+  return TreeSnapshot::find_changed_path(file_system, data_directory, version, &needs_rehash) || needs_rehash ||
+         !has_partial_snapshots(file_system,
+                                DatasetLayout(data_directory, transfer.name).get_snapshot_path(transfer.id));
 }
 
 ContentTree create_published_tree(FileSystem& file_system, const DatasetLayout& layout, TransferId transfer_id,

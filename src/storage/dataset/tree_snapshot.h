@@ -21,6 +21,10 @@ class TreeSnapshot {
   void require_unchanged_entry(size_t entry_index) const;
   /// Calls break_hard_link() for a recorded file. Throws StoredDataChangedError if the copy needs re-verification.
   void unshare_entry(size_t entry_index, uint64_t verified_size);
+  /// The files that have other hard links and changed after they were recorded.
+  std::vector<size_t> list_changed_hard_links() const;
+  /// Frees the unwritten blocks of a complete file without other hard links. Throws like require_unchanged_entry().
+  void release_unwritten_blocks(size_t entry_index);
   /// Applies the attributes of a complete entry, and records it. Throws like require_unchanged_entry().
   void finish_entry(size_t entry_index);
   /// The same with fewer path look-ups, for a `file` that was just written whole. finish_entry() then skips the entry.
@@ -31,9 +35,10 @@ class TreeSnapshot {
   void save(const Path& path) const;
 
   /// Compares a version with its saved snapshot. Returns the path of a changed, missing or extra entry, or that of the
-  /// snapshot if it is missing or damaged. Ignores the entries that the calling user cannot list.
+  /// snapshot if it is missing or damaged. Ignores the entries that the calling user cannot list. Sets `needs_rehash`
+  /// for an entry with LinkVerdict::kUnconfirmed, which does not count as changed.
   static std::optional<Path> find_changed_path(FileSystem& file_system, const Path& data_directory,
-                                               const PublishedVersion& version);
+                                               const PublishedVersion& version, bool* needs_rehash = nullptr);
 
  private:
   /// See StoredSnapshot for the arguments.
@@ -44,9 +49,13 @@ class TreeSnapshot {
   bool is_entry_changed(size_t entry_index) const;
 
   ContentTree tree_;
+  bool* needs_rehash_ = nullptr;  ///< See find_changed_path(). If null, an unconfirmed entry counts as changed.
   std::vector<uint64_t> change_times_ns_;  ///< One per manifest entry; zero if none is recorded.
   std::vector<bool> is_finished_;          ///< One per manifest entry; true if finish_open_file() recorded it last.
 };
+
+/// The receiver's test: true if the snapshot closes the gate of `version` for some user, or cannot vouch for an entry.
+bool needs_new_snapshot(FileSystem& file_system, const Path& data_directory, const PublishedVersion& version);
 
 /// Returns the tree at `root` for the source's `manifest`, with the permissions that it is published with. An installed
 /// tree keeps those of its snapshot, whatever the group database now says.

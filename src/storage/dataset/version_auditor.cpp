@@ -8,6 +8,8 @@
 #include "storage/dataset/tree_seeder.h"
 #include "storage/dataset/tree_snapshot.h"
 #include "storage/dataset/version_checker.h"
+#include "storage/dataset/version_rebuilder.h"
+#include "storage/fs/io_error.h"
 
 namespace treecast {
 namespace {
@@ -89,8 +91,8 @@ class VersionAuditor::Audit {
     mark_status_ = get_mark_status();
     if (mark_status_ && scope_ < Scope::kMarkedVersions) return Step::kFinished;
     // If the entries have inherited an ACL, so has the root.
-    const bool is_changed = file_system_.has_acl(version_.directory) ||
-                            TreeSnapshot::find_changed_path(file_system_, data_directory_, version_).has_value();
+    const bool is_changed =
+        file_system_.has_acl(version_.directory) || needs_new_snapshot(file_system_, data_directory_, version_);
     if (!is_changed && !mark_status_ && scope_ < Scope::kAllVersions &&
         is_verified_since_boot(file_system_, get_layout(), get_transfer().id)) {
       return Step::kFinished;
@@ -105,8 +107,18 @@ class VersionAuditor::Audit {
   bool restore_tree() {
     const ContentTree tree = create_published_tree(file_system_, get_layout(), get_transfer().id, version_.directory,
                                                    checker_->get_tree()->get_manifest());
-    tree.prepare_repair();
-    tree.remove_differences(tree.find_differences());
+    const auto remove_differences = [&] {
+      tree.prepare_repair();
+      tree.remove_differences(tree.find_differences());
+    };
+    try {
+      remove_differences();
+    } catch (const IoError& error) {
+      // Another user's directory can be neither emptied nor moved out of the tree.
+      if (error.error_number != EACCES && error.error_number != EPERM) throw;
+      if (!rebuild_version_directory(tree, data_directory_, get_transfer())) return false;
+      remove_differences();
+    }
     if (find_seeded_ranges(tree).all.count_values() < tree.get_manifest().get_content_size()) return false;
     if (mark_status_) tree.rewrite_file_sizes();  // A repair may have failed.
     tree.create_entries();

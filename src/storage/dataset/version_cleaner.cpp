@@ -54,11 +54,8 @@ void VersionCleaner::retire_surplus_versions(uint32_t kept_count, const std::set
   try_action([&] {
     const std::vector<std::string> labels = file_system_.list_directory(layout_.get_versions_directory());
     if (labels.size() <= kept_count) return;
-    // A hook that has outlived the previous receiver may not have its hold yet.
-    const Path hook_lock_path = layout_.get_hook_lock_path();
-    if (file_system_.get_status(hook_lock_path) &&
-        !file_system_.open_file(hook_lock_path, OpenMode::kRead)->try_lock(LockMode::kShared))
-      return;
+    // Releases before 0.4.0 did not store which version a hook that outlives them uses.
+    if (!file_system_.get_status(layout_.get_hook_version_path()) && is_hook_locked(file_system_, layout_)) return;
     std::optional<std::string> current_label;
     for (const std::string& label : labels) {
       if (catalog_.is_current(transfer_.name, label)) current_label = label;

@@ -8,7 +8,7 @@ namespace treecast {
 GateCheck check_gate(FileSystem& file_system, const Path& data_directory, const PublishedVersion& version) {
   const TransferIdentity& transfer = version.record.transfer;
   GateCheck check{.needs_rehash = !is_verified_since_boot(file_system, {data_directory, transfer.name}, transfer.id)};
-  check.changed_path = TreeSnapshot::find_changed_path(file_system, data_directory, version);
+  check.changed_path = TreeSnapshot::find_changed_path(file_system, data_directory, version, &check.needs_rehash);
   // Meanwhile the version may have been marked as damaged, or published again with another log and snapshot.
   const std::optional<PublishedVersion> latest =
       Catalog(file_system, data_directory)

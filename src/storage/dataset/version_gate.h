@@ -8,7 +8,7 @@ namespace treecast {
 
 struct GateCheck {
   std::optional<Path> changed_path;  ///< See TreeSnapshot::find_changed_path().
-  bool needs_rehash = false;         ///< The receiver has not hashed the version since the host started.
+  bool needs_rehash = false;         ///< Not hashed since the host started, or since a crash during linking.
 
   bool is_open() const { return !changed_path && !needs_rehash; }
 };

@@ -9,13 +9,25 @@ namespace {
 /// Followed by the name of a log directory, it names an empty file in the label's directory.
 constexpr std::string_view kReplacedCopyPrefix = "replaced-";
 
+/// A hook that has outlived its receiver has no other hold.
+bool is_hook_running(FileSystem& file_system, const DatasetLayout& layout, const std::string& label) {
+  return has_file_contents(file_system, layout.get_hook_version_path(), {label.begin(), label.end()}) &&
+         is_hook_locked(file_system, layout);
+}
+
 }  // namespace
+
+bool is_hook_locked(FileSystem& file_system, const DatasetLayout& layout) {
+  const Path path = layout.get_hook_lock_path();
+  return file_system.get_status(path) && !file_system.open_file(path, OpenMode::kRead)->try_lock(LockMode::kShared);
+}
 
 bool try_lock_unheld_directory(File& directory) {
   return !directory.has_record_lock() && directory.try_lock(LockMode::kExclusive);
 }
 
 bool is_version_held(FileSystem& file_system, const DatasetLayout& layout, const std::string& label) {
+  if (is_hook_running(file_system, layout, label)) return true;
   const Path label_directory = layout.get_label_directory(label);
   if (file_system.get_status(label_directory) &&
       file_system.open_file(label_directory, OpenMode::kRead)->has_record_lock()) {

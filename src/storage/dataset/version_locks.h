@@ -8,7 +8,10 @@ namespace treecast {
 
 /// Locks the open `directory` exclusively. Returns false if a job has a record lock or a flock(2) lock on it.
 [[nodiscard]] bool try_lock_unheld_directory(File& directory);
-/// True if a job has locked the label, its version directory, or a copy that this directory has replaced.
+/// True if a process of the dataset's on-complete hook is running.
+bool is_hook_locked(FileSystem& file_system, const DatasetLayout& layout);
+/// True if a job has locked the label, its version directory, or a copy that this directory has replaced, or if the
+/// label's hook is running.
 bool is_version_held(FileSystem& file_system, const DatasetLayout& layout, const std::string& label);
 /// Call before the directory of `label` moves to the staging directory of the log `id`, where its locks follow it.
 void record_replaced_copy(FileSystem& file_system, const DatasetLayout& layout, const std::string& label,

@@ -11,6 +11,7 @@
 #include <string>
 
 #include "base/bytes.h"
+#include "base/range_set.h"
 
 namespace treecast {
 
@@ -62,6 +63,10 @@ class File {
   virtual void write_uncached(uint64_t offset, std::span<const ByteView> pieces, MutableByteView aligned_buffer) = 0;
   /// Extends a file that is shorter than `size` with zeros, and allocates disk space for them.
   virtual void allocate(uint64_t size) = 0;
+  /// The ranges that read as zeros because they were never written, whether or not they are allocated.
+  virtual std::vector<Range> list_holes() { return {}; }
+  /// Makes `hole` read as zeros, and frees its blocks. Returns false if that is refused for any reason.
+  [[nodiscard]] virtual bool try_punch_hole(Range /*hole*/) { return false; }
   virtual void resize(uint64_t size) = 0;
   virtual void set_mode(uint32_t mode) = 0;
   virtual void set_modification_time(int64_t time_ns) = 0;
@@ -69,6 +74,10 @@ class File {
   virtual void sync() = 0;
   /// Advises the kernel to drop the synced pages among the first `size` bytes from the page cache. `size` is not 0.
   virtual void evict_cache([[maybe_unused]] uint64_t size) {}
+  /// For OpenMode::kReadUncached: true if reads are known to return cached pages that cannot be evicted, because a
+  /// process has mapped them and the file system has no direct I/O for the file.
+  virtual bool has_pinned_pages() { return false; }
+
   /// Takes a flock(2) lock, held until this object is destroyed. Returns false if another File's lock conflicts.
   /// Every user who can open the file can make it fail.
   [[nodiscard]] virtual bool try_lock(LockMode mode) = 0;
@@ -126,8 +135,9 @@ class FileSystem {
   /// Query the host's group database. Return nullopt for an unknown group, and throw Error if the query fails.
   virtual std::optional<std::string> find_group_name(uint32_t /*group_id*/) { return std::nullopt; }
   virtual std::optional<uint32_t> find_group_id(const std::string& /*name*/) { return std::nullopt; }
-  /// Runs `action`. Returns true if it is known that a writable descriptor of the file was closed meanwhile.
-  [[nodiscard]] virtual bool detect_other_writer(const Path&, const std::function<void()>& action) {
+  /// Runs `action`. Returns whether a writable descriptor of the file was closed meanwhile, or nullopt if the file
+  /// cannot be watched.
+  [[nodiscard]] virtual std::optional<bool> detect_other_writer(const Path&, const std::function<void()>& action) {
     action();
     return false;
   }

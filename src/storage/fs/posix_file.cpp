@@ -13,6 +13,7 @@
 #include "storage/fs/io_error.h"
 #include "storage/fs/mapped_memory.h"
 #include "storage/fs/pieces.h"
+#include "storage/fs/pinned_pages.h"
 
 namespace treecast {
 namespace {
@@ -171,6 +172,20 @@ void PosixFile::write_uncached(uint64_t offset, std::span<const ByteView> pieces
   write_until(rest.end);
 }
 
+std::vector<Range> PosixFile::list_holes() {
+  // A cached page of an unwritten extent would count as data.
+  posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED);
+  std::vector<Range> holes;
+  for (Range rest{0, get_status().size}; !rest.empty();) {
+    rest.begin = check_io_result(lseek(descriptor_, rest.begin, SEEK_HOLE), "find a hole in", path_);
+    if (rest.empty()) break;
+    const off_t end = lseek(descriptor_, rest.begin, SEEK_DATA);
+    holes.push_back({rest.begin, end < 0 && errno == ENXIO ? rest.end : check_io_result(end, "find data in", path_)});
+    rest.begin = holes.back().end;
+  }
+  return holes;
+}
+
 bool PosixFile::try_punch_hole(Range hole) {
   // Only whole blocks are freed, so the hole grows to the block boundaries if the file has zeros there.
   const auto holds_zeros = [this](uint64_t offset, size_t size) {
@@ -239,6 +254,8 @@ void PosixFile::set_modification_time(int64_t time_ns) {
 void PosixFile::sync() { check_io_result(fdatasync(descriptor_), "sync", path_); }
 
 void PosixFile::evict_cache(uint64_t size) { posix_fadvise(descriptor_, 0, size, POSIX_FADV_DONTNEED); }
+
+bool PosixFile::has_pinned_pages() { return evicts_before_reads_ && detect_pinned_pages(descriptor_, path_); }
 
 bool PosixFile::try_lock(LockMode mode) {
   if (flock(descriptor_, (mode == LockMode::kShared ? LOCK_SH : LOCK_EX) | LOCK_NB) == 0) return true;

@@ -42,6 +42,9 @@ class PosixFile final : public File {
   void write(uint64_t offset, ByteView bytes) override;
   void write_uncached(uint64_t offset, std::span<const ByteView> pieces, MutableByteView aligned_buffer) override;
   void allocate(uint64_t size) override;
+  std::vector<Range> list_holes() override;
+  bool try_punch_hole(Range hole) override;
+  bool has_pinned_pages() override;
   void resize(uint64_t size) override;
   void set_mode(uint32_t mode) override;
   void set_modification_time(int64_t time_ns) override;
@@ -54,8 +57,6 @@ class PosixFile final : public File {
  private:
   bool is_memory_backed() const;
   void evict_range(uint64_t offset, uint64_t size) const;
-  /// Returns false if the caller has to write the zeros.
-  bool try_punch_hole(Range hole);
   void write_dense(uint64_t offset, std::span<const ByteView> pieces, MutableByteView aligned_buffer);
   /// Returns nullopt if the device needs a larger alignment.
   std::optional<size_t> read_direct(uint64_t offset, MutableByteView output);

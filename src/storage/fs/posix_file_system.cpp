@@ -47,7 +47,7 @@ struct statvfs get_file_system_status(const Path& path) {
   return status;
 }
 
-/// An inotify watch for IN_CLOSE_WRITE on a file. Reports nothing if the user's inotify limits are reached.
+/// An inotify watch for IN_CLOSE_WRITE on a file. Reports nullopt if the user's inotify limits are reached.
 class CloseWatch {
  public:
   explicit CloseWatch(const Path& path) : watch_(inotify_add_watch(get_descriptor(), path.c_str(), IN_CLOSE_WRITE)) {}
@@ -55,7 +55,8 @@ class CloseWatch {
   CloseWatch& operator=(const CloseWatch&) = delete;
   ~CloseWatch() { inotify_rm_watch(get_descriptor(), watch_); }
 
-  bool read_close_event() const {
+  std::optional<bool> read_close_event() const {
+    if (watch_ < 0) return std::nullopt;
     // The events of a watched file carry no name. Those of earlier watches are skipped.
     for (inotify_event event; ::read(get_descriptor(), &event, sizeof(event)) > 0;) {
       if (event.wd == watch_ && (event.mask & IN_CLOSE_WRITE) != 0) return true;
@@ -66,10 +67,11 @@ class CloseWatch {
  private:
   /// One instance for each thread, because closing one waits for an RCU grace period.
   static int get_descriptor() {
-    thread_local const struct Instance {
-      int descriptor = inotify_init1(IN_NONBLOCK | IN_CLOEXEC);
+    thread_local struct Instance {
+      int descriptor = -1;
       ~Instance() { close(descriptor); }
     } instance;
+    if (instance.descriptor < 0) instance.descriptor = inotify_init1(IN_NONBLOCK | IN_CLOEXEC);
     return instance.descriptor;
   }
 
@@ -138,7 +140,7 @@ class PosixFileSystem final : public FileSystem {
   std::optional<std::string> find_group_name(uint32_t group_id) override { return find_posix_group_name(group_id); }
   std::optional<uint32_t> find_group_id(const std::string& name) override { return find_posix_group_id(name); }
 
-  bool detect_other_writer(const Path& path, const std::function<void()>& action) override {
+  std::optional<bool> detect_other_writer(const Path& path, const std::function<void()>& action) override {
     const CloseWatch watch(path);
     action();
     return watch.read_close_event();
@@ -238,7 +240,10 @@ class PosixFileSystem final : public FileSystem {
 
  private:
   void append_readable_files(const Path& path, std::vector<Path>& files) {
-    if (faccessat(AT_FDCWD, path.c_str(), R_OK, AT_EACCESS) != 0) return;
+    if (faccessat(AT_FDCWD, path.c_str(), R_OK, AT_EACCESS) != 0) {
+      if (!is_path_error(errno)) throw_io_error("check the access to", path, errno);
+      return;
+    }
     const std::optional<FileStatus> status = get_status(path);
     if (status && status->type == FileType::kRegular) files.push_back(path);
     if (!status || status->type != FileType::kDirectory) return;

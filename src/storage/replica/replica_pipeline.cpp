@@ -84,7 +84,9 @@ TimePoint ReplicaPipeline::poll(TimePoint now, Offset release_offset, bool may_p
         write_scheduler_.start_jobs(now, std::min(release_offset, context_.status.durable_end), reuser_.get_begin());
     update_backlog_size();
   }
-  return std::min({write_retry_time_, deferral_deadline_, sync_scheduler_.start_jobs(now, may_publish)});
+  const bool has_damaged_content = is_damage_marked_ && context_.transfer.kind == TransferKind::kDataset;
+  const TimePoint check_time = has_damaged_content ? partial_checker_.poll(now) : kInfiniteFuture;
+  return std::min({write_retry_time_, deferral_deadline_, check_time, sync_scheduler_.start_jobs(now, may_publish)});
 }
 
 JobScope::Observer ReplicaPipeline::create_observer() {

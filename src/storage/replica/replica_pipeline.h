@@ -2,6 +2,7 @@
 
 #include "storage/replica/chunk_reuser.h"
 #include "storage/replica/frame_verifier.h"
+#include "storage/replica/partial_frame_checker.h"
 #include "storage/replica/stored_log_loader.h"
 #include "storage/replica/write_scheduler.h"
 
@@ -59,6 +60,7 @@ class ReplicaPipeline {
   SyncScheduler sync_scheduler_;
   WriteScheduler write_scheduler_;
   ChunkReuser reuser_;
+  PartialFrameChecker partial_checker_{context_.window, frames_};
 
   std::optional<Offset> live_begin_;
   RangeSet abandoned_;  ///< Left by the live cursor. Its incomplete frames are dropped once the others are found.

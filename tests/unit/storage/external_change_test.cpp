@@ -85,9 +85,10 @@ TEST(OtherWriterTest, OnlyAWriterThatClosesDuringTheActionIsDetected) {
   FileSystem& file_system = get_posix_file_system();
   const Path path = Path(testing::TempDir()) / ("treecast-other-writer-" + std::to_string(getpid()));
   const std::unique_ptr<File> file = file_system.open_file(path, OpenMode::kWrite);
-  EXPECT_TRUE(file_system.detect_other_writer(path, [&] { file_system.open_file(path, OpenMode::kWrite)->resize(1); }));
-  EXPECT_FALSE(file_system.detect_other_writer(path, [&] { file->resize(2); }));
-  EXPECT_FALSE(file_system.detect_other_writer(path, [&] { read_file(file_system, path); }));
+  EXPECT_EQ(file_system.detect_other_writer(path, [&] { file_system.open_file(path, OpenMode::kWrite)->resize(1); }),
+            true);
+  EXPECT_EQ(file_system.detect_other_writer(path, [&] { file->resize(2); }), false);
+  EXPECT_EQ(file_system.detect_other_writer(path, [&] { read_file(file_system, path); }), false);
   file_system.remove(path);
 }
 

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "storage/fs/file_system.h"
+
+namespace treecast {
+
+/// Implements File::has_pinned_pages(), and evicts the other pages. The kernel tells only root and the file's owner,
+/// and only since Linux 6.1. Throws Error.
+bool detect_pinned_pages(int descriptor, const Path& path);
+
+}  // namespace treecast
