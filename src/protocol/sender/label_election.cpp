@@ -121,7 +121,11 @@ RangeSet LabelElection::get_voters(const std::optional<Digest>& checksum) const 
 
 RangeSet LabelElection::find_supporters() const {
   RangeSet supporters = get_voters(source_.final_digest);
-  if (!context_.get_announcement().binding) supporters.insert_all(get_voters(std::nullopt));
+  if (!context_.get_announcement().binding) {
+    supporters.insert_all(get_voters(std::nullopt));
+  } else {
+    supporters.erase_all(quorum_.find_voters(std::not_fn(&Vote::is_durable)));
+  }
   return supporters;
 }
 

@@ -300,7 +300,12 @@ void RosterQuorum::count_votes(TimePoint now) {
 }
 
 void RosterQuorum::exchange_records(TimePoint now) {
-  for (const Vote& vote : votes_) record_.fetch_record(vote.state, select_address(vote.members), now);
+  // Only the first supplier of an object is asked, and it may lack a roster that its record names.
+  const size_t first_index = environment_.generate_random() % std::max<size_t>(votes_.size(), 1);
+  for (size_t index = 0; index < votes_.size(); ++index) {
+    const Vote& vote = votes_[(first_index + index) % votes_.size()];
+    record_.fetch_record(vote.state, select_address(vote.members), now);
+  }
   for (const Vote& vote : counted_votes_) {
     if (!may_offer_record_ || vote.is_durable || (polled_voters_.empty() && now < report_deadline_)) continue;
     for (uint64_t count = std::min(kMaxOfferCount, vote.members.count_values()); count > 0; --count) {
