@@ -1,0 +1,63 @@
+"""Members continue if their heads lose the path to the sender or its site, but still answer."""
+
+import time
+
+from known_bugs import expect_bug, mark_open_bug
+from support import DATASET, start_slow_push
+
+from tools.testbed.layout import SENDER_NAME
+from tools.testbed.spec import DataPath
+
+MAX_STALL_S = 10
+POLL_INTERVAL_S = 0.2
+
+
+def get_durable_offset(receiver):
+    return receiver.get_transfer(DATASET)["durable_offset"]
+
+
+def measure_longest_stall(receiver, duration_s):
+    """Returns the longest time without a new durable offset at `receiver`, as soon as it exceeds MAX_STALL_S."""
+    offset, start_time = get_durable_offset(receiver), time.monotonic()
+    change_time, longest_stall_s = start_time, 0.0
+    while time.monotonic() < start_time + duration_s and longest_stall_s <= MAX_STALL_S:
+        time.sleep(POLL_INTERVAL_S)
+        now = time.monotonic()
+        previous_offset, offset = offset, get_durable_offset(receiver)
+        if offset != previous_offset:
+            change_time = now
+        longest_stall_s = max(longest_stall_s, now - change_time)
+    return longest_stall_s
+
+
+def partition_hosts(cluster, first_names, second_names):
+    network = cluster.get_network()
+    for names, source_names in ((first_names, second_names), (second_names, first_names)):
+        for name in names:
+            network[name].block_from(*(network[source_name] for source_name in source_names))
+
+
+@mark_open_bug("partitioned-entry-hangs-capped-site")
+def test_capped_site_continues_after_an_entry_loses_its_path_to_the_other_site(start_cluster):
+    cluster = start_cluster(8, data_path=DataPath.NAMESPACE_RELAY, site_count=2, rack_size=2)
+    local_names = [SENDER_NAME, *(receiver.name for receiver in cluster.receivers[::2])]
+    entry, *_, healthy_receiver = cluster.receivers[1::2]
+    start_slow_push(cluster, 40, "--max-site-rate", "20mbit")
+    assert set(entry.get_transfer(DATASET)["parents"]) & set(local_names)
+    partition_hosts(cluster, [entry.name], local_names)
+    stall_s = measure_longest_stall(healthy_receiver, 2 * MAX_STALL_S)
+    with expect_bug():
+        assert stall_s <= MAX_STALL_S
+
+
+# Each member probes the sender at random, so the stall is shorter in rare runs.
+@mark_open_bug("single-reachable-rack-stalls-fleet", strict=False)
+def test_fleet_continues_through_the_only_rack_that_reaches_the_sender(start_cluster):
+    cluster = start_cluster(32, data_path=DataPath.NAMESPACE_RELAY, rack_size=1)
+    start_slow_push(cluster, 80, "--max-rate", "4mbit")
+    *partitioned_receivers, connected_receiver = cluster.receivers
+    network = cluster.get_network()
+    network[SENDER_NAME].block_from(*(network[receiver.name] for receiver in partitioned_receivers))
+    stall_s = measure_longest_stall(connected_receiver, 2 * MAX_STALL_S)
+    with expect_bug():
+        assert stall_s <= MAX_STALL_S
