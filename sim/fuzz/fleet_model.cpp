@@ -299,14 +299,7 @@ std::optional<size_t> FleetModel::find_due_command(size_t node, const IndexSet& 
     if (!runs_[index].is_delivered || command.kind == CommandKind::kRevoke || !command.get_targets()[node]) continue;
     has_withdrawn_canary |= may_be_withdrawn(command.label);
     if (has_withdrawn_canary && command.selection) continue;
-    NodeSet suppliers = connected_nodes & command.get_targets();
-    for (size_t later_index = index; later_index < runs_.size(); ++later_index) {
-      const Command& later = runs_[later_index].command;
-      // A holder serves a canary to its latest members.
-      const bool is_due = runs_[later_index].is_delivered && later.get_targets()[node];
-      const bool replaces_selection = command.selection && runs_[later_index].is_delivered;
-      if (later.label == command.label && replaces_selection && !is_due) suppliers &= ~later.get_targets();
-    }
+    const NodeSet suppliers = connected_nodes & command.get_targets();
     bool is_available = command.kind == CommandKind::kRetire;
     for (size_t holder = 0; holder < members_.size(); ++holder) {
       is_available |= suppliers[holder] && members_[holder].view.open_gates.contains(command.label);

@@ -29,6 +29,11 @@ def push_two_versions(cluster):
     return first.rename(cluster.directory / "moved"), second, report
 
 
+def wait_for_deletion(cluster, version):
+    for receiver in cluster.receivers:
+        wait_until(lambda: not get_version_directory(receiver, version).exists(), f"{version} is deleted")
+
+
 def corrupt_version(receiver, version):
     files = (path for path in get_version_directory(receiver, version).rglob("*") if path.is_file())
     path = max(files, key=lambda path: path.stat().st_size)
@@ -117,6 +122,7 @@ def test_stopped_receiver_is_ejected_and_follows_after_its_restart(cluster):
 def test_rollback_fails_if_no_receiver_keeps_the_version(start_cluster):
     cluster = start_cluster(receiver_options=("--keep-versions", "1"))
     first, second, _ = push_two_versions(cluster)
+    wait_for_deletion(cluster, "v1")
     report = start_rollback(cluster, "v1", "--eject-after", "3s").wait_for_report(1, timeout_s=60)
     assert "no receiver has confirmed an intact copy of version v1" in report["error"]
     assert cluster.find_wrong_copies(second, DATASET) == {}
@@ -143,6 +149,7 @@ def test_unknown_version_is_refused(cluster):
 def test_ejections_do_not_prolong_a_rollback_that_nobody_can_serve(start_cluster):
     cluster = start_cluster(12, site_count=3, rack_size=2, receiver_options=("--keep-versions", "1"))
     push_two_versions(cluster)
+    wait_for_deletion(cluster, "v1")
     report = start_rollback(cluster, "v1", "--eject-after", "6s", "--max-ejected", "100%").wait_for_report(1)
     assert "no receiver has confirmed an intact copy" in report["error"]
     assert report["duration_s"] < 24  # The timeout is 16 s.
