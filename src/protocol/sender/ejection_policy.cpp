@@ -180,8 +180,13 @@ void EjectionPolicy::evaluate_stream_buffer(const SourceStatus& source, Offset m
     // A member whose small spool is full cannot advance while another one holds the release point.
     const bool is_blocked = confirmed_end > source.release_offset && members_awaiting_release_.contains_value(member);
     if (!is_blocked) timers.lag += elapsed;
-    if (!is_member || compute_buffer_share(source, {confirmed_end, majority_end}) <= kMaxLagShare) timers.lag = 0s;
-    if (!is_member || compute_buffer_share(source, {confirmed_end, source.produced_end}) < kNearlyFullUsage) continue;
+    const bool fills_buffer = compute_buffer_share(source, {confirmed_end, source.produced_end}) >= kNearlyFullUsage;
+    // Members confirm whole frames, so in a buffer of few frames the majority may never get half of it ahead.
+    const bool is_stuck = std::exchange(timers.confirmed_end, confirmed_end) == confirmed_end && fills_buffer &&
+                          confirmed_end < majority_end;
+    const bool is_lagging = is_stuck || compute_buffer_share(source, {confirmed_end, majority_end}) > kMaxLagShare;
+    if (!is_member || !is_lagging) timers.lag = 0s;
+    if (!is_member || !fills_buffer) continue;
     // A member that fetches released data may stay above --min-rate while all others receive nothing.
     const bool is_catching_up = members_[member].confirmed_end < source.release_offset;
     const bool may_eject_for_lag = policy_.ejects_lagging_members || (is_catching_up && !policy_.awaits_silent_members);

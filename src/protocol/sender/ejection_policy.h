@@ -36,7 +36,8 @@ class EjectionPolicy {
  private:
   struct MemberTimers {
     Duration silence{};
-    Duration lag{};  ///< Time spent over half a stream buffer behind the median member.
+    Duration lag{};  ///< Time spent over half a stream buffer behind the majority, or blocking it without progress.
+    Offset confirmed_end = 0;  ///< At the previous evaluation of a stream's buffer.
     OutageMonitor outages;
   };
   struct ReportedFault {

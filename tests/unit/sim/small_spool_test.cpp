@@ -53,6 +53,23 @@ TEST_F(SpoolSmallerThanBuffer, LaggingMemberIsEjectedWhenTheSpoolsFill) {
   expect_ejection_without_stall(EjectionReason::kBelowRateFloor);
 }
 
+TEST(SpoolOfFewFrames, MemberWithHungStorageIsEjected) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    World world({.cluster = {.seed = seed, .receiver_count = 5},
+                 .policy = {.max_ejected_count = 1},
+                 .frames = {.max_payload_size = 16 * kKiB, .average_chunk_size = kKiB},
+                 .version_count = 0,
+                 .stream_size = 150'000,
+                 .stream_spool_size = 15 * kKiB});
+    const Workload& workload = *world.get_workloads().front();
+    world.run_for(1s);
+
+    ++world.get_receiver(4).storage_hang_count;
+
+    EXPECT_NO_THROW(world.run_until([&] { return !workload.get_deliveries().empty(); })) << "seed " << seed;
+  }
+}
+
 TEST_F(SpoolSmallerThanBuffer, SenderWaitsAtTheEjectionLimitAndNamesTheCause) {
   start_stream(0);
   world->get_receiver(kFaultyMember).kill();
