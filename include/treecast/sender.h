@@ -68,6 +68,9 @@ struct SenderOptions {
   /// mount. The report is written. The function may end the process; send_dataset() cannot return before that call
   /// does.
   std::function<void(const SendReport&)> on_blocked_input;
+  /// A supervisor repeats the push after a temporary failure. The repetition is then superseded by every command that
+  /// began after the first attempt.
+  bool is_repeated_on_failure = false;
 };
 
 struct DatasetInput {

@@ -45,6 +45,14 @@ struct FailedHook {
   bool will_rerun = false;  ///< The hook was interrupted, and runs again unless a later publication supersedes it.
 };
 
+/// The receiver's ejection from a run of `revoke` or `retire`.
+struct WithdrawalEjection {
+  std::string name;
+  std::string operation;  ///< "revoke" or "retire".
+  std::string version;    ///< Empty for "retire".
+  std::string reason;
+};
+
 struct ReceiverStatus {
   std::string name;
   bool running = false;  ///< False if no daemon answered, and the status was read from the data directory.
@@ -52,6 +60,7 @@ struct ReceiverStatus {
   std::vector<std::string> warnings;
   CounterValues counters;
   std::vector<FailedHook> failed_hooks;
+  std::vector<WithdrawalEjection> withdrawal_ejections;  ///< Empty unless `running`.
 };
 
 /// The sender's knowledge of one roster member.

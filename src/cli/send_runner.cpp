@@ -111,6 +111,7 @@ std::shared_ptr<const SenderOptions> add_send_action(CLI::App& command, SendFunc
   add_file_option(command, "--events", arguments->events_file, "Append a JSON line per member event; - is stdout");
   set_command_action(command, [&command, arguments, send_input = std::move(send)] {
     arguments->reads_stdin = arguments->is_stream && command.count("COMMAND") + command.count("--end") == 0;
+    arguments->options.is_repeated_on_failure = arguments->permanent_failure_exit_code != kExitFailure;
     return run_send(*arguments, send_input);
   });
   return {arguments, &arguments->options};

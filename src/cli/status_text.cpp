@@ -126,6 +126,11 @@ std::string format_status_text(const ReceiverStatus& status) {
   std::string text = fmt::format("receiver {}: {}\n", escape_text(status.name),
                                  status.running ? "running" : "not running; showing the stored state");
   for (const std::string& warning : status.warnings) text += "warning: " + escape_text(warning) + "\n";
+  for (const WithdrawalEjection& ejection : status.withdrawal_ejections) {
+    text += escape_text(fmt::format("ejected from `{}` of dataset {}{}: {}", ejection.operation, ejection.name,
+                                    ejection.version.empty() ? "" : " version " + ejection.version, ejection.reason)) +
+            "\n";
+  }
   for (const FailedHook& hook : status.failed_hooks) {
     text += fmt::format("warning: the hook of {} {}{}\n", format_title("dataset", hook.dataset, hook.version),
                         escape_text(hook.detail), hook.will_rerun ? "; it will run again" : "");

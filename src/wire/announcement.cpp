@@ -48,7 +48,7 @@ bool outranks(const std::optional<Signed<LabelBinding>>& binding, const std::opt
 
 uint64_t Announcement::get_revision() const {
   const uint64_t binding_step = binding ? 1 + uint64_t{binding->value.is_final()} : 0;
-  return generation * kRevisionsPerGeneration + (phase == TransferPhase::kActive ? binding_step : 3);
+  return generation * kRevisionsPerGeneration + (phase == TransferPhase::kActive && !has_failed ? binding_step : 3);
 }
 
 bool Announcement::is_label_committed() const {

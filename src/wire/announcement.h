@@ -175,6 +175,7 @@ struct Announcement {
   uint64_t notice_floor = 0;             ///< Notices up to this sequence number are those of earlier runs.
   uint64_t verification_generation = 0;  ///< Members re-hash a kept copy once for each such value.
   Offset dropped_key_end = 0;  ///< A stream's frames below this offset have keys that retired_keys no longer lists.
+  bool has_failed = false;     ///< The run of a push has ended without a delivery. Its phase stays kActive.
 
   /// Returns a copy with the roster and the plan of `topology`.
   Announcement with_topology(const Topology& topology) const;
@@ -185,7 +186,7 @@ struct Announcement {
   /// True if members may publish what the log holds.
   bool is_label_committed() const;
   bool is_fleet_wide() const { return scope == TransferScope::kFleet || transfer.kind == TransferKind::kStream; }
-  bool needs_label_votes() const { return phase == TransferPhase::kActive && !is_label_committed(); }
+  bool needs_label_votes() const { return phase == TransferPhase::kActive && !has_failed && !is_label_committed(); }
   Channel get_channel() const { return {transfer.id, sender_address, group, dscp}; }
   /// Orders the branches of one stream: the generation of its latest fence. A run's own generation may exceed the fence
   /// of a concurrent take-over.
@@ -203,7 +204,7 @@ struct Announcement {
     visit(transfer, generation, phase, sender_address, group, dscp, max_packet_size, run_size, max_rate, max_site_rate,
           catch_up_rate, min_rate, rate_window_ms, binding, roster, plan, take_overs, is_fenced, retired_keys, log_key,
           scope, is_label_reused, suppliers, allows_revoked, requires_label_vote, notice_floor, verification_generation,
-          dropped_key_end);
+          dropped_key_end, has_failed);
   }
 };
 

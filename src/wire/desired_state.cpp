@@ -11,6 +11,8 @@ auto get_rank(const Decision& decision) { return std::tie(decision.generation, d
 auto get_rank(const LabelBinding& binding) {
   return std::tuple(binding.checksum != Digest{}, binding.generation, binding.state);
 }
+auto get_rank(const RevocationProposal& proposal) { return std::tie(proposal.generation, proposal.is_abandoned); }
+uint64_t get_rank(const EjectionList& list) { return list.generation; }
 
 // Each of these is transitive: true if `newer` replaces `older`, given that its rank is not lower.
 bool has_scope_of(const Announcement& newer, const Announcement& older) {
@@ -28,6 +30,12 @@ bool has_scope_of(const LabelBinding& newer, const LabelBinding& older) {
   return newer.label_hash == older.label_hash && is_revocation == (older.state == BindingState::kRevoked) &&
          (is_revocation || newer.checksum == older.checksum);
 }
+
+bool has_scope_of(const RevocationProposal& newer, const RevocationProposal& older) {
+  return newer.label == older.label && newer.generation == older.generation;
+}
+
+bool has_scope_of(const EjectionList& /*newer*/, const EjectionList& /*older*/) { return true; }
 
 template <typename Entry>
 bool is_replaced(const Entry& entry, const std::vector<Entry>& entries) {
@@ -86,7 +94,11 @@ void DesiredState::merge(const DesiredState& other) {
   merge_entries(announcements, other.announcements, kMaxCanaryCount,
                 [](const auto& entry) { return !entry.value.is_fleet_wide(); });
   merge_entries(cancellations, other.cancellations, kMaxCancellationCount, [](const auto&) { return true; });
+  merge_entries(revocation_proposals, other.revocation_proposals, 0, [](const auto&) { return false; });
+  merge_entries(ejection_lists, other.ejection_lists, 0, [](const auto&) { return false; });
+  std::erase_if(revocation_proposals, [&](const auto& entry) { return is_revoked(entry.value.label); });
   const uint64_t min_generation = get_min_generation();
+  std::erase_if(ejection_lists, [&](const auto& entry) { return entry.value.generation < min_generation; });
   std::erase_if(announcements, [&](const auto& entry) { return entry.value.generation < min_generation; });
   std::erase_if(cancellations, [&](const auto& entry) { return entry.value.generation < min_generation; });
 }
@@ -96,6 +108,10 @@ DesiredState DesiredState::find_missing_entries(DesiredState other) const {
   std::erase_if(other.cancellations, [&](const auto& entry) { return is_replaced(entry, cancellations); });
   std::erase_if(other.decisions, [&](const auto& entry) { return is_replaced(entry, decisions); });
   std::erase_if(other.labels, [&](const auto& entry) { return is_replaced(entry, labels); });
+  std::erase_if(other.revocation_proposals, [&](const auto& entry) {
+    return is_replaced(entry, revocation_proposals) || is_revoked(entry.value.label);
+  });
+  std::erase_if(other.ejection_lists, [&](const auto& entry) { return is_replaced(entry, ejection_lists); });
   return other;
 }
 
@@ -109,9 +125,12 @@ void DesiredState::remove_invalid_entries(const Verifier& verifier) {
     return entry.value.transfer.get_slot_name() != slot_name || from_announcement(entry).cancellations.empty() ||
            !entry.value.is_valid() || !entry.verify(verifier);
   });
-  std::erase_if(decisions, [&](const Signed<Decision>& entry) {
+  const auto is_invalid = [&](const auto& entry) {
     return entry.value.slot_name != slot_name || !entry.verify(verifier);
-  });
+  };
+  std::erase_if(decisions, is_invalid);
+  std::erase_if(revocation_proposals, is_invalid);
+  std::erase_if(ejection_lists, is_invalid);
   std::erase_if(labels, [&](const LabelEntry& entry) {
     return !is_valid_label(entry.label) || !entry.verify(verifier) ||
            entry.value.label_hash != TransferIdentity{.name = name, .version = entry.label}.compute_label_hash();
@@ -152,6 +171,11 @@ bool DesiredState::is_revoked(const std::string& label) const {
   return std::ranges::any_of(labels, [&](const auto& entry) { return entry.is_revocation() && entry.label == label; });
 }
 
+bool DesiredState::has_open_revocation_proposal(const std::string& label) const {
+  return std::ranges::any_of(
+      revocation_proposals, [&](const auto& entry) { return entry.value.label == label && !entry.value.is_abandoned; });
+}
+
 uint64_t DesiredState::get_min_generation() const {
   const Announcement* fleet = kind == TransferKind::kDataset ? find_fleet_announcement() : nullptr;
   const Signed<Decision>* retirement = find_retirement();
@@ -161,7 +185,9 @@ uint64_t DesiredState::get_min_generation() const {
 const Cancellation* DesiredState::find_cancellation(const Announcement& announcement) const {
   if (announcement.phase != TransferPhase::kActive) return nullptr;
   for (const Cancellation& entry : cancellations) {
-    if (entry.value.transfer == announcement.transfer && entry.value.generation >= announcement.generation)
+    // A sender without state repeats a push as another transfer.
+    if (entry.value.transfer.version == announcement.transfer.version &&
+        entry.value.generation >= announcement.generation)
       return &entry;
   }
   return nullptr;

@@ -40,6 +40,37 @@ struct LabelEntry : Signed<LabelBinding> {
 /// The last announcement of a cancelled push.
 struct Cancellation : Signed<Announcement> {};
 
+/// The first step of `revoke`. While it is open, no run that would make the label the fleet's version succeeds.
+struct RevocationProposal {
+  static constexpr std::string_view kSignatureContext = "treecast revocation proposal 1";
+
+  std::string slot_name;
+  std::string label;
+  uint64_t generation = 0;
+  bool is_abandoned = false;  ///< That run of `revoke` has ended without a revocation.
+
+  void visit_fields(auto& visit) { visit(slot_name, label, generation, is_abandoned); }
+};
+
+/// The notices of a run of `revoke` or `retire`, which has no transfer to carry them.
+struct EjectionList {
+  static constexpr std::string_view kSignatureContext = "treecast ejection list 1";
+
+  struct Entry {
+    uint64_t name_hash = 0;  ///< NameHash::whole_name of the member's name in the roster.
+    EjectionReason reason = EjectionReason::kUnknown;
+
+    void visit_fields(auto& visit) { visit(Fixed{name_hash}, reason); }
+  };
+
+  std::string slot_name;
+  std::string label;  ///< Empty for `retire`.
+  uint64_t generation = 0;
+  std::vector<Entry> entries;
+
+  void visit_fields(auto& visit) { visit(slot_name, label, generation, entries); }
+};
+
 /// A set of entries, each signed by a sender. Merging takes the union and drops the entries that others replace, so its
 /// result depends on neither order nor repetition. Each list is sorted, the newest entry first.
 struct DesiredState {
@@ -60,6 +91,8 @@ struct DesiredState {
   std::vector<Bytes> untrusted_records;
   /// Only in a member's stored record: the label of the fleet-wide version, even if no entry is marked as such.
   std::string fleet_label;
+  std::vector<Signed<RevocationProposal>> revocation_proposals;  ///< Until their label is revoked.
+  std::vector<Signed<EjectionList>> ejection_lists;  ///< The latest, until the next fleet-wide verdict or retirement.
 
   /// Returns the entries that `announcement` implies, which may be none.
   static DesiredState from_announcement(const Signed<Announcement>& announcement);
@@ -71,7 +104,10 @@ struct DesiredState {
   /// Removes the entries of other names, and those that `verifier` does not accept.
   void remove_invalid_entries(const Verifier& verifier);
 
-  bool empty() const { return announcements.empty() && decisions.empty() && labels.empty() && cancellations.empty(); }
+  bool empty() const {
+    return announcements.empty() && decisions.empty() && labels.empty() && cancellations.empty() &&
+           revocation_proposals.empty() && ejection_lists.empty();
+  }
   std::string get_slot_name() const { return TransferIdentity{.kind = kind, .name = name}.get_slot_name(); }
   const Announcement* find_fleet_announcement() const;
   const Signed<Decision>* find_retirement() const;
@@ -80,15 +116,17 @@ struct DesiredState {
   /// The rosters in each of which a majority is counted.
   std::vector<ObjectReference> list_voting_rosters() const;
   bool is_revoked(const std::string& label) const;
+  bool has_open_revocation_proposal(const std::string& label) const;
   /// A dataset's announcements of lower generations are superseded for every member.
   uint64_t get_min_generation() const;
   /// True if the label of `announcement` was revoked, or was committed to other contents later.
   bool is_withdrawn(const Announcement& announcement) const;
-  /// Returns the cancellation of the unfinished run `announcement`, or of a run that resumed it, or nullptr.
+  /// Returns the cancellation of the unfinished run `announcement`, or of a later run of its label, or nullptr.
   const Cancellation* find_cancellation(const Announcement& announcement) const;
 
   void visit_fields(auto& visit) {
-    visit(kind, name, announcements, decisions, labels, cancellations, is_unconfirmed, untrusted_records, fleet_label);
+    visit(kind, name, announcements, decisions, labels, cancellations, is_unconfirmed, untrusted_records, fleet_label,
+          revocation_proposals, ejection_lists);
   }
 };
 

@@ -235,10 +235,11 @@ struct NoticeAcknowledgment {
 };
 
 /// An alternative's index is its type on the wire, so append new ones.
-using MessageBody = std::variant<Offer, Refusal, Probe, Request, Heartbeat, MtuProbe, Unbind, Report, Admission, Beacon,
-                                 Skip, Signed<Notice>, NoticeAcknowledgment, Signed<DoctorRequest>, DoctorProbe,
-                                 DoctorReply, ObjectQuery, ExtentQuery, ExtentReply, ObjectCookie, DoctorPeerRequest,
-                                 DoctorPeerReply, KeptLogsRequest, KeptLogs, StateOffer, VoteRequest, VoteReply>;
+using MessageBody =
+    std::variant<Offer, Refusal, Probe, Request, Heartbeat, MtuProbe, Unbind, Report, Admission, Beacon, Skip,
+                 Signed<Notice>, NoticeAcknowledgment, Signed<DoctorRequest>, DoctorProbe, DoctorReply, ObjectQuery,
+                 ExtentQuery, ExtentReply, ObjectCookie, DoctorPeerRequest, DoctorPeerReply, KeptLogsRequest, KeptLogs,
+                 StateOffer, VoteRequest, VoteReply, RetirementQuery, RetirementReply>;
 
 struct Message {
   MessageBody body;

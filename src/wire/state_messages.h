@@ -2,6 +2,7 @@
 
 // The messages about a DesiredState. They belong to no transfer.
 
+#include "wire/desired_state.h"
 #include "wire/name_hash.h"
 #include "wire/summary.h"
 
@@ -40,8 +41,28 @@ struct VoteReply {
   bool has_dataset = false;
   /// For a request without a label: the member's latest announcement, if its record lacks it.
   std::optional<Signed<Announcement>> unfinished;
+  uint64_t version_generation = 0;  ///< The highest of the member's versions, whichever key has signed them.
 
-  void visit_fields(auto& visit) { visit(Fixed{token}, vote, fault, is_current, has_dataset, unfinished); }
+  void visit_fields(auto& visit) {
+    visit(Fixed{token}, vote, fault, is_current, has_dataset, unfinished, version_generation);
+  }
+};
+
+/// Sender to a member. Asks for one retirement that `signing_key` has not signed, and that no version has followed.
+struct RetirementQuery {
+  uint64_t token = 0;
+  PublicKey signing_key{};
+  std::string previous_slot_name;  ///< The reply has the first retirement with a greater slot name.
+  uint8_t dscp = 0;
+
+  void visit_fields(auto& visit) { visit(Fixed{token}, signing_key, previous_slot_name, dscp); }
+};
+
+struct RetirementReply {
+  uint64_t token = 0;
+  std::optional<Signed<Decision>> retirement;
+
+  void visit_fields(auto& visit) { visit(Fixed{token}, retirement); }
 };
 
 }  // namespace treecast

@@ -69,3 +69,8 @@ def system_call_faults(tmp_path_factory):
 @pytest.fixture(scope="session")
 def input_faults(tmp_path_factory):
     return build_preload_library(tmp_path_factory, "input_faults")
+
+
+@pytest.fixture(scope="session")
+def decision_faults(tmp_path_factory):
+    return build_preload_library(tmp_path_factory, "decision_faults")

@@ -1,14 +1,12 @@
 """`cancel` of a push that a sender without state has repeated."""
 
 from decision_support import assert_labels_remain, kill_receivers, push_versions, wait_for_current_label
-from known_bugs import expect_bug, mark_open_bug
 from support import DATASET, start_operation, start_slow_push
 from tools.testbed.nodes import run_treecast
 from tools.testbed.polling import wait_until
 from tools.testbed.spec import DataPath
 
 
-@mark_open_bug("stateless-cancel-awaits-no-member")
 def test_absent_member_does_not_publish_after_a_cancel_on_a_replacement_sender(start_cluster):
     cluster = start_cluster(data_path=DataPath.LOOPBACK)
     absent, *holders = cluster.receivers
@@ -28,5 +26,4 @@ def test_absent_member_does_not_publish_after_a_cancel_on_a_replacement_sender(s
 
     if "may still publish" not in result.stderr:
         result.check_returncode()
-        with expect_bug():
-            assert_labels_remain([absent], ["v1"], 20)
+        assert_labels_remain([absent], ["v1"], 20)

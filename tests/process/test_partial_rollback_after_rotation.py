@@ -3,15 +3,12 @@
 import shutil
 
 from decision_support import kill_receivers, push_versions, select_members
-from known_bugs import expect_bug, mark_open_bug
 from support import start_operation
 
 from tools.testbed.nodes import run_treecast
 from tools.testbed.spec import DataPath
 
 
-# The number of suppliers depends on how many members have answered when the survey ends.
-@mark_open_bug("suppliers-cast-no-vote-after-rotation", strict=False)
 def test_rollback_of_one_member_gets_a_majority_after_a_key_rotation(start_cluster):
     cluster = start_cluster(4, data_path=DataPath.LOOPBACK)
     push_versions(cluster, 2)
@@ -24,5 +21,4 @@ def test_rollback_of_one_member_gets_a_majority_after_a_key_rotation(start_clust
     sender = start_operation(cluster, "rollback", *options)
 
     exit_code = sender.wait_for_exit(60)
-    with expect_bug():
-        assert exit_code == 0, sender.describe_log()
+    assert exit_code == 0, sender.describe_log()

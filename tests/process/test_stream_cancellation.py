@@ -1,13 +1,11 @@
 """`cancel --stream` while no member can store the cancellation."""
 
 from decision_support import kill_receivers
-from known_bugs import expect_bug, mark_open_bug
 from stream_support import STREAM_NAME
 from take_over_support import run_take_over, start_confirmed_stream
 from tools.testbed.nodes import run_treecast
 
 
-@mark_open_bug("stream-cancel-lost-in-short-outage")
 def test_stream_stays_cancelled_after_a_successful_cancel(cluster):
     sender, _ = start_confirmed_stream(cluster, b"ab")
     kill_receivers(cluster.receivers)
@@ -19,5 +17,4 @@ def test_stream_stays_cancelled_after_a_successful_cancel(cluster):
     if "too few members" not in result.stderr:
         result.check_returncode()
         offset = run_take_over(cluster)
-        with expect_bug():
-            assert offset is None, f"a take-over continues the cancelled stream at offset {offset}"
+        assert offset is None, f"a take-over continues the cancelled stream at offset {offset}"

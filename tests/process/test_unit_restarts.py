@@ -4,6 +4,7 @@ import re
 
 import pytest
 
+from decision_support import list_current_labels
 from monitor_support import start_version
 from stream_support import STREAM_NAME, wait_for_offset
 from support import DATASET, start_operation, start_slow_push
@@ -47,3 +48,18 @@ def test_cancelled_or_superseded_stream_is_not_restarted(cluster, trigger):
         arguments = ["stream", STREAM_NAME, "--take-over", "--input-offset", "spooled", "--", "echo"]
         cluster.start_sender(STREAM_NAME, arguments, state_directory=cluster.directory / "other").wait_for_report()
     assert sender.wait_for_exit(60) == permanent_exit_code, sender.read_log()
+
+
+@pytest.mark.parametrize("rollback_state_name", [None, "state", "other-state"])
+def test_restarted_push_does_not_undo_a_later_rollback(cluster, rollback_state_name):
+    unit_options, permanent_exit_code = read_unit("send")
+    start_version(cluster, 1).wait_for_report()
+    options = ("--version", "v2", *unit_options)
+    sender, source = start_slow_push(cluster, 10, *options, seed=2)
+    sender.kill()  # Like a sender that is cut off, it never hears of the rollback.
+    if rollback_state_name:
+        start_operation(cluster, "rollback", "--version", "v1", state_name=rollback_state_name).wait_for_report()
+        assert cluster.start_send(source, DATASET, *options).wait_for_exit(60) == permanent_exit_code
+        assert list_current_labels(cluster.receivers) == ["v1"] * len(cluster.receivers)
+
+    cluster.start_send(source, DATASET, *options).wait_for_report()

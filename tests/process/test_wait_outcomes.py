@@ -3,7 +3,6 @@
 import subprocess
 
 import pytest
-from known_bugs import expect_bug, mark_open_bug
 from storage_support import copy_binary, get_version_directory, requires_root, run_as_user
 from support import DATASET, build_preload_wrapper, generate_source, push_dataset, start_slow_push
 
@@ -34,14 +33,12 @@ def test_wait_on_an_ejected_member_fails_after_a_cancellation(cluster):
     assert result.returncode == 1 and "cancelled" in result.stderr
 
 
-@mark_open_bug("wait-outlasts-failed-push")
 def test_wait_fails_after_its_push_has_failed(cluster):
     sender, _ = start_slow_push(cluster, 30, "--version", "v1", "--max-ejected", "0", "--eject-after", "5s")
     cluster.receivers[1].kill()
     assert sender.wait_for_exit(60) == 1
     result = subprocess.run(["timeout", "10", get_binary_path(), *build_wait_arguments(cluster.receivers[0])])
-    with expect_bug():
-        assert result.returncode == 1
+    assert result.returncode == 1
 
 
 def test_wait_outlasts_a_restart_before_a_repair(cluster):

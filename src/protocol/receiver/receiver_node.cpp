@@ -20,6 +20,8 @@ void ReceiverNode::handle_message(const Message& message, const Address& source_
   }
   if (const auto* request = std::get_if<VoteRequest>(&message.body))
     return answer_vote_request(*request, source_address);
+  if (const auto* query = std::get_if<RetirementQuery>(&message.body))
+    return answer_retirement_query(*query, source_address);
   if (const auto* offer = std::get_if<StateOffer>(&message.body)) {
     if (is_valid_label(offer->name))
       open_slot(offer->kind, offer->name).get_follower().handle_offer(*offer, source_address, now);
@@ -80,6 +82,14 @@ std::vector<TransferSnapshot> ReceiverNode::get_snapshots(TimePoint now) const {
   return snapshots;
 }
 
+std::vector<WithdrawalNotice> ReceiverNode::list_withdrawal_notices() const {
+  std::vector<WithdrawalNotice> notices;
+  for (const TransferSlot& slot : slots_) {
+    if (const std::optional<WithdrawalNotice>& notice = slot.get_follower().get_notice()) notices.push_back(*notice);
+  }
+  return notices;
+}
+
 bool ReceiverNode::accept_offer(const Offer& offer, MemberIndex origin, const Address& source_address, TimePoint now) {
   const TransferIdentity& transfer = offer.announcement.value.transfer;
   if (!name_.may_match(offer.recipient_name)) {
@@ -89,6 +99,21 @@ bool ReceiverNode::accept_offer(const Offer& offer, MemberIndex origin, const Ad
   if (origin == kSenderIndex) name_.record_recipient_name(offer.recipient_name);
   return is_valid_label(transfer.name) &&
          open_slot(transfer.kind, transfer.name).accept_offer(offer, origin, source_address, now);
+}
+
+void ReceiverNode::answer_retirement_query(const RetirementQuery& query, const Address& source_address) {
+  std::map<std::string, const Signed<Decision>*> retirements;
+  for (TransferSlot& slot : slots_) {
+    const Signed<Decision>* retirement = slot.get_follower().find_final_retirement();
+    if (retirement && !slot.get_latest() && retirement->value.slot_name > query.previous_slot_name)
+      retirements[retirement->value.slot_name] = retirement;
+  }
+  const Verifier verifier({query.signing_key});
+  const auto first =
+      std::ranges::find_if(retirements, [&](const auto& entry) { return !entry.second->verify(verifier); });
+  context_.environment.transport.send_message(
+      {.address = source_address, .channel = {.dscp = query.dscp}},
+      {RetirementReply{query.token, first == retirements.end() ? std::nullopt : std::optional(*first->second)}});
 }
 
 void ReceiverNode::answer_vote_request(const VoteRequest& request, const Address& source_address) {
@@ -106,6 +131,7 @@ void ReceiverNode::answer_vote_request(const VoteRequest& request, const Address
   if (TransferSlot* slot = find_slot(request.kind, request.name)) {
     reply.vote = slot->get_follower().get_vote();
     const std::optional<StoredVersions>& stored = slot->get_follower().get_stored_versions();
+    if (stored) reply.version_generation = stored->max_generation;
     if (stored && stored->error) reply.fault = Fault{0, EjectionReason::kStorageError, *stored->error};
     const std::optional<Signed<Announcement>>& latest = slot->get_latest();
     if (request.label.empty() && latest && DesiredState::from_announcement(*latest).announcements.empty())

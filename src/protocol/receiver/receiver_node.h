@@ -35,12 +35,14 @@ class ReceiverNode {
 
   /// One for each name that has a running transfer.
   std::vector<TransferSnapshot> get_snapshots(TimePoint now) const;
+  std::vector<WithdrawalNotice> list_withdrawal_notices() const;
   /// True if every transfer is finished and serves nobody.
   bool is_idle() const { return is_idle_; }
 
  private:
   /// See TransferSlot::accept_offer().
   bool accept_offer(const Offer& offer, MemberIndex origin, const Address& source_address, TimePoint now);
+  void answer_retirement_query(const RetirementQuery& query, const Address& source_address);
   void answer_vote_request(const VoteRequest& request, const Address& source_address);
   void answer_extent_query(const ExtentQuery& query, const Message& message, const Address& source_address,
                            TimePoint now);

@@ -441,8 +441,9 @@ void TransferSlot::select_standbys(const Announcements& targets, uint64_t undone
       is_fleet_entry(targets.back()) && targets.back().value.transfer == latest_->value.transfer) {
     selected[main_->get_id()] = &targets.back();
   }
-  if (is_supplying_ && supplied_->value.phase == TransferPhase::kActive && latest_ &&
-      supplied_->value.generation > latest_->value.generation &&
+  if (is_supplying_ && supplied_->value.phase == TransferPhase::kActive &&
+      (!latest_ || supplied_->value.generation > latest_->value.generation) &&
+      supplied_->value.generation >= follower_.get_state().get_min_generation() &&
       !follower_.get_state().is_withdrawn(supplied_->value)) {
     selected[supplied_->value.transfer.id] = &*supplied_;
   }

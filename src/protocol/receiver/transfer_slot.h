@@ -29,6 +29,7 @@ class TransferSlot {
 
   HeldTransfer* find_transfer(TransferId id);
   StateFollower& get_follower() { return follower_; }
+  const StateFollower& get_follower() const { return follower_; }
   /// The main transfer, if it runs, is the first.
   std::list<HeldTransfer>& get_transfers() { return transfers_; }
   const std::list<HeldTransfer>& get_transfers() const { return transfers_; }

@@ -19,6 +19,9 @@ TransferSnapshot build_transfer_snapshot(const Announcement& announcement, const
   };
   if (replica.published_digest) {
     set_state(TransferState::kComplete, "");
+  } else if (announcement.has_failed && silence > kContactTimeout && !replica.is_aborted(announcement.phase) &&
+             !replica.failure) {
+    set_state(TransferState::kFailed, "the sender has reported that the push failed");
   } else if (snapshot.ejection_reason &&
              !(announcement.transfer.kind == TransferKind::kDataset && replica.is_aborted(announcement.phase))) {
     set_state(TransferState::kEjected, notice->detail);

@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 
+#include "base/range_set.h"
 #include "base/time.h"
 #include "wire/announcement.h"
 
@@ -24,6 +25,8 @@ struct SenderPolicy {
   /// others are done.
   std::set<std::string, std::less<>> absent_member_names;
   bool allows_revoked_contents = false;
+  /// Datasets: the generations of the commands that began between a push's first attempt and this repetition.
+  Range superseding_generations;
   /// The checksum and the content hashes that the sender's state has for a label, or zeros.
   std::function<LabelBinding(const std::string& label)> find_sent_contents = [](const std::string&) {
     return LabelBinding();

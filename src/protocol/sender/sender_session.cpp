@@ -16,8 +16,6 @@ constexpr Duration kJoinTimeout = 400ms;
 constexpr int kJoinRosterCount = 4;
 /// The label is proposed about this long before the last byte is sent.
 constexpr Duration kVoteLeadTime = 2s;
-/// A year. The generation of another key counts up to this far ahead, so that a stolen key cannot exhaust the range.
-constexpr uint64_t kMaxForeignGenerationLead = kGenerationPeriod * 24 * 365;
 constexpr uint64_t kMinUnprovenRefusalCount = 3;
 constexpr Duration kTickInterval = 50ms;
 constexpr Duration kRosterWarningDelay = 1s;
@@ -89,8 +87,35 @@ SenderSession::SenderSession(Environment& environment, const Inputs& inputs, Tim
 void SenderSession::start_vote(TimePoint now) {
   const std::string& label = context_.get_announcement().transfer.version;
   quorum_.start_vote(label, context_.topology.get());
-  is_announced_ = !resume_check_ && !awaits_roster_change();
+  is_announced_ = !resume_check_ && !awaits_roster_change() && !awaits_first_read();
   is_announced_ ? quorum_.add_announcement(context_.signed_announcement, now) : quorum_.start_vote(label, nullptr);
+}
+
+void SenderSession::check_superseding_commands(TimePoint now) {
+  const DesiredState& state = quorum_.get_state();
+  const std::string& label = get_announcement().transfer.version;
+  const auto is_later = [this](const auto& entry) {
+    return policy_.superseding_generations.begin <= entry.value.generation &&
+           entry.value.generation < policy_.superseding_generations.end;
+  };
+  const auto is_later_version = [&](const LabelEntry& entry) {
+    return entry.label != label && !entry.is_revocation() && is_later(entry);
+  };
+  const auto is_later_verdict = [&](const auto& entry) {
+    return entry.value.transfer.version != label && is_later(entry);
+  };
+  const Signed<Decision>* retirement = state.find_retirement();
+  if (std::ranges::any_of(state.labels, is_later_version) ||
+      std::ranges::any_of(state.announcements, is_later_verdict) ||
+      std::ranges::any_of(state.cancellations, is_later) || (retirement && is_later(*retirement))) {
+    fail("a newer sender has taken over since the first attempt of this push; repeat the command to overrule it", now);
+    verdict_->is_superseded = true;
+    verdict_->superseding_generation = context_.sender.generation;
+  } else if (!is_announced_ && now - start_time_ >= policy_.eject_after &&
+             !quorum_.is_majority(quorum_.get_answered_voters())) {
+    fail("no majority has answered: " + quorum_.describe_shortfall(quorum_.get_answered_voters(), "a repeated push"),
+         now);
+  }
 }
 
 void SenderSession::poll_resume_check(PollTimer& timer) {
@@ -142,6 +167,7 @@ TimePoint SenderSession::poll(TimePoint now) {
   PollTimer timer(now);
   quorum_.poll(timer);
   if (!verdict_) complete_revocations(now);
+  if (!verdict_ && !policy_.superseding_generations.empty()) check_superseding_commands(now);
   if (!verdict_) check_desired_state(now);
   if (awaits_roster_change() && timer.is_due(start_time_ + kRosterWarningDelay) &&
       !std::exchange(has_logged_roster_wait_, true)) {
@@ -172,6 +198,7 @@ TimePoint SenderSession::poll(TimePoint now) {
   }
   if (!verdict_ && context_.get_announcement().needs_label_votes()) poll_election(timer);
   if (!verdict_) poll_fork_detector(timer);
+  if (verdict_) announce_failure(now);
   notice_sender_.poll(verdict_.has_value(), timer);
   if (verdict_) {
     poll_after_verdict(timer);
@@ -189,9 +216,10 @@ void SenderSession::cancel(TimePoint now) {
   fail("the transfer was cancelled", now);
   verdict_->is_cancelled = true;
   verdict_->is_state_stale = true;
-  // Members can publish only after a commit, of this run or of an earlier one.
+  // Members can publish only after a commit, of this run or of an earlier one that this sender may not know.
+  const Announcement& announcement = get_announcement();
   verdict_->is_unconfirmed =
-      !context_.is_stream() && (get_announcement().is_label_committed() || get_announcement().is_label_reused);
+      announcement.is_label_committed() || announcement.is_label_reused || !announcement.transfer.has_generated_label;
   announce_cancellation(now);
 }
 
@@ -209,7 +237,7 @@ RateGovernor::Decision SenderSession::find_rate_limit() const {
   if (is_disconnected()) return {{}, RateLimitCause::kLocalNetwork};
   const RateGovernor::Decision& decision = governor_.get_decision();
   const SourceStatus& source = source_.get_status();
-  if (election_.is_waiting_for_majority() || resume_check_ || awaits_roster_change())
+  if (election_.is_waiting_for_majority() || !is_announced_ || awaits_roster_change())
     return {decision.rate, RateLimitCause::kMajority};
   const bool is_blocked =
       decision.cause == RateLimitCause::kStorage || transmitter_.is_spool_window_full() || source.buffer_usage >= 1;
@@ -499,8 +527,8 @@ void SenderSession::release_confirmed_data(TimePoint now) {
       !quorum_.is_writing_roster(now) && context_.get_announcement().is_label_committed()) {
     TREECAST_CHECK(source.final_digest.has_value());
     verdict_ = Verdict{.is_delivered = true, .time = now};
-    verdict_->is_unconfirmed = !context_.is_stream();
     const Announcement& announcement = context_.get_announcement();
+    verdict_->is_unconfirmed = announcement.binding.has_value();  // Only a run with a vote has had a majority.
     announce(TransferPhase::kConcluded,
              announcement.transfer.has_generated_label ? election_.sign_binding(BindingState::kCommitted)
                                                        : announcement.binding,
@@ -508,9 +536,21 @@ void SenderSession::release_confirmed_data(TimePoint now) {
   }
 }
 
+bool SenderSession::is_revocation_proposed() const {
+  return get_announcement().is_fleet_wide() &&
+         quorum_.get_state().has_open_revocation_proposal(get_announcement().transfer.version);
+}
+
+std::string SenderSession::describe_revocation_proposal() const {
+  return fmt::format(
+      "a `revoke` of version {} is in progress or was interrupted; repeat it, or send with a new --version",
+      get_announcement().transfer.version);
+}
+
 std::optional<std::string> SenderSession::find_failure(TimePoint now) const {
   if (source_.get_status().error) return source_.get_status().error;
   if (journal_.get_error()) return journal_.get_error();
+  if (is_revocation_proposed() && quorum_.has_read_majority(now)) return describe_revocation_proposal();
   if (policy_.deadline && now - start_time_ >= *policy_.deadline) {
     return fmt::format("--deadline of {:g} s passed before every member had confirmed", to_seconds(*policy_.deadline));
   }
@@ -546,9 +586,17 @@ void SenderSession::announce_cancellation(TimePoint now) {
   announce(TransferPhase::kCancelled, announcement.is_label_committed() ? announcement.binding : std::nullopt, now);
 }
 
+void SenderSession::announce_failure(TimePoint now) {
+  const Announcement& announcement = get_announcement();
+  if (context_.is_stream() || !context_.is_active() || announcement.has_failed || verdict_->superseding_generation)
+    return;
+  announce(TransferPhase::kActive, announcement.binding, now);
+}
+
 void SenderSession::announce(TransferPhase phase, const std::optional<Signed<LabelBinding>>& binding, TimePoint now) {
   Announcement announcement = context_.get_announcement();
   announcement.phase = phase;
+  announcement.has_failed = verdict_ && phase == TransferPhase::kActive;
   announcement.binding = binding;
   if (binding && binding->value.is_final()) announcement.allows_revoked = allows_revoked_contents();
   TREECAST_CHECK(announcement.get_revision() > context_.get_announcement().get_revision());
@@ -565,22 +613,32 @@ bool SenderSession::poll_verdict_storage(PollTimer& timer) {
     quorum_.poll_sample();
     timer.schedule(timer.now);
   }
-  verdict_->is_unconfirmed = !quorum_.is_stored_by_sample();
+  const std::string& label = get_announcement().transfer.version;
+  if (verdict_->is_delivered && quorum_.get_state().is_revoked(label)) {
+    verdict_->is_delivered = false;
+    verdict_->failure = fmt::format("version_conflict: version {} was revoked; send with a new --version", label);
+  }
+  // A `revoke` that has seen the verdict abandons its proposal.
+  const bool awaits_revocation = verdict_->is_delivered && is_revocation_proposed();
+  verdict_->is_unconfirmed = !quorum_.is_stored_by_sample() || awaits_revocation;
   if (!verdict_->is_unconfirmed) return false;
   const bool is_cancelled = get_announcement().phase == TransferPhase::kCancelled;
   if (!timer.is_due(verdict_->time + (is_cancelled ? kCancellationTimeout : policy_.eject_after))) return true;
   if (std::exchange(verdict_->is_delivered, false)) {
-    verdict_->failure = fmt::format(
-        "the remaining members have published version {}, but too few have confirmed within {:g} s that they stored "
-        "the verdict, so absent members may not fetch it; the same command resumes the send",
-        get_announcement().transfer.version, to_seconds(policy_.eject_after));
+    verdict_->failure = awaits_revocation
+                            ? describe_revocation_proposal()
+                            : fmt::format(
+                                  "the remaining members have published version {}, but too few have confirmed within "
+                                  "{:g} s that they stored "
+                                  "the verdict, so absent members may not fetch it; the same command resumes the send",
+                                  label, to_seconds(policy_.eject_after));
   }
   return false;
 }
 
 void SenderSession::poll_after_verdict(PollTimer& timer) {
   bool is_phase_known = true;
-  if (!context_.is_active()) {
+  if (!context_.is_active() || get_announcement().has_failed) {
     parent_role_.poll(transmitter_.get_served_log(), timer);
     // A child that has the verdict unbinds, or puts the new revision in its requests.
     const std::vector<ChildBinding>& bindings = parent_role_.head.get_bindings();

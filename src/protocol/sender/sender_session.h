@@ -50,6 +50,8 @@ class SenderSession final : public SenderOperation {
 
   /// Fails the send and tells the members not to publish.
   void cancel(TimePoint now);
+  /// Fails the send resumably, unless it has a verdict.
+  void fail(std::string failure, TimePoint now);
   /// While `is_blocked`, the label is neither proposed nor committed.
   void set_election_blocked(bool is_blocked) { is_election_blocked_ = is_blocked; }
   bool eject_member(MemberIndex member) override;
@@ -78,6 +80,10 @@ class SenderSession final : public SenderOperation {
   bool awaits_roster_change() const {
     return is_continued_stream_ && quorum_.awaits_other_roster() && !transmitter_.is_started();
   }
+  /// A repeated push must not fence a later run before it has read whether there is one.
+  bool awaits_first_read() const { return !policy_.superseding_generations.empty() && !quorum_.is_roster_final(); }
+  /// Fails a repeated push if the record shows a command that began after its first attempt.
+  void check_superseding_commands(TimePoint now);
   void start_vote(TimePoint now);
   void poll_resume_check(PollTimer& timer);
   void poll_before_announcement(PollTimer& timer);
@@ -91,10 +97,14 @@ class SenderSession final : public SenderOperation {
   void apply_policy(TimePoint now);
   void start_when_joined(PollTimer& timer);
   void release_confirmed_data(TimePoint now);
+  /// See RevocationProposal.
+  bool is_revocation_proposed() const;
+  std::string describe_revocation_proposal() const;
   std::optional<std::string> find_failure(TimePoint now) const;
-  void fail(std::string failure, TimePoint now);
   void announce(TransferPhase phase, const std::optional<Signed<LabelBinding>>& binding, TimePoint now);
   void announce_cancellation(TimePoint now);
+  /// Sets Announcement::has_failed, unless the run has another outcome or a later run replaces it.
+  void announce_failure(TimePoint now);
   void poll_after_verdict(PollTimer& timer);
   /// Asks further members until enough have stored the verdict. Returns false once they have, or after the timeout.
   bool poll_verdict_storage(PollTimer& timer);

@@ -12,6 +12,7 @@ constexpr Duration kCheckInterval = 10ms;
 constexpr Duration kAnswerTimeout = 400ms;
 /// A member may still report an earlier storage error while it applies the new entry.
 constexpr Duration kFaultTimeout = 2s;
+constexpr Duration kMaxLingerTime = 2s;
 
 }  // namespace
 
@@ -26,6 +27,8 @@ WithdrawalSession::WithdrawalSession(Environment& environment, Inputs inputs, Ti
 void WithdrawalSession::handle_message(const Message& message, const Address& source_address, TimePoint now) {
   quorum_.handle_message(message, source_address, now);
   const auto* reply = std::get_if<VoteReply>(&message.body);
+  if (reply && reply->version_generation <= inputs_.generation + kMaxForeignGenerationLead)
+    held_generation_ = std::max(held_generation_, reply->version_generation);
   if (reply && reply->unfinished && reply->unfinished->value.generation > held_generation_ &&
       reply->unfinished->value.transfer.get_slot_name() == quorum_.get_state().get_slot_name() &&
       reply->unfinished->verify(Verifier({inputs_.signer.get_public_key()}))) {
@@ -37,16 +40,24 @@ TimePoint WithdrawalSession::poll(TimePoint now) {
   if (is_finished_) return kInfiniteFuture;
   PollTimer timer(now);
   quorum_.poll(timer);
+  if (verdict_) {
+    is_finished_ = quorum_.is_majority(quorum_.find_voters(&Vote::is_durable)) || timer.is_due(linger_deadline_);
+    return timer.get_next_deadline();
+  }
   const bool was_paused = now >= check_time_ + kAnswerTimeout;
   if (!timer.renew_if_due(check_time_, kCheckInterval)) return timer.get_next_deadline();
   if (was_paused || !has_added_entry_) query_time_ = now;
   if (!has_added_entry_) poll_before_write(was_paused, timer);
-  if (!verdict_ && has_added_entry_) check_later_commands(now);
+  if (!verdict_ && has_added_entry_ && inputs_.label.empty()) check_later_commands(now);
   if (!verdict_ && has_added_entry_) update_members(now);
   if (const auto& deadline = inputs_.policy.deadline; !verdict_ && deadline && now - start_time_ >= *deadline) {
     fail(fmt::format("--deadline of {:g} s passed before every member had confirmed", to_seconds(*deadline)), now);
   }
-  is_finished_ = verdict_.has_value();
+  if (verdict_) {
+    is_finished_ = !add_final_entries();
+    linger_deadline_ = now + kMaxLingerTime;
+    timer.schedule(now);
+  }
   return timer.get_next_deadline();
 }
 
@@ -64,9 +75,8 @@ void WithdrawalSession::poll_before_write(bool was_paused, PollTimer& timer) {
   }
   // Another command may have finished since the first answers.
   if (repetition_time_ == kInfiniteFuture || was_paused) {
-    repetition_time_ = timer.now;
-    quorum_.repeat_read(timer.now);
-  } else if (!quorum_.has_repeated_read()) {
+    start_second_read(timer.now);
+  } else if (!has_second_read()) {
     if (timer.now - repetition_time_ >= inputs_.policy.eject_after)
       fail("nothing was changed, because the majority has stopped answering", timer.now);
   } else {
@@ -78,15 +88,48 @@ void WithdrawalSession::poll_before_write(bool was_paused, PollTimer& timer) {
   quorum_.poll(timer);
 }
 
+void WithdrawalSession::start_second_read(TimePoint now) {
+  repetition_time_ = now;
+  quorum_.repeat_read(now);
+  if (inputs_.label.empty()) return;
+  proposal_ = sign_revocation_proposal(/*is_abandoned=*/false);
+  quorum_.get_record().add_entries(proposal_);
+}
+
+// The proposal need not be durable, because members with full disks must close their gates too.
+bool WithdrawalSession::has_second_read() const {
+  return quorum_.has_repeated_read() && quorum_.is_majority(quorum_.find_voters([this](const Vote& vote) {
+    const DesiredState* record = quorum_.get_record().find_merged_record(vote.state);
+    return record != nullptr && record->find_missing_entries(proposal_).empty();
+  }));
+}
+
+DesiredState WithdrawalSession::sign_revocation_proposal(bool is_abandoned) const {
+  const RevocationProposal proposal{quorum_.get_state().get_slot_name(), inputs_.label, inputs_.generation,
+                                    is_abandoned};
+  return {.revocation_proposals = {Signed<RevocationProposal>::create(proposal, inputs_.signer)}};
+}
+
+bool WithdrawalSession::add_final_entries() {
+  DesiredState entries;
+  if (!proposal_.empty() && !has_added_entry_) entries = sign_revocation_proposal(/*is_abandoned=*/true);
+  // A revocation's own generation may be lower than the fleet-wide version's.
+  EjectionList list{quorum_.get_state().get_slot_name(), inputs_.label,
+                    std::max(inputs_.generation, quorum_.get_state().get_min_generation())};
+  for (const Signed<EjectionList>& earlier : quorum_.get_state().ejection_lists)
+    list.generation = std::max(list.generation, earlier.value.generation + 1);
+  for (const MemberRecord& member : members_) {
+    if (member.is_ejected())
+      list.entries.push_back({NameHash::compute(member.notice->member_name).whole_name, *member.notice->reason});
+  }
+  if (has_added_entry_ && !list.entries.empty())
+    entries.ejection_lists = {Signed<EjectionList>::create(std::move(list), inputs_.signer)};
+  quorum_.get_record().add_entries(entries);
+  return !entries.empty();
+}
+
 void WithdrawalSession::check_later_commands(TimePoint now) {
   const DesiredState& state = quorum_.get_state();
-  if (!inputs_.label.empty()) {
-    const Announcement* fleet = state.find_fleet_announcement();
-    if (!fleet || fleet->transfer.version != inputs_.label) return;
-    return fail(fmt::format("another sender has made version {:?} the fleet's version, so roll back or send another",
-                            inputs_.label),
-                now);
-  }
   const uint64_t generation =
       std::max({held_generation_, state.get_min_generation(),
                 state.announcements.empty() ? 0 : state.announcements.front().value.generation});

@@ -9,6 +9,9 @@ namespace treecast {
 /// One run of `revoke` or `retire`. Absent members get the record from their neighbours.
 ///
 ///   read a majority, twice --> add the entry --> every remaining member has applied and stored it --> verdict
+///
+/// The second read of `revoke` follows its RevocationProposal. A concurrent promotion of the label reads after it has
+/// written its verdict, so at least one of the two sees the other, however long either is paused.
 class WithdrawalSession final : public SenderOperation {
  public:
   struct Inputs {
@@ -30,7 +33,12 @@ class WithdrawalSession final : public SenderOperation {
 
  private:
   void poll_before_write(bool was_paused, PollTimer& timer);
-  /// Fails the run if a later command has overruled it.
+  void start_second_read(TimePoint now);
+  bool has_second_read() const;
+  DesiredState sign_revocation_proposal(bool is_abandoned) const;
+  /// Adds the entries that follow from the verdict. Returns false if there are none.
+  bool add_final_entries();
+  /// Fails a retirement if a later command has overruled it.
   void check_later_commands(TimePoint now);
   bool has_read_records(TimePoint now);
   std::optional<std::string> check_revocation() const;
@@ -53,6 +61,8 @@ class WithdrawalSession final : public SenderOperation {
   TimePoint query_time_ = kInfinitePast;     ///< Members that have answered are asked again from this time on.
   ConditionTimer shortfall_timer_;
   TimePoint repetition_time_ = kInfiniteFuture;  ///< When the second read began.
+  DesiredState proposal_;                        ///< Has the RevocationProposal, once that is written.
+  TimePoint linger_deadline_ = kInfinitePast;    ///< Until then, the members may fetch the final entries.
   bool has_added_entry_ = false;
   size_t ejected_count_ = 0;
 };

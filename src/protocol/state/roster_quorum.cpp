@@ -36,7 +36,8 @@ RosterQuorum::RosterQuorum(Environment& environment, const Inputs& inputs)
       record_(environment, inputs.signer, inputs.earlier_keys, inputs.stored),
       topology_(inputs.topology),
       roster_(record_.add_roster(topology_->encoded_roster)),
-      is_forced_(inputs.is_forced) {
+      is_forced_(inputs.is_forced),
+      proposal_signature_(inputs.own_proposal) {
   record_.set_dscp(inputs.dscp);
 }
 
@@ -90,6 +91,7 @@ void RosterQuorum::advance_roster_change(uint64_t generation, PollTimer& timer) 
     propose_roster(next_generation);
   } else if (is_majority(find_voters(&Vote::is_durable))) {
     record_.add_decision(DecisionKind::kRoster, latest.generation, roster_, latest.plan);
+    proposal_signature_.reset();
   } else {
     return;
   }

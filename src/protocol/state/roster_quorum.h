@@ -29,6 +29,7 @@ class RosterQuorum {
     };
     Duration eject_after{};                  ///< See has_read_majority().
     TimePoint start_time = kInfiniteFuture;  ///< When the run's generation was chosen. The default is the first poll().
+    std::optional<Signature> own_proposal;   ///< An earlier run's get_own_proposal().
   };
 
   RosterQuorum(Environment& environment, const Inputs& inputs);
@@ -47,6 +48,8 @@ class RosterQuorum {
   /// Polls up to kMaxSampleSize evenly spaced voters, because members send no reports after the verdict. Each call adds
   /// others.
   void poll_sample();
+  /// Offers the record without first reading a majority.
+  void start_offers() { may_offer_record_ = true; }
   /// Asks the polled voters again. See has_repeated_read().
   void repeat_read(TimePoint now);
   /// A read no longer waits for `voter`, which an operator has ejected.
@@ -87,6 +90,9 @@ class RosterQuorum {
   std::optional<Roster> find_stream_roster() const;
   /// True once a majority has stored the record. With over kMaxSampleSize voters, that of one sample is enough.
   bool is_stored_by_sample() const;
+  /// Identifies a reload's proposal that this sender has not made final. A later run may withdraw it, so a change of
+  /// the result must be durable before the next poll().
+  const std::optional<Signature>& get_own_proposal() const { return proposal_signature_; }
   bool is_roster_final() const { return !is_changing_roster_; }
   /// True while the record names another roster, which this run has yet to replace.
   bool awaits_other_roster() const { return is_changing_roster_ && required_rosters_.size() > 1; }
@@ -95,7 +101,7 @@ class RosterQuorum {
 
  private:
   void restart_poller(const RangeSet& added_voters);
-  /// Returns the proposal of this run's reload, or nullptr if there is none or another entry has replaced it.
+  /// Returns the proposal of this sender's reload, or nullptr if there is none or another entry has replaced it.
   const Decision* find_own_proposal() const;
   void propose_roster(uint64_t generation);
   void count_votes(TimePoint now);

@@ -132,6 +132,8 @@ StoredSenderRecord SenderRecord::build_stored_record() const {
   std::erase_if(stored.state.decisions, [&](const Signed<Decision>& entry) {
     return entry.value.kind == DecisionKind::kProposedRoster && !encoded_rosters_.contains(entry.value.roster);
   });
+  // A run that ends in between must not leave its proposal for the next command to spread.
+  std::erase_if(stored.state.revocation_proposals, [](const auto& entry) { return !entry.value.is_abandoned; });
   return stored;
 }
 

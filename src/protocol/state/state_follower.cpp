@@ -151,7 +151,8 @@ bool StateFollower::poll(Duration offer_interval, PollTimer& timer) {
     }
     for (; offer_count > 0; --offer_count) copy_.send_offer(neighbours_[next_neighbour_index_++ % neighbours_.size()]);
   }
-  const bool is_unfinished = stored_versions_ && (stored_versions_->error || stored_versions_->has_held_version);
+  const bool is_unfinished = stored_versions_ && (stored_versions_->error || stored_versions_->has_held_version ||
+                                                  stored_versions_->has_unreadable_record);
   if (is_unfinished && timer.renew_if_due(retry_time_, kSaveRetryInterval)) request_save();
   return !is_loading_ && std::exchange(has_changed_, false);
 }
@@ -191,7 +192,7 @@ void StateFollower::save_state(VersionGoal goal) {
           copy_.is_unconfirmed &= recovered->is_unconfirmed;
           remove_untrusted_entries();
         } else if (!versions.error) {
-          applied_labels_ = labels;
+          if (!versions.has_unreadable_record) applied_labels_ = labels;
           durable_reference_ = is_complete || versions.transfer_ids.empty() ? reference : ObjectReference();
         }
         stored_versions_ = std::move(versions);
@@ -224,6 +225,16 @@ const Announcement* StateFollower::find_untrusted_fleet_version() const {
       treecast::find_fleet_entry(untrusted_entries_, [](const ObjectReference&) { return nullptr; });
   return entry && !find_fleet_entry() && entry->value.generation >= get_state().get_min_generation() ? &entry->value
                                                                                                      : nullptr;
+}
+
+const Signed<Decision>* StateFollower::find_final_retirement() const {
+  const Signed<Decision>* retirement = get_state().find_retirement();
+  if (retirement == nullptr) retirement = untrusted_entries_.find_retirement();
+  const auto is_later = [&](const auto& entry) { return entry.value.generation > retirement->value.generation; };
+  return retirement && get_state().announcements.empty() &&
+                 std::ranges::none_of(untrusted_entries_.announcements, is_later)
+             ? retirement
+             : nullptr;
 }
 
 bool StateFollower::has_roster(const ObjectReference& roster) const {
@@ -320,6 +331,26 @@ void StateFollower::finish_loading() {
     addresses.merge(list_neighbours(roster.load->topology->roster, *roster.self));
   }
   neighbours_.assign(addresses.begin(), addresses.end());
+  update_notice();
+}
+
+void StateFollower::update_notice() {
+  std::set<uint64_t> own_hashes{NameHash::compute(inputs_.name.get_text()).whole_name};
+  for (const auto& [reference, roster] : rosters_) {
+    if (roster.self && roster.load->topology)
+      own_hashes.insert(NameHash::compute(roster.load->topology->roster.members[*roster.self].name).whole_name);
+  }
+  const std::optional<WithdrawalNotice> previous = std::exchange(notice_, std::nullopt);
+  for (const Signed<EjectionList>& list : get_state().ejection_lists) {
+    for (const EjectionList::Entry& entry : list.value.entries) {
+      if (own_hashes.contains(entry.name_hash))
+        notice_ = {get_state().name, list.value.label, list.value.generation, entry.reason};
+    }
+  }
+  if (!notice_ || notice_ == previous) return;
+  inputs_.environment.write_log(LogLevel::kWarning,
+                                fmt::format("{}: ejected by the sender of `{}`: {}", notice_->dataset,
+                                            notice_->get_operation(), to_string(notice_->reason)));
 }
 
 }  // namespace treecast

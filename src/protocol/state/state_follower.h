@@ -11,6 +11,17 @@
 
 namespace treecast {
 
+/// A member's entry in an EjectionList.
+struct WithdrawalNotice {
+  std::string dataset;
+  std::string label;  ///< Empty for `retire`.
+  uint64_t generation = 0;
+  EjectionReason reason = EjectionReason::kUnknown;
+
+  const char* get_operation() const { return label.empty() ? "retire" : "revoke"; }
+  bool operator==(const WithdrawalNotice&) const = default;
+};
+
 /// A member's copy of one DesiredState. Exchanges it with the member's neighbours, keeps the rosters that it names,
 /// and has it applied to the disk and stored.
 class StateFollower {
@@ -57,11 +68,14 @@ class StateFollower {
   const Signed<Announcement>* find_fleet_entry() const;
   /// Returns the fleet-wide version of a key that is no longer trusted, unless a trusted entry replaces it, or nullptr.
   const Announcement* find_untrusted_fleet_version() const;
+  /// Returns the latest retirement, even of a key that is no longer trusted, or nullptr if a version has followed it.
+  const Signed<Decision>* find_final_retirement() const;
   /// Unset until the first save_state() has finished.
   const std::optional<StoredVersions>& get_stored_versions() const { return stored_versions_; }
   /// True once, if the record or a roster has changed or a retry is due, and no save is pending.
   bool take_save_request() { return !is_saving_ && !is_loading_ && std::exchange(needs_save_, false); }
   void request_save() { needs_save_ = has_changed_ = true; }
+  const std::optional<WithdrawalNotice>& get_notice() const { return notice_; }
   /// Has no members and no label.
   Vote get_vote() const;
 
@@ -82,6 +96,7 @@ class StateFollower {
   void record_merged(const ObjectReference& reference);
   void accept_object(const FetchedObject& object);
   void finish_loading();
+  void update_notice();
 
   const Inputs inputs_;
   std::vector<Bytes> untrusted_records_;  ///< See DesiredState.
@@ -101,6 +116,7 @@ class StateFollower {
   TimePoint offer_time_ = kInfinitePast;
   std::optional<RecordRefresh> refresh_;
 
+  std::optional<WithdrawalNotice> notice_;
   bool has_changed_ = true;
   bool needs_save_ = true;
   bool is_saving_ = false;

@@ -48,6 +48,9 @@ struct StoredVersions {
   bool is_current_damaged = false;
   std::optional<DesiredState> recovered_state;  ///< A stored record that load_states() could not read. Merge it.
   uint64_t published_generation = 0;            ///< Of the run that made `current` current. Zero before release 0.3.0.
+  uint64_t max_generation = 0;                  ///< Of all stored versions.
+  /// A read of a version's record has failed, so the revocations must be applied again later.
+  bool has_unreadable_record = false;
 };
 
 struct LocalLabel {

@@ -228,6 +228,10 @@ class Receiver::Implementation final : private PacketSink {
       status.warnings = runtime_.get_warnings(now);
       std::ranges::copy(disk_store_.list_warnings(), std::back_inserter(status.warnings));
       status.counters = runtime_.get_counters();
+      for (const WithdrawalNotice& notice : node_.list_withdrawal_notices()) {
+        status.withdrawal_ejections.push_back(
+            {notice.dataset, notice.get_operation(), notice.label, std::string(to_string(notice.reason))});
+      }
       respond(format_json(status));
     };
     const auto handle_damage_check = [this](const ControlRequest& request, const ControlResponder& respond) {

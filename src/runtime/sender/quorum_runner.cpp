@@ -4,12 +4,14 @@
 
 namespace treecast {
 
-bool QuorumRunner::run_quorum(const StoredSenderRecord& record, bool is_forced, TimePoint deadline,
+bool QuorumRunner::run_quorum(const StoredSenderRecord& record, Mode mode, TimePoint deadline,
                               const std::function<bool(TimePoint)>& is_done) {
-  quorum_.emplace(runtime_.get_environment(),
-                  RosterQuorum::Inputs{record, configuration_.whole_topology, signer_, configuration_.earlier_keys,
-                                       is_forced, configuration_.announcement.dscp, find_neighbour_budget});
+  quorum_.emplace(
+      runtime_.get_environment(),
+      RosterQuorum::Inputs{record, configuration_.whole_topology, signer_, configuration_.earlier_keys,
+                           /*is_forced=*/mode == Mode::kRead, configuration_.announcement.dscp, find_neighbour_budget});
   quorum_->start_vote("", nullptr);
+  if (mode == Mode::kWrite) quorum_->start_offers();
   bool has_succeeded = false;
   is_running_ = true;
   runtime_.run_until(stop_event_, [&](TimePoint now) {

@@ -19,6 +19,21 @@ namespace {
 
 constexpr char kDesiredStateFileName[] = "desired-state";
 constexpr char kAbsentMembersFileName[] = "absent-members";
+constexpr char kOwnProposalFileName[] = "roster-proposal";
+constexpr char kFirstAttemptFileName[] = "first-attempt";
+
+struct OwnProposalRecord {
+  std::optional<Signature> signature;
+
+  void visit_fields(auto& visit) { visit(signature); }
+};
+
+struct FirstAttemptRecord {
+  std::string label;
+  uint64_t generation = 0;
+
+  void visit_fields(auto& visit) { visit(label, generation); }
+};
 
 SenderStore open_store(const Path& state_directory, TransferKind kind, const std::string& name) {
   check_state_owner(state_directory, kind, name);
@@ -30,6 +45,10 @@ SenderStore open_store(const Path& state_directory, TransferKind kind, const std
 SendArchive::SendArchive(const Path& state_directory, TransferKind kind, const std::string& name)
     : store_(open_store(state_directory, kind, name)) {
   require_known_formats(get_posix_file_system(), get_directory());
+  own_proposal_ =
+      load_record_if_readable<OwnProposalRecord>(get_posix_file_system(), get_directory() / kOwnProposalFileName)
+          .value_or(OwnProposalRecord{})
+          .signature;
   const auto stored = load_sender_record(get_directory());
   record_ = stored.value_or(StoredSenderRecord{{kind, name}});
   if (stored) return;
@@ -45,6 +64,21 @@ void SendArchive::save_desired_state(StoredSenderRecord record) try {
   save_record(get_posix_file_system(), get_directory() / kDesiredStateFileName, record_);
 } catch (const Error& error) {
   write_log(LogSeverity::kWarning, std::string("cannot store the record in the state directory: ") + error.what());
+}
+
+void SendArchive::save_own_proposal(const std::optional<Signature>& signature) {
+  if (signature == own_proposal_) return;
+  save_record(get_posix_file_system(), get_directory() / kOwnProposalFileName, OwnProposalRecord{signature});
+  own_proposal_ = signature;
+}
+
+std::optional<uint64_t> SendArchive::load_first_attempt(const std::string& label) const {
+  const auto record = load_record<FirstAttemptRecord>(get_posix_file_system(), get_directory() / kFirstAttemptFileName);
+  return record && !label.empty() && record->label == label ? std::optional(record->generation) : std::nullopt;
+}
+
+void SendArchive::save_first_attempt(const std::string& label, uint64_t generation) const {
+  save_record(get_posix_file_system(), get_directory() / kFirstAttemptFileName, FirstAttemptRecord{label, generation});
 }
 
 LabelBinding SendArchive::find_sent_contents(const std::string& label) const {
@@ -82,6 +116,8 @@ void SendArchive::end_run(const SendReport& report, const Verdict& verdict, cons
       }
       return;
     }
+    if ((report.result != SendResult::kFailed || report.is_failure_permanent) && load_first_attempt(report.version))
+      save_first_attempt("", 0);
     if (verdict.superseding_generation) store_.advance_generation(*verdict.superseding_generation);
     const Signed<Decision>* retirement = record_.state.find_retirement();
     if (report.operation == "retire" && (!retirement || retirement->value.generation < generation_))

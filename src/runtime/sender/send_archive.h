@@ -26,6 +26,12 @@ class SendArchive {
   const StoredSenderRecord& get_record() const { return record_; }
   /// A failure is only logged, because the members hold the record too.
   void save_desired_state(StoredSenderRecord record);
+  /// See RosterQuorum::get_own_proposal().
+  const std::optional<Signature>& get_own_proposal() const { return own_proposal_; }
+  void save_own_proposal(const std::optional<Signature>& signature);
+  /// Returns the generation of the first of the consecutive attempts to push `label` that have failed temporarily.
+  std::optional<uint64_t> load_first_attempt(const std::string& label) const;
+  void save_first_attempt(const std::string& label, uint64_t generation) const;
   /// True if this state has sent `label`, or if that is empty the dataset.
   bool has_sent(const std::string& label) const;
   /// See SenderPolicy::find_sent_contents.
@@ -40,6 +46,7 @@ class SendArchive {
 
   SenderStore store_;
   StoredSenderRecord record_;
+  std::optional<Signature> own_proposal_;
   uint64_t generation_ = 0;
   std::optional<bool> was_label_bound_;  ///< Before this run. Unset unless it is a push or a rollback.
 };

@@ -77,8 +77,9 @@ SendRun::SendRun(const SenderOptions& options, SendConfiguration configuration, 
           runtime_.get_environment(),
           {archive_.get_record(), apply_stored_rosters(archive_.get_record(), options, configuration_, quorum_runner_),
            signer_, configuration_.earlier_keys, options.forces_roster, configuration_.announcement.dscp,
-           find_neighbour_budget, configuration_.policy.eject_after, start_time_}),
+           find_neighbour_budget, configuration_.policy.eject_after, start_time_, archive_.get_own_proposal()}),
       forces_roster_(options.forces_roster),
+      is_repeated_on_failure_(options.is_repeated_on_failure && kind == TransferKind::kDataset),
       on_blocked_input_(options.on_blocked_input),
       http_server_(configuration_.metrics_address
                        ? std::make_unique<SenderHttpServer>(*configuration_.metrics_address, archive_.get_directory())
@@ -107,7 +108,7 @@ SendRun::SendRun(const SenderOptions& options, SendConfiguration configuration, 
 
 std::unique_ptr<SendInput> SendRun::create_input(const InputFactory& open_input, const SenderOptions& options,
                                                  const StopEvent& stop_event) {
-  RetirementRenewal(quorum_runner_, configuration_, signer_).renew_all(archive_.get_directory());
+  RetirementRenewal(exchange_, quorum_runner_, configuration_, signer_).renew_all(archive_.get_directory());
   const auto watch_scan = [&](const std::string& version) -> std::unique_ptr<InputWatchdog> {
     if (!options.on_blocked_input) return nullptr;
     return std::make_unique<InputWatchdog>(
@@ -197,6 +198,13 @@ void SendRun::handle_message(const Message& message, const Address& source_addre
 void SendRun::start_session(uint64_t generation_floor) {
   announcement_.generation = archive_.begin_run(input_->is_withdrawal(), generation_floor);
   if (input_->get_operation() == "rollback") announcement_.verification_generation = announcement_.generation;
+  if (is_repeated_on_failure_ && !input_->is_withdrawal() && superseding_generations_.empty()) {
+    const std::string& label = announcement_.transfer.version;
+    // A run that raises its generation is still the first attempt.
+    const std::optional<uint64_t> first = operation_ ? std::nullopt : archive_.load_first_attempt(label);
+    if (first) superseding_generations_ = {*first + 1, announcement_.generation};
+    if (!first) archive_.save_first_attempt(label, announcement_.generation);
+  }
   create_session(std::nullopt);
 }
 
@@ -240,6 +248,7 @@ void SendRun::follow_address_change() {
 void SendRun::create_session(const std::optional<SenderSession::Handover>& handover) {
   SenderPolicy policy = configuration_.policy;
   if (configuration_.ejects_absent_members_early) policy.absent_member_names = archive_.load_absent_member_names();
+  policy.superseding_generations = superseding_generations_;
   policy.allows_revoked_contents = input_->allows_revoked_contents();
   policy.find_sent_contents = std::bind_front(&SendArchive::find_sent_contents, &archive_);
   const SenderTransfer<SenderSource>& transfer = input_->get_transfer();
@@ -311,12 +320,13 @@ std::optional<TimePoint> SendRun::poll(TimePoint now) {
   if (address_timer_.restart_if_due(now)) follow_address_change();
   if (session_) session_->set_election_blocked(input_->is_size_check_pending());
   // The input follows the session, whose release of data makes room in a stream's buffer.
-  const auto poll_input = [&] { return !session_ || session_->accepts_input() ? input_->poll(now) : kInfiniteFuture; };
-  const TimePoint deadline = std::min({operation_->poll(now), poll_input(), control_server_.poll(now)});
-  if (progress_timer_.restart_if_due(now)) {
+  const bool is_progress_due = progress_timer_.restart_if_due(now);
+  const TimePoint deadline =
+      std::min({operation_->poll(now), poll_input(is_progress_due, now), control_server_.poll(now)});
+  archive_.save_own_proposal(quorum_.get_own_proposal());
+  if (is_progress_due) {
     const auto& counters = runtime_.get_environment().counters;
     progress_meter_.add_sample({now, counters.data_bytes_sent, counters.reused_bytes});
-    if (!operation_->get_verdict()) input_->check_progress(operation_->get_members(), now);
     // The next run must know the roster even if this one is killed.
     if (auto rosters = quorum_.get_state().list_voting_rosters();
         quorum_.is_roster_final() && rosters != stored_rosters_) {
@@ -331,12 +341,27 @@ std::optional<TimePoint> SendRun::poll(TimePoint now) {
     std::exchange(cancel_responder_, {})(kEmptyControlReply);
   if (cancel_responder_ && operation_->is_finished()) {
     cancel_responder_(format_control_error(
-        "the send has stopped, but too few members have confirmed the cancellation, so others may still publish the "
-        "version; the next command from this --state-dir passes the cancellation on"));
+        "the send has stopped, but too few members have confirmed the cancellation, so others may still " +
+        std::string(announcement_.transfer.kind == TransferKind::kStream ? "wait for the stream"
+                                                                         : "publish the version") +
+        "; the next command from this --state-dir passes the cancellation on"));
   }
   answer_eject_requests();
   if (operation_->is_finished()) return std::nullopt;
   return std::min(deadline, progress_timer_.get_deadline());
+}
+
+TimePoint SendRun::poll_input(bool checks_progress, TimePoint now) {
+  const bool is_push = session_ != nullptr && announcement_.transfer.kind == TransferKind::kDataset;
+  if (is_push && session_->get_verdict()) return kInfiniteFuture;
+  try {
+    if (checks_progress && !operation_->get_verdict()) input_->check_progress(operation_->get_members(), now);
+    return !session_ || session_->accepts_input() ? input_->poll(now) : kInfiniteFuture;
+  } catch (const Error& error) {
+    if (!is_push) throw;
+    session_->fail(error.what(), now);  // It tells the members.
+    return now;
+  }
 }
 
 void SendRun::report_events(TimePoint now) {

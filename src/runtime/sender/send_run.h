@@ -45,6 +45,8 @@ class SendRun final : private PacketSink {
   bool switch_configuration(const SendConfiguration& next);
   Verdict run_sessions(const StopEvent& stop_event);
   std::optional<TimePoint> poll(TimePoint now);
+  /// Returns the input's next deadline.
+  TimePoint poll_input(bool checks_progress, TimePoint now);
   void answer_eject_requests();
   void report_events(TimePoint now);
   SendSnapshot take_snapshot() const;
@@ -66,6 +68,7 @@ class SendRun final : private PacketSink {
   QuorumRunner quorum_runner_;
   RosterQuorum quorum_;
   const bool forces_roster_;
+  const bool is_repeated_on_failure_;
   const std::function<void(const SendReport&)> on_blocked_input_;
   std::unique_ptr<SenderHttpServer> http_server_;  ///< Null without --metrics.
   MemberHistory history_{runtime_, configuration_, archive_.get_store()};
@@ -79,6 +82,7 @@ class SendRun final : private PacketSink {
   std::shared_ptr<const Topology> topology_;  ///< Of operation_.
   std::unique_ptr<SenderOperation> operation_;
   SenderSession* session_ = nullptr;  ///< operation_, unless that is a withdrawal.
+  Range superseding_generations_;     ///< See SenderPolicy.
   std::optional<TimePoint> reload_deadline_;
   std::multimap<MemberIndex, ControlResponder> eject_responders_;  ///< Wait until their ejection is durable.
   ControlResponder cancel_responder_;                              ///< Set while `cancel` waits for its reply.

@@ -19,6 +19,14 @@ bool has_stored_member(const StoredSenderRecord& stored, const std::function<boo
   });
 }
 
+/// True if a roster of `stored` has a member of `roster`, with the same name and address.
+bool shares_member(const StoredSenderRecord& stored, const Roster& roster) {
+  return has_stored_member(stored, [&](const Member& member) {
+    const std::optional<MemberIndex> index = roster.find_member(member.name);
+    return index && member.has_address() && roster.members[*index].address == member.address;
+  });
+}
+
 /// A generation is a start time in microseconds, so it identifies a run. Signing an entry again adds 1.
 bool shares_run(const DesiredState& left, const DesiredState& right) {
   const auto list_generations = [](const DesiredState& state) {
@@ -55,7 +63,7 @@ bool confirm_fleet(const StoredSenderRecord& stored, const SendConfiguration& co
     }
     return is_related || quorum.has_read_majority(now);
   };
-  if (!runner.run_quorum({{stored.state.kind, stored.state.name}}, /*is_forced=*/true,
+  if (!runner.run_quorum({{stored.state.kind, stored.state.name}}, QuorumRunner::Mode::kRead,
                          compute_read_deadline(configuration), is_done)) {
     throw Error(
         "nothing was changed: every member has another name or address than in --state-dir, and no majority has "
@@ -100,17 +108,19 @@ void apply_stored_addresses(const StoredSenderRecord& stored, const SenderOption
   apply_roster(options, build_roster(std::move(rows)), configuration);
 }
 
-/// Returns the members' record once it has its rosters, or once a majority has answered without naming any.
+/// Returns the members' record and its rosters. Waits only briefly for a majority, because a `reload` may be needed
+/// to reach one.
 StoredSenderRecord read_member_rosters(const DesiredState& state, const SendConfiguration& configuration,
                                        QuorumRunner& runner) {
-  const auto is_done = [&](TimePoint) {
+  ConditionTimer answer_timer;
+  const auto is_done = [&](TimePoint now) {
     const RosterQuorum& quorum = runner.get_quorum();
-    const std::vector<ObjectReference> rosters = quorum.get_state().list_voting_rosters();
-    return quorum.is_majority(quorum.get_answered_voters()) && std::ranges::all_of(rosters, [&](const auto& roster) {
-             return quorum.get_record().find_roster(roster).has_value();
-           });
+    const auto is_known = [&](const auto& roster) { return quorum.get_record().find_roster(roster).has_value(); };
+    return answer_timer.update(!quorum.get_answered_voters().empty(), now) >= RosterQuorum::kAbsentVoterTimeout ||
+           (quorum.is_majority(quorum.get_answered_voters()) &&
+            std::ranges::all_of(quorum.get_state().list_voting_rosters(), is_known));
   };
-  runner.run_quorum({{state.kind, state.name}}, /*is_forced=*/true,
+  runner.run_quorum({{state.kind, state.name}}, QuorumRunner::Mode::kRead,
                     state.kind == TransferKind::kStream ? TimePoint::clock::now() + kStreamReadTimeout
                                                         : compute_read_deadline(configuration),
                     is_done);
@@ -118,13 +128,6 @@ StoredSenderRecord read_member_rosters(const DesiredState& state, const SendConf
 }
 
 }  // namespace
-
-bool shares_member(const StoredSenderRecord& stored, const Roster& roster) {
-  return has_stored_member(stored, [&](const Member& member) {
-    const std::optional<MemberIndex> index = roster.find_member(member.name);
-    return index && member.has_address() && roster.members[*index].address == member.address;
-  });
-}
 
 std::shared_ptr<const Topology> apply_stored_rosters(const StoredSenderRecord& stored, const SenderOptions& options,
                                                      SendConfiguration& configuration, QuorumRunner& runner) {

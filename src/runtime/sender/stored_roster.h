@@ -6,9 +6,6 @@
 
 namespace treecast {
 
-/// True if a roster of `stored` has a member of `roster`, with the same name and address.
-bool shares_member(const StoredSenderRecord& stored, const Roster& roster);
-
 /// Gives the members whose names did not resolve their addresses in `stored` or in the members' record, and returns the
 /// whole topology. Throws UsageError if `stored` is a dataset's record from another fleet, whose decisions this one
 /// must not get, and Error if too few members answer to decide that.

@@ -18,14 +18,25 @@ bool is_copy_of(const VersionRecord& record, const VersionGoal::Target& target) 
 GoalApplier::GoalApplier(FileSystem& file_system, const Path& data_directory, const std::string& name, VersionGoal goal)
     : file_system_(file_system), data_directory_(data_directory), name_(name), goal_(std::move(goal)) {}
 
+bool GoalApplier::withdraw_revoked_contents() const {
+  if (std::ranges::none_of(goal_.new_labels, &LabelEntry::is_revocation)) return true;
+  bool is_complete = true;
+  for (const std::string& label : file_system_.list_directory(layout_.get_versions_directory())) {
+    if (!is_valid_label(label)) continue;
+    std::optional<VersionRecord> record;
+    try {
+      record = load_record<VersionRecord>(file_system_, layout_.get_record_path(label));
+    } catch (const Error&) {
+      is_complete = false;
+    }
+    const auto is_revoked = [&](const LabelEntry& entry) { return revokes_contents(entry, *record); };
+    if (record && std::ranges::any_of(goal_.new_labels, is_revoked)) get_register(label).withdraw_version();
+  }
+  return is_complete;
+}
+
 bool GoalApplier::withdraw_versions() const {
   for (const LabelEntry& entry : goal_.new_labels) get_register(entry.label).withdraw_contradicted_version(entry);
-  for (const LabelEntry& entry : goal_.new_labels) {
-    if (!entry.is_revocation()) continue;
-    for (const PublishedVersion& version : catalog_.list_versions(name_)) {
-      if (revokes_contents(entry, version.record)) get_register(version.record.transfer.version).withdraw_version();
-    }
-  }
   if (goal_.retirement_generation == 0) return false;
   std::vector<std::string> labels = file_system_.list_directory(layout_.get_versions_directory());
   std::erase_if(labels, [&](const std::string& label) {
@@ -103,6 +114,8 @@ StoredVersions GoalApplier::list_stored_versions() const {
         versions.transfer_ids.push_back(target.transfer.id);
       }
     }
+    versions.max_generation =
+        std::max({versions.max_generation, get_generation(version.record), version.record.resumed_generation});
     versions.is_current_damaged |= version.is_current && version.is_damaged;
     if (!version.is_current) continue;
     versions.current = {version.record.transfer, get_generation(version.record)};

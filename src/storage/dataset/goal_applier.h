@@ -15,6 +15,8 @@ class GoalApplier {
   /// Closes the gates of revoked, contradicted and retired versions, which needs no free space, and moves the retired
   /// ones to the trash. Returns true if a job holds one of those.
   bool withdraw_versions() const;
+  /// Closes the gates of other labels with revoked contents. Returns false if a version's record could not be read.
+  bool withdraw_revoked_contents() const;
   void switch_current_version() const;
   void store_bindings() const;
   /// Removes the directory of a retired dataset that has nothing left.

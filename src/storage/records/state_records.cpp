@@ -119,11 +119,14 @@ void StateRecords::apply_goal(const std::shared_ptr<Update>& update) {
     if (retirement_generation > 0) {
       update->run_step([&] { transfers.remove_transfer({.name = update->state.name}, retirement_generation); });
     }
+    bool has_read_records = true;
+    update->run_step([&] { has_read_records = update->applier.withdraw_revoked_contents(); });
     update->run_step([&] { has_held_version = update->applier.withdraw_versions(); });
     update->run_step([&] { update->applier.switch_current_version(); });
     update->run_step([&] { update->applier.store_bindings(); });
     update->run_step([&] { update->versions = update->applier.list_stored_versions(); });
     update->versions.has_held_version = has_held_version;
+    update->versions.has_unreadable_record = !has_read_records;
   };
   jobs_.submit(executors_.sync, apply, [this, update, retirement_generation] {
     if (retirement_generation == 0) return write_record(update);

@@ -148,6 +148,7 @@ TEST_F(PublicApiTest, OperatorEjectsMember) {
 }
 
 TEST_F(PublicApiTest, OperatorCancelsSend) {
+  dataset.version.clear();  // No earlier run can have committed a new label, so the cancellation needs no member.
   std::once_flag first_call;
   sender_options.on_progress = [&](const SendStatus&) { std::call_once(first_call, cancel_send, send); };
   EXPECT_THAT(Sender(sender_options).send_dataset(dataset).error.value(), HasSubstr("cancel"));
