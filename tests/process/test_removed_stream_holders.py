@@ -1,0 +1,34 @@
+"""A take-over after a reload has removed most holders of a stream's confirmed bytes."""
+
+import os
+
+from known_bugs import expect_bug, mark_open_bug
+from stream_support import STREAM_NAME
+from support import MB
+from take_over_support import SHORT_TIMEOUT, kill_and_eject, run_take_over, start_confirmed_stream, write_and_confirm
+from tools.testbed.nodes import run_treecast
+from tools.testbed.spec import DataPath
+
+
+@mark_open_bug("reload-leaves-confirmed-bytes-on-minority")
+def test_take_over_keeps_confirmed_bytes_after_a_reload_has_removed_their_holders(start_cluster):
+    cluster = start_cluster(5, data_path=DataPath.LOOPBACK)
+    holder, *ejected = cluster.receivers[2:]
+    confirmed_offset = 12 * MB
+    sender, sender_input = start_confirmed_stream(cluster, b"ab")
+    for receiver in ejected:
+        kill_and_eject(sender, receiver)
+        receiver.start("--stream-spool", "4MB")  # Without a reader, this stops its catch-up.
+        receiver.wait_until_ready()
+    write_and_confirm(sender, sender_input, os.urandom(confirmed_offset - 2), confirmed_offset)
+    cluster.write_roster([holder, *ejected])
+    result = run_treecast("reload", STREAM_NAME, "--stream", "--state-dir", sender.state_directory)
+    if result.returncode != 0:
+        cluster.write_roster(cluster.receivers)
+    sender.kill()
+    holder.kill()
+
+    offset = run_take_over(cluster, *SHORT_TIMEOUT)
+
+    with expect_bug():
+        assert offset in (None, confirmed_offset)
