@@ -149,7 +149,9 @@ def test_receiver_follows_its_address_to_a_new_interface(cluster):
 def test_sender_follows_its_new_address(cluster, options):
     host = cluster.get_network()["sender"]
     sender, source = start_slow_push(cluster, 5, *options)
+    cluster.receivers[-1].process.pause()  # The push cannot end before a delayed script has run.
     host.run_script(f"ip address delete {host.address}/16 dev eth0", "ip address add 10.201.9.9/16 dev eth0")
+    cluster.receivers[-1].process.resume()
     check_delivery(cluster, sender, source)
     assert "new address 10.201.9.9" in sender.read_log()
 
