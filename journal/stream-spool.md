@@ -20,9 +20,8 @@ latency runs from the write to the moment when the bytes are durable and may be 
 
 A sender may drop a torn last frame, which it never sent. It must not drop a damaged one that it did send, because it
 would sign other bytes at that offset. The frames alone cannot tell the two apart. A synced checkpoint per commit could,
-at twice the syncs. The spool instead overwrites a small unsynced file after each sync. It is exact after a process
-crash and a lower bound after a power loss. One case remains undetected: damage to a frame just before a power loss that
-also loses that file's update.
+at twice the syncs. The spool overwrites a small file after each sync. At first nobody synced that file, which missed
+damage to a frame just before a power loss. A sender now pays for the second sync; a receiver can fetch the frame again.
 
 The same bound tells recovery which frames to write again. After a failed `fsync`, Linux keeps the pages readable but
 clean, so verifying and syncing them again would prove nothing.

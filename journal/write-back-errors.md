@@ -65,4 +65,4 @@ No data was lost: in a push of 8 MB with 3.12 MB durable, the receiver fetched 4
 | Show the earlier offset until re-verification passes it, finds damage or fails | Chosen. Claims still need re-verified bytes. With space for the record but not for the data, the offset can be too low |
 
 A review showed that the chosen option also stayed too high if the log was deleted and the disk filled again, because no retry got as far
-as re-verification. A retry now reports the end of the frame file even if it fails. Content files that alone are deleted are still found only by re-verification.
+as re-verification. A retry now reports the end of the frame file even if it fails. It also compares the change times of the content files.

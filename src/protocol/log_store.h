@@ -118,6 +118,8 @@ struct ReplicaStatus {
   bool is_loading = false;  ///< Bytes that an earlier session stored are being read from the disk.
   /// The end of the unverified frames that opening found, even after a failure; 0 if it could not look.
   std::optional<Offset> stored_end;
+  /// Set soon after a dataset's `failure`. Differs between two replicas if a stored file has changed meanwhile.
+  std::optional<uint64_t> change_fingerprint;
   Offset retained_begin = 0;  ///< A stream's trim point.
   uint64_t first_offset = 0;  ///< See Registration.
   Offset consumed_end = 0;    ///< Bytes below this are written and need no RAM. The receive window starts here.

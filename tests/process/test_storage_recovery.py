@@ -16,6 +16,7 @@ from support import (
     start_slow_push,
     wait_for_version,
 )
+from tools.testbed.datasets import write_seeded_file
 from tools.testbed.polling import wait_until
 from tools.testbed.spec import DataPath
 from tools.testbed.tmpfs import mount_tmpfs
@@ -46,6 +47,31 @@ def test_durable_offset_falls_if_the_log_is_deleted_from_a_disk_that_stays_full(
         return receiver.get_transfer(DATASET)["durable_offset"]
 
     wait_until(lambda: refill_and_get_offset() == 0, "the durable offset is 0")
+
+
+@pytest.mark.parametrize("fault", ["overwritten", "deleted"])
+def test_durable_offset_falls_if_a_file_is_lost_from_a_disk_that_stays_full(create_cluster, fault):
+    skip_unless_mounting_is_allowed()
+    cluster = create_cluster(data_path=DataPath.LOOPBACK)
+    receiver = cluster.receivers[0]
+    cluster.resources.enter_context(mount_tmpfs(receiver.data_directory, 16 * MB))
+    cluster.start_receivers()
+    for index in range(60):
+        write_seeded_file(cluster.directory / f"source/{index:02}", 100_000, str(index))
+    cluster.start_send(cluster.directory / "source", DATASET, "--max-rate", "8mbit")
+    wait_until(lambda: receiver.get_transfer(DATASET).get("durable_offset"), "a part is durable")
+    fill_file_system(receiver.data_directory)
+    wait_until(lambda: count_storage_errors(receiver) >= 2, "a retry has failed")
+    assert receiver.get_transfer(DATASET)["durable_offset"] > 0
+
+    (path,) = receiver.data_directory.glob(f"datasets/{DATASET}/logs/*/staging/00")
+    if fault == "deleted":
+        path.rename(receiver.data_directory / "removed")  # Frees no space.
+    else:
+        path.chmod(0o644)
+        with path.open("r+b") as file:
+            file.write(b"other")
+    wait_until(lambda: receiver.get_transfer(DATASET)["durable_offset"] == 0, "the durable offset is 0")
 
 
 @pytest.mark.parametrize("restarts", [False, True])

@@ -5,7 +5,6 @@ import subprocess
 
 import pytest
 from decision_support import generate_small_source, push_versions
-from known_bugs import expect_bug, mark_open_bug
 from storage_support import mount_data_disk
 from stream_support import STREAM_NAME, send_stream
 from support import DATASET, MB, get_ejections, start_operation
@@ -51,7 +50,6 @@ def create_disk_and_start(cluster):
     return disk
 
 
-@mark_open_bug("unreadable-spool-block-ejects-member")
 @pytest.mark.parametrize("offset", [10, 3 * MB - 100], ids=["first-header", "last-frame"])
 def test_unreadable_frame_is_repaired_for_its_reader(create_cluster, offset):
     cluster = create_cluster()
@@ -64,11 +62,9 @@ def test_unreadable_frame_is_repaired_for_its_reader(create_cluster, offset):
     reader = StreamReader(cluster, cluster.receivers[0], stream)
     wait_until(lambda: reader.get_offset() == len(content) or not reader.tail.is_running(), "tail has finished")
 
-    with expect_bug():
-        assert reader.get_offset() == len(content), reader.tail.read_log()
+    assert reader.get_offset() == len(content), reader.tail.read_log()
 
 
-@mark_open_bug("unreadable-spool-block-ejects-member")
 def test_unreadable_segment_that_was_read_is_trimmed(create_cluster):
     cluster = create_cluster(receiver_options=("--stream-spool", "16MB"))
     disk = create_disk_and_start(cluster)
@@ -83,11 +79,9 @@ def test_unreadable_segment_that_was_read_is_trimmed(create_cluster):
     sender_input.close()
     sender.wait_for_exit(60)
 
-    with expect_bug():
-        assert get_ejections(sender.read_report()) == {}
+    assert get_ejections(sender.read_report()) == {}
 
 
-@mark_open_bug("unreadable-stream-record-blocks-streams")
 @pytest.mark.parametrize("pattern", ["*.checkpoint", "*.synced", "history"])
 def test_unreadable_record_of_an_ended_stream_stops_no_later_stream(create_cluster, pattern):
     cluster = create_cluster()
@@ -102,11 +96,9 @@ def test_unreadable_record_of_an_ended_stream_stops_no_later_stream(create_clust
     sender = cluster.start_sender(STREAM_NAME, ["stream", STREAM_NAME, "--", "printf", "second"])
     sender.wait_for_exit(60)
 
-    with expect_bug():
-        assert get_ejections(sender.read_report()) == {}
+    assert get_ejections(sender.read_report()) == {}
 
 
-@mark_open_bug("unreadable-binding-blocks-rollback")
 def test_unreadable_binding_stops_no_rollback(create_cluster):
     cluster = create_cluster()
     disk = create_disk_and_start(cluster)
@@ -116,26 +108,30 @@ def test_unreadable_binding_stops_no_rollback(create_cluster):
     sender = start_operation(cluster, "rollback", "--version", "v1")
     sender.wait_for_exit(60)
 
-    with expect_bug():
-        assert get_ejections(sender.read_report()) == {}
+    assert get_ejections(sender.read_report()) == {}
 
 
-@mark_open_bug("unreadable-sender-headers-block-pushes")
-def test_unreadable_headers_of_an_earlier_version_stop_no_push(create_cluster):
+@pytest.mark.parametrize(
+    "pattern",
+    ["transfers/*/headers", "transfers/*/summary", "transfers/*/notices", "transfer", "generation", "desired-state"]
+    + ["labels/v1"],
+)
+def test_unreadable_state_of_an_earlier_version_stops_no_command(create_cluster, pattern):
     cluster = create_cluster()
     spare_host = cluster.create_impostor(cluster.receivers[0], "sender-disk")
     disk = BtrfsDisk(cluster, spare_host)
     cluster.start_receivers()
+    sources = {number: generate_small_source(cluster, number) for number in (1, 2)}
 
-    def start_push(number):
-        arguments = ["send", generate_small_source(cluster, number), "--dataset", DATASET, "--version", f"v{number}"]
-        return cluster.start_sender(DATASET, arguments, state_directory=disk.directory)
+    def run_command(command, number):
+        arguments = [command, *([sources[number]] if command == "send" else [])]
+        arguments += ["--dataset", DATASET, "--version", f"v{number}"]
+        cluster.start_sender(DATASET, arguments, state_directory=disk.directory).wait_for_report()
 
-    start_push(1).wait_for_report()
-    [path] = disk.directory.glob(f"datasets/{DATASET}/transfers/*/headers")
+    run_command("send", 1)
+    [path] = disk.directory.glob(f"datasets/{DATASET}/{pattern}")
     disk.corrupt_block(path)
 
-    sender = start_push(2)
-
-    with expect_bug():
-        assert sender.wait_for_exit(60) == 0, sender.read_log()
+    run_command("send", 2)
+    run_command("rollback", 1)
+    run_command("send", 1)

@@ -19,12 +19,14 @@ class ReplicaRecovery {
   void record_reopening(const ReplicaStatus& status) {
     if (is_previous_size_valid(status)) return;
     previous_end_ = status.durable_end;
+    previous_fingerprint_ = status.change_fingerprint;
     previous_content_size_ = status.durable_content_size;
   }
 
   /// Call at every poll, so that bytes which are fetched again do not count before their sync.
   void update(const ReplicaStatus& status) {
     if (!is_previous_size_valid(status)) previous_end_ = 0;
+    if (!previous_fingerprint_) previous_fingerprint_ = status.change_fingerprint;
   }
 
   /// The offset that users see. A reopened replica's own starts from zero, although the bytes are still durable.
@@ -39,6 +41,9 @@ class ReplicaRecovery {
 
   /// True until re-verification passes previous_end_, finds damage below it, or fails and so may have missed damage.
   bool is_previous_size_valid(const ReplicaStatus& status) const {
+    // On a full disk, no retry gets as far as re-verification.
+    if (status.change_fingerprint && previous_fingerprint_ && status.change_fingerprint != previous_fingerprint_)
+      return false;
     return status.durable_end < previous_end_ && status.stored_end.value_or(kMaxOffset) >= previous_end_ &&
            (!status.is_open || (!status.failure && status.consumed_end >= previous_end_));
   }
@@ -47,6 +52,7 @@ class ReplicaRecovery {
   Offset failed_end_ = 0;    ///< The highest durable_end at a failure.
   Offset previous_end_ = 0;  ///< An earlier replica's durable_end.
   uint64_t previous_content_size_ = 0;
+  std::optional<uint64_t> previous_fingerprint_;
 };
 
 }  // namespace treecast

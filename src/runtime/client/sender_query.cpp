@@ -36,10 +36,11 @@ void apply_revocation(const SenderStateSummary& summary, SendStatus& status) {
 
 SendStatus query_send_status(const SenderStateSummary& summary) {
   if (const auto reply = query_control_socket(summary.directory, {"status"})) return parse_send_status(*reply);
-  SendStatus status = load_final_status(summary);
+  const std::optional<SendStatus> withdrawal = load_interrupted_withdrawal(summary);
+  SendStatus status = withdrawal ? *withdrawal : load_final_status(summary);
   if (status.state == "interrupted" && is_control_socket_open(summary.directory)) {
     status.state = "unresponsive";
-  } else {
+  } else if (!withdrawal) {
     apply_revocation(summary, status);
   }
   return status;

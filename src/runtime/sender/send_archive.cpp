@@ -18,6 +18,7 @@ namespace treecast {
 namespace {
 
 constexpr char kDesiredStateFileName[] = "desired-state";
+constexpr std::string_view kWithdrawalStatusFileName = "withdrawal-status.json";
 constexpr char kAbsentMembersFileName[] = "absent-members";
 constexpr char kOwnProposalFileName[] = "roster-proposal";
 constexpr char kFirstAttemptFileName[] = "first-attempt";
@@ -59,9 +60,11 @@ SendArchive::SendArchive(const Path& state_directory, TransferKind kind, const s
 }
 
 void SendArchive::save_desired_state(StoredSenderRecord record) try {
-  if (encode_tagged(record) == encode_tagged(record_)) return;
+  if (!has_unsaved_record_ && encode_tagged(record) == encode_tagged(record_)) return;
+  has_unsaved_record_ = true;
   record_ = std::move(record);
   save_record(get_posix_file_system(), get_directory() / kDesiredStateFileName, record_);
+  has_unsaved_record_ = false;
 } catch (const Error& error) {
   write_log(LogSeverity::kWarning, std::string("cannot store the record in the state directory: ") + error.what());
 }
@@ -73,7 +76,8 @@ void SendArchive::save_own_proposal(const std::optional<Signature>& signature) {
 }
 
 std::optional<uint64_t> SendArchive::load_first_attempt(const std::string& label) const {
-  const auto record = load_record<FirstAttemptRecord>(get_posix_file_system(), get_directory() / kFirstAttemptFileName);
+  const auto record =
+      load_record_if_readable<FirstAttemptRecord>(get_posix_file_system(), get_directory() / kFirstAttemptFileName);
   return record && !label.empty() && record->label == label ? std::optional(record->generation) : std::nullopt;
 }
 
@@ -94,12 +98,26 @@ bool SendArchive::has_sent(const std::string& label) const {
 }
 
 uint64_t SendArchive::begin_run(bool is_withdrawal, uint64_t generation_floor) {
-  if (!is_withdrawal) get_posix_file_system().remove(get_directory() / kFinalStatusFileName);
+  if (!is_withdrawal) {
+    for (const std::string_view name : {kFinalStatusFileName, kWithdrawalStatusFileName})
+      get_posix_file_system().remove(get_directory() / name);
+  }
   if (!is_withdrawal && store_.get_kind() == TransferKind::kDataset && !was_label_bound_.has_value()) {
     was_label_bound_ = is_current_label_bound(store_);
   }
   generation_ = store_.advance_generation(generation_floor, !is_withdrawal);
   return generation_;
+}
+
+void SendArchive::save_withdrawal_status(const std::string& operation, const std::string& version) const {
+  const SendStatus status{.kind = get_kind_name(store_.get_kind()),
+                          .name = store_.get_name(),
+                          .version = version,
+                          .state = "interrupted",
+                          .counters = collect_counters({}, {}, {}),
+                          .operation = operation,
+                          .generation = generation_};
+  replace_file(get_posix_file_system(), get_directory() / kWithdrawalStatusFileName, as_bytes(format_json(status)));
 }
 
 void SendArchive::end_run(const SendReport& report, const Verdict& verdict, const std::string& report_text,
@@ -142,6 +160,7 @@ void SendArchive::end_run(const SendReport& report, const Verdict& verdict, cons
 void SendArchive::save_failed_start(const SendReport& report, uint64_t generation_floor) {
   if (report.operation == "revoke") return;
   const Path path = get_directory() / kFinalStatusFileName;
+  get_posix_file_system().remove(get_directory() / kWithdrawalStatusFileName);
   get_posix_file_system().remove(path);  // If the disk is full, the run is shown as interrupted.
   const SendStatus status = summarize_report(report, std::max(generation_floor, store_.load_generation() + 1));
   replace_file(get_posix_file_system(), path, as_bytes(format_json(status)));
@@ -155,7 +174,7 @@ void SendArchive::release_unproposed_label() const {
 
 std::set<std::string, std::less<>> SendArchive::load_absent_member_names() const {
   const auto record =
-      load_record<AbsentMembersRecord>(get_posix_file_system(), get_directory() / kAbsentMembersFileName)
+      load_record_if_readable<AbsentMembersRecord>(get_posix_file_system(), get_directory() / kAbsentMembersFileName)
           .value_or(AbsentMembersRecord{});
   return {record.names.begin(), record.names.end()};
 }
@@ -178,7 +197,17 @@ void SendArchive::update_absent_members(const SendReport& report) const {
 }
 
 std::optional<StoredSenderRecord> load_sender_record(const Path& directory) {
-  return load_record<StoredSenderRecord>(get_posix_file_system(), directory / kDesiredStateFileName);
+  return load_record_if_readable<StoredSenderRecord>(get_posix_file_system(), directory / kDesiredStateFileName);
+}
+
+std::optional<SendStatus> load_interrupted_withdrawal(const SenderStateSummary& summary) {
+  const std::optional<Bytes> contents =
+      read_file(get_posix_file_system(), summary.directory / kWithdrawalStatusFileName);
+  if (!contents) return std::nullopt;
+  const SendStatus status = parse_send_status(as_text(*contents));
+  const bool has_report =
+      !summary.report_paths.empty() && get_report_generation(summary.report_paths.back()) >= status.generation;
+  return has_report ? std::nullopt : std::optional(status);
 }
 
 SendStatus load_final_status(const SenderStateSummary& summary) {

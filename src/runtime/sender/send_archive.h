@@ -19,6 +19,8 @@ class SendArchive {
   SenderStore& get_store() { return store_; }
   /// Removes the previous run's final status, and returns a durable generation of at least `generation_floor`.
   uint64_t begin_run(bool is_withdrawal, uint64_t generation_floor);
+  /// Call after begin_run() of a `revoke` or `retire`. The status applies until that run has stored its report.
+  void save_withdrawal_status(const std::string& operation, const std::string& version) const;
   /// Stores the outcome, the report and the final status. A failure is only logged: it does not change the verdict.
   void end_run(const SendReport& report, const Verdict& verdict, const std::string& report_text, SendStatus status);
   /// Replaces the final status with that of a run that has failed before it could announce anything.
@@ -47,12 +49,16 @@ class SendArchive {
   SenderStore store_;
   StoredSenderRecord record_;
   std::optional<Signature> own_proposal_;
+  bool has_unsaved_record_ = false;
   uint64_t generation_ = 0;
   std::optional<bool> was_label_bound_;  ///< Before this run. Unset unless it is a push or a rollback.
 };
 
 /// Reads the record of the state in `directory` without locking it. Returns nullopt if it is missing or damaged.
 std::optional<StoredSenderRecord> load_sender_record(const std::filesystem::path& directory);
+
+/// Returns the status of the latest run if that is a `revoke` or `retire` that has stored no report.
+std::optional<SendStatus> load_interrupted_withdrawal(const SenderStateSummary& summary);
 
 /// Returns the final status of the latest run, or the state "interrupted" if the run left none.
 SendStatus load_final_status(const SenderStateSummary& summary);

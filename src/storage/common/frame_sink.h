@@ -116,6 +116,8 @@ class FrameSink {
   virtual bool has_damage_mark() { return false; }
   /// Returns true if the published copy's metadata shows a change since publish(). Reads no content.
   virtual bool has_changed_files() { return false; }
+  /// See ReplicaStatus::change_fingerprint. Reads no content.
+  virtual std::optional<uint64_t> compute_change_fingerprint() { return std::nullopt; }
   /// Indexes the chunks of other versions. Returns nullptr if there are none.
   virtual std::shared_ptr<const ChunkBase> load_base() { return nullptr; }
   /// Frees what read() can rebuild. Called when a published log is idle.

@@ -487,6 +487,15 @@ bool DatasetSink::has_changed_files() {
          !VersionChecker(file_system_, data_directory_, *version).check_structure().empty();
 }
 
+std::optional<uint64_t> DatasetSink::compute_change_fingerprint() try {
+  std::shared_lock lock(location_mutex_);
+  const Path directory = get_content_directory();
+  lock.unlock();
+  return sum_change_times(file_system_, directory);
+} catch (const Error&) {
+  return 0;  // Unreadable files count as changed.
+}
+
 void DatasetSink::release_memory() {
   std::unique_lock lock(state_mutex_);
   cached_manifest_.reset();

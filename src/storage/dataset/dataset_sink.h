@@ -42,6 +42,7 @@ class DatasetSink final : public FrameSink {
   RangeSet read_content(uint64_t content_offset, MutableByteView output) override;
   bool has_damage_mark() override;
   bool has_changed_files() override;
+  std::optional<uint64_t> compute_change_fingerprint() override;
   std::optional<LabelState> apply_announcement(const Announcement& announcement) override;
   std::shared_ptr<const ChunkBase> load_base() override;
   void release_memory() override;

@@ -26,10 +26,10 @@ LabelRegister::LabelRegister(FileSystem& file_system, const Path& data_directory
       binding_path_(data_directory / "bindings" / name / label) {}
 
 std::optional<LabelState> LabelRegister::load_state() const {
-  const auto [binding, is_damaged] = read_record<Signed<LabelBinding>>(file_system_, binding_path_);
+  const auto [binding, is_damaged] = read_record_if_readable<Signed<LabelBinding>>(file_system_, binding_path_);
   if (binding && binding->value.is_final()) return build_label_state(*binding);
   // Release 0.1.0 published without a binding, and a generated label gets one only with the verdict.
-  const auto version = read_record<VersionRecord>(file_system_, record_path_);
+  const auto version = read_record_if_readable<VersionRecord>(file_system_, record_path_);
   if (version.value) {
     const Digest& checksum = version.value->checksum;
     return LabelState{checksum, binding && binding->value.checksum == checksum ? binding : std::nullopt, true};
@@ -60,7 +60,7 @@ void LabelRegister::withdraw_contradicted_version(const Signed<LabelBinding>& bi
   if (binding.value.state == BindingState::kRevoked) return withdraw_version();
   const Digest& checksum = binding.value.checksum;
   if (!binding.value.is_final() || load_checksum(record_path_).value_or(checksum) == checksum ||
-      outranks(load_record<Signed<LabelBinding>>(file_system_, binding_path_), binding)) {
+      outranks(load_record_if_readable<Signed<LabelBinding>>(file_system_, binding_path_), binding)) {
     return;
   }
   file_system_.rename(record_path_, contradicted_path_);
@@ -80,7 +80,7 @@ void LabelRegister::check_publication(const Digest& checksum) const {
 }
 
 std::optional<Digest> LabelRegister::load_checksum(const Path& record_path) const {
-  const auto record = load_record<VersionRecord>(file_system_, record_path);
+  const auto record = load_record_if_readable<VersionRecord>(file_system_, record_path);
   return record ? std::optional(record->checksum) : std::nullopt;
 }
 

@@ -11,14 +11,17 @@ namespace {
 
 constexpr uint64_t kCopyStepSize = 4 * kMiB;
 constexpr uint64_t kBlockSize = 4 * kKiB;
+/// A transient error must not turn an intact block into zeros.
+constexpr int kMaxReadCount = 3;
 
 /// Reads all but the bad blocks, which it finds by bisection. See copy_contents() for the rest.
-bool read_good_blocks(File& file, uint64_t offset, MutableByteView output, uint64_t verified_size) {
+bool read_good_blocks(File& file, uint64_t offset, MutableByteView output, uint64_t verified_size, int read_count = 1) {
   try {
     std::ranges::fill(output.subspan(file.read(offset, output)), 0);
     return true;
   } catch (const Error&) {
     if (output.size() <= kBlockSize) {
+      if (read_count < kMaxReadCount) return read_good_blocks(file, offset, output, verified_size, read_count + 1);
       if (offset < verified_size) throw;
       std::ranges::fill(output, 0);
       return false;
@@ -27,6 +30,15 @@ bool read_good_blocks(File& file, uint64_t offset, MutableByteView output, uint6
   const size_t first_size = std::bit_ceil(output.size()) / 2;
   const bool is_first_complete = read_good_blocks(file, offset, output.first(first_size), verified_size);
   return read_good_blocks(file, offset + first_size, output.subspan(first_size), verified_size) && is_first_complete;
+}
+
+bool is_readable(File& file) try {
+  Bytes buffer(kMiB);
+  for (uint64_t offset = 0; file.read(offset, buffer) == buffer.size();) offset += buffer.size();
+  return true;
+} catch (const IoError& error) {
+  if (error.error_number != EIO) throw;
+  return false;
 }
 
 }  // namespace
@@ -43,6 +55,18 @@ bool copy_contents(File& source, File& target, uint64_t size, uint64_t verified_
   }
   target.sync();
   return is_complete;
+}
+
+bool replace_if_unreadable(FileSystem& file_system, const Path& path) {
+  if (!file_system.get_status(path)) return false;
+  const std::unique_ptr<File> file = file_system.open_file(path, OpenMode::kRead);
+  if (is_readable(*file)) return false;
+  const Path copy_path = Path(path).replace_filename(".copy.tmp");
+  file_system.remove(copy_path);
+  copy_contents(*file, *file_system.open_file(copy_path, OpenMode::kWrite), file->get_status().size, 0);
+  file_system.rename(copy_path, path);
+  file_system.sync_directory(path.parent_path());
+  return true;
 }
 
 bool is_caused_by_bad_block(const IoError& error, FileSystem& file_system, const Path& path, Range written_range) {

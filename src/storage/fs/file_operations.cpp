@@ -63,6 +63,16 @@ void remove_recursively(FileSystem& file_system, const Path& path) {
   file_system.remove(path);
 }
 
+uint64_t sum_change_times(FileSystem& file_system, const Path& directory) {
+  uint64_t sum = 0;
+  for (const std::string& name : file_system.list_directory(directory)) {
+    const FileStatus status = file_system.get_status(directory / name).value_or(FileStatus());
+    sum += status.change_time_ns;
+    if (status.type == FileType::kDirectory) sum += sum_change_times(file_system, directory / name);
+  }
+  return sum;
+}
+
 std::optional<Bytes> read_file(FileSystem& file_system, const Path& path) {
   if (!file_system.get_status(path)) return std::nullopt;
   const std::unique_ptr<File> file = file_system.open_file(path, OpenMode::kRead);

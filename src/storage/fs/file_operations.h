@@ -19,6 +19,9 @@ void set_directory_permissions(FileSystem& file_system, const Path& path, uint32
 bool add_permissions(FileSystem& file_system, const Path& path, uint32_t mode);
 /// Removes `path` and everything below it, read-only directories included. Never follows a symbolic link.
 void remove_recursively(FileSystem& file_system, const Path& path);
+/// Returns the sum, modulo 2^64, of the change times of all entries below `directory`.
+uint64_t sum_change_times(FileSystem& file_system, const Path& directory);
+
 /// Returns nullopt if `path` does not exist.
 std::optional<Bytes> read_file(FileSystem& file_system, const Path& path);
 /// False also if `path` is missing, or if reading it fails with EIO.
@@ -93,14 +96,24 @@ template <typename T>
   return read_record<T>(file_system, path).value;
 }
 
-/// Like load_record(), and a record whose read fails with EIO counts as damaged.
+/// Like read_record(), and a record whose read fails repeatedly with EIO counts as damaged, as bit rot does on Btrfs.
 template <typename T>
-[[nodiscard]] std::optional<T> load_record_if_readable(FileSystem& file_system, const Path& path) try {
-  return load_record<T>(file_system, path);
-} catch (const IoError& error) {
-  // ENOENT means that another process has just removed the record.
-  if (error.error_number != EIO && error.error_number != ENOENT) throw;
-  return std::nullopt;
+[[nodiscard]] LoadedRecord<T> read_record_if_readable(FileSystem& file_system, const Path& path) {
+  constexpr int kMaxReadCount = 3;
+  for (int count = 0; count < kMaxReadCount; ++count) {
+    try {
+      return read_record<T>(file_system, path);
+    } catch (const IoError& error) {
+      if (error.error_number == ENOENT) return {};  // Another process has just removed the record.
+      if (error.error_number != EIO) throw;
+    }
+  }
+  return {.is_damaged = true};
+}
+
+template <typename T>
+[[nodiscard]] std::optional<T> load_record_if_readable(FileSystem& file_system, const Path& path) {
+  return read_record_if_readable<T>(file_system, path).value;
 }
 
 }  // namespace treecast

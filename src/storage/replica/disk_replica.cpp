@@ -302,6 +302,19 @@ void DiskReplica::handle_job_error(const std::exception_ptr& error) {
     context_.status.failure = {EjectionReason::kStorageError, cause.what()};
   }
   pipeline_.reset();
+  if (context_.transfer.kind == TransferKind::kDataset) start_fingerprint();
+}
+
+// The pending jobs of the write and sync executors may still change files.
+void DiskReplica::start_fingerprint() {
+  const auto do_nothing = [] {};
+  const auto submit_fingerprint = [this] {
+    jobs_.submit(
+        context_.executors.background, [sink = context_.sink] { return sink->compute_change_fingerprint(); },
+        [this](std::optional<uint64_t> fingerprint) { context_.status.change_fingerprint = fingerprint; });
+  };
+  jobs_.submit(context_.executors.write, do_nothing,
+               [=, this] { jobs_.submit(context_.executors.sync, do_nothing, submit_fingerprint); });
 }
 
 void DiskReplica::collect_garbage() {

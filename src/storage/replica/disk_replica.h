@@ -66,6 +66,7 @@ class DiskReplica final : public Replica {
   void start_file_check();
   void handle_read_error(Range range);
   void handle_job_error(const std::exception_ptr& error);
+  void start_fingerprint();
   void collect_garbage();
   void free_idle_memory(TimePoint now);
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "storage/fs/bad_blocks.h"
 #include "storage/log/header_file.h"
 #include "storage/source/reuse_index.h"
 #include "storage/source/source_cache.h"
@@ -19,6 +20,8 @@ ContentLog::ContentLog(FileSystem& file_system, const SourceTree& tree, const Pa
       boundaries_{{begin, 0}} {
   // Headers whose write-back failed stay in the page cache, where append_header() would take them for stored.
   if (header_file_->get_status().size > 0) file_system.evict_cached_files(header_path);
+  if (replace_if_unreadable(file_system, header_path))
+    header_file_ = file_system.open_file(header_path, OpenMode::kWrite);
   locator_.add_log(header_file_);
 }
 
@@ -121,6 +124,7 @@ std::pair<LogPosition, LogPosition> ContentLog::find_frame(Offset log_offset) co
 
 bool matches_stored_headers(FileSystem& file_system, const SourceTree& tree, const Path& header_path) {
   if (!file_system.get_status(header_path)) return true;
+  replace_if_unreadable(file_system, header_path);
   const std::unique_ptr<File> file = file_system.open_file(header_path, OpenMode::kRead);
   ContentReader reader(file_system, tree);
   Bytes content;

@@ -47,7 +47,7 @@ class ContentLog {
   const FrameBuilder& builder_;
   const Offset begin_;
   const Path header_path_;
-  const std::shared_ptr<File> header_file_;
+  std::shared_ptr<File> header_file_;
   ChunkLocator locator_;
   mutable std::mutex boundaries_mutex_;
   std::vector<LogPosition> boundaries_;

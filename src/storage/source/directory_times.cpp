@@ -35,8 +35,8 @@ bool may_define_label(const SenderStore& state, const std::string& label, Transf
 }  // namespace
 
 std::optional<Manifest> load_transfer_manifest(const SenderStore& state, TransferId id, const std::string& label) {
-  if (const auto record =
-          load_record<ManifestRecord>(state.get_file_system(), get_manifest_path(state.get_directory(), id))) {
+  if (const auto record = load_record_if_readable<ManifestRecord>(state.get_file_system(),
+                                                                  get_manifest_path(state.get_directory(), id))) {
     return record->label == label ? decode_manifest(record->encoded_manifest) : std::nullopt;
   }
   const std::optional<LogSummary> summary = load_log_summary(state.get_file_system(), state.get_directory(), id);

@@ -5,6 +5,7 @@
 #include <map>
 #include <utility>
 
+#include "storage/fs/bad_blocks.h"
 #include "storage/fs/file_operations.h"
 #include "treecast/error.h"
 
@@ -62,6 +63,7 @@ NoticeJournal::NoticeJournal(SenderStore& state, Executor& sync_executor) : sync
   const TransferRecord& transfer = state.get_transfer().value();
   const Path path = get_journal_path(state);
   const bool follows_delivery = transfer.outcome == TransferOutcome::kDelivered && !transfer.has_unfinished_run;
+  if (follows_delivery) replace_if_unreadable(file_system, path);
   NoticeBatch journal = load_journal(file_system, path, follows_delivery);
   if (follows_delivery) {
     append_readmissions(journal.notices);

@@ -1,5 +1,6 @@
 #include "storage/source/reuse_index.h"
 
+#include "storage/fs/io_error.h"
 #include "storage/log/header_file.h"
 #include "storage/source/chunk_list_hasher.h"
 #include "storage/source/source_history.h"
@@ -7,7 +8,7 @@
 namespace treecast {
 
 void index_stored_transfer(FileSystem& file_system, const Path& directory, TransferId transfer_id,
-                           uint64_t min_file_size, ChunkLocator& locator, KnownFiles& known_files) {
+                           uint64_t min_file_size, ChunkLocator& locator, KnownFiles& known_files) try {
   const Path path = get_header_path(directory, transfer_id);
   if (!file_system.get_status(path)) return;
   const LogSummary summary = load_log_summary(file_system, directory, transfer_id).value_or(LogSummary{});
@@ -30,6 +31,8 @@ void index_stored_transfer(FileSystem& file_system, const Path& directory, Trans
       known_files.stamps.emplace(entry.size, entry.modification_time_ns);
     }
   }
+} catch (const IoError& error) {
+  if (error.error_number != EIO) throw;  // Otherwise the remaining chunks are sent in full.
 }
 
 RangeSet find_reusable_ranges(const ChunkLocator& locator, const FrameHeader& header) {

@@ -45,7 +45,9 @@ SenderStore::SenderStore(FileSystem& file_system, const Path& state_directory, T
   file_system_.set_mode(directory_, 0700);  // A stream's spool holds its content unencrypted.
   // A killed process may have renamed a record without syncing the directory.
   file_system_.sync_directory(directory_);
-  const auto stored = read_record<TransferRecord>(file_system_, directory_ / kTransferFileName);
+  const auto read =
+      kind == TransferKind::kStream ? read_record<TransferRecord> : read_record_if_readable<TransferRecord>;
+  const auto stored = read(file_system_, directory_ / kTransferFileName);
   transfer_ = stored.value;
   // A dataset's state can be recomputed, but a stream's spool may hold the only copy of its data.
   if (stored.is_damaged && kind == TransferKind::kStream) {
@@ -54,7 +56,7 @@ SenderStore::SenderStore(FileSystem& file_system, const Path& state_directory, T
 }
 
 GenerationRecord load_generation_record(FileSystem& file_system, const Path& directory) {
-  return load_record<GenerationRecord>(file_system, directory / "generation").value_or(GenerationRecord{});
+  return load_record_if_readable<GenerationRecord>(file_system, directory / "generation").value_or(GenerationRecord{});
 }
 
 uint64_t SenderStore::load_generation() const { return load_generation_record(file_system_, directory_).generation; }

@@ -23,7 +23,7 @@ Path get_summary_path(const Path& directory, TransferId transfer_id) {
 }  // namespace
 
 std::optional<SentLabel> load_sent_label(FileSystem& file_system, const Path& directory, const std::string& label) {
-  return load_record<SentLabel>(file_system, get_binding_path(directory, label));
+  return load_record_if_readable<SentLabel>(file_system, get_binding_path(directory, label));
 }
 
 bool bind_label(FileSystem& file_system, const Path& directory, const std::string& label, const SentLabel& binding) {
@@ -75,7 +75,7 @@ void check_label_is_not_revoked(const SenderStore& state, const std::string& lab
 
 std::optional<Signed<LabelBinding>> load_conflicting_binding(FileSystem& file_system, const Path& directory,
                                                              const std::string& label) {
-  return load_record<Signed<LabelBinding>>(file_system, get_conflict_path(directory, label));
+  return load_record_if_readable<Signed<LabelBinding>>(file_system, get_conflict_path(directory, label));
 }
 
 Path get_header_path(const Path& directory, TransferId transfer_id) {
@@ -87,7 +87,7 @@ void save_log_summary(FileSystem& file_system, const Path& directory, const LogS
 }
 
 std::optional<LogSummary> load_log_summary(FileSystem& file_system, const Path& directory, TransferId transfer_id) {
-  return load_record<LogSummary>(file_system, get_summary_path(directory, transfer_id));
+  return load_record_if_readable<LogSummary>(file_system, get_summary_path(directory, transfer_id));
 }
 
 bool is_dataset_signed_by(const SenderStore& state, TransferId transfer_id, const PublicKey& key) {

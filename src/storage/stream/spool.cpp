@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "storage/fs/io_error.h"
 #include "storage/log/trailer.h"
 #include "storage/stream/segment_cursor.h"
 #include "treecast/error.h"
@@ -19,14 +20,23 @@ constexpr uint64_t kMinEvictionSize = 2 * kMiB;
 /// are small, and, unlike a counter, gives the same segments when frames are written again after a crash.
 bool is_forced_boundary(Offset offset) { return (offset * 0x9e3779b97f4a7c15) >> 53 == 0; }
 
+/// A bad block must not keep its segment from being trimmed.
+std::optional<Digest> load_checksum_if_readable(const Spool& spool, Offset end) try {
+  return spool.load_checksum(end);
+} catch (const IoError& error) {
+  if (error.error_number != EIO) throw;
+  return std::nullopt;
+}
+
 }  // namespace
 
-Spool::Spool(SpoolFiles files, Offset log_begin, Verifier verifier, uint64_t capacity)
+Spool::Spool(SpoolFiles files, Offset log_begin, Verifier verifier, uint64_t capacity, bool has_durable_synced_end)
     : files_(std::move(files)),
       file_system_(files_.get_file_system()),
       log_begin_(log_begin),
       verifier_(std::move(verifier)),
-      segment_size_(std::clamp<uint64_t>(capacity / kMinSegmentCount, 1, kMaxSegmentSize)) {}
+      segment_size_(std::clamp<uint64_t>(capacity / kMinSegmentCount, 1, kMaxSegmentSize)),
+      has_durable_synced_end_(has_durable_synced_end) {}
 
 void Spool::recover() {
   SpoolCheckpoint checkpoint = files_.load_checkpoint();
@@ -54,6 +64,7 @@ void Spool::recover() {
   });
   truncate(end.log_offset);
   sync(end);
+  if (has_durable_synced_end_) file_system_.sync_directory(files_.get_directory());
   if (checkpoint.is_rebuilt) files_.save_checkpoint(get_checkpoint());
 }
 
@@ -214,6 +225,7 @@ void Spool::sync(LogPosition end) {
   lock.unlock();
   for (const std::shared_ptr<File>& file : files) file->sync();
   files_.save_synced_end(end, get_checkpoint().first_offset);
+  if (has_durable_synced_end_) files_.make_synced_end_durable();
   lock.lock();
   checkpoint_.synced_end = end;
 }
@@ -243,7 +255,7 @@ void Spool::raise_release_offset(Offset offset) {
 void Spool::trim(Offset offset) {
   std::vector<LogPosition> trimmed_segments;
   while (segments_.size() > 1 && segments_[1].log_offset <= offset) {
-    const std::optional<Digest> checksum = load_checksum(segments_[1].log_offset);
+    const std::optional<Digest> checksum = load_checksum_if_readable(*this, segments_[1].log_offset);
     const std::lock_guard lock(mutex_);
     checkpoint_.trimmed_checksum = checksum;
     trimmed_segments.push_back(segments_.front());

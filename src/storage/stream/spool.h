@@ -15,7 +15,8 @@ namespace treecast {
 class Spool {
  public:
   /// `capacity` is the size that the owner keeps the spool within, and determines the size of the segments.
-  Spool(SpoolFiles files, Offset log_begin, Verifier verifier, uint64_t capacity);
+  /// A sender sets `has_durable_synced_end`, or after a power loss a damaged frame could pass for a torn one.
+  Spool(SpoolFiles files, Offset log_begin, Verifier verifier, uint64_t capacity, bool has_durable_synced_end = false);
 
   /// Loads the stored state, drops a torn tail and makes the rest durable. Call it first; it may be called again.
   void recover();
@@ -73,6 +74,7 @@ class Spool {
   const Offset log_begin_;
   const Verifier verifier_;
   const uint64_t segment_size_;
+  const bool has_durable_synced_end_;
   Offset end_ = 0;
   Offset evicted_end_ = 0;
   std::shared_ptr<File> open_file_;

@@ -58,8 +58,9 @@ void SpoolFiles::remove_all() const {
 }
 
 SpoolCheckpoint SpoolFiles::load_checkpoint() const {
-  const auto stored = load_record<SpoolCheckpoint>(file_system_, directory_ / format_file_name("checkpoint"));
-  const auto synced = load_record<SyncedEndRecord>(file_system_, directory_ / format_file_name("synced"));
+  const auto stored =
+      load_record_if_readable<SpoolCheckpoint>(file_system_, directory_ / format_file_name("checkpoint"));
+  const auto synced = load_record_if_readable<SyncedEndRecord>(file_system_, directory_ / format_file_name("synced"));
   SpoolCheckpoint checkpoint = stored ? *stored : rebuild_checkpoint(synced);
   if (synced) checkpoint.synced_end = std::max(checkpoint.synced_end, synced->position);
   return checkpoint;
@@ -91,9 +92,23 @@ void SpoolFiles::save_checkpoint(const SpoolCheckpoint& checkpoint) const {
   save_record(file_system_, directory_ / format_file_name("checkpoint"), checkpoint);
 }
 
+void SpoolFiles::require_readable_records() const {
+  for (const char* suffix : {"checkpoint", "synced"}) read_file(file_system_, directory_ / format_file_name(suffix));
+}
+
 void SpoolFiles::save_synced_end(LogPosition synced_end, uint64_t first_offset) const {
-  const auto file = file_system_.open_file(directory_ / format_file_name("synced"), OpenMode::kWrite);
-  file->write(0, encode_record(SyncedEndRecord{synced_end, first_offset}));
+  const Path path = directory_ / format_file_name("synced");
+  const Bytes bytes = encode_record(SyncedEndRecord{synced_end, first_offset});
+  try {
+    file_system_.open_file(path, OpenMode::kWrite)->write(0, bytes);
+  } catch (const IoError& error) {
+    if (error.error_number != EIO) throw;
+    replace_file(file_system_, path, bytes);  // The kernel must read a block to change a part of it.
+  }
+}
+
+void SpoolFiles::make_synced_end_durable() const {
+  file_system_.open_file(directory_ / format_file_name("synced"), OpenMode::kWrite)->sync();
 }
 
 void SpoolFiles::create_mark_directory() const {

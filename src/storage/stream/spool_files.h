@@ -57,10 +57,14 @@ class SpoolFiles {
 
   /// The checkpoint of an empty spool is all zeros.
   SpoolCheckpoint load_checkpoint() const;
+  /// Throws the read error that load_checkpoint() would take for damage.
+  void require_readable_records() const;
   /// Durable, as are the directory's entries afterwards.
   void save_checkpoint(const SpoolCheckpoint& checkpoint) const;
   /// Raises the checkpoint's synced_end without a sync, so a power loss may lower it again.
   void save_synced_end(LogPosition synced_end, uint64_t first_offset = 0) const;
+  /// Does not sync the directory, as save_checkpoint() does.
+  void make_synced_end_durable() const;
   void remove_synced_end() const { file_system_.remove(directory_ / format_file_name("synced")); }
 
   /// Exists while LogExtent::is_catching_up is true.

@@ -72,7 +72,8 @@ bool SpoolReader::open_transfer() {
     return false;
   }
   const SpoolFiles files(file_system_, spool_directory_, *transfer_id);
-  const auto abandoned = load_record<AbandonedRange>(file_system_, AbandonedRange::get_path(spool_directory_));
+  const auto abandoned =
+      load_record_if_readable<AbandonedRange>(file_system_, AbandonedRange::get_path(spool_directory_));
   if (abandoned && abandoned->transfer_id == transfer_id) abandoned_ = abandoned->content;
   const StreamHistory::Entry* entry = history.find_entry(*transfer_id);
   if (entry && !entry->has_all_take_overs) incomplete_entry_ = *entry;

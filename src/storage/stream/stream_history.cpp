@@ -6,7 +6,7 @@
 namespace treecast {
 
 StreamHistory StreamHistory::load(FileSystem& file_system, const Path& path) {
-  const LoadedRecord<StreamHistory> record = read_record<StreamHistory>(file_system, path);
+  const LoadedRecord<StreamHistory> record = read_record_if_readable<StreamHistory>(file_system, path);
   StreamHistory history = record.value.value_or(StreamHistory{});
   if (!record.is_damaged) return history;
   const std::vector<SpoolFiles> spools = list_spools(file_system, path.parent_path());

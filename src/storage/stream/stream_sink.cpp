@@ -257,16 +257,24 @@ void StreamSink::commit(const FrameHeader& header, ByteView /*section*/) {
     write_to_spool(header, std::array{ByteView(frame)});
   }
   ahead_frames_.erase_below(header.get_log_end());
-  commit_chain_.verify_frame(spool_, header);
+  verify_chain(commit_chain_, header);
+}
+
+// The check may read an earlier segment, which no re-verification covers.
+void StreamSink::verify_chain(ChainVerifier& chain, const FrameHeader& header) try {
+  chain.verify_frame(spool_, header);
+} catch (const IoError& error) {
+  has_bad_block_ = error.error_number == EIO;
+  if (has_bad_block_) throw StoredDataChangedError(error);
+  throw;
 }
 
 void StreamSink::write_to_spool(const FrameHeader& header, std::span<const ByteView> pieces) {
+  verify_chain(write_chain_, header);
   try {
-    write_chain_.verify_frame(spool_, header);
     spool_.evict_cache();
     spool_.write(get_begin_position(header), pieces);
   } catch (const IoError& error) {
-    // The chain check reads earlier frames of the segment, so the bad block may be anywhere in it.
     const LogPosition segment = spool_.find_segment(header.log_offset).first;
     const Range range{0, header.get_log_end() - segment.log_offset};
     has_bad_block_ = is_caused_by_bad_block(error, file_system_, spool_.get_files().get_segment_path(segment), range);

@@ -44,6 +44,7 @@ class StreamSink final : public FrameSink {
  private:
   StoredLog open_spool();
   WriteResult write_ahead(const FrameHeader& header, std::span<const ByteView> pieces, Offset release_offset);
+  void verify_chain(ChainVerifier& chain, const FrameHeader& header);
   void write_to_spool(const FrameHeader& header, std::span<const ByteView> pieces);
   RangeSet read_stored(Offset offset, MutableByteView output, OpenMode mode) const;
   /// Trims until the log up to `end` fits, or reports why it does not.

@@ -60,12 +60,14 @@ void save_signing_key(const Spool& spool, const PublicKey& key) {
 RecoveredSpool recover_spool(const SenderStore& state, const TransferRequest& request, uint64_t buffer_size) {
   const TransferIdentity& identity = state.get_transfer()->identity;
   const SpoolFiles files = get_spool_files(state.get_file_system(), state.get_directory(), identity.id);
+  files.require_readable_records();
   const SpoolCheckpoint stored = files.load_checkpoint();
   // Only the checkpoint has the take-overs and the keys.
   if (stored.is_rebuilt) report_damage(state, stored.retained_begin.content_offset);
   const PublicKey signing_key = stored.signing_key.value_or(request.signer.get_public_key());
-  const auto spool = std::make_shared<Spool>(
-      files, identity.log_begin, Verifier({signing_key}).with_retired_keys(stored.retired_keys), buffer_size);
+  const auto spool =
+      std::make_shared<Spool>(files, identity.log_begin, Verifier({signing_key}).with_retired_keys(stored.retired_keys),
+                              buffer_size, /*has_durable_synced_end=*/true);
   spool->recover();
 
   bool has_ended = false;

@@ -169,6 +169,14 @@ TEST_F(StreamSourceTest, DamageInTheLastSyncedFrameIsNotTakenForATornTail) {
   EXPECT_THAT([&] { restart_sender().open_stream(0); }, ThrowsMessage<Error>(HasSubstr("damaged at offset 500")));
 }
 
+TEST_F(StreamSourceTest, DamageBeforeAPowerLossIsNotTakenForATornTail) {
+  spool_input(1000);
+  sender_.reset();
+  file_system_ = file_system_.copy_durable_state();
+  file_system_.corrupt_byte(list_files("segment").back(), 1200);
+  EXPECT_THAT([&] { restart_sender().open_stream(0); }, ThrowsMessage<Error>(HasSubstr("damaged at offset 500")));
+}
+
 TEST_F(StreamSourceTest, LostCheckpointDoesNotRestartTheLogUnderTheSameTransfer) {
   spool_input(30'000);
   sender_->source->release(kMaxOffset);
