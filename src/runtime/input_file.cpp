@@ -11,7 +11,7 @@ namespace treecast {
 
 void throw_option_path_error(std::string_view context, int error_number) {
   const std::string message = fmt::format("{}: {}", context, std::strerror(error_number));
-  if (is_path_error(error_number) || error_number == EROFS) throw UsageError(message);
+  if (is_path_error(error_number) || error_number == EROFS || error_number == ENOEXEC) throw UsageError(message);
   throw IoError(message, error_number);
 }
 

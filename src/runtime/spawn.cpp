@@ -5,9 +5,9 @@
 #include <unistd.h>
 
 #include <csignal>
-#include <cstring>
 
 #include "base/process.h"
+#include "runtime/input_file.h"
 #include "treecast/error.h"
 
 namespace treecast {
@@ -56,7 +56,7 @@ pid_t spawn_process(std::vector<std::string> command, const std::map<std::string
       posix_spawnp(&process_id, arguments[0], &actions, &attributes, arguments.data(), environment.data());
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
-  if (error != 0) throw UsageError(fmt::format("cannot start {:?}: {}", command[0], std::strerror(error)));
+  if (error != 0) throw_option_path_error(fmt::format("cannot start {:?}", command[0]), error);
   return process_id;
 }
 

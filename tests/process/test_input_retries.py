@@ -96,3 +96,13 @@ def test_io_error_on_the_path_of_an_option_has_exit_code_1(create_cluster, optio
     result = run_treecast("send", generate_source(cluster), "--dataset", DATASET, *options)
 
     assert result.returncode == 1, result.stderr
+
+
+def test_producer_that_is_being_written_has_exit_code_1(cluster):
+    path = cluster.directory / "producer"
+    path.write_text("#!/bin/sh\necho content\n")
+    path.chmod(0o755)
+    arguments = ["stream", "updates", "--", path]
+    with path.open("a"):
+        assert cluster.start_sender("updates", arguments).wait_for_exit(60) == 1
+    assert cluster.start_sender("updates", arguments).wait_for_exit(60) == 0
