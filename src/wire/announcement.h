@@ -186,7 +186,7 @@ struct Announcement {
   /// True if members may publish what the log holds.
   bool is_label_committed() const;
   bool is_fleet_wide() const { return scope == TransferScope::kFleet || transfer.kind == TransferKind::kStream; }
-  bool needs_label_votes() const { return phase == TransferPhase::kActive && !has_failed && !is_label_committed(); }
+  bool needs_label_votes() const { return phase == TransferPhase::kActive && !is_label_committed(); }
   Channel get_channel() const { return {transfer.id, sender_address, group, dscp}; }
   /// Orders the branches of one stream: the generation of its latest fence. A run's own generation may exceed the fence
   /// of a concurrent take-over.

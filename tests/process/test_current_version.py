@@ -77,7 +77,7 @@ def test_member_follows_a_missed_rollback_after_a_send_without_a_majority_and_a_
     assert start_version(cluster, 2, *EARLY_EJECTION).wait_for_exit() == 1
     sender = start_version(cluster, 3)
     wait_until(lambda: isolated.get_transfer(DATASET, "v3"), "the member has joined the push")
-    run_treecast("cancel", DATASET, "--state-dir", sender.state_directory).check_returncode()
+    assert "too few members" in run_treecast("cancel", DATASET, "--state-dir", sender.state_directory).stderr
     sender.wait_for_exit()
     cluster.start_receivers(majority)
     check_current_label(isolated, "v1")

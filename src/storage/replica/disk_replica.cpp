@@ -179,8 +179,8 @@ void DiskReplica::save_announcement(const Signed<Announcement>& announcement) {
       context_.status.withheld_digest = std::exchange(context_.status.published_digest, {});
     if (context_.status.withheld_digest) start_file_check();
   }
-  const bool adds_only_proposal =
-      announcement.value.generation == announcement_.value.generation && announcement.value.needs_label_votes();
+  const bool adds_only_proposal = announcement.value.generation == announcement_.value.generation &&
+                                  announcement.value.needs_label_votes() && !announcement.value.has_failed;
   announcement_ = announcement;
   context_.status.predecessor.reset();
   if (!records_) return load_label(context_.transfer.name);  // A standby's sink needs the generation, too.
