@@ -5,10 +5,11 @@ import subprocess
 
 import pytest
 from storage_support import mount_data_disk
-from stream_support import run_tail
+from stream_support import run_tail, send_stream
 from take_over_support import get_spool_directory, start_confirmed_stream, write_and_confirm
 
 from tools.testbed.loop_disk import corrupt_image
+from tools.testbed.polling import wait_until
 from tools.testbed.spec import DataPath
 
 
@@ -33,3 +34,22 @@ def test_restarted_receiver_repairs_an_unreadable_block(create_cluster, offset):
 
     sender.wait_for_report(timeout_s=60)
     assert run_tail(cluster, receiver)[:2] == (0, content)
+
+
+def test_only_holder_keeps_its_bytes_through_a_transient_read_error(start_cluster):
+    cluster = start_cluster(1)
+    [receiver] = cluster.receivers
+    content = os.urandom(80_000)
+    send_stream(cluster, content)
+    receiver.kill()
+    directory = get_spool_directory(receiver)
+    [path] = directory.glob("*.segment.*")
+    inode = path.stat().st_ino
+    receiver.start(wrapper=["strace", "-D", "-f", "-P", path, "-e", "inject=pread64:error=EIO"])
+    wait_until(lambda: path.stat().st_ino != inode, "the segment is replaced")
+    receiver.kill()
+
+    cluster.start_receivers()
+
+    assert run_tail(cluster, receiver)[:2] == (0, content)
+    assert not list(directory.glob("*.unreadable.*"))

@@ -57,14 +57,15 @@ bool copy_contents(File& source, File& target, uint64_t size, uint64_t verified_
   return is_complete;
 }
 
-bool replace_if_unreadable(FileSystem& file_system, const Path& path) {
+bool replace_if_unreadable(FileSystem& file_system, const Path& path, const Path& original_path) {
   if (!file_system.get_status(path)) return false;
   const std::unique_ptr<File> file = file_system.open_file(path, OpenMode::kRead);
   if (is_readable(*file)) return false;
   const Path copy_path = Path(path).replace_filename(".copy.tmp");
   file_system.remove(copy_path);
   copy_contents(*file, *file_system.open_file(copy_path, OpenMode::kWrite), file->get_status().size, 0);
-  file_system.rename(copy_path, path);
+  file_system.rename(copy_path, original_path.empty() ? path : original_path);
+  if (!original_path.empty()) file_system.exchange(original_path, path);
   file_system.sync_directory(path.parent_path());
   return true;
 }

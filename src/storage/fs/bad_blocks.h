@@ -15,7 +15,7 @@ bool copy_contents(File& source, File& target, uint64_t size, uint64_t verified_
 bool is_caused_by_bad_block(const IoError& error, FileSystem& file_system, const Path& path, Range written_range);
 
 /// Reads the whole file, if it exists. After EIO, durably replaces it with a copy that has zeros for its bad blocks,
-/// and returns true.
-bool replace_if_unreadable(FileSystem& file_system, const Path& path);
+/// and returns true. Keeps the original at `original_path`, unless that is empty.
+bool replace_if_unreadable(FileSystem& file_system, const Path& path, const Path& original_path = {});
 
 }  // namespace treecast

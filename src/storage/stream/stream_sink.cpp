@@ -44,6 +44,7 @@ StreamSink::StreamSink(FileSystem& file_system, const Path& data_directory, cons
       ahead_frames_(file_system, spool_.get_files().get_directory() / "ahead", capacity) {}
 
 StoredLog StreamSink::open() {
+  restore_unreadable_segments(spool_.get_files());
   if (std::exchange(has_bad_block_, false)) replace_unreadable_segments(spool_.get_files());
   try {
     return open_spool();

@@ -1,11 +1,15 @@
 #pragma once
 
+// A receiver's segments with blocks that cannot be read. Functions block and throw Error.
+
 #include "storage/stream/spool_files.h"
 
 namespace treecast {
 
-/// Replaces each of a receiver's segments that has unreadable blocks with a copy that has zeros there, which is
-/// ordinary damage. Returns false if there is none. Blocks and throws Error.
+/// Replaces each such segment with a copy that has zeros there, which is ordinary damage. Keeps the original, because
+/// the error may be transient and its bytes the only ones. Returns false if it has replaced none.
 bool replace_unreadable_segments(const SpoolFiles& files);
+/// Copies the blocks that have become readable from the kept originals, and deletes those that are no longer needed.
+void restore_unreadable_segments(const SpoolFiles& files);
 
 }  // namespace treecast
