@@ -24,7 +24,6 @@ def end_and_read_stream(cluster):
     return run_tail(cluster, cluster.receivers[0])[:2]
 
 
-@mark_open_bug("failed-resume-deletes-final-input")
 @pytest.mark.parametrize("script, offset", [("exit 1", "spooled"), ("printf X", 0)], ids=["failed", "refused"])
 def test_resume_that_spools_nothing_keeps_the_flushed_output(cluster, script, offset):
     stop_producer(cluster, f"{SOURCE} | {FILTER}")
@@ -32,25 +31,19 @@ def test_resume_that_spools_nothing_keeps_the_flushed_output(cluster, script, of
 
     result = end_and_read_stream(cluster)
 
-    with expect_bug():
-        assert result == (0, b"abc.")
+    assert result == (0, b"abc.")
 
 
-@pytest.mark.parametrize(
-    "wrapper", ["env", pytest.param("timeout 300", marks=mark_open_bug("stop-misses-other-process-groups"))]
-)
+@pytest.mark.parametrize("wrapper", ["env", "timeout 300"])
 def test_end_includes_the_buffered_output_of_a_wrapped_source(cluster, wrapper):
     stop_producer(cluster, f"{wrapper} {SOURCE} | {FILTER}")
 
     result = end_and_read_stream(cluster)
 
-    with expect_bug():
-        assert result == (0, b"abc.")
+    assert result == (0, b"abc.")
 
 
-@pytest.mark.parametrize(
-    "wrapper", ["env", pytest.param("timeout 300", marks=mark_open_bug("stop-misses-other-process-groups"))]
-)
+@pytest.mark.parametrize("wrapper", ["env", "timeout 300"])
 def test_resume_discards_the_trailer_of_a_wrapped_filter(cluster, wrapper):
     stop_producer(cluster, f"{SOURCE} | {wrapper} {FILTER}")
     script = f"printf abcdef | {FILTER} | tail -c +$((TREECAST_INPUT_OFFSET + 1))"
@@ -58,13 +51,12 @@ def test_resume_discards_the_trailer_of_a_wrapped_filter(cluster, wrapper):
     start_producer(cluster, script, "--input-offset", "spooled").wait_for_report(timeout_s=60)
 
     result = run_tail(cluster, cluster.receivers[0])[:2]
-    with expect_bug():
-        assert result == (0, b"abcdef.")
+    assert result == (0, b"abcdef.")
 
 
 @pytest.mark.parametrize(
     "redirection",
-    ["> /dev/null", pytest.param("", marks=mark_open_bug("stderr-logger-discards-flush"))],
+    ["> /dev/null", ""],
     ids=["own_stdout", "inherited_stdout"],
 )
 def test_flush_of_a_producer_with_a_logger_on_stderr_is_spooled(cluster, redirection):
@@ -78,8 +70,7 @@ def test_flush_of_a_producer_with_a_logger_on_stderr_is_spooled(cluster, redirec
     start_producer(cluster, "printf c", "--input-offset", "spooled").wait_for_report(timeout_s=60)
 
     result = run_tail(cluster, cluster.receivers[0])[:2]
-    with expect_bug():
-        assert result == (0, b"abc")
+    assert result == (0, b"abc")
 
 
 @pytest.mark.parametrize("is_fenced", [False, pytest.param(True, marks=mark_open_bug("import-deletes-final-input"))])

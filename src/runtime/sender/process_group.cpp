@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <fstream>
 #include <map>
+#include <set>
 #include <string>
 
 namespace treecast {
@@ -42,28 +43,34 @@ ino_t find_pipe_inode(const path& link, mode_t access) {
 
 }  // namespace
 
-std::vector<GroupProcess> list_group_processes(pid_t group_id) {
+std::vector<GroupProcess> list_group_processes(pid_t session_id) {
   std::vector<GroupProcess> processes;
   std::multimap<ino_t, pid_t> pipe_writers;
+  std::set<ino_t> log_pipes;
   for (const path& directory : list_entries("/proc")) {
     const auto process_id = static_cast<pid_t>(std::strtol(directory.filename().c_str(), nullptr, 10));
-    if (process_id <= 0 || getpgid(process_id) != group_id) continue;
+    if (process_id <= 0 || getsid(process_id) != session_id) continue;
     const std::string state = read_status_field(directory, "State");
     // The main thread of a live process may be a zombie.
     if (state.empty() || (state.starts_with('Z') && read_status_field(directory, "Threads") == "1")) continue;
     const uint64_t ignored_signals = std::strtoull(read_status_field(directory, "SigIgn").c_str(), nullptr, 16);
     processes.push_back({.process_id = process_id,
+                         .group_id = getpgid(process_id),
                          .ignores_sigterm = (ignored_signals >> (SIGTERM - 1) & 1) != 0,
                          .stdout_inode = find_pipe_inode(directory / "fd/1", S_IWUSR)});
+    if (processes.back().stdout_inode != 0) log_pipes.insert(find_pipe_inode(directory / "fd/2", S_IWUSR));
     for (const path& link : list_entries(directory / "fd")) {
       if (const ino_t inode = find_pipe_inode(link, S_IWUSR)) pipe_writers.emplace(inode, process_id);
     }
   }
+  for (const GroupProcess& process : processes) log_pipes.erase(process.stdout_inode);
   for (GroupProcess& process : processes) {
-    const auto [begin, end] =
-        pipe_writers.equal_range(find_pipe_inode(path("/proc") / std::to_string(process.process_id) / "fd/0", S_IRUSR));
-    process.is_filter =
+    const ino_t stdin_inode = find_pipe_inode(path("/proc") / std::to_string(process.process_id) / "fd/0", S_IRUSR);
+    const auto [begin, end] = pipe_writers.equal_range(stdin_inode);
+    const bool has_writer =
         std::any_of(begin, end, [&](const auto& writer) { return writer.second != process.process_id; });
+    process.is_logger = has_writer && log_pipes.contains(stdin_inode);
+    process.is_filter = has_writer && !process.is_logger;
   }
   return processes;
 }

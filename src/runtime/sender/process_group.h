@@ -8,12 +8,16 @@ namespace treecast {
 
 struct GroupProcess {
   pid_t process_id = 0;
-  bool is_filter = false;  ///< Its stdin is a pipe that another process of the group has open for writing.
+  pid_t group_id = 0;
+  bool is_filter = false;  ///< Its stdin is a pipe that another process of the session has open for writing.
+  bool is_logger =
+      false;  ///< Its stdin has only the stderr of processes whose stdout is another pipe. It is no filter.
   bool ignores_sigterm = false;
   ino_t stdout_inode = 0;  ///< 0 unless stdout is a pipe.
 };
 
-/// Lists the live processes of a process group from /proc. One whose descriptors are unreadable is no filter.
-std::vector<GroupProcess> list_group_processes(pid_t group_id);
+/// Lists the live processes of a session from /proc: `timeout` and job control create further process groups in it.
+/// A process whose descriptors are unreadable is no filter.
+std::vector<GroupProcess> list_group_processes(pid_t session_id);
 
 }  // namespace treecast

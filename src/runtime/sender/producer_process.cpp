@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <csignal>
+#include <set>
 #include <thread>
 
 #include "base/process.h"
@@ -55,17 +56,26 @@ bool ProducerProcess::terminate_sources() const {
   const auto is_terminable_filter = [](const GroupProcess& process) {
     return process.is_filter && !process.ignores_sigterm;
   };
-  if (std::ranges::none_of(processes, is_last_filter) || std::ranges::none_of(processes, is_terminable_filter)) {
+  const bool spares_filters =
+      std::ranges::any_of(processes, is_last_filter) && std::ranges::any_of(processes, is_terminable_filter);
+  if (!spares_filters && std::ranges::none_of(processes, &GroupProcess::is_logger)) {
     signal_group(SIGTERM);
     return false;
   }
   for (const GroupProcess& process : processes) {
-    if (!process.is_filter) kill(process.process_id, SIGTERM);
+    // Without its logger, a process would get SIGPIPE for a message before it has flushed its output.
+    if (!process.is_logger && !(spares_filters && process.is_filter)) kill(process.process_id, SIGTERM);
   }
-  return true;
+  return spares_filters;
 }
 
-void ProducerProcess::signal_group(int signal_number) const { kill(-process_id_, signal_number); }
+void ProducerProcess::signal_group(int signal_number) const {
+  std::set<pid_t> group_ids{process_id_};
+  for (const GroupProcess& process : list_group_processes(process_id_)) {
+    if (process.group_id > 0) group_ids.insert(process.group_id);  // -1 if the process has exited.
+  }
+  for (const pid_t group_id : group_ids) killpg(group_id, signal_number);
+}
 
 bool ProducerProcess::is_group_running() const { return !list_group_processes(process_id_).empty(); }
 

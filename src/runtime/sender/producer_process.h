@@ -23,9 +23,10 @@ class ProducerProcess {
   int get_output_descriptor() const { return output_->get(); }
   /// Returns the exit code, 128 plus the number of the fatal signal, or nullopt while the process runs. Throws Error.
   std::optional<int> poll_exit_code();
-  /// Sends SIGTERM to the process group, except to the filters of a pipeline, which would lose their buffers. They exit
-  /// at the end of their input. Returns true if it has spared a filter that does not ignore the signal.
+  /// Sends SIGTERM to the session, except to loggers and a pipeline's filters, which would lose their buffers. They
+  /// exit at the end of their input. Returns true if it has spared a filter that does not ignore the signal.
   bool terminate_sources() const;
+  /// Signals every process group of the session.
   void signal_group(int signal_number) const;
   bool is_group_running() const;
 

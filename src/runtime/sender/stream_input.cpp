@@ -117,7 +117,7 @@ class StreamSendInput final : public SendInput {
     start_input();
     PollTimer timer(now);
     const ByteView pending_bytes = reader_->get_pending_bytes();
-    if (!only_ends_) reader_->consume(pending_bytes.empty() ? 0 : source_.append(pending_bytes));
+    if (!only_ends_) reader_->consume(pending_bytes.empty() ? 0 : append_input(pending_bytes));
     if (!unspooled_final_input_.empty())
       unspooled_final_input_ = unspooled_final_input_.subspan(source_.append(unspooled_final_input_));
     const bool may_end = !producer_ || check_producer(timer);
@@ -130,6 +130,7 @@ class StreamSendInput final : public SendInput {
             "it with --input-offset, or end it with --end");
       }
       source_.finish();
+      if (!source_.get_status().error) discard_final_input();
       finish_time_ = kInfiniteFuture;
     }
     return std::min(source_.poll(now), timer.get_next_deadline());
@@ -181,6 +182,17 @@ class StreamSendInput final : public SendInput {
       producer_ = std::make_unique<ProducerProcess>(command_, input_offset_, get_transfer().identity.base);
       reader_.emplace(loop_, producer_->get_output_descriptor());
     }
+  }
+
+  size_t append_input(ByteView bytes) {
+    const size_t size = source_.append(bytes);
+    if (!source_.is_input_spooled()) discard_final_input();
+    return size;
+  }
+
+  /// Must precede the poll() in which `source_` stores a resumed run's first new byte or its end.
+  void discard_final_input() {
+    if (only_ends_ || std::exchange(has_discarded_final_input_, true)) return;
     if (!file_system_.get_status(final_input_path_)) return;
     write_log(LogSeverity::kInfo,
               "discarding what the stopped pipeline flushed, because a resumed producer repeats it");
@@ -223,7 +235,7 @@ class StreamSendInput final : public SendInput {
   size_t store_drained_bytes(ByteView bytes) {
     size_t size = bytes.size();
     if (drained_size_ < max_spooled_drain_size_) {
-      size = source_.append(bytes.first(std::min<uint64_t>(size, max_spooled_drain_size_ - drained_size_)));
+      size = append_input(bytes.first(std::min<uint64_t>(size, max_spooled_drain_size_ - drained_size_)));
     } else {
       final_input_.insert(final_input_.end(), bytes.begin(), bytes.end());
     }
@@ -231,7 +243,7 @@ class StreamSendInput final : public SendInput {
     return size;
   }
 
-  /// Returns true once the producer's process group has exited or is killed.
+  /// Returns true once the producer's session has exited or is killed.
   bool poll_producer_stop(TimePoint now) {
     if (drain_end_time_ != kInfiniteFuture) return true;
     if (!PollTimer(now).renew_if_due(producer_poll_time_, kProducerPollInterval)) return false;
@@ -240,7 +252,7 @@ class StreamSendInput final : public SendInput {
       producer_->signal_group(SIGTERM);
       kill_cause_ = fmt::format("had a filter that still ran {:g} s", to_seconds(kFilterStopTimeout));
     }
-    // A process outside the group may still write to the pipe, or only keep it open.
+    // A process outside the session may still write to the pipe, or only keep it open.
     if (!producer_->is_group_running()) return now >= *drain_begin_time_ + kForeignWriterTimeout;
     if (drained_size_ >= kMaxDrainSize) {
       kill_cause_ = fmt::format("wrote over {} MiB", kMaxDrainSize / kMiB);
@@ -278,6 +290,7 @@ class StreamSendInput final : public SendInput {
   FileSystem& file_system_;
   const Path final_input_path_;
   bool is_started_ = false;
+  bool has_discarded_final_input_ = false;
   std::unique_ptr<ProducerProcess> producer_;  ///< Null if the input is a descriptor, and until the producer starts.
   std::optional<DescriptorReader> reader_;     ///< Unset until the producer starts.
   std::optional<int> exit_code_;
