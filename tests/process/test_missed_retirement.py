@@ -3,13 +3,11 @@
 import contextlib
 
 from decision_support import EJECT_SOON, kill_receivers, push_versions, run_operation
-from known_bugs import expect_bug, mark_open_bug
 from support import probe_gate
 from tools.testbed.polling import wait_until
 from tools.testbed.spec import DataPath
 
 
-@mark_open_bug("uncommitted-rollback-hides-missed-retirement")
 def test_member_follows_a_missed_retirement_after_a_rollback_without_a_majority(start_cluster):
     cluster = start_cluster(data_path=DataPath.LOOPBACK)
     absent, other = cluster.receivers[1:]
@@ -23,5 +21,4 @@ def test_member_follows_a_missed_retirement_after_a_rollback_without_a_majority(
 
     with contextlib.suppress(TimeoutError):
         wait_until(lambda: probe_gate(absent, "v1") != 0, f"{absent.name} has closed the gate of v1", 15)
-    with expect_bug():
-        assert probe_gate(absent, "v1") != 0
+    assert probe_gate(absent, "v1") != 0

@@ -160,15 +160,14 @@ void TransferSlot::poll(size_t name_count, PollTimer& timer) {
   if (!stop_abandoned_run(has_sender, timer) && !is_refreshing) follower_.stop_refresh();
 }
 
-// An uncommitted run of the current version must not outrank a decision that this member has missed. A member confirms
+// An uncommitted run of a stored version must not outrank a decision that this member has missed. A member confirms
 // its current version before the commit, though, so only a refresh shows that the run has no verdict.
 bool TransferSlot::stop_abandoned_run(bool has_sender, PollTimer& timer) {
   const std::optional<StoredVersions>& stored = follower_.get_stored_versions();
-  if (!main_ || has_sender || !latest_->value.needs_label_votes() || !stored || !stored->current ||
-      stored->current->transfer != latest_->value.transfer || goal_.targets.empty() ||
-      goal_.targets.front().generation <= stored->published_generation) {
-    return false;
-  }
+  if (!main_ || has_sender || !latest_->value.needs_label_votes() || !is_stored(main_->get_id())) return false;
+  const bool hides_target = stored->current && stored->current->transfer == latest_->value.transfer &&
+                            !goal_.targets.empty() && goal_.targets.front().generation > stored->published_generation;
+  if (!hides_target && goal_.retirement_generation == 0) return false;
   if (!follower_.poll_refresh(main_->get_context(), timer)) return true;
   stop_transfers([&](const HeldTransfer& transfer) { return &transfer == main_; }, timer.now);
   reconciled_inputs_.reset();
@@ -297,6 +296,7 @@ void TransferSlot::reconcile_dataset(bool has_sender, TimePoint now) {
     goal.generations[main_->get_id()] = latest_->value.generation;
   for (const HeldTransfer& transfer : transfers_)
     goal.running_labels.push_back(transfer.get_announcement().value.transfer.version);
+  if (main_ && !latest_->value.is_label_committed()) goal.uncommitted_id = main_->get_id();
   if (main_ && !has_sender && !latest_->value.is_label_committed())
     goal.abandoned_label = latest_->value.transfer.version;
   if (std::exchange(goal_, goal) != goal) follower_.request_save();

@@ -35,6 +35,8 @@ struct VersionGoal {
   uint64_t undone_generation = 0;
   /// The record names no version to return to. Without a current version, the one that was current last returns.
   bool restores_previous_version = false;
+  /// The running transfer, if its run is not committed. Its generation exempts it from a retirement only while it runs.
+  std::optional<TransferId> uncommitted_id;
 
   bool operator==(const VersionGoal&) const = default;
 };

@@ -14,16 +14,17 @@ struct VersionRecord {
   Offset log_size = 0;
   uint64_t content_size = 0;
   uint64_t file_count = 0;
-  uint64_t generation = 0;          ///< Of the announcement at the publication. Zero before release 0.3.0.
-  bool allows_revoked = false;      ///< See Announcement.
-  uint64_t resumed_generation = 0;  ///< Of the latest run that found this version published already.
-  ContentHashes content_hashes;     ///< Of the label's binding. Zero before release 0.4.0.
+  uint64_t generation = 0;              ///< Of the announcement at the publication. Zero before release 0.3.0.
+  bool allows_revoked = false;          ///< See Announcement.
+  uint64_t resumed_generation = 0;      ///< Of the latest run that found this version published already.
+  ContentHashes content_hashes;         ///< Of the label's binding. Zero before release 0.4.0.
+  uint64_t uncommitted_generation = 0;  ///< Like resumed_generation, but this member has not seen that run's commit.
 
-  uint64_t get_latest_generation() const { return std::max(generation, resumed_generation); }
+  uint64_t get_latest_generation() const { return std::max({generation, resumed_generation, uncommitted_generation}); }
   bool decode_version1(ByteView body);
   void visit_fields(auto& visit) {
     visit(transfer, sequence_number, checksum, manifest_checksum, log_size, content_size, file_count, generation,
-          allows_revoked, resumed_generation, content_hashes);
+          allows_revoked, resumed_generation, content_hashes, uncommitted_generation);
   }
 };
 

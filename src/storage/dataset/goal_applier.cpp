@@ -127,8 +127,10 @@ StoredVersions GoalApplier::list_stored_versions() const {
 void GoalApplier::store_generations() const {
   for (PublishedVersion& version : catalog_.list_versions(name_)) {
     VersionRecord& record = version.record;
-    if (get_generation(record) <= record.get_latest_generation()) continue;
-    record.resumed_generation = get_generation(record);
+    uint64_t& stored_generation =
+        record.transfer.id == goal_.uncommitted_id ? record.uncommitted_generation : record.resumed_generation;
+    if (get_generation(record) <= std::max(record.generation, stored_generation)) continue;
+    stored_generation = get_generation(record);
     save_record(file_system_, layout_.get_record_path(record.transfer.version), record);
   }
 }
