@@ -176,6 +176,7 @@ struct Announcement {
   uint64_t verification_generation = 0;  ///< Members re-hash a kept copy once for each such value.
   Offset dropped_key_end = 0;  ///< A stream's frames below this offset have keys that retired_keys no longer lists.
   bool has_failed = false;     ///< The run of a push has ended without a delivery. Its phase stays kActive.
+  Offset release_offset = 0;   ///< Of a stream, when this run announced its roster.
 
   /// Returns a copy with the roster and the plan of `topology`.
   Announcement with_topology(const Topology& topology) const;
@@ -204,7 +205,7 @@ struct Announcement {
     visit(transfer, generation, phase, sender_address, group, dscp, max_packet_size, run_size, max_rate, max_site_rate,
           catch_up_rate, min_rate, rate_window_ms, binding, roster, plan, take_overs, is_fenced, retired_keys, log_key,
           scope, is_label_reused, suppliers, allows_revoked, requires_label_vote, notice_floor, verification_generation,
-          dropped_key_end, has_failed);
+          dropped_key_end, has_failed, release_offset);
   }
 };
 
