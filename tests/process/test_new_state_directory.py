@@ -3,6 +3,7 @@
 import os
 
 import pytest
+from known_bugs import expect_bug, mark_open_bug
 from monitor_support import select_receivers, start_version
 from support import DATASET, MB, start_operation, wait_for_version
 
@@ -73,3 +74,22 @@ def test_label_that_nobody_has_published_continues_after_a_directory_time_has_ch
     start_version(cluster, 2, state_name="new").wait_for_report()
 
     assert (cluster.receivers[0].get_current_directory(DATASET) / "index").stat().st_mtime_ns == expected_time_ns
+
+
+@mark_open_bug("promotion-before-members-refetches-canary")
+def test_promotion_that_starts_before_the_members_sends_nothing_to_the_holder_of_the_canary(start_cluster):
+    cluster = start_cluster(data_path=DataPath.LOOPBACK)
+    canary = cluster.receivers[0]
+    start_version(cluster, 1).wait_for_report()
+    start_version(cluster, 2, *select_receivers(canary)).wait_for_report()
+    for receiver in cluster.receivers:
+        receiver.process.terminate()
+
+    sender = start_version(cluster, 2, state_name="new")
+    wait_until(sender.get_status, "the sender is running")
+    cluster.start_receivers()
+    sender.wait_for_report()
+
+    received_size = canary.get_counter("payload_bytes_received")
+    with expect_bug():
+        assert received_size < MB / 2

@@ -9,6 +9,7 @@ import struct
 import subprocess
 
 import pytest
+from known_bugs import expect_bug, mark_open_bug
 from installation import JOB_USER_ID, SERVICE_USER_ID
 from storage_support import copy_binary, get_version_directory, requires_root, run_as_user, start_as_service_user
 from support import DATASET, MB, push_dataset, wait_for_version
@@ -139,9 +140,8 @@ STORED_LABELS = {
 }
 
 
-@pytest.mark.parametrize("release, mode", [("0.1.0", 0o750), ("0.2.0", 0o755)])
-def test_label_of_an_earlier_release_accepts_its_unchanged_source(start_cluster, release, mode):
-    cluster = start_cluster(1, data_path=DataPath.LOOPBACK)
+def create_earlier_label(cluster, release, mode):
+    """Stores the label v1 of `release`, and returns its source, but for the file's modification time."""
     source, label_path = cluster.directory / "home/ref", cluster.directory / "state/datasets" / DATASET / "labels/v1"
     for path, content in (source / "data", b"content"), (label_path, bytes.fromhex(STORED_LABELS[release])):
         path.parent.mkdir(parents=True)
@@ -149,6 +149,24 @@ def test_label_of_an_earlier_release_accepts_its_unchanged_source(start_cluster,
         path.chmod(0o644)
     source.chmod(mode)
     source.parent.chmod(0o700)
+    return source
+
+
+@mark_open_bug("earlier-label-keeps-wider-permissions")
+def test_label_of_an_earlier_release_admits_no_user_whom_a_parent_denies(start_cluster):
+    cluster = start_cluster(1, data_path=DataPath.LOOPBACK)
+    source = create_earlier_label(cluster, "0.2.0", 0o755)
+    os.utime(source / "data", (0, 0))
+    cluster.start_send(source, DATASET, "--version", "v1").wait_for_report()
+    mode = get_version_directory(cluster.receivers[0], "v1").stat().st_mode & 0o777
+    with expect_bug():
+        assert mode == 0o500
+
+
+@pytest.mark.parametrize("release, mode", [("0.1.0", 0o750), ("0.2.0", 0o755)])
+def test_label_of_an_earlier_release_accepts_its_unchanged_source(start_cluster, release, mode):
+    cluster = start_cluster(1, data_path=DataPath.LOOPBACK)
+    source = create_earlier_label(cluster, release, mode)
     assert cluster.start_send(source, DATASET, "--version", "v1").wait_for_exit(60) == 2
 
     os.utime(source / "data", (0, 0))
