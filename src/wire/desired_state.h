@@ -89,8 +89,9 @@ struct DesiredState {
   bool is_unconfirmed = false;  ///< Set only in a member's stored copy; see Vote::is_unconfirmed.
   /// Only in a member's stored record: encoded records with the entries of keys that it no longer trusts.
   std::vector<Bytes> untrusted_records;
-  /// Only in a member's stored record: the label of the fleet-wide version, even if no entry is marked as such.
-  std::string fleet_label;
+  /// Only in a member's stored record: the label of the fleet-wide version, even if no entry is marked as such. Has
+  /// several while a roster that decides between them is unknown.
+  std::vector<std::string> fleet_labels;
   std::vector<Signed<RevocationProposal>> revocation_proposals;  ///< Until their label is revoked.
   std::vector<Signed<EjectionList>> ejection_lists;  ///< The latest, until the next fleet-wide verdict or retirement.
 
@@ -125,7 +126,7 @@ struct DesiredState {
   const Cancellation* find_cancellation(const Announcement& announcement) const;
 
   void visit_fields(auto& visit) {
-    visit(kind, name, announcements, decisions, labels, cancellations, is_unconfirmed, untrusted_records, fleet_label,
+    visit(kind, name, announcements, decisions, labels, cancellations, is_unconfirmed, untrusted_records, fleet_labels,
           revocation_proposals, ejection_lists);
   }
 };

@@ -17,8 +17,11 @@ struct StateOffer {
   uint8_t dscp = 0;
   bool needs_reply = false;     ///< The recipient replies even if its record is the same, or empty.
   bool is_unconfirmed = false;  ///< See Vote.
+  uint64_t token = 0;  ///< Random if `needs_reply`. The reply repeats it, which tells it from a replayed offer.
 
-  void visit_fields(auto& visit) { visit(kind, name, state, is_reply, dscp, needs_reply, is_unconfirmed); }
+  void visit_fields(auto& visit) {
+    visit(kind, name, state, is_reply, dscp, needs_reply, is_unconfirmed, Fixed{token});
+  }
 };
 
 /// Sender to a member whose vote no report carries.

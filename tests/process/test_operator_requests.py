@@ -1,6 +1,5 @@
 """The effects of `cancel`, `eject` and --only when other events follow them."""
 
-from known_bugs import expect_bug, mark_open_bug
 from stream_support import STREAM_NAME, wait_for_offset
 from support import DATASET, generate_source, get_ejections, push_dataset, start_operation, start_slow_push
 
@@ -62,7 +61,6 @@ def test_operator_ejection_outlasts_an_outage_of_the_neighbours(start_cluster):
     assert (exit_code, get_ejections(sender.read_report())) == (3, {member.name: "operator"})
 
 
-@mark_open_bug("resumed-canary-removes-unselected-members")
 def test_push_that_resumes_with_only_removes_no_member(cluster):
     sender, source = start_slow_push(cluster, 20, "--version", "v1")
     assert sender.terminate() == 1
@@ -70,5 +68,4 @@ def test_push_that_resumes_with_only_removes_no_member(cluster):
     report = cluster.start_send(source, DATASET, *options).wait_for_report()
     assert len(report["not_selected"]) == 2
     reasons = [receiver.get_transfer(DATASET).get("ejection_reason") for receiver in cluster.receivers]
-    with expect_bug():
-        assert report["removed"] == [] and "removed" not in reasons
+    assert report["removed"] == [] and "removed" not in reasons

@@ -8,6 +8,7 @@ This command creates the archive:
 import subprocess
 
 import pytest
+from decision_support import get_record_path
 from stored_release import StoredCluster, get_archive_path, write_source
 from support import DATASET, wait_for_version
 
@@ -34,16 +35,31 @@ def generate_archive():
         subprocess.run(["tar", "-cJf", ARCHIVE_PATH, *options, "keys", "data", "state"], check=True)
 
 
+def start_upgraded_receivers(cluster):
+    subprocess.run(["tar", "-xpf", ARCHIVE_PATH, "--no-same-owner", "-C", cluster.directory], check=True)
+    *members, removed = cluster.receivers
+    cluster.write_roster(members)
+    cluster.start_receivers(members)
+    for receiver in members:
+        wait_for_version(receiver, "v2")
+    cluster.start_receivers([removed])
+    wait_for_version(removed, "v1")
+    for receiver in members:
+        wait_until(lambda: len(list(receiver.data_directory.glob("rosters/[0-9a-f]*"))) == 2, "both rosters are known")
+        wait_until(lambda: b"\x02v1" in get_record_path(receiver).read_bytes(), "the removed host has spread v1")
+
+
+def test_version_of_the_earlier_roster_can_be_revoked(tmp_path):
+    with StoredCluster(tmp_path) as cluster:
+        start_upgraded_receivers(cluster)
+        assert cluster.start_operation("revoke", DATASET, "--version", "v2").wait_for_exit() == 2
+        cluster.start_operation("revoke", DATASET, "--version", "v1").wait_for_report()
+
+
 def test_revoked_canary_returns_to_the_version_of_the_latest_roster(tmp_path):
     with StoredCluster(tmp_path) as cluster:
-        subprocess.run(["tar", "-xpf", ARCHIVE_PATH, "--no-same-owner", "-C", cluster.directory], check=True)
-        canary, other, removed = cluster.receivers
-        cluster.write_roster([canary, other])
-        cluster.start_receivers([canary, other])
-        for receiver in (canary, other):
-            wait_for_version(receiver, "v2")
-        cluster.start_receivers([removed])
-        wait_for_version(removed, "v1")
+        start_upgraded_receivers(cluster)
+        canary = cluster.receivers[0]
 
         send_version(cluster, "v3", "--only", f"name={canary.name}")
         cluster.start_operation("revoke", DATASET, "--version", "v3").wait_for_report()

@@ -11,8 +11,10 @@ std::string_view to_string(TransferState state) {
 
 TransferSnapshot build_transfer_snapshot(const Announcement& announcement, const ReplicaStatus& replica,
                                          const std::optional<Notice>& notice, Duration silence) {
-  TransferSnapshot snapshot{
-      .announcement = announcement, .ejection_reason = notice ? notice->reason : std::nullopt, .replica = replica};
+  const bool is_deselected = notice && notice->is_deselection;
+  TransferSnapshot snapshot{.announcement = announcement,
+                            .ejection_reason = notice && !is_deselected ? notice->reason : std::nullopt,
+                            .replica = replica};
   const auto set_state = [&](TransferState state, std::string detail) {
     snapshot.state = state;
     snapshot.detail = std::move(detail);
@@ -25,6 +27,8 @@ TransferSnapshot build_transfer_snapshot(const Announcement& announcement, const
   } else if (snapshot.ejection_reason &&
              !(announcement.transfer.kind == TransferKind::kDataset && replica.is_aborted(announcement.phase))) {
     set_state(TransferState::kEjected, notice->detail);
+  } else if (is_deselected && notice->generation > announcement.generation) {
+    set_state(TransferState::kFailed, notice->detail);
   } else if (replica.failure) {
     set_state(TransferState::kFailed, replica.failure->detail);
   } else if (replica.is_aborted(announcement.phase)) {

@@ -38,7 +38,7 @@ void Membership::readmit(MemberIndex member) {
   append_notice(member, std::nullopt, "");
 }
 
-void Membership::record_roster_change() {
+void Membership::record_roster_change(const Roster& whole_roster) {
   for (MemberIndex member = 0; member < members_.size(); ++member) {
     if (members_[member].is_ejected() && members_[member].notice->reason == EjectionReason::kRemoved) readmit(member);
   }
@@ -48,14 +48,18 @@ void Membership::record_roster_change() {
   for (const Member& previous : previous_roster.members) {
     const std::optional<MemberIndex> member = topology.roster.find_member(previous.name);
     if (!member) {
+      const bool is_deselection = whole_roster.find_member(previous.name).has_value();
       ++notice_count_;
       journal_.append({.transfer_id = context_.get_announcement().transfer.id,
                        .member_name = previous.name,
                        .sequence_number = ++sequence_number_,
                        .reason = EjectionReason::kRemoved,
-                       .detail = "the roster no longer lists this receiver",
+                       .detail = is_deselection
+                                     ? "the push was resumed with --only, which does not select this receiver"
+                                     : "the roster no longer lists this receiver",
                        .generation = context_.sender.generation,
-                       .address = previous.address});
+                       .address = previous.address,
+                       .is_deselection = is_deselection});
     } else if (!context_.is_stream() && context_.get_address(*member) != previous.address &&
                members_[*member].is_ejected() && members_[*member].notice->reason != EjectionReason::kOperator) {
       readmit(*member);

@@ -76,7 +76,7 @@ SenderSession::SenderSession(Environment& environment, const Inputs& inputs, Tim
   context_.sender.release_offset = source_.get_status().release_offset;
   governor_.update(statistics_, 0s, now);
   for (const Notice& notice : membership_.apply_durable_notices()) notice_sender_.enqueue_notice(notice);
-  membership_.record_roster_change();
+  membership_.record_roster_change(quorum_.get_whole_roster());
   for (const std::string& name : handover.value_or(Handover()).seen_names) {
     if (const auto member = context_.topology->roster.find_member(name))
       members_[*member].was_seen_before_reload = true;

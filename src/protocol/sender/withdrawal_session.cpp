@@ -158,6 +158,8 @@ bool WithdrawalSession::has_read_records(TimePoint now) {
                             absent_count, inputs_.policy.max_ejected_count);
   } else {
     shortfall_timer_.update(false, now);
+    // Only their rosters show which entry of an earlier release is the fleet's version.
+    if (quorum_.get_record().is_fetching() && now - answer_time_ < kFaultTimeout) return false;
     return quorum_.has_read_majority(now) && (quorum_.contains_all(voters) || now - answer_time_ >= kAnswerTimeout);
   }
   if (shortfall_timer_.update(true, now) >=

@@ -20,6 +20,7 @@ class DigestFetcher {
   /// Does nothing if the object is being fetched, or too many are.
   void start_fetch(const ObjectReference& reference, const Address& supplier, uint8_t dscp, TimePoint now);
   std::vector<FetchedObject> poll(PollTimer& timer);
+  bool is_idle() const { return fetches_.empty(); }
 
  private:
   struct Fetch {

@@ -13,17 +13,18 @@ bool covers_roster(const Roster& newer, const Roster& older, const Roster* recor
 
 }  // namespace
 
-const Signed<Announcement>* find_fleet_entry(const DesiredState& state, const RosterFinder& find_roster) {
+const Signed<Announcement>* find_fleet_entry(const DesiredState& state,
+                                             const std::vector<ObjectReference>& voting_rosters,
+                                             const RosterFinder& find_roster) {
   if (state.find_fleet_announcement()) return &state.announcements.back();
-  const std::vector<ObjectReference> rosters = state.list_voting_rosters();
   const Signed<Announcement>* fleet = nullptr;
   for (auto entry = state.announcements.rbegin(); entry != state.announcements.rend(); ++entry) {
     if (entry->value.scope != TransferScope::kUnspecified) continue;
-    if (!fleet || std::ranges::count(rosters, entry->value.roster) > 0) {
+    if (!fleet || std::ranges::count(voting_rosters, entry->value.roster) > 0) {
       fleet = &*entry;
       continue;
     }
-    const Roster* recorded = rosters.empty() ? nullptr : find_roster(rosters.back());
+    const Roster* recorded = voting_rosters.empty() ? nullptr : find_roster(voting_rosters.back());
     // An announcement of release 0.1.0 names no roster, and was always fleet-wide.
     const Roster* older = fleet->value.roster.size > 0 ? find_roster(fleet->value.roster) : recorded;
     const Roster* newer = find_roster(entry->value.roster);

@@ -11,6 +11,8 @@ using RosterFinder = std::function<const Roster*(const ObjectReference& referenc
 
 /// Returns the entry of a dataset's fleet-wide version in `state`, or nullptr. Releases before 0.3.0 signed no scope.
 /// Such an entry counts as fleet-wide if it omits no remaining member of the previous fleet-wide one.
-const Signed<Announcement>* find_fleet_entry(const DesiredState& state, const RosterFinder& find_roster);
+const Signed<Announcement>* find_fleet_entry(const DesiredState& state,
+                                             const std::vector<ObjectReference>& voting_rosters,
+                                             const RosterFinder& find_roster);
 
 }  // namespace treecast

@@ -17,25 +17,26 @@ class RecordRefresh {
   /// A member that may have lost its record counts towards a majority after this time, the default of --eject-after.
   static constexpr Duration kUnconfirmedTimeout = 60s;
 
-  explicit RecordRefresh(TimePoint now) : start_time_(now), deadline_(now + kTimeout) {}
+  /// `token` is random and nonzero. Only the offers that repeat it count.
+  RecordRefresh(uint64_t token, TimePoint now) : token_(token), start_time_(now), deadline_(now + kTimeout) {}
 
   void add_neighbour(const Address& address) { offers_.try_emplace(address); }
   void record_offer(const Address& address, const StateOffer& offer) {
-    if (offers_.contains(address)) offers_[address] = offer;
+    if (offer.token == token_ && offers_.contains(address)) offers_[address] = offer;
   }
   void restart_timeout(TimePoint now) { deadline_ = now + kTimeout; }
   bool has_timed_out(PollTimer& timer) const { return timer.is_due(deadline_); }
 
   /// Returns true if `is_merged(reference)` holds for the record of every neighbour. Periodically calls
-  /// `request_offer(address)` for the others.
+  /// `request_offer(address, token)` for the others, and for those that may have lost their record.
   bool poll(PollTimer& timer, const auto& is_merged, const auto& request_offer) {
     const bool is_request_due =
         timer.renew_if_due(request_time_, timer.now < deadline_ + kTimeout ? kRequestInterval : kTimeout);
     bool is_complete = true;
     for (const auto& [address, offer] : offers_) {
-      if (offer && is_merged(offer->state)) continue;
-      is_complete = false;
-      if (is_request_due) request_offer(address);
+      const bool is_read = offer && is_merged(offer->state);
+      is_complete = is_complete && is_read;
+      if (is_request_due && (!is_read || offer->is_unconfirmed)) request_offer(address, token_);
     }
     return is_complete;
   }
@@ -64,6 +65,7 @@ class RecordRefresh {
   static constexpr Duration kRequestInterval = 200ms;
 
   std::map<Address, std::optional<StateOffer>> offers_;
+  uint64_t token_;
   TimePoint start_time_;
   TimePoint deadline_;
   TimePoint request_time_ = kInfinitePast;

@@ -61,6 +61,7 @@ class RosterQuorum {
   Duration get_run_time(TimePoint now) const { return now - std::min(start_time_, now); }
 
   NeighbourBudget find_neighbour_budget(const Roster& roster) const { return find_neighbour_budget_(roster); }
+  const Roster& get_whole_roster() const { return topology_->roster; }
   SenderRecord& get_record() { return record_; }
   const SenderRecord& get_record() const { return record_; }
   const DesiredState& get_state() const { return record_.get_state(); }

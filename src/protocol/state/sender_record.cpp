@@ -1,5 +1,7 @@
 #include "protocol/state/sender_record.h"
 
+#include "protocol/state/fleet_version.h"
+
 namespace treecast {
 namespace {
 
@@ -86,15 +88,15 @@ const Announcement* SenderRecord::find_fleet_version() const {
   const DesiredState& state = get_state();
   if (const Announcement* fleet = state.find_fleet_announcement()) return fleet;
   const Announcement* fleet = earlier_.find_fleet_announcement();
-  // A release before 0.3.0 signed no scope. Its fleet-wide version has the whole roster, or else is the oldest.
-  const std::vector<ObjectReference> rosters = state.list_voting_rosters();
+  std::list<Roster> rosters;
+  const auto decode_known_roster = [&](const ObjectReference& reference) {
+    std::optional<Roster> roster = find_roster(reference);
+    return roster ? &rosters.emplace_back(std::move(*roster)) : nullptr;
+  };
   for (const DesiredState* record : {&state, &earlier_}) {
     if (fleet) break;
-    for (const Signed<Announcement>& entry : record->announcements) {
-      if (entry.value.scope != TransferScope::kUnspecified) continue;
-      fleet = &entry.value;
-      if (std::ranges::count(rosters, fleet->roster) > 0) break;
-    }
+    if (const auto* entry = find_fleet_entry(*record, state.list_voting_rosters(), decode_known_roster))
+      fleet = &entry->value;
   }
   return fleet && fleet->generation >= state.get_min_generation() ? fleet : nullptr;
 }
@@ -115,6 +117,12 @@ std::vector<ObjectReference> SenderRecord::list_needed_rosters() const {
   if (latest && get_state().kind == TransferKind::kStream && latest->roster.size > 0 &&
       std::ranges::count(rosters, latest->roster) == 0) {
     rosters.push_back(latest->roster);
+  }
+  for (const Signed<Announcement>& entry : get_state().announcements) {
+    const ObjectReference& roster = entry.value.roster;
+    if (!latest && entry.value.scope == TransferScope::kUnspecified && roster.size > 0 &&
+        std::ranges::count(rosters, roster) == 0)
+      rosters.push_back(roster);
   }
   const Signed<Decision>* retirement = get_state().find_retirement();
   if (retirement && retirement->value.roster.size > 0 && std::ranges::count(rosters, retirement->value.roster) == 0)

@@ -33,6 +33,7 @@ class SenderRecord {
   void fetch_record(const ObjectReference& reference, const Address& address, TimePoint now);
   void handle_message(const Message& message, const Address& source_address, TimePoint now);
   void poll(PollTimer& timer);
+  bool is_fetching() const { return !fetcher_.is_idle(); }
   void send_offer(const Address& address) const { copy_.send_offer(address); }
 
   const DesiredState& get_state() const { return copy_.get_state(); }
@@ -43,7 +44,8 @@ class SenderRecord {
   /// Returns nullptr unless that record has been merged.
   const DesiredState* find_merged_record(const ObjectReference& reference) const;
   std::optional<Roster> find_roster(const ObjectReference& reference) const;
-  /// The voting rosters, and those of a stream's latest sender and of a retirement.
+  /// The voting rosters, and those of a stream's latest sender, of a retirement and of the entries that
+  /// find_fleet_entry() compares.
   std::vector<ObjectReference> list_needed_rosters() const;
   StoredSenderRecord build_stored_record() const;
 

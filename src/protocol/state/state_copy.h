@@ -39,18 +39,22 @@ class StateCopy {
   void send_offer(const Address& address) const {
     if (!state_.empty()) send_digest(address, /*is_reply=*/false, /*needs_reply=*/false);
   }
-  void send_reply(const Address& address) const { send_digest(address, /*is_reply=*/true, /*needs_reply=*/false); }
-  void request_offer(const Address& address) const { send_digest(address, /*is_reply=*/false, /*needs_reply=*/true); }
+  void send_reply(const Address& address, uint64_t token) const {
+    send_digest(address, /*is_reply=*/true, /*needs_reply=*/false, token);
+  }
+  void request_offer(const Address& address, uint64_t token) const {
+    send_digest(address, /*is_reply=*/false, /*needs_reply=*/true, token);
+  }
 
   uint8_t dscp = 0;             ///< For the messages about this record: that of the latest run.
   bool is_unconfirmed = false;  ///< See Vote.
 
  private:
-  void send_digest(const Address& address, bool is_reply, bool needs_reply) const {
+  void send_digest(const Address& address, bool is_reply, bool needs_reply, uint64_t token = 0) const {
     if (address == Address{}) return;
     environment_.transport.send_message(
         {.address = address, .channel = {.dscp = dscp}},
-        {StateOffer{state_.kind, state_.name, get_reference(), is_reply, dscp, needs_reply, is_unconfirmed}});
+        {StateOffer{state_.kind, state_.name, get_reference(), is_reply, dscp, needs_reply, is_unconfirmed, token}});
   }
 
   Environment& environment_;

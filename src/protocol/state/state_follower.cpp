@@ -63,7 +63,7 @@ void StateFollower::remove_untrusted_entries() {
   std::vector<LabelEntry> labels = std::exchange(trusted.labels, {});
   const std::vector<Bytes> earlier_records = std::exchange(untrusted_records_, {});
   untrusted_entries_ = {};
-  trusted.fleet_label.clear();
+  trusted.fleet_labels.clear();
   trusted = separate_untrusted_entries(std::move(trusted));
   for (const Bytes& bytes : earlier_records) {
     if (auto entries = decode_tagged<DesiredState>(bytes))
@@ -88,12 +88,12 @@ void StateFollower::handle_offer(const StateOffer& offer, const Address& source_
   if (refresh_ && offer.is_reply && !is_merged(offer.state)) refresh_->restart_timeout(now);
   if (!is_merged(offer.state)) fetcher_.start_fetch(offer.state, source_address, copy_.dscp, now);
   const bool has_other_record = !get_state().empty() && offer.state != copy_.get_reference();
-  if (offer.needs_reply || (has_other_record && !offer.is_reply)) copy_.send_reply(source_address);
+  if (offer.needs_reply || (has_other_record && !offer.is_reply)) copy_.send_reply(source_address, offer.token);
 }
 
 bool StateFollower::poll_refresh(const TransferContext* transfer, PollTimer& timer) {
   if (!refresh_) {
-    refresh_.emplace(timer.now);
+    refresh_.emplace(inputs_.environment.generate_random() | 1, timer.now);
     if (transfer) {
       for (const Address& address : list_neighbours(transfer->topology->roster, transfer->self))
         refresh_->add_neighbour(address);
@@ -102,7 +102,7 @@ bool StateFollower::poll_refresh(const TransferContext* transfer, PollTimer& tim
   for (const Address& address : neighbours_) refresh_->add_neighbour(address);
   // An entry takes effect only with its roster, which the neighbours' further offers supply.
   const auto is_usable = [this](const ObjectReference& reference) { return is_merged(reference) && has_all_rosters(); };
-  const auto request_offer = [this](const Address& address) { copy_.request_offer(address); };
+  const auto request_offer = [this](const Address& address, uint64_t token) { copy_.request_offer(address, token); };
   const bool has_ended = (refresh_->has_timed_out(timer) && poll_refresh_majority(transfer, timer)) ||
                          refresh_->poll(timer, is_usable, request_offer);
   if (has_ended) confirm_record();
@@ -183,8 +183,7 @@ void StateFollower::save_state(VersionGoal goal) {
   is_saving_ = true;
   goal.namesakes = inputs_.name.get_namesakes();
   state.untrusted_records = untrusted_records_;
-  if (const Signed<Announcement>* entry = find_fleet_entry()) state.fleet_label = entry->value.transfer.version;
-  if (const Announcement* earlier = find_untrusted_fleet_version()) state.fleet_label = earlier->transfer.version;
+  state.fleet_labels = list_fleet_labels();
   inputs_.store.save_state(
       std::move(state), std::move(goal), [this, labels, reference, is_complete](StoredVersions versions) {
         if (const auto recovered = std::exchange(versions.recovered_state, std::nullopt)) {
@@ -215,14 +214,15 @@ std::shared_ptr<const Topology> StateFollower::build_topology(const ObjectRefere
 }
 
 const Signed<Announcement>* StateFollower::find_fleet_entry() const {
-  return treecast::find_fleet_entry(get_state(), [this](const ObjectReference& roster) {
-    return has_roster(roster) ? &rosters_.at(roster).load->topology->roster : nullptr;
-  });
+  return treecast::find_fleet_entry(get_state(), get_state().list_voting_rosters(),
+                                    [this](const ObjectReference& roster) {
+                                      return has_roster(roster) ? &rosters_.at(roster).load->topology->roster : nullptr;
+                                    });
 }
 
 const Announcement* StateFollower::find_untrusted_fleet_version() const {
-  const Signed<Announcement>* entry =
-      treecast::find_fleet_entry(untrusted_entries_, [](const ObjectReference&) { return nullptr; });
+  const Signed<Announcement>* entry = treecast::find_fleet_entry(untrusted_entries_, get_state().list_voting_rosters(),
+                                                                 [](const ObjectReference&) { return nullptr; });
   return entry && !find_fleet_entry() && entry->value.generation >= get_state().get_min_generation() ? &entry->value
                                                                                                      : nullptr;
 }
@@ -235,6 +235,18 @@ const Signed<Decision>* StateFollower::find_final_retirement() const {
                  std::ranges::none_of(untrusted_entries_.announcements, is_later)
              ? retirement
              : nullptr;
+}
+
+std::vector<std::string> StateFollower::list_fleet_labels() const {
+  const Signed<Announcement>* trusted = find_fleet_entry();
+  const Announcement* fleet = trusted ? &trusted->value : find_untrusted_fleet_version();
+  if (fleet == nullptr || get_state().kind != TransferKind::kDataset) return {};
+  if (fleet->is_fleet_wide() || (trusted && has_all_rosters())) return {fleet->transfer.version};
+  std::vector<std::string> labels;
+  for (const Signed<Announcement>& entry : (trusted ? get_state() : untrusted_entries_).announcements) {
+    if (entry.value.scope == TransferScope::kUnspecified) labels.push_back(entry.value.transfer.version);
+  }
+  return labels;
 }
 
 bool StateFollower::has_roster(const ObjectReference& roster) const {

@@ -90,6 +90,8 @@ class StateFollower {
   bool poll_refresh_majority(const TransferContext* transfer, PollTimer& timer);
   /// Returns the trusted announcements and decisions of `entries`, and adds the others to untrusted_records_.
   DesiredState separate_untrusted_entries(DesiredState entries);
+  /// See DesiredState::fleet_labels.
+  std::vector<std::string> list_fleet_labels() const;
   bool has_all_rosters() const;
   bool is_merged(const ObjectReference& reference) const;
   void record_change(const ObjectReference& previous);

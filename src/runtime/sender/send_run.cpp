@@ -177,6 +177,9 @@ SendReport SendRun::run(const StopEvent& stop_event) {
   report.forced_roster = forces_roster_;
   report.is_stopped = verdict.is_stopped && drain_failure.empty();
   if (session_) report.removed = session_->list_removed_names();
+  std::erase_if(report.removed, [&](const std::string& name) {
+    return configuration_.whole_topology->roster.find_member(name).has_value();
+  });
   const bool is_last_run = input_->complete_report(report);
   const std::string report_text = format_json(report) + "\n";
   archive_.end_run(report, verdict, report_text, final_status);

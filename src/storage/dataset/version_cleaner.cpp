@@ -104,10 +104,11 @@ std::vector<std::string> VersionCleaner::list_surplus_labels(const std::optional
     }
   };
   const DesiredState state = load_state();
-  const bool uses_oldest_entry = state.fleet_label.empty() && !state.announcements.empty();
-  const std::string& fleet_label =
-      uses_oldest_entry ? state.announcements.back().value.transfer.version : state.fleet_label;
-  keep_newest_version([&](const VersionRecord& record) { return record.transfer.version == fleet_label; });
+  std::vector<std::string> fleet_labels = state.fleet_labels;
+  if (fleet_labels.empty() && !state.announcements.empty())
+    fleet_labels = {state.announcements.back().value.transfer.version};
+  for (const std::string& label : fleet_labels)
+    keep_newest_version([&](const VersionRecord& record) { return record.transfer.version == label; });
   keep_newest_version([&](const VersionRecord& record) { return may_lack_verdict(state, record); });
   std::vector<std::string> surplus_labels;
   for (const VersionRecord& record : records) {
