@@ -5,7 +5,6 @@ import os
 import time
 from pathlib import Path
 
-from known_bugs import expect_bug, mark_open_bug
 from storage_support import get_version_directory
 from support import DATASET, MB, ONE_MB_PER_S, generate_source, get_dataset_directory, probe_gate
 from test_unreadable_blocks import create_disk_and_start, is_unreadable
@@ -24,7 +23,6 @@ def is_traced(process):
     return all("TracerPid:\t0\n" not in path.read_text() for path in Path(f"/proc/{process.pid}/task").glob("*/status"))
 
 
-@mark_open_bug("verify-during-publication-leaves-rot-open")
 def test_version_is_closed_or_repaired_if_verify_finds_a_shared_block_during_its_publication(create_cluster):
     cluster = create_cluster()
     disk = create_disk_and_start(cluster)
@@ -54,5 +52,4 @@ def test_version_is_closed_or_repaired_if_verify_finds_a_shared_block_during_its
 
     with contextlib.suppress(TimeoutError):
         wait_until(lambda: not is_open_on_damage(), "v2 is closed or repaired", 10)
-    with expect_bug():
-        assert not is_open_on_damage()
+    assert not is_open_on_damage()

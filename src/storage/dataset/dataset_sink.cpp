@@ -431,6 +431,7 @@ void DatasetSink::publish() {
   set_metadata_readers(file_system_, frame_file_path_, *manifest_,
                        find_metadata_readers(*manifest_, MetadataScope::kNamesAndDigests));
   file_system_.remove(get_sync_failure_mark_path());
+  bool was_exchanged = false;
   if (!is_installed_) {
     publisher_.prepare_installation(write_state_.record);
     const std::lock_guard lock(location_mutex_);
@@ -439,8 +440,16 @@ void DatasetSink::publish() {
     ContentTree(file_system_, get_content_directory(), manifest_).apply_root_access(/*is_movable=*/false);
     file_system_.sync_paths(std::array{get_content_directory()});
     write_state_.repaired_mark_size = publisher_.get_damage_mark_size();
+    // Whoever reports damage from now on finds this version in the catalog. Its gate is still closed.
+    was_exchanged = file_system_.get_status(publisher_.get_staging_directory()).has_value();
+    if (!was_exchanged && has_new_damage_report()) throw ReverificationRequest();
   }
   if (!is_read_only_) publisher_.activate_version(write_state_.record, write_state_.repaired_mark_size);
+  // After an exchange, the catalog has this transfer only since the activation.
+  if (was_exchanged && has_new_damage_report()) {
+    catalog_.mark_damaged(transfer_.name, transfer_.version, /*raises_count=*/false);
+    throw ReverificationRequest();
+  }
   if (kept_version_count_) {
     cleaner_.retire_versions(*kept_version_count_, is_partial_);
     cleaner_.retire_logs(0, is_partial_);
@@ -456,7 +465,7 @@ void DatasetSink::publish() {
 
 void DatasetSink::check_installation() {
   // The staged files may share the storage in which the damage was found.
-  if (catalog_.get_damage_count(transfer_.name) != write_state_.damage_count) throw ReverificationRequest();
+  if (has_new_damage_report()) throw ReverificationRequest();
   // An exchange would close the gate for a moment. Without a staging directory, open() selects the installed copy.
   if (!has_discarded_staged_copy_ && has_equal_installed_copy() && cleaner_.retire_staging_directory()) {
     has_discarded_staged_copy_ = true;

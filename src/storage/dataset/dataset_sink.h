@@ -107,6 +107,7 @@ class DatasetSink final : public FrameSink {
   /// Lets `wait` see a cancellation after another transfer has replaced this one.
   void save_cancellation(bool is_cancelled);
   void discard_unsynced_frames(RangeSet file_ranges);
+  bool has_new_damage_report() const { return catalog_.get_damage_count(transfer_.name) != write_state_.damage_count; }
   /// Throws ReverificationRequest if the staged files must not be installed as they are.
   void check_installation();
   /// True if the label's gate is open on a copy with the staged contents and permissions.
