@@ -7,8 +7,7 @@
 - **Cause:** Under the same key, `check_same_fleet` takes equal names at other addresses for a renumbered fleet. The sender offers its
   stored entries as soon as it has read a majority.
 - **Fix:** If no member has kept both its name and its address, a command first reads the members' records without
-  offering its own. It continues only if one has an entry from a run that the state directory knows, or if a majority
-  has neither a record nor the dataset. Otherwise it exits with 2.
+  offering its own. It continues only if one has an entry from a run that the state directory knows. Otherwise it exits with 2.
 - **Cost:** After a renumbering, the first command reads the members before it scans. A state directory of which the
   members have no entry left must be replaced then.
 - **Test:** `tests/process/test_fleets_with_shared_key.py::test_failed_send_does_not_apply_the_retirement_of_another_fleet`. It passes

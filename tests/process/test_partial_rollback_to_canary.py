@@ -1,13 +1,11 @@
 """`rollback --only` to a version that few members keep."""
 
 from decision_support import EJECT_SOON, generate_small_source, push_versions, run_operation, select_members
-from known_bugs import expect_bug, mark_open_bug
 from support import start_operation
 
 from tools.testbed.spec import DataPath
 
 
-@mark_open_bug("partial-rollback-ignores-single-holder")
 def test_selected_member_fetches_the_version_from_its_only_holder(start_cluster):
     cluster = start_cluster(5, data_path=DataPath.LOOPBACK)
     holder, selected, *_ = cluster.receivers
@@ -17,5 +15,4 @@ def test_selected_member_fetches_the_version_from_its_only_holder(start_cluster)
     sender = start_operation(cluster, "rollback", "--version", "v2", *select_members(selected), *EJECT_SOON)
 
     exit_code = sender.wait_for_exit(60)
-    with expect_bug():
-        assert exit_code == 0, sender.describe_log()
+    assert exit_code == 0, sender.describe_log()

@@ -3,13 +3,11 @@
 import shutil
 
 from decision_support import assert_labels_remain, generate_small_source, push_versions
-from known_bugs import expect_bug, mark_open_bug
 from support import DATASET
 
 from tools.testbed.spec import DataPath
 
 
-@mark_open_bug("first-push-joins-two-fleets")
 def test_retire_on_one_fleet_keeps_the_version_of_the_other(create_cluster):
     production, staging = [create_cluster(data_path=DataPath.LOOPBACK) for _ in range(2)]
     shutil.copytree(production.key_directory, staging.key_directory, dirs_exist_ok=True)
@@ -26,5 +24,4 @@ def test_retire_on_one_fleet_keeps_the_version_of_the_other(create_cluster):
     retirement = staging.start_sender(DATASET, ["retire", "--dataset", DATASET], state_directory=state_directory)
     assert retirement.wait_for_exit(60) in (0, 2)
 
-    with expect_bug():
-        assert_labels_remain(production.receivers, ["v2"] * 3, 5)
+    assert_labels_remain(production.receivers, ["v2"] * 3, 5)

@@ -202,8 +202,13 @@ void HeldTransfer::start_session(TimePoint now) {
 
 void HeldTransfer::handle_removal(const Signed<Notice>& notice, const Address& source_address, TimePoint now) {
   const Announcement& held = announcement_.value;
-  if (notice.value.transfer_id != held.transfer.id || notice.value.generation <= held.generation ||
-      !context_.name.may_match(NameHash::compute(notice.value.member_name)) || !notice.verify(context_.verifier)) {
+  const std::string& name = notice.value.member_name;
+  const TransferContext* context = get_context();
+  const bool is_own_name = context
+                               ? name == context->get_name(context->self)
+                               : context_.name.may_match(NameHash::compute(name)) && !context_.name.is_namesake(name);
+  if (notice.value.transfer_id != held.transfer.id || notice.value.generation <= held.generation || !is_own_name ||
+      !notice.verify(context_.verifier)) {
     return;
   }
   if (is_removable() && !is_removed()) {

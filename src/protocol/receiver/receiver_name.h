@@ -26,6 +26,7 @@ class ReceiverName {
   const std::string& get_text() const { return name_; }
   /// True if find_member() could select a member with this name.
   bool may_match(const NameHash& roster_name) const;
+  bool is_namesake(const std::string& roster_name) const { return namesakes_.contains(roster_name); }
   /// Returns the member with exactly this name, or else the only one that matches.
   std::optional<MemberIndex> find_member(const Roster& roster) const;
 

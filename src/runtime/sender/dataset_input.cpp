@@ -143,11 +143,12 @@ class RollbackSendInput final : public DatasetSendInput {
       : DatasetSendInput(
             open_rollback_transfer(context.store, context.request, version, import_version(version, context))),
         stall_timeout_(context.eject_after + kStallMargin) {
-    for (const LogHolder& holder : context.history.get_published_log().value_or(CommonLog()).holders) {
-      const std::string& name = context.history.get_surveyed_roster().members[holder.member].name;
-      if (supplier_names_.size() < kMaxSupplierCount && !context.exchange.get_roster().find_member(name))
-        supplier_names_.push_back(name);
-    }
+    add_suppliers(context.history.get_published_log().value_or(CommonLog()), context);
+    if (!supplier_names_.empty() || !context.history.has_unselected_members()) return;
+    // The survey ignores a single holder, and its sample can miss a canary.
+    const std::optional<LabelSearch::Result> found = context.history.import_label(
+        version, context.request.build_record(context.store).configuration_digest, kRollbackSurveyTimeout);
+    if (found && found->is_published) add_suppliers(found->log, context);
   }
 
   std::vector<std::string> list_supplier_names() const override { return supplier_names_; }
@@ -171,6 +172,14 @@ class RollbackSendInput final : public DatasetSendInput {
   }
 
  private:
+  void add_suppliers(const CommonLog& log, const InputContext& context) {
+    for (const LogHolder& holder : log.holders) {
+      const std::string& name = context.history.get_surveyed_roster().members[holder.member].name;
+      if (supplier_names_.size() < kMaxSupplierCount && !context.exchange.get_roster().find_member(name))
+        supplier_names_.push_back(name);
+    }
+  }
+
   const Duration stall_timeout_;
   std::vector<std::string> supplier_names_;
   std::optional<uint64_t> progress_;

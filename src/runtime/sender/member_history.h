@@ -19,7 +19,7 @@ class MemberHistory {
   /// `label` selects the published version; the default is the current one.
   void start_survey(std::optional<std::string> label, bool includes_unselected = false);
   /// Runs the event loop to copy the members' log of `label`. Gives up if no member answers within `timeout`. Call it
-  /// before the survey.
+  /// while no survey runs. The holders are indexes into get_surveyed_roster().
   std::optional<LabelSearch::Result> import_label(const std::string& label, const Digest& configuration_digest,
                                                   Duration timeout);
   /// Call it after the survey. See TransferRecord for `configuration_digest`.
@@ -37,6 +37,7 @@ class MemberHistory {
   TimePoint poll(TimePoint now);
 
   const Roster& get_surveyed_roster() const { return topology_->roster; }
+  bool has_unselected_members() const { return configuration_.topology != configuration_.whole_topology; }
   /// True if the survey has a result, and no import is in progress. An import also ends if no holder answers.
   bool is_idle() const { return (!survey_ || result_time_) && imports_.empty(); }
   /// True while too few members have answered to show the version or that there is none, for at most --eject-after.

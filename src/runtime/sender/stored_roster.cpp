@@ -50,15 +50,14 @@ TimePoint compute_read_deadline(const SendConfiguration& configuration) {
   return configuration.start_time + std::min(timeout, policy.deadline.value_or(timeout));
 }
 
-/// True if a member holds an entry from a run that `stored` knows, or if a majority has nothing to lose.
+/// True if a member holds an entry from a run that `stored` knows. An empty fleet proves nothing: it would get
+/// the record, and then pass for the other one.
 bool confirm_fleet(const StoredSenderRecord& stored, const SendConfiguration& configuration, QuorumRunner& runner) {
   bool is_related = false;
-  bool has_record = false;
   const auto is_done = [&](TimePoint now) {
     const RosterQuorum& quorum = runner.get_quorum();
     for (const Vote& vote : quorum.get_votes()) {
       const DesiredState* record = quorum.get_record().find_merged_record(vote.state);
-      has_record = has_record || vote.state.size > 0;
       is_related = is_related || (record != nullptr && shares_run(*record, stored.state));
     }
     return is_related || quorum.has_read_majority(now);
@@ -69,10 +68,7 @@ bool confirm_fleet(const StoredSenderRecord& stored, const SendConfiguration& co
         "nothing was changed: every member has another name or address than in --state-dir, and no majority has "
         "answered to show that it is the same fleet");
   }
-  const bool has_dataset = std::ranges::any_of(runner.get_quorum().get_answers(), [](const VotePoller::Answer& answer) {
-    return answer.reply && answer.reply->has_dataset;
-  });
-  return is_related || (!has_record && !has_dataset);
+  return is_related;
 }
 
 void check_same_fleet(const StoredSenderRecord& stored, const SendConfiguration& configuration, QuorumRunner& runner) {
