@@ -161,10 +161,11 @@ void ReceiverNode::answer_extent_query(const ExtentQuery& query, const Message& 
     transfer = find_stream();
   }
   if ((query.transfer || !transfer) && is_valid_label(query.stream_name)) {
-    return context_.store.load_extent_reply(query, [&transport = context_.environment.transport, source_address,
+    return context_.store.load_extent_reply(query, [this, name = query.stream_name, source_address, now,
                                                     transfer_id = message.transfer_id](ExtentReply reply) {
-      transport.send_message({.address = source_address},
-                             {std::move(reply), transfer_id, MemberIndex{kMaxMemberCount}});
+      if (reply.has_failed && !reply.announcement) resume_recorded_stream(name, now);
+      context_.environment.transport.send_message({.address = source_address},
+                                                  {std::move(reply), transfer_id, MemberIndex{kMaxMemberCount}});
     });
   }
   const TransferContext* context = transfer ? transfer->get_context() : nullptr;
@@ -173,6 +174,13 @@ void ReceiverNode::answer_extent_query(const ExtentQuery& query, const Message& 
       {transfer ? build_extent_reply(query, transfer->get_announcement(), transfer->get_replica(), context != nullptr)
                 : ExtentReply{query.token, LogExtent{}},
        message.transfer_id, context ? context->self : MemberIndex{kMaxMemberCount}});
+}
+
+void ReceiverNode::resume_recorded_stream(const std::string& name, TimePoint now) {
+  TransferSlot* slot = find_slot(TransferKind::kStream, name);
+  if (slot == nullptr || slot->get_latest() || slot->get_follower().get_state().announcements.empty()) return;
+  const Offer offer{.announcement = slot->get_follower().get_state().announcements.front()};
+  slot->accept_offer(offer, MemberIndex{kMaxMemberCount}, {}, now);
 }
 
 TransferSlot* ReceiverNode::find_slot(TransferKind kind, const std::string& name) {

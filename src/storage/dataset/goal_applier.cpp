@@ -77,7 +77,10 @@ void GoalApplier::switch_current_version() const {
   bool is_undone = current && goal_.undone_generation > 0 && get_generation(current->record) <= goal_.undone_generation;
   for (const VersionGoal::Target& target : goal_.targets) {
     is_undone = is_undone && !is_copy_of(current->record, target);
-    const auto version = catalog_.find_usable_version(name_, target.transfer.version);
+    // An unreadable record of the current version is no reason to return to an earlier target.
+    const std::string& target_label = target.transfer.version;
+    if (!current && catalog_.is_current(name_, target_label) && catalog_.has_record_file(name_, target_label)) return;
+    const auto version = catalog_.find_usable_version(name_, target_label);
     if (!version || !is_copy_of(version->record, target)) continue;
     const bool is_restored = version->is_current && version->record.sequence_number == 0;
     if (current && !is_restored && !is_undone && get_generation(current->record) >= target.generation) return;

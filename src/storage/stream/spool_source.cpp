@@ -106,8 +106,10 @@ BranchMatch SpoolSource::match_branch(Offset offset, uint64_t run_id) const {
 }
 
 std::optional<uint64_t> SpoolSource::find_forked_run(Offset offset, ByteView header) const {
-  const auto frame =
-      verify_frame_header(header, builder_.transfer_id, offset, Verifier({builder_.signer.get_public_key()}));
+  // A restored spool has retired its key at an offset below the forked frames of that key.
+  std::vector<PublicKey> keys{builder_.signer.get_public_key()};
+  for (const RetiredKey& key : spool_->get_checkpoint().retired_keys) keys.push_back(key.public_key);
+  const auto frame = verify_frame_header(header, builder_.transfer_id, offset, Verifier(keys));
   if (!frame || match_branch(frame->get_log_end(), frame->run_id) != BranchMatch::kForked) return std::nullopt;
   return frame->run_id;
 }
