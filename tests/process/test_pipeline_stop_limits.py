@@ -25,8 +25,7 @@ def test_input_that_is_refused_after_a_slow_comparison_keeps_the_flushed_output(
 
     result = end_and_read_stream(cluster)
 
-    with expect_bug():
-        assert result == (0, b"abc.")
+    assert result == (0, b"abc.")
 
 
 @pytest.mark.parametrize(
@@ -44,7 +43,7 @@ def test_end_includes_the_buffered_output_of_a_wrapped_pipeline(cluster, wrapper
 
 
 @pytest.mark.parametrize(
-    "content", [b"abcdefghijkl", pytest.param(b"abcd", marks=mark_open_bug("stopped-replay-appends-trailer-fragment"))]
+    "content", [b"abcdefghijkl", b"abcd"]
 )
 def test_stop_during_a_replay_adds_nothing_that_differs_from_the_spool(cluster, content):
     assert start_confirmed_stream(cluster, content)[0].terminate() == 1
@@ -55,11 +54,10 @@ def test_stop_during_a_replay_adds_nothing_that_differs_from_the_spool(cluster, 
 
     result = end_and_read_stream(cluster)
 
-    with expect_bug():
-        assert result == (0, content)
+    assert result == (0, content)
 
 
-@pytest.mark.parametrize("stage", ["", pytest.param("cat |", marks=mark_open_bug("logger-pipeline-discards-flush"))])
+@pytest.mark.parametrize("stage", ["", "cat |"])
 def test_flush_of_a_producer_with_a_pipeline_on_stderr_is_spooled(cluster, stage):
     log_path = cluster.directory / "producer.log"
     script = f"exec 2> >({stage} sed -n 'w {log_path}'); trap 'printf b; exit' TERM; sleep 20 & printf a; wait"
@@ -71,5 +69,4 @@ def test_flush_of_a_producer_with_a_pipeline_on_stderr_is_spooled(cluster, stage
     start_producer(cluster, "printf c", "--input-offset", "spooled").wait_for_report(timeout_s=60)
 
     result = run_tail(cluster, cluster.receivers[0])[:2]
-    with expect_bug():
-        assert result == (0, b"abc")
+    assert result == (0, b"abc")

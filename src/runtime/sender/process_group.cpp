@@ -10,6 +10,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <utility>
 
 namespace treecast {
 namespace {
@@ -63,14 +64,27 @@ std::vector<GroupProcess> list_group_processes(pid_t session_id) {
       if (const ino_t inode = find_pipe_inode(link, S_IWUSR)) pipe_writers.emplace(inode, process_id);
     }
   }
+  std::map<pid_t, ino_t> stdin_inodes;
   for (const GroupProcess& process : processes) log_pipes.erase(process.stdout_inode);
   for (GroupProcess& process : processes) {
     const ino_t stdin_inode = find_pipe_inode(path("/proc") / std::to_string(process.process_id) / "fd/0", S_IRUSR);
     const auto [begin, end] = pipe_writers.equal_range(stdin_inode);
-    const bool has_writer =
+    process.is_filter =
         std::any_of(begin, end, [&](const auto& writer) { return writer.second != process.process_id; });
-    process.is_logger = has_writer && log_pipes.contains(stdin_inode);
-    process.is_filter = has_writer && !process.is_logger;
+    stdin_inodes[process.process_id] = stdin_inode;
+  }
+  // Each pass finds one more stage of a logger's pipeline.
+  std::set<pid_t> logger_ids;
+  for (bool has_changed = true; std::exchange(has_changed, false);) {
+    for (GroupProcess& process : processes) {
+      const ino_t stdin_inode = stdin_inodes[process.process_id];
+      const auto [begin, end] = pipe_writers.equal_range(stdin_inode);
+      const auto is_logger = [&](const auto& writer) { return logger_ids.contains(writer.second); };
+      if (!process.is_filter || !(log_pipes.contains(stdin_inode) || std::all_of(begin, end, is_logger))) continue;
+      process.is_filter = false;
+      process.is_logger = has_changed = true;
+      logger_ids.insert(process.process_id);
+    }
   }
   return processes;
 }

@@ -10,8 +10,9 @@ struct GroupProcess {
   pid_t process_id = 0;
   pid_t group_id = 0;
   bool is_filter = false;  ///< Its stdin is a pipe that another process of the session has open for writing.
-  bool is_logger =
-      false;  ///< Its stdin has only the stderr of processes whose stdout is another pipe. It is no filter.
+  /// Its stdin has only the stderr of processes whose stdout is another pipe, or the output of loggers. It is no
+  /// filter.
+  bool is_logger = false;
   bool ignores_sigterm = false;
   ino_t stdout_inode = 0;  ///< 0 unless stdout is a pipe.
 };

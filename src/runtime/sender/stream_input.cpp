@@ -117,7 +117,7 @@ class StreamSendInput final : public SendInput {
     start_input();
     PollTimer timer(now);
     const ByteView pending_bytes = reader_->get_pending_bytes();
-    if (!only_ends_) reader_->consume(pending_bytes.empty() ? 0 : append_input(pending_bytes));
+    if (!only_ends_) reader_->consume(pending_bytes.empty() ? 0 : source_.append(pending_bytes));
     if (!unspooled_final_input_.empty())
       unspooled_final_input_ = unspooled_final_input_.subspan(source_.append(unspooled_final_input_));
     const bool may_end = !producer_ || check_producer(timer);
@@ -130,10 +130,10 @@ class StreamSendInput final : public SendInput {
             "it with --input-offset, or end it with --end");
       }
       source_.finish();
-      if (!source_.get_status().error) discard_final_input();
+      is_source_finished_ = true;
       finish_time_ = kInfiniteFuture;
     }
-    return std::min(source_.poll(now), timer.get_next_deadline());
+    return std::min(poll_source(now), timer.get_next_deadline());
   }
 
   bool drain_input(TimePoint now) override {
@@ -148,8 +148,8 @@ class StreamSendInput final : public SendInput {
     is_drained_ |=
         reader_->is_finished() || (is_last_stage && is_at_limit) || (now >= drain_end_time_ && pending_bytes.empty());
     if (!is_drained_ && !is_at_limit) reader_->consume(pending_bytes.empty() ? 0 : store_drained_bytes(pending_bytes));
-    source_.poll(now);
-    if (!is_drained_ || !source_.is_input_spooled()) return false;
+    poll_source(now);
+    if (!is_drained_ || !source_.is_input_spooled() || !source_.is_input_compared()) return false;
     save_final_input();
     if (kill_cause_) throw Error(fmt::format("the producer was killed, because it {} after SIGTERM", *kill_cause_));
     return true;
@@ -184,13 +184,13 @@ class StreamSendInput final : public SendInput {
     }
   }
 
-  size_t append_input(ByteView bytes) {
-    const size_t size = source_.append(bytes);
-    if (!source_.is_input_spooled()) discard_final_input();
-    return size;
+  /// Discards the earlier final input just before `source_` stores a resumed run's first new byte or its end.
+  TimePoint poll_source(TimePoint now) {
+    const bool has_new_input = is_source_finished_ || !source_.is_input_spooled();
+    if (has_new_input && source_.is_input_compared() && !source_.get_status().error) discard_final_input();
+    return source_.poll(now);
   }
 
-  /// Must precede the poll() in which `source_` stores a resumed run's first new byte or its end.
   void discard_final_input() {
     if (only_ends_ || std::exchange(has_discarded_final_input_, true)) return;
     if (!file_system_.get_status(final_input_path_)) return;
@@ -227,7 +227,9 @@ class StreamSendInput final : public SendInput {
     source_.extend_buffer(3 * kMaxDrainSize);  // Frames add headers.
     const uint64_t written_size = reader_->count_unconsumed_bytes();
     if (!producer_ || !producer_->terminate_sources()) return;
-    max_spooled_drain_size_ = written_size;
+    // Flushed bytes that repeat the spool are compared with it, because the rest is useless if they differ.
+    const Range unrepeated{input_offset_ + reader_->get_consumed_size(), source_.get_spooled_offset()};
+    max_spooled_drain_size_ = std::max(written_size, unrepeated.size());
     filter_stop_time_ = now + kFilterStopTimeout;
   }
 
@@ -235,7 +237,7 @@ class StreamSendInput final : public SendInput {
   size_t store_drained_bytes(ByteView bytes) {
     size_t size = bytes.size();
     if (drained_size_ < max_spooled_drain_size_) {
-      size = append_input(bytes.first(std::min<uint64_t>(size, max_spooled_drain_size_ - drained_size_)));
+      size = source_.append(bytes.first(std::min<uint64_t>(size, max_spooled_drain_size_ - drained_size_)));
     } else {
       final_input_.insert(final_input_.end(), bytes.begin(), bytes.end());
     }
@@ -291,6 +293,7 @@ class StreamSendInput final : public SendInput {
   const Path final_input_path_;
   bool is_started_ = false;
   bool has_discarded_final_input_ = false;
+  bool is_source_finished_ = false;
   std::unique_ptr<ProducerProcess> producer_;  ///< Null if the input is a descriptor, and until the producer starts.
   std::optional<DescriptorReader> reader_;     ///< Unset until the producer starts.
   std::optional<int> exit_code_;

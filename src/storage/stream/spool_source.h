@@ -33,6 +33,9 @@ class SpoolSource final : public StreamSource {
   TimePoint poll(TimePoint now) override;
   uint64_t get_spooled_offset() const override { return commit_ends_.back().content_offset; }
   bool is_input_spooled() const override { return input_offset_ <= get_spooled_offset(); }
+  bool is_input_compared() const override {
+    return unverified_overlap_.empty() || input_offset_ <= unverified_overlap_.begin;
+  }
   void extend_buffer(uint64_t size) override { buffer_size_ = std::max(buffer_size_, get_unreleased_size()) + size; }
 
  private:

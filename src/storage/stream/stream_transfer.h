@@ -20,6 +20,8 @@ class StreamSource : public SenderSource {
   virtual uint64_t get_spooled_offset() const = 0;
   /// True if all that append() has taken is durable.
   virtual bool is_input_spooled() const = 0;
+  /// True once the appended bytes that repeat the spool have proved equal to it.
+  virtual bool is_input_compared() const = 0;
   /// Lets append() take `size` more unreleased bytes.
   virtual void extend_buffer(uint64_t size) = 0;
 };
