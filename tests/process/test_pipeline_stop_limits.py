@@ -13,7 +13,6 @@ from test_stream_ends import start_producer
 from tools.testbed.polling import wait_until
 
 
-@mark_open_bug("longer-refused-input-deletes-flush")
 @pytest.mark.parametrize("script", ["printf XYZ; exec sleep 20", "printf X"], ids=["longer", "ended"])
 def test_input_that_is_refused_after_a_slow_comparison_keeps_the_flushed_output(cluster, script):
     stop_producer(cluster, f"{SOURCE} | {FILTER}")
