@@ -1,7 +1,6 @@
 """The output that a stopped pipeline flushes is neither lost by an end of the stream, nor kept by a resume."""
 
 import pytest
-from known_bugs import expect_bug, mark_open_bug
 from stream_support import STREAM_NAME, run_tail, wait_for_offset
 from take_over_support import run_take_over
 from test_producer_stop import FILTER
@@ -73,7 +72,7 @@ def test_flush_of_a_producer_with_a_logger_on_stderr_is_spooled(cluster, redirec
     assert result == (0, b"abc")
 
 
-@pytest.mark.parametrize("is_fenced", [False, pytest.param(True, marks=mark_open_bug("import-deletes-final-input"))])
+@pytest.mark.parametrize("is_fenced", [False, True])
 def test_take_over_keeps_the_flushed_output_of_its_state_directory(cluster, is_fenced):
     stop_producer(cluster, f"{SOURCE} | {FILTER}")
     if is_fenced:
@@ -83,5 +82,4 @@ def test_take_over_keeps_the_flushed_output_of_its_state_directory(cluster, is_f
     sender.wait_for_report(timeout_s=60)
 
     result = run_tail(cluster, cluster.receivers[0])[:2]
-    with expect_bug():
-        assert result == (0, b"abc.") or list(sender.state_directory.glob("streams/*/unsent-*"))
+    assert result == (0, b"abc.") or list(sender.state_directory.glob("streams/*/unsent-*"))

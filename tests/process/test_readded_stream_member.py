@@ -2,7 +2,6 @@
 
 import os
 
-from known_bugs import expect_bug, mark_open_bug
 from stream_support import STREAM_NAME
 from support import MB
 from take_over_support import SHORT_TIMEOUT, kill_and_eject, run_take_over, start_confirmed_stream, write_and_confirm
@@ -15,7 +14,6 @@ def reload_roster(cluster, sender, receivers):
     run_treecast("reload", STREAM_NAME, "--stream", "--state-dir", sender.state_directory).check_returncode()
 
 
-@mark_open_bug("take-over-counts-readded-member")
 def test_readded_member_does_not_count_towards_a_take_over_before_it_has_caught_up(cluster):
     holder, ejected, readded = cluster.receivers
     confirmed_offset = 12 * MB
@@ -34,5 +32,4 @@ def test_readded_member_does_not_count_towards_a_take_over_before_it_has_caught_
 
     offset = run_take_over(cluster, *SHORT_TIMEOUT)
 
-    with expect_bug():
-        assert offset in (None, confirmed_offset)
+    assert offset in (None, confirmed_offset)

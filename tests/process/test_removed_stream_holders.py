@@ -2,7 +2,6 @@
 
 import os
 
-from known_bugs import expect_bug, mark_open_bug
 from stream_support import STREAM_NAME
 from support import MB
 from take_over_support import SHORT_TIMEOUT, kill_and_eject, run_take_over, start_confirmed_stream, write_and_confirm
@@ -10,7 +9,6 @@ from tools.testbed.nodes import run_treecast
 from tools.testbed.spec import DataPath
 
 
-@mark_open_bug("reload-leaves-confirmed-bytes-on-minority")
 def test_take_over_keeps_confirmed_bytes_after_a_reload_has_removed_their_holders(start_cluster):
     cluster = start_cluster(5, data_path=DataPath.LOOPBACK)
     holder, *ejected = cluster.receivers[2:]
@@ -30,5 +28,4 @@ def test_take_over_keeps_confirmed_bytes_after_a_reload_has_removed_their_holder
 
     offset = run_take_over(cluster, *SHORT_TIMEOUT)
 
-    with expect_bug():
-        assert offset in (None, confirmed_offset)
+    assert offset in (None, confirmed_offset)

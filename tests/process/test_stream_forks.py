@@ -6,7 +6,7 @@ from stream_support import STREAM_NAME, run_tail, wait_for_offset
 from support import get_ejections
 from take_over_support import (
     copy_directory, get_transfer_id, kill_and_eject, lose_sender_with_ahead_member, run_take_over,
-    start_confirmed_stream, wait_for_take_over_offset,
+    start_confirmed_stream, wait_for_take_over_offset, write_and_confirm,
 )
 from test_stale_stream_sender import resume_stream
 from test_stream_take_over import start_take_over
@@ -120,3 +120,21 @@ def test_resume_does_not_wait_for_the_ejected_half_of_the_roster(start_cluster):
     sender = resume_stream(cluster, "state", "--eject-after", "10m", command=("printf", "cd"))
 
     assert sender.wait_for_report(3, timeout_s=40)["bytes"] == 4
+
+
+def test_wiped_members_do_not_let_a_restored_sender_resume(cluster):
+    holder, *wiped_receivers = cluster.receivers
+    sender, sender_input = start_confirmed_stream(cluster, b"a")
+    write_and_confirm(sender, sender_input, b"b", 2)  # The spool stores the first release point before this byte.
+    copy_directory(sender, sender.state_directory, cluster.directory / "backup")
+    write_and_confirm(sender, sender_input, b"cd", 4)
+    sender.kill()
+    holder.kill()
+    for receiver in wiped_receivers:
+        receiver.kill()
+        shutil.rmtree(receiver.data_directory)
+    cluster.start_receivers(wiped_receivers)
+
+    sender = resume_with_text(cluster, "backup", "XX", "--eject-after", "2s", "--deadline", "8s")
+
+    assert sender.wait_for_report(1, timeout_s=60)["bytes"] == 2

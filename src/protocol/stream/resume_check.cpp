@@ -52,14 +52,17 @@ std::optional<ResumeCheck::Result> ResumeCheck::poll(PollTimer& timer) {
   const size_t member_count = context_.get_member_count();
   if (2 * agreeing_count > member_count || (2 * agreeing_count == member_count && !awaits_member && !first_objection))
     return Result{.has_other_roster = has_other_roster};
+  // A member with a new disk cannot object. Before the first release, the members may not have seen the stream yet.
+  const bool has_released = source_.get_status().release_offset > context_.get_announcement().transfer.log_begin;
+  const bool has_half = 2 * (has_released ? agreeing_count : answered_count) >= member_count;
   if (answered_count == member_count || 2 * objecting_count >= member_count ||
-      (timer.is_due(deadline_) && (first_objection || 2 * answered_count >= member_count))) {
+      (timer.is_due(deadline_) && (first_objection || has_half))) {
     return Result{.failure = first_objection, .has_other_roster = has_other_roster};
   }
   if (has_asked_all && timer.is_due(warning_time_)) {
     warning_time_ = kInfiniteFuture;
     const std::string outlook =
-        2 * answered_count >= member_count && !first_objection
+        has_half && !first_objection
             ? fmt::format("The stream resumes without them after --eject-after ({:g} s)", to_seconds(timeout_))
             : "If they are gone for good, remove them from the roster and use --force-roster";
     context_.write_log(LogLevel::kWarning, "waiting for a majority before the stream resumes; no answer: {}. {}",

@@ -86,7 +86,9 @@ std::string TakeOverSession::describe_uncounted_members() const {
     if (const std::string names = survey_->format_names(predicate); !names.empty())
       text += fmt::format("; {}: {}", label, names);
   };
-  append_names("still catching up", [](const auto& member) { return member.extent && member.extent->is_catching_up; });
+  const bool are_all_behind = lacks_released_bytes();
+  append_names("still catching up",
+               [&](const auto& member) { return member.extent && (member.extent->is_catching_up || are_all_behind); });
   append_names("unable to open the stream, for a storage error or a removed key",
                [](const auto& member) { return !member.extent && member.has_failed; });
   append_names("no answer", [](const auto& member) { return !member.extent && !member.has_failed; });
@@ -113,7 +115,13 @@ bool TakeOverSession::can_resume() const {
   }
   std::vector<LogExtent> extents;
   for (const auto& [key, extent] : distinct_extents) extents.push_back(extent);
-  return inputs_.store.can_resume(latest, extents);
+  // A restored state looks current while a member that is ahead of it is absent, or has lost its disk. Only a fence
+  // marks that member's bytes as abandoned. An import would, however, drop confirmed bytes that only the state has.
+  const auto is_informed = [](const auto& member) { return holds_frames(member) && !member.extent->is_catching_up; };
+  const Offset end = extents.empty() ? 0 : extents.back().retained.end;
+  const bool needs_fence = !latest.is_fenced && !std::ranges::all_of(survey_->get_respondents(), is_informed) &&
+                           inputs_.store.load_release_offset(latest.transfer) <= end;
+  return !needs_fence && inputs_.store.can_resume(latest, extents);
 }
 
 void TakeOverSession::start_fence(TimePoint now) {
@@ -144,6 +152,7 @@ void TakeOverSession::start_fence(TimePoint now) {
     limit_retired_keys(*fence_, kMaxOffset);
   }
   inputs_.store.begin_import(*fence_);
+  max_release_offset_ = latest->release_offset;
   // A fenced member reopens its spool, and then knows only the release point of its last checkpoint.
   for (const StreamSurvey::Respondent& member : survey_->get_respondents()) {
     if (holds_frames(member) && member.announcement && member.announcement->transfer == latest->transfer)
@@ -174,6 +183,7 @@ bool TakeOverSession::poll_import(PollTimer& timer) {
     if (!fetcher_->poll(timer)) return false;
     finish_fetch();
   }
+  if (switch_branch()) return poll_import(timer);
   for (const Holder& holder : holders_) {
     if (!holder.extent.retained.contains(imported_.end) || holder.damaged_offset == imported_.end) continue;
     const std::string failure = fmt::format("--take-over could not fetch the last frames from {}", holder.name);
@@ -182,6 +192,41 @@ bool TakeOverSession::poll_import(PollTimer& timer) {
   }
   if (imported_.empty()) throw UsageError("--take-over: no member holds an intact frame; start a new stream");
   inputs_.store.commit_import(*fence_);
+  return true;
+}
+
+// A sender that resumed from a restored state has forked the log without a take-over. Its members are the majority,
+// or know the later release point.
+bool TakeOverSession::switch_branch() {
+  if (imported_.empty()) return false;
+  std::map<std::pair<Offset, uint64_t>, bool> contradictions;
+  const auto is_on_other_branch = [&](const Holder& holder) {
+    const auto [entry, is_new] = contradictions.try_emplace({holder.extent.retained.end, holder.extent.last_run_id});
+    if (is_new) entry->second = inputs_.store.contradicts_import(holder.extent);
+    return entry->second;
+  };
+  Offset min_other_end = kMaxOffset;
+  for (const Holder& holder : holders_) {
+    if (is_on_other_branch(holder)) min_other_end = std::min(min_other_end, holder.extent.retained.end);
+  }
+  // A shorter log may end before the fork.
+  const auto is_on_imported_branch = [&](const Holder& holder) {
+    return !is_on_other_branch(holder) && holder.extent.retained.end >= min_other_end &&
+           holder.extent.retained.end <= imported_.end;
+  };
+  const auto compute_rank = [&](const auto& is_on_branch) {
+    std::pair<size_t, Offset> rank;
+    for (const Holder& holder : holders_) {
+      if (is_on_branch(holder)) rank = {rank.first + 1, std::max(rank.second, holder.extent.release_offset)};
+    }
+    return rank;
+  };
+  const auto imported_rank = compute_rank(is_on_imported_branch);
+  if (imported_rank.first == 0 || compute_rank(is_on_other_branch) <= imported_rank) return false;
+  std::erase_if(holders_, is_on_imported_branch);
+  for (Holder& holder : holders_) holder.damaged_offset = holder.intact_offset = std::nullopt;
+  inputs_.store.begin_import(*fence_);
+  imported_.begin = imported_.end = select_import_begin();
   return true;
 }
 
@@ -257,6 +302,14 @@ Offset TakeOverSession::select_import_begin() const {
   return longest.contains(offsets[offsets.size() / 2]) ? offsets[offsets.size() / 2] : longest.begin;
 }
 
+// The majorities of the present roster need not include a member that confirmed the bytes of an earlier one.
+bool TakeOverSession::lacks_released_bytes() const {
+  const std::optional<Announcement>& latest = survey_->get_announcement();
+  return latest && std::ranges::none_of(survey_->get_respondents(), [&](const StreamSurvey::Respondent& member) {
+           return member.extent && member.extent->retained.end >= latest->release_offset;
+         });
+}
+
 // A member that is empty or catching up may have a new disk. It counts only if all have answered, or the stream has
 // ended.
 bool TakeOverSession::has_majority(Offset max_end) const {
@@ -268,7 +321,7 @@ bool TakeOverSession::has_majority(Offset max_end) const {
     return member.extent && member.extent->retained.end <= max_end &&
            (counts_new_disks || (holds_frames(member) && !member.extent->is_catching_up));
   });
-  return 2 * static_cast<size_t>(count) > members.size();
+  return 2 * static_cast<size_t>(count) > members.size() && (counts_new_disks || !lacks_released_bytes());
 }
 
 }  // namespace treecast

@@ -12,12 +12,16 @@ class TakeOverStore {
 
   /// True if the state has the branch of `latest`, and the last frame of each of `extents` unless it is trimmed.
   virtual bool can_resume(const Announcement& latest, std::span<const LogExtent> extents) const = 0;
+  /// The release point of the state's unfinished stream, or 0 if that is not `transfer`.
+  virtual Offset load_release_offset(const TransferIdentity& transfer) const = 0;
   /// Prepares an empty log for the transfer of `fence`, in place of an earlier import.
   virtual void begin_import(const Announcement& fence) = 0;
   /// Returns the offset of the first intact frame in `bytes`, which begin at `offset`.
   virtual std::optional<Offset> find_intact_frame(Offset offset, ByteView bytes) const = 0;
   /// Stores the whole, valid frames at the start of `bytes` that continue the log, and returns their size.
   virtual uint64_t append_frames(Offset offset, ByteView bytes) = 0;
+  /// True if the imported log has another frame in place of the last one of `extent`.
+  virtual bool contradicts_import(const LogExtent& extent) const = 0;
   /// Durably makes the imported log, which is not empty, the state's unfinished stream.
   virtual void commit_import(const Announcement& fence) = 0;
 };
@@ -61,10 +65,13 @@ class TakeOverSession {
   /// Returns true once the survey has a majority and awaits no other member.
   bool poll_survey(PollTimer& timer);
   bool has_found_stream() const;
+  /// True if the store can continue the stream without a fence.
   bool can_resume() const;
   void start_fence(TimePoint now);
   void start_import();
   bool poll_import(PollTimer& timer);
+  /// Restarts the import without the holders of the imported branch, if more hold another one. Returns true if so.
+  bool switch_branch();
   void finish_fetch();
   bool start_fetch(TimePoint now);
   /// Restarts the import after a frame that no holder has intact, if later ones may be confirmed. Returns true if so.
@@ -72,6 +79,8 @@ class TakeOverSession {
   Offset select_import_begin() const;
   /// True if most of the roster has reported a log that ends at or below `max_end`.
   bool has_majority(Offset max_end) const;
+  /// True if no respondent has all that was confirmed when the latest run announced its roster.
+  bool lacks_released_bytes() const;
   bool is_unconfirmed(Offset offset) const { return offset >= max_release_offset_ && has_majority(offset); }
   std::string describe_uncounted_members() const;
 

@@ -118,6 +118,7 @@ void SpoolSource::complete_announcement(Announcement& announcement) const {
   announcement.take_overs = spool_->get_checkpoint().take_overs;
   announcement.retired_keys = spool_->get_checkpoint().retired_keys;
   announcement.dropped_key_end = spool_->get_checkpoint().dropped_key_end;
+  announcement.release_offset = release_offset_;
 }
 
 size_t SpoolSource::append_overlap(ByteView input) {

@@ -6,6 +6,7 @@
 #include "storage/fs/file_operations.h"
 #include "storage/log/trailer.h"
 #include "storage/source/notice_journal.h"
+#include "storage/stream/final_input.h"
 #include "storage/stream/segment_cursor.h"
 #include "treecast/error.h"
 
@@ -31,6 +32,14 @@ bool StreamImporter::can_resume(const Announcement& latest, std::span<const LogE
   return stored && !stored->is_rebuilt && state_.load_generation() >= latest.generation &&
          get_fence_generation(stored->take_overs) >= latest.get_branch_generation() &&
          std::ranges::none_of(extents, is_missing);
+}
+
+Offset StreamImporter::load_release_offset(const TransferIdentity& transfer) const {
+  return load_stored_checkpoint(transfer).value_or(SpoolCheckpoint{}).release_offset;
+}
+
+bool StreamImporter::contradicts_import(const LogExtent& extent) const {
+  return has_other_frame(get_files(), extent.retained.end, extent.last_run_id);
 }
 
 SpoolFiles StreamImporter::get_stored_files(TransferId transfer_id) const {
@@ -88,6 +97,7 @@ uint64_t StreamImporter::append_frames(Offset offset, ByteView bytes) {
 void StreamImporter::commit_import(const Announcement& fence) {
   spool_->sync(end_);
   SpoolCheckpoint checkpoint = spool_->get_checkpoint();
+  checkpoint.signing_key = request_.signer.get_public_key();
   checkpoint.retired_keys = fence.retired_keys;
   checkpoint.dropped_key_end = fence.dropped_key_end;
   limit_retired_keys(checkpoint, end_.log_offset);
@@ -117,8 +127,14 @@ void StreamImporter::keep_unsent_input(std::span<const TakeOver> take_overs) {
   const SpoolFiles stored_files = get_stored_files(transfer_.id);
   const std::optional<FrameHeader> last_header = find_header_before(stored_files, stored->synced_end.log_offset);
   const bool is_forked = last_header && has_other_frame(get_files(), last_header->get_log_end(), last_header->run_id);
-  if (!is_forked && std::ranges::none_of(take_overs, abandons_input)) return;
   FileSystem& file_system = state_.get_file_system();
+  if (!is_forked && std::ranges::none_of(take_overs, abandons_input)) {
+    // If the imported log is longer, a resumed producer has repeated these bytes.
+    const std::optional<Bytes> final_input = read_file(file_system, FinalInput::get_path(stored_files.get_directory()));
+    if (final_input && stored->synced_end.log_offset == end_.log_offset)
+      replace_file(file_system, FinalInput::get_path(get_files().get_directory()), *final_input);
+    return;
+  }
   unsent_directory_ = state_.get_directory() / fmt::format("unsent-{}", take_overs.back().generation);
   const Path spool_directory = get_spool_directory(*unsent_directory_, transfer_.name);
   create_directories(file_system, spool_directory.parent_path());

@@ -18,9 +18,11 @@ class StreamImporter final : public TakeOverStore {
         stream_roster_(std::move(stream_roster)) {}
 
   bool can_resume(const Announcement& latest, std::span<const LogExtent> extents) const override;
+  Offset load_release_offset(const TransferIdentity& transfer) const override;
   void begin_import(const Announcement& fence) override;
   std::optional<Offset> find_intact_frame(Offset offset, ByteView bytes) const override;
   uint64_t append_frames(Offset offset, ByteView bytes) override;
+  bool contradicts_import(const LogExtent& extent) const override;
   void commit_import(const Announcement& fence) override;
 
   /// Set if the replaced spool had input that the members lack: the data directory in which it is kept.
