@@ -2,7 +2,6 @@
 
 import time
 
-from known_bugs import expect_bug, mark_open_bug
 from support import start_slow_push
 
 OUTAGE_COUNT = 8
@@ -11,7 +10,6 @@ UPTIME_S = 0.4
 RACK_LINK = 'rack."site0/site0-rack2"'
 
 
-@mark_open_bug("flapping-rack-link-ejects-edge-members")
 def test_push_ejects_no_member_behind_a_flapping_rack_link(start_cluster):
     cluster = start_cluster(12, rack_size=3)
     sender, _ = start_slow_push(cluster, 60, "--min-rate", "6mbit", "--rate-window", "5s")
@@ -24,5 +22,4 @@ def test_push_ejects_no_member_behind_a_flapping_rack_link(start_cluster):
         reasons = {member["name"]: member["ejection_reason"] for member in members if member["ejection_reason"]}
         if reasons:
             break
-    with expect_bug():
-        assert reasons == {}
+    assert reasons == {}

@@ -58,6 +58,23 @@ def test_push_ejects_an_intermittent_member_below_the_floor(start_cluster, injec
     assert reason == "below_rate_floor"
 
 
+@pytest.mark.parametrize("location, count", [("far,a", 1), ("near,b", 3)], ids=["site", "rack"])
+def test_push_ejects_a_crashing_member_without_a_healthy_neighbour(start_cluster, location, count):
+    cluster = start_cluster(7, data_path=DataPath.LOOPBACK)
+    crashing = cluster.receivers[-count:]
+    rows = [f"{node.name},{node.address},{location if node in crashing else 'near,a'}\n" for node in cluster.receivers]
+    cluster.roster_path.write_text("name,address,site,rack\n" + "".join(rows))
+    sender, _ = start_slow_push(cluster, 40, *FLOOR_OPTIONS, "--site", "near")
+
+    def crash_receivers(_):
+        for receiver in crashing:
+            receiver.kill()
+        time.sleep(DOWNTIME_S)
+        cluster.start_receivers(crashing)
+
+    assert repeat_fault_until_ejection(sender, crashing[-1], crash_receivers) == "below_rate_floor"
+
+
 # A restart that takes 4 s at a full buffer ejects the member as unreachable.
 def test_stream_ejects_a_crashing_member_that_blocks_its_buffer(start_cluster):
     cluster = start_cluster(5, data_path=DataPath.LOOPBACK)

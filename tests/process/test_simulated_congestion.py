@@ -16,11 +16,16 @@ NARROW_SITE_LINK = (
 )
 
 
-def simulate_delivery(options):
+def get_simulator_path():
     simulator_path = get_binary_path().with_name("treecast-sim")
     if not simulator_path.exists():
         pytest.skip(f"{simulator_path} is not built")
-    return json.loads(subprocess.check_output([simulator_path, "run", "--batch-interval", "1ms", *options.split()]))
+    return simulator_path
+
+
+def simulate_delivery(options):
+    command = [get_simulator_path(), "run", "--batch-interval", "1ms", *options.split()]
+    return json.loads(subprocess.check_output(command))
 
 
 @mark_open_bug("repairs-repeat-congestion")
@@ -35,20 +40,16 @@ def test_one_copy_is_offered_to_a_site_link_that_halves():
         assert result["links"]["site_input_over_size"][1] <= MAX_COPY_COUNT * HEADER_OVERHEAD
 
 
-@mark_open_bug("single-stripe-floods-shared-link")
 def test_single_stripe_crosses_a_narrow_site_link_once():
     result = simulate_delivery(NARROW_SITE_LINK)
-    with expect_bug():
-        assert result["links"]["site_input_over_size"][1] <= 1.3 and result["ejections"]["count"] == 0
+    assert result["links"]["site_input_over_size"][1] <= 1.3 and result["ejections"]["count"] == 0
 
 
-@mark_open_bug("busy-host-throttles-all")
 def test_one_busy_host_does_not_slow_the_group():
     options = "--racks 8 --size 700MB --max-rate 500mbit --cores 1"
     idle_result = simulate_delivery(options)
     busy_result = simulate_delivery(f"{options} --fault 0s:cpu-speed:node=7:9.6%")
-    with expect_bug():
-        assert busy_result["survivor_completion_s"]["max"] <= 1.15 * idle_result["survivor_completion_s"]["max"]
+    assert busy_result["survivor_completion_s"]["max"] <= 1.15 * idle_result["survivor_completion_s"]["max"]
 
 
 @mark_open_bug("push-starves-tcp")
@@ -59,3 +60,20 @@ def test_push_leaves_a_tcp_flow_a_quarter_of_a_site_link():
     )
     with expect_bug():
         assert result["links"]["tcp_over_fair_share"][0] >= 0.5
+
+
+@pytest.mark.parametrize("target, expected_count", [("node=2", 1), ("rack=0", 0), ("site=1", 0)])
+def test_rate_floor_ejects_only_a_member_behind_its_own_policer(target, expected_count):
+    options = (
+        "--racks 4,4/4,4 --data-path relay --size 60MB --max-rate 16mbit --min-rate 4mbit --time-limit 25s "
+        f"--fault 2s:input-policer:{target}:160kbit,10kB"
+    )
+    command = [get_simulator_path(), "run", "--batch-interval", "1ms", *options.split()]
+    assert json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout)["ejections"]["count"] == expected_count
+
+
+@mark_open_bug("single-stripe-trials-eject-entry", strict=False)
+def test_single_stripe_trials_do_not_eject_the_entry():
+    result = simulate_delivery(f"{NARROW_SITE_LINK} --seed 2")
+    with expect_bug():
+        assert result["ejections"]["count"] == 0

@@ -2,7 +2,6 @@
 
 import pytest
 from conftest import build_preload_library
-from known_bugs import expect_bug, mark_open_bug
 from stream_support import STREAM_NAME
 from support import MB, ONE_MB_PER_S, build_preload_wrapper
 
@@ -18,7 +17,7 @@ def get_durable_offset(receiver):
 
 @pytest.mark.parametrize(
     "backlog_size",
-    [BUFFER_SIZE // 2, pytest.param(2 * BUFFER_SIZE, marks=mark_open_bug("backlog-ejects-briefly-stalled-member"))],
+    [BUFFER_SIZE // 2, 2 * BUFFER_SIZE],
 )
 def test_member_that_is_a_fraction_of_the_buffer_behind_is_not_ejected(create_cluster, tmp_path_factory, backlog_size):
     cluster = create_cluster(4)
@@ -37,5 +36,4 @@ def test_member_that_is_a_fraction_of_the_buffer_behind_is_not_ejected(create_cl
     wait_until(lambda: get_durable_offset(other_receivers[0]) >= end_offset, "the others are ahead", timeout_s=120)
 
     log = sender.read_log()
-    with expect_bug():
-        assert "ejected" not in log
+    assert "ejected" not in log

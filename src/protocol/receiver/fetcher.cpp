@@ -278,8 +278,27 @@ void Fetcher::detect_lossy_link(TimePoint now) {
       live_uplinks_, [](const Uplink& uplink) { return uplink.get_estimator().get_loss() > kHeavyLoss; });
   const bool is_data_obtainable =
       std::ranges::any_of(live_uplinks_, [](const Uplink& uplink) { return uplink.get_obtainable_size() > 0; });
-  if (is_lagging() && is_data_obtainable && 4 * lossy_count >= 3 * live_uplinks_.size())
+  if ((is_lagging() && is_data_obtainable && 4 * lossy_count >= 3 * live_uplinks_.size()) || is_own_link_blocked(now))
     lossy_link_end_ = now + kLossyLinkHoldTime;
+}
+
+// A policer with a low rate passes heartbeats and drops nearly all data, so the member measures neither loss nor lag.
+// Only a parent in the smallest scope that the member shares with another shows that the link is its own.
+bool Fetcher::is_own_link_blocked(TimePoint now) const {
+  size_t blocked_count = 0;
+  Distance blocked_distance = Distance::kSender;
+  for (const Uplink& uplink : live_uplinks_) {
+    const std::optional<Distance> distance = uplink.find_blocked_distance(now);
+    blocked_count += distance.has_value();
+    blocked_distance = std::min(blocked_distance, distance.value_or(Distance::kSender));
+  }
+  if (4 * blocked_count < 3 * live_uplinks_.size()) return false;
+  // The roster is sorted by location, so the nearest member is adjacent in it.
+  return std::ranges::none_of(std::array{context_.self - 1, context_.self + 1}, [&](MemberIndex other) {
+    if (other >= context_.get_member_count()) return false;
+    const Distance distance = std::max(compute_distance(context_, other), Distance::kRack);
+    return distance <= Distance::kSite && distance < blocked_distance;
+  });
 }
 
 void Fetcher::select_peers() {

@@ -75,6 +75,7 @@ class Fetcher {
   void detect_discards();
   void sample_progress(TimePoint now);
   void detect_lossy_link(TimePoint now);
+  bool is_own_link_blocked(TimePoint now) const;
   void select_peers();
   void move_live_cursor(TimePoint now);
   /// What the paths that bring live data can carry together.

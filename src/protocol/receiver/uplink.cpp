@@ -20,6 +20,8 @@ constexpr uint32_t kMaxRequestDatagramCount = 4;
 /// Two varints, for a distance and a size below 2^35.
 constexpr size_t kMaxEncodedRangeSize = 10;
 constexpr Duration kDataTimeout = 400ms;
+/// Covers the search for another parent, and that parent's kDataTimeout.
+constexpr Duration kBlockedHoldTime = 4s;
 constexpr Duration kMaxBacklogTime = 1500ms;
 constexpr Duration kParentCheckInterval = 35ms;
 /// About one frame, the unit in which the durable offset advances.
@@ -91,6 +93,8 @@ bool Uplink::handle_heartbeat(const Heartbeat& heartbeat, MemberIndex origin, Ti
   }
   const ParentBinding::State previous_state = binding_.get_state();
   if (binding_.handle_heartbeat(heartbeat, now)) record_head_state(heartbeat, now);
+  if (data_silence_.get_duration(now) > kDataTimeout + 2 * binding_.get_round_trip_time())
+    blocked_times_[compute_distance(context_, binding_.get_parent())] = now;
   // A new binding probes the packet size again, in case the path's MTU has shrunk.
   const bool is_data_blocked = binding_.get_packet_size() > kMinPacketSize &&
                                std::min(data_silence_.get_duration(now), stall_.get_duration(now)) >
@@ -158,6 +162,13 @@ bool Uplink::is_partitioned(TimePoint now) const {
 }
 
 bool Uplink::has_capped_gap(TimePoint now) const { return capped_gap_.get_duration(now) > kMaxCappedRepairTime; }
+
+std::optional<Distance> Uplink::find_blocked_distance(TimePoint now) const {
+  for (const auto& [distance, time] : blocked_times_) {
+    if (now - time < kBlockedHoldTime) return distance;
+  }
+  return std::nullopt;
+}
 
 TrafficClass Uplink::get_traffic_class() const {
   if (context_.is_stream()) return TrafficClass::kStream;

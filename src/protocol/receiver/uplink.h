@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "protocol/rate/rate_estimator.h"
 #include "protocol/receiver/loss_detector.h"
 #include "protocol/receiver/parent_selector.h"
@@ -63,6 +65,8 @@ class Uplink {
   bool is_partitioned(TimePoint now) const;
   /// True if the parent has long held more requested bytes than the smallest share of --max-site-rate brings in time.
   bool has_capped_gap(TimePoint now) const;
+  /// The distance of the nearest parent that has lately answered and sent data of which nothing arrived, if any.
+  std::optional<Distance> find_blocked_distance(TimePoint now) const;
   bool is_data_expired() const { return selector_.is_data_expired(); }
   const RateEstimator& get_estimator() const { return estimator_; }
   /// The requested bytes that the parent held at its latest heartbeat.
@@ -134,7 +138,8 @@ class Uplink {
   Offset trailing_end_ = 0;  ///< Another stripe had reached this offset when trailing_ started.
   ConditionTimer trailing_;  ///< Neither this member nor its parent holds the stripe up to trailing_end_.
   ConditionTimer capped_gap_;
-  ConditionTimer data_silence_;  ///< Heartbeats arrive, and the data that they announce does not.
+  ConditionTimer data_silence_;                  ///< Heartbeats arrive, and the data that they announce does not.
+  std::map<Distance, TimePoint> blocked_times_;  ///< When data_silence_ last exceeded its timeout, by parent distance.
 };
 
 }  // namespace treecast

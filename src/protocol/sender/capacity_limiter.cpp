@@ -14,7 +14,7 @@ constexpr Duration kAveragePeriod = 1s;
 constexpr double kMinAverageShare = 0.6;
 /// A member below this share of the reference rate costs only its own time.
 constexpr double kMinSustainedShare = 0.7;
-/// In a large fleet, some host is always pausing.
+/// In a large fleet, some host is always pausing. One member alone never limits the others.
 constexpr double kMaxBackloggedShare = 0.002;
 /// The change of the average rate per kAveragePeriod. The increase doubles in each period without a backlog.
 constexpr double kDecrease = 0.07;
@@ -29,7 +29,7 @@ Rate CapacityLimiter::limit_rate(Rate min_rate, Rate max_rate, const std::vector
       std::ranges::lower_bound(backlogged_rates, reference_rate_ * kMinSustainedShare, {}, &RateBucket::rate);
   double backlogged_count = 0;
   for (const RateBucket& bucket : std::span(first, backlogged_rates.end())) backlogged_count += bucket.member_count;
-  const bool is_backlogged = backlogged_count > kMaxBackloggedShare * member_count_;
+  const bool is_backlogged = backlogged_count > std::max(1.0, kMaxBackloggedShare * member_count_);
   if (is_backlogged) limiting_bucket_ = *first;
   relieved_time_ = is_backlogged ? 0s : relieved_time_ + interval;
   const double doubling_count = std::min(to_seconds(relieved_time_) / to_seconds(kAveragePeriod), 10.0);

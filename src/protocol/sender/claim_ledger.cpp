@@ -58,6 +58,7 @@ void ClaimLedger::apply_registration(const Registration& registration, TimePoint
   } else {
     incarnation = Incarnation{registration.incarnation, ++epoch_};
     record.confirmed_end = 0;
+    ++record.restart_count;
     record.published_time.reset();
     events_.push_back({MemberEvent::Kind::kRestarted, registration.member});
   }

@@ -121,20 +121,36 @@ void EjectionPolicy::evaluate_outages(MemberIndex member, Duration elapsed, Deci
     outages = {};
     return;
   }
-  const std::optional<Rate> rate = outages.add_sample({elapsed, timers_[member].silence, record.confirmed_end},
-                                                      announcement.min_rate, announcement.get_rate_window());
-  // The roster is sorted by location. An adjacent member that is ahead rules out a shared link and a lack of data.
-  const auto is_ahead = [&](MemberIndex other) {
-    return other < members_.size() && context_.get_site(other) == context_.get_site(member) &&
-           !timers_[other].outages.has_recent_outage() &&
-           (members_[other].published_time ||
-            members_[other].confirmed_end >
-                outages.get_confirmed_end() + announcement.min_rate.get_byte_count(kMinOutageLag));
-  };
-  if (!rate || (!is_ahead(member - 1) && !is_ahead(member + 1))) return;
+  const std::optional<Rate> rate =
+      outages.add_sample({elapsed, timers_[member].silence, record.confirmed_end, record.restart_count},
+                         announcement.min_rate, announcement.get_rate_window());
+  if (!rate || !has_own_outages(member)) return;
   decisions.ejections.push_back({member, EjectionReason::kBelowRateFloor,
                                  fmt::format("{:.1f} Mbit/s is below --min-rate {:.1f} Mbit/s (repeated outages)",
                                              rate->to_mbit(), announcement.min_rate.to_mbit())});
+}
+
+// Another member that is ahead rules out a lack of data. It also rules out a shared link if it is behind all of them.
+bool EjectionPolicy::has_own_outages(MemberIndex member) const {
+  const std::vector<Member>& roster = context_.topology->roster.members;
+  const OutageMonitor& outages = timers_[member].outages;
+  const Offset lead_end =
+      outages.get_confirmed_end() + context_.get_announcement().min_rate.get_byte_count(kMinOutageLag);
+  // The members of the same rack, of the same site, and of other sites.
+  std::array<bool, 3> has_member{};
+  std::array<bool, 3> has_leader{};
+  bool has_other_outage = false;
+  for (MemberIndex other = 0; other < members_.size(); ++other) {
+    if (other == member) continue;
+    const size_t scope = roster[other].site != roster[member].site ? 2 : roster[other].rack != roster[member].rack;
+    const bool has_outage = timers_[other].outages.has_recent_outage();
+    has_member.at(scope) |= !members_[other].is_ejected();
+    has_leader.at(scope) |= !has_outage && (members_[other].published_time || members_[other].confirmed_end > lead_end);
+    has_other_outage |= has_outage;
+  }
+  if (outages.is_crashing()) return has_leader[0] || has_leader[1] || has_leader[2];
+  if (has_leader[0] || has_member[0]) return has_leader[0];
+  return has_leader[1] || (!has_member[1] && has_leader[2] && !has_other_outage);
 }
 
 void EjectionPolicy::evaluate_absent_members(Decisions& decisions) const {
@@ -183,7 +199,8 @@ void EjectionPolicy::evaluate_stream_buffer(const SourceStatus& source, Offset m
     const bool fills_buffer = compute_buffer_share(source, {confirmed_end, source.produced_end}) >= kNearlyFullUsage;
     // Members confirm whole frames, so in a buffer of few frames the majority may never get half of it ahead.
     const bool is_stuck = std::exchange(timers.confirmed_end, confirmed_end) == confirmed_end && fills_buffer &&
-                          confirmed_end < majority_end;
+                          confirmed_end < majority_end &&
+                          majority_end + 2 * source.max_frame_size >= source.produced_end;
     const bool is_lagging = is_stuck || compute_buffer_share(source, {confirmed_end, majority_end}) > kMaxLagShare;
     if (!is_member || !is_lagging) timers.lag = 0s;
     if (!is_member || !fills_buffer) continue;

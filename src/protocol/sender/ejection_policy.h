@@ -47,6 +47,8 @@ class EjectionPolicy {
 
   void evaluate_faults(Decisions& decisions, TimePoint now);
   void evaluate_outages(MemberIndex member, Duration elapsed, Decisions& decisions);
+  /// True if neither a shared link nor a lack of data explains the member's low rate across its outages.
+  bool has_own_outages(MemberIndex member) const;
   void evaluate_absent_members(Decisions& decisions) const;
   /// The offset that all remaining members but a slow minority have confirmed. It leaves out the members below
   /// `release_offset`, if --max-ejected permits their ejection.

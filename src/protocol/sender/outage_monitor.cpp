@@ -16,7 +16,9 @@ constexpr double kMinDowntimeShare = 0.15;
 std::optional<Rate> OutageMonitor::add_sample(const Sample& sample, Rate floor, Duration window) {
   const Duration previous_silence = std::exchange(silence_, sample.silence);
   const bool has_returned = sample.silence == 0s && previous_silence >= kMinOutageTime;
-  if (!series_ && sample.silence >= kMinOutageTime) series_ = {.begin_offset = max_confirmed_end_};
+  if (!series_ && sample.silence >= kMinOutageTime)
+    series_ = {.begin_offset = max_confirmed_end_, .initial_restart_count = restart_count_};
+  restart_count_ = sample.restart_count;
   max_confirmed_end_ = std::max(max_confirmed_end_, sample.confirmed_end);
   if (!series_) return std::nullopt;
 
@@ -34,6 +36,10 @@ std::optional<Rate> OutageMonitor::add_sample(const Sample& sample, Rate floor, 
   const bool is_violation = series.outage_count >= kMinOutageCount && series.elapsed >= window &&
                             to_seconds(series.downtime) >= kMinDowntimeShare * to_seconds(series.elapsed);
   return is_violation ? std::optional(Rate::from_bytes(confirmed_size, series.elapsed)) : std::nullopt;
+}
+
+bool OutageMonitor::is_crashing() const {
+  return series_ && restart_count_ - series_->initial_restart_count >= kMinOutageCount - 1;
 }
 
 }  // namespace treecast

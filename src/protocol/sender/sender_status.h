@@ -15,6 +15,7 @@ struct MemberRecord {
   bool is_notice_acknowledged = false;
   uint64_t first_offset = 0;  ///< The highest of its registrations, which can arrive in any order. A content offset.
   bool was_seen_before_reload = false;
+  uint32_t restart_count = 0;
 
   bool was_seen() const { return last_seen_time || was_seen_before_reload; }
   bool is_ejected() const { return notice && notice->reason; }
