@@ -45,9 +45,13 @@ struct VoteReply {
   /// For a request without a label: the member's latest announcement, if its record lacks it.
   std::optional<Signed<Announcement>> unfinished;
   uint64_t version_generation = 0;  ///< The highest of the member's versions, whichever key has signed them.
+  /// The fleet's version, if its key is no longer trusted, so that the member's record omits it.
+  std::string earlier_fleet_label;
+  uint64_t earlier_fleet_generation = 0;
 
   void visit_fields(auto& visit) {
-    visit(Fixed{token}, vote, fault, is_current, has_dataset, unfinished, version_generation);
+    visit(Fixed{token}, vote, fault, is_current, has_dataset, unfinished, version_generation, earlier_fleet_label,
+          earlier_fleet_generation);
   }
 };
 

@@ -1,14 +1,12 @@
 """The packaged unit repeats a push whose first attempt failed during the scan of its source."""
 
 from decision_support import generate_small_source, list_current_labels, push_versions, run_operation
-from known_bugs import expect_bug, mark_open_bug
 from support import DATASET, build_preload_wrapper
 from test_unit_restarts import read_unit
 
 from tools.testbed.spec import DataPath
 
 
-@mark_open_bug("retry-after-failed-scan-undoes-rollback")
 def test_retry_after_a_failed_scan_does_not_undo_a_later_rollback(start_cluster, input_faults):
     cluster = start_cluster(data_path=DataPath.LOOPBACK)
     unit_options, permanent_exit_code = read_unit("send")
@@ -23,5 +21,4 @@ def test_retry_after_a_failed_scan_does_not_undo_a_later_rollback(start_cluster,
     exit_code = cluster.start_sender(DATASET, arguments).wait_for_exit(60)
 
     assert exit_code in (0, permanent_exit_code)
-    with expect_bug():
-        assert list_current_labels(cluster.receivers) == ["v1"] * 3
+    assert list_current_labels(cluster.receivers) == ["v1"] * 3

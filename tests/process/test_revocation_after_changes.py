@@ -61,15 +61,12 @@ def test_members_of_a_canary_of_a_removed_key_return_to_the_fleet_version(cluste
         wait_for_fleet_version(cluster.receivers[0])
 
 
-@mark_open_bug("revoke-accepts-fleet-version-of-removed-key")
 def test_new_state_directory_cannot_revoke_the_fleet_version_of_a_removed_key(cluster):
     rotate_key(cluster)
 
     exit_code = start_operation(cluster, "revoke", "--version", "v1", state_name="other").wait_for_exit(60)
 
-    assert exit_code in (0, 2)
-    with expect_bug():
-        assert exit_code == 2
+    assert exit_code == 2
 
 
 @mark_open_bug("renamed-canary-member-has-no-current")
@@ -82,15 +79,13 @@ def test_renamed_member_of_a_revoked_canary_returns_to_the_fleet_version(cluster
         wait_for_fleet_version(cluster.receivers[0])
 
 
-@mark_open_bug("withdrawal-advises-unknown-option")
 @pytest.mark.parametrize("command", [("revoke", "--version", "v2"), ("retire",)], ids=["revoke", "retire"])
 def test_advice_for_a_lost_previous_roster_can_be_followed(cluster, command):
     rename_receivers(cluster, cluster.receivers)
     sender = start_operation(cluster, *command, *EJECT_SOON)
-    assert sender.wait_for_exit(60) in (0, 1)
+    assert sender.wait_for_exit(60) == 1
+    assert "pass --force-roster once to `send`, `rollback`" in sender.read_log()
 
-    if "use --force-roster" in sender.read_log():
-        repetition = start_operation(cluster, *command, "--force-roster")
-        exit_code = repetition.wait_for_exit(60)
-        with expect_bug():
-            assert exit_code == 0, repetition.describe_log()
+    run_operation(cluster, "rollback", "--version", "v1", "--force-roster")
+
+    run_operation(cluster, *command)

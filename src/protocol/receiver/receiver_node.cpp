@@ -131,6 +131,10 @@ void ReceiverNode::answer_vote_request(const VoteRequest& request, const Address
   if (TransferSlot* slot = find_slot(request.kind, request.name)) {
     reply.vote = slot->get_follower().get_vote();
     const std::optional<StoredVersions>& stored = slot->get_follower().get_stored_versions();
+    if (const Announcement* fleet = slot->get_follower().find_untrusted_fleet_version()) {
+      reply.earlier_fleet_label = fleet->transfer.version;
+      reply.earlier_fleet_generation = fleet->generation;
+    }
     if (stored) reply.version_generation = stored->max_generation;
     if (stored && stored->error) reply.fault = Fault{0, EjectionReason::kStorageError, *stored->error};
     const std::optional<Signed<Announcement>>& latest = slot->get_latest();

@@ -109,8 +109,9 @@ std::string LabelElection::describe_wait() const {
                                  quorum_.describe_shortfall(find_supporters(), "publication"));
   // A damaged vote may have been for other contents, so it cannot be cast again.
   if (const uint64_t count = quorum_.find_voters(std::not_fn(&Vote::has_label_vote)).count_values(); count > 0) {
-    text +=
-        fmt::format("; {} member(s) cannot read their stored vote on this label, so send with a new --version", count);
+    text += fmt::format(
+        "; {} member(s) cannot read their stored vote on this label yet; if that persists, send with a new --version",
+        count);
   }
   return text;
 }

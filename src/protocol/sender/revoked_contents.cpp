@@ -94,7 +94,14 @@ std::string find_fleet_label(const RosterQuorum& quorum) {
     if (reported && reported->generation > (fleet ? fleet->generation : quorum.get_state().get_min_generation()))
       fleet = reported;
   }
-  return fleet ? fleet->transfer.version : "";
+  std::string label = fleet ? fleet->transfer.version : "";
+  uint64_t generation = fleet ? fleet->generation : quorum.get_state().get_min_generation();
+  for (const VotePoller::Answer& answer : quorum.get_answers()) {
+    if (!answer.reply || answer.reply->earlier_fleet_generation <= generation) continue;
+    label = answer.reply->earlier_fleet_label;
+    generation = answer.reply->earlier_fleet_generation;
+  }
+  return label;
 }
 
 }  // namespace treecast

@@ -216,7 +216,7 @@ std::string RosterQuorum::describe_shortfall(const RangeSet& voters, std::string
   for (const ObjectReference& roster : required_rosters_) {
     if (roster == roster_ || voters_.is_majority(roster, voters) || !voters_.is_majority(roster_, voters)) continue;
     return "in the previous roster, " + voters_.describe_count(roster, voters, purpose) +
-           "; if its other members are gone for good, use --force-roster";
+           "; if its other members are gone for good, pass --force-roster once to `send`, `rollback` or `stream`";
   }
   return voters_.describe_count(roster_, voters, purpose);
 }

@@ -1,13 +1,27 @@
 #include "runtime/sender/failed_start.h"
 
+#include "protocol/generation.h"
 #include "runtime/log.h"
 #include "runtime/naming.h"
 #include "runtime/node/counter_table.h"
 #include "runtime/sender/send_archive.h"
 #include "storage/fs/file_operations.h"
 #include "storage/fs/posix_file_system.h"
+#include "treecast/state_directory.h"
 
 namespace treecast {
+
+void record_first_attempt(const SenderOptions& options, const RunDescription& run,
+                          std::chrono::system_clock::time_point start_time) try {
+  if (!options.is_repeated_on_failure || run.version.empty() || run.operation == "revoke") return;
+  SendArchive archive(options.state_directory.empty() ? get_default_state_directory() : options.state_directory,
+                      run.kind, run.name);
+  if (archive.load_first_attempt(run.version)) return;
+  archive.save_first_attempt(run.version, raise_generation(static_cast<uint64_t>(start_time.time_since_epoch() / 1us),
+                                                           archive.get_store().load_generation()));
+} catch (const Error& error) {
+  write_log(LogSeverity::kDebug, error.what());  // The run itself fails for the same reason.
+}
 
 void record_failed_start(const SendConfiguration& configuration, const RunDescription& run,
                          std::chrono::system_clock::time_point start_time, const std::string& failure) {

@@ -18,7 +18,16 @@ struct Sender::Implementation {
 
   SendReport send(const RunDescription& description, const SendRun::InputFactory& open_input) const {
     const auto start_time = std::chrono::system_clock::now();
-    const SendConfiguration configuration = resolve_send_configuration(options);
+    SendConfiguration configuration;
+    try {
+      configuration = resolve_send_configuration(options);
+    } catch (const UsageError&) {
+      throw;
+    } catch (const Error&) {
+      record_first_attempt(options, description, start_time);
+      throw;
+    }
+    record_first_attempt(options, description, configuration.start_wall_time);
     std::optional<SendRun> run;
     try {
       run.emplace(options, configuration, description.kind, description.name, open_input, stop_event, reload_event);
