@@ -48,7 +48,12 @@ def test_label_accepts_a_source_whose_directory_time_was_corrected(cluster):
     push_dataset(cluster, directory.parent, "--version", "v1")
     time_ns = directory.stat().st_mtime_ns
     os.utime(directory, (1, 1))
-    assert "only modification times differ" in start_standby().wait_for_report(1)["error"]
+    for receiver in cluster.receivers:  # Otherwise the sender takes the times from the members.
+        receiver.kill()
+    sender = start_standby()
+    wait_until(sender.get_status, "the sender is running")
+    cluster.start_receivers()
+    assert "only modification times differ" in sender.wait_for_report(1)["error"]
     os.utime(directory, ns=(time_ns, time_ns))
 
     exit_code = start_standby().wait_for_exit(60)

@@ -37,7 +37,7 @@ class Operator : public testing::Test {
   }
   /// Delivers `command` to member 0 alone. The others vote but get no data and no retirement, and then stop.
   void deliver_to_first_member(const Command& command, size_t host = 0) {
-    const TimePoint end_time = fleet.get_world().get_time() + 3s;
+    const TimePoint end_time = fleet.get_world().get_time() + 4s;  // After the others have stopped.
     restrict_data_to_first_member(end_time);
     drop_messages([this, command, end_time](const Message& message, const Transmission& transmission) {
       return !command.is_publication() && std::holds_alternative<StateOffer>(message.body) &&
