@@ -9,8 +9,7 @@ import subprocess
 import time
 
 import pytest
-from decision_support import get_current_label, select_members
-from known_bugs import expect_bug, mark_open_bug
+from decision_support import get_current_label, select_members, wait_for_current_label
 from stored_release import StoredCluster, get_archive_path
 from support import DATASET, wait_for_version
 from test_upgrade_rosters import send_version
@@ -32,7 +31,6 @@ def generate_archive():
         subprocess.run(["tar", "-cJf", ARCHIVE_PATH, *options, "keys", "data", "state"], check=True)
 
 
-@mark_open_bug("upgrade-takes-canary-for-fleet-version")
 def test_member_does_not_publish_a_canary_that_never_selected_it(tmp_path):
     with StoredCluster(tmp_path) as cluster:
         subprocess.run(["tar", "-xpf", ARCHIVE_PATH, "--no-same-owner", "-C", cluster.directory], check=True)
@@ -45,10 +43,10 @@ def test_member_does_not_publish_a_canary_that_never_selected_it(tmp_path):
         cluster.start_operation("revoke", DATASET, "--version", "v4").wait_for_report()
 
         deadline = time.monotonic() + 10
-        with expect_bug():
-            while time.monotonic() < deadline:
-                assert get_current_label(member) != "v2"
-                time.sleep(0.05)
+        while time.monotonic() < deadline:
+            assert get_current_label(member) != "v2"
+            time.sleep(0.05)
+        wait_for_current_label(member, "v1")
 
 
 if __name__ == "__main__":

@@ -291,7 +291,7 @@ void TransferSlot::reconcile_dataset(bool has_sender, TimePoint now) {
                             earlier_fleet->allows_revoked});
   }
   goal.restores_previous_version =
-      goal.undone_generation > 0 && goal.targets.empty() && !state.find_fleet_announcement();
+      goal.targets.empty() && std::ranges::any_of(state.labels, &LabelEntry::is_revocation);
   if (main_ && latest_->value.phase != TransferPhase::kCancelled)
     goal.generations[main_->get_id()] = latest_->value.generation;
   for (const HeldTransfer& transfer : transfers_)

@@ -183,7 +183,7 @@ void StateFollower::save_state(VersionGoal goal) {
   is_saving_ = true;
   goal.namesakes = inputs_.name.get_namesakes();
   state.untrusted_records = untrusted_records_;
-  state.fleet_labels = list_fleet_labels();
+  goal.fleet_labels = state.fleet_labels = list_fleet_labels();
   inputs_.store.save_state(
       std::move(state), std::move(goal), [this, labels, reference, is_complete](StoredVersions versions) {
         if (const auto recovered = std::exchange(versions.recovered_state, std::nullopt)) {

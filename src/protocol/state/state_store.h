@@ -33,8 +33,10 @@ struct VersionGoal {
   Namesakes namesakes;  ///< Of the receiver. Durable before the record, which may drop the roster that shows them.
   /// If nonzero, a current version up to this generation gives way to the first stored target.
   uint64_t undone_generation = 0;
-  /// The record names no version to return to. Without a current version, the one that was current last returns.
+  /// The record gives this member no target to return to. Without a current version, the one of `fleet_labels` that was
+  /// current last returns. If that list is empty, any version may, and preferably one that is not in `generations`.
   bool restores_previous_version = false;
+  std::vector<std::string> fleet_labels;  ///< See DesiredState.
   /// The running transfer, if its run is not committed. Its generation exempts it from a retirement only while it runs.
   std::optional<TransferId> uncommitted_id;
 

@@ -63,12 +63,17 @@ bool GoalApplier::withdraw_versions() const {
 
 void GoalApplier::restore_previous_version() const {
   if (file_system_.get_status(layout_.get_current_link())) return;
-  const std::vector<PublishedVersion> versions = catalog_.list_versions(name_);
-  for (auto version = versions.rbegin(); version != versions.rend(); ++version) {
-    const VersionRecord& record = version->record;
-    if (record.sequence_number == 0 || !catalog_.find_usable_version(name_, record.transfer.version)) continue;
-    return VersionPublisher(file_system_, data_directory_, record.transfer).activate_version(record, std::nullopt);
+  std::optional<VersionRecord> best;
+  for (const PublishedVersion& version : catalog_.list_versions(name_)) {
+    const VersionRecord& record = version.record;
+    const bool is_eligible = goal_.fleet_labels.empty()
+                                 ? record.sequence_number > 0
+                                 : std::ranges::count(goal_.fleet_labels, record.transfer.version) > 0;
+    if (!is_eligible || !catalog_.find_usable_version(name_, record.transfer.version)) continue;
+    const bool is_canary = goal_.fleet_labels.empty() && goal_.generations.contains(record.transfer.id);
+    if (!best || !is_canary || goal_.generations.contains(best->transfer.id)) best = record;
   }
+  if (best) VersionPublisher(file_system_, data_directory_, best->transfer).activate_version(*best, std::nullopt);
 }
 
 void GoalApplier::switch_current_version() const {

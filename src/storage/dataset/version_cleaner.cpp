@@ -107,6 +107,16 @@ std::vector<std::string> VersionCleaner::list_surplus_labels(const std::optional
   std::vector<std::string> fleet_labels = state.fleet_labels;
   if (fleet_labels.empty() && !state.announcements.empty())
     fleet_labels = {state.announcements.back().value.transfer.version};
+  // If the record has only canaries of a release before 0.3.0, the fleet's version is one that no entry names.
+  if (state.fleet_labels.empty() && !state.announcements.empty() &&
+      state.announcements.back().value.scope == TransferScope::kUnspecified) {
+    keep_newest_version([&](const VersionRecord& record) {
+      return record.sequence_number > 0 && record.generation == 0 &&
+             std::ranges::none_of(state.announcements, [&](const auto& entry) {
+               return entry.value.transfer.version == record.transfer.version;
+             });
+    });
+  }
   for (const std::string& label : fleet_labels)
     keep_newest_version([&](const VersionRecord& record) { return record.transfer.version == label; });
   keep_newest_version([&](const VersionRecord& record) { return may_lack_verdict(state, record); });
