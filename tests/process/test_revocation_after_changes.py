@@ -10,7 +10,6 @@ from decision_support import (
     select_members,
     wait_for_equal_records,
 )
-from known_bugs import expect_bug, mark_open_bug
 from support import start_operation
 from test_key_rotation import KeyFiles
 
@@ -51,14 +50,12 @@ def wait_for_fleet_version(receiver):
         raise AssertionError(f"the current version of {receiver.name} is {get_current_label(receiver)}") from error
 
 
-@mark_open_bug("revoked-canary-of-removed-key-leaves-no-current")
 def test_members_of_a_canary_of_a_removed_key_return_to_the_fleet_version(cluster):
     rotate_key(cluster)
 
     run_operation(cluster, "revoke", "--version", "v2")
 
-    with expect_bug():
-        wait_for_fleet_version(cluster.receivers[0])
+    wait_for_fleet_version(cluster.receivers[0])
 
 
 def test_new_state_directory_cannot_revoke_the_fleet_version_of_a_removed_key(cluster):
@@ -69,14 +66,12 @@ def test_new_state_directory_cannot_revoke_the_fleet_version_of_a_removed_key(cl
     assert exit_code == 2
 
 
-@mark_open_bug("renamed-canary-member-has-no-current")
 def test_renamed_member_of_a_revoked_canary_returns_to_the_fleet_version(cluster):
     rename_receivers(cluster, cluster.receivers[:1])
 
     run_operation(cluster, "revoke", "--version", "v2")
 
-    with expect_bug():
-        wait_for_fleet_version(cluster.receivers[0])
+    wait_for_fleet_version(cluster.receivers[0])
 
 
 @pytest.mark.parametrize("command", [("revoke", "--version", "v2"), ("retire",)], ids=["revoke", "retire"])
