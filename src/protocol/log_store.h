@@ -33,7 +33,8 @@ class LogReader {
 
 struct SourceStatus {
   Offset produced_end = 0;  ///< The log is framed and signed, and for a stream durable, below this offset.
-  /// A stream's release point, which survives a restart. Zero for a dataset, and the log's size for a rollback.
+  /// A stream's release point, which survives a restart. Zero for a dataset, and the log's size for a rollback
+  /// or if the source of a complete log can no longer be read.
   Offset release_offset = 0;
   std::optional<Digest> final_digest;  ///< Set once the log is complete; produced_end is then its size.
   double buffer_usage = 0;             ///< A stream's unreleased bytes as a fraction of its buffer; 1 if it is full.

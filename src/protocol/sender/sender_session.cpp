@@ -523,7 +523,7 @@ void SenderSession::release_confirmed_data(TimePoint now) {
   const Offset release_offset = context_.is_stream() ? source.release_offset : confirmed_end_;
   TREECAST_CHECK(context_.sender.release_offset <= release_offset && release_offset <= confirmed_end_);
   context_.sender.release_offset = release_offset;
-  if (is_published && !verdict_ && !membership_.has_pending_decisions() && !source.error &&
+  if (is_published && !verdict_ && !membership_.has_pending_decisions() && !(source.error && context_.is_stream()) &&
       !quorum_.is_writing_roster(now) && context_.get_announcement().is_label_committed()) {
     TREECAST_CHECK(source.final_digest.has_value());
     verdict_ = Verdict{.is_delivered = true, .time = now};
@@ -548,7 +548,14 @@ std::string SenderSession::describe_revocation_proposal() const {
 }
 
 std::optional<std::string> SenderSession::find_failure(TimePoint now) const {
-  if (source_.get_status().error) return source_.get_status().error;
+  if (const SourceStatus& source = source_.get_status(); source.error) {
+    // Once a member holds the whole dataset, the others need no source.
+    const auto holds_log = [&](const MemberRecord& member) {
+      return !member.is_ejected() && member.confirmed_end >= source.produced_end;
+    };
+    if (context_.is_stream() || !source.final_digest || std::ranges::none_of(get_members(), holds_log))
+      return source.error;
+  }
   if (journal_.get_error()) return journal_.get_error();
   if (is_revocation_proposed() && quorum_.has_read_majority(now)) return describe_revocation_proposal();
   if (policy_.deadline && now - start_time_ >= *policy_.deadline) {

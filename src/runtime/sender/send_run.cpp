@@ -200,6 +200,7 @@ void SendRun::handle_message(const Message& message, const Address& source_addre
 
 void SendRun::start_session(uint64_t generation_floor) {
   announcement_.generation = archive_.begin_run(input_->is_withdrawal(), generation_floor);
+  if (input_->is_withdrawal()) archive_.save_withdrawal_status(input_->get_operation(), announcement_.transfer.version);
   if (input_->get_operation() == "rollback") announcement_.verification_generation = announcement_.generation;
   if (is_repeated_on_failure_ && !input_->is_withdrawal() && superseding_generations_.empty()) {
     const std::string& label = announcement_.transfer.version;

@@ -23,7 +23,7 @@ DatasetPipeline::DatasetPipeline(const SenderStore& state, const TransferRequest
       cache_(
           executors_.read, request.frame_parameters.max_payload_size,
           [log = log_](Offset offset, MutableByteView output) { log->read(offset, output); },
-          [this](Range, const std::string& message) { status_.error = message; }),
+          [this](Range, const std::string& message) { handle_read_error(message); }),
       digester_(*log_, block_size_, executors_.pool, status_.error, [this] { start_final_check(); }) {
   status_.produced_end = log_->get_content_begin();
   cache_.get_available().insert({0, status_.produced_end});
@@ -162,6 +162,14 @@ void DatasetPipeline::publish_trailer(const ContentHashes& content_hashes) {
   publish_bytes(log_->get_trailer_frames());
   status_.content_hashes = content_hashes;
   status_.final_digest = log_->get_trailer().checksum;
+}
+
+// As in a rollback, a released log makes the members look elsewhere.
+void DatasetPipeline::handle_read_error(const std::string& message) {
+  status_.error = message;
+  if (!status_.final_digest) return;
+  status_.release_offset = status_.produced_end;
+  cache_.get_available().clear();
 }
 
 void DatasetPipeline::publish_bytes(Bytes bytes) {

@@ -49,6 +49,7 @@ class DatasetPipeline final : public DatasetSource {
   void start_final_check();
   void start_content_checks();
   void publish_trailer(const ContentHashes& content_hashes);
+  void handle_read_error(const std::string& message);
   void publish_bytes(Bytes bytes);
 
   const Executors executors_;
