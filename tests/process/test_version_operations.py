@@ -33,10 +33,10 @@ def push_versions(cluster, count):
 
 
 def read_version_records(receiver):
-    """Omits field 10, before the content hashes: the latest generation that found the version published."""
+    """Omits fields 10 and 12, around the content hashes: the latest generations that found the version published."""
     paths = get_dataset_directory(receiver).glob("labels/*/record")
-    field = rb"(?s)\x50[\x80-\xff]{7}[\x01-\x7f](?=\x5a\x12.{18}\Z)"
-    return {path: re.sub(field, b"", read_record(path)) for path in paths}
+    fields = rb"(?s)(?:\x50[\x80-\xff]{7}[\x01-\x7f])?(\x5a\x12.{18})(?:\x60[\x80-\xff]{7}[\x01-\x7f])?\Z"
+    return {path: re.sub(fields, rb"\1", read_record(path)) for path in paths}
 
 
 def list_change_times(receiver):
