@@ -7,5 +7,5 @@
 - **Cause:** `StreamSendInput::save_final_input` omits the flushed bytes below the spooled offset without comparing them with the spool.
 - **Fix:** Flushed bytes below the spooled offset go through the spool's comparison, and the rest is saved only after
   that has passed. Otherwise the earlier file stays.
-- **Cost:** A pipeline that is stopped during its replay may report that its input differs from the spool.
+- **Cost:** None
 - **Test:** `tests/process/test_pipeline_stop_limits.py::test_stop_during_a_replay_adds_nothing_that_differs_from_the_spool`. It passes with a longer spool.

@@ -12,15 +12,17 @@ UNRESOLVABLE_HOST = "empty..label"  # The resolver refuses it without a query.
 DOTTED_KEY = "a." * 100 + "a"
 
 
-def test_unresolvable_host_name_ejects_only_its_member(start_cluster):
+@pytest.mark.parametrize("is_first_push", [False, True])
+def test_unresolvable_host_name_ejects_only_its_member(start_cluster, is_first_push):
     cluster = start_cluster(data_path=DataPath.LOOPBACK)
     # A dataset's first push waits for --eject-after, because any absent member may hold the only record.
-    cluster.start_send(generate_source(cluster, seed=2), DATASET).wait_for_report()
+    if not is_first_push:
+        cluster.start_send(generate_source(cluster, seed=2), DATASET).wait_for_report()
     placement = cluster.receivers[0].placement
     with cluster.roster_path.open("a") as roster:
         roster.write(f"retired,{UNRESOLVABLE_HOST},{placement.site},{placement.rack}\n")
     source = generate_source(cluster)
-    report = cluster.start_send(source, DATASET, "--eject-after", "1h").wait_for_report(3)
+    report = cluster.start_send(source, DATASET, "--eject-after", "3s" if is_first_push else "1h").wait_for_report(3)
     assert get_ejections(report) == {"retired": "never_seen"}
     assert f"cannot resolve host '{UNRESOLVABLE_HOST}'" in report["ejected"][0]["detail"]
     assert cluster.find_wrong_copies(source, DATASET) == {}

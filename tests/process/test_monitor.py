@@ -233,7 +233,7 @@ def test_pages_with_1000_live_receivers(start_cluster, browser):
     last = cluster.receivers[-1]
     last.process.pause()
     options = ["--metrics", sender_address, "--eject-after", "10m", "--stripes", 2]  # Each stripe has heartbeats.
-    sender = cluster.start_send(generate_source(cluster, 200_000), DATASET, *options)
+    sender = cluster.start_send(generate_source(cluster, 200_000), DATASET, "--version", "second", *options)
     wait_until(sender.get_status, "the sender is running")
     for address in monitor_address, sender_address:
         browser.get(f"http://{address}/")
@@ -246,4 +246,5 @@ def test_pages_with_1000_live_receivers(start_cluster, browser):
     browser.get(f"http://{monitor_address}/")
     wait_for_text(browser, "#notices", "Delivered to 1,000 of 1,000 members.")
     wait_for_text(browser, "#holders", "1,000 of 1,000 up to date")
+    assert "second" in browser.find_element(By.TAG_NAME, "body").text
     assert len(browser.find_elements(By.CSS_SELECTOR, "*")) < 1000

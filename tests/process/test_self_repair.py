@@ -142,12 +142,12 @@ def test_members_that_lack_different_files_of_one_frame_repair_each_other(cluste
         if fault == "overwritten":
             write_seeded_file(get_version_directory(receiver, "v1") / receiver.name, 20_000, "other")
     cluster.start_receivers()
+    assert cluster.receivers[0].run_command("wait", DATASET, "--version", "v1", "--timeout", "12s").returncode == 0
     for receiver in cluster.receivers:
         wait_for_version(receiver, "v1")
     assert cluster.find_wrong_copies(cluster.directory / "source", DATASET) == {}
 
 
-# Not strict, because a mount namespace of a concurrent test can keep the file system mounted during debugfs.
 def test_linking_keeps_the_gate_open_on_change_times_that_are_ahead_of_the_clock(single_host):
     cluster, receiver = single_host
     mount_data_disk(cluster, receiver, "ext4", 64 * MB)

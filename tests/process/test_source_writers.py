@@ -40,6 +40,21 @@ def start_mapped_writer(cluster, path, stride, modulus):
 
 
 @pytest.mark.parametrize("file_system", ["default", "overlay"])
+def test_writer_of_another_user_that_never_pauses_fails_the_send(cluster, file_system):
+    if os.geteuid() != 0:
+        pytest.skip("changing a file's owner requires root")
+    with create_source_directory(cluster, file_system) as source:
+        path = write_seeded_file(source / "mapped", 2 * MB, seed=1)
+        os.chown(path, SERVICE_USER_ID, -1)
+        writer = start_mapped_writer(cluster, path, 2 * MB, 2**63)
+        arguments = ["send", source, "--dataset", DATASET, "--version", "v1", "--max-rate", "8mbit"]
+        sender = cluster.start_sender(DATASET, arguments, wrapper=UNPRIVILEGED_WRAPPER)
+        assert sender.wait_for_exit(60) == 1 and 'mapped" changed' in sender.read_log()
+        writer.kill()
+        assert not any(receiver.get_current_directory(DATASET).exists() for receiver in cluster.receivers)
+
+
+@pytest.mark.parametrize("file_system", ["default", "overlay"])
 def test_continuous_writer_of_another_user_fails_the_send(cluster, file_system):
     if os.geteuid() != 0:
         pytest.skip("changing a file's owner requires root")

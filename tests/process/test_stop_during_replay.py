@@ -1,7 +1,6 @@
 """A signal stops a resumed pipeline that still repeats the spool."""
 
 import pytest
-from known_bugs import expect_bug, mark_open_bug
 from take_over_support import start_confirmed_stream
 from test_producer_stop import FILTER
 from test_stream_ends import start_producer
@@ -9,7 +8,7 @@ from test_stream_ends import start_producer
 from tools.testbed.polling import wait_until
 
 
-@pytest.mark.parametrize("text", ["abcd", pytest.param("ab", marks=mark_open_bug("stop-during-replay-fails"))])
+@pytest.mark.parametrize("text", ["abcd", "ab"])
 def test_stop_of_a_pipeline_with_a_trailer_is_no_failure(cluster, text):
     assert start_confirmed_stream(cluster, b"abcd")[0].terminate() == 1
     script = f"(printf {text}; exec sleep 20) | {FILTER}"
@@ -18,5 +17,4 @@ def test_stop_of_a_pipeline_with_a_trailer_is_no_failure(cluster, text):
 
     exit_code = sender.terminate()
 
-    with expect_bug():
-        assert exit_code == 4, sender.read_log()
+    assert exit_code == 4, sender.read_log()

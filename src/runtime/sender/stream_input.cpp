@@ -138,7 +138,11 @@ class StreamSendInput final : public SendInput {
 
   bool drain_input(TimePoint now) override {
     if (only_ends_ || reads_file_ || !reader_) return true;
-    if (const std::optional<std::string>& error = source_.get_status().error) throw Error(*error);
+    if (const std::optional<std::string>& error = source_.get_status().error) {
+      // A filter's early end differs from the spool, and nothing beyond the spool was taken.
+      if (max_spooled_drain_size_ != kMaxOffset && !source_.is_input_compared()) return true;
+      throw Error(*error);
+    }
     if (!drain_begin_time_) begin_drain(now);
     if (reader_->is_finished() || !producer_ || poll_producer_stop(now))
       drain_end_time_ = std::min(drain_end_time_, now + kFailedProducerDrainTime);

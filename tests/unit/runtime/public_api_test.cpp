@@ -147,6 +147,16 @@ TEST_F(PublicApiTest, OperatorEjectsMember) {
   EXPECT_EQ(find_member_outcome(report, "silent"), "operator");
 }
 
+TEST_F(PublicApiTest, OperatorCancelsSendOfAnExplicitLabel) {
+  add_silent_member();  // The send cannot end by itself, and "a" is half of the roster with its first name.
+  const RunningReceiver receiver(receiver_options);
+  std::jthread canceller;
+  sender_options.on_event = [&](const SendEvent& event) {
+    if (event.event == "joined" && !canceller.joinable()) canceller = std::jthread([&] { cancel_send(send); });
+  };
+  EXPECT_THAT(Sender(sender_options).send_dataset(dataset).error.value(), HasSubstr("cancel"));
+}
+
 TEST_F(PublicApiTest, OperatorCancelsSend) {
   dataset.version.clear();  // No earlier run can have committed a new label, so the cancellation needs no member.
   std::once_flag first_call;
