@@ -148,7 +148,7 @@ TEST_F(PublicApiTest, OperatorEjectsMember) {
 }
 
 TEST_F(PublicApiTest, OperatorCancelsSendOfAnExplicitLabel) {
-  add_silent_member();  // The send cannot end by itself, and "a" is half of the roster with its first name.
+  sender_options.max_rate = 80'000;  // The push would take 30 s.
   const RunningReceiver receiver(receiver_options);
   std::jthread canceller;
   sender_options.on_event = [&](const SendEvent& event) {
