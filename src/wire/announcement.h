@@ -241,6 +241,7 @@ struct Notice {
   uint64_t generation = 0;         ///< For kRemoved: the first one without the member.
   std::optional<Address> address;  ///< For kRemoved: the member's last one.
   bool is_deselection = false;     ///< For kRemoved: the roster still lists the member, but --only omits it.
+  bool is_replacement = false;     ///< For kRemoved: the member has joined from another address.
 
   /// True for a notice of an earlier run, unless it is a removal. A run repeats the ejections that still hold.
   bool is_void_under(const Announcement& announcement) const {
@@ -250,7 +251,7 @@ struct Notice {
   bool decode_version1(ByteView bytes);
   void visit_fields(auto& visit) {
     visit(Fixed{transfer_id}, member_name, sequence_number, reason, durable_offset, detail, generation, address,
-          is_deselection);
+          is_deselection, is_replacement);
   }
 };
 

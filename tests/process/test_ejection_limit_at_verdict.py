@@ -1,15 +1,12 @@
 """--max-ejected after a reload that leaves only members which have published."""
 
 from decision_support import generate_small_source, push_versions
-from known_bugs import expect_bug, mark_open_bug
 from support import DATASET, start_operation
 from tools.testbed.nodes import run_treecast
 from tools.testbed.polling import wait_until
 from tools.testbed.spec import DataPath
 
 
-# On a loaded machine, the members can take over 50 ms to confirm again.
-@mark_open_bug("verdict-precedes-max-ejected-check", strict=False)
 def test_push_fails_if_a_reload_puts_its_ejections_above_the_limit(start_cluster):
     cluster = start_cluster(6, data_path=DataPath.LOOPBACK)
     *remaining, absent = cluster.receivers
@@ -25,5 +22,4 @@ def test_push_fails_if_a_reload_puts_its_ejections_above_the_limit(start_cluster
     exit_code = sender.wait_for_exit(60)
 
     assert len(sender.read_report()["ejected"]) == 3
-    with expect_bug():
-        assert exit_code == 1, "3 of 5 members are ejected, and --max-ejected is 50%"
+    assert exit_code == 1, "3 of 5 members are ejected, and --max-ejected is 50%"

@@ -32,6 +32,24 @@ def test_member_that_cannot_store_its_notice_gets_it_again_after_a_crash(create_
     wait_until(lambda: member.get_transfer(DATASET).get("ejection_reason"), "the member has its notice again", 15)
 
 
+def test_replaced_host_is_told_that_it_was_removed(create_cluster):
+    cluster = create_cluster(4, data_path=DataPath.LOOPBACK)
+    *members, replacement = cluster.receivers
+    replaced = members[-1]
+    cluster.write_roster(members)
+    cluster.start_receivers(members)
+    sender, _ = start_slow_push(cluster, 6, "--version", "v1")
+    replacement.start("--name", replaced.name)
+    replacement.wait_until_ready()
+    cluster.roster_path.write_text(cluster.roster_path.read_text().replace(replaced.address, replacement.address))
+
+    run_treecast("reload", DATASET, "--state-dir", sender.state_directory).check_returncode()
+    sender.wait_for_report()
+
+    wait_until(lambda: replaced.get_transfer(DATASET)["ejection_reason"] == "removed", "the host has its notice", 10)
+    assert replacement.get_transfer(DATASET)["ejection_reason"] is None
+
+
 @requires_root
 def test_host_ignores_the_removal_of_a_namesake_whose_address_it_takes(create_cluster):
     cluster = create_cluster(4, data_path=DataPath.LOOPBACK)

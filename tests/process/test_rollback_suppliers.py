@@ -1,14 +1,12 @@
 """The members that serve a `rollback --only` without being selected."""
 
 from decision_support import push_versions, select_members
-from known_bugs import expect_bug, mark_open_bug
 from support import DATASET, start_operation
 from tools.testbed.nodes import run_treecast
 from tools.testbed.polling import wait_until
 from tools.testbed.spec import DataPath
 
 
-@mark_open_bug("ejected-supplier-fails-partial-rollback")
 def test_earlier_ejection_of_an_unselected_member_does_not_fail_a_partial_rollback(start_cluster):
     cluster = start_cluster(data_path=DataPath.LOOPBACK)
     supplier, absent, selected = cluster.receivers
@@ -26,5 +24,4 @@ def test_earlier_ejection_of_an_unselected_member_does_not_fail_a_partial_rollba
     cluster.start_receivers([selected])
     sender.wait_for_exit(60)
 
-    with expect_bug():
-        assert sender.read_report()["error"] is None
+    assert sender.read_report()["error"] is None

@@ -11,14 +11,12 @@ from decision_support import (
     wait_for_current_label,
     wait_for_equal_records,
 )
-from known_bugs import expect_bug, mark_open_bug
 from support import DATASET, build_preload_wrapper, start_operation
 
 from tools.testbed.polling import wait_until
 from tools.testbed.spec import DataPath
 
 
-@mark_open_bug("interrupted-revoke-blocks-fleet-version")
 def test_rollback_succeeds_after_the_repeated_revoke_was_refused(start_cluster, decision_faults):
     cluster = start_cluster(data_path=DataPath.LOOPBACK)
     *majority, holder = cluster.receivers
@@ -46,5 +44,4 @@ def test_rollback_succeeds_after_the_repeated_revoke_was_refused(start_cluster, 
     sender = start_operation(cluster, "rollback", "--version", "v2")
 
     exit_code = sender.wait_for_exit(90)
-    with expect_bug():
-        assert exit_code == 0, sender.describe_log()
+    assert exit_code == 0, sender.describe_log()

@@ -68,6 +68,11 @@ bool HeldTransfer::has_session(const SessionKey& key) const {
 void HeldTransfer::handle_message(const Message& message, const Address& source_address, TimePoint now) {
   if (const auto* offer = std::get_if<Offer>(&message.body)) {
     roster_fetcher_->handle_offer(*offer, source_address);
+    // Offers go to the roster's address.
+    if (notice_ && notice_->is_replacement && offer->announcement.value.generation >= notice_->generation) {
+      notice_.reset();
+      replica_->save_notice({});
+    }
   } else {
     poll_limiter_.record_activity(now);
   }

@@ -10,7 +10,7 @@ Membership::Membership(const TransferContext& context, MembershipJournal& journa
   for (const Notice& notice : journal.get_durable_notices()) {
     sequence_number_ = std::max(sequence_number_, notice.sequence_number);
     const std::optional<MemberIndex> member = context.topology->roster.find_member(notice.member_name);
-    if (!member) continue;
+    if (!member || context.get_announcement().suppliers.contains_value(*member)) continue;
     ejected_members_.erase(*member);
     if (notice.reason) ejected_members_.insert(*member);
   }
@@ -38,15 +38,26 @@ void Membership::readmit(MemberIndex member) {
   append_notice(member, std::nullopt, "");
 }
 
-void Membership::record_roster_change(const Roster& whole_roster) {
+std::vector<Notice> Membership::record_roster_change(const Roster& whole_roster) {
   for (MemberIndex member = 0; member < members_.size(); ++member) {
     if (members_[member].is_ejected() && members_[member].notice->reason == EjectionReason::kRemoved) readmit(member);
   }
   const Topology& topology = *context_.topology;
-  if (journal_.get_recorded_roster() == topology.encoded_roster) return;
+  if (journal_.get_recorded_roster() == topology.encoded_roster) return {};
+  std::vector<Notice> replacements;
   const Roster previous_roster = decode_roster(journal_.get_recorded_roster()).value_or(Roster());
   for (const Member& previous : previous_roster.members) {
     const std::optional<MemberIndex> member = topology.roster.find_member(previous.name);
+    if (member && previous.has_address() && context_.get_address(*member) != previous.address) {
+      replacements.push_back({.transfer_id = context_.get_announcement().transfer.id,
+                              .member_name = previous.name,
+                              .sequence_number = ++sequence_number_,
+                              .reason = EjectionReason::kRemoved,
+                              .detail = "the roster lists another host under this receiver's name",
+                              .generation = context_.sender.generation,
+                              .address = previous.address,
+                              .is_replacement = true});
+    }
     if (!member) {
       const bool is_deselection = whole_roster.find_member(previous.name).has_value();
       ++notice_count_;
@@ -66,6 +77,7 @@ void Membership::record_roster_change(const Roster& whole_roster) {
     }
   }
   journal_.record_roster(topology.encoded_roster);
+  return replacements;
 }
 
 std::span<const Notice> Membership::apply_durable_notices() {

@@ -23,6 +23,11 @@ void NoticeSender::enqueue_notice(Notice notice) {
   // A journal's numbers are local to its state directory. Those on the wire increase from run to run.
   const Announcement& announcement = context_.get_announcement();
   notice.sequence_number += Range{announcement.get_notice_floor(), announcement.notice_floor}.size();
+  if (notice.is_replacement) {
+    const MemberIndex member = context_.topology->roster.find_member(notice.member_name).value();
+    replacements_.emplace_back(member, std::move(notice));
+    return;
+  }
   deliveries_.erase(std::exchange(sequence_numbers_[notice.member_name], notice.sequence_number));
   removed_names_.erase(notice.member_name);
   const std::optional<MemberIndex> member = context_.topology->roster.find_member(notice.member_name);
@@ -40,6 +45,14 @@ void NoticeSender::handle_acknowledgment(const NoticeAcknowledgment& acknowledgm
 }
 
 void NoticeSender::poll(bool has_verdict, PollTimer& timer) {
+  // A host that has both addresses has the new generation once it has joined, so it ignores the notice.
+  std::erase_if(replacements_, [this](const auto& entry) {
+    const auto& [member, notice] = entry;
+    if (!members_[member].last_seen_time) return false;
+    deliveries_[notice.sequence_number] = {{notice}};
+    schedule_.emplace(kInfinitePast, ~notice.sequence_number);
+    return true;
+  });
   if (has_verdict && !std::exchange(has_verdict_, true)) {
     for (auto& [sequence_number, delivery] : deliveries_) {
       if (!delivery.member || !delivery.notice.value.reason) continue;

@@ -42,7 +42,8 @@ class NoticeSender {
   std::vector<MemberRecord>& members_;
   std::map<std::string, uint64_t> sequence_numbers_;  ///< Of each receiver's latest notice.
   std::set<std::string> removed_names_;
-  std::map<uint64_t, Delivery> deliveries_;  ///< By sequence number.
+  std::vector<std::pair<MemberIndex, Notice>> replacements_;  ///< Wait until their member has joined.
+  std::map<uint64_t, Delivery> deliveries_;                   ///< By sequence number.
   /// Times and complemented sequence numbers: the latest notices come first, because an earlier generation has probably
   /// delivered the others. An entry counts only while its time is that of its delivery.
   std::set<std::pair<TimePoint, uint64_t>> schedule_;

@@ -1,5 +1,7 @@
 #include "protocol/sender/revoked_contents.h"
 
+#include <utility>
+
 namespace treecast {
 namespace {
 
@@ -72,6 +74,18 @@ void revoke_label(RosterQuorum& quorum, const Signer& signer, const std::string&
   const LabelBinding revocation{label_hash, BindingState::kRevoked, generation, contents.checksum,
                                 contents.content_hashes};
   quorum.get_record().add_entries({.labels = {{Signed<LabelBinding>::create(revocation, signer), label}}});
+}
+
+bool abandon_fleet_proposals(RosterQuorum& quorum, const Signer& signer) {
+  const std::string label = find_fleet_label(quorum);
+  DesiredState entries;
+  for (const Signed<RevocationProposal>& entry : quorum.get_state().revocation_proposals) {
+    RevocationProposal proposal = entry.value;
+    if (proposal.label == label && !std::exchange(proposal.is_abandoned, true))
+      entries.revocation_proposals.push_back(Signed<RevocationProposal>::create(proposal, signer));
+  }
+  quorum.get_record().add_entries(entries);
+  return !entries.empty();
 }
 
 bool has_fleet_contents(const SenderRecord& record, const Digest& checksum, const ContentHashes& content_hashes) {

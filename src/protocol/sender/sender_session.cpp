@@ -76,7 +76,8 @@ SenderSession::SenderSession(Environment& environment, const Inputs& inputs, Tim
   context_.sender.release_offset = source_.get_status().release_offset;
   governor_.update(statistics_, 0s, now);
   for (const Notice& notice : membership_.apply_durable_notices()) notice_sender_.enqueue_notice(notice);
-  membership_.record_roster_change(quorum_.get_whole_roster());
+  for (const Notice& notice : membership_.record_roster_change(quorum_.get_whole_roster()))
+    notice_sender_.enqueue_notice(notice);
   for (const std::string& name : handover.value_or(Handover()).seen_names) {
     if (const auto member = context_.topology->roster.find_member(name))
       members_[*member].was_seen_before_reload = true;
@@ -323,6 +324,7 @@ bool SenderSession::record_unproven_refusal(MemberIndex origin) {
 void SenderSession::complete_revocations(TimePoint now) {
   if (are_revocations_complete_ || !quorum_.has_read_majority(now)) return;
   are_revocations_complete_ = true;
+  abandon_fleet_proposals(quorum_, signer_);
   for (const LabelEntry& entry : std::vector(quorum_.get_state().labels)) {
     if (!entry.is_revocation() || entry.value.content_hashes.data != 0) continue;
     revoke_label(quorum_, signer_, entry.label, {policy_.find_sent_contents(entry.label)}, context_.sender.generation);
@@ -472,7 +474,7 @@ void SenderSession::apply_policy(TimePoint now) {
   std::erase_if(decisions.ejections,
                 [&](const Fault& fault) { return get_announcement().suppliers.contains_value(fault.member); });
   for (const MemberIndex member : decisions.readmissions) membership_.readmit(member);
-  if (!context_.is_stream() && membership_.get_ejected_count() > policy_.max_ejected_count) {
+  if (exceeds_ejection_limit()) {
     return fail(
         fmt::format("{} earlier ejection(s) exceed --max-ejected ({}); resume with a higher limit, or remove the "
                     "ejected members from the roster",
@@ -524,7 +526,8 @@ void SenderSession::release_confirmed_data(TimePoint now) {
   TREECAST_CHECK(context_.sender.release_offset <= release_offset && release_offset <= confirmed_end_);
   context_.sender.release_offset = release_offset;
   if (is_published && !verdict_ && !membership_.has_pending_decisions() && !(source.error && context_.is_stream()) &&
-      !quorum_.is_writing_roster(now) && context_.get_announcement().is_label_committed()) {
+      !exceeds_ejection_limit() && !quorum_.is_writing_roster(now) &&
+      context_.get_announcement().is_label_committed()) {
     TREECAST_CHECK(source.final_digest.has_value());
     verdict_ = Verdict{.is_delivered = true, .time = now};
     const Announcement& announcement = context_.get_announcement();

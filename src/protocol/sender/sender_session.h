@@ -84,6 +84,10 @@ class SenderSession final : public SenderOperation {
   bool awaits_first_read() const { return !policy_.superseding_generations.empty() && !quorum_.is_roster_final(); }
   /// Fails a repeated push if the record shows a command that began after its first attempt.
   void check_superseding_commands(TimePoint now);
+  /// Earlier ejections can exceed the limit of a resumed or reloaded push.
+  bool exceeds_ejection_limit() const {
+    return !context_.is_stream() && membership_.get_ejected_count() > policy_.max_ejected_count;
+  }
   void start_vote(TimePoint now);
   void poll_resume_check(PollTimer& timer);
   void poll_before_announcement(PollTimer& timer);

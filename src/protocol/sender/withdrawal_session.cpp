@@ -125,7 +125,7 @@ bool WithdrawalSession::add_final_entries() {
   if (has_added_entry_ && !list.entries.empty())
     entries.ejection_lists = {Signed<EjectionList>::create(std::move(list), inputs_.signer)};
   quorum_.get_record().add_entries(entries);
-  return !entries.empty();
+  return (verdict_->is_usage_error && abandon_fleet_proposals(quorum_, inputs_.signer)) || !entries.empty();
 }
 
 void WithdrawalSession::check_later_commands(TimePoint now) {
