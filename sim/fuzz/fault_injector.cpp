@@ -127,7 +127,8 @@ void FaultInjector::schedule_roster_changes(uint32_t change_count, Duration peri
 
 void FaultInjector::run_permanent_fault(Duration period) {
   world_.run_for(random_.draw_duration(1ms, period));
-  Machine& machine = world_.get_receiver(draw_member());
+  // Of two members, only the first is a majority.
+  Machine& machine = world_.get_receiver(cluster_.get_receiver_count() == 2 ? 1 : draw_member());
   machine.unhealthy_until = kInfiniteFuture;
   const Range nodes = get_node_range(machine);
   const Range peer = get_node_range(draw_machine());

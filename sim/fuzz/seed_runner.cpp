@@ -115,8 +115,6 @@ CursorCountsByKind run_seed(uint64_t seed, const SeedOptions& seed_options) {
   // At the ejection limit, a stream stalls and a push fails by design.
   if (fails_heads_only) options.policy.max_ejected_count = options.cluster.receiver_count - 1;
   const bool has_permanent_fault = fails_heads_only && fault_count == 0 && options.cluster.receiver_count > 1;
-  // One of two members may be no majority.
-  options.has_generated_labels |= has_permanent_fault && options.cluster.receiver_count == 2;
   options.cluster.node.traced_nodes = seed_options.traced_nodes;
   if (seed_options.is_verbose) {
     options.cluster.node.log_level = LogLevel::kDebug;

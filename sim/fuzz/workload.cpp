@@ -111,6 +111,8 @@ class Workload::SenderProcess final : public Process, private MembershipJournal 
   Announcement create_announcement(const Node& node) {
     Announcement announcement = options.announcement;
     announcement.transfer = transfer.identity;
+    announcement.is_label_reused = transfer.is_label_reused;
+    announcement.requires_label_vote = workload.kind_ == TransferKind::kDataset;
     announcement.generation = state.advance_generation(
         std::max<uint64_t>(std::exchange(workload.generation_floor_, 1), cluster.get_time().time_since_epoch() / 1us));
     node.write_log(LogLevel::kInfo, fmt::format("sending {} \"{}\", generation {}", transfer.identity.name,
