@@ -3,6 +3,7 @@
 #include "sim/fuzz/disk_receiver.h"
 #include "sim/fuzz/violation.h"
 #include "storage/dataset/label_register.h"
+#include "storage/fs/file_operations.h"
 
 namespace treecast::sim {
 
@@ -30,7 +31,9 @@ class Workload::SenderProcess final : public Process, private MembershipJournal 
             state, {executors.get_executors(), cluster.get_signer(), node.get_random().draw_bits(), options.frames})),
         quorum(node.get_environment(), {{{owner.kind_, owner.name_}},
                                         topologies.voters ? topologies.voters : topologies.members,
-                                        cluster.get_signer()}),
+                                        cluster.get_signer(),
+                                        {},
+                                        owner.forces_roster_}),
         checker(owner.checkers_
                     .try_emplace(transfer.identity.id, transfer.identity, owner.context_.receivers, owner,
                                  cluster.get_verifier())
@@ -138,6 +141,7 @@ void Workload::run_step() {
   if (is_sole_sender()) measure_stalls();
   if (is_sole_sender()) check_notices();
   if (context_.have_faults_ended) replace_blocked_label();
+  if (context_.have_faults_ended) replace_lost_roster();
   run_applications();
 }
 
@@ -197,6 +201,7 @@ void Workload::finish_sender(SenderProcess& process) {
       process.state.record_outcome(TransferOutcome::kCancelled);
     } else {
       if (!verdict.is_delivered) throw Error(verdict.failure);
+      forces_roster_ = false;
       delivered_transfer_ = process.transfer.identity;
       deliveries_.emplace_back();
       for (NodeIndex index = 0; index < context_.receivers.size(); ++index)
@@ -283,6 +288,30 @@ void Workload::replace_blocked_label() {
   if (!failure.ends_with("send with a new --version"))
     throw Violation("verdict: no advice on damaged votes in \"{}\"", failure);
   ++label_change_count_;
+}
+
+bool Workload::is_blocked_by_lost_roster() const {
+  const auto* process = sender_.get_node().get_process<SenderProcess>();
+  if (!process || process->session->get_progress().cause != RateLimitCause::kMajority) return false;
+  if (std::ranges::none_of(context_.receivers, &Machine::get_data_loss_count)) return false;
+  return std::ranges::any_of(process->quorum.get_state().list_voting_rosters(), [&](const ObjectReference& roster) {
+    const Path path = kDataDirectory / "rosters" / fmt::format("{:02x}", fmt::join(roster.digest, ""));
+    return !process->quorum.get_record().find_roster(roster) &&
+           std::ranges::none_of(context_.receivers, [&](Machine& machine) {
+             return ObjectReference::compute(read_file(machine.file_system, path).value_or(Bytes())) == roster;
+           });
+  });
+}
+
+void Workload::replace_lost_roster() {
+  if (lost_roster_timer_.update(is_blocked_by_lost_roster(), context_.cluster.get_time()) < kAbstentionTimeout) return;
+  const RosterQuorum& quorum = sender_.get_node().get_process<SenderProcess>()->quorum;
+  const std::string shortfall = quorum.describe_shortfall(quorum.get_answered_voters(), "publication");
+  if (!shortfall.ends_with("use --force-roster"))
+    throw Violation("verdict: no advice on a lost roster in \"{}\"", shortfall);
+  sender_.get_node().write_log(LogLevel::kWarning, "OPERATOR restarts the sender with --force-roster");
+  sender_.get_node().kill();
+  forces_roster_ = true;
 }
 
 std::string Workload::format_label(size_t index) const {

@@ -104,6 +104,10 @@ class Workload : public DiskReader {
   bool is_blocked_by_abstentions() const;
   /// Cancels such a send, and demands that its failure advises a new label.
   void replace_blocked_label();
+  /// True if the sender waits for a roster of which every copy was destroyed.
+  bool is_blocked_by_lost_roster() const;
+  /// Demands that such a sender advises --force-roster, and restarts it with that option.
+  void replace_lost_roster();
 
   TransferKind kind_;
   uint32_t first_sender_node_;
@@ -113,6 +117,8 @@ class Workload : public DiskReader {
   uint32_t address_change_count_ = 0;
   uint32_t label_change_count_ = 0;
   ConditionTimer abstention_timer_;
+  ConditionTimer lost_roster_timer_;
+  bool forces_roster_ = false;  ///< Until the next delivery.
   TimePoint retry_time_;
   std::map<TransferId, TransferChecker> checkers_;
   std::vector<std::string> failures_;
