@@ -145,6 +145,42 @@ void FaultInjector::run_permanent_fault(Duration period) {
   end_fault();
 }
 
+void FaultInjector::run_permanent_rack_fault(Duration period) {
+  if (random_.draw_boolean(0.8)) world_.run_for(random_.draw_duration(period / 20, period));
+  const Plan& plan = cluster_.get_topology()->plan;
+  const MemberIndex root = plan.get_children(random_.draw_integer(0, plan.get_stripe_count() - 1), kSenderIndex)[0];
+  Range members =
+      cluster_.get_network().get_ancestor(random_.draw_boolean(0.6) ? root : draw_member(), Level::kRack).nodes;
+  const Outage start_outage =
+      random_.draw_element({&FaultInjector::isolate_receivers, &FaultInjector::isolate_from_sender,
+                            draw_storage_outage(), draw_storage_outage()});
+  // A push needs a majority, and a sender adapts its rate to all but the slowest quarter.
+  const bool is_partition =
+      start_outage == &FaultInjector::isolate_receivers || start_outage == &FaultInjector::isolate_from_sender;
+  members.end =
+      std::min<uint64_t>(members.end, members.begin + (cluster_.get_receiver_count() - 1) / (is_partition ? 2 : 4));
+  end_time_ = kInfiniteFuture;
+  mark_unhealthy(members);
+  const Callback end_fault = (this->*start_outage)(members);
+  const bool must_deliver =
+      start_outage != &FaultInjector::hang_storage || !world_.get_options().announcement.min_rate.is_zero();
+  const Workload& workload = *world_.get_workloads().front();
+  const auto are_survivors_complete = [&] {
+    for (NodeIndex node = 0; node < cluster_.get_receiver_count(); ++node) {
+      if (!members.contains(node) && !workload.get_record(node).published_time) return false;
+    }
+    return true;
+  };
+  world_.run_until(
+      [&] {
+        return !workload.get_deliveries().empty() ||
+               (!must_deliver && workload.get_session() && are_survivors_complete());
+      },
+      180s);
+  end_fault();
+  apply_to_receivers(members, [&](Machine& machine) { machine.unhealthy_until = world_.get_time(); });
+}
+
 void FaultInjector::start_random_fault() {
   using Self = FaultInjector;
   if (fails_heads_only_ || random_.draw_boolean(0.3)) {
@@ -180,6 +216,14 @@ Callback FaultInjector::pause_receivers(Range members) {
 Callback FaultInjector::isolate_receivers(Range members) {
   mark_unhealthy(members);
   return isolate_nodes(members);
+}
+
+Callback FaultInjector::isolate_from_sender(Range members) {
+  const Range senders{cluster_.get_receiver_count(), cluster_.get_nodes().size()};
+  const bool blocks_input = random_.draw_boolean(0.5);
+  log_fault(members, blocks_input ? "no packets from the sender" : "no packets to the sender");
+  mark_unhealthy(members);
+  return cluster_.get_network().add_partition({blocks_input ? senders : members}, {blocks_input ? members : senders});
 }
 
 Callback FaultInjector::hang_storage(Range members) {

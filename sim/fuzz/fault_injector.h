@@ -16,6 +16,9 @@ class FaultInjector {
   void schedule_roster_changes(uint32_t change_count, Duration period);
   /// Cuts off one receiver, or one path to it, within `period` and until every workload has a delivery.
   void run_permanent_fault(Duration period);
+  /// Cuts off one rack, or stops its storage or its readers, within `period`. The fault lasts until the verdict or, if
+  /// nothing ejects that rack, until all other members are complete. Requires one workload and at least 5 receivers.
+  void run_permanent_rack_fault(Duration period);
   /// Adds to the next run_faults(): each of these times a receiver is reimaged, or a stream's sender destroyed.
   void schedule_host_losses(uint32_t loss_count, Duration period);
   /// Makes run_faults() also stop or isolate one set of receivers repeatedly, for long enough to leave holes in their
@@ -31,6 +34,7 @@ class FaultInjector {
   Callback isolate_receivers(Range members);
   Callback hang_storage(Range members);
   Callback stop_readers(Range members);
+  Callback isolate_from_sender(Range members);
   Callback lose_receiver_data();
   Callback fail_disk();
   Callback interrupt_storage_job();

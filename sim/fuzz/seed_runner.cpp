@@ -21,6 +21,8 @@ constexpr uint64_t kRivalSeedInterval = 4;
 constexpr uint64_t kRosterChangeRemainder = 1;
 /// The seeds with this remainder run a second world, with transfers of many receive windows.
 constexpr uint64_t kLongTransferRemainder = 2;
+/// The seeds with this remainder run a second world, in which a rack fails until the verdict.
+constexpr uint64_t kRackFaultRemainder = 3;
 constexpr unsigned kSeedTimeoutSeconds = 300;
 
 void check_survivor_stalls(World& world) {
@@ -63,11 +65,9 @@ void run_roster_changes(WorldOptions options, Random& random, Duration period) {
   world.run_to_completion();
 }
 
-CursorCountsByKind run_long_transfers(WorldOptions options, Random& random) {
-  // A receive window holds 2.5 s of data, or 96 runs.
-  constexpr Duration kDuration = 20s;
-  const uint64_t size = random.draw_integer(300'000, 600'000);
-  const Rate rate = Rate::from_bytes(size, kDuration);
+/// A receive window holds 2.5 s of data, or 96 runs. The smallest runs let a transfer of `size` bytes span several.
+void configure_long_transfers(WorldOptions& options, Random& random, uint64_t size, Duration duration) {
+  const Rate rate = Rate::from_bytes(size, duration);
   options.announcement.max_packet_size = kMinPacketSize;
   options.announcement.run_size = compute_payload_size(kMinPacketSize, kIpAndUdpHeaderSize);
   options.version_count = std::min(options.version_count, 2U);
@@ -76,6 +76,11 @@ CursorCountsByKind run_long_transfers(WorldOptions options, Random& random) {
   options.stream_rate = rate * 0.8;
   options.announcement.max_rate = options.version_count == 0 && random.draw_boolean(0.25) ? kUnlimitedRate : rate;
   options.announcement.min_rate = std::min(options.announcement.min_rate, options.stream_rate * 0.5);
+}
+
+CursorCountsByKind run_long_transfers(WorldOptions options, Random& random) {
+  constexpr Duration kDuration = 20s;
+  configure_long_transfers(options, random, random.draw_integer(300'000, 600'000), kDuration);
   options.stream_buffer_size *= 8;
   options.stream_spool_size *= 8;
   World world(options);
@@ -84,6 +89,22 @@ CursorCountsByKind run_long_transfers(WorldOptions options, Random& random) {
   injector.run_faults(random.draw_integer(0, 6), std::max(options.version_count, 1U) * kDuration);
   world.run_to_completion();
   return world.get_cursor_counts();
+}
+
+void run_rack_fault(WorldOptions options, Random& random) {
+  constexpr Duration kDuration = 6s;
+  options.cluster.receiver_count = random.draw_integer(5, 14);
+  options.cluster.mean_rack_size = random.draw_integer(1, 3);
+  options.cluster.receivers_per_host = 1;
+  options.version_count = options.stream_size > 0 ? 0 : 1;
+  options.abandonment_time = kInfiniteFuture;
+  options.policy.eject_after = kMaxStall + 4s;  // A stall that only the ejection ends must exceed kMaxStall.
+  options.policy.max_ejected_count = options.cluster.receiver_count - 1;
+  configure_long_transfers(options, random, random.draw_integer(110'000, 150'000), kDuration);
+  World world(options);
+  FaultInjector(world, random, true).run_permanent_rack_fault(kDuration / 2);
+  world.run_to_completion();
+  check_survivor_stalls(world);
 }
 
 void check_no_send_failed(World& world) {
@@ -135,6 +156,7 @@ CursorCountsByKind run_seed(uint64_t seed, const SeedOptions& seed_options) {
   if (seed % kRivalSeedInterval == 0) run_rival_senders(options, random);
   if (seed % kRivalSeedInterval == kRosterChangeRemainder) run_roster_changes(options, random, 2 * transfer_duration);
   if (seed % 2 == 1 && options.stream_size > 0) run_stream_with_host_losses(options, random);
+  if (seed % kRivalSeedInterval == kRackFaultRemainder) run_rack_fault(options, random);
   return seed % kRivalSeedInterval == kLongTransferRemainder ? run_long_transfers(options, random)
                                                              : CursorCountsByKind{};
 }
