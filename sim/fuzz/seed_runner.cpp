@@ -93,8 +93,10 @@ CursorCountsByKind run_long_transfers(WorldOptions options, Random& random) {
 
 void run_rack_fault(WorldOptions options, Random& random) {
   constexpr Duration kDuration = 6s;
-  options.cluster.receiver_count = random.draw_integer(5, 14);
-  options.cluster.mean_rack_size = random.draw_integer(1, 3);
+  // Above 64 members, the protocol samples its voters and limits the probes at the sender.
+  const bool is_large = random.draw_boolean(0.05);
+  options.cluster.receiver_count = is_large ? random.draw_integer(66, 100) : random.draw_integer(5, 14);
+  options.cluster.mean_rack_size = is_large ? random.draw_integer(3, 16) : random.draw_integer(1, 3);
   options.cluster.receivers_per_host = 1;
   options.version_count = options.stream_size > 0 ? 0 : 1;
   options.abandonment_time = kInfiniteFuture;
