@@ -193,10 +193,10 @@ void FaultInjector::start_random_fault() {
     actions_.emplace(end_time_, (this->*start_outage)(draw_receivers()));
     return;
   }
-  const auto start_fault =
-      random_.draw_element({&Self::lose_receiver_data, &Self::lose_receiver_data, &Self::fail_disk,
-                            &Self::interrupt_storage_job, &Self::crash_sender, &Self::suspend_sender,
-                            &Self::partition_randomly, &Self::degrade_link, &Self::replay_transmissions});
+  const auto start_fault = random_.draw_element({&Self::lose_receiver_data, &Self::lose_receiver_data, &Self::fail_disk,
+                                                 &Self::interrupt_storage_job, &Self::crash_sender,
+                                                 &Self::suspend_sender, &Self::partition_randomly, &Self::degrade_link,
+                                                 &Self::replay_transmissions, &Self::make_record_unreadable});
   actions_.emplace(end_time_, (this->*start_fault)());
 }
 
@@ -274,6 +274,14 @@ Callback FaultInjector::fail_disk() {
   log_fault(machine, description);
   machine.set_error_probability(operation, random_.draw_element({0.05, 0.3, 1.0}));
   return [&machine] { machine.set_error_probability(FileOperation::kRead, 0); };
+}
+
+Callback FaultInjector::make_record_unreadable() {
+  Machine& machine = draw_machine();
+  const bool is_receiver = machine.get_node().get_index() < cluster_.get_receiver_count();
+  log_fault(machine, "restart with an unreadable record");
+  machine.make_record_unreadable(is_receiver ? kDataDirectory : kStateDirectory);
+  return [&machine] { machine.end_read_errors(); };
 }
 
 Callback FaultInjector::interrupt_storage_job() {

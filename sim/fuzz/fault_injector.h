@@ -37,6 +37,7 @@ class FaultInjector {
   Callback isolate_from_sender(Range members);
   Callback lose_receiver_data();
   Callback fail_disk();
+  Callback make_record_unreadable();
   Callback interrupt_storage_job();
   Callback crash_sender();
   Callback suspend_sender();

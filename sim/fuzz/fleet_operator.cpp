@@ -30,7 +30,10 @@ Path write_source(FileSystem& disk, uint32_t content_id, uint64_t size) {
   return path;
 }
 
-MemberView read_view(FileSystem& disk) {
+MemberView read_view(Machine& machine) {
+  // A copy has no read errors.
+  std::optional<MemoryFileSystem> copy;
+  FileSystem& disk = machine.has_unreadable_record() ? copy.emplace(machine.file_system) : machine.file_system;
   MemberView view;
   const Catalog catalog(disk, kDataDirectory);
   for (const PublishedVersion& version : catalog.list_versions(kDatasetName)) {
@@ -97,7 +100,7 @@ std::optional<std::string> FleetOperator::start_command(size_t host, Command com
     return std::nullopt;
   }
   command.label = get_process(host)->get_label();
-  const NodeSet reachable_nodes = hosts_[host].partition_removals.empty() ? running_nodes_ : NodeSet();
+  const NodeSet reachable_nodes = hosts_[host].partition_removals.empty() ? find_healthy_nodes() : NodeSet();
   hosts_[host].command_index = model_.start_command(command, reachable_nodes);
   write_log(fmt::format("command {} on host {}: {}", *hosts_[host].command_index, host, describe_command(command)));
   return command.label;
@@ -136,6 +139,7 @@ void FleetOperator::set_host_isolated(size_t host, bool is_isolated) {
 void FleetOperator::set_running_nodes(NodeSet nodes) {
   if (nodes != running_nodes_) write_log("runs the members " + describe_nodes(nodes));
   for (size_t node = 0; node < get_all_nodes().count(); ++node) {
+    world_.get_receiver(node).end_read_errors();
     if (nodes[node] == running_nodes_[node]) continue;
     nodes[node] ? world_.get_receiver(node).start() : world_.get_receiver(node).cut_power();
   }
@@ -148,6 +152,20 @@ void FleetOperator::wipe_member(size_t node) {
   world_.get_receiver(node).replace_disk({});
   if (running_nodes_[node]) world_.get_receiver(node).start();
   model_.record_wipe(node);
+}
+
+void FleetOperator::make_record_unreadable(size_t node) {
+  write_log(fmt::format("makes a record of member {} unreadable", node));
+  world_.get_receiver(node).make_record_unreadable(kDataDirectory);
+  model_.record_outage(NodeSet().set(node));
+}
+
+NodeSet FleetOperator::find_healthy_nodes() {
+  NodeSet nodes = running_nodes_;
+  for (size_t node = 0; node < get_all_nodes().count(); ++node) {
+    if (world_.get_receiver(node).has_unreadable_record()) nodes.reset(node);
+  }
+  return nodes;
 }
 
 void FleetOperator::run_for(Duration duration) {
@@ -193,7 +211,7 @@ void FleetOperator::check_members() {
     Machine& machine = world_.get_receiver(node);
     const bool has_changed =
         std::exchange(checked_change_counts_[node], machine.get_change_count()) != machine.get_change_count();
-    const MemberView view = has_changed ? read_view(machine.file_system) : model_.get_view(node);
+    const MemberView view = has_changed ? read_view(machine) : model_.get_view(node);
     if (view != model_.get_view(node)) {
       write_log(fmt::format("sees on member {}: current {}, gates {}", node, view.current_label.value_or("none"),
                             view.open_gates));

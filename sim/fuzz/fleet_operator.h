@@ -27,6 +27,8 @@ class FleetOperator {
   /// Starts the receivers of `nodes`, and cuts the power of all others.
   void set_running_nodes(NodeSet nodes);
   void wipe_member(size_t node);
+  /// Restarts the receiver with an unreadable record, until the next set_running_nodes().
+  void make_record_unreadable(size_t node);
 
   void run_for(Duration duration);
   void run_until_exit(size_t host);
@@ -53,6 +55,7 @@ class FleetOperator {
 
   void run_step();
   void check_members();
+  NodeSet find_healthy_nodes();
   void record_result(Host& host, const CommandResult& result);
   void write_log(const std::string& text) const;
   CommandProcess* get_process(size_t host) const;

@@ -10,6 +10,7 @@ Machine::Machine(Node& node, Duration job_latency) : max_job_latency(job_latency
 
 bool Machine::handle_operation(FileOperation operation, const Path& path) {
   write_count_ += operation == FileOperation::kWrite;
+  if (operation == FileOperation::kRead && has_unreadable_record() && path == unreadable_path_) return true;
   return fault_injector_ && fault_injector_(operation, path);
 }
 
@@ -80,6 +81,18 @@ void Machine::damage_random_file() {
   node_->write_log(LogLevel::kWarning, "FAULT " + action + path.string() + ", offset " + std::to_string(offset));
 }
 
+void Machine::make_record_unreadable(const Path& directory) {
+  node_->kill();
+  std::vector<Path> paths = file_system.list_files_recursively(directory);
+  std::erase_if(paths, [&](const Path& path) {
+    const auto contains = [&](std::string_view infix) { return path.string().find(infix) != std::string::npos; };
+    return file_system.get_status(path)->size == 0 || contains("/versions/") || contains(".segment.");
+  });
+  if (paths.empty()) return;
+  unreadable_path_ = paths[node_->get_random().draw_integer(0, paths.size() - 1)];
+  node_->write_log(LogLevel::kWarning, "FAULT unreadable " + unreadable_path_.string());
+}
+
 void Machine::move_to_node(Node& node) {
   node_->kill();
   node_ = &node;
@@ -93,7 +106,8 @@ bool Machine::prepare_step() {
     is_enabled_ = was_enabled;
   }
   const TimePoint now = node_->get_virtual_time();
-  if ((!node_->is_started() && now > TimePoint{}) || node_->is_paused() || has_disk_errors_ || storage_hang_count > 0) {
+  if ((!node_->is_started() && now > TimePoint{}) || node_->is_paused() || has_disk_errors_ ||
+      has_unreadable_record() || storage_hang_count > 0) {
     unhealthy_until = std::max(unhealthy_until, now);
   }
   return is_enabled_ && !node_->is_started();

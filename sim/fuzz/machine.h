@@ -30,6 +30,10 @@ class Machine {
   void replace_disk(const MemoryFileSystem& image);
   /// Corrupts, truncates or removes one file of the data directory.
   void damage_random_file();
+  /// Restarts the process, and fails every read of one random record below `directory` until end_read_errors().
+  void make_record_unreadable(const Path& directory);
+  void end_read_errors() { unreadable_path_.clear(); }
+  bool has_unreadable_record() const { return !unreadable_path_.empty(); }
   /// Kills the process; the next one has the address of `node`.
   void move_to_node(Node& node);
 
@@ -47,7 +51,9 @@ class Machine {
     return node_->is_started();
   }
   /// False if applications on the machine would be down or meet disk errors.
-  bool can_run_applications() const {
+  bool can_run_applications() const { return can_run_readers() && !has_unreadable_record(); }
+  /// The same for a stream's readers, which are checked also while a record is unreadable.
+  bool can_run_readers() const {
     return node_->is_started() && !node_->is_paused() && !has_disk_errors_ && storage_hang_count == 0;
   }
   Node& get_node() const { return *node_; }
@@ -74,6 +80,7 @@ class Machine {
   bool is_enabled_ = true;
   bool has_disk_errors_ = false;
   MemoryFileSystem::FaultInjector fault_injector_;
+  Path unreadable_path_;
   uint64_t write_count_ = 0;
   std::optional<MemoryFileSystem> interrupted_image_;
   uint64_t power_cut_count_ = 0;

@@ -85,6 +85,7 @@ class RandomOperator {
       fleet_.set_running_nodes(draw_nodes(random_.draw_element({1.0, 0.7, 0.7, 0.5})));
     }
     if (loses_quorums_ && random_.draw_boolean(0.25)) fleet_.wipe_member(draw_node());
+    if (has_read_errors_ && random_.draw_boolean(0.4)) fleet_.make_record_unreadable(draw_node());
   }
 
   void edit_roster() {
@@ -141,6 +142,7 @@ class RandomOperator {
   // The model's exemptions depend on these events, so many sequences have none of them.
   const bool edits_roster_ = random_.draw_boolean(0.6);
   const bool loses_quorums_ = random_.draw_boolean(0.4);
+  const bool has_read_errors_ = random_.draw_boolean(0.25);
   NodeSet roster_;
   uint32_t send_count_ = 0;
   std::array<std::vector<Command>, FleetOperator::kHostCount> sends_by_host_;

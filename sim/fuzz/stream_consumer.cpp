@@ -8,7 +8,7 @@ namespace treecast::sim {
 
 void StreamConsumer::read_available_bytes() {
   if (machine_.reader_absence_count > 0) return spool_.reset();
-  if (!machine_.can_run_applications()) return;
+  if (!machine_.can_run_readers()) return;
   const bool has_lost_power =
       std::exchange(power_cut_count_, machine_.get_power_cut_count()) != machine_.get_power_cut_count();
   try {
@@ -19,14 +19,14 @@ void StreamConsumer::read_available_bytes() {
       spool_ = std::make_unique<SpoolReader>(machine_.file_system, kDataDirectory, stream_name_, spool_options_);
     }
     // After a power cut inside the sync of a read mark, read() would never have returned.
-    for (SpoolReadResult result = spool_->read(); machine_.can_run_applications(); result = spool_->read()) {
+    for (SpoolReadResult result = spool_->read(); machine_.can_run_readers(); result = spool_->read()) {
       state_ = result.state;
       if (state_ != SpoolReadState::kData) return handle_stop(result);
       check_data(result.data);
       term_ = get_latest_term(spool_->get_take_overs());
     }
   } catch (const Error& error) {
-    if (machine_.get_data_loss_count() == 0) {
+    if (machine_.get_data_loss_count() == 0 && !machine_.has_unreadable_record()) {
       throw Violation("reader: member {} failed: {}", machine_.get_node().get_index(), error.what());
     }
     machine_.get_node().write_log(LogLevel::kDebug, error.what());
