@@ -49,6 +49,10 @@ void FaultInjector::schedule_host_losses(uint32_t loss_count, Duration period) {
     actions_.emplace(TimePoint(from_seconds(to_seconds(period) * random_.draw_fraction())), [this] {
       if (random_.draw_boolean(0.2)) return start_fork();
       if (random_.draw_boolean(0.15)) return start_minority_take_over();
+      if (random_.draw_boolean(0.2)) {
+        end_time_ = world_.get_time() + random_.draw_duration(100ms, 6s);
+        actions_.emplace(end_time_, restore_sender());
+      }
       if (random_.draw_boolean(0.5)) return draw_workload().destroy_sender();
       Machine& machine = world_.get_receiver(draw_member());
       log_fault(machine, "reimaged");
@@ -193,10 +197,10 @@ void FaultInjector::start_random_fault() {
     actions_.emplace(end_time_, (this->*start_outage)(draw_receivers()));
     return;
   }
-  const auto start_fault = random_.draw_element({&Self::lose_receiver_data, &Self::lose_receiver_data, &Self::fail_disk,
-                                                 &Self::interrupt_storage_job, &Self::crash_sender,
-                                                 &Self::suspend_sender, &Self::partition_randomly, &Self::degrade_link,
-                                                 &Self::replay_transmissions, &Self::make_record_unreadable});
+  const auto start_fault = random_.draw_element(
+      {&Self::lose_receiver_data, &Self::lose_receiver_data, &Self::fail_disk, &Self::interrupt_storage_job,
+       &Self::crash_sender, &Self::suspend_sender, &Self::partition_randomly, &Self::degrade_link,
+       &Self::replay_transmissions, &Self::make_record_unreadable, &Self::restore_sender});
   actions_.emplace(end_time_, (this->*start_fault)());
 }
 
@@ -298,6 +302,14 @@ Callback FaultInjector::crash_sender() {
   cuts_power ? machine.cut_power() : machine.kill();
   if (random_.draw_boolean(0.5)) workload.change_sender_address();
   return [&machine] { machine.start(); };
+}
+
+Callback FaultInjector::restore_sender() {
+  Workload& workload = draw_workload();
+  log_fault(workload.get_sender_machine(), "backup, restored at the end");
+  return [&workload, backup = workload.back_up_sender()] {
+    if (backup) workload.restore_sender(*backup);
+  };
 }
 
 Callback FaultInjector::suspend_sender() {

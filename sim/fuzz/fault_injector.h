@@ -40,6 +40,7 @@ class FaultInjector {
   Callback make_record_unreadable();
   Callback interrupt_storage_job();
   Callback crash_sender();
+  Callback restore_sender();
   Callback suspend_sender();
   Callback partition_randomly();
   Callback degrade_link();

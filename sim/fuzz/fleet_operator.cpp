@@ -125,6 +125,11 @@ void FleetOperator::reload_roster(size_t host, NodeSet roster) {
   model_.record_reload(*hosts_[host].command_index, roster);
 }
 
+void FleetOperator::restore_host(size_t host, const MemoryFileSystem& backup) {
+  write_log(fmt::format("restores host {} from a backup", host));
+  hosts_[host].machine.replace_disk(backup);
+}
+
 void FleetOperator::set_host_isolated(size_t host, bool is_isolated) {
   std::vector<Callback>& removals = hosts_[host].partition_removals;
   if (is_isolated != removals.empty()) return;

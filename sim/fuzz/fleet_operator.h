@@ -23,6 +23,8 @@ class FleetOperator {
   void kill_command(size_t host);
   void reload_roster(size_t host, NodeSet roster);
 
+  /// Requires an idle host.
+  void restore_host(size_t host, const MemoryFileSystem& backup);
   void set_host_isolated(size_t host, bool is_isolated);
   /// Starts the receivers of `nodes`, and cuts the power of all others.
   void set_running_nodes(NodeSet nodes);
@@ -37,7 +39,7 @@ class FleetOperator {
 
   NodeSet get_all_nodes() const { return (1U << world_.get_options().cluster.receiver_count) - 1; }
   World& get_world() { return world_; }
-  FileSystem& get_host_disk(size_t host) { return hosts_[host].machine.file_system; }
+  MemoryFileSystem& get_host_disk(size_t host) { return hosts_[host].machine.file_system; }
   const MemberView& get_view(size_t node) const { return model_.get_view(node); }
   NodeSet get_running_nodes() const { return running_nodes_; }
   /// Of the latest command that `host` has finished.

@@ -37,6 +37,7 @@ class RandomOperator {
   void run_command(size_t host) {
     fleet_.set_host_isolated(host, false);
     fleet_.run_until_exit(host);
+    if (restores_hosts_) back_up_or_restore_host(host);
     start_command(host, draw_command(host));
     if (!fleet_.is_running(1 - host) && random_.draw_boolean(0.1)) {
       fleet_.run_for(random_.draw_duration(20ms, 1s));
@@ -52,6 +53,11 @@ class RandomOperator {
     if (fleet_.is_running(1 - host)) disturb_command(1 - host);
     fleet_.set_host_isolated(1 - host, false);
     fleet_.run_for(random_.draw_duration(10ms, 3s));
+  }
+
+  void back_up_or_restore_host(size_t host) {
+    if (backups_[host] && random_.draw_boolean(0.5)) return fleet_.restore_host(host, *backups_[host]);
+    if (!backups_[host] || random_.draw_boolean(0.3)) backups_[host] = fleet_.get_host_disk(host).copy_durable_state();
   }
 
   void start_command(size_t host, Command command) {
@@ -143,6 +149,8 @@ class RandomOperator {
   const bool edits_roster_ = random_.draw_boolean(0.6);
   const bool loses_quorums_ = random_.draw_boolean(0.4);
   const bool has_read_errors_ = random_.draw_boolean(0.25);
+  const bool restores_hosts_ = random_.draw_boolean(0.25);
+  std::array<std::optional<MemoryFileSystem>, FleetOperator::kHostCount> backups_;
   NodeSet roster_;
   uint32_t send_count_ = 0;
   std::array<std::vector<Command>, FleetOperator::kHostCount> sends_by_host_;

@@ -147,6 +147,11 @@ SenderTransfer<SenderSource> StreamWorkload::open_transfer(SenderStore& state, c
   appended_offset_ = spooled_offset_ - context_.random.draw_integer(0, std::min<uint64_t>(spooled_offset_, 5000));
   is_input_closed_ = false;
   auto transfer = open_stream_transfer(state, request, {context_.options.stream_buffer_size, appended_offset_});
+  if (is_restore_unchecked_) {
+    const TransferId id = transfer.identity.id;
+    restored_header_ =
+        find_last_header({state.get_file_system(), get_transfer_directory(state.get_directory(), id), id}, {});
+  }
   Announcement announcement;
   transfer.source->complete_announcement(announcement);
   if (!announcement.take_overs.empty())
@@ -156,6 +161,8 @@ SenderTransfer<SenderSource> StreamWorkload::open_transfer(SenderStore& state, c
 
 TimePoint StreamWorkload::poll_source(SenderSource& source, TimePoint now) {
   auto& stream = static_cast<StreamSource&>(source);
+  // The members have agreed. Unlike after a take-over, the producer replays the same bytes.
+  if (is_restore_unchecked_) add_branch(restored_header_.value_or(FrameHeader{.kind = FrameKind::kTrailer}));
   if (appended_offset_ < produced_offset_) {
     appended_offset_ += stream.append(ByteView(branches_.back()).first(produced_offset_).subspan(appended_offset_));
   }
@@ -228,9 +235,25 @@ void StreamWorkload::reset_forked_member(MemberIndex member) {
   machine.start();
 }
 
-void StreamWorkload::destroy_sender() {
+bool StreamWorkload::is_mid_stream() const {
   const SenderSession* session = get_session();
-  if (!session || session->get_progress().confirmed_end == 0 || spooled_offset_ == branches_.back().size()) return;
+  return session != nullptr && session->get_progress().confirmed_end > 0 && spooled_offset_ < branches_.back().size();
+}
+
+std::optional<MemoryFileSystem> StreamWorkload::back_up_sender() const {
+  return is_mid_stream() ? Workload::back_up_sender() : std::nullopt;
+}
+
+void StreamWorkload::restore_sender(const MemoryFileSystem& backup) {
+  if (!is_mid_stream()) return;
+  Workload::restore_sender(backup);
+  needs_take_over_ = context_.random.draw_boolean(0.4);
+  failure_count_at_restore_ = get_failures().size();
+  is_restore_unchecked_ = true;
+}
+
+void StreamWorkload::destroy_sender() {
+  if (!is_mid_stream()) return;
   Machine& machine = get_sender_machine();
   machine.get_node().write_log(LogLevel::kWarning, "FAULT sender destroyed");
   needs_take_over_ = true;
@@ -240,6 +263,7 @@ void StreamWorkload::destroy_sender() {
 }
 
 void StreamWorkload::start_sender() {
+  needs_take_over_ |= failure_count_at_restore_ && get_failures().size() > *failure_count_at_restore_;
   if (!needs_take_over_) return Workload::start_sender();
   if (!get_sender_machine().start_process<TakeOverProcess>(*this)) delay_next_run(1s);
 }
@@ -251,21 +275,27 @@ void StreamWorkload::abandon_stream() {
   is_stream_lost_ = true;
 }
 
-void StreamWorkload::finish_take_over(const FrameHeader& last_header) {
+Bytes& StreamWorkload::add_branch(const FrameHeader& last_header) {
   const uint64_t offset = last_header.get_content_end();
   if (offset < confirmed_offset_ && data_loss_count_ == count_data_losses()) {
     throw Violation("take-over: it continues at offset {}, but a majority had confirmed {}", offset, confirmed_offset_);
   }
-  needs_take_over_ = false;
-  spooled_offset_ = take_over_offset_ = offset;
+  is_restore_unchecked_ = false;
   // A take-over that no majority has learned of may be undone by the next one.
   const auto imported = std::find_if(branches_.rbegin(), branches_.rend(), [&](const Bytes& branch) {
     return last_header.kind == FrameKind::kTrailer ||
            verify_frame_payload(last_header, ByteView(branch).first(offset).subspan(last_header.content_offset));
   });
   if (imported == branches_.rend()) throw Violation("take-over: the frame that ends at {} is of no branch", offset);
-  Bytes& input = branches_.emplace_back(Bytes(*imported));
-  for (size_t index = offset; index < input.size(); ++index)
+  return branches_.emplace_back(Bytes(*imported));
+}
+
+void StreamWorkload::finish_take_over(const FrameHeader& last_header) {
+  Bytes& input = add_branch(last_header);
+  needs_take_over_ = false;
+  failure_count_at_restore_.reset();
+  spooled_offset_ = take_over_offset_ = last_header.get_content_end();
+  for (size_t index = take_over_offset_; index < input.size(); ++index)
     input[index] = static_cast<uint8_t>(branches_[0][index] + branches_.size());
 }
 

@@ -12,6 +12,9 @@ class StreamWorkload final : public Workload {
 
   std::string describe_pending_work() override;
   void destroy_sender() override;
+  std::optional<MemoryFileSystem> back_up_sender() const override;
+  /// The operator takes the stream over, either at once or after a resumed run has failed.
+  void restore_sender(const MemoryFileSystem& backup) override;
 
  private:
   class TakeOverProcess;
@@ -31,6 +34,10 @@ class StreamWorkload final : public Workload {
   void reset_forked_member(MemberIndex member);
   /// A take-over has found no frame.
   void abandon_stream();
+  /// True if the sender is running, some data is confirmed, and some input remains.
+  bool is_mid_stream() const;
+  /// Checks that a sender that continues after `last_header` abandons no confirmed byte, and starts its branch.
+  Bytes& add_branch(const FrameHeader& last_header);
   /// The producer replays other bytes than before, so that a reader that changes the branch is detected.
   void finish_take_over(const FrameHeader& last_header);
   /// True if a member lost released data and cannot be ejected, so that the stream rightly waits forever.
@@ -41,6 +48,11 @@ class StreamWorkload final : public Workload {
   uint64_t take_over_offset_ = 0;                   ///< The end of the last frame that the latest take-over imported.
   bool needs_take_over_ = false;
   bool is_stream_lost_ = false;
+  /// From a restore to the next take-over: the number of runs that had failed before.
+  std::optional<size_t> failure_count_at_restore_;
+  /// Of a restored spool, until the members have let its sender continue.
+  std::optional<FrameHeader> restored_header_;
+  bool is_restore_unchecked_ = false;
   uint64_t produced_offset_ = 0;
   uint64_t appended_offset_ = 0;
   uint64_t spooled_offset_ = 0;

@@ -40,12 +40,14 @@ void TransferChecker::check_message(const Message& message) {
   }
 }
 
-void TransferChecker::check_sender_start(const SenderSession& session, const NodeMap& nodes) {
+void TransferChecker::check_sender_start(const SenderSession& session, const NodeMap& nodes, uint64_t data_loss_count) {
   node_maps_.insert_or_assign(session.get_announcement().generation, nodes);
   // A dataset's source files are its buffer, so its release point starts again with each run.
   if (transfer_.kind == TransferKind::kDataset) release_offset_ = confirmed_end_ = 0;
-  if (std::exchange(take_overs_, session.get_announcement().take_overs) != session.get_announcement().take_overs) {
-    // This sender has no journal, and may start at any offset that an earlier one has released.
+  const bool has_lost_state = std::exchange(sender_data_loss_count_, data_loss_count) != data_loss_count;
+  if (std::exchange(take_overs_, session.get_announcement().take_overs) != session.get_announcement().take_overs ||
+      has_lost_state) {
+    // This sender has no journal or an old one, and may start at any offset that an earlier one has released.
     release_offset_ = 0;
     confirmed_end_ = max_confirmed_end_;
     for (MemberState& state : members_) state.notice_number = 0;

@@ -25,8 +25,8 @@ class TransferChecker {
 
   /// Call for each message of the transfer, when it is sent.
   void check_message(const Message& message);
-  /// Call when a generation starts.
-  void check_sender_start(const SenderSession& session, const NodeMap& nodes);
+  /// Call when a generation starts. `data_loss_count` is that of the sender's machine.
+  void check_sender_start(const SenderSession& session, const NodeMap& nodes, uint64_t data_loss_count);
   /// Call after each poll of the sender.
   void check_sender(const SenderSession& session);
   /// Call when the sender decides on an ejection.
@@ -73,6 +73,7 @@ class TransferChecker {
   std::vector<MemberState> members_;       ///< By node index.
   std::map<uint64_t, NodeMap> node_maps_;  ///< By generation.
   std::vector<TakeOver> take_overs_;
+  uint64_t sender_data_loss_count_ = 0;
   Offset max_confirmed_end_ = 0;
   Offset release_offset_ = 0;
   Offset confirmed_end_ = 0;  ///< The running sender's release point, announced or pending.

@@ -108,7 +108,7 @@ class Workload::SenderProcess final : public Process, private MembershipJournal 
                                        transfer.is_resumed};
     nodes = NodeMap(cluster, *topologies.members);
     session.emplace(node.get_environment(), inputs, node.get_local_time(), handover);
-    if (workload.is_sole_sender()) checker.check_sender_start(*session, nodes);
+    if (workload.is_sole_sender()) checker.check_sender_start(*session, nodes, workload.sender_.get_data_loss_count());
   }
 
   Announcement create_announcement(const Node& node) {
@@ -149,6 +149,12 @@ void Workload::check_message(const Message& message) {
   if (const auto checker = checkers_.find(message.transfer_id); checker != checkers_.end() && is_sole_sender()) {
     checker->second.check_message(message);
   }
+}
+
+void Workload::restore_sender(const MemoryFileSystem& backup) {
+  sender_.get_node().write_log(LogLevel::kWarning, "FAULT sender restored from a backup");
+  sender_.replace_disk(backup);
+  sender_.start();
 }
 
 void Workload::change_sender_address() {

@@ -48,6 +48,10 @@ class Workload : public DiskReader {
   Machine& get_sender_machine() { return sender_; }
   /// Replaces the sender with one that has no state, if the workload supports that.
   virtual void destroy_sender() {}
+  /// Returns nullopt unless the sender's state is one that restore_sender() supports.
+  virtual std::optional<MemoryFileSystem> back_up_sender() const { return sender_.file_system.copy_durable_state(); }
+  /// Restarts the sender with a result of back_up_sender().
+  virtual void restore_sender(const MemoryFileSystem& backup);
   /// Kills the sender; its next run has another address.
   void change_sender_address();
   /// Edits the roster file, and reloads it if the sender is running.
