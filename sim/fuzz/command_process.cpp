@@ -32,7 +32,7 @@ CommandProcess::CommandProcess(Node& node, World& world, Machine& machine, Comma
                                        .is_forced = command_.forces_roster,
                                        .eject_after = world.get_options().policy.eject_after}),
       transfer_(open_transfer(source_path)) {
-  start_operation(world.get_time().time_since_epoch() / 1us);
+  start_operation(machine.get_wall_time());
 }
 
 void CommandProcess::handle_message(const Message& message, const Address& source_address, TimePoint now) {

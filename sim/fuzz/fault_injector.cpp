@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "sim/fuzz/random_options.h"
+
 namespace treecast::sim {
 namespace {
 
@@ -26,6 +28,7 @@ FaultInjector::FaultInjector(World& world, Random& random, bool fails_heads_only
 }
 
 void FaultInjector::run_faults(uint32_t fault_count, Duration period) {
+  if (!fails_heads_only_ && fault_count > 0 && random_.draw_boolean(0.3)) schedule_clock_steps(period);
   TimePoint end_time;
   for (uint32_t index = 0; index < fault_count; ++index) {
     // Faults at time zero make late starters, and those just after another hit its recovery.
@@ -73,6 +76,17 @@ void FaultInjector::schedule_outages(uint32_t outage_count) {
       actions_.emplace(end_time_, (this->*draw_outage())(members));
     });
   }
+}
+
+void FaultInjector::schedule_clock_steps(Duration period) {
+  const auto step_clocks = [this] {
+    for (const auto& workload : world_.get_workloads()) {
+      Machine& machine = workload->get_sender_machine();
+      machine.wall_clock_offset = draw_clock_offset(random_);
+      log_fault(machine, fmt::format("wall clock {:.3f} s ahead", to_seconds(machine.wall_clock_offset)));
+    }
+  };
+  for (const int step_index : {0, 1, 2}) actions_.emplace(TimePoint(period * step_index / 2), step_clocks);
 }
 
 void FaultInjector::start_fork() {

@@ -46,6 +46,8 @@ class FaultInjector {
   Callback degrade_link();
   Callback replay_transmissions();
 
+  /// Sets each sender's wall clock to a random offset, three times within `period`.
+  void schedule_clock_steps(Duration period);
   /// Lets one member get ahead of all others, and then destroys the sender while that member is down.
   void start_fork();
   /// Lets one member fall behind, and then has the stream taken over with a roster of only that member.

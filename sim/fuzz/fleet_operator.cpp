@@ -130,6 +130,11 @@ void FleetOperator::restore_host(size_t host, const MemoryFileSystem& backup) {
   hosts_[host].machine.replace_disk(backup);
 }
 
+void FleetOperator::set_clock_offset(size_t host, Duration offset) {
+  write_log(fmt::format("sets the clock of host {} {:.3f} s ahead", host, to_seconds(offset)));
+  hosts_[host].machine.wall_clock_offset = offset;
+}
+
 void FleetOperator::set_host_isolated(size_t host, bool is_isolated) {
   std::vector<Callback>& removals = hosts_[host].partition_removals;
   if (is_isolated != removals.empty()) return;

@@ -56,6 +56,8 @@ class Machine {
   bool can_run_readers() const {
     return node_->is_started() && !node_->is_paused() && !has_disk_errors_ && storage_hang_count == 0;
   }
+  /// In microseconds. A sender takes its generation from it.
+  uint64_t get_wall_time() const { return (node_->get_virtual_time().time_since_epoch() + wall_clock_offset) / 1us; }
   Node& get_node() const { return *node_; }
   /// Changes whenever unsynced or synced data may have been lost.
   uint64_t get_power_cut_count() const { return power_cut_count_; }
@@ -67,6 +69,7 @@ class Machine {
 
   MemoryFileSystem file_system;
   Duration max_job_latency;
+  Duration wall_clock_offset{};       ///< Not negative.
   uint32_t storage_hang_count = 0;    ///< While it is nonzero, no storage job starts.
   uint32_t reader_absence_count = 0;  ///< While it is nonzero, no reader of a stream runs.
   /// The end of the latest fault that can make the machine slow or unreachable. Set by whoever injects network faults.

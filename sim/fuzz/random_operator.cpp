@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "sim/fuzz/fleet_operator.h"
+#include "sim/fuzz/random_options.h"
 #include "sim/fuzz/violation.h"
 
 namespace treecast::sim {
@@ -37,6 +38,8 @@ class RandomOperator {
   void run_command(size_t host) {
     fleet_.set_host_isolated(host, false);
     fleet_.run_until_exit(host);
+    if (has_unequal_clocks_) fleet_.run_until_exit(1 - host);
+    if (has_unequal_clocks_ && random_.draw_boolean(0.4)) fleet_.set_clock_offset(host, draw_clock_offset(random_));
     if (restores_hosts_) back_up_or_restore_host(host);
     start_command(host, draw_command(host));
     if (!fleet_.is_running(1 - host) && random_.draw_boolean(0.1)) {
@@ -149,6 +152,7 @@ class RandomOperator {
   const bool edits_roster_ = random_.draw_boolean(0.6);
   const bool loses_quorums_ = random_.draw_boolean(0.4);
   const bool has_read_errors_ = random_.draw_boolean(0.25);
+  const bool has_unequal_clocks_ = random_.draw_boolean(0.2);
   const bool restores_hosts_ = random_.draw_boolean(0.25);
   std::array<std::optional<MemoryFileSystem>, FleetOperator::kHostCount> backups_;
   NodeSet roster_;

@@ -87,6 +87,8 @@ WorldOptions draw_world_options(Random& random, Duration duration) {
   return options;
 }
 
+Duration draw_clock_offset(Random& random) { return random.draw_boolean(0.3) ? 0s : random.draw_duration(500ms, 100h); }
+
 std::string describe_options(const WorldOptions& options) {
   constexpr std::array kDataPathNames{"multicast", "islands", "relay"};
   const ClusterOptions& cluster = options.cluster;

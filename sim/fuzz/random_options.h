@@ -7,6 +7,9 @@ namespace treecast::sim {
 /// Draws a topology, a network and workloads that take about `duration` for each transfer without faults.
 WorldOptions draw_world_options(Random& random, Duration duration);
 
+/// The lead of a sender's wall clock over the slowest one.
+Duration draw_clock_offset(Random& random);
+
 std::string describe_options(const WorldOptions& options);
 
 }  // namespace treecast::sim

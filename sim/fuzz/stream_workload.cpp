@@ -59,7 +59,7 @@ class StreamWorkload::TakeOverProcess final : public Process {
     if (quorum_.has_read_majority(timer.now)) roster_ = quorum_.find_stream_roster();
     if (!roster_ && timer.is_due(start_time_ + timeout)) throw Error("--take-over needs a majority of the members");
     if (!roster_) return;
-    const uint64_t generation_floor = node_.get_virtual_time().time_since_epoch() / 1us;
+    const uint64_t generation_floor = owner_.get_sender_machine().get_wall_time();
     importer_.emplace(
         state_, TransferRequest{executors_.get_executors(), cluster_.get_signer(), 0, owner_.context_.options.frames},
         StreamRequest{owner_.context_.options.stream_buffer_size}, *roster_);

@@ -117,7 +117,7 @@ class Workload::SenderProcess final : public Process, private MembershipJournal 
     announcement.is_label_reused = transfer.is_label_reused;
     announcement.requires_label_vote = workload.kind_ == TransferKind::kDataset;
     announcement.generation = state.advance_generation(
-        std::max<uint64_t>(std::exchange(workload.generation_floor_, 1), cluster.get_time().time_since_epoch() / 1us));
+        std::max<uint64_t>(std::exchange(workload.generation_floor_, 1), workload.sender_.get_wall_time()));
     node.write_log(LogLevel::kInfo, fmt::format("sending {} \"{}\", generation {}", transfer.identity.name,
                                                 transfer.identity.version, announcement.generation));
     return cluster.complete_announcement(announcement, node);
