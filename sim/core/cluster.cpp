@@ -40,9 +40,7 @@ Cluster::Cluster(ClusterOptions options)
     : options_(std::move(options)),
       random_(options_.seed),
       scheduler_(options_.thread_count, options_.rack_round_trip / 4),
-      network_(scheduler_, options_.rack_round_trip / 4, options_.batch_interval, random_.draw_bits()),
-      signer_(SigningSeed{1}),
-      verifier_({signer_.get_public_key()}) {
+      network_(scheduler_, options_.rack_round_trip / 4, options_.batch_interval, random_.draw_bits()) {
   if (options_.site_count > options_.receiver_count) {
     throw UsageError(
         fmt::format("site count {} exceeds receiver count {}", options_.site_count, options_.receiver_count));
@@ -147,6 +145,26 @@ void Cluster::degrade_links() {
   for (size_t index = 0; index < racks.size(); ++index) {
     racks[index].forwards_multicast = index + options_.unicast_rack_count < racks.size();
   }
+}
+
+std::vector<PublicKey> Cluster::list_earlier_keys() const {
+  std::vector<PublicKey> keys;
+  for (size_t index = signers_.size() - 1; index-- > 0;) keys.push_back(signers_[index].get_public_key());
+  return keys;
+}
+
+void Cluster::add_key() {
+  const PublicKey key = signers_.emplace_back(SigningSeed{static_cast<uint8_t>(signers_.size() + 1)}).get_public_key();
+  receiver_keys_.push_back(key);
+  receiver_verifier_.replace_keys(receiver_keys_);
+  std::vector<PublicKey> keys = list_earlier_keys();
+  keys.insert(keys.begin(), key);
+  verifier_.replace_keys(keys);
+}
+
+void Cluster::remove_earlier_keys() {
+  receiver_keys_ = {get_signer().get_public_key()};
+  receiver_verifier_.replace_keys(receiver_keys_);
 }
 
 Announcement Cluster::complete_announcement(Announcement announcement, const Node& sender) const {

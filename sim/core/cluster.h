@@ -69,8 +69,17 @@ class Cluster {
   /// Site 0 holds the sender.
   Domain& get_site(uint32_t number) { return network_.get_domains(Level::kSite)[options_.site_count - 1 - number]; }
   const std::shared_ptr<const Topology>& get_topology() const { return topology_; }
-  const Signer& get_signer() const { return signer_; }
+  /// Of the latest key. The reference stays valid after add_key().
+  const Signer& get_signer() const { return signers_.back(); }
+  /// The keys before the latest one, newest first.
+  std::vector<PublicKey> list_earlier_keys() const;
+  /// Accepts every key that has ever signed.
   const Verifier& get_verifier() const { return verifier_; }
+  /// Accepts the keys in the receivers' key files.
+  const Verifier& get_receiver_verifier() const { return receiver_verifier_; }
+  /// These two functions change the receivers' key files, but do not make running receivers reload them.
+  void add_key();
+  void remove_earlier_keys();
 
   /// Drops the packets from `nodes` to all other nodes.
   Callback block_output(Range nodes) { return network_.add_partition({nodes}, get_complement(nodes)); }
@@ -91,8 +100,10 @@ class Cluster {
   Random random_;
   Scheduler scheduler_;
   Network network_;
-  Signer signer_;
-  Verifier verifier_;
+  std::deque<Signer> signers_{Signer(SigningSeed{1})};
+  std::vector<PublicKey> receiver_keys_{get_signer().get_public_key()};
+  Verifier verifier_{receiver_keys_};
+  Verifier receiver_verifier_{receiver_keys_};
   std::shared_ptr<const Topology> topology_;
   std::deque<Processor> processors_;  ///< By host.
   std::deque<Node> nodes_;

@@ -12,7 +12,7 @@ class ReceiverProcess final : public Process {
   ReceiverProcess(Node& node, Cluster& cluster, auto&... arguments)
       : storage_(node, arguments...),
         receiver_(node.get_environment(),
-                  {node.get_name(), cluster.get_verifier(), storage_.get_store(), storage_.get_store()},
+                  {node.get_name(), cluster.get_receiver_verifier(), storage_.get_store(), storage_.get_store()},
                   node.get_local_time()) {}
 
   void handle_message(const Message& message, const Address& source_address, TimePoint now) override {
@@ -26,6 +26,7 @@ class ReceiverProcess final : public Process {
     return std::min(deadline, storage_.poll(now));
   }
 
+  void reload_keys(TimePoint now) { receiver_.stop_untrusted_transfers(now); }
   const ReceiverNode& get_receiver() const { return receiver_; }
 
  private:

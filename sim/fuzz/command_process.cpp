@@ -28,7 +28,8 @@ CommandProcess::CommandProcess(Node& node, World& world, Machine& machine, Comma
       state_(machine.file_system, kStateDirectory, TransferKind::kDataset, kDatasetName),
       quorum_(node.get_environment(), {.stored = load_desired_state(state_),
                                        .topology = build_topology(command_.roster),
-                                       .signer = world.get_cluster().get_signer(),
+                                       .signer = signer_,
+                                       .earlier_keys = world.get_cluster().list_earlier_keys(),
                                        .is_forced = command_.forces_roster,
                                        .eject_after = world.get_options().policy.eject_after}),
       transfer_(open_transfer(source_path)) {
@@ -108,8 +109,8 @@ bool CommandProcess::has_announced_delivery() const {
 
 SenderTransfer<SenderSource> CommandProcess::open_transfer(const Path& source_path) {
   if (!command_.is_publication()) return {.identity = {.name = kDatasetName, .version = command_.label}};
-  const TransferRequest request{executors_.get_executors(), world_.get_cluster().get_signer(),
-                                node_.get_random().draw_bits(), world_.get_options().frames};
+  const TransferRequest request{executors_.get_executors(), signer_, node_.get_random().draw_bits(),
+                                world_.get_options().frames, world_.get_cluster().list_earlier_keys()};
   if (command_.kind == CommandKind::kRollback) {
     return upcast_transfer(open_rollback_transfer(state_, request, command_.label, std::nullopt));
   }
@@ -139,16 +140,16 @@ void CommandProcess::start_operation(uint64_t generation_floor,
         command_.label.empty()
             ? state_.get_transfer().has_value()
             : load_sent_label(state_.get_file_system(), state_.get_directory(), command_.label).has_value();
-    operation_ =
-        std::make_unique<WithdrawalSession>(node_.get_environment(),
-                                            WithdrawalSession::Inputs{command_.label, generation, policy, topology_,
-                                                                      cluster.get_signer(), quorum_, is_known_locally},
-                                            node_.get_local_time());
+    operation_ = std::make_unique<WithdrawalSession>(
+        node_.get_environment(),
+        WithdrawalSession::Inputs{command_.label, generation, policy, topology_, signer_, quorum_, is_known_locally},
+        node_.get_local_time());
     return;
   }
   Announcement announcement = world_.get_options().announcement;
   announcement.transfer = transfer_.identity;
   announcement.generation = generation;
+  announcement.log_key = transfer_.log_key;
   announcement.is_label_reused = transfer_.is_label_reused;
   announcement.requires_label_vote = true;
   announcement.scope = command_.selection ? TransferScope::kPartial : TransferScope::kFleet;
@@ -158,7 +159,7 @@ void CommandProcess::start_operation(uint64_t generation_floor,
   }
   auto session = std::make_unique<SenderSession>(
       node_.get_environment(),
-      SenderSession::Inputs{cluster.complete_announcement(announcement, node_), policy, topology_, cluster.get_signer(),
+      SenderSession::Inputs{cluster.complete_announcement(announcement, node_), policy, topology_, signer_,
                             *transfer_.source, *transfer_.journal, quorum_, transfer_.known_binding},
       node_.get_local_time(), handover);
   session_ = session.get();

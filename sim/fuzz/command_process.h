@@ -42,6 +42,7 @@ class CommandProcess final : public Process {
   Node& node_;
   World& world_;
   Command command_;
+  const Signer& signer_ = world_.get_cluster().get_signer();
   VirtualExecutors executors_;
   SenderStore state_;
   RosterQuorum quorum_;

@@ -214,7 +214,7 @@ void FaultInjector::start_random_fault() {
   const auto start_fault = random_.draw_element(
       {&Self::lose_receiver_data, &Self::lose_receiver_data, &Self::fail_disk, &Self::interrupt_storage_job,
        &Self::crash_sender, &Self::suspend_sender, &Self::partition_randomly, &Self::degrade_link,
-       &Self::replay_transmissions, &Self::make_record_unreadable, &Self::restore_sender});
+       &Self::replay_transmissions, &Self::make_record_unreadable, &Self::restore_sender, &Self::rotate_key});
   actions_.emplace(end_time_, (this->*start_fault)());
 }
 
@@ -323,6 +323,16 @@ Callback FaultInjector::restore_sender() {
   log_fault(workload.get_sender_machine(), "backup, restored at the end");
   return [&workload, backup = workload.back_up_sender()] {
     if (backup) workload.restore_sender(*backup);
+  };
+}
+
+Callback FaultInjector::rotate_key() {
+  log_fault({0, cluster_.get_nodes().size()}, "key rotation");
+  world_.rotate_key();
+  return [this] {
+    if (!std::ranges::all_of(world_.get_workloads(), &Workload::may_remove_earlier_keys)) return;
+    log_fault({0, cluster_.get_nodes().size()}, "earlier keys removed");
+    world_.remove_earlier_keys();
   };
 }
 

@@ -41,6 +41,7 @@ class FaultInjector {
   Callback interrupt_storage_job();
   Callback crash_sender();
   Callback restore_sender();
+  Callback rotate_key();
   Callback suspend_sender();
   Callback partition_randomly();
   Callback degrade_link();

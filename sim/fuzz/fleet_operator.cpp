@@ -178,6 +178,16 @@ NodeSet FleetOperator::find_healthy_nodes() {
   return nodes;
 }
 
+void FleetOperator::rotate_key() {
+  write_log("rotates the key");
+  world_.rotate_key();
+}
+
+void FleetOperator::remove_earlier_keys() {
+  write_log("removes the earlier keys");
+  world_.remove_earlier_keys();
+}
+
 void FleetOperator::run_for(Duration duration) {
   for (const TimePoint end_time = world_.get_time() + duration; world_.get_time() < end_time;) run_step();
 }

@@ -34,6 +34,10 @@ class FleetOperator {
   /// Restarts the receiver with an unreadable record, until the next set_running_nodes().
   void make_record_unreadable(size_t node);
 
+  /// Commands that start later sign with a new key, and know the earlier ones.
+  void rotate_key();
+  void remove_earlier_keys();
+
   void run_for(Duration duration);
   void run_until_exit(size_t host);
   /// Ends all outages, and demands that the commands exit and that the members follow the decisions.

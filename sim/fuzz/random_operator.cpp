@@ -26,6 +26,7 @@ class RandomOperator {
     for (uint64_t count = random_.draw_integer(2, 10); count > 0; --count) {
       change_members();
       if (edits_roster_ && random_.draw_boolean(0.3)) edit_roster();
+      if (rotates_keys_ && random_.draw_boolean(0.3)) rotate_key();
       run_command(random_.draw_integer(0, 1));
       if (random_.draw_boolean(0.15)) fleet_.run_until_settled();
     }
@@ -56,6 +57,18 @@ class RandomOperator {
     if (fleet_.is_running(1 - host)) disturb_command(1 - host);
     fleet_.set_host_isolated(1 - host, false);
     fleet_.run_for(random_.draw_duration(10ms, 3s));
+  }
+
+  /// As the manual says, the earlier keys are removed only after a new version has been delivered.
+  void rotate_key() {
+    fleet_.rotate_key();
+    if (random_.draw_boolean(0.6)) return;
+    for (size_t host = 0; host < FleetOperator::kHostCount; ++host) fleet_.set_host_isolated(host, false);
+    for (size_t host = 0; host < FleetOperator::kHostCount; ++host) fleet_.run_until_exit(host);
+    const size_t host = random_.draw_integer(0, 1);
+    start_command(host, create_send());
+    fleet_.run_until_exit(host);
+    if (fleet_.get_result(host).is_delivered) fleet_.remove_earlier_keys();
   }
 
   void back_up_or_restore_host(size_t host) {
@@ -153,6 +166,7 @@ class RandomOperator {
   const bool loses_quorums_ = random_.draw_boolean(0.4);
   const bool has_read_errors_ = random_.draw_boolean(0.25);
   const bool has_unequal_clocks_ = random_.draw_boolean(0.2);
+  const bool rotates_keys_ = random_.draw_boolean(0.2);
   const bool restores_hosts_ = random_.draw_boolean(0.25);
   std::array<std::optional<MemoryFileSystem>, FleetOperator::kHostCount> backups_;
   NodeSet roster_;

@@ -18,8 +18,10 @@ class StreamWorkload::TakeOverProcess final : public Process {
         cluster_(owner.context_.cluster),
         executors_(node, owner.get_sender_machine()),
         state_(owner.get_sender_machine().file_system, kStateDirectory, TransferKind::kStream, owner.name_),
-        quorum_(node.get_environment(),
-                {{{TransferKind::kStream, owner.name_}}, owner.get_topology(), cluster_.get_signer()}) {
+        quorum_(node.get_environment(), {{{TransferKind::kStream, owner.name_}},
+                                         owner.get_topology(),
+                                         cluster_.get_signer(),
+                                         cluster_.list_earlier_keys()}) {
     quorum_.start_vote("", nullptr);
   }
 
@@ -60,12 +62,20 @@ class StreamWorkload::TakeOverProcess final : public Process {
     if (!roster_ && timer.is_due(start_time_ + timeout)) throw Error("--take-over needs a majority of the members");
     if (!roster_) return;
     const uint64_t generation_floor = owner_.get_sender_machine().get_wall_time();
-    importer_.emplace(
-        state_, TransferRequest{executors_.get_executors(), cluster_.get_signer(), 0, owner_.context_.options.frames},
-        StreamRequest{owner_.context_.options.stream_buffer_size}, *roster_);
+    importer_.emplace(state_,
+                      TransferRequest{executors_.get_executors(), cluster_.get_signer(), 0,
+                                      owner_.context_.options.frames, cluster_.list_earlier_keys()},
+                      StreamRequest{owner_.context_.options.stream_buffer_size}, *roster_);
     session_.emplace(node_.get_environment(),
-                     TakeOverSession::Inputs{owner_.name_, *roster_, cluster_.get_signer(), *importer_,
-                                             node_.get_address(), timeout, generation_floor},
+                     TakeOverSession::Inputs{owner_.name_,
+                                             *roster_,
+                                             cluster_.get_signer(),
+                                             *importer_,
+                                             node_.get_address(),
+                                             timeout,
+                                             generation_floor,
+                                             {},
+                                             cluster_.list_earlier_keys()},
                      timer.now);
   }
 

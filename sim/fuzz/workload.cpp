@@ -27,12 +27,13 @@ class Workload::SenderProcess final : public Process, private MembershipJournal 
         executors(node, owner.sender_),
         topologies(owner.prepare_run()),
         state(owner.sender_.file_system, kStateDirectory, owner.kind_, owner.name_),
-        transfer(owner.open_transfer(
-            state, {executors.get_executors(), cluster.get_signer(), node.get_random().draw_bits(), options.frames})),
+        transfer(
+            owner.open_transfer(state, {executors.get_executors(), cluster.get_signer(), node.get_random().draw_bits(),
+                                        options.frames, cluster.list_earlier_keys()})),
         quorum(node.get_environment(), {{{owner.kind_, owner.name_}},
                                         topologies.voters ? topologies.voters : topologies.members,
                                         cluster.get_signer(),
-                                        {},
+                                        cluster.list_earlier_keys(),
                                         owner.forces_roster_}),
         checker(owner.checkers_
                     .try_emplace(transfer.identity.id, transfer.identity, owner.context_.receivers, owner,
@@ -114,6 +115,7 @@ class Workload::SenderProcess final : public Process, private MembershipJournal 
   Announcement create_announcement(const Node& node) {
     Announcement announcement = options.announcement;
     announcement.transfer = transfer.identity;
+    announcement.log_key = transfer.log_key;
     announcement.is_label_reused = transfer.is_label_reused;
     announcement.requires_label_vote = workload.kind_ == TransferKind::kDataset;
     announcement.generation = state.advance_generation(
@@ -149,6 +151,19 @@ void Workload::check_message(const Message& message) {
   if (const auto checker = checkers_.find(message.transfer_id); checker != checkers_.end() && is_sole_sender()) {
     checker->second.check_message(message);
   }
+}
+
+bool Workload::may_remove_earlier_keys() const {
+  const SenderSession* session = get_session();
+  if (!session) return false;
+  RangeSet members;
+  for (MemberIndex member = 0; member < context_.receivers.size(); ++member) {
+    const std::optional<TransferSnapshot> snapshot = find_snapshot(member);
+    if (snapshot && snapshot->replica.is_open &&
+        snapshot->announcement.generation == session->get_announcement().generation)
+      members.insert_value(member);
+  }
+  return is_majority(context_.cluster.get_topology()->roster, members);
 }
 
 void Workload::restore_sender(const MemoryFileSystem& backup) {

@@ -48,6 +48,8 @@ class Workload : public DiskReader {
   Machine& get_sender_machine() { return sender_; }
   /// Replaces the sender with one that has no state, if the workload supports that.
   virtual void destroy_sender() {}
+  /// True if a majority follows the running sender, which has the latest key.
+  bool may_remove_earlier_keys() const;
   /// Returns nullopt unless the sender's state is one that restore_sender() supports.
   virtual std::optional<MemoryFileSystem> back_up_sender() const { return sender_.file_system.copy_durable_state(); }
   /// Restarts the sender with a result of back_up_sender().

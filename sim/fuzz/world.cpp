@@ -65,6 +65,25 @@ void World::run_to_completion() {
   }
 }
 
+void World::rotate_key() {
+  cluster_.add_key();
+  reload_receiver_keys();
+  for (const auto& workload : workloads_) workload->get_sender_machine().get_node().kill();
+}
+
+void World::remove_earlier_keys() {
+  cluster_.remove_earlier_keys();
+  reload_receiver_keys();
+}
+
+void World::reload_receiver_keys() {
+  for (const Machine& machine : receivers_) {
+    Node& node = machine.get_node();
+    if (!node.is_started()) continue;
+    node.schedule(get_time(), [&node] { node.get_process<DiskReceiver>()->reload_keys(node.get_local_time()); });
+  }
+}
+
 void World::add_send_filter(std::function<bool(Transmission&)> filter) {
   auto& filters = cluster_.get_options().node.send_filters;
   filters.insert(filters.begin(), std::move(filter));
@@ -78,7 +97,7 @@ void World::replay_transmission(const Transmission& transmission, NodeIndex dest
 void World::run_step() {
   for (Machine& machine : receivers_) {
     if (machine.prepare_step())
-      machine.start_process<DiskReceiver>(cluster_, machine, cluster_.get_verifier(), options_);
+      machine.start_process<DiskReceiver>(cluster_, machine, cluster_.get_receiver_verifier(), options_);
   }
   for (const auto& workload : workloads_) workload->run_step();
   const MemberIndex member = step_count_++ % receivers_.size();

@@ -21,6 +21,11 @@ class World {
   /// have ended.
   void run_to_completion();
 
+  /// Has the receivers accept a new key too, and restarts the workloads' senders with it.
+  void rotate_key();
+  /// Has the receivers accept only the latest key.
+  void remove_earlier_keys();
+
   /// Passes each transmission to `filter`, which may change it and drops it by returning false, ahead of the checker.
   void add_send_filter(std::function<bool(Transmission&)> filter);
   /// Hands a recorded transmission to `destination` now.
@@ -36,6 +41,7 @@ class World {
 
  private:
   void run_step();
+  void reload_receiver_keys();
 
   WorldOptions options_;
   Random random_;
