@@ -91,13 +91,12 @@ sender is the way around a slow parent. With a fixed 64 it has 849, and 805 at 1
 
 The geometric mean of `score` seeds 15 to 114 was 1.110, 1.111 and 1.111. This case still exceeds 10 s in two of eight runs.
 
-## Open failures
+## Failing seeds of release 0.3.0
 
-Three runs of 20,000 fresh seeds on successive commits found three, one and four failures. These remain:
-
-| Seed | Report | Known so far |
+| Seed | Report | Diagnosis |
 | --- | --- | --- |
-| 4003472 | No verdict | The sender waits for a previous roster that no member supplies, and advises `--force-roster` |
-| 6009161 | Version 0 differs from its source | The copy equals the second source exactly, whose one file has the same name and size. The first sender lost power after 10 ms, and the next run kept the label. Whether the product or the check is wrong is not established |
-| 6002196 | A survivor stalls for 12.5 s | Not examined |
-| 6014564, 6018161 | A healthy member is ejected for `--min-rate` | [Fixed](bugs/healthy-member-below-floor.md): a new path started too slowly to be measured |
+| 4003472 | No verdict | [The only copy of a roster was destroyed](bugs/destroyed-roster-needs-force.md). The wait is right, and the check was wrong |
+| 6009161 | Version 0 differs from its source | [The check derived the source from the label](bugs/label-kept-for-other-source.md) |
+| 6002196 | A survivor stalls for 12.5 s | [It waited for a majority, and the sender named another cause](bugs/majority-wait-not-reported.md) |
+| 6014564, 6018161 | A healthy member is ejected for `--min-rate` | [A new path started too slowly to be measured](bugs/healthy-member-below-floor.md) |
+| 9108850 | A member stays on an earlier version | [The sender was cut off at its verdict, and reported a delivery](bugs/delivered-verdict-lost.md) |

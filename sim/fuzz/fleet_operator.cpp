@@ -30,7 +30,8 @@ Path write_source(FileSystem& disk, uint32_t content_id, uint64_t size) {
   return path;
 }
 
-MemberView read_view(Machine& machine) {
+/// With `ignores_damage`, a gate that only a failed verification has closed counts as open.
+MemberView read_view(Machine& machine, bool ignores_damage) {
   // A copy has no read errors.
   std::optional<MemoryFileSystem> copy;
   FileSystem& disk = machine.has_unreadable_record() ? copy.emplace(machine.file_system) : machine.file_system;
@@ -38,7 +39,7 @@ MemberView read_view(Machine& machine) {
   const Catalog catalog(disk, kDataDirectory);
   for (const PublishedVersion& version : catalog.list_versions(kDatasetName)) {
     const std::string& label = version.record.transfer.version;
-    if (!catalog.find_usable_version(kDatasetName, label)) continue;
+    if (!(ignores_damage && version.is_damaged) && !catalog.find_usable_version(kDatasetName, label)) continue;
     const Bytes bytes = read_file(disk, version.directory / "file").value_or(Bytes());
     if (bytes.size() != version.record.content_size) throw Violation("copy: published version {} is incomplete", label);
     view.open_gates[label] = load_little_endian<uint32_t>(bytes.data());
@@ -73,6 +74,18 @@ std::set<uint64_t> read_stored_verdicts(World& world) {
     for (const Signed<Announcement>& entry : record.announcements) generations.insert(entry.value.generation);
   }
   return generations;
+}
+
+std::string describe_damaged_version(World& world) {
+  for (size_t node = 0; node < world.get_options().cluster.receiver_count; ++node) {
+    for (const PublishedVersion& version :
+         Catalog(world.get_receiver(node).file_system, kDataDirectory).list_versions(kDatasetName)) {
+      if (version.is_damaged)
+        return fmt::format("the gate of the intact version {} stays closed on member {}",
+                           version.record.transfer.version, node);
+    }
+  }
+  return "";
 }
 
 WorldOptions remove_workloads(WorldOptions options) {
@@ -167,6 +180,7 @@ void FleetOperator::wipe_member(size_t node) {
 void FleetOperator::make_record_unreadable(size_t node) {
   write_log(fmt::format("makes a record of member {} unreadable", node));
   world_.get_receiver(node).make_record_unreadable(kDataDirectory);
+  nodes_with_read_errors_.set(node);
   model_.record_outage(NodeSet().set(node));
 }
 
@@ -204,7 +218,8 @@ void FleetOperator::run_until_settled() {
   for (size_t host = 0; host < kHostCount; ++host) run_until_exit(host);
   for (const TimePoint deadline = world_.get_time() + kSettleTimeout;;) {
     run_for(500ms);
-    const std::string pending_work = model_.settle_decisions(read_stored_verdicts(world_));
+    std::string pending_work = describe_damaged_version(world_);
+    if (pending_work.empty()) pending_work = model_.settle_decisions(read_stored_verdicts(world_));
     if (pending_work.empty()) return write_log("finds the fleet settled");
     if (world_.get_time() >= deadline) throw Violation("missed: {}", pending_work);
   }
@@ -231,7 +246,7 @@ void FleetOperator::check_members() {
     Machine& machine = world_.get_receiver(node);
     const bool has_changed =
         std::exchange(checked_change_counts_[node], machine.get_change_count()) != machine.get_change_count();
-    const MemberView view = has_changed ? read_view(machine) : model_.get_view(node);
+    const MemberView view = has_changed ? read_view(machine, nodes_with_read_errors_[node]) : model_.get_view(node);
     if (view != model_.get_view(node)) {
       write_log(fmt::format("sees on member {}: current {}, gates {}", node, view.current_label.value_or("none"),
                             view.open_gates));

@@ -72,6 +72,7 @@ class FleetOperator {
   FleetModel model_;
   std::deque<Host> hosts_;
   NodeSet running_nodes_ = get_all_nodes();
+  NodeSet nodes_with_read_errors_;  ///< At any time so far.
   uint64_t step_count_ = 0;
   std::map<size_t, uint64_t> checked_change_counts_;  ///< By node.
 };

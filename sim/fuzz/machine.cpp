@@ -10,8 +10,11 @@ Machine::Machine(Node& node, Duration job_latency) : max_job_latency(job_latency
 
 bool Machine::handle_operation(FileOperation operation, const Path& path) {
   write_count_ += operation == FileOperation::kWrite;
-  if (operation == FileOperation::kRead && has_unreadable_record() && path == unreadable_path_) return true;
-  return fault_injector_ && fault_injector_(operation, path);
+  const bool is_read = operation == FileOperation::kRead;
+  const bool fails = (is_read && has_unreadable_record() && path == unreadable_path_) ||
+                     (fault_injector_ && fault_injector_(operation, path));
+  has_failed_read_ |= is_read && fails;
+  return fails;
 }
 
 void Machine::kill() {
@@ -43,10 +46,12 @@ void Machine::start() {
   set_error_probability(FileOperation::kRead, 0);
 }
 
-void Machine::set_error_probability(FileOperation operation, double probability) {
+void Machine::set_error_probability(FileOperation operation, double probability, std::string path_infix) {
   has_disk_errors_ = probability > 0;
-  fault_injector_ = [this, operation, probability](FileOperation attempted, const Path&) {
-    return attempted == operation && probability > 0 && node_->get_random().draw_boolean(probability);
+  fault_injector_ = [this, operation, probability, infix = std::move(path_infix)](FileOperation attempted,
+                                                                                  const Path& path) {
+    return attempted == operation && probability > 0 && path.native().find(infix) != std::string::npos &&
+           node_->get_random().draw_boolean(probability);
   };
 }
 
@@ -82,14 +87,17 @@ void Machine::damage_random_file() {
 }
 
 void Machine::make_record_unreadable(const Path& directory) {
-  node_->kill();
   std::vector<Path> paths = file_system.list_files_recursively(directory);
   std::erase_if(paths, [&](const Path& path) {
     const auto contains = [&](std::string_view infix) { return path.string().find(infix) != std::string::npos; };
     return file_system.get_status(path)->size == 0 || contains("/versions/") || contains(".segment.");
   });
-  if (paths.empty()) return;
-  unreadable_path_ = paths[node_->get_random().draw_integer(0, paths.size() - 1)];
+  if (!paths.empty()) make_file_unreadable(paths[node_->get_random().draw_integer(0, paths.size() - 1)]);
+}
+
+void Machine::make_file_unreadable(const Path& path) {
+  node_->kill();
+  unreadable_path_ = path;
   node_->write_log(LogLevel::kWarning, "FAULT unreadable " + unreadable_path_.string());
 }
 

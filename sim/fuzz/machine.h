@@ -24,15 +24,19 @@ class Machine {
   void cut_power_after(uint64_t operation_count);
   /// From the next step on, the process is started whenever it is down.
   void start();
-  /// Fails each `operation` with this probability, until another call or start().
-  void set_error_probability(FileOperation operation, double probability);
+  /// Fails each `operation` on a path that contains `path_infix` with this probability, until another call or start().
+  void set_error_probability(FileOperation operation, double probability, std::string path_infix = "");
   /// These two functions also cut the power.
   void replace_disk(const MemoryFileSystem& image);
   /// Corrupts, truncates or removes one file of the data directory.
   void damage_random_file();
   /// Restarts the process, and fails every read of one random record below `directory` until end_read_errors().
   void make_record_unreadable(const Path& directory);
+  /// The same for the file `path`.
+  void make_file_unreadable(const Path& path);
   void end_read_errors() { unreadable_path_.clear(); }
+  /// True once a read has failed, which the receiver may treat as damage until it reads those bytes again.
+  bool has_failed_read() const { return has_failed_read_; }
   bool has_unreadable_record() const { return !unreadable_path_.empty(); }
   /// Kills the process; the next one has the address of `node`.
   void move_to_node(Node& node);
@@ -83,6 +87,7 @@ class Machine {
   bool is_enabled_ = true;
   bool has_disk_errors_ = false;
   MemoryFileSystem::FaultInjector fault_injector_;
+  bool has_failed_read_ = false;
   Path unreadable_path_;
   uint64_t write_count_ = 0;
   std::optional<MemoryFileSystem> interrupted_image_;

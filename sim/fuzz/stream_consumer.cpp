@@ -61,7 +61,7 @@ void StreamConsumer::handle_stop(const SpoolReadResult& result) {
       state_ == SpoolReadState::kTrimmed && spools.at(0).load_checkpoint().first_offset <= offset_;
   if (state_ == SpoolReadState::kReplaced || was_trimmed_unread ||
       (is_interrupted && machine_.unhealthy_until == kInfinitePast) ||
-      (state_ == SpoolReadState::kDamaged && machine_.get_data_loss_count() == 0) ||
+      (state_ == SpoolReadState::kDamaged && machine_.get_data_loss_count() == 0 && !machine_.has_failed_read()) ||
       (state_ == SpoolReadState::kEnded && offset_ != branches_.back().size())) {
     throw Violation("reader: member {} stopped in state {} at offset {}", machine_.get_node().get_index(),
                     static_cast<int>(state_), offset_);

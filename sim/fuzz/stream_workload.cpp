@@ -238,7 +238,7 @@ void StreamWorkload::reset_forked_member(MemberIndex member) {
       snapshot->replica.failure->reason != EjectionReason::kVersionConflict) {
     return;
   }
-  if (branches_.size() == 1 || machine.unhealthy_until == kInfinitePast) {
+  if (branches_.size() == 1 || (machine.unhealthy_until == kInfinitePast && !has_restored_sender_)) {
     throw Violation("fork: {} is on another branch", describe_receiver(member));
   }
   machine.replace_disk({});
@@ -259,7 +259,7 @@ void StreamWorkload::restore_sender(const MemoryFileSystem& backup) {
   Workload::restore_sender(backup);
   needs_take_over_ = context_.random.draw_boolean(0.4);
   failure_count_at_restore_ = get_failures().size();
-  is_restore_unchecked_ = true;
+  is_restore_unchecked_ = has_restored_sender_ = true;
 }
 
 void StreamWorkload::destroy_sender() {

@@ -53,6 +53,7 @@ class StreamWorkload final : public Workload {
   /// Of a restored spool, until the members have let its sender continue.
   std::optional<FrameHeader> restored_header_;
   bool is_restore_unchecked_ = false;
+  bool has_restored_sender_ = false;
   uint64_t produced_offset_ = 0;
   uint64_t appended_offset_ = 0;
   uint64_t spooled_offset_ = 0;

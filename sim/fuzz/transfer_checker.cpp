@@ -45,8 +45,10 @@ void TransferChecker::check_sender_start(const SenderSession& session, const Nod
   // A dataset's source files are its buffer, so its release point starts again with each run.
   if (transfer_.kind == TransferKind::kDataset) release_offset_ = confirmed_end_ = 0;
   const bool has_lost_state = std::exchange(sender_data_loss_count_, data_loss_count) != data_loss_count;
-  if (std::exchange(take_overs_, session.get_announcement().take_overs) != session.get_announcement().take_overs ||
-      has_lost_state) {
+  const bool is_taken_over =
+      std::exchange(take_overs_, session.get_announcement().take_overs) != session.get_announcement().take_overs;
+  has_restored_sender_ |= has_lost_state && !is_taken_over;
+  if (is_taken_over || has_lost_state) {
     // This sender has no journal or an old one, and may start at any offset that an earlier one has released.
     release_offset_ = 0;
     confirmed_end_ = max_confirmed_end_;
@@ -141,6 +143,8 @@ void TransferChecker::check_release(const SenderSession& session) {
 
 void TransferChecker::check_ejection(MemberIndex member, const Notice& notice, Duration eject_after) const {
   const Machine& machine = receivers_[member];
+  // A minority may be ahead of a restored sender.
+  if (notice.reason == EjectionReason::kVersionConflict && has_restored_sender_) return;
   // Absence ends with its cause, whereas a member may stay behind, or failed, for long after a fault.
   const bool is_absence = notice.reason == EjectionReason::kUnreachable || notice.reason == EjectionReason::kNeverSeen;
   if (machine.unhealthy_until > (is_absence ? machine.get_node().get_virtual_time() - eject_after : kInfinitePast)) {

@@ -74,6 +74,7 @@ class TransferChecker {
   std::map<uint64_t, NodeMap> node_maps_;  ///< By generation.
   std::vector<TakeOver> take_overs_;
   uint64_t sender_data_loss_count_ = 0;
+  bool has_restored_sender_ = false;  ///< A sender has continued from a backup, without a take-over.
   Offset max_confirmed_end_ = 0;
   Offset release_offset_ = 0;
   Offset confirmed_end_ = 0;  ///< The running sender's release point, announced or pending.

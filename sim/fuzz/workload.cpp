@@ -246,13 +246,19 @@ void Workload::measure_stalls() {
   // The sender's own diagnosis alone would also excuse an election that is stuck.
   const bool lacks_majority = process && process->session->get_progress().cause == RateLimitCause::kMajority &&
                               !is_majority(context_.cluster.get_topology()->roster, healthy_members);
+  // With --min-rate, a stream at a full buffer waits for the rate window of a member whose storage takes no data.
+  const bool awaits_rate_floor = process && kind_ == TransferKind::kStream &&
+                                 !context_.options.announcement.min_rate.is_zero() &&
+                                 std::ranges::any_of(context_.receivers, [](const Machine& machine) {
+                                   return machine.storage_hang_count + machine.reader_absence_count > 0;
+                                 });
   for (MemberIndex member = 0; member < stall_meters_.size(); ++member) {
     const MemberRecord* record = process ? &get_record(member) : nullptr;
     const bool awaits_majority =
         lacks_majority && record->confirmed_end == process->transfer.source->get_status().produced_end;
     const Duration stall =
         stall_meters_[member].add_sample(context_.cluster.get_time(), record ? record->confirmed_end : 0,
-                                         record && !record->published_time && !awaits_majority);
+                                         record && !record->published_time && !awaits_majority && !awaits_rate_floor);
     longest_stalls_[member] = std::max(longest_stalls_[member], stall);
   }
 }

@@ -35,6 +35,63 @@ TEST(Regression, OnlyHolderServesReleasedBytesAgainAfterAReadError) {
   world.run_until([&] { return is_complete(world, 1); });
 }
 
+TEST(Regression, MemberThatCannotBeEjectedRecoversReleasedBytesAfterAReadError) {
+  World world({.cluster = {.receiver_count = 1}, .version_count = 0, .stream_size = 400'000});
+  const Workload& workload = *world.get_workloads().front();
+  world.run_until(
+      [&] { return workload.get_session() && workload.get_session()->get_progress().release_offset > 100'000; });
+  Machine& machine = world.get_receiver(0);
+  machine.kill();
+  machine.start();
+  machine.set_error_probability(FileOperation::kRead, 1, ".segment.");
+  world.run_for(5s);
+  ASSERT_LT(workload.get_record(0).confirmed_end, workload.get_session()->get_progress().release_offset);
+
+  machine.set_error_probability(FileOperation::kRead, 0);
+
+  world.run_to_completion();
+  EXPECT_EQ(workload.get_deliveries().at(0)[0].first_offset, 0U);
+}
+
+TEST(Regression, GeneratedLabelThatNobodyHasSeenPassesToAChangedSource) {
+  size_t reused_label_count = 0;
+  for (uint64_t seed = 1; seed <= 150; ++seed) {
+    World world({.cluster = {.seed = seed, .receiver_count = 1},
+                 .max_job_latency = 50ms,
+                 .version_count = 2,
+                 .dataset_size = 1000,
+                 .abandonment_time = TimePoint(20ms),
+                 .has_generated_labels = true});
+    Machine& sender = world.get_workloads().front()->get_sender_machine();
+    world.run_for(World::kStepInterval);
+    sender.cut_power();
+    world.run_for(100ms);
+    sender.start();
+
+    world.run_to_completion();
+
+    reused_label_count += get_snapshots(world.get_cluster().get_node(0)).at(0).announcement.transfer.version == "0";
+  }
+  EXPECT_GT(reused_label_count, 0U);
+}
+
+TEST(Regression, SenderNamesTheMajorityWhileTooFewHaveStoredItsProposal) {
+  World world({.cluster = {.receiver_count = 3}});
+  world.add_send_filter([](Transmission& transmission) {
+    auto* message = std::get_if<Message>(&transmission.content);
+    auto* report = message ? std::get_if<Report>(&message->body) : nullptr;
+    if (!report) return true;
+    for (Vote& vote : report->summary.votes) vote.is_durable &= !vote.checksum;
+    return true;
+  });
+
+  world.run_for(10s);
+
+  const SenderSession& session = *world.get_workloads().front()->get_session();
+  ASSERT_FALSE(session.get_announcement().is_label_committed());
+  EXPECT_EQ(to_string(session.get_progress().cause), "majority");
+}
+
 TEST(Regression, ReaderMarksASegmentThatWasReplacedWhileItWasOpen) {
   World world(
       {.cluster = {.receiver_count = 1}, .version_count = 0, .stream_size = 100'000, .stream_spool_size = 200'000});

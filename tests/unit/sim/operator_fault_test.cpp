@@ -1,0 +1,44 @@
+// Sequences with unreadable records, unequal clocks and key rotations. FleetOperator also compares each step with its
+// model.
+
+#include "known_bugs.h"
+#include "operator_fixture.h"
+
+namespace treecast::sim {
+namespace {
+
+TEST_F(Operator, RetirementWithANewKeyPassesAGenerationThatIsAheadOfItsClock) {
+  fleet.set_clock_offset(0, 5h);
+  deliver_command(create_send(1));
+  fleet.rotate_key();
+
+  deliver_command({.kind = CommandKind::kRetire, .roster = kAllNodes}, 1);
+
+  EXPECT_TRUE(fleet.get_view(0).open_gates.empty());
+}
+
+TEST_F(Operator, UnreadableRecordOfACanaryDoesNotMakeTheFleetVersionCurrent) {
+  deliver_command(create_send(1));
+  deliver_command(create_send(2, 0b011));
+  fleet.set_running_nodes(0b110);
+  fleet.start_command(0, create_send(3));
+  restrict_data_to_first_member(kInfiniteFuture);
+  fleet.get_world().get_receiver(1).make_file_unreadable(kDataDirectory / "datasets/dataset/labels/v2/record");
+
+  fleet.run_for(5s);
+
+  EXPECT_EQ(fleet.get_view(1).current_label, "v2");
+}
+
+TEST_F(Operator, UnreadableTransferRecordDoesNotUndoAConfirmedVersion) {
+  deliver_command(create_send(1));
+  drop_verdicts_to(2);
+  deliver_command(create_send(2));
+
+  fleet.get_world().get_receiver(2).make_file_unreadable(kDataDirectory / "transfers/dataset-dataset");
+
+  expect_open_bug("lost-transfer-record-undoes-version", "undone", [&] { fleet.run_for(5s); });
+}
+
+}  // namespace
+}  // namespace treecast::sim

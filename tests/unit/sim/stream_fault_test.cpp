@@ -1,0 +1,68 @@
+// Streams with damaged records, restored senders and key rotations.
+
+#include <gmock/gmock.h>
+
+#include "sim/fuzz/world.h"
+
+namespace treecast::sim {
+namespace {
+
+TEST(StreamFault, ImportedSpoolResumesWithAnotherKey) {
+  World world({.version_count = 0, .stream_size = 200'000});
+  Workload& workload = *world.get_workloads().front();
+  world.run_for(3s);
+  workload.destroy_sender();
+  const Node& sender = workload.get_sender_machine().get_node();
+  world.run_until([&] { return sender.is_started(); });
+  world.run_until([&] { return !sender.is_started(); });
+
+  world.rotate_key();
+
+  world.run_to_completion();
+  EXPECT_EQ(workload.get_deliveries().size(), 1U);
+}
+
+TEST(StreamFault, TakeOverFindsAStreamWhoseTransferRecordsAreDamaged) {
+  World world({.cluster = {.receiver_count = 3}, .version_count = 0, .stream_size = 200'000});
+  Workload& workload = *world.get_workloads().front();
+  world.run_for(3s);
+  workload.destroy_sender();
+  for (MemberIndex member = 0; member < 3; ++member) {
+    Machine& machine = world.get_receiver(member);
+    MemoryFileSystem disk = machine.file_system;
+    disk.corrupt_byte(kDataDirectory / "transfers/stream-stream", 100);
+    machine.replace_disk(disk);
+    machine.start();
+  }
+
+  world.run_to_completion();
+
+  EXPECT_EQ(workload.get_deliveries().size(), 1U);
+}
+
+TEST(StreamFault, RestoredSenderWithANewKeyDetectsAForkAfterItHasResumed) {
+  World world({.cluster = {.receiver_count = 1}, .version_count = 0, .stream_size = 400'000});
+  Workload& workload = *world.get_workloads().front();
+  Machine& sender = workload.get_sender_machine();
+  world.run_for(3s);
+  const MemoryFileSystem backup = sender.file_system.copy_durable_state();
+  world.run_for(2s);
+  // The member answers as if its later frames were not synced yet.
+  world.add_send_filter([](Transmission& transmission) {
+    auto* message = std::get_if<Message>(&transmission.content);
+    auto* reply = message ? std::get_if<ExtentReply>(&message->body) : nullptr;
+    if (reply && reply->spool) reply->spool->synced_end = reply->spool->last_run_id = 0;
+    return true;
+  });
+  world.get_receiver(0).replace_disk(world.get_receiver(0).file_system.copy_durable_state());
+  world.get_receiver(0).start();
+
+  workload.Workload::restore_sender(backup);
+  world.rotate_key();
+
+  world.run_until([&] { return !workload.get_failures().empty(); });
+  EXPECT_THAT(workload.get_failures().front(), testing::HasSubstr("restore from a backup"));
+}
+
+}  // namespace
+}  // namespace treecast::sim
