@@ -12,13 +12,15 @@ from support import DATASET, start_operation, wait_for_version, write_roster
 from tools.testbed.nodes import run_treecast
 from tools.testbed.polling import wait_until
 
+SWITCH_TIMEOUT_S = 12
 
-def check_current_label(receiver, expected_label):
+
+def check_current_label(receiver, expected_label, timeout_s=SWITCH_TIMEOUT_S):
     def get_label():
         return receiver.get_current_directory(DATASET).resolve().name
 
     with contextlib.suppress(TimeoutError):
-        wait_until(lambda: get_label() == expected_label, f"{expected_label} is current", 60)
+        wait_until(lambda: get_label() == expected_label, f"{expected_label} is current", timeout_s)
     assert get_label() == expected_label
 
 
@@ -49,7 +51,7 @@ def test_member_follows_a_missed_rollback_after_a_send_without_a_majority(cluste
     cluster.start_receivers([isolated])
     assert start_version(cluster, 2, *EARLY_EJECTION).wait_for_exit() == 1
     cluster.start_receivers(majority)
-    check_current_label(isolated, "v1")
+    check_current_label(isolated, "v1", 2 * SWITCH_TIMEOUT_S)
 
 
 def test_member_fetches_a_missed_version_after_a_rollback_without_a_majority(cluster):
@@ -62,7 +64,7 @@ def test_member_fetches_a_missed_version_after_a_rollback_without_a_majority(clu
     cluster.start_receivers([isolated])
     assert start_operation(cluster, "rollback", "--version", "v1", *EARLY_EJECTION).wait_for_exit() == 1
     cluster.start_receivers(majority)
-    check_current_label(isolated, "v2")
+    check_current_label(isolated, "v2", 2 * SWITCH_TIMEOUT_S)
 
 
 def test_member_follows_a_missed_rollback_after_a_send_without_a_majority_and_a_cancelled_push(cluster):
@@ -80,7 +82,7 @@ def test_member_follows_a_missed_rollback_after_a_send_without_a_majority_and_a_
     assert "too few members" in run_treecast("cancel", DATASET, "--state-dir", sender.state_directory).stderr
     sender.wait_for_exit()
     cluster.start_receivers(majority)
-    check_current_label(isolated, "v1")
+    check_current_label(isolated, "v1", 2 * SWITCH_TIMEOUT_S)
 
 
 def test_new_rack_gets_the_fleet_version_after_its_canary_with_other_stripes_is_revoked(start_cluster):
