@@ -114,6 +114,7 @@ bool TakeOverSession::can_resume() const {
     }
   }
   std::vector<LogExtent> extents;
+  extents.reserve(distinct_extents.size());
   for (const auto& [key, extent] : distinct_extents) extents.push_back(extent);
   // A restored state looks current while a member that is ahead of it is absent, or has lost its disk. Only a fence
   // marks that member's bytes as abandoned. An import would, however, drop confirmed bytes that only the state has.
