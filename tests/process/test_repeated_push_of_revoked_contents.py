@@ -3,14 +3,12 @@
 import contextlib
 
 from decision_support import push_versions, run_operation, select_members, wait_for_current_label
-from known_bugs import expect_bug, mark_open_bug
-from support import start_operation
+from support import probe_gate, start_operation
 
 from tools.testbed.polling import wait_until
 from tools.testbed.spec import DataPath
 
 
-@mark_open_bug("repeated-push-ejects-revoked-canary-member")
 def test_late_majority_does_not_eject_a_member_of_the_revoked_canary(start_cluster):
     cluster = start_cluster(data_path=DataPath.LOOPBACK)
     member, *others = cluster.receivers
@@ -28,6 +26,8 @@ def test_late_majority_does_not_eject_a_member_of_the_revoked_canary(start_clust
     cluster.start_receivers(others)
 
     exit_code = sender.wait_for_exit(60)
-    assert exit_code == 0 or "version_conflict" in sender.read_log()
-    with expect_bug():
-        assert exit_code == 0, sender.describe_log()
+    assert exit_code == 0, sender.describe_log()
+    member.kill()
+    cluster.start_receivers([member])
+    run_operation(cluster, "revoke", "--version", "v2")  # It ends once the member has applied its record again.
+    assert probe_gate(member, "v1") == 0

@@ -401,6 +401,7 @@ void DatasetSink::save_cancellation(bool is_cancelled) try {
 std::optional<LabelState> DatasetSink::apply_announcement(const Announcement& announcement) {
   generation_ = announcement.generation;
   allows_revoked_ = announcement.allows_revoked;
+  is_run_committed_ = announcement.is_label_committed();
   if (announcement.binding) content_hashes_ = announcement.binding->value.content_hashes;
   is_partial_ = announcement.scope == TransferScope::kPartial;
   save_cancellation(announcement.phase == TransferPhase::kCancelled);
@@ -420,6 +421,8 @@ void DatasetSink::publish() {
   }
   for (const LabelEntry& entry : state.labels) {
     if (!revokes_contents(entry, write_state_.record)) continue;
+    // Only the commit says whether the contents are allowed, and a member confirms its current version before that.
+    if (!is_run_committed_ && is_installed_ && publisher_.is_current()) break;
     throw VersionConflictError(
         fmt::format("version {} has the contents of version {}, which was revoked", transfer_.version, entry.label));
   }

@@ -124,6 +124,7 @@ class DatasetSink final : public FrameSink {
   bool is_partial_ = false;
   bool allows_revoked_ = false;
   ContentHashes content_hashes_;
+  bool is_run_committed_ = false;
   Path frame_file_path_;
   bool has_discarded_staged_copy_ = false;
   std::vector<size_t> changed_link_indexes_;  ///< TreeSnapshot::list_changed_hard_links() of the previous pass.
