@@ -1,6 +1,6 @@
 # Rate control on fleets with busy CPUs
 
-[benchmarks.md](../docs/benchmarks.md#47-and-125-machines) has the method, and the runs of cebc187 and 0.1.0. These are the runs that led there.
+[benchmarks.md](../docs/benchmarks.md#fleets) has the method, and the runs of cebc187 and 0.1.0. These are the runs that led there.
 The three fleets ran at the same time. The 47 machines with five receivers became about 20% slower once the 125 had started, so only
 neighbouring runs compare. Runs that began late or overlapped another run's clean-up or hashing are left out, as are four traced pushes of 600 MB.
 
