@@ -7,7 +7,7 @@
   blocked in `write_event`.
 - **Fix:** `EventWriter` writes on a thread of its own, which the sender abandons one second after a signal or
   `--deadline`. That thread also opens a FIFO that has no reader yet, which blocked the start.
-- **Cost:** None
+- **Cost:** Events that the pipe has not taken one second after a signal or `--deadline` are dropped.
 - **Test:** `tests/process/test_event_output_faults.py::test_sigterm_stops_a_sender_whose_events_pipe_is_not_read`,
   `::test_deadline_stops_a_sender_whose_events_pipe_has_no_reader` and
   `::test_late_reader_of_the_events_pipe_gets_every_event`, ten times.

@@ -7,7 +7,8 @@ namespace treecast {
 void add_revoke_command(CLI::App& application) {
   CLI::App& command = *application.add_subcommand("revoke", "Close the job gate of a version at every receiver");
   command.footer(
-      "The version must not be the current one, and its label can never be used again. Running jobs keep their files.\n"
+      "The version must not be the fleet's current one, and its label is barred for good. Running jobs keep their "
+      "files.\n"
       "Exit codes are those of `send`.\n\n"
       "Example:\n"
       "  treecast revoke --dataset grch38 --version 2027-01-08 --roster hosts.csv --key sender.key");

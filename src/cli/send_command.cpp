@@ -40,7 +40,7 @@ int run_preview(SenderOptions options, const DatasetInput& input) {
 void add_send_command(CLI::App& application) {
   CLI::App& command = *application.add_subcommand("send", "Push a file or directory to every receiver of a roster");
   command.footer(
-      "Exit codes: 0 delivered to the whole roster, 1 failed, 2 usage error, 3 delivered but some were ejected.\n"
+      "Exit codes: 0 delivered to all selected members, 1 failed, 2 usage error, 3 delivered but some were ejected.\n"
       "Repeating an interrupted command resumes the send.\n\n"
       "Examples:\n"
       "  treecast send ref/ --dataset grch38 --roster hosts.csv --key sender.key\n"
@@ -68,7 +68,7 @@ void add_send_command(CLI::App& application) {
       .add_flag_callback(
           "--dry-run",
           [&command, options, input] { set_command_action(command, [=] { return run_preview(*options, *input); }); },
-          "Print the files and bytes that would be sent and reused, and change nothing")
+          "Print the files and bytes that would be sent and reused, without sending them")
       ->configurable(false);
 }
 
