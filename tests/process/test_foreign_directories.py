@@ -4,7 +4,6 @@ import os
 
 import pytest
 from installation import SERVICE_USER_ID, build_user_wrapper, transfer_ownership
-from known_bugs import expect_bug, mark_open_bug
 from storage_support import copy_binary, get_version_directory, requires_root, run_as_user, start_as_service_user
 from support import DATASET, push_dataset
 
@@ -48,7 +47,7 @@ def start_job(cluster, receiver, version):
 
 
 @pytest.mark.parametrize("version", ["v1", "v2"])
-@pytest.mark.parametrize("has_job", [False, pytest.param(True, marks=mark_open_bug("held-copy-blocks-second-rebuild"))])
+@pytest.mark.parametrize("has_job", [False, True])
 def test_second_directory_of_root_is_removed(cluster, receiver, version, has_job):
     start_as_service_user(cluster, receiver)
     push_two_versions(cluster)
@@ -59,13 +58,12 @@ def test_second_directory_of_root_is_removed(cluster, receiver, version, has_job
     assert run_gate(receiver, version, "60s").returncode == 0
     write_seeded_file(path, 10, "module")
     result = run_gate(receiver, version, REPAIR_TIMEOUT if has_job else "60s")
-    with expect_bug():
-        assert result.returncode == 0, result.stderr
+    assert result.returncode == 0, result.stderr
 
 
 @pytest.mark.parametrize("version", ["v1", "v2"])
 @pytest.mark.parametrize(
-    "owner_id", [SERVICE_USER_ID, pytest.param(0, marks=mark_open_bug("recreated-directory-is-never-restored"))]
+    "owner_id", [SERVICE_USER_ID, 0]
 )
 def test_recreated_empty_directory_is_restored(cluster, receiver, version, owner_id):
     start_as_service_user(cluster, receiver)
@@ -75,11 +73,10 @@ def test_recreated_empty_directory_is_restored(cluster, receiver, version, owner
     path.mkdir()
     os.chown(path, owner_id, owner_id)
     result = run_gate(receiver, version, REPAIR_TIMEOUT if owner_id == 0 else "60s")
-    with expect_bug():
-        assert result.returncode == 0, result.stderr
+    assert result.returncode == 0, result.stderr
 
 
-@pytest.mark.parametrize("version", ["v2", pytest.param("v1", marks=mark_open_bug("rebuild-locks-out-running-jobs"))])
+@pytest.mark.parametrize("version", ["v2", "v1"])
 def test_running_job_can_read_its_version_after_the_exchange(cluster, receiver, version):
     # Pausing the receiver at the exchange makes the interval deterministic.
     pause = ["strace", "-D", "-f", "-o", "/dev/null", "-e", "trace=renameat2", "-e", "inject=renameat2:signal=STOP"]
@@ -97,5 +94,4 @@ def test_running_job_can_read_its_version_after_the_exchange(cluster, receiver, 
     assert run_gate(receiver, version, "0s").returncode == 1
     wait_until(lambda: directory.stat().st_ino != inode, "the receiver has exchanged the directories")
     result = run_as_user(cluster, "cat", directory / "file")
-    with expect_bug():
-        assert result.returncode == 0, result.stderr
+    assert result.returncode == 0, result.stderr

@@ -3,7 +3,6 @@
 import os
 
 import pytest
-from known_bugs import expect_bug, mark_open_bug
 from storage_support import copy_binary, requires_root, run_as_user
 from support import DATASET, MB, fill_file_system, get_dataset_directory, push_dataset
 from test_unreadable_blocks import BtrfsDisk
@@ -29,7 +28,7 @@ def receiver(cluster):
 
 
 @pytest.mark.parametrize(
-    "fault", ["changed", pytest.param("unreadable", marks=mark_open_bug("unreadable-link-journal-blocks-pushes"))]
+    "fault", ["changed", "unreadable"]
 )
 def test_damaged_link_journal_stops_no_push(cluster, receiver, fault):
     disk = BtrfsDisk(cluster, receiver)
@@ -42,13 +41,12 @@ def test_damaged_link_journal_stops_no_push(cluster, receiver, fault):
     disk.corrupt_block(path) if fault == "unreadable" else invert_bytes(path, 20)
     sender = cluster.start_send(source, DATASET, "--version", "v3")
     exit_code = sender.wait_for_exit(60)
-    with expect_bug():
-        assert exit_code == 0, sender.read_log()
+    assert exit_code == 0, sender.read_log()
 
 
 # Each of the two records of one batch of links takes between 60 kB and 120 kB.
 @pytest.mark.parametrize(
-    "free_bytes", [60_000, pytest.param(160_000, marks=mark_open_bug("full-disk-during-linking-closes-gate"))]
+    "free_bytes", [60_000, 160_000]
 )
 def test_push_that_fills_the_disk_while_linking_leaves_the_gate_open(cluster, receiver, free_bytes):
     cluster.resources.enter_context(mount_tmpfs(receiver.data_directory, 32 * MB))
@@ -66,5 +64,4 @@ def test_push_that_fills_the_disk_while_linking_leaves_the_gate_open(cluster, re
     assert sender.wait_for_exit(60) == 1
     assert "No space left on device" in sender.read_log()
     result = run_as_user(cluster, *gate, "--timeout", "5s")
-    with expect_bug():
-        assert result.returncode == 0, result.stderr
+    assert result.returncode == 0, result.stderr

@@ -20,7 +20,7 @@ def build_fault_parameters(slug, strict=True):
 
 
 @pytest.mark.parametrize(
-    "has_inotify", [True, pytest.param(False, marks=mark_open_bug("failed-sync-without-inotify-never-publishes"))]
+    "has_inotify", [True, False]
 )
 def test_push_is_published_after_a_failed_sync(create_cluster, system_call_faults, has_inotify):
     cluster = create_cluster(1, data_path=DataPath.LOOPBACK)
@@ -64,7 +64,7 @@ def test_damaged_desired_state_ejects_no_member(create_cluster, fault):
         assert get_ejections(sender.read_report()) == {}
 
 
-@pytest.mark.parametrize("fault", build_fault_parameters("unreadable-synced-end-blocks-stream"))
+@pytest.mark.parametrize("fault", ["changed", "unreadable"])
 def test_damaged_synced_end_of_a_sender_stops_no_resume(create_cluster, fault):
     cluster = create_cluster(1, data_path=DataPath.LOOPBACK)
     disk = BtrfsDisk(cluster, cluster.create_impostor(cluster.receivers[0], "sender-disk"))

@@ -1,13 +1,12 @@
 """The stream unit reads its environment file in the same way for every stream name."""
 
 import pytest
-from known_bugs import expect_bug, mark_open_bug
 from systemd_support import boot_host
 
 from tools.testbed.polling import wait_until
 
 
-@pytest.mark.parametrize("name", ["a-b", pytest.param("a-b+c", marks=mark_open_bug("unit-runs-unquoted-options"))])
+@pytest.mark.parametrize("name", ["a-b", "a-b+c"])
 def test_unit_accepts_unquoted_options(tmp_path, name):
     with boot_host(tmp_path) as host:
         host.write_file(f"/etc/treecast/producers/{name}", "#!/bin/sh\necho content\n")
@@ -15,5 +14,4 @@ def test_unit_accepts_unquoted_options(tmp_path, name):
         host.run_script(f"chmod +x /etc/treecast/producers/*; systemctl start treecast-stream@{name}")
         command = f"systemctl show --value --property SubState 'treecast-stream@{name}'"
         wait_until(lambda: host.run_script(command) != "running\n", "the unit's process has exited")
-        with expect_bug():
-            assert (host.root_directory / "var/log/treecast/events").exists()
+        assert (host.root_directory / "var/log/treecast/events").exists()

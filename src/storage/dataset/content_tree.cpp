@@ -143,6 +143,11 @@ void ContentTree::prepare_repair() const {
       replace_foreign_entry(entry);
       continue;
     }
+    // For another user's directory this throws EPERM, so that the caller rebuilds the tree.
+    if (status->owner_id != owner_id &&
+        !(has_published_access(entry, *status) && has_modification_time(*status, entry.modification_time_ns))) {
+      file_system_->set_mode(root_ / entry.path, status->mode & 0777);
+    }
     if ((status->mode & read_mode) != read_mode) add_permissions(*file_system_, root_ / entry.path, read_mode);
     if (entry.type == EntryType::kDirectory || status->link_count == 1 || compare_entry(entry, status)) continue;
     if (has_published_access(entry, *status) && status->modification_time_ns == entry.modification_time_ns) continue;

@@ -14,6 +14,7 @@
 #include "storage/dataset/state_file.h"
 #include "storage/dataset/tree_seeder.h"
 #include "storage/dataset/version_checker.h"
+#include "storage/dataset/version_locks.h"
 #include "storage/fs/bad_blocks.h"
 #include "storage/fs/file_operations.h"
 #include "storage/fs/pieces.h"
@@ -257,7 +258,8 @@ SeededContent DatasetSink::prepare_tree(const ContentTree& tree) try {
   // Another user's directory can be neither emptied nor moved out of the tree.
   const bool is_denied = error.error_number == EACCES || error.error_number == EPERM;
   if (!is_denied || !is_installed_ || is_read_only_) throw;
-  if (file_system_.get_status(publisher_.get_staging_directory()) && !cleaner_.retire_staging_directory()) throw;
+  if (file_system_.get_status(publisher_.get_staging_directory()) && !cleaner_.retire_staging_directory())
+    move_held_copy(file_system_, layout_, transfer_.version, transfer_.id);
   mark_damaged();
   publisher_.request_rebuild();
   throw StoredDataChangedError(tree.get_root());
@@ -427,13 +429,14 @@ void DatasetSink::publish() {
         fmt::format("version {} has the contents of version {}, which was revoked", transfer_.version, entry.label));
   }
   label_register_.check_publication(write_state_.record.checksum);
+  // The rewritten frames are synced. With the mark, another pass would write them again.
+  file_system_.remove(get_sync_failure_mark_path());
   if (write_state_.has_unwatched_write) throw ReverificationRequest();
   if (!is_installed_) check_installation();
   get_snapshot().require_unchanged_tree();
   get_snapshot().save(layout_.get_snapshot_path(transfer_.id));
   set_metadata_readers(file_system_, frame_file_path_, *manifest_,
                        find_metadata_readers(*manifest_, MetadataScope::kNamesAndDigests));
-  file_system_.remove(get_sync_failure_mark_path());
   bool was_exchanged = false;
   if (!is_installed_) {
     publisher_.prepare_installation(write_state_.record);

@@ -15,6 +15,9 @@ constexpr uint64_t kMinRemainingTimeNs = kAnnouncedDurationNs / 2;
 
 /// A journal with fewer intervals is not rewritten.
 constexpr size_t kMinCompactionCount = 512;
+/// The record of the exact times is at most this much larger than its announcement.
+constexpr size_t kReservedMargin = 64;
+constexpr int kMaxReadCount = 3;
 
 struct LinkRecord {
   std::vector<LinkHistory> intervals;
@@ -29,6 +32,20 @@ std::mutex append_mutex;
 uint64_t read_file_system_clock(File& file) {
   file.set_mode(file.get_status().mode);
   return file.get_status().change_time_ns;
+}
+
+/// Records that fail repeatedly with EIO count as torn.
+Bytes read_records(File& file, uint64_t offset) {
+  Bytes bytes(Range{offset, file.get_status().size}.size());
+  for (int count = 0; count < kMaxReadCount; ++count) {
+    try {
+      bytes.resize(file.read(offset, bytes));
+      return bytes;
+    } catch (const IoError& error) {
+      if (error.error_number != EIO) throw;
+    }
+  }
+  return {};
 }
 
 struct PendingInode {
@@ -94,7 +111,7 @@ void LinkJournal::change_links(std::span<const Path> paths, const std::function<
       if (announced_end_ns > 0 && !path_indexes.empty())
         entry.announced_times = {std::min(history.times.end, start_time_ns), announced_end_ns};
     }
-    append_record(*journal, intervals);
+    append_record(*journal, intervals, /*reserves_space=*/announced_end_ns > 0);
   };
   const auto change_inode = [&](size_t inode_index) {
     auto& [history, path_indexes] = inodes[inode_index];
@@ -147,8 +164,7 @@ void LinkJournal::load_new_records() {
     announced_inodes_.clear();
   }
   if (!status) return;
-  Bytes bytes(Range{loaded_size_, loaded_file_->get_status().size}.size());
-  bytes.resize(loaded_file_->read(loaded_size_, bytes));
+  const Bytes bytes = read_records(*loaded_file_, loaded_size_);
   for (ByteView rest = bytes; const std::optional<RecordBody> body = unwrap_record(rest, path_);) {
     announced_inodes_.clear();
     for (const LinkHistory& history : decode_record<LinkRecord>(*body, path_).value_or(LinkRecord{}).intervals) {
@@ -175,8 +191,14 @@ std::unique_ptr<File> LinkJournal::open_for_appending() {
   return file_system_.open_file(path_, OpenMode::kWrite);
 }
 
-void LinkJournal::append_record(File& file, const Intervals& intervals) {
-  file.write(loaded_size_, encode_intervals(intervals));
+void LinkJournal::append_record(File& file, const Intervals& intervals, bool reserves_space) {
+  const Bytes bytes = encode_intervals(intervals);
+  const uint64_t size = loaded_size_ + bytes.size() + (reserves_space ? bytes.size() + kReservedMargin : 0);
+  // Readers notice a record by the file's size, which the last step therefore always changes.
+  if (reserves_space) file.write(loaded_size_, Bytes(size + 1 - loaded_size_));
+  file.write(loaded_size_, bytes);
+  if (file.get_status().size > size) file.resize(size);
+  loaded_status_.reset();
   load_new_records();
 }
 

@@ -37,7 +37,8 @@ class LinkJournal {
   void load_new_records();
   /// Returns the file, from which a torn record is removed.
   std::unique_ptr<File> open_for_appending();
-  void append_record(File& file, const Intervals& intervals);
+  /// `reserves_space` appends zeros, which the next record overwrites, so that a full disk cannot refuse that one.
+  void append_record(File& file, const Intervals& intervals, bool reserves_space = false);
   static Bytes encode_intervals(const Intervals& intervals);
 
   FileSystem& file_system_;

@@ -48,6 +48,15 @@ bool is_version_held(FileSystem& file_system, const DatasetLayout& layout, const
   });
 }
 
+void move_held_copy(FileSystem& file_system, const DatasetLayout& layout, const std::string& label, TransferId id) {
+  TransferId new_id = id;
+  while (!file_system.create_directory(layout.get_log_directory(++new_id))) continue;
+  record_replaced_copy(file_system, layout, label, new_id);
+  const Path copy = DatasetLayout::get_staging_directory(layout.get_log_directory(id));
+  add_permissions(file_system, copy, 0200);  // Moving a directory changes its ".." entry.
+  file_system.rename(copy, DatasetLayout::get_staging_directory(layout.get_log_directory(new_id)));
+}
+
 // Not synced, because no lock survives a power loss.
 void record_replaced_copy(FileSystem& file_system, const DatasetLayout& layout, const std::string& label,
                           TransferId id) {

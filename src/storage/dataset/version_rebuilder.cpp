@@ -1,6 +1,7 @@
 #include "storage/dataset/version_rebuilder.h"
 
 #include "storage/dataset/version_cleaner.h"
+#include "storage/dataset/version_locks.h"
 #include "storage/dataset/version_publisher.h"
 #include "storage/fs/bad_blocks.h"
 #include "storage/fs/file_operations.h"
@@ -50,7 +51,7 @@ bool rebuild_version_directory(const ContentTree& tree, const Path& data_directo
   VersionCleaner cleaner(file_system, data_directory, transfer);
   const ContentTree staged(file_system, publisher.get_staging_directory(), tree.share_manifest());
   if (file_system.get_status(staged.get_root()) && !cleaner.retire_staging_directory())
-    throw Error(fmt::format("a job holds the replaced copy {}", staged.get_root().string()));
+    move_held_copy(file_system, {data_directory, transfer.name}, transfer.version, transfer.id);
   const DatasetLayout layout(data_directory, transfer.name);
   file_system.remove(layout.get_rebuild_mark_path(transfer.id));
 
@@ -67,6 +68,14 @@ bool rebuild_version_directory(const ContentTree& tree, const Path& data_directo
   }
   if (is_complete) {
     staged.create_entries();
+    // Running jobs must be able to read the new tree at once. A linked file keeps its attributes for now.
+    for (size_t index = 0; index < tree.get_manifest().entries.size(); ++index) {
+      const ManifestEntry& entry = tree.get_manifest().entries[index];
+      const std::optional<FileStatus> status = staged.get_status(index);
+      if (status && (entry.type != EntryType::kFile || status->link_count == 1))
+        staged.apply_attributes(entry, staged.get_path(index), *status);
+    }
+    staged.apply_root_access(/*is_movable=*/true);
     std::vector<Path> paths = staged.list_sync_paths({{0, tree.get_manifest().entries.size()}});
     paths.push_back(staged.get_root());
     file_system.create_sync_group(staged.get_root())->sync(paths);

@@ -93,7 +93,7 @@ void SpoolFiles::save_checkpoint(const SpoolCheckpoint& checkpoint) const {
 }
 
 void SpoolFiles::require_readable_records() const {
-  for (const char* suffix : {"checkpoint", "synced"}) read_file(file_system_, directory_ / format_file_name(suffix));
+  read_file(file_system_, directory_ / format_file_name("checkpoint"));
 }
 
 void SpoolFiles::save_synced_end(LogPosition synced_end, uint64_t first_offset) const {

@@ -57,7 +57,7 @@ class SpoolFiles {
 
   /// The checkpoint of an empty spool is all zeros.
   SpoolCheckpoint load_checkpoint() const;
-  /// Throws the read error that load_checkpoint() would take for damage.
+  /// Throws the checkpoint's read error, which load_checkpoint() would take for damage.
   void require_readable_records() const;
   /// Durable, as are the directory's entries afterwards.
   void save_checkpoint(const SpoolCheckpoint& checkpoint) const;
