@@ -3,7 +3,6 @@
 import shlex
 
 import pytest
-from known_bugs import expect_bug, mark_open_bug
 from stream_support import STREAM_NAME, run_tail, wait_for_offset
 from take_over_support import start_confirmed_stream
 from test_pipeline_stop_output import SOURCE, end_and_read_stream, stop_producer
@@ -27,9 +26,7 @@ def test_input_that_is_refused_after_a_slow_comparison_keeps_the_flushed_output(
     assert result == (0, b"abc.")
 
 
-@pytest.mark.parametrize(
-    "wrapper", ["env", pytest.param("timeout 300", marks=mark_open_bug("wrapper-forwards-sigterm-to-filters"))]
-)
+@pytest.mark.parametrize("wrapper", ["env", "timeout 300", "timeout 300 timeout 200"])
 def test_end_includes_the_buffered_output_of_a_wrapped_pipeline(cluster, wrapper):
     # A source that exits at once races with the wrapper's signal.
     pipeline = f"(trap 'sleep 2; exit' TERM; sleep 20 & printf abc; wait) | {FILTER}"
@@ -37,8 +34,7 @@ def test_end_includes_the_buffered_output_of_a_wrapped_pipeline(cluster, wrapper
 
     result = end_and_read_stream(cluster)
 
-    with expect_bug():
-        assert result == (0, b"abc.")
+    assert result == (0, b"abc.")
 
 
 @pytest.mark.parametrize(

@@ -54,10 +54,15 @@ std::vector<GroupProcess> list_group_processes(pid_t session_id) {
     const std::string state = read_status_field(directory, "State");
     // The main thread of a live process may be a zombie.
     if (state.empty() || (state.starts_with('Z') && read_status_field(directory, "Threads") == "1")) continue;
-    const uint64_t ignored_signals = std::strtoull(read_status_field(directory, "SigIgn").c_str(), nullptr, 16);
+    const auto has_sigterm = [&](const std::string& mask_name) {
+      return (std::strtoull(read_status_field(directory, mask_name).c_str(), nullptr, 16) >> (SIGTERM - 1) & 1) != 0;
+    };
+    const auto parent_id = static_cast<pid_t>(std::strtol(read_status_field(directory, "PPid").c_str(), nullptr, 10));
     processes.push_back({.process_id = process_id,
+                         .parent_id = parent_id,
                          .group_id = getpgid(process_id),
-                         .ignores_sigterm = (ignored_signals >> (SIGTERM - 1) & 1) != 0,
+                         .ignores_sigterm = has_sigterm("SigIgn"),
+                         .catches_sigterm = has_sigterm("SigCgt"),
                          .stdout_inode = find_pipe_inode(directory / "fd/1", S_IWUSR)});
     if (processes.back().stdout_inode != 0) log_pipes.insert(find_pipe_inode(directory / "fd/2", S_IWUSR));
     for (const path& link : list_entries(directory / "fd")) {
@@ -85,6 +90,12 @@ std::vector<GroupProcess> list_group_processes(pid_t session_id) {
       process.is_logger = has_changed = true;
       logger_ids.insert(process.process_id);
     }
+  }
+  for (const GroupProcess& filter : processes) {
+    if (!filter.is_filter) continue;
+    const auto [begin, end] = pipe_writers.equal_range(stdin_inodes[filter.process_id]);
+    for (auto writer = begin; writer != end; ++writer)
+      std::ranges::find(processes, writer->second, &GroupProcess::process_id)->feeds_filter = true;
   }
   return processes;
 }

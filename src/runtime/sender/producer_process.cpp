@@ -21,6 +21,25 @@ namespace {
 /// For a process whose output is discarded.
 constexpr Duration kTerminationTimeout = 5s;
 
+/// Returns the filters' ancestors that are no stage of a pipeline, if one of them has a handler for SIGTERM. It takes
+/// all of them, because the kernel sends SIGHUP to a process group with a stopped member when the group's parent exits.
+std::set<pid_t> find_wrappers(const std::vector<GroupProcess>& processes) {
+  std::set<pid_t> wrapper_ids;
+  bool has_handler = false;
+  const auto find_parent = [&](const GroupProcess& child) {
+    return std::ranges::find(processes, child.parent_id, &GroupProcess::process_id);
+  };
+  for (const GroupProcess& process : processes) {
+    if (!process.is_filter) continue;
+    for (auto ancestor = find_parent(process); ancestor != processes.end(); ancestor = find_parent(*ancestor)) {
+      if (ancestor->is_filter || ancestor->feeds_filter) continue;
+      if (!wrapper_ids.insert(ancestor->process_id).second) break;
+      has_handler |= ancestor->catches_sigterm;
+    }
+  }
+  return has_handler ? wrapper_ids : std::set<pid_t>();
+}
+
 }  // namespace
 
 ProducerProcess::ProducerProcess(const std::vector<std::string>& command, uint64_t input_offset,
@@ -38,6 +57,7 @@ ProducerProcess::~ProducerProcess() {
   const auto is_running = [this] { return waitpid(process_id_, nullptr, WNOHANG) == 0; };
   if (exit_code_ || !is_running()) return;
   signal_group(SIGTERM);
+  signal_group(SIGCONT);
   output_.reset();  // Unblocks a write to the full pipe.
   const TimePoint kill_time = TimePoint::clock::now() + kTerminationTimeout;
   while (is_running()) {
@@ -46,7 +66,7 @@ ProducerProcess::~ProducerProcess() {
   }
 }
 
-bool ProducerProcess::terminate_sources() const {
+bool ProducerProcess::terminate_sources() {
   struct stat output {};
   fstat(output_->get(), &output);
   const std::vector<GroupProcess> processes = list_group_processes(process_id_);
@@ -62,11 +82,28 @@ bool ProducerProcess::terminate_sources() const {
     signal_group(SIGTERM);
     return false;
   }
+  if (spares_filters) wrapper_ids_ = find_wrappers(processes);
+  for (const pid_t wrapper_id : wrapper_ids_) kill(wrapper_id, SIGSTOP);
   for (const GroupProcess& process : processes) {
+    if (process.is_filter) filter_ids_.insert(process.process_id);
+    if (wrapper_ids_.contains(process.process_id)) continue;
     // Without its logger, a process would get SIGPIPE for a message before it has flushed its output.
     if (!process.is_logger && !(spares_filters && process.is_filter)) kill(process.process_id, SIGTERM);
   }
   return spares_filters;
+}
+
+void ProducerProcess::poll_wrappers() {
+  if (wrapper_ids_.empty()) return;
+  const std::vector<GroupProcess> processes = list_group_processes(process_id_);
+  const auto is_spared = [this](const GroupProcess& process) { return filter_ids_.contains(process.process_id); };
+  if (std::ranges::any_of(processes, is_spared)) return;
+  for (const GroupProcess& process : processes) {
+    if (!wrapper_ids_.contains(process.process_id)) continue;
+    kill(process.process_id, SIGTERM);
+    kill(process.process_id, SIGCONT);
+  }
+  wrapper_ids_.clear();
 }
 
 void ProducerProcess::signal_group(int signal_number) const {

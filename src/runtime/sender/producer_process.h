@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -25,7 +26,10 @@ class ProducerProcess {
   std::optional<int> poll_exit_code();
   /// Sends SIGTERM to the session, except to loggers and a pipeline's filters, which would lose their buffers. They
   /// exit at the end of their input. Returns true if it has spared a filter that does not ignore the signal.
-  bool terminate_sources() const;
+  /// A wrapper such as `timeout` could pass the signal on to them, so it is suspended instead.
+  bool terminate_sources();
+  /// Sends SIGTERM to the suspended wrappers, and resumes them, if the spared filters have exited.
+  void poll_wrappers();
   /// Signals every process group of the session.
   void signal_group(int signal_number) const;
   bool is_group_running() const;
@@ -34,6 +38,8 @@ class ProducerProcess {
   std::optional<Descriptor> output_;
   pid_t process_id_ = 0;
   std::optional<int> exit_code_;
+  std::set<pid_t> filter_ids_;
+  std::set<pid_t> wrapper_ids_;
 };
 
 }  // namespace treecast

@@ -253,6 +253,7 @@ class StreamSendInput final : public SendInput {
   bool poll_producer_stop(TimePoint now) {
     if (drain_end_time_ != kInfiniteFuture) return true;
     if (!PollTimer(now).renew_if_due(producer_poll_time_, kProducerPollInterval)) return false;
+    producer_->poll_wrappers();
     if (now >= filter_stop_time_) {
       filter_stop_time_ = kInfiniteFuture;
       producer_->signal_group(SIGTERM);
