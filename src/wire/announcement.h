@@ -174,9 +174,10 @@ struct Announcement {
   bool requires_label_vote = false;      ///< A generated label needs a commit too.
   uint64_t notice_floor = 0;             ///< Notices up to this sequence number are those of earlier runs.
   uint64_t verification_generation = 0;  ///< Members re-hash a kept copy once for each such value.
-  Offset dropped_key_end = 0;  ///< A stream's frames below this offset have keys that retired_keys no longer lists.
-  bool has_failed = false;     ///< The run of a push has ended without a delivery. Its phase stays kActive.
-  Offset release_offset = 0;   ///< Of a stream, when this run announced its roster.
+  Offset dropped_key_end = 0;    ///< A stream's frames below this offset have keys that retired_keys no longer lists.
+  bool has_failed = false;       ///< The run of a push has ended without a delivery. Its phase stays kActive.
+  Offset release_offset = 0;     ///< Of a stream, when this run announced its roster.
+  EarlierStream earlier_stream;  ///< For members that have missed its take-overs.
 
   /// Returns a copy with the roster and the plan of `topology`.
   Announcement with_topology(const Topology& topology) const;
@@ -205,7 +206,7 @@ struct Announcement {
     visit(transfer, generation, phase, sender_address, group, dscp, max_packet_size, run_size, max_rate, max_site_rate,
           catch_up_rate, min_rate, rate_window_ms, binding, roster, plan, take_overs, is_fenced, retired_keys, log_key,
           scope, is_label_reused, suppliers, allows_revoked, requires_label_vote, notice_floor, verification_generation,
-          dropped_key_end, has_failed, release_offset);
+          dropped_key_end, has_failed, release_offset, earlier_stream);
   }
 };
 

@@ -30,6 +30,15 @@ struct TakeOver {
   void visit_fields(auto& visit) { visit(generation, offset, content_offset); }
 };
 
+/// A replaced stream of the same name, and its take-overs.
+struct EarlierStream {
+  uint64_t transfer_id = 0;
+  std::vector<TakeOver> take_overs;
+
+  bool operator==(const EarlierStream&) const = default;
+  void visit_fields(auto& visit) { visit(transfer_id, take_overs); }
+};
+
 constexpr size_t kMaxAnnouncedTakeOverCount = 4;
 
 inline uint64_t get_latest_term(std::span<const TakeOver> take_overs) {

@@ -42,13 +42,14 @@ uint64_t compute_run_id(uint64_t random_bits, const std::vector<TakeOver>& take_
 }  // namespace
 
 SpoolSource::SpoolSource(std::shared_ptr<Spool> spool, bool has_ended, const Digest& checksum,
-                         const TransferRequest& request, const StreamRequest& stream)
+                         const TransferRequest& request, const StreamRequest& stream, EarlierStream earlier_stream)
     : spool_(std::move(spool)),
       executor_(request.executors.stream),
       builder_{spool_->get_files().get_transfer_id(), request.signer, request.frame_parameters.max_payload_size,
                compute_run_id(request.new_transfer_id, spool_->get_checkpoint().take_overs)},
       buffer_size_(stream.buffer_size),
       has_stored_trailer_(has_ended),
+      earlier_stream_(std::move(earlier_stream)),
       cache_(request.executors.read, builder_.max_payload_size, create_loader(spool_),
              [this](Range range, const std::string& message) {
                // A load fails harmlessly if its segment was trimmed in the meantime.
@@ -119,6 +120,8 @@ void SpoolSource::complete_announcement(Announcement& announcement) const {
   announcement.retired_keys = spool_->get_checkpoint().retired_keys;
   announcement.dropped_key_end = spool_->get_checkpoint().dropped_key_end;
   announcement.release_offset = release_offset_;
+  // One packet has room for only one list of take-overs.
+  if (announcement.take_overs.empty()) announcement.earlier_stream = earlier_stream_;
 }
 
 size_t SpoolSource::append_overlap(ByteView input) {

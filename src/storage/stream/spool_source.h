@@ -14,7 +14,7 @@ class SpoolSource final : public StreamSource {
   /// `spool` is recovered; `has_ended` tells whether it holds the trailer, and
   /// `checksum` covers its frames. stream.input_offset is at or below its end.
   SpoolSource(std::shared_ptr<Spool> spool, bool has_ended, const Digest& checksum, const TransferRequest& request,
-              const StreamRequest& stream);
+              const StreamRequest& stream, EarlierStream earlier_stream);
 
   const RangeSet& get_available() const override { return cache_.get_available(); }
   bool prefetch(Range range) override { return cache_.prefetch(range); }
@@ -69,6 +69,7 @@ class SpoolSource final : public StreamSource {
   const FrameBuilder builder_;
   uint64_t buffer_size_;
   const bool has_stored_trailer_;
+  const EarlierStream earlier_stream_;
   SourceStatus status_;
   SourceCache cache_;
   /// Consecutive, from the last one at or below the release point to produced_end. Never empty.

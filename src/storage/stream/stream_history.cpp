@@ -29,6 +29,25 @@ void StreamHistory::record_transfer(FileSystem& file_system, const Path& path, c
   save_record(file_system, path, history);
 }
 
+void StreamHistory::record_take_overs(FileSystem& file_system, const Path& path, const EarlierStream& stream) {
+  StreamHistory history = load(file_system, path);
+  const auto entry = std::ranges::find(history.entries, stream.transfer_id, &Entry::transfer_id);
+  if (entry == history.entries.end() ||
+      get_fence_generation(stream.take_overs) <= get_fence_generation(entry->take_overs)) {
+    return;
+  }
+  entry->take_overs = stream.take_overs;
+  entry->has_all_take_overs = !entry->is_lost;
+  save_record(file_system, path, history);
+}
+
+EarlierStream StreamHistory::find_taken_over_stream(TransferId transfer_id) const {
+  const auto entry = std::find_if(entries.rbegin(), entries.rend(), [&](const Entry& other) {
+    return other.transfer_id != transfer_id && !other.take_overs.empty();
+  });
+  return entry == entries.rend() ? EarlierStream{} : EarlierStream{entry->transfer_id, entry->take_overs};
+}
+
 const StreamHistory::Entry* StreamHistory::find_entry(TransferId transfer_id) const {
   const auto entry = std::ranges::find(entries, transfer_id, &Entry::transfer_id);
   return entry == entries.end() ? nullptr : &*entry;

@@ -28,6 +28,11 @@ struct StreamHistory {
   static void record_transfer(FileSystem& file_system, const Path& path, const TransferIdentity& transfer,
                               std::vector<TakeOver> take_overs = {});
 
+  /// Durably updates the entry of a replaced stream, if there is one and it lacks these take-overs.
+  static void record_take_overs(FileSystem& file_system, const Path& path, const EarlierStream& stream);
+
+  /// The latest stream other than `transfer_id` that was taken over, if any.
+  EarlierStream find_taken_over_stream(TransferId transfer_id) const;
   const Entry* find_entry(TransferId transfer_id) const;
   /// Combines transfer.name_reuse with what the other entries show.
   NameReuse find_name_reuse(const TransferIdentity& transfer) const;

@@ -14,6 +14,7 @@ struct StreamBranch {
   std::vector<RetiredKey> retired_keys;
   Offset dropped_key_end = 0;
   bool is_fenced = false;
+  EarlierStream earlier_stream;
 };
 
 /// A receiver's spool. A segment is trimmed only to make room, and only once it is released, read and not locked.

@@ -109,8 +109,9 @@ Path get_sender_history_path(const SenderStore& state) {
   return state.get_directory().parent_path().parent_path() / "stream-history" / (state.get_name() + ".history");
 }
 
-void record_stream(const SenderStore& state, const TransferIdentity& transfer) {
-  StreamHistory::record_transfer(state.get_file_system(), get_sender_history_path(state), transfer);
+void record_stream(const SenderStore& state, const TransferIdentity& transfer, std::vector<TakeOver> take_overs = {}) {
+  StreamHistory::record_transfer(state.get_file_system(), get_sender_history_path(state), transfer,
+                                 std::move(take_overs));
 }
 
 }  // namespace
@@ -133,20 +134,24 @@ SenderTransfer<StreamSource> open_stream_transfer(SenderStore& state, const Tran
     throw UsageError(fmt::format("--input-offset {} leaves a gap: stream {:?} is spooled up to offset {}",
                                  *stream.input_offset, state.get_name(), spooled_offset));
   }
+  const auto load_history = [&] {
+    return StreamHistory::load(state.get_file_system(), get_sender_history_path(state));
+  };
   if (!is_resumed) {
-    if (state.get_transfer()) record_stream(state, state.get_transfer()->identity);
+    const std::optional<TransferRecord>& previous = state.get_transfer();
+    if (previous && !load_history().find_entry(previous->identity.id)) record_stream(state, previous->identity);
     record.identity.base = stream.base;
     record.identity.name_reuse = stream.name_reuse;
-    record.identity.name_reuse =
-        StreamHistory::load(state.get_file_system(), get_sender_history_path(state)).find_name_reuse(record.identity);
+    record.identity.name_reuse = load_history().find_name_reuse(record.identity);
     state.begin_transfer(std::move(record));
     recovered = recover_spool(state, request, stream.buffer_size);
   }
-  record_stream(state, state.get_transfer()->identity);
+  record_stream(state, state.get_transfer()->identity, recovered->spool->get_checkpoint().take_overs);
   return {.identity = state.get_transfer()->identity,
           .is_resumed = is_resumed,
-          .source = std::make_unique<SpoolSource>(recovered->spool, recovered->has_ended, recovered->checksum, request,
-                                                  stream),
+          .source = std::make_unique<SpoolSource>(
+              recovered->spool, recovered->has_ended, recovered->checksum, request, stream,
+              load_history().find_taken_over_stream(state.get_transfer()->identity.id)),
           .journal = std::make_unique<NoticeJournal>(state, request.executors.sync)};
 }
 
