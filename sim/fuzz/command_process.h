@@ -28,6 +28,7 @@ class CommandProcess final : public Process {
   /// Returns nullopt before the verdict, and while the sender waits for the members to store it.
   std::optional<CommandResult> get_result() const;
   bool has_announced_delivery() const;
+  uint64_t get_generation() const { return generation_; }
   bool is_finished() const { return operation_->is_finished(); }
 
  private:

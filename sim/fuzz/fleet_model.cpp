@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <utility>
 
 #include "sim/fuzz/violation.h"
@@ -35,10 +36,15 @@ void FleetModel::finish_command(size_t index, const CommandResult& result, NodeS
   run.generation = result.generation;
   run.may_have_verdict = result.is_delivered || result.has_announced_delivery;
   if (!result.is_delivered) return;
-  const bool was_any_wiped =
-      std::ranges::any_of(members_, [&](const Member& member) { return member.wipe_index > index; });
-  if (run.command.is_publication() && verdict_holders.none() && !was_any_wiped) {
-    throw Violation("verdict: {} was delivered, but no disk has its verdict", describe_run(index));
+  NodeSet nodes = verdict_holders;
+  for (size_t node = 0; node < members_.size(); ++node) nodes[node] = nodes[node] || members_[node].wipe_index > index;
+  // A roster of over five members is sampled, and three of the sample suffice. Half counts with the first name.
+  const size_t holder_count = (nodes & result.roster).count();
+  const bool has_first_node = nodes[std::countr_zero(result.roster.to_ulong())];
+  if (run.command.is_publication() && holder_count < 3 &&
+      2 * holder_count + (has_first_node ? 1 : 0) <= result.roster.count()) {
+    throw Violation("verdict: {} was delivered, but only {} of its members have stored that", describe_run(index),
+                    holder_count);
   }
   run.confirmed_nodes = result.confirmed_nodes;
   run.informed_nodes = verdict_holders;
@@ -97,7 +103,10 @@ void FleetModel::check_view(size_t node, const MemberView& view) {
         !view.open_gates.contains(command.label)) {
       throw Violation("removed: member {} lacks the fleet-wide version of {}", node, describe_run(index));
     }
-    if (command.kind == CommandKind::kRetire || (is_fleet_wide_publication(command) && runs_[index].may_have_verdict))
+    const Run& run = runs_[index];
+    const bool may_replace_fleet_version =
+        !run.end_index || run.is_delivered || (run.may_have_verdict && stored_verdicts_.contains(run.generation));
+    if (command.kind == CommandKind::kRetire || (is_fleet_wide_publication(command) && may_replace_fleet_version))
       break;
   }
 }

@@ -31,6 +31,10 @@ class FleetModel {
   /// The running senders may fail to reach `nodes` from now on.
   void record_outage(NodeSet nodes);
   void record_wipe(size_t node);
+  /// Adds the generations of verdicts that some disk has.
+  void record_stored_verdicts(const std::set<uint64_t>& generations) {
+    stored_verdicts_.insert(generations.begin(), generations.end());
+  }
 
   /// Checks the rules that hold at all times, and stores `view`.
   void check_view(size_t node, const MemberView& view);
@@ -90,6 +94,7 @@ class FleetModel {
 
   std::vector<Member> members_;
   std::vector<Run> runs_;
+  std::set<uint64_t> stored_verdicts_;                               ///< At any time so far.
   std::map<std::string, std::set<uint32_t>> published_content_ids_;  ///< By label.
   size_t quorum_loss_count_ = 0;  ///< Wipes and uses of --force-roster, after which two majorities may be disjoint.
 };

@@ -127,8 +127,9 @@ void FleetOperator::cancel_command(size_t host) {
 
 void FleetOperator::kill_command(size_t host) {
   if (!is_running(host)) return;
-  record_result(hosts_[host],
-                {.failure = "killed", .has_announced_delivery = get_process(host)->has_announced_delivery()});
+  record_result(hosts_[host], {.failure = "killed",
+                               .generation = get_process(host)->get_generation(),
+                               .has_announced_delivery = get_process(host)->has_announced_delivery()});
   hosts_[host].machine.get_node().kill();
 }
 
@@ -248,6 +249,7 @@ void FleetOperator::check_members() {
         std::exchange(checked_change_counts_[node], machine.get_change_count()) != machine.get_change_count();
     const MemberView view = has_changed ? read_view(machine, nodes_with_read_errors_[node]) : model_.get_view(node);
     if (view != model_.get_view(node)) {
+      model_.record_stored_verdicts(read_stored_verdicts(world_));
       write_log(fmt::format("sees on member {}: current {}, gates {}", node, view.current_label.value_or("none"),
                             view.open_gates));
     }

@@ -69,13 +69,21 @@ TEST_F(FleetModelTest, RevokedContentsAreBarredOnceTheFleetHasOthers) {
   EXPECT_THROW(run_command(create_send("v5", 1), delivery), Violation);
 }
 
-TEST_F(FleetModelTest, DeliveryNeedsAStoredVerdict) {
-  EXPECT_THROW(run_command(create_send("v1", 1), delivery, /*informed_nodes=*/{}), Violation);
+TEST_F(FleetModelTest, DeliveryNeedsAVerdictThatAMajorityHasStored) {
+  EXPECT_THROW(run_command(create_send("v1", 1), delivery, /*informed_nodes=*/0b100), Violation);
+}
+
+TEST_F(FleetModelTest, VerdictThatNoDiskHasExcusesNoLossOfTheFleetVersion) {
+  deliver_versions(2);
+  run_command(create_send("v3", 3), {.generation = 8, .has_announced_delivery = true});
+
+  EXPECT_THROW(model.check_view(0, {"v3", {{"v3", 3}}}), Violation);
 }
 
 TEST_F(FleetModelTest, VerdictIsDueWhileADiskHasIt) {
-  run_command(create_send("v1", 1), delivery, /*informed_nodes=*/0b100);
+  run_command(create_send("v1", 1), delivery, /*informed_nodes=*/0b110);
   model.check_view(0, {"v1", {{"v1", 1}}});
+  model.record_wipe(1);
   model.record_wipe(2);
 
   EXPECT_NE(model.settle_decisions({delivery.generation}), "");
