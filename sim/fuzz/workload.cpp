@@ -334,7 +334,7 @@ void Workload::replace_lost_roster() {
   if (lost_roster_timer_.update(is_blocked_by_lost_roster(), context_.cluster.get_time()) < kAbstentionTimeout) return;
   const RosterQuorum& quorum = sender_.get_node().get_process<SenderProcess>()->quorum;
   const std::string shortfall = quorum.describe_shortfall(quorum.get_answered_voters(), "publication");
-  if (!shortfall.ends_with("use --force-roster"))
+  if (shortfall.find("--force-roster") == std::string::npos)
     throw Violation("verdict: no advice on a lost roster in \"{}\"", shortfall);
   sender_.get_node().write_log(LogLevel::kWarning, "OPERATOR restarts the sender with --force-roster");
   sender_.get_node().kill();

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "known_bugs.h"
 #include "sim/fuzz/world.h"
 
 namespace treecast::sim {
@@ -62,6 +63,34 @@ TEST(StreamFault, RestoredSenderWithANewKeyDetectsAForkAfterItHasResumed) {
 
   world.run_until([&] { return !workload.get_failures().empty(); });
   EXPECT_THAT(workload.get_failures().front(), testing::HasSubstr("restore from a backup"));
+}
+
+TEST(StreamFault, RestoredSenderCompletesMembersThatHoldItsLostFramesBeyondAGap) {
+  const auto run_world = [](uint64_t seed) {
+    World world({.cluster = {.seed = seed, .receiver_count = 3, .data_path = DataPath::kRelay},
+                 .announcement = {.max_packet_size = kMinPacketSize,
+                                  .run_size = compute_payload_size(kMinPacketSize, kIpAndUdpHeaderSize),
+                                  .max_rate = Rate::from_mbit(0.5)},
+                 .version_count = 0,
+                 .stream_size = 500'000});
+    Workload& workload = *world.get_workloads().front();
+    world.run_for(3s);
+    const MemoryFileSystem backup = workload.back_up_sender().value();
+    const Offset gap_offset = workload.get_session()->get_progress().sent_end;
+    const TimePoint restore_time = world.get_time() + seed * 700ms;
+    world.add_send_filter([&](const Transmission& transmission) {
+      const auto* data = std::get_if<DataRun>(&transmission.content);
+      return !data || world.get_time() >= restore_time ||
+             !Range{data->header.offset, data->header.offset + data->size}.contains(gap_offset);
+    });
+    world.run_for(restore_time - world.get_time());
+    workload.restore_sender(backup);
+    world.run_to_completion();
+  };
+
+  expect_open_bug("restored-sender-meets-frames-beyond-gap", "completion", [&] {
+    for (uint64_t seed = 1; seed <= 8; ++seed) run_world(seed);
+  });
 }
 
 }  // namespace
