@@ -54,7 +54,7 @@ def test_take_over_keeps_bytes_that_were_confirmed_after_a_reload(start_cluster,
 
 
 @pytest.mark.parametrize(
-    "remaining_count", [5, pytest.param(3, marks=mark_open_bug("take-over-lowers-announced-release-point"))]
+    "remaining_count", [5, 3]
 )
 def test_second_take_over_keeps_bytes_that_were_confirmed_before_a_roster_change(start_cluster, remaining_count):
     cluster = start_cluster(5, data_path=DataPath.LOOPBACK)
@@ -72,16 +72,15 @@ def test_second_take_over_keeps_bytes_that_were_confirmed_before_a_roster_change
 
     offset = run_take_over(cluster, *SHORT_TIMEOUT, host="second")
 
-    with expect_bug():
-        assert offset in (None, CONTENT_SIZE)
+    assert offset in (None, CONTENT_SIZE)
 
 
 @pytest.mark.parametrize(
     "member_count, abandoned_content, down_count",
     [
         (5, b"X", 0),
-        pytest.param(5, b"X", 2, marks=mark_open_bug("take-over-prefers-unconfirmed-branch")),
-        pytest.param(3, b"X" * 8000, 1, marks=mark_open_bug("take-over-prefers-unconfirmed-branch", strict=False)),
+        (5, b"X", 2),
+        (3, b"X" * 8000, 1),
     ],
     ids=["all_answer", "outnumbered", "tie"],
 )
@@ -107,5 +106,4 @@ def test_take_over_keeps_the_confirmed_branch(start_cluster, member_count, aband
 
     offset = run_take_over(cluster, *SHORT_TIMEOUT)
 
-    with expect_bug():
-        assert offset in (None, 8)
+    assert offset in (None, 8)

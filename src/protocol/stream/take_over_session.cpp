@@ -223,7 +223,17 @@ bool TakeOverSession::switch_branch() {
     return rank;
   };
   const auto imported_rank = compute_rank(is_on_imported_branch);
-  if (imported_rank.first == 0 || compute_rank(is_on_other_branch) <= imported_rank) return false;
+  const auto other_rank = compute_rank(is_on_other_branch);
+  // Half of the roster suffices to confirm bytes, and the absent members may hold either branch.
+  const auto absent_count = static_cast<size_t>(std::ranges::count_if(survey_->get_respondents(), lacks_extent));
+  const size_t minority_count = std::min(imported_rank, other_rank).first;
+  if (minority_count > 0 && absent_count > 0 && 2 * (minority_count + absent_count) >= inputs_.roster.members.size()) {
+    throw Error(
+        fmt::format("the members hold two branches of stream {}, and either may be confirmed{}; repeat --take-over "
+                    "once those members answer",
+                    inputs_.stream_name, describe_uncounted_members()));
+  }
+  if (imported_rank.first == 0 || other_rank <= imported_rank) return false;
   std::erase_if(holders_, is_on_imported_branch);
   for (Holder& holder : holders_) holder.damaged_offset = holder.intact_offset = std::nullopt;
   inputs_.store.begin_import(*fence_);

@@ -119,7 +119,9 @@ void SpoolSource::complete_announcement(Announcement& announcement) const {
   announcement.take_overs = spool_->get_checkpoint().take_overs;
   announcement.retired_keys = spool_->get_checkpoint().retired_keys;
   announcement.dropped_key_end = spool_->get_checkpoint().dropped_key_end;
-  announcement.release_offset = release_offset_;
+  // An earlier sender may have confirmed all that a take-over has imported.
+  announcement.release_offset =
+      std::max(release_offset_, announcement.take_overs.empty() ? 0 : announcement.take_overs.back().offset);
   // One packet has room for only one list of take-overs.
   if (announcement.take_overs.empty()) announcement.earlier_stream = earlier_stream_;
 }
