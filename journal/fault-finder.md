@@ -100,3 +100,15 @@ The geometric mean of `score` seeds 15 to 114 was 1.110, 1.111 and 1.111. This c
 | 6002196 | A survivor stalls for 12.5 s | [It waited for a majority, and the sender named another cause](bugs/majority-wait-not-reported.md) |
 | 6014564, 6018161 | A healthy member is ejected for `--min-rate` | [A new path started too slowly to be measured](bugs/healthy-member-below-floor.md) |
 | 9108850 | A member stays on an earlier version | [The sender was cut off at its verdict, and reported a delivery](bugs/delivered-verdict-lost.md) |
+
+## Open failures
+
+These seeds fail at commit 355d5a2 or near it, and are not diagnosed. A seed's schedule changes with the code.
+
+| Seed | Report |
+| --- | --- |
+| 11002010 | A stream has no verdict. A member holds more than the sender confirms |
+| 11002639 | A member has no current version after a delivered `send` |
+| 11002867 | A member stays on an earlier version after a delivered `send` |
+| 11003166 | A push has no verdict, although a member holds all of it |
+| 11003203 | Each run of a stream fails with "a newer sender has taken over", for a generation that is ahead of its clock |

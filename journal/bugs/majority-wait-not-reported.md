@@ -7,5 +7,5 @@
 - **Cause:** A commit needs durable votes, but the diagnosis also counted those that were not durable yet.
 - **Fix:** After the proposal, the diagnosis counts only durable votes.
 - **Cost:** None
-- **Test:** `Regression.SenderNamesTheMajorityWhileTooFewHaveStoredItsProposal` in `tests/unit/sim/regression_test.cpp`, which fails without
-  the fix. The bug was shown only in the simulator.
+- **Test:** `Regression.SenderNamesTheMajorityWhileTooFewHaveStoredItsProposal` in `tests/unit/sim/regression_test.cpp`.
+  It has not been run without the fix. The bug was shown only in the simulator.

@@ -8,5 +8,5 @@
   without the rosters that it names.
 - **Fix:** Each exchange starts at a random vote.
 - **Cost:** None
-- **Test:** `Operator.SenderFetchesARosterFromAnotherMemberThanTheFirstToAnswer` in `tests/unit/sim/roster_supply_test.cpp`, which fails
-  without the fix. The bug was shown only in the simulator.
+- **Test:** `Operator.SenderFetchesARosterFromAnotherMemberThanTheFirstToAnswer` in `tests/unit/sim/roster_supply_test.cpp`.
+  It has not been run without the fix. The bug was shown only in the simulator.
