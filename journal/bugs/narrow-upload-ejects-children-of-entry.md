@@ -1,6 +1,6 @@
 # With `--stripes 1`, `--min-rate` ejects the healthy members of a site whose entry has a narrow upload
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** the tree tester, a model
 - **Symptom:** By relay, the entry of a site of four could send only 1 Mbit/s. Two or all of the other three were ejected with
   "0.8 Mbit/s is below --min-rate 4.0 Mbit/s", although their links and the site's were unlimited. Release 0.3.0 ejects nobody.
@@ -8,7 +8,6 @@
 - **Cause:** From reading the code: the entry receives at the full rate, so no child can pass it in [a trial](single-stripe-floods-shared-link.md).
   A child that is still behind after 1.5 s returns, and `ParentSelector::is_preferred_site_parent` then keeps it there for 30 s or more.
   Its parent holds the data, so it counts as slow by its own fault.
-- **Fix:** Not tried yet. Judge the trial by the rate on the new path, and end the hold if the member is below the floor while its parent is not slow.
+- **Fix:** The return to the site was undone, so [the flood](single-stripe-floods-shared-link.md) is open again.
 - **Cost:** None
-- **Test:** `tests/process/test_narrow_entry_upload.py::test_push_ejects_no_child_of_an_entry_with_a_narrow_upload`, which is not strict. It passes with
-  the default stripes.
+- **Test:** `tests/process/test_narrow_entry_upload.py::test_push_ejects_no_child_of_an_entry_with_a_narrow_upload`

@@ -1,7 +1,6 @@
 """--min-rate ejects no member for the narrow upload of its parent."""
 
 import pytest
-from known_bugs import expect_bug, mark_open_bug
 from support import start_slow_push
 
 from tools.testbed.polling import wait_until
@@ -10,7 +9,7 @@ from tools.testbed.spec import DataPath
 
 @pytest.mark.parametrize(
     "options",
-    [(), pytest.param(("--stripes", 1), marks=mark_open_bug("narrow-upload-ejects-children-of-entry", strict=False))],
+    [(), ("--stripes", 1)],
     ids=["default_stripes", "single_stripe"],
 )
 def test_push_ejects_no_child_of_an_entry_with_a_narrow_upload(start_cluster, options):
@@ -24,5 +23,4 @@ def test_push_ejects_no_child_of_an_entry_with_a_narrow_upload(start_cluster, op
         return "below_rate_floor" in sender.read_log()
 
     wait_until(lambda: has_ejected() or not sender.is_running(), "the push ends or ejects a member", timeout_s=180)
-    with expect_bug():
-        assert not has_ejected()
+    assert not has_ejected()

@@ -23,9 +23,6 @@ constexpr size_t kNearCandidateCount = 6;
 constexpr Duration kMaxSearchInterval = 1600ms;
 constexpr Duration kHoldDownTime = 2000ms;
 constexpr Duration kMaxHoldDownTime = 30s;
-constexpr Duration kSiteTrialTime = 1500ms;
-constexpr Duration kSiteHoldTime = 30s;
-constexpr Duration kMaxSiteHoldTime = 4min;
 constexpr uint32_t kExpirySearchCount = 4;
 /// The mean number of members that probe the sender, if all of them search in vain.
 constexpr uint64_t kSenderProberCount = 64;
@@ -107,7 +104,6 @@ ParentSelector::Problem ParentSelector::diagnose_parent(const Inputs& inputs) {
   if (is_distrusted_) return kDistrusted;
   if (requirement.stall_time >= kStallTimeout + 4 * round_trip_time) return kStalled;
   if (unfit_time > kUnfitTimeout || parent_fitness_ == Fitness::kUnusable) return kUnfit;
-  if (now >= site_trial_end_ && requirement.is_slow) return kImprovable;
   // A planned entry yields its share of the site cap only while its replacement probes it.
   if (now < optional_move_time_) return is_replacement_entry(inputs) ? kImprovable : kNone;
   if (requirement.is_path_slow) return kSlowPath;
@@ -226,7 +222,6 @@ bool ParentSelector::draw_sender_probe(const Inputs& inputs) const {
 Fitness ParentSelector::get_fitness(const ParentCandidate& candidate, const Inputs& inputs) const {
   const auto& [binding, requirement, now] = inputs;
   if (context_.is_behind_site_cap(candidate.node) && has_site_predecessor(inputs)) return Fitness::kUnusable;
-  if (is_preferred_site_parent(candidate, inputs)) return Fitness::kGood;
   if (candidate.node == binding.get_parent()) {
     if (is_parent_faulty(inputs)) return Fitness::kUnusable;
     if (problem_ == Problem::kStalled) return std::max(parent_fitness_, Fitness::kWaiting);
@@ -262,18 +257,6 @@ bool ParentSelector::has_site_predecessor(const Inputs& inputs) const {
              (!candidate.was_faulty || inputs.now >= candidate.hold_down_end);
     return !is_parent_faulty(inputs) && parent_fitness_ < fitness_limit && !inputs.binding.get_head_state().is_slow;
   });
-}
-
-// A member that is still slow outside its site, and has not passed its predecessor, shares that one's link.
-bool ParentSelector::is_preferred_site_parent(const ParentCandidate& candidate, const Inputs& inputs) const {
-  const auto& [binding, requirement, now] = inputs;
-  const bool has_failed_trial = now >= site_trial_end_ && requirement.is_slow;
-  if ((!has_failed_trial && now >= site_hold_end_) || problem_ >= Problem::kStalled) return false;
-  if (candidate.distance > Distance::kSite || candidate.is_out_of_order) return false;
-  if (candidate.node == binding.get_parent()) return parent_fitness_ != Fitness::kUnusable;
-  return has_failed_trial && candidate.fitness != Fitness::kUnusable && !candidate.reply->is_partitioned &&
-         (!candidate.was_faulty || now >= candidate.hold_down_end) &&
-         candidate.reply->available.end + requirement.margin / 2 >= requirement.needed_offset;
 }
 
 // A stripe enters a capped site twice from the return of its planned entry until the replacement notices that.
@@ -340,14 +323,6 @@ std::optional<MemberIndex> ParentSelector::finish_search(const ParentCandidate& 
     if (inputs.now - parent.hold_down_end > kMaxHoldDownTime) parent.fault_count = 0;
     parent.was_faulty = is_parent_faulty(inputs);
     parent.hold_down_end = inputs.now + compute_backoff(kHoldDownTime, kMaxHoldDownTime, parent.fault_count++);
-  }
-  // A stream's buffer keeps a member from passing a slow entry, so its trial would show nothing.
-  if (!inputs.requirement.is_striped && role_ == BindingRole::kLive && !context_.is_stream()) {
-    const bool leaves_site = parent.distance <= Distance::kSite && selected->distance > Distance::kSite;
-    if (leaves_site) site_trial_end_ = inputs.now + kSiteTrialTime;
-    if (is_preferred_site_parent(*selected, inputs))
-      site_hold_end_ = inputs.now + compute_backoff(kSiteHoldTime, kMaxSiteHoldTime, site_return_count_++);
-    if (selected->distance <= Distance::kSite) site_trial_end_ = kInfiniteFuture;
   }
   if (problem_ <= Problem::kSlowPath) optional_move_time_ = inputs.now + kHoldDownTime;
   is_parent_out_of_order_ = selected->is_out_of_order;

@@ -70,8 +70,6 @@ class ParentSelector {
   bool is_parent_faulty(const Inputs& inputs) const;
   /// True if an earlier member of this site answers, and is not slow by its own fault.
   bool has_site_predecessor(const Inputs& inputs) const;
-  /// True if a single stripe should come from this predecessor in the site, however slow it is.
-  bool is_preferred_site_parent(const ParentCandidate& candidate, const Inputs& inputs) const;
   bool is_replacement_entry(const Inputs& inputs) const;
   /// True for a replacement entry, and for a former one that has yielded to a predecessor that does not deliver.
   bool needs_level_parent(const Inputs& inputs) const {
@@ -99,11 +97,6 @@ class ParentSelector {
   bool was_replacement_entry_ = false;
   /// Before it, kImprovable and kSlowPath are ignored, except that a replacement entry probes its planned parent.
   TimePoint optional_move_time_ = kInfinitePast;
-  /// With a single stripe, only a parent outside the site shows whether the site's link or its entry is slow. Such a
-  /// trial ends at the first time. After a return to the site, the member stays until the second.
-  TimePoint site_trial_end_ = kInfiniteFuture;
-  TimePoint site_hold_end_ = kInfinitePast;
-  uint32_t site_return_count_ = 0;
   ConditionTimer unfitness_;
   ConditionTimer starvation_;  ///< Continues across changes of the parent.
 
