@@ -8,4 +8,4 @@
 - **Fix:** After the proposal, the diagnosis counts only durable votes.
 - **Cost:** None
 - **Test:** `Regression.SenderNamesTheMajorityWhileTooFewHaveStoredItsProposal` in `tests/unit/sim/regression_test.cpp`.
-  It has not been run without the fix. The bug was shown only in the simulator.
+  It fails without the fix. The bug was shown only in the simulator.

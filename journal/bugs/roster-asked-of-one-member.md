@@ -9,4 +9,4 @@
 - **Fix:** Each exchange starts at a random vote.
 - **Cost:** None
 - **Test:** `Operator.SenderFetchesARosterFromAnotherMemberThanTheFirstToAnswer` in `tests/unit/sim/roster_supply_test.cpp`.
-  It has not been run without the fix. The bug was shown only in the simulator.
+  It fails without the fix. The bug was shown only in the simulator.

@@ -41,6 +41,7 @@ TEST(Regression, MemberThatCannotBeEjectedRecoversReleasedBytesAfterAReadError) 
   world.run_until(
       [&] { return workload.get_session() && workload.get_session()->get_progress().release_offset > 100'000; });
   Machine& machine = world.get_receiver(0);
+  machine.reader_absence_count = 1;  // A reader's damage mark would also make the receiver read its spool again.
   machine.kill();
   machine.start();
   machine.set_error_probability(FileOperation::kRead, 1, ".segment.");
@@ -49,6 +50,8 @@ TEST(Regression, MemberThatCannotBeEjectedRecoversReleasedBytesAfterAReadError) 
 
   machine.set_error_probability(FileOperation::kRead, 0);
 
+  world.run_until([&] { return !workload.get_deliveries().empty(); }, 180s);
+  machine.reader_absence_count = 0;
   world.run_to_completion();
   EXPECT_EQ(workload.get_deliveries().at(0)[0].first_offset, 0U);
 }

@@ -93,5 +93,22 @@ TEST(StreamFault, RestoredSenderCompletesMembersThatHoldItsLostFramesBeyondAGap)
   });
 }
 
+TEST(StreamFault, TakeOverFromAMemberThatMissedAKeyRotationKeepsConfirmedBytes) {
+  World world({.version_count = 0, .stream_size = 600'000});
+  Workload& workload = *world.get_workloads().front();
+  world.run_for(3s);
+  world.get_receiver(0).kill();
+  world.rotate_key();
+  world.run_for(2s);
+  world.remove_earlier_keys();
+  world.run_for(4s);
+
+  workload.destroy_sender();
+  workload.change_roster({{1, 4}});
+  world.get_receiver(0).start();
+
+  expect_open_bug("take-over-trusts-member-of-removed-key", "take-over", [&] { world.run_for(70s); });
+}
+
 }  // namespace
 }  // namespace treecast::sim

@@ -1,0 +1,24 @@
+#include "known_bugs.h"
+#include "operator_fixture.h"
+#include "storage/dataset/catalog.h"
+
+namespace treecast::sim {
+namespace {
+
+TEST_F(Operator, EarlierVersionReopensAfterReadErrorsOnItsLogAndItsRecord) {
+  deliver_command(create_send(1));
+  deliver_command(create_send(2));
+  Machine& machine = fleet.get_world().get_receiver(2);
+  const Path root = kDataDirectory / "datasets/dataset";
+  const TransferId id =
+      Catalog(machine.file_system, kDataDirectory).find_version(kDatasetName, "v1")->record.transfer.id;
+  machine.make_file_unreadable(root / fmt::format("logs/{:016x}/frames", id));
+  fleet.get_world().run_for(1s);
+  machine.make_file_unreadable(root / "labels/v1/record");
+  fleet.get_world().run_for(7s);
+
+  expect_open_bug("unreadable-record-skips-gate-reopening", "missed", [&] { fleet.run_until_settled(); });
+}
+
+}  // namespace
+}  // namespace treecast::sim
