@@ -7,6 +7,8 @@ The README lists these apart from the known issues. Each follows from what a nod
 | A cut-off member keeps a revoked gate open | It cannot tell a revocation that it has missed from an outage in which nothing happened. Gates that close on silence would stop every job in each outage | The command lists the member as ejected and exits with 3. The member closes the gate once it reaches any neighbour |
 | Corruption below the file system is missed between two checks | It changes no metadata, so only hashing finds it. Hashing 40 GB at each `wait` would delay every job by the time of a full read, and the bytes could still change after that | A re-hash follows each restart, and jobs wait for it after a reboot. `verify` can run from a timer |
 | On stdin, a crashed producer looks like an end | A pipe carries no exit code | `-- COMMAND` sees the exit code, and the packaged unit uses it |
+| A filter's output after its source has crashed is part of the stream | The members may confirm those bytes before the pipeline's exit code exists | A resume with an overlapping `--input-offset` compares them, and refuses other input |
+| `wait` outlasts a sender that is stopped, killed or cut off | The member cannot tell that from a pause, and the same command resumes the push | A sender that fails announces it. `--timeout` bounds the wait |
 | A wiped majority with a sender without state binds a label again | While every holder is silent, every message is one that a new fleet would send too | The sender waits `--eject-after` for a holder. A holder that returns spreads its revocations, and the gates close. `wait --checksum` is right throughout |
 | `--force-roster` loses what only the lost members held | The operator declares those members gone | Without the option, the command refuses |
 | An absent stream member has a gap; a stopped reader loses what another marked as read | Spools are finite, so the alternative is to stop the stream for everybody, without a bound | The report lists the member under `joined_late`, and the reader fails at the gap. `--max-ejected 0` chooses the stop |
