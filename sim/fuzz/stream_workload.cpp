@@ -75,7 +75,8 @@ class StreamWorkload::TakeOverProcess final : public Process {
                                              timeout,
                                              generation_floor,
                                              {},
-                                             cluster_.list_earlier_keys()},
+                                             cluster_.list_earlier_keys(),
+                                             quorum_.find_assumed_roster()},
                      timer.now);
   }
 

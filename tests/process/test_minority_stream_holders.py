@@ -4,7 +4,6 @@ import contextlib
 import os
 
 import pytest
-from known_bugs import expect_bug, mark_open_bug
 from stream_support import STREAM_NAME
 from support import MB
 from take_over_support import (
@@ -28,9 +27,7 @@ def eject_and_limit_spools(sender, receivers):
         receiver.wait_until_ready()
 
 
-@pytest.mark.parametrize(
-    "remaining_count", [5, pytest.param(3, marks=mark_open_bug("minority-confirms-stream-after-reload"))]
-)
+@pytest.mark.parametrize("remaining_count", [5, 3])
 def test_take_over_keeps_bytes_that_were_confirmed_after_a_reload(start_cluster, remaining_count):
     cluster = start_cluster(5, data_path=DataPath.LOOPBACK)
     holder, *ejected = cluster.receivers[2:]
@@ -49,13 +46,10 @@ def test_take_over_keeps_bytes_that_were_confirmed_after_a_reload(start_cluster,
 
     offset = run_take_over(cluster, *SHORT_TIMEOUT)
 
-    with expect_bug():
-        assert offset is None or offset >= confirmed_offset
+    assert offset is None or offset >= confirmed_offset
 
 
-@pytest.mark.parametrize(
-    "remaining_count", [5, 3]
-)
+@pytest.mark.parametrize("remaining_count", [5, 3])
 def test_second_take_over_keeps_bytes_that_were_confirmed_before_a_roster_change(start_cluster, remaining_count):
     cluster = start_cluster(5, data_path=DataPath.LOOPBACK)
     holder, *ejected = cluster.receivers[2:]

@@ -1,5 +1,6 @@
 """What an earlier or a later key has signed still counts as the stream."""
 
+import os
 import time
 
 import pytest
@@ -7,7 +8,8 @@ import pytest
 from stream_support import STREAM_NAME, run_tail, wait_for_offset, wipe_receiver
 from support import MB
 from take_over_support import (
-    SHORT_TIMEOUT, generate_key, install_keys, run_take_over, start_confirmed_stream, write_and_confirm,
+    SHORT_TIMEOUT, generate_key, install_keys, kill_and_eject, run_take_over, start_confirmed_stream,
+    wait_for_take_over_offset, write_and_confirm,
 )
 from test_stream_take_over import start_take_over, write_and_wait
 from tools.testbed.polling import wait_until
@@ -109,3 +111,30 @@ def test_new_stream_of_a_new_key_knows_the_earlier_stream(cluster):
     sender.wait_for_report(timeout_s=60)
 
     assert run_tail(cluster, cluster.receivers[0], "--from-offset", 2)[:2] == (2, b"")
+
+
+def test_take_over_with_only_a_member_that_missed_a_rotation_keeps_confirmed_bytes(cluster):
+    behind, *holders = cluster.receivers
+    sender, _ = start_confirmed_stream(cluster, b"ab")
+    kill_and_eject(sender, behind)
+    sender.terminate()
+    install_keys(cluster, "sender.key", "new", "original")
+    sender, sender_input = cluster.start_stream(STREAM_NAME, "--input-offset", 2)
+    write_and_confirm(sender, sender_input, os.urandom(20 * MB), 20 * MB + 2)
+    sender.kill()
+    install_keys(cluster, "receiver.key", "new")
+    install_keys(cluster, "sender.key", "new")
+    cluster.write_roster([behind])
+    for holder in holders:
+        holder.process.pause()
+    cluster.start_receivers([behind])
+
+    standby, _ = start_take_over(cluster, "--eject-after", "20s")
+    wait_until(lambda: "asking the members" in standby.read_log(), "the take-over has begun")
+    time.sleep(1.5)  # The sender reads the member's record before the holders can update it.
+    for holder in holders:
+        holder.process.resume()
+
+    offset = wait_for_take_over_offset(standby)
+    assert offset in (None, 20 * MB + 2)
+    assert run_take_over(cluster) == 20 * MB + 2

@@ -136,3 +136,11 @@ def test_unfinished_stream_resumes(cluster):
     for receiver in cluster.receivers:
         reader = cluster.start_tail(receiver, "unfinished")
         assert reader.stdout_pipe.read() == STREAM_CONTENT + b"after the upgrade" and reader.wait_for_exit() == 0
+
+
+def test_unfinished_stream_is_taken_over(cluster):
+    cluster.start_receivers()
+    arguments = ["stream", "unfinished", "--take-over", "--end"]
+    sender = cluster.start_sender("unfinished", arguments, state_directory=cluster.directory / "standby")
+    assert len(sender.wait_for_report(timeout_s=60)["delivered"]) == 3
+    assert cluster.start_tail(cluster.receivers[0], "unfinished").stdout_pipe.read() == STREAM_CONTENT

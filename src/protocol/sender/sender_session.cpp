@@ -261,7 +261,8 @@ SessionProgress SenderSession::get_progress() const {
           decision.cause,
           decision.limiting_member,
           statistics_,
-          conditions_};
+          conditions_,
+          is_confirmation_suspended()};
 }
 
 std::optional<SenderSession::Handover> SenderSession::prepare_handover() const {
@@ -516,6 +517,13 @@ void SenderSession::release_confirmed_data(TimePoint now) {
     if (!context_.is_stream() || source_.get_status().final_digest) fail("every member was ejected", now);
     return;
   }
+  if (!std::exchange(was_confirmation_suspended_, is_confirmation_suspended()) && was_confirmation_suspended_) {
+    context_.write_log(LogLevel::kWarning,
+                       "{} of {} members are ejected, which exceeds --max-ejected ({}); no further bytes are confirmed "
+                       "until some return or leave the roster",
+                       membership_.get_ejected_count(), members_.size(), policy_.max_ejected_count);
+  }
+  if (was_confirmation_suspended_) return;
   confirmed_end = std::min(confirmed_end, source_.get_status().produced_end);
   if (confirmed_end > confirmed_end_) {
     confirmed_end_ = confirmed_end;

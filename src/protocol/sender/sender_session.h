@@ -88,6 +88,12 @@ class SenderSession final : public SenderOperation {
   bool exceeds_ejection_limit() const {
     return !context_.is_stream() && membership_.get_ejected_count() > policy_.max_ejected_count;
   }
+  /// After a roster change, a stream's earlier ejections can leave members that a take-over's majority would not
+  /// include.
+  bool is_confirmation_suspended() const {
+    return context_.is_stream() &&
+           membership_.get_ejected_count() > std::max<size_t>(policy_.max_ejected_count, members_.size() / 2);
+  }
   void start_vote(TimePoint now);
   void poll_resume_check(PollTimer& timer);
   void poll_before_announcement(PollTimer& timer);
@@ -149,6 +155,7 @@ class SenderSession final : public SenderOperation {
   bool is_announced_ = false;
   bool is_election_blocked_ = false;
   bool has_logged_roster_wait_ = false;
+  bool was_confirmation_suspended_ = false;
   bool are_revocations_complete_ = false;
   RangeSet refusing_members_;                                          ///< See record_unproven_refusal().
   std::optional<MemberIndex> revocation_holder_;                       ///< Has refused the label as revoked.

@@ -55,6 +55,7 @@ struct SessionProgress {
   std::optional<MemberIndex> limiting_member;
   SubtreeStatistics statistics;  ///< Of the whole tree.
   std::vector<ConditionSet> conditions;
+  bool is_confirmation_suspended = false;  ///< A stream's remaining members are too few to confirm bytes.
 };
 
 /// The members that were ever in each condition.

@@ -89,6 +89,11 @@ class RosterQuorum {
   /// The members that have confirmed a stream's latest bytes, at their newest addresses. Returns nullopt while that
   /// roster is unknown. With --force-roster, or without a stream, returns the run's roster.
   std::optional<Roster> find_stream_roster() const;
+  /// The run's roster, if find_stream_roster() returns it only because the record names none.
+  std::optional<ObjectReference> find_assumed_roster() const {
+    if (is_forced_ || get_state().find_fleet_announcement() || !get_state().list_voting_rosters().empty()) return {};
+    return roster_;
+  }
   /// True once a majority has stored the record. With over kMaxSampleSize voters, that of one sample is enough.
   bool is_stored_by_sample() const;
   /// Identifies a reload's proposal that this sender has not made final. A later run may withdraw it, so a change of

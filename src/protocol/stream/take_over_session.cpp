@@ -54,6 +54,13 @@ bool TakeOverSession::poll_survey(PollTimer& timer) {
   if (fence_ && latest && latest->generation > fence_->generation) {
     throw Error(fmt::format("a newer sender at {} has taken over", latest->sender_address.to_string()));
   }
+  if (inputs_.assumed_roster && latest && latest->phase == TransferPhase::kActive && latest->roster.size > 0 &&
+      latest->roster != *inputs_.assumed_roster) {
+    throw Error(fmt::format(
+        "stream {} has another roster than --roster, whose members may hold later bytes; repeat --take-over, if "
+        "necessary with that roster, or use --force-roster if they are gone for good",
+        inputs_.stream_name));
+  }
   for (const StreamSurvey::Respondent& member : survey_->get_respondents()) {
     if (!fence_ || !member.announcement || !is_second_fence_of_term(*fence_, *member.announcement)) continue;
     throw Error(fmt::format("{} follows a concurrent take-over from {}; repeat --take-over if that one has failed",

@@ -42,6 +42,7 @@ class TakeOverSession {
     uint64_t wall_time_us = 0;  ///< Puts the fence above that of an interrupted take-over that no respondent knows.
     NeighbourBudget neighbour_budget;
     std::vector<PublicKey> earlier_keys;
+    std::optional<ObjectReference> assumed_roster;  ///< Identifies `roster` if no record has confirmed it.
   };
 
   TakeOverSession(Environment& environment, Inputs inputs, TimePoint now);

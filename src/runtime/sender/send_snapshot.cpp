@@ -170,6 +170,7 @@ SendStatus summarize_send(const SendSnapshot& snapshot) {
     status.ejected_count += record.is_ejected();
     if (!record.is_ejected()) confirmed_offset = std::min(confirmed_offset, record.confirmed_end);
   }
+  if (progress.is_confirmation_suspended) confirmed_offset = std::min(confirmed_offset, progress.release_offset);
   status.confirmed_offset = confirmed_offset == kMaxOffset ? 0 : confirmed_offset;
   return status;
 }

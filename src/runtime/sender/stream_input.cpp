@@ -80,7 +80,7 @@ void take_stream_over(const StreamRequest& stream, const InputContext& context) 
       exchange.get_environment(),
       {context.store.get_name(), roster, context.request.signer, importer, exchange.get_sender_address(),
        context.eject_after, static_cast<uint64_t>(std::chrono::system_clock::now().time_since_epoch() / 1us),
-       find_neighbour_budget(roster), context.request.earlier_keys},
+       find_neighbour_budget(roster), context.request.earlier_keys, context.quorum.find_assumed_roster()},
       TimePoint::clock::now());
   if (!exchange.run_session(session)) throw Error("interrupted; repeat --take-over");
   if (!importer.get_unsent_directory()) return;

@@ -107,7 +107,7 @@ TEST(StreamFault, TakeOverFromAMemberThatMissedAKeyRotationKeepsConfirmedBytes) 
   workload.change_roster({{1, 4}});
   world.get_receiver(0).start();
 
-  expect_open_bug("take-over-trusts-member-of-removed-key", "take-over", [&] { world.run_for(70s); });
+  EXPECT_NO_THROW(world.run_for(70s));
 }
 
 }  // namespace
