@@ -9,5 +9,5 @@ add_executable(treecast-sim main.cpp)
 target_link_libraries(treecast-sim PRIVATE treecast_sim CLI11::CLI11)
 set_target_properties(treecast-sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
-add_test(NAME sim_fuzz COMMAND treecast-sim fuzz --seeds 1..500 --jobs 8)
-set_tests_properties(sim_fuzz PROPERTIES PROCESSORS 8)
+add_test(NAME sim_fuzz COMMAND treecast-sim fuzz --seeds 1..500 --jobs 16)
+set_tests_properties(sim_fuzz PROPERTIES PROCESSORS 16)

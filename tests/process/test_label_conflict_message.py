@@ -4,14 +4,13 @@ import subprocess
 
 import pytest
 
-from known_bugs import expect_bug, mark_open_bug
 from support import generate_source, push_dataset, start_operation
 
 from tools.testbed.spec import DataPath
 
 
 @pytest.mark.parametrize(
-    "state_name", ["empty-state", pytest.param("state", marks=mark_open_bug("own-label-conflict-omits-times"))]
+    "state_name", ["empty-state", "state"]
 )
 def test_error_says_that_only_modification_times_differ(start_cluster, state_name):
     cluster = start_cluster(data_path=DataPath.LOOPBACK)
@@ -22,5 +21,4 @@ def test_error_says_that_only_modification_times_differ(start_cluster, state_nam
     sender = start_operation(cluster, "send", copy, "--version", "v1", state_name=state_name)
 
     assert sender.wait_for_exit(60) in (1, 2)
-    with expect_bug():
-        assert "only modification times differ" in sender.read_log()
+    assert "only modification times differ" in sender.read_log()

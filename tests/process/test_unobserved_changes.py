@@ -6,9 +6,8 @@ import os
 import uuid
 
 import pytest
-from known_bugs import expect_bug, mark_open_bug
 from storage_support import copy_binary, get_version_directory, mount_data_disk, requires_root, run_as_user
-from support import DATASET, MB, check_delivery, get_dataset_directory, probe_gate, push_dataset
+from support import DATASET, MB, check_delivery, get_dataset_directory, probe_gate, push_dataset, start_operation
 
 from tools.testbed.datasets import write_seeded_file
 from tools.testbed.loop_disk import corrupt_image
@@ -96,9 +95,7 @@ def test_lost_partial_snapshot_closes_the_gate_until_it_is_restored(cluster, rec
     assert run_as_user(cluster, *gate, "--timeout", "0s", group_id=group_id).returncode == 1
 
 
-@pytest.mark.parametrize(
-    "check", ["verify", "push", pytest.param("restart", marks=mark_open_bug("restart-trusts-mapped-pages"))]
-)
+@pytest.mark.parametrize("check", ["verify", "push", "rollback", "restart"])
 def test_mapped_pages_do_not_hide_a_corrupt_disk(cluster, receiver, check):
     if tuple(map(int, os.uname().release.split(".")[:2])) < (6, 1):
         pytest.skip("statx reports buffered direct I/O since Linux 6.1")
@@ -116,14 +113,19 @@ def test_mapped_pages_do_not_hide_a_corrupt_disk(cluster, receiver, check):
             return
         if check == "push":
             push_dataset(cluster, source.parent, "--version", "v2")
+        elif check == "rollback":
+            other_source = write_seeded_file(cluster.directory / "other/file", MB, "other")
+            push_dataset(cluster, other_source.parent, "--version", "v2")
+            start_operation(cluster, "rollback", "--version", "v1").wait_for_report()
         else:
             receiver.kill()
             cluster.start_receivers()
             wait_until(lambda: receiver.get_transfer(DATASET)["state"] == "complete", "v1 is re-verified")
     version = "v2" if check == "push" else "v1"
-    with (get_version_directory(receiver, version) / "file").open("rb") as file, expect_bug():
+    with (get_version_directory(receiver, version) / "file").open("rb") as file:
         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-        assert file.read() == source.read_bytes() or probe_gate(receiver, version) != 0
+        assert file.read() == source.read_bytes()
+    assert probe_gate(receiver, version) == 0
 
 
 def test_wait_repeats_a_failed_rehash(cluster, receiver):

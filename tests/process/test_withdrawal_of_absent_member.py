@@ -3,20 +3,18 @@
 import pytest
 
 from decision_support import push_versions, run_operation
-from known_bugs import expect_bug, mark_open_bug
 from support import generate_source, get_ejections, start_operation
 
 from tools.testbed.spec import DataPath
 
-OPEN_BUG = mark_open_bug("withdrawal-waits-for-known-absent-member")
 
 
 @pytest.mark.parametrize(
     "arguments",
     [
         pytest.param(["rollback", "--version", "v1"], id="rollback"),
-        pytest.param(["revoke", "--version", "v1"], id="revoke", marks=OPEN_BUG),
-        pytest.param(["retire"], id="retire", marks=OPEN_BUG),
+        pytest.param(["revoke", "--version", "v1"], id="revoke"),
+        pytest.param(["retire"], id="retire"),
     ],
 )
 def test_member_that_missed_the_previous_push_is_ejected_early(start_cluster, arguments):
@@ -31,6 +29,5 @@ def test_member_that_missed_the_previous_push_is_ejected_early(start_cluster, ar
 
     exit_code = sender.wait_for_exit(60)
     assert exit_code == 3 or "--deadline" in sender.wait_for_report(1)["error"]
-    with expect_bug():
-        assert exit_code == 3, sender.describe_log()
+    assert exit_code == 3, sender.describe_log()
     assert list(get_ejections(sender.wait_for_report(3))) == [absent_member.name]

@@ -11,8 +11,6 @@ constexpr Duration kMaxEvaluationGap = 3 * kHeartbeatInterval;
 /// occasional lost reports prevent every ejection.
 constexpr int kOutageRewindFactor = 3;
 constexpr Duration kFaultLifetime = 2s;
-/// The least that a member gets to report after its absence from the previous push.
-constexpr Duration kAbsentMemberTimeout = 5s;
 /// How long the other members get to find a dataset at a member that was silent, or still read its disk.
 constexpr Duration kHolderSearchTimeout = 10s;
 /// How long a member may block a full stream buffer. Both exceed a failover, so that orphans are not ejected.

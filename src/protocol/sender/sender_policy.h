@@ -12,6 +12,9 @@
 
 namespace treecast {
 
+/// The least that a member gets to report after its absence from the previous push.
+constexpr Duration kAbsentMemberTimeout = 5s;
+
 /// The sender's options that receivers need not know. The others are in the Announcement.
 struct SenderPolicy {
   Duration eject_after = 60s;

@@ -225,6 +225,7 @@ void WithdrawalSession::add_retirement() {
 void WithdrawalSession::update_members(TimePoint now) {
   const RangeSet confirmed_members = quorum_.find_voters(&Vote::is_durable);
   std::vector<Fault> faults;
+  std::vector<Fault> absences;  // Of the awaited members that the previous push could not reach either.
   size_t awaited_count = 0;
   for (MemberIndex member = 0; member < members_.size(); ++member) {
     MemberRecord& record = members_[member];
@@ -241,13 +242,17 @@ void WithdrawalSession::update_members(TimePoint now) {
       faults.push_back({member, answer.reply->fault->reason, answer.reply->fault->detail});
     } else if (now - std::max(answer.contact_time, answer.reply ? query_time_ : kInfinitePast) >=
                inputs_.policy.eject_after) {
-      faults.push_back({member, record.was_seen() ? EjectionReason::kUnreachable : EjectionReason::kNeverSeen,
-                        fmt::format("no reply from {} for {:g} s", roster_.members[member].address.to_string(),
-                                    to_seconds(inputs_.policy.eject_after))});
+      faults.push_back(describe_absence(member, inputs_.policy.eject_after));
     } else {
       ++awaited_count;
+      if (!record.was_seen() && now - answer.contact_time >= kAbsentMemberTimeout &&
+          inputs_.policy.absent_member_names.contains(roster_.members[member].name)) {
+        absences.push_back(describe_absence(member, kAbsentMemberTimeout));
+      }
     }
   }
+  // Members whose ejection would fail the command get the full timeout.
+  if (faults.empty() && absences.size() == awaited_count && eject_members(absences)) awaited_count = 0;
   if (!eject_members(faults)) {
     fail(fmt::format("ejecting {} more member(s) would exceed --max-ejected ({}); the first is {}: {}: {}",
                      faults.size(), inputs_.policy.max_ejected_count, roster_.members[faults.front().member].name,
@@ -258,6 +263,11 @@ void WithdrawalSession::update_members(TimePoint now) {
   } else if (awaited_count == 0) {
     verdict_ = Verdict{.is_delivered = true, .time = now};
   }
+}
+
+Fault WithdrawalSession::describe_absence(MemberIndex member, Duration silence) const {
+  return {member, members_[member].was_seen() ? EjectionReason::kUnreachable : EjectionReason::kNeverSeen,
+          fmt::format("no reply from {} for {:g} s", roster_.members[member].address.to_string(), to_seconds(silence))};
 }
 
 bool WithdrawalSession::eject_members(const std::vector<Fault>& faults) {

@@ -46,6 +46,7 @@ class WithdrawalSession final : public SenderOperation {
   void add_revocation();
   void add_retirement();
   void update_members(TimePoint now);
+  Fault describe_absence(MemberIndex member, Duration silence) const;
   bool eject_members(const std::vector<Fault>& faults);
   void fail(std::string failure, TimePoint now) { verdict_ = Verdict{.failure = std::move(failure), .time = now}; }
 

@@ -252,6 +252,7 @@ SeededContent DatasetSink::prepare_tree(const ContentTree& tree) try {
   }
   write_state_.is_resumed = !is_installed_;
   if (!is_installed_) unshare_changed_files(tree);
+  if (is_installed_ && !is_read_only_) replace_pinned_files(tree);
   if (!is_known_durable() && !is_read_only_) tree.rewrite_file_sizes();
   return find_seeded_ranges(tree);
 } catch (const IoError& error) {

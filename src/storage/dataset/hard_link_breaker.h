@@ -12,5 +12,7 @@ bool break_hard_link(const ContentTree& tree, const ManifestEntry& entry, uint64
 bool replace_with_copy(const ContentTree& tree, const ManifestEntry& entry, uint64_t verified_size);
 /// The same for a file that other processes may keep changing. No byte of the copy counts as verified.
 void replace_with_unverified_copy(const ContentTree& tree, const ManifestEntry& entry);
+/// The same for each file whose verification would read mapped pages instead of the disk, as far as the copies fit.
+void replace_pinned_files(const ContentTree& tree);
 
 }  // namespace treecast

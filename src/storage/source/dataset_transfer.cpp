@@ -117,14 +117,17 @@ std::string generate_label(const SenderStore& state, const DatasetRequest& datas
 
 /// Throws UsageError if the label of `record` is bound to another source. The content is compared later, while the log
 /// is produced, so that an identical copy of the source is accepted.
-void check_label_is_usable(const SenderStore& state, const TransferRecord& record) {
+void check_label_is_usable(const SenderStore& state, const TransferRecord& record, const Manifest& manifest) {
   const std::string& label = record.identity.version;
   const std::optional<SentLabel> binding = find_binding(state, label);
   if (!binding || binding->is_released || binding->manifest_digest == record.source.manifest_digest) return;
   throw UsageError(fmt::format(
       "the source changed after the send of version {:?} of dataset {:?} began, or --exclude, --copy-links or "
-      "--ignore-parent-modes did; send it with a new --version",
-      label, record.identity.name));
+      "--ignore-parent-modes did; send it with a new --version{}",
+      label, record.identity.name,
+      differs_only_in_times(state, label, manifest)
+          ? ". In the list of files, only modification times differ (`cp -a` keeps them); contents were not compared"
+          : ""));
 }
 
 /// Sets and checks the label of `record`, whose source is `tree`.
@@ -142,7 +145,7 @@ void assign_label(const SenderStore& state, const DatasetRequest& dataset, const
     record.identity.has_generated_label = true;
   }
   check_label_is_not_revoked(state, record.identity.version);
-  if (dataset.version) check_label_is_usable(state, record);
+  if (dataset.version) check_label_is_usable(state, record, tree.manifest);
 }
 
 /// Makes an earlier delivered transfer of the version in `record` the current one, so that its holders fetch nothing.

@@ -32,6 +32,20 @@ bool may_define_label(const SenderStore& state, const std::string& label, Transf
   return id == state.get_transfer()->identity.id && state.get_transfer()->outcome != TransferOutcome::kCancelled;
 }
 
+/// Returns the transfers whose manifests the state keeps. It has a current one.
+std::vector<TransferId> list_transfer_ids(const SenderStore& state) {
+  const TransferRecord& current = state.get_transfer().value();
+  std::vector<TransferId> ids = current.delivered_ids;
+  ids.insert(ids.begin(), current.identity.id);
+  if (current.abandoned_id) ids.push_back(*current.abandoned_id);
+  return ids;
+}
+
+Bytes encode_without_times(Manifest manifest) {
+  for (ManifestEntry& entry : manifest.entries) entry.modification_time_ns = 0;
+  return encode_manifest(manifest);
+}
+
 }  // namespace
 
 std::optional<Manifest> load_transfer_manifest(const SenderStore& state, TransferId id, const std::string& label) {
@@ -72,10 +86,7 @@ void restore_directory_times(const SenderStore& state, const std::string& label,
   if (!current) return;
   if (current->identity.version != label && !load_sent_label(state.get_file_system(), state.get_directory(), label))
     return;
-  std::vector<TransferId> ids = current->delivered_ids;
-  ids.insert(ids.begin(), current->identity.id);
-  if (current->abandoned_id) ids.push_back(*current->abandoned_id);
-  for (const TransferId id : ids) {
+  for (const TransferId id : list_transfer_ids(state)) {
     Manifest restored = manifest;
     if (!copy_directory_times(state, {.id = id, .version = label}, restored) ||
         !may_define_label(state, label, id, restored))
@@ -83,6 +94,14 @@ void restore_directory_times(const SenderStore& state, const std::string& label,
     manifest = std::move(restored);
     return;
   }
+}
+
+bool differs_only_in_times(const SenderStore& state, const std::string& label, const Manifest& manifest) {
+  return state.get_transfer() && std::ranges::any_of(list_transfer_ids(state), [&](TransferId id) {
+           const std::optional<Manifest> stored = load_transfer_manifest(state, id, label);
+           return stored && may_define_label(state, label, id, *stored) &&
+                  encode_without_times(*stored) == encode_without_times(manifest);
+         });
 }
 
 }  // namespace treecast

@@ -23,4 +23,7 @@ bool copy_directory_times(const SenderStore& state, const TransferIdentity& tran
 /// Replaces `manifest` with that of a stored transfer of `label` if they differ only in the times of directories.
 void restore_directory_times(const SenderStore& state, const std::string& label, Manifest& manifest);
 
+/// True if the state keeps the manifest of `label`, and that equals `manifest` apart from modification times.
+bool differs_only_in_times(const SenderStore& state, const std::string& label, const Manifest& manifest);
+
 }  // namespace treecast
