@@ -6,6 +6,7 @@ The README lists these apart from the known issues. Each follows from what a nod
 | --- | --- | --- |
 | A cut-off member keeps a revoked gate open | It cannot tell a revocation that it has missed from an outage in which nothing happened. Gates that close on silence would stop every job in each outage | The command lists the member as ejected and exits with 3. The member closes the gate once it reaches any neighbour |
 | Corruption below the file system is missed between two checks | It changes no metadata, so only hashing finds it. Hashing 40 GB at each `wait` would delay every job by the time of a full read, and the bytes could still change after that | A re-hash follows each restart, and jobs wait for it after a reboot. `verify` can run from a timer |
+| A re-hash can read cached pages on ZFS, and mapped pages on ext4 with `data=journal` before Linux 6.1 or on a full disk | No unprivileged call reads the disk behind the cache of ZFS. Earlier kernels do not report that a file's direct reads are buffered, and a copy needs space | Otherwise a mapped file is [replaced with a copy](bugs/restart-trusts-mapped-pages.md). ZFS has checksums of its own |
 | On stdin, a crashed producer looks like an end | A pipe carries no exit code | `-- COMMAND` sees the exit code, and the packaged unit uses it |
 | A filter's output after its source has crashed is part of the stream | The members may confirm those bytes before the pipeline's exit code exists | A resume with an overlapping `--input-offset` compares them, and refuses other input |
 | `wait` outlasts a sender that is stopped, killed or cut off | The member cannot tell that from a pause, and the same command resumes the push | A sender that fails announces it. `--timeout` bounds the wait |

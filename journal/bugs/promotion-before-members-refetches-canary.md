@@ -6,8 +6,9 @@
   when it is repeated.
 - **Cause:** The sender fixes its transfer ID and manifest after at most 2 s without an answer, so that `status` and `cancel` work while no
   member runs.
-- **Fix:** Not tried yet. Keep the label search running, and restart the run with the members' log if a late answer names one before any
-  content is sent.
+- **Fix:** Tried and undone: with a wait of up to 60 s for the first answer, `status` showed no running send for that time, because the control
+  socket opens with the transfer. What remains is to keep the label search running, and to replace the transfer under a running session if a late
+  answer names a log.
 - **Cost:** None
 - **Test:**
   `tests/process/test_new_state_directory.py::test_promotion_that_starts_before_the_members_sends_nothing_to_the_holder_of_the_canary`.

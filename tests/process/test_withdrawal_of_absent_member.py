@@ -8,7 +8,6 @@ from support import generate_source, get_ejections, start_operation
 from tools.testbed.spec import DataPath
 
 
-
 @pytest.mark.parametrize(
     "arguments",
     [
