@@ -40,8 +40,14 @@ void HeldTransfer::resume(const Signed<Announcement>& announcement, TimePoint no
   const bool is_same_branch = held.take_overs == offered.take_overs;
   if (!is_same_branch) notice_.reset();
   watchdog_ = {};
+  // A run from a restored state signs other frames at the offsets of those that the member has not written yet.
+  const bool has_stale_bytes = held.notice_floor != offered.notice_floor &&
+                               replica_->get_received().get_upper_bound() > replica_->get_status().consumed_end;
+  // Opening also records the term in the stream's history.
+  const bool is_new_term = get_term_begin(held.generation) != get_term_begin(offered.generation);
   restart(announcement,
           !is_same_branch || held.retired_keys != offered.retired_keys || offered.is_fenced || held.is_fenced ||
+              (held.transfer.kind == TransferKind::kStream && (has_stale_bytes || is_new_term)) ||
               replica_->get_status().failure,
           now);
 }

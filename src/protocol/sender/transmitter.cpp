@@ -170,6 +170,9 @@ void Transmitter::update_flow_limit(TimePoint now) {
   // The median ignores a slow root.
   std::ranges::sort(roots, {}, &RootLimit::flow_limit);
   flow_limit_ = std::min(roots[roots.size() / 2].flow_limit, sent_end_ + kMinReadAheadSize);
+  // A root whose window ends below the release point must join late, which needs a sent frame.
+  const Offset release_offset = source_.get_status().release_offset;
+  if (context_.is_stream() && flow_limit_ <= release_offset) flow_limit_ = release_offset + kMinFlowWindow;
 }
 
 void Transmitter::advance(Offset end) {

@@ -64,6 +64,11 @@ std::optional<std::string> describe_final_state(const SpoolReadResult& result) {
       return "the stream was cancelled or replaced before its end";
     case SpoolReadState::kAbandoned:
       return fmt::format("a take-over has replaced this receiver's bytes from offset {} on", result.resume_offset);
+    case SpoolReadState::kMissedTakeOver:
+      return fmt::format(
+          "the stream was replaced, and a take-over that this receiver missed may have replaced its bytes from offset "
+          "{} on",
+          result.resume_offset);
     default:
       return std::nullopt;
   }
@@ -98,7 +103,11 @@ class StreamReader::Implementation {
   ByteView read_frame() {
     progress_time_ = TimePoint::clock::now();
     for (TimePoint now = progress_time_; now < next_state_load_time_; now = TimePoint::clock::now()) {
-      if (const auto result = spool_.read_appended()) return result->data;
+      if (const auto result = spool_.read_appended()) {
+        if (const std::optional<std::string> cause = describe_final_state(*result))
+          throw Error(describe_failure(*cause));
+        return result->data;
+      }
       watcher_.wait_for_change(spool_.get_watch_directory(), next_state_load_time_ - now);
     }
     next_state_load_time_ = TimePoint::clock::now() + kStateLoadInterval;

@@ -33,16 +33,27 @@ constexpr Duration kFilterStopTimeout = 30s;
 constexpr size_t kHistorySampleSize = 64;
 constexpr Duration kHistoryTimeout = 500ms;
 
-NameReuse query_name_reuse(const InputContext& context, const std::string& base) {
-  const TransferIdentity transfer{.id = context.request.new_transfer_id, .base = base};
+/// Sets name_reuse and earlier_stream of `stream`, which has the id `transfer_id`.
+void query_history(const InputContext& context, TransferId transfer_id, StreamRequest& stream) {
+  const TransferIdentity transfer{.id = transfer_id, .base = stream.base};
   StreamSurvey survey(context.exchange.get_environment(), {}, context.exchange.get_roster(),
                       {.stream_name = context.store.get_name(), .transfer = transfer}, {}, kHistorySampleSize);
   context.exchange.run_session(survey, TimePoint::clock::now() + kHistoryTimeout);
-  NameReuse reuse = NameReuse::kNone;
+  std::vector<EarlierStream> votes;
   for (const StreamSurvey::Respondent& member : survey.get_respondents()) {
-    if (member.spool) reuse = std::max(reuse, member.spool->name_reuse);
+    if (member.spool) stream.name_reuse = std::max(stream.name_reuse, member.spool->name_reuse);
+    if (const std::optional<Announcement>& held = member.announcement) {
+      const bool is_earlier = held->transfer.id != transfer_id && !held->take_overs.empty();
+      votes.push_back(is_earlier ? EarlierStream{held->transfer.id, held->take_overs} : held->earlier_stream);
+    }
   }
-  return reuse;
+  // The announcements may have a key that this sender lacks, so they need half of the votes instead of a signature.
+  for (const EarlierStream& vote : votes) {
+    if (!vote.take_overs.empty() && vote.take_overs.size() <= kMaxAnnouncedTakeOverCount &&
+        vote.transfer_id != transfer_id && 2 * std::ranges::count(votes, vote) >= std::ssize(votes)) {
+      stream.earlier_stream = vote;
+    }
+  }
 }
 
 /// Reads the record from its majorities, and the roster of the stream's latest sender.
@@ -340,9 +351,10 @@ std::unique_ptr<SendInput> open_stream_input(const StreamInput& input, const Str
   const std::optional<TransferRecord>& stored = context.store.get_transfer();
   if (input.takes_over) {
     take_stream_over(stream, context);
+    query_history(context, context.store.get_transfer()->identity.id, stream);
   } else if (!stored || stored->outcome != TransferOutcome::kUnfinished) {
     if (input.only_ends) throw UsageError(fmt::format("--end: --state-dir holds no unfinished stream {}", input.name));
-    stream.name_reuse = query_name_reuse(context, input.base);
+    query_history(context, context.request.new_transfer_id, stream);
   }
   auto result = std::make_unique<StreamSendInput>(input, succession, stream, context);
   if (input.only_ends) {

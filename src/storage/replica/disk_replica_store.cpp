@@ -179,10 +179,7 @@ std::shared_ptr<FrameSink> DiskReplicaStore::create_sink(const Announcement& ann
   if (transfer.kind == TransferKind::kStream) {
     return std::make_shared<StreamSink>(
         file_system_, options_.data_directory, transfer, get_frame_verifier(announcement), options_.stream_spool_size,
-        options_.has_public_streams,
-        StreamBranch{announcement.take_overs, announcement.retired_keys, announcement.dropped_key_end,
-                     announcement.is_fenced, announcement.earlier_stream},
-        options_.stream_retention_size);
+        options_.has_public_streams, StreamBranch::from_announcement(announcement), options_.stream_retention_size);
   }
   return std::make_shared<DatasetSink>(file_system_, options_.data_directory, transfer,
                                        get_frame_verifier(announcement), options_.kept_version_count,

@@ -90,8 +90,12 @@ void SpoolReader::load_take_overs(const std::optional<StoredTransfer>& current) 
     incomplete_entry_.reset();
     return;
   }
-  const StreamHistory history = StreamHistory::load(file_system_, get_history_path(spool_directory_));
+  StreamHistory history = StreamHistory::load(file_system_, get_history_path(spool_directory_));
+  // The receiver stores an announcement before it updates the history.
+  if (const Announcement* announcement = current ? &current->announcement.value : nullptr)
+    history.update_replaced_entries(announcement->transfer.id, StreamBranch::from_announcement(*announcement));
   const StreamHistory::Entry* entry = history.find_entry(files_->get_transfer_id());
+  may_lack_take_over_ = entry && entry->may_lack_take_over();
   if (entry && get_fence_generation(entry->take_overs) > get_fence_generation(take_overs_))
     take_overs_ = entry->take_overs;
 }
@@ -135,7 +139,7 @@ std::optional<SpoolReadResult> SpoolReader::find_interruption(const StoredTransf
   if (announcement.transfer.id != files_->get_transfer_id() || announcement.phase == TransferPhase::kCancelled) {
     if (cursor_) mark_segment_read();
     cursor_.reset();
-    return SpoolReadResult{SpoolReadState::kReplaced};
+    return build_final_result(SpoolReadState::kReplaced);
   }
   if (!current.notice || !current.notice->value.reason) return std::nullopt;
   return SpoolReadResult{.state = SpoolReadState::kEjected, .ejection_reason = current.notice->value.reason};
@@ -228,7 +232,13 @@ SpoolReadResult SpoolReader::get_end_result() {
     throw Error(fmt::format("offset {} is beyond the end of stream {:?} at {}", offset_, name_, end.content_offset));
   }
   mark_segment_read();
-  return {SpoolReadState::kEnded};
+  return build_final_result(SpoolReadState::kEnded);
+}
+
+// A take-over keeps all released frames, but may have abandoned the later ones, including a trailer.
+SpoolReadResult SpoolReader::build_final_result(SpoolReadState state) const {
+  if (!may_lack_take_over_) return {state};
+  return {.state = SpoolReadState::kMissedTakeOver, .resume_offset = find_released_offset(*files_)};
 }
 
 void SpoolReader::mark_segment_read(bool is_last) {

@@ -18,15 +18,17 @@ enum class SpoolReadState : uint8_t {
   kEjected,    ///< Every stored byte was read and the receiver is ejected.
   kReplaced,   ///< A new transfer of this name began, or the sender cancelled this one, before its end. Final.
   kAbandoned,  ///< A take-over has replaced the bytes before or at the reader's offset. Final.
-  kUnknownBranch,  ///< A take-over that consumer_term does not cover may have replaced bytes below the first offset.
-                   ///< Final.
+  kUnknownBranch,   ///< A take-over that consumer_term does not cover may have replaced bytes below the first offset.
+                    ///< Final.
+  kMissedTakeOver,  ///< Replaces kEnded and kReplaced if the receiver has missed a take-over of unknown offset. Final.
 };
 
 struct SpoolReadResult {
   SpoolReadState state = SpoolReadState::kNoData;
   ByteView data;                                  ///< Valid until the next read().
   std::optional<EjectionReason> ejection_reason;  ///< Set with kEjected.
-  uint64_t resume_offset = 0;  ///< With kTrimmed, the next stored offset. Otherwise that of the take-over.
+  uint64_t resume_offset =
+      0;  ///< With kTrimmed, the next stored offset. Otherwise that of the take-over, or a lower bound.
 };
 
 /// Reads a stream from a receiver's data directory, in any process. From the first read() that finds the stream,
@@ -39,7 +41,7 @@ class SpoolReader {
   /// Returns the next verified bytes, at most one frame's, and never waits for more. Bytes count as read, which lets
   /// the receiver trim them, at the call after the one that returned them. Throws Error on an I/O error.
   SpoolReadResult read();
-  /// Like read(), but returns only kData or kEnded. Otherwise returns nullopt. It loads the transfer's state only
+  /// Like read(), but returns only kData or the end. Otherwise returns nullopt. It loads the transfer's state only
   /// for the trailer and for the first frame of a sender's run, so also call read() periodically.
   std::optional<SpoolReadResult> read_appended() { return cursor_ ? read_frames() : std::nullopt; }
   /// The content offset of the next byte.
@@ -75,6 +77,8 @@ class SpoolReader {
   bool seek_segment();
   bool enter_next_segment();
   SpoolReadResult get_end_result();
+  /// Returns `state` or kMissedTakeOver.
+  SpoolReadResult build_final_result(SpoolReadState state) const;
   void mark_segment_read(bool is_last = true);
   void create_mark(const Path& path);
   void create_pending_marks();
@@ -94,7 +98,8 @@ class SpoolReader {
   std::optional<StreamHistory::Entry> incomplete_entry_;  ///< Set if take_overs_ may lack some.
   Range abandoned_;                                       ///< See AbandonedRange.
   FrameHeader last_header_;                               ///< Of the latest frame that the cursor has reached.
-  FrameHeader last_output_header_;  ///< Of the latest frame that was returned, which a new disk may lack.
+  FrameHeader last_output_header_;   ///< Of the latest frame that was returned, which a new disk may lack.
+  bool may_lack_take_over_ = false;  ///< See StreamHistory::Entry.
   bool has_ended_ = false;
   bool is_segment_being_trimmed_ = false;
   std::set<Path> pending_marks_;

@@ -122,8 +122,10 @@ void SpoolSource::complete_announcement(Announcement& announcement) const {
   // An earlier sender may have confirmed all that a take-over has imported.
   announcement.release_offset =
       std::max(release_offset_, announcement.take_overs.empty() ? 0 : announcement.take_overs.back().offset);
-  // One packet has room for only one list of take-overs.
-  if (announcement.take_overs.empty()) announcement.earlier_stream = earlier_stream_;
+  // The two lists share the room in one packet, and the transfer id takes that of one take-over.
+  const size_t own_count = announcement.take_overs.size();
+  if (own_count == 0 || own_count + earlier_stream_.take_overs.size() < kMaxAnnouncedTakeOverCount)
+    announcement.earlier_stream = earlier_stream_;
 }
 
 size_t SpoolSource::append_overlap(ByteView input) {

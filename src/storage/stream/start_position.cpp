@@ -63,6 +63,18 @@ uint64_t find_earliest_offset(const SpoolFiles& files, uint64_t min_offset) {
   return checkpoint.retained_begin.content_offset;
 }
 
+uint64_t find_released_offset(const SpoolFiles& files) {
+  const SpoolCheckpoint checkpoint = files.load_checkpoint();
+  LogPosition segment = checkpoint.retained_begin;
+  for (const LogPosition other : files.list_segments()) {
+    if (other.log_offset <= checkpoint.release_offset) segment = std::max(segment, other);
+  }
+  std::optional<SegmentCursor> cursor = SegmentCursor::open(files, segment, segment);
+  const std::optional<FrameHeader> header = cursor ? cursor->advance_to(checkpoint.release_offset) : std::nullopt;
+  if (!header) return segment.content_offset;
+  return header->get_log_end() <= checkpoint.release_offset ? header->get_content_end() : header->content_offset;
+}
+
 uint64_t find_latest_offset(const SpoolFiles& files) {
   const SpoolCheckpoint checkpoint = files.load_checkpoint();
   const std::optional<FrameHeader> header = find_last_header(files, checkpoint.retained_begin);

@@ -33,5 +33,7 @@ std::optional<TransferId> select_transfer(FileSystem& file_system, const Path& s
 uint64_t find_earliest_offset(const SpoolFiles& files, uint64_t min_offset);
 /// Includes the frames that are not synced, because readers see them.
 uint64_t find_latest_offset(const SpoolFiles& files);
+/// The content offset of the stored release point.
+uint64_t find_released_offset(const SpoolFiles& files);
 
 }  // namespace treecast

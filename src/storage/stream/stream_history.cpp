@@ -17,28 +17,45 @@ StreamHistory StreamHistory::load(FileSystem& file_system, const Path& path) {
 }
 
 void StreamHistory::record_transfer(FileSystem& file_system, const Path& path, const TransferIdentity& transfer,
-                                    std::vector<TakeOver> take_overs) {
-  StreamHistory history = load(file_system, path);
+                                    const StreamBranch& branch) {
+  const StreamHistory stored = load(file_system, path);
+  StreamHistory history = stored;
+  history.update_replaced_entries(transfer.id, branch);
   auto entry = std::ranges::find(history.entries, transfer.id, &Entry::transfer_id);
   if (entry == history.entries.end()) entry = history.entries.emplace(entry);
-  if (entry->has_all_take_overs && entry->take_overs == take_overs) return;
   const bool was_lost = entry->is_lost;
-  *entry = {transfer.id, transfer.base, std::max(entry->name_reuse, transfer.name_reuse), std::move(take_overs), true};
+  *entry = {.transfer_id = transfer.id,
+            .base = transfer.base,
+            .name_reuse = std::max(entry->name_reuse, transfer.name_reuse),
+            .take_overs = branch.take_overs,
+            .has_all_take_overs = true,
+            .term = branch.term};
   if (was_lost) std::rotate(entry, std::next(entry), history.entries.end());
+  if (history.entries == stored.entries) return;
   create_directories(file_system, path.parent_path());
   save_record(file_system, path, history);
 }
 
-void StreamHistory::record_take_overs(FileSystem& file_system, const Path& path, const EarlierStream& stream) {
-  StreamHistory history = load(file_system, path);
-  const auto entry = std::ranges::find(history.entries, stream.transfer_id, &Entry::transfer_id);
-  if (entry == history.entries.end() ||
-      get_fence_generation(stream.take_overs) <= get_fence_generation(entry->take_overs)) {
-    return;
+void StreamHistory::update_replaced_entries(TransferId transfer_id, const StreamBranch& branch) {
+  const EarlierStream& earlier = branch.earlier_stream;
+  const auto entry = std::ranges::find(entries, earlier.transfer_id, &Entry::transfer_id);
+  if (entry != entries.end() && get_fence_generation(earlier.take_overs) > get_fence_generation(entry->take_overs)) {
+    entry->take_overs = earlier.take_overs;
+    entry->has_all_take_overs = !entry->is_lost;
   }
-  entry->take_overs = stream.take_overs;
-  entry->has_all_take_overs = !entry->is_lost;
-  save_record(file_system, path, history);
+  // Once a known stream has been fenced, the new terms are its own.
+  const auto current = std::ranges::find(entries, transfer_id, &Entry::transfer_id);
+  if (current != entries.end() && (branch.is_fenced || !branch.take_overs.empty())) return;
+  const auto previous = std::find_if(std::make_reverse_iterator(current), entries.rend(),
+                                     [](const Entry& other) { return other.term.has_value(); });
+  if (previous == entries.rend()) return;
+  const auto is_announced = [&](uint64_t term) {
+    return std::ranges::count(branch.take_overs, term, &TakeOver::get_term) > 0 ||
+           std::ranges::count(earlier.take_overs, term, &TakeOver::get_term) > 0;
+  };
+  uint64_t term = branch.term.value_or(0);
+  while (term > 0 && is_announced(term)) --term;
+  if (term > previous->term) previous->missed_term = std::max(previous->missed_term, term);
 }
 
 EarlierStream StreamHistory::find_taken_over_stream(TransferId transfer_id) const {

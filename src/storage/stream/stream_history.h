@@ -1,7 +1,7 @@
 #pragma once
 
 #include "storage/fs/file_system.h"
-#include "wire/announcement.h"
+#include "storage/stream/stream_branch.h"
 
 namespace treecast {
 
@@ -14,9 +14,14 @@ struct StreamHistory {
     std::vector<TakeOver> take_overs;
     bool has_all_take_overs = false;  ///< Earlier releases stored only those that preceded a receiver's first frame.
     bool is_lost = false;             ///< Stands for an entry of a damaged record, and has only transfer_id.
+    std::optional<uint64_t> term;     ///< The latest StreamBranch::term.
+    uint64_t missed_term = 0;         ///< The latest term before the next stream for which no take-over is known, or 0.
 
+    /// True if a take-over that take_overs lacks may have abandoned unreleased frames.
+    bool may_lack_take_over() const { return missed_term > get_latest_term(take_overs); }
+    bool operator==(const Entry&) const = default;
     void visit_fields(auto& visit) {
-      visit(Fixed{transfer_id}, base, name_reuse, take_overs, has_all_take_overs, is_lost);
+      visit(Fixed{transfer_id}, base, name_reuse, take_overs, has_all_take_overs, is_lost, term, missed_term);
     }
   };
 
@@ -26,10 +31,10 @@ struct StreamHistory {
   static StreamHistory load(FileSystem& file_system, const Path& path);
   /// Durably adds `transfer` to the history at `path`, or updates its entry. Blocks and throws Error.
   static void record_transfer(FileSystem& file_system, const Path& path, const TransferIdentity& transfer,
-                              std::vector<TakeOver> take_overs = {});
+                              const StreamBranch& branch = {});
 
-  /// Durably updates the entry of a replaced stream, if there is one and it lacks these take-overs.
-  static void record_take_overs(FileSystem& file_system, const Path& path, const EarlierStream& stream);
+  /// Adds to the entries of replaced streams what `branch` of the current stream `transfer_id` shows about them.
+  void update_replaced_entries(TransferId transfer_id, const StreamBranch& branch);
 
   /// The latest stream other than `transfer_id` that was taken over, if any.
   EarlierStream find_taken_over_stream(TransferId transfer_id) const;

@@ -97,8 +97,7 @@ StoredLog StreamSink::open_spool() {
 
 void StreamSink::record_history() const {
   const Path& directory = spool_.get_files().get_directory();
-  StreamHistory::record_transfer(file_system_, get_history_path(directory), transfer_, branch_.take_overs);
-  StreamHistory::record_take_overs(file_system_, get_history_path(directory), branch_.earlier_stream);
+  StreamHistory::record_transfer(file_system_, get_history_path(directory), transfer_, branch_);
   // Release 0.1.0 kept no history.
   const StreamHistory history = StreamHistory::load(file_system_, get_history_path(directory));
   for (const SpoolFiles& files : list_spools(file_system_, directory)) {

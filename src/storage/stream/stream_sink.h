@@ -5,17 +5,9 @@
 #include "storage/stream/chain_verifier.h"
 #include "storage/stream/replaced_spools.h"
 #include "storage/stream/spool.h"
+#include "storage/stream/stream_branch.h"
 
 namespace treecast {
-
-/// The fields of an Announcement that decide which stored frames are valid.
-struct StreamBranch {
-  std::vector<TakeOver> take_overs;
-  std::vector<RetiredKey> retired_keys;
-  Offset dropped_key_end = 0;
-  bool is_fenced = false;
-  EarlierStream earlier_stream;
-};
 
 /// A receiver's spool. A segment is trimmed only to make room, and only once it is released, read and not locked.
 class StreamSink final : public FrameSink {

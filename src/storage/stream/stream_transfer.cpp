@@ -109,9 +109,8 @@ Path get_sender_history_path(const SenderStore& state) {
   return state.get_directory().parent_path().parent_path() / "stream-history" / (state.get_name() + ".history");
 }
 
-void record_stream(const SenderStore& state, const TransferIdentity& transfer, std::vector<TakeOver> take_overs = {}) {
-  StreamHistory::record_transfer(state.get_file_system(), get_sender_history_path(state), transfer,
-                                 std::move(take_overs));
+void record_stream(const SenderStore& state, const TransferIdentity& transfer, const StreamBranch& branch = {}) {
+  StreamHistory::record_transfer(state.get_file_system(), get_sender_history_path(state), transfer, branch);
 }
 
 }  // namespace
@@ -146,7 +145,11 @@ SenderTransfer<StreamSource> open_stream_transfer(SenderStore& state, const Tran
     state.begin_transfer(std::move(record));
     recovered = recover_spool(state, request, stream.buffer_size);
   }
-  record_stream(state, state.get_transfer()->identity, recovered->spool->get_checkpoint().take_overs);
+  const EarlierStream& earlier = stream.earlier_stream;
+  if (!earlier.take_overs.empty() && !load_history().find_entry(earlier.transfer_id))
+    record_stream(state, {.id = earlier.transfer_id});
+  record_stream(state, state.get_transfer()->identity,
+                {.take_overs = recovered->spool->get_checkpoint().take_overs, .earlier_stream = earlier});
   return {.identity = state.get_transfer()->identity,
           .is_resumed = is_resumed,
           .source = std::make_unique<SpoolSource>(

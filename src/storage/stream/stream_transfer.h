@@ -32,6 +32,7 @@ struct StreamRequest {
   bool starts_at_spooled_offset = false;  ///< Makes input_offset optional for a resume.
   std::string base;
   NameReuse name_reuse = NameReuse::kNone;  ///< What the members know, for a new stream.
+  EarlierStream earlier_stream;             ///< What the members know, for a new stream or a take-over.
 
   /// Throws UsageError if this request names another base than the unfinished stream `transfer`.
   void check_base_of(const TransferIdentity& transfer) const;

@@ -88,9 +88,7 @@ TEST(StreamFault, RestoredSenderCompletesMembersThatHoldItsLostFramesBeyondAGap)
     world.run_to_completion();
   };
 
-  expect_open_bug("restored-sender-meets-frames-beyond-gap", "completion", [&] {
-    for (uint64_t seed = 1; seed <= 8; ++seed) run_world(seed);
-  });
+  for (uint64_t seed = 1; seed <= 8; ++seed) EXPECT_NO_THROW(run_world(seed)) << "seed " << seed;
 }
 
 TEST(StreamFault, TakeOverFromAMemberThatMissedAKeyRotationKeepsConfirmedBytes) {
