@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "protocol/backoff.h"
+
 namespace treecast {
 namespace {
 
@@ -12,6 +14,7 @@ constexpr uint64_t kReadBlockSize = 512 * kKiB;
 constexpr Duration kMemoryCheckInterval = 500ms;
 /// A read error may be transient, so a stream's released bytes are offered again after this interval.
 constexpr Duration kReadRetryInterval = 30s;
+constexpr Duration kMinLabelRetryInterval = 1s;
 /// If files keep changing, the replica fails, so that the operator gets the path.
 constexpr size_t kMaxChangeRestartCount = 3;
 
@@ -51,12 +54,13 @@ TimePoint DiskReplica::poll(TimePoint now) {
     context_.window.restore_unreadable();
     read_retry_time_ = kInfiniteFuture;
   }
+  poll_label_retry(now);
   if (now >= memory_check_time_) free_idle_memory(now);
   may_hold_memory_ = may_hold_memory_ || pipeline_ || is_read_cache_used_;
   context_.status.is_publishable = pipeline_ && pipeline_->get_checksum() && may_publish();
   const bool publishes = context_.status.is_publishable && !is_publication_blocked_;
   return std::min({pipeline_ ? pipeline_->poll(now, release_offset_, publishes) : kInfiniteFuture,
-                   may_hold_memory_ ? memory_check_time_ : kInfiniteFuture, read_retry_time_});
+                   may_hold_memory_ ? memory_check_time_ : kInfiniteFuture, read_retry_time_, label_retry_time_});
 }
 
 void DiskReplica::check_damage_mark() {
@@ -209,7 +213,23 @@ void DiskReplica::read_label(Announcement announcement) {
 void DiskReplica::apply_announcement(const Announcement& announcement) {
   jobs_.submit(
       context_.executors.sync, [sink = context_.sink, announcement] { return sink->apply_announcement(announcement); },
-      [this](std::optional<LabelState> label) { context_.status.label = std::move(label); });
+      [this](std::optional<LabelState> label) {
+        is_label_unreadable_ = !label && context_.transfer.kind == TransferKind::kDataset;
+        context_.status.label = std::move(label);
+      });
+}
+
+void DiskReplica::poll_label_retry(TimePoint now) {
+  const bool is_finished = context_.status.published_digest && announcement_.value.is_label_committed();
+  if (!is_label_unreadable_ || is_finished) {
+    label_retry_time_ = kInfiniteFuture;
+  } else if (label_retry_time_ == kInfiniteFuture) {
+    label_retry_time_ = now + compute_backoff(kMinLabelRetryInterval, kReadRetryInterval, label_retry_count_++);
+  } else if (now >= label_retry_time_) {
+    is_label_unreadable_ = false;
+    label_retry_time_ = kInfiniteFuture;
+    read_label(announcement_.value);
+  }
 }
 
 void DiskReplica::save_notice(const Signed<Notice>& notice) {

@@ -57,6 +57,8 @@ class DiskReplica final : public Replica {
  private:
   void read_label(Announcement announcement);
   void apply_announcement(const Announcement& announcement);
+  /// Reads an unreadable vote again at label_retry_time_, because the error may be transient.
+  void poll_label_retry(TimePoint now);
   /// Requires pipeline_.
   bool may_publish() const;
   void open_sink();
@@ -88,6 +90,9 @@ class DiskReplica final : public Replica {
   TimePoint memory_check_time_ = kInfinitePast;
   bool has_new_read_error_ = false;  ///< Since the last poll().
   TimePoint read_retry_time_ = kInfiniteFuture;
+  bool is_label_unreadable_ = false;  ///< The last apply_announcement() has ended without a vote.
+  TimePoint label_retry_time_ = kInfiniteFuture;
+  uint32_t label_retry_count_ = 0;
   JobScope jobs_;
   std::shared_ptr<DiskReplica> self_;  ///< Does not own this object.
 };
