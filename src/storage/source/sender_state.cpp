@@ -59,13 +59,20 @@ GenerationRecord load_generation_record(FileSystem& file_system, const Path& dir
   return load_record_if_readable<GenerationRecord>(file_system, directory / "generation").value_or(GenerationRecord{});
 }
 
-uint64_t SenderStore::load_generation() const { return load_generation_record(file_system_, directory_).generation; }
+uint64_t SenderStore::load_generation() const {
+  return std::max(load_generation_record(file_system_, directory_).generation, transfer_ ? transfer_->generation : 0);
+}
 
 uint64_t SenderStore::advance_generation(uint64_t floor, bool is_transfer_run) {
   GenerationRecord record = load_generation_record(file_system_, directory_);
+  if (transfer_) record.generation = std::max(record.generation, transfer_->generation);
   record.generation = floor == 0 ? record.generation + 1 : raise_generation(floor, record.generation);
   if (is_transfer_run) record.transfer_generation = record.generation;
   save_record(file_system_, directory_ / "generation", record);
+  if (transfer_ && kind_ == TransferKind::kStream) {
+    transfer_->generation = record.generation;
+    save_record(file_system_, directory_ / kTransferFileName, *transfer_);
+  }
   return record.generation;
 }
 

@@ -35,6 +35,8 @@ struct TransferRecord {
   std::optional<TransferId> abandoned_id;  ///< The preceding dataset transfer if it was not delivered.
   bool is_delivery_partial = false;        ///< The latest delivery was to a part of the roster.
   bool has_unfinished_run = false;         ///< A run began after the delivery, and has reached no verdict.
+  /// Streams only: a copy of GenerationRecord::generation. A resumed stream cannot adopt the members' generation.
+  uint64_t generation = 0;
 
   /// The transfers whose chunks the members probably hold.
   std::vector<TransferId> list_base_ids() const {
@@ -48,7 +50,7 @@ struct TransferRecord {
   bool decode_version1(ByteView body);
   void visit_fields(auto& visit) {
     visit(identity, configuration_digest, outcome, source, delivered_ids, abandoned_id, is_delivery_partial,
-          has_unfinished_run);
+          has_unfinished_run, generation);
   }
 };
 
