@@ -81,7 +81,7 @@ bool abandon_fleet_proposals(RosterQuorum& quorum, const Signer& signer) {
   DesiredState entries;
   for (const Signed<RevocationProposal>& entry : quorum.get_state().revocation_proposals) {
     RevocationProposal proposal = entry.value;
-    if (proposal.label == label && !std::exchange(proposal.is_abandoned, true))
+    if (!label.empty() && proposal.label == label && !std::exchange(proposal.is_abandoned, true))
       entries.revocation_proposals.push_back(Signed<RevocationProposal>::create(proposal, signer));
   }
   quorum.get_record().add_entries(entries);

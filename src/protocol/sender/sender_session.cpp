@@ -394,6 +394,11 @@ void SenderSession::check_desired_state(TimePoint now) {
   const Announcement newest = fleet ? *fleet : Announcement{.generation = state.get_min_generation()};
   const uint64_t generation = context_.sender.generation;
   if (newest.generation > generation) return yield_to_newer_run(newest, "the fleet", now);
+  // The retirement that follows such a proposal may have reached only a minority.
+  for (const Signed<RevocationProposal>& proposal : state.revocation_proposals) {
+    if (proposal.value.label.empty() && proposal.value.generation > generation)
+      return yield_to_newer_run({.generation = proposal.value.generation}, "the fleet", now);
+  }
   for (const Signed<Announcement>& canary : state.announcements) {
     if (canary.value.generation <= generation) break;
     // A later canary may have selected other members. Those that both have selected refuse this one.

@@ -81,7 +81,10 @@ void WithdrawalSession::poll_before_write(bool was_paused, PollTimer& timer) {
       fail("nothing was changed, because the majority has stopped answering", timer.now);
   } else {
     if (inputs_.label.empty()) check_later_commands(timer.now);
-    if (verdict_) return;
+    // A `retire` may be what frees the members' disks, so it waits only kFaultTimeout for a durable proposal.
+    const bool awaits_storage = inputs_.label.empty() && timer.now - repetition_time_ < kFaultTimeout &&
+                                !quorum_.is_majority(quorum_.find_voters(&Vote::is_durable));
+    if (verdict_ || awaits_storage) return;
     inputs_.label.empty() ? add_retirement() : add_revocation();
     has_added_entry_ = true;
   }
@@ -91,7 +94,6 @@ void WithdrawalSession::poll_before_write(bool was_paused, PollTimer& timer) {
 void WithdrawalSession::start_second_read(TimePoint now) {
   repetition_time_ = now;
   quorum_.repeat_read(now);
-  if (inputs_.label.empty()) return;
   proposal_ = sign_revocation_proposal(/*is_abandoned=*/false);
   quorum_.get_record().add_entries(proposal_);
 }
@@ -112,7 +114,7 @@ DesiredState WithdrawalSession::sign_revocation_proposal(bool is_abandoned) cons
 
 bool WithdrawalSession::add_final_entries() {
   DesiredState entries;
-  if (!proposal_.empty() && !has_added_entry_) entries = sign_revocation_proposal(/*is_abandoned=*/true);
+  if (!inputs_.label.empty() && !proposal_.empty() && !has_added_entry_) entries = sign_revocation_proposal(/*is_abandoned=*/true);
   // A revocation's own generation may be lower than the fleet-wide version's.
   EjectionList list{quorum_.get_state().get_slot_name(), inputs_.label,
                     std::max(inputs_.generation, quorum_.get_state().get_min_generation())};

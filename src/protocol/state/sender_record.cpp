@@ -163,6 +163,9 @@ DesiredState SenderRecord::sign_with_current_key(DesiredState entries) const {
   };
   std::ranges::for_each(entries.decisions, sign_again);
   std::ranges::for_each(entries.labels, sign_again);
+  for (Signed<RevocationProposal>& entry : entries.revocation_proposals) {
+    if (entry.value.label.empty()) sign_again(entry);
+  }
   entries.remove_invalid_entries(verifier);
   return entries;
 }

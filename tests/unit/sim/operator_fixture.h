@@ -5,6 +5,7 @@
 #include "sim/core/roster_subset.h"
 #include "sim/fuzz/command_process.h"
 #include "sim/fuzz/fleet_operator.h"
+#include "storage/dataset/state_file.h"
 
 namespace treecast::sim {
 
@@ -41,7 +42,8 @@ class Operator : public testing::Test {
     restrict_data_to_first_member(end_time);
     drop_messages([this, command, end_time](const Message& message, const Transmission& transmission) {
       return !command.is_publication() && std::holds_alternative<StateOffer>(message.body) &&
-             transmission.destination != 0 && fleet.get_world().get_time() <= end_time;
+             transmission.destination != 0 && fleet.get_world().get_time() <= end_time &&
+             (has_stored_proposal(1) || has_stored_proposal(2));
     });
     fleet.start_command(host, command);
     fleet.run_for(3s);
@@ -49,6 +51,12 @@ class Operator : public testing::Test {
     fleet.run_until_exit(host);
     ASSERT_TRUE(fleet.get_result(host).is_delivered) << fleet.get_result(host).failure;
     ASSERT_EQ(fleet.get_result(host).confirmed_nodes, NodeSet(0b001));
+  }
+  /// `retire` writes its entry only after a majority has stored its proposal.
+  bool has_stored_proposal(NodeIndex node) {
+    const auto record = load_state_file(fleet.get_world().get_receiver(node).file_system, kDataDirectory,
+                                        TransferIdentity{.name = kDatasetName}.get_slot_name());
+    return record && !record->revocation_proposals.empty();
   }
   /// Drops the messages that satisfy `predicate`, until the test ends.
   void drop_messages(std::function<bool(const Message&, const Transmission&)> predicate) {
