@@ -11,3 +11,9 @@ set_target_properties(treecast-sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT
 
 add_test(NAME sim_fuzz COMMAND treecast-sim fuzz --seeds 1..500 --jobs 16)
 set_tests_properties(sim_fuzz PROPERTIES PROCESSORS 16)
+
+# The fault finder runs one thread, so ThreadSanitizer gets no further seeds.
+if(NOT TREECAST_SANITIZE MATCHES thread)
+  add_test(NAME sim_fuzz_basic COMMAND treecast-sim fuzz --seeds 1..500 --basic-faults --jobs 8)
+  set_tests_properties(sim_fuzz_basic PROPERTIES PROCESSORS 8)
+endif()

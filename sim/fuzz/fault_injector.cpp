@@ -28,7 +28,7 @@ FaultInjector::FaultInjector(World& world, Random& random, bool fails_heads_only
 }
 
 void FaultInjector::run_faults(uint32_t fault_count, Duration period) {
-  if (!fails_heads_only_ && fault_count > 0 && random_.draw_boolean(0.3)) schedule_clock_steps(period);
+  if (!fails_heads_only_ && fault_count > 0 && draw_extended_fault(0.3)) schedule_clock_steps(period);
   TimePoint end_time;
   for (uint32_t index = 0; index < fault_count; ++index) {
     // Faults at time zero make late starters, and those just after another hit its recovery.
@@ -52,7 +52,7 @@ void FaultInjector::schedule_host_losses(uint32_t loss_count, Duration period) {
     actions_.emplace(TimePoint(from_seconds(to_seconds(period) * random_.draw_fraction())), [this] {
       if (random_.draw_boolean(0.2)) return start_fork();
       if (random_.draw_boolean(0.15)) return start_minority_take_over();
-      if (random_.draw_boolean(0.2)) {
+      if (draw_extended_fault(0.2)) {
         end_time_ = world_.get_time() + random_.draw_duration(100ms, 6s);
         actions_.emplace(end_time_, restore_sender());
       }
@@ -206,15 +206,17 @@ void FaultInjector::start_random_fault() {
     actions_.emplace(end_time_, (this->*start_outage)(draw_receivers()));
     return;
   }
-  if (random_.draw_boolean(0.1)) {
+  if (draw_extended_fault(0.1)) {
     const Outage start_outage = draw_storage_outage();
     actions_.emplace(end_time_, (this->*start_outage)(draw_receivers()));
     return;
   }
-  const auto start_fault = random_.draw_element(
-      {&Self::lose_receiver_data, &Self::lose_receiver_data, &Self::fail_disk, &Self::interrupt_storage_job,
+  const std::array faults{&Self::lose_receiver_data, &Self::lose_receiver_data, &Self::fail_disk, &Self::interrupt_storage_job,
        &Self::crash_sender, &Self::suspend_sender, &Self::partition_randomly, &Self::degrade_link,
-       &Self::replay_transmissions, &Self::make_record_unreadable, &Self::restore_sender, &Self::rotate_key});
+       &Self::replay_transmissions, &Self::make_record_unreadable, &Self::restore_sender, &Self::rotate_key};
+  constexpr size_t kBasicFaultCount = 9;
+  const size_t fault_count = world_.get_options().uses_basic_faults ? kBasicFaultCount : faults.size();
+  const auto start_fault = faults[random_.draw_integer(0, fault_count - 1)];
   actions_.emplace(end_time_, (this->*start_fault)());
 }
 
@@ -411,6 +413,10 @@ Callback FaultInjector::isolate_nodes(Range nodes) {
   return [removals] {
     for (const Callback& remove_partition : removals) remove_partition();
   };
+}
+
+bool FaultInjector::draw_extended_fault(double probability) {
+  return !world_.get_options().uses_basic_faults && random_.draw_boolean(probability);
 }
 
 FaultInjector::Outage FaultInjector::draw_outage() {

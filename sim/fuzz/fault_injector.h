@@ -55,6 +55,8 @@ class FaultInjector {
   void start_minority_take_over();
   void start_random_fault();
   Callback isolate_nodes(Range nodes);
+  /// With WorldOptions::uses_basic_faults, returns false and leaves random_ unchanged.
+  bool draw_extended_fault(double probability);
   Outage draw_outage();
   Outage draw_storage_outage();
   Domain& draw_domain();

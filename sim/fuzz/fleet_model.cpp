@@ -46,6 +46,13 @@ void FleetModel::finish_command(size_t index, const CommandResult& result, NodeS
     throw Violation("verdict: {} was delivered, but only {} of its members have stored that", describe_run(index),
                     holder_count);
   }
+  for (size_t earlier_index = 0; earlier_index < index; ++earlier_index) {
+    const Run& earlier = runs_[earlier_index];
+    if (earlier.is_delivered && earlier.generation > run.generation && earlier.quorum_loss_count < quorum_loss_count_ &&
+        (earlier.informed_nodes & run.reachable_nodes).none()) {
+      run.outranking_indexes.insert(earlier_index);
+    }
+  }
   run.confirmed_nodes = result.confirmed_nodes;
   run.informed_nodes = verdict_holders;
   run.is_delivered = true;
@@ -289,13 +296,16 @@ std::string FleetModel::describe_forbidden_gate(size_t node, const IndexSet& kno
 
 std::string FleetModel::describe_stale_current(size_t node, size_t index, bool is_settled) const {
   const std::optional<std::string>& label = members_[node].view.current_label;
-  const bool is_explained = std::any_of(runs_.begin() + index, runs_.end(), [&](const Run& run) {
+  const auto explains_label = [&](const Run& run) {
     const Command& command = run.command;
     if (!command.is_publication()) return command.kind == CommandKind::kRetire && !run.is_refused && !label;
     return command.selection.value_or(~NodeSet())[node] &&
            (label == command.label || (!is_settled && may_be_withdrawn(command.label)));
-  });
-  if (is_explained) return "";
+  };
+  if (std::any_of(runs_.begin() + index, runs_.end(), explains_label) ||
+      std::ranges::any_of(runs_[index].outranking_indexes, [&](size_t other) { return explains_label(runs_[other]); })) {
+    return "";
+  }
   return fmt::format("the current version of member {} is {} after {}", node, label.value_or("none"),
                      describe_run(index));
 }

@@ -62,6 +62,8 @@ class FleetModel {
     bool is_refused = false;       ///< Its report says that it has changed nothing.
     bool has_published = false;    ///< A member has published or selected its label since its start.
     bool has_majority = false;     ///< A majority of every roster that may be in force has confirmed it.
+    /// The earlier deliveries of higher generations that a wipe or --force-roster has hidden from this sender.
+    IndexSet outranking_indexes;
   };
   struct Member {
     MemberView view;

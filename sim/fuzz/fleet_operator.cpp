@@ -80,8 +80,7 @@ std::string describe_damaged_version(World& world) {
   for (size_t node = 0; node < world.get_options().cluster.receiver_count; ++node) {
     for (const PublishedVersion& version :
          Catalog(world.get_receiver(node).file_system, kDataDirectory).list_versions(kDatasetName)) {
-      // Only its own key verifies a version again, and that may have been removed.
-      if (version.is_damaged && (version.is_current || world.get_cluster().list_earlier_keys().empty()))
+      if (version.is_damaged)
         return fmt::format("the gate of the intact version {} stays closed on member {}",
                            version.record.transfer.version, node);
     }

@@ -164,10 +164,11 @@ class RandomOperator {
   // The model's exemptions depend on these events, so many sequences have none of them.
   const bool edits_roster_ = random_.draw_boolean(0.6);
   const bool loses_quorums_ = random_.draw_boolean(0.4);
-  const bool has_read_errors_ = random_.draw_boolean(0.25);
-  const bool has_unequal_clocks_ = random_.draw_boolean(0.2);
-  const bool rotates_keys_ = random_.draw_boolean(0.2);
-  const bool restores_hosts_ = random_.draw_boolean(0.25);
+  const bool has_extended_faults_ = !fleet_.get_world().get_options().uses_basic_faults;
+  const bool has_read_errors_ = has_extended_faults_ && random_.draw_boolean(0.25);
+  const bool has_unequal_clocks_ = has_extended_faults_ && random_.draw_boolean(0.2);
+  const bool rotates_keys_ = has_extended_faults_ && random_.draw_boolean(0.2);
+  const bool restores_hosts_ = has_extended_faults_ && random_.draw_boolean(0.25);
   std::array<std::optional<MemoryFileSystem>, FleetOperator::kHostCount> backups_;
   NodeSet roster_;
   uint32_t send_count_ = 0;

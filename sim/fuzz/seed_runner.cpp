@@ -138,6 +138,7 @@ CursorCountsByKind run_seed(uint64_t seed, const SeedOptions& seed_options) {
   // At the ejection limit, a stream stalls and a push fails by design.
   if (fails_heads_only) options.policy.max_ejected_count = options.cluster.receiver_count - 1;
   const bool has_permanent_fault = fails_heads_only && fault_count == 0 && options.cluster.receiver_count > 1;
+  options.uses_basic_faults = seed_options.uses_basic_faults;
   options.cluster.node.traced_nodes = seed_options.traced_nodes;
   if (seed_options.is_verbose) {
     options.cluster.node.log_level = LogLevel::kDebug;
@@ -158,7 +159,7 @@ CursorCountsByKind run_seed(uint64_t seed, const SeedOptions& seed_options) {
   if (seed % kRivalSeedInterval == 0) run_rival_senders(options, random);
   if (seed % kRivalSeedInterval == kRosterChangeRemainder) run_roster_changes(options, random, 2 * transfer_duration);
   if (seed % 2 == 1 && options.stream_size > 0) run_stream_with_host_losses(options, random);
-  if (seed % kRivalSeedInterval == kRackFaultRemainder) run_rack_fault(options, random);
+  if (seed % kRivalSeedInterval == kRackFaultRemainder && !options.uses_basic_faults) run_rack_fault(options, random);
   return seed % kRivalSeedInterval == kLongTransferRemainder ? run_long_transfers(options, random)
                                                              : CursorCountsByKind{};
 }

@@ -54,6 +54,9 @@ void TransferChecker::check_sender_start(const SenderSession& session, const Nod
     confirmed_end_ = max_confirmed_end_;
     for (MemberState& state : members_) state.notice_number = 0;
   }
+  // A fenced member serves its frames unverified, so its reply need not show the damage that a take-over skips.
+  if (is_taken_over && get_released_end(session) > confirmed_end_ && is_damaged_everywhere(get_released_end(session)))
+    confirmed_end_ = max_confirmed_end_ = get_released_end(session);
   confirmed_end_ = std::min(confirmed_end_, get_released_end(session));  // A crash discards a pending release.
   for (MemberIndex member = 0; member < members_.size(); ++member) {
     MemberState& state = update_member(member);
@@ -105,6 +108,15 @@ bool TransferChecker::is_durable(MemberIndex member, Holding holding) {
   proven.is_published = holding.is_published && disk_reader_.is_published(image, transfer_);
   proven.end = inspector_.find_correct_end(*disk_reader_.create_sink(image, transfer_), proven.end);
   return proven.covers(holding);
+}
+
+bool TransferChecker::is_damaged_everywhere(Offset end) {
+  bool has_lost_data = false;
+  for (MemberIndex member = 0; member < members_.size(); ++member) {
+    if (is_durable(member, {end})) return false;
+    has_lost_data |= receivers_[member].get_data_loss_count() > 0;
+  }
+  return has_lost_data;
 }
 
 void TransferChecker::check_report(NodeIndex node, MemberIndex member, const Summary& summary) {

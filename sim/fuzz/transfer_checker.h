@@ -62,6 +62,8 @@ class TransferChecker {
     return node_maps_.at(session.get_announcement().generation).get_record(session, node);
   }
   bool is_durable(MemberIndex member, Holding holding);
+  /// True if a member has lost data, and no disk holds the log up to `end`.
+  bool is_damaged_everywhere(Offset end);
   void check_report(NodeIndex node, MemberIndex member, const Summary& summary);
   void check_release(const SenderSession& session);
   static void check_delivery(const SenderSession& session);

@@ -27,6 +27,9 @@ struct WorldOptions {
   Rate stream_rate = Rate::from_mbit(0.25);
   uint64_t stream_buffer_size = kMiB;
   uint64_t stream_spool_size = 16 * kMiB;
+
+  /// Random schedules omit storage outages, unreadable records, restored senders, clock offsets and key rotations.
+  bool uses_basic_faults = false;
 };
 
 }  // namespace treecast::sim

@@ -60,6 +60,22 @@ TEST_F(FleetModelTest, RefusedSendAndRollbackOfPermittedContentsExcuseNoLoss) {
   EXPECT_THROW(model.check_view(0, {}), Violation);
 }
 
+TEST_F(FleetModelTest, HigherGenerationOutranksALaterDeliveryOnlyIfAWipeHasHiddenIt) {
+  const auto return_to_first_version = [&](bool wipes_member, NodeSet reachable_nodes) {
+    model = FleetModel(3);
+    run_command(create_send("v1", 1), delivery, 0b011);
+    if (wipes_member) model.record_wipe(0);
+    CommandResult result = delivery;
+    --result.generation;
+    model.finish_command(model.start_command(create_send("v2", 2), reachable_nodes), result, kAllNodes);
+    model.check_view(2, {"v1", {{"v1", 1}, {"v2", 2}}});
+  };
+
+  EXPECT_NO_THROW(return_to_first_version(true, 0b101));
+  EXPECT_THROW(return_to_first_version(true, 0b111), Violation);
+  EXPECT_THROW(return_to_first_version(false, 0b100), Violation);
+}
+
 TEST_F(FleetModelTest, RevokedContentsAreBarredOnceTheFleetHasOthers) {
   deliver_versions(1);
   run_command(revocation, delivery);

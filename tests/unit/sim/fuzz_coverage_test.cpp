@@ -8,7 +8,7 @@ namespace {
 TEST(FuzzCoverage, LiveCursorsOpenMoveAndMergeInLongTransfers) {
   std::map<TransferKind, std::vector<CursorCounts>> worlds;
   for (uint64_t seed = 2; seed <= 100; seed += 4) {
-    for (const auto& [kind, counts] : run_seed(seed, {})) worlds[kind].push_back(counts);
+    for (const auto& [kind, counts] : run_seed(seed, {.uses_basic_faults = true})) worlds[kind].push_back(counts);
   }
   for (const TransferKind kind : {TransferKind::kDataset, TransferKind::kStream}) {
     SCOPED_TRACE(kind == TransferKind::kStream ? "stream" : "dataset");
