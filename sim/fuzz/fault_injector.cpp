@@ -211,9 +211,10 @@ void FaultInjector::start_random_fault() {
     actions_.emplace(end_time_, (this->*start_outage)(draw_receivers()));
     return;
   }
-  const std::array faults{&Self::lose_receiver_data, &Self::lose_receiver_data, &Self::fail_disk, &Self::interrupt_storage_job,
-       &Self::crash_sender, &Self::suspend_sender, &Self::partition_randomly, &Self::degrade_link,
-       &Self::replay_transmissions, &Self::make_record_unreadable, &Self::restore_sender, &Self::rotate_key};
+  const std::array faults{&Self::lose_receiver_data,     &Self::lose_receiver_data, &Self::fail_disk,
+                          &Self::interrupt_storage_job,  &Self::crash_sender,       &Self::suspend_sender,
+                          &Self::partition_randomly,     &Self::degrade_link,       &Self::replay_transmissions,
+                          &Self::make_record_unreadable, &Self::restore_sender,     &Self::rotate_key};
   constexpr size_t kBasicFaultCount = 9;
   const size_t fault_count = world_.get_options().uses_basic_faults ? kBasicFaultCount : faults.size();
   const auto start_fault = faults[random_.draw_integer(0, fault_count - 1)];

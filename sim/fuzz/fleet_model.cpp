@@ -303,7 +303,8 @@ std::string FleetModel::describe_stale_current(size_t node, size_t index, bool i
            (label == command.label || (!is_settled && may_be_withdrawn(command.label)));
   };
   if (std::any_of(runs_.begin() + index, runs_.end(), explains_label) ||
-      std::ranges::any_of(runs_[index].outranking_indexes, [&](size_t other) { return explains_label(runs_[other]); })) {
+      std::ranges::any_of(runs_[index].outranking_indexes,
+                          [&](size_t other) { return explains_label(runs_[other]); })) {
     return "";
   }
   return fmt::format("the current version of member {} is {} after {}", node, label.value_or("none"),

@@ -114,7 +114,8 @@ DesiredState WithdrawalSession::sign_revocation_proposal(bool is_abandoned) cons
 
 bool WithdrawalSession::add_final_entries() {
   DesiredState entries;
-  if (!inputs_.label.empty() && !proposal_.empty() && !has_added_entry_) entries = sign_revocation_proposal(/*is_abandoned=*/true);
+  if (!inputs_.label.empty() && !proposal_.empty() && !has_added_entry_)
+    entries = sign_revocation_proposal(/*is_abandoned=*/true);
   // A revocation's own generation may be lower than the fleet-wide version's.
   EjectionList list{quorum_.get_state().get_slot_name(), inputs_.label,
                     std::max(inputs_.generation, quorum_.get_state().get_min_generation())};
