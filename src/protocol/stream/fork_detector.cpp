@@ -8,6 +8,12 @@ namespace {
 constexpr Duration kQueryInterval = 400ms;
 constexpr Duration kConflictDeferral = 3s;
 
+/// Returns the first of `members` after `previous`, in cyclic order. Requires a member.
+MemberIndex select_next_member(const RangeSet& members, MemberIndex previous) {
+  const Range next = members.find_first_overlap({previous + uint64_t{1}, kMaxOffset});
+  return static_cast<MemberIndex>(next.empty() ? members.get_ranges().front().begin : next.begin);
+}
+
 }  // namespace
 
 std::string describe_fork(std::string_view member_name) {
@@ -25,7 +31,7 @@ std::vector<BranchMatch> ForkDetector::check_summary(const Summary& summary, Tim
     branches.push_back(source_.match_branch(claim.durable_end, claim.run_id));
     const bool has_other_digest = final_digest && claim.published_digest && claim.published_digest != final_digest;
     if ((branches.back() == BranchMatch::kForked || has_other_digest) && !claim.members.empty()) {
-      add_suspect(static_cast<MemberIndex>(claim.members.get_upper_bound() - 1), now);
+      add_suspect(select_next_member(claim.members, queried_member_), now);
     }
   }
   for (const Fault& fault : summary.faults) {
@@ -76,9 +82,7 @@ std::optional<std::string> ForkDetector::poll(PollTimer& timer) {
   }
   if (unqueried_suspects_.empty() || !timer.renew_if_due(query_time_, kQueryInterval)) return std::nullopt;
   // In turn, so that a member that repeats a false report cannot hide the others.
-  const Range next = unqueried_suspects_.find_first_overlap({queried_member_ + uint64_t{1}, kMaxOffset});
-  queried_member_ =
-      static_cast<MemberIndex>(next.empty() ? unqueried_suspects_.get_ranges().front().begin : next.begin);
+  queried_member_ = select_next_member(unqueried_suspects_, queried_member_);
   unqueried_suspects_.erase(Range::from_value(queried_member_));
   token_ = context_.generate_token();
   context_.send(queried_member_, ExtentQuery{token_});

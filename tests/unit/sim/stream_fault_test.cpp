@@ -91,6 +91,33 @@ TEST(StreamFault, RestoredSenderCompletesMembersThatHoldItsLostFramesBeyondAGap)
   for (uint64_t seed = 1; seed <= 8; ++seed) EXPECT_NO_THROW(run_world(seed)) << "seed " << seed;
 }
 
+// The members then make one common claim, and the sender must prove the fork for half of them.
+TEST(StreamFault, RestoredSenderDetectsAForkThatAMinorityHasPassedOn) {
+  World world({.cluster = {.receiver_count = 8, .data_path = DataPath::kRelay, .plan = {.stripe_count = 1}},
+               .policy = {.max_ejected_count = 7},
+               .version_count = 0,
+               .stream_size = 400'000});
+  Workload& workload = *world.get_workloads().front();
+  world.run_for(3s);
+  const MemoryFileSystem backup = workload.back_up_sender().value();
+  world.run_for(2s);
+  // The members answer as if they received the later frames only after the resume check.
+  world.add_send_filter([&](Transmission& transmission) {
+    auto* message = std::get_if<Message>(&transmission.content);
+    auto* reply = message && workload.get_failures().empty() ? std::get_if<ExtentReply>(&message->body) : nullptr;
+    if (reply && reply->spool) reply->spool->synced_end = reply->spool->last_run_id = 0;
+    // A request shows a fork only until the sender has sent as much again.
+    auto* request = message ? std::get_if<Request>(&message->body) : nullptr;
+    if (request && transmission.destination >= 8) request->received_end = 0;
+    return true;
+  });
+
+  workload.Workload::restore_sender(backup);
+
+  world.run_until([&] { return !workload.get_failures().empty(); });
+  EXPECT_THAT(workload.get_failures().front(), testing::HasSubstr("restore from a backup"));
+}
+
 TEST(StreamFault, TakeOverFromAMemberThatMissedAKeyRotationKeepsConfirmedBytes) {
   World world({.version_count = 0, .stream_size = 600'000});
   Workload& workload = *world.get_workloads().front();
