@@ -31,7 +31,8 @@ void WithdrawalSession::handle_message(const Message& message, const Address& so
     held_generation_ = std::max(held_generation_, reply->version_generation);
   if (reply && reply->unfinished && reply->unfinished->value.generation > held_generation_ &&
       reply->unfinished->value.transfer.get_slot_name() == quorum_.get_state().get_slot_name() &&
-      reply->unfinished->verify(Verifier({inputs_.signer.get_public_key()}))) {
+      (reply->unfinished->value.generation <= inputs_.generation + kMaxForeignGenerationLead ||
+       reply->unfinished->verify(Verifier({inputs_.signer.get_public_key()})))) {
     held_generation_ = reply->unfinished->value.generation;
   }
 }
