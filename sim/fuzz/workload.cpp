@@ -4,6 +4,7 @@
 #include "sim/fuzz/violation.h"
 #include "storage/dataset/label_register.h"
 #include "storage/fs/file_operations.h"
+#include "storage/source/source_history.h"
 
 namespace treecast::sim {
 
@@ -217,6 +218,9 @@ void Workload::finish_sender(SenderProcess& process) {
   generation_floor_ = process.session->get_retry_generation().value_or(1);
   try {
     if (verdict.superseding_generation) process.state.advance_generation(*verdict.superseding_generation);
+    // A restored sender may generate a label again. Like the real one, its next run then generates another.
+    if (verdict.conflicting_binding && process.transfer.identity.has_generated_label)
+      record_label_conflict(process.state, *verdict.conflicting_binding);
     if (process.is_cancelled) {
       if (verdict.is_delivered) throw Violation("verdict: delivered, although the {} was cancelled", name_);
       process.state.record_outcome(TransferOutcome::kCancelled);
