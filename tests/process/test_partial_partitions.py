@@ -2,7 +2,6 @@
 
 import time
 
-from known_bugs import expect_bug, mark_open_bug
 from support import DATASET, start_slow_push
 
 from tools.testbed.layout import SENDER_NAME
@@ -37,7 +36,6 @@ def partition_hosts(cluster, first_names, second_names):
             network[name].block_from(*(network[source_name] for source_name in source_names))
 
 
-@mark_open_bug("partitioned-entry-hangs-capped-site")
 def test_capped_site_continues_after_an_entry_loses_its_path_to_the_other_site(start_cluster):
     cluster = start_cluster(8, data_path=DataPath.NAMESPACE_RELAY, site_count=2, rack_size=2)
     local_names = [SENDER_NAME, *(receiver.name for receiver in cluster.receivers[::2])]
@@ -46,12 +44,9 @@ def test_capped_site_continues_after_an_entry_loses_its_path_to_the_other_site(s
     assert set(entry.get_transfer(DATASET)["parents"]) & set(local_names)
     partition_hosts(cluster, [entry.name], local_names)
     stall_s = measure_longest_stall(healthy_receiver, 2 * MAX_STALL_S)
-    with expect_bug():
-        assert stall_s <= MAX_STALL_S
+    assert stall_s <= MAX_STALL_S
 
 
-# Each member probes the sender at random, so the stall is shorter in rare runs.
-@mark_open_bug("single-reachable-rack-stalls-fleet", strict=False)
 def test_fleet_continues_through_the_only_rack_that_reaches_the_sender(start_cluster):
     cluster = start_cluster(32, data_path=DataPath.NAMESPACE_RELAY, rack_size=1)
     start_slow_push(cluster, 80, "--max-rate", "4mbit")
@@ -59,5 +54,4 @@ def test_fleet_continues_through_the_only_rack_that_reaches_the_sender(start_clu
     network = cluster.get_network()
     network[SENDER_NAME].block_from(*(network[receiver.name] for receiver in partitioned_receivers))
     stall_s = measure_longest_stall(connected_receiver, 2 * MAX_STALL_S)
-    with expect_bug():
-        assert stall_s <= MAX_STALL_S
+    assert stall_s <= MAX_STALL_S

@@ -4,6 +4,9 @@
 
 namespace treecast {
 
+/// A longer round trip is a queue. Also bounds the allowance of reports, which must fail over before an ejection.
+constexpr Duration kMaxQueuelessRoundTripTime = 800ms;
+
 /// The smallest scope that holds both a member and another node. The sender counts as the farthest.
 enum class Distance : uint8_t { kHost, kRack, kSite, kRemote, kSender };
 
@@ -33,7 +36,8 @@ struct ParentRequirement {
   bool is_path_slow = false;  ///< The present parent holds much that the child lacks, unlike its other parents.
   bool is_striped = false;    ///< There are other stripes to compare with.
   bool is_dormant = false;
-  bool is_partitioned = false;  ///< The child's own HeadState::is_partitioned.
+  bool is_partitioned = false;     ///< The child's own HeadState::is_partitioned.
+  bool is_stripe_overdue = false;  ///< Another stripe has reached overdue_end without a gap.
 
   /// `is_out_of_order`: the node follows the child in the stripe's order, and so may be its descendant.
   Fitness assess_head(const HeadState& head, Distance distance, bool is_out_of_order, bool is_parent) const;
@@ -46,7 +50,8 @@ struct ParentCandidate {
   Distance distance = Distance::kRemote;
   bool is_out_of_order = false;
 
-  Duration reply_delay{};  ///< Of its latest answer to a search, even if the search had ended by then.
+  Duration reply_delay{};    ///< Of its latest answer to a search, even if the search had ended by then.
+  Offset available_end = 0;  ///< Of the latest state that SiteBypass has seen.
 
   // The latest search.
   std::optional<TimePoint> first_probe_time;
@@ -57,6 +62,8 @@ struct ParentCandidate {
   TimePoint hold_down_end = kInfinitePast;
   bool was_faulty = false;  ///< The hold-down is for more than being slow or behind.
   uint32_t fault_count = 0;
+
+  bool is_site_predecessor() const { return distance <= Distance::kSite && !is_out_of_order; }
 };
 
 /// Returns the planned parent, then the nodes that precede context.self by ascending distance, then the sender, then

@@ -11,10 +11,6 @@ namespace {
 constexpr Duration kStallTimeout = 1200ms;
 /// Longer than the parent's own search after it has found its parent silent.
 constexpr Duration kUnfitTimeout = 600ms;
-/// A member whose parent is in its site crosses the site's link only after a stall of this length.
-constexpr Duration kSiteStallTimeout = 3 * kStallTimeout;
-/// A longer round trip is a queue. Also bounds the allowance of reports, which must fail over before an ejection.
-constexpr Duration kMaxRoundTripTime = 800ms;
 
 constexpr Duration kProbeInterval = 70ms;
 /// A search probes the nearest candidates for this many rounds, and if none is good, all for as many again.
@@ -40,7 +36,7 @@ bool ParentSelector::handle_reply(const Heartbeat& heartbeat, MemberIndex origin
   if (candidate == candidates_.end()) return true;
   context_.peers[origin].record_reply(now);
   if (candidate->first_probe_time && !candidate->reply)
-    candidate->reply_delay = std::min(now - *candidate->first_probe_time, kMaxRoundTripTime);
+    candidate->reply_delay = std::min(now - *candidate->first_probe_time, kMaxQueuelessRoundTripTime);
   candidate->reply = heartbeat.head;
   candidate->fitness = heartbeat.is_accepting ? requirement.assess_head(heartbeat.head, candidate->distance,
                                                                         candidate->is_out_of_order, false)
@@ -52,6 +48,7 @@ std::optional<MemberIndex> ParentSelector::poll(const ParentBinding& binding, co
                                                 TimePoint now) {
   const Inputs inputs{binding, requirement, now};
   if (std::exchange(needed_offset_, requirement.needed_offset) != requirement.needed_offset) trimmed_search_count_ = 0;
+  site_bypass_.record_requirement(requirement);
   if (const Problem previous = std::exchange(problem_, diagnose_parent(inputs)); problem_ != previous) {
     // An intermittent parent alternates between problems, which must not keep a search from ending.
     if (std::min(problem_, previous) < Problem::kUnfit) search_.reset();
@@ -68,11 +65,12 @@ std::optional<MemberIndex> ParentSelector::poll(const ParentBinding& binding, co
   const bool is_answered =
       std::ranges::all_of(candidates_, [](const auto& entry) { return !entry.first_probe_time || entry.reply; });
   // Reports must move before an ejection, however late their parent's last answer was.
-  const Duration round_time = kProbeInterval + (role_ == BindingRole::kReport ? 0s : binding.get_round_trip_time());
+  const Duration round_time = kProbeInterval + (role_ == BindingRole::kReport ? 0s : estimate_reply_delay(binding));
   if (!is_answered && now - search_->probe_time < round_time) return std::nullopt;
   uint32_t& round_count = search_->round_count;
   if (is_answered) round_count += (kProbeRoundCount - round_count % kProbeRoundCount) % kProbeRoundCount;
   if (round_count > 0 && round_count % kProbeRoundCount == 0) {
+    site_bypass_.record_replies(candidates_, binding, requirement, now);
     const ParentCandidate& best =
         *std::ranges::min_element(candidates_, {}, [&](const auto& entry) { return compute_cost(entry, inputs); });
     if (problem_ == Problem::kImprovable || get_fitness(best, inputs) == Fitness::kGood)
@@ -90,11 +88,11 @@ bool ParentSelector::is_data_expired() const { return trimmed_search_count_ >= k
 ParentSelector::Problem ParentSelector::diagnose_parent(const Inputs& inputs) {
   using enum Problem;
   const auto& [binding, requirement, now] = inputs;
-  const Duration round_trip_time =
-      std::min(binding.get_round_trip_time(), role_ == BindingRole::kReport ? kMaxRoundTripTime / 2 : Duration::max());
+  const Duration round_trip_time = std::min(
+      binding.get_round_trip_time(), role_ == BindingRole::kReport ? kMaxQueuelessRoundTripTime / 2 : Duration::max());
   // What the parent says of itself is as old as the queue in front of it is long.
   const bool is_own_queue = requirement.is_slow && requirement.is_striped;
-  const bool is_stale = binding.get_latest_round_trip_time() > kMaxRoundTripTime && !is_own_queue;
+  const bool is_stale = binding.get_latest_round_trip_time() > kMaxQueuelessRoundTripTime && !is_own_queue;
   const Duration unfit_time = unfitness_.update(parent_fitness_ != Fitness::kGood || is_stale, now);
   if (binding.get_state() == ParentBinding::State::kRefused ||
       binding.get_silence(now) >= compute_silence_timeout(round_trip_time)) {
@@ -104,6 +102,8 @@ ParentSelector::Problem ParentSelector::diagnose_parent(const Inputs& inputs) {
   if (is_distrusted_) return kDistrusted;
   if (requirement.stall_time >= kStallTimeout + 4 * round_trip_time) return kStalled;
   if (unfit_time > kUnfitTimeout || parent_fitness_ == Fitness::kUnusable) return kUnfit;
+  if (now >= site_bypass_.get_deadline() && binding.get_head_state().available.end < site_bypass_.get_required_end())
+    return kUnfit;
   // A planned entry yields its share of the site cap only while its replacement probes it.
   if (now < optional_move_time_) return is_replacement_entry(inputs) ? kImprovable : kNone;
   if (requirement.is_path_slow) return kSlowPath;
@@ -148,6 +148,17 @@ bool ParentSelector::is_reply_expected(TimePoint now) const {
     return candidate.first_probe_time && !candidate.reply &&
            now < *candidate.first_probe_time + candidate.reply_delay + kProbeRoundCount * kProbeInterval;
   });
+}
+
+// In a capped site, other members wait for the result of this search. A queue at the parent must not prolong it.
+Duration ParentSelector::estimate_reply_delay(const ParentBinding& binding) const {
+  Duration delay = binding.get_round_trip_time();
+  if (!context_.is_behind_site_cap(kSenderIndex) || context_.is_behind_site_cap(binding.get_parent())) return delay;
+  for (const ParentCandidate& candidate : candidates_) {
+    if (candidate.reply && candidate.distance > Distance::kRack && candidate.reply_delay < kMaxQueuelessRoundTripTime)
+      delay = std::min(delay, candidate.reply_delay);
+  }
+  return delay;
 }
 
 void ParentSelector::send_probes(const Inputs& inputs) {
@@ -206,6 +217,8 @@ bool ParentSelector::draw_sender_probe(const Inputs& inputs) const {
   if (search_->round_count != kProbeRoundCount + 1) return false;
   if (problem_ == Problem::kStalled && distance <= Distance::kSite && inputs.requirement.stall_time < kSiteStallTimeout)
     return false;
+  // The first members of the order may all be partitioned from the sender, which answers this one.
+  if (problem_ == Problem::kStalled && context_.peers[kSenderIndex].has_recent_reply(inputs.now)) return true;
   const OrderPosition position = context_.topology->plan.compute_position(stripe_, context_.self);
   const uint32_t index = distance > Distance::kSite    ? position.site_index
                          : distance == Distance::kSite ? position.rack_index
@@ -222,6 +235,7 @@ bool ParentSelector::draw_sender_probe(const Inputs& inputs) const {
 Fitness ParentSelector::get_fitness(const ParentCandidate& candidate, const Inputs& inputs) const {
   const auto& [binding, requirement, now] = inputs;
   if (context_.is_behind_site_cap(candidate.node) && has_site_predecessor(inputs)) return Fitness::kUnusable;
+  if (is_bypassed(candidate, inputs)) return Fitness::kUnusable;
   if (candidate.node == binding.get_parent()) {
     if (is_parent_faulty(inputs)) return Fitness::kUnusable;
     if (problem_ == Problem::kStalled) return std::max(parent_fitness_, Fitness::kWaiting);
@@ -251,7 +265,7 @@ bool ParentSelector::has_site_predecessor(const Inputs& inputs) const {
   // A predecessor that is far behind may need many times its outage to reach the needed bytes.
   const Fitness fitness_limit = needs_level_parent(inputs) ? Fitness::kWaiting : Fitness::kUnusable;
   return std::ranges::any_of(candidates_, [&](const ParentCandidate& candidate) {
-    if (candidate.distance > Distance::kSite || candidate.is_out_of_order) return false;
+    if (!candidate.is_site_predecessor() || is_bypassed(candidate, inputs)) return false;
     if (candidate.node != inputs.binding.get_parent())
       return candidate.fitness < fitness_limit && !candidate.reply->is_slow &&
              (!candidate.was_faulty || inputs.now >= candidate.hold_down_end);
@@ -307,7 +321,10 @@ std::optional<MemberIndex> ParentSelector::finish_search(const ParentCandidate& 
     schedule_search(kHeartbeatInterval, inputs.now + kSiteStallTimeout - inputs.requirement.stall_time);
     failed_search_count_ = 1;
   }
+  if (const TimePoint deadline = site_bypass_.get_deadline(); deadline > inputs.now)
+    search_time_ = std::min(search_time_, deadline);
   if (selected == nullptr) return std::nullopt;
+  site_bypass_.record_parent_change(selected->node, inputs.now);
 
   constexpr std::array kPredicates{"",
                                    "is not the nearest or least loaded",

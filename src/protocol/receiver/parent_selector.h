@@ -2,6 +2,7 @@
 
 #include "protocol/receiver/parent_binding.h"
 #include "protocol/receiver/parent_candidates.h"
+#include "protocol/receiver/site_bypass.h"
 
 namespace treecast {
 
@@ -13,7 +14,11 @@ namespace treecast {
 class ParentSelector {
  public:
   ParentSelector(const TransferContext& context, StripeIndex stripe, BindingRole role)
-      : context_(context), stripe_(stripe), role_(role), probe_token_(context.generate_token()) {}
+      : context_(context),
+        stripe_(stripe),
+        role_(role),
+        probe_token_(context.generate_token()),
+        site_bypass_(context, stripe) {}
 
   /// Returns true if `heartbeat` answers one of this selector's probes.
   bool handle_reply(const Heartbeat& heartbeat, MemberIndex origin, const ParentRequirement& requirement,
@@ -62,14 +67,18 @@ class ParentSelector {
   bool is_improvable(const Inputs& inputs) const;
   bool start_search(const Inputs& inputs);
   bool is_reply_expected(TimePoint now) const;
+  Duration estimate_reply_delay(const ParentBinding& binding) const;
   void send_probes(const Inputs& inputs);
   bool should_probe_sender(const Inputs& inputs) const;
   /// True if this member's position in the stripe's order selects it to probe the sender in this search.
   bool draw_sender_probe(const Inputs& inputs) const;
   Fitness get_fitness(const ParentCandidate& candidate, const Inputs& inputs) const;
   bool is_parent_faulty(const Inputs& inputs) const;
-  /// True if an earlier member of this site answers, and is not slow by its own fault.
+  /// True if an earlier member of this site answers, and is neither slow by its own fault nor bypassed.
   bool has_site_predecessor(const Inputs& inputs) const;
+  bool is_bypassed(const ParentCandidate& candidate, const Inputs& inputs) const {
+    return site_bypass_.is_bypassed(candidate, inputs.binding, inputs.requirement, inputs.now);
+  }
   bool is_replacement_entry(const Inputs& inputs) const;
   /// True for a replacement entry, and for a former one that has yielded to a predecessor that does not deliver.
   bool needs_level_parent(const Inputs& inputs) const {
@@ -90,6 +99,7 @@ class ParentSelector {
   BindingRole role_;
   Token probe_token_;
   std::vector<ParentCandidate> candidates_;  ///< Loaded by the first search.
+  SiteBypass site_bypass_;
 
   Fitness parent_fitness_ = Fitness::kGood;
   bool is_parent_out_of_order_ = false;

@@ -214,17 +214,25 @@ bool Uplink::is_path_slow(Offset needed_offset) const {
   return is_own_path && (is_trailing || is_backlogged);
 }
 
+bool Uplink::has_complete_stripe(Offset end) const {
+  for (StripeIndex stripe = 0; stripe < context_.layout.get_stripe_count(); ++stripe) {
+    if (context_.layout.find_first_missing(stripe, received_, demand_.window.begin) >= end) return true;
+  }
+  return false;
+}
+
 ParentRequirement Uplink::build_requirement(TimePoint now) const {
   if (role_ == BindingRole::kReport) return {.is_dormant = demand_.is_dormant};
   const Offset needed_offset = find_needed_offset();
   const ReuseMap& reuse_map = context_.select_reuse_map(needed_offset, demand_.literal_end);
+  const bool is_overdue = trailing_.get_duration(now) >= kMaxTrailingTime;
   return {.needed_offset = needed_offset,
           .leading_end = demand_.leading_end,
           .margin = demand_.margin,
           .literal_end = demand_.literal_end,
           .reuse_map = &reuse_map,
           .stall_time = stall_.get_duration(now),
-          .overdue_end = trailing_.get_duration(now) >= kMaxTrailingTime ? trailing_end_ : 0,
+          .overdue_end = is_overdue ? trailing_end_ : 0,
           .is_relay = demand_.is_relay && !demand_.is_slow,
           .is_satisfied = !demand_.is_relay && needed_offset >= loss_detector_.get_expected_end(),
           .is_behind = reuse_map.count_transmitted({needed_offset, demand_.sent_end}) > demand_.margin ||
@@ -233,7 +241,8 @@ ParentRequirement Uplink::build_requirement(TimePoint now) const {
           .is_path_slow = is_path_slow(needed_offset),
           .is_striped = context_.layout.get_stripe_count() > 1,
           .is_dormant = demand_.is_dormant,
-          .is_partitioned = is_partitioned(now)};
+          .is_partitioned = is_partitioned(now),
+          .is_stripe_overdue = is_overdue && has_complete_stripe(trailing_end_)};
 }
 
 void Uplink::check_parent(TimePoint now) {

@@ -81,6 +81,8 @@ class Uplink {
   };
 
   bool is_path_slow(Offset needed_offset) const;
+  /// True if any stripe has no gap in the window below `end`.
+  bool has_complete_stripe(Offset end) const;
   ParentRequirement build_requirement(TimePoint now) const;
   TrafficClass get_traffic_class() const;
   void record_head_state(const Heartbeat& heartbeat, TimePoint now);
