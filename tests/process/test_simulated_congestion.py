@@ -1,12 +1,8 @@
 """Congestion control under narrow links and busy hosts, in deterministic runs of treecast-sim."""
 
-import json
-import subprocess
-
 import pytest
 from known_bugs import expect_bug, mark_open_bug
-
-from tools.testbed.processes import get_binary_path
+from simulator_support import simulate_transfer
 
 MAX_COPY_COUNT = 1.1
 HEADER_OVERHEAD = 1514 / 1428  # The wire size of a full packet over its payload.
@@ -16,16 +12,10 @@ NARROW_SITE_LINK = (
 )
 
 
-def get_simulator_path():
-    simulator_path = get_binary_path().with_name("treecast-sim")
-    if not simulator_path.exists():
-        pytest.skip(f"{simulator_path} is not built")
-    return simulator_path
-
-
 def simulate_delivery(options):
-    command = [get_simulator_path(), "run", "--batch-interval", "1ms", *options.split()]
-    return json.loads(subprocess.check_output(command))
+    result = simulate_transfer(options)
+    assert result["is_delivered"]
+    return result
 
 
 @mark_open_bug("repairs-repeat-congestion")
@@ -70,5 +60,4 @@ def test_rate_floor_ejects_only_a_member_behind_its_own_policer(target, expected
         "--racks 4,4/4,4 --data-path relay --size 60MB --max-rate 16mbit --min-rate 4mbit --time-limit 25s "
         f"--fault 2s:input-policer:{target}:160kbit,10kB"
     )
-    command = [get_simulator_path(), "run", "--batch-interval", "1ms", *options.split()]
-    assert json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout)["ejections"]["count"] == expected_count
+    assert simulate_transfer(options)["ejections"]["count"] == expected_count

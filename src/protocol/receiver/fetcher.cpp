@@ -14,6 +14,8 @@ constexpr double kCatchUpHeadroom = 1.25;
 constexpr double kLiveHeadroom = 2;
 /// The share of the network limit that repairs may use although the group's data takes all of it.
 constexpr double kRepairShare = 0.3;
+/// The same during the back-fill after a retry of the group, which may fill the link.
+constexpr double kRetryRepairShare = 0.15;
 /// All stripes need the same rate, but a congested one can take some from the others.
 constexpr double kMaxStripeImbalance = 1.3;
 /// The backlog that storage has although it keeps up.
@@ -23,6 +25,11 @@ constexpr double kLevelWindowShare = 0.35;
 constexpr double kHeavyLoss = 0.1;
 /// Covers a change of the parent, and the variance of a slow stripe's loss.
 constexpr Duration kLossyLinkHoldTime = 2s;
+/// A member that gets less than this share of the sender's rate is slow again within kMaxGroupRetryTime of a retry.
+constexpr double kMaxFloodedShare = 0.75;
+constexpr Duration kMaxGroupRetryTime = 5s;
+/// Heavy loss takes a member out of the group within this time.
+constexpr Duration kMinGroupRetryTime = 1500ms;
 /// More than the largest frame.
 constexpr uint64_t kMinBackfillSize = kMiB * 5 / 4;
 
@@ -233,11 +240,14 @@ void Fetcher::sample_progress(TimePoint now) {
   const uint64_t transit_size = reuse_map.count_transmitted(outstanding.intersect({arrived.end, kMaxOffset}));
   const uint64_t partial_frame_size = std::min(kMiB, window_.get_size() / 2);
   const bool was_lagging = is_lagging();
+  // On a full link, repairs displace the group's packets and so sustain a loss, although the goodput suffices.
+  const bool is_group_preferred =
+      has_retried_group() && group_.get_loss() < kRepairShare && get_goodput() >= context_.get_announcement().min_rate;
   const ProgressSample sample{
       .interval = now - std::exchange(sample_time_, now),
       .sender_rate = context_.sender.rate,
       .round_trip_time = get_round_trip_time(*nearest),
-      .is_group_path_overloaded = group_.is_path_overloaded(),
+      .is_group_path_overloaded = group_.is_path_overloaded() && !is_group_preferred,
       .group_delay = group_.get_backlog_delay(now),
       .window_size = window_.get_size(),
       .arrived_size = std::exchange(arrived_size_, 0),
@@ -301,6 +311,26 @@ bool Fetcher::is_own_link_blocked(TimePoint now) const {
   });
 }
 
+// A switch that floods multicast fills the link of a member that has left the group. Only joining again shows whether
+// that, or the link itself, keeps the member below --min-rate.
+void Fetcher::retry_group(TimePoint now) {
+  const Announcement& announcement = context_.get_announcement();
+  const bool has_group =
+      announcement.group.kind != GroupKind::kNone && context_.is_active() && !context_.sender.is_group_suspended;
+  if (!has_group || !is_lagging() || get_goodput() >= context_.sender.rate * kMaxFloodedShare ||
+      get_estimate().cause == RateLimitCause::kStorage ||
+      now < group_retry_time_ + announcement.get_rate_window() / 4) {
+    return;
+  }
+  progress_.end_lagging();
+  group_retry_time_ = now;
+}
+
+bool Fetcher::is_group_retry_undecided(TimePoint now) const {
+  const bool is_below_floor = get_goodput() < context_.get_announcement().min_rate;
+  return now < group_retry_time_ + (is_below_floor ? kMaxGroupRetryTime : kMinGroupRetryTime);
+}
+
 void Fetcher::select_peers() {
   const auto get_parent = [](const Uplink& uplink) { return uplink.get_binding().get_parent(); };
   const auto is_in_site = [&](const Uplink& uplink) {
@@ -360,8 +390,9 @@ void Fetcher::poll_uplinks(bool is_background, bool is_dormant, PollTimer& timer
   // The sender's rate may exceed catch_up_rate, which the two cursors then share.
   const Rate live_rate = std::min(context_.sender.rate, is_background && !backfill_uplinks_.empty() ? cap * 0.5 : cap);
   const Rate repair_limit = std::min(std::max(network_limit, progress_.get_peak_goodput()), cap);
+  const double repair_share = has_retried_group() && status.live_range ? kRetryRepairShare : kRepairShare;
   const Rate repair_rate =
-      std::max(std::min(repair_limit - live_rate, progress_.get_spare_rate()), repair_limit * kRepairShare) *
+      std::max(std::min(repair_limit - live_rate, progress_.get_spare_rate()), repair_limit * repair_share) *
       stripe_share;
 
   const Range unseen{replica_.get_received().get_upper_bound(), context_.sender.sent_end};
@@ -396,8 +427,12 @@ void Fetcher::poll_uplinks(bool is_background, bool is_dormant, PollTimer& timer
   }
   if (backfill_uplinks_.empty()) return;
 
+  Rate spare_rate = progress_.get_spare_rate();
+  // Back-fill that starts on a full link measures no queue, and would drive the member out of the group again.
+  if (has_retried_group() && !live_rate.is_zero())
+    spare_rate = std::min(spare_rate, std::max(network_limit - live_rate, kProgressRate));
   // At a low rate, all stripes must work on the same frames, and a parent that trails by a few is seconds behind.
-  const uint64_t backfill_size = kMinBackfillSize + progress_.get_spare_rate().get_byte_count(1s);
+  const uint64_t backfill_size = kMinBackfillSize + spare_rate.get_byte_count(1s);
   demand.window = window_.get_backfill_window();
   demand.window.end =
       std::min(demand.window.end, context_.reuse_map.advance_offset(demand.window.begin, backfill_size));
@@ -405,9 +440,9 @@ void Fetcher::poll_uplinks(bool is_background, bool is_dormant, PollTimer& timer
   demand.leading_end = find_leading_end(BindingRole::kBackfill);
   demand.is_relay = true;
   demand.other_site_rate = std::max(context_.sender.rate, live_goodput_);
-  demand.is_slow |= progress_.get_spare_rate() < progress_.get_peak_goodput() * 4;
+  demand.is_slow |= spare_rate < progress_.get_peak_goodput() * 4;
   demand.repair_delay = {};
-  Rate backfill_rate = std::min(cap - live_rate, progress_.get_spare_rate());
+  Rate backfill_rate = std::min(cap - live_rate, spare_rate);
   // Rejected bytes fill the link before the changed ones arrive, whose queueing delay would then limit the sender.
   const Rate reserved_rate = demand.other_site_rate * kLiveHeadroom;
   if (!status.live_range && std::min(network_limit, progress_.get_backlog_limit().rate) < reserved_rate)

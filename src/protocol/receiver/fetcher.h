@@ -27,6 +27,10 @@ class Fetcher {
   void handle_beacon(const Beacon& beacon, MemberIndex origin, TimePoint now);
   /// `is_background`: the member catches up outside the transfer, at the catch-up rate at most.
   void poll(bool is_background, bool is_dormant, PollTimer& timer);
+  /// Makes a lagging member, which is about to violate --min-rate, join the group again.
+  void retry_group(TimePoint now);
+  /// True until it is clear whether retry_group(), which clears is_slow(), has raised the goodput above --min-rate.
+  bool is_group_retry_undecided(TimePoint now) const;
   /// Shows a lagging member that the group still enters its site.
   void set_child_in_group(bool has_child_in_group) { has_child_in_group_ = has_child_in_group; }
   /// Leaves the group and ends all bindings.
@@ -76,6 +80,7 @@ class Fetcher {
   void sample_progress(TimePoint now);
   void detect_lossy_link(TimePoint now);
   bool is_own_link_blocked(TimePoint now) const;
+  bool has_retried_group() const { return group_retry_time_ != kInfinitePast; }
   void select_peers();
   void move_live_cursor(TimePoint now);
   /// What the paths that bring live data can carry together.
@@ -94,6 +99,7 @@ class Fetcher {
   bool is_group_oversized_ = false;
   bool has_child_in_group_ = false;
   TimePoint sample_time_;
+  TimePoint group_retry_time_ = kInfinitePast;
   TimePoint lossy_link_end_ = kInfinitePast;
   TimePoint log_time_ = kInfinitePast;
   uint64_t arrived_size_ = 0;       ///< Since sample_time_.

@@ -219,8 +219,10 @@ void MemberSession::poll_reports(PollTimer& timer) {
   rate_floor_.update(
       {.fetched_size = fetcher_.get_fetched_byte_count() + local_byte_count,
        .stored_size = status.durable_end + replica_.get_stored().count_values({status.consumed_end, kMaxOffset})},
-      status.spool_state == SpoolState::kWritable && (fetcher_.is_slow() || fetcher_.has_lossy_link(timer.now)),
+      status.spool_state == SpoolState::kWritable &&
+          (fetcher_.is_slow() || fetcher_.has_lossy_link(timer.now) || fetcher_.is_group_retry_undecided(timer.now)),
       timer.now);
+  if (rate_floor_.is_at_risk()) fetcher_.retry_group(timer.now);
   Summary summary = build_own_summary(timer.now);
   merge_summary(summary, collect_child_summaries(binding, timer.now));
   reporter_.send(std::move(summary), binding, timer);

@@ -55,6 +55,11 @@ void ProgressMonitor::add_sample(const ProgressSample& sample) {
   update_backfill_need(sample, target_size);
 }
 
+void ProgressMonitor::end_lagging() {
+  if (std::exchange(is_lagging_, false)) --lagging_count_;
+  deficit_ = {};
+}
+
 // A byte costs both ends of a unicast path more than a byte from the group. Back-fill that displaced the group's data
 // would therefore cause more back-fill, so it yields quickly and returns slowly.
 void ProgressMonitor::update_overload(const ProgressSample& sample) {

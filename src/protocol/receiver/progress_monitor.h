@@ -31,6 +31,8 @@ class ProgressMonitor {
   ProgressMonitor(uint64_t cycle_size, bool has_group, bool is_stream);
 
   void add_sample(const ProgressSample& sample);
+  /// Lets the member follow the sender again before it has gained the lost time. Failing at that is no relapse.
+  void end_lagging();
 
   Rate get_goodput() const { return goodput_; }
   Rate get_peak_goodput() const { return peak_goodput_; }

@@ -29,6 +29,9 @@ class RateFloorMonitor {
     const uint64_t byte_count = std::max(Range{start_progress_.fetched_size, progress.fetched_size}.size(),
                                          Range{start_progress_.stored_size, progress.stored_size}.size());
     const bool is_below_floor = is_data_available && elapsed > 0s && byte_count < floor_.get_byte_count(elapsed);
+    is_at_risk_ = is_below_floor && elapsed >= window_ / 4 && !violation_ &&
+                  byte_count + (floor_ * kRecoveryFactor).get_byte_count(std::max<Duration>(window_ - elapsed, 0s)) <
+                      floor_.get_byte_count(window_);
     idleness_.update(progress_ == progress, now);
     if (std::exchange(progress_, progress) != progress || !is_data_available) progress_time_ = now;
     has_stalled_ |= now - progress_time_ > kMaxUpdateGap;
@@ -43,10 +46,13 @@ class RateFloorMonitor {
 
   /// The rate over the last window, if it was below the floor.
   const std::optional<Rate>& get_violation() const { return violation_; }
+  /// True before a first violation, if a rate just above the floor in the rest of the window would not avert it.
+  bool is_at_risk() const { return is_at_risk_; }
   /// For how long the byte counts have been constant.
   Duration get_idle_time(TimePoint now) const { return idleness_.get_duration(now); }
 
  private:
+  static constexpr double kRecoveryFactor = 1.2;
   static constexpr Duration kMaxUpdateGap = 1s;
   /// A path that stops delivering data is replaced after about 3 s, and the receiver then needs time to catch up.
   static constexpr Duration kMinStalledWindow = 7s;
@@ -58,6 +64,7 @@ class RateFloorMonitor {
   TimePoint progress_time_;
   Progress progress_;
   ConditionTimer idleness_;
+  bool is_at_risk_ = false;
   bool has_stalled_ = false;  ///< In the current window.
   Progress start_progress_;
   std::optional<Rate> violation_;
