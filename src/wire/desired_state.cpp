@@ -91,8 +91,8 @@ DesiredState DesiredState::from_announcement(const Signed<Announcement>& announc
 void DesiredState::merge(const DesiredState& other) {
   merge_entries(decisions, other.decisions, 0, [](const auto&) { return false; });
   merge_entries(labels, other.labels, kMaxBindingCount, std::not_fn(&LabelEntry::is_revocation));
-  merge_entries(announcements, other.announcements, kMaxCanaryCount,
-                [](const auto& entry) { return !entry.value.is_fleet_wide(); });
+  // An absent member may depend on any selection's entry.
+  merge_entries(announcements, other.announcements, 0, [](const auto&) { return false; });
   merge_entries(cancellations, other.cancellations, kMaxCancellationCount, [](const auto&) { return true; });
   merge_entries(revocation_proposals, other.revocation_proposals, 0, [](const auto&) { return false; });
   merge_entries(ejection_lists, other.ejection_lists, 0, [](const auto&) { return false; });

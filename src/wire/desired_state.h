@@ -74,7 +74,6 @@ struct EjectionList {
 /// A set of entries, each signed by a sender. Merging takes the union and drops the entries that others replace, so its
 /// result depends on neither order nor repetition. Each list is sorted, the newest entry first.
 struct DesiredState {
-  static constexpr size_t kMaxCanaryCount = 16;
   static constexpr size_t kMaxCancellationCount = 16;
   /// Members keep older bindings in their LabelRegister. Revocations have no limit.
   static constexpr size_t kMaxBindingCount = 64;

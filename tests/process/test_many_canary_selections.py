@@ -1,4 +1,4 @@
-"""More selections than the record keeps follow a `rollback --only` that a member has missed."""
+"""Many other selections follow a `rollback --only` that a member has missed."""
 
 import itertools
 
@@ -10,7 +10,6 @@ from decision_support import (
     run_operation,
     select_members,
 )
-from known_bugs import expect_bug, mark_open_bug
 
 from tools.testbed.polling import wait_until
 from tools.testbed.spec import DataPath
@@ -18,7 +17,6 @@ from tools.testbed.spec import DataPath
 SELECTION_COUNT = 16
 
 
-@mark_open_bug("later-selections-drop-missed-rollback")
 def test_absent_member_follows_a_rollback_after_many_other_selections(start_cluster):
     cluster = start_cluster(8, data_path=DataPath.LOOPBACK)
     absent, present, *others = cluster.receivers
@@ -32,8 +30,4 @@ def test_absent_member_follows_a_rollback_after_many_other_selections(start_clus
 
     cluster.start_receivers([absent])
 
-    with expect_bug():
-        try:
-            wait_until(lambda: get_current_label(absent) == "v1", "the member has followed the rollback", 10)
-        except TimeoutError as error:
-            raise AssertionError(f"the current version is {get_current_label(absent)}") from error
+    wait_until(lambda: get_current_label(absent) == "v1", "the member has followed the rollback", 10)

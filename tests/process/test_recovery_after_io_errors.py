@@ -2,7 +2,7 @@
 
 import pytest
 from decision_support import generate_small_source, get_record_path, push_versions
-from known_bugs import expect_bug, mark_open_bug
+from known_bugs import expect_bug
 from storage_support import requires_root
 from stream_support import STREAM_NAME
 from support import DATASET, MB, ONE_MB_PER_S, build_preload_wrapper, get_dataset_directory, get_ejections
@@ -13,10 +13,6 @@ from tools.testbed.polling import wait_until
 from tools.testbed.spec import DataPath
 
 pytestmark = requires_root
-
-
-def build_fault_parameters(slug, strict=True):
-    return ["changed", pytest.param("unreadable", marks=mark_open_bug(slug, strict))]
 
 
 @pytest.mark.parametrize(
@@ -45,8 +41,7 @@ def test_push_is_published_after_a_failed_sync(create_cluster, system_call_fault
         assert exit_code == 0, sender.read_log()
 
 
-# The publication races with the replacement of the record.
-@pytest.mark.parametrize("fault", build_fault_parameters("unreadable-desired-state-ejects-member", strict=False))
+@pytest.mark.parametrize("fault", ["changed", "unreadable"])
 def test_damaged_desired_state_ejects_no_member(create_cluster, fault):
     cluster = create_cluster(data_path=DataPath.LOOPBACK)
     receiver = cluster.receivers[0]
@@ -60,8 +55,7 @@ def test_damaged_desired_state_ejects_no_member(create_cluster, fault):
     wait_until(sender.get_status, "the sender is running")
     receiver.start()
     sender.wait_for_exit(60)
-    with expect_bug():
-        assert get_ejections(sender.read_report()) == {}
+    assert get_ejections(sender.read_report()) == {}
 
 
 @pytest.mark.parametrize("fault", ["changed", "unreadable"])

@@ -12,6 +12,7 @@ ReceiverNode::ReceiverNode(Environment& environment, const Inputs& inputs, TimeP
     const TransferIdentity& transfer = stored.announcement.value.transfer;
     open_slot(transfer.kind, transfer.name).resume_stored_transfer(stored, now);
   }
+  for (TransferSlot& slot : slots_) slot.finish_start();
 }
 
 void ReceiverNode::handle_message(const Message& message, const Address& source_address, TimePoint now) {

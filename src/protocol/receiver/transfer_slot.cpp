@@ -29,6 +29,7 @@ void TransferSlot::stop_transfers(const auto& predicate, TimePoint now) {
 
 void TransferSlot::resume_stored_transfer(const StoredTransfer& stored, TimePoint now) {
   latest_ = stored.announcement;
+  lacks_transfer_ = false;
   main_contact_ = {now};
   follower_.add_announcement(*latest_);
   if (stored.predecessor && stored.predecessor->verify(context_.verifier))
@@ -79,6 +80,9 @@ bool TransferSlot::accept_offer(const Offer& offer, MemberIndex origin, const Ad
     return false;
   }
   const bool is_supplier = offered.suppliers.contains_value(offer.recipient);
+  // A sender that has yet to commit is running now, so its generation may be lower only because of its clock.
+  if (!is_supplier && may_precede_lost_transfer(offered) && (origin != kSenderIndex || !offered.needs_label_votes()))
+    return is_running;
   if (is_supplier && supplied_ && offered.get_revision() <= supplied_->value.get_revision()) {
     if (offer.announcement.signature == supplied_->signature) supplied_contact_.record_tick(offer.sender_tick, now);
     return is_running;
@@ -195,7 +199,9 @@ bool TransferSlot::block_unconfirmed_publications(PollTimer& timer) {
       is_confirmed = follower_.poll_refresh(transfer.get_context(), timer) && !may_be_retired &&
                      !follower_.get_state().find_cancellation(announcement);
     }
-    transfer.set_publication_blocked(!is_confirmed, timer);
+    // A publication reads the revocations from the stored record, which the first saves restore.
+    const bool is_record_restored = stored && (is_current || !stored->has_unread_state);
+    transfer.set_publication_blocked(!is_confirmed || !is_record_restored, timer);
   }
   return is_refreshing;
 }
@@ -229,7 +235,17 @@ void TransferSlot::adopt_announcement(const Signed<Announcement>& announcement, 
     main_ = &transfers_.emplace_front(context_, vote_, StoredTransfer{announcement}, /*is_standby=*/false, now);
   }
   latest_ = announcement;
+  lacks_transfer_ = false;
   follower_.add_announcement(announcement);
+}
+
+// The main transfer makes its version current, whatever its generation. Those of another key cannot be compared.
+bool TransferSlot::may_precede_lost_transfer(const Announcement& announcement) const {
+  const std::optional<StoredVersions>& stored = follower_.get_stored_versions();
+  if (!lacks_transfer_ || !stored) return lacks_transfer_;
+  return stored->current && stored->current->generation > announcement.generation &&
+         stored->current->transfer != announcement.transfer &&
+         (!stored->announcement || stored->announcement->verify(context_.verifier));
 }
 
 void TransferSlot::SenderContact::record_tick(uint64_t added_tick, TimePoint now) {
@@ -251,7 +267,8 @@ void TransferSlot::reconcile_dataset(bool has_sender, TimePoint now) {
     return std::ranges::any_of(targets,
                                [&](const auto& target) { return target.value.transfer == announcement.transfer; });
   };
-  if (!targets.empty() && (!latest_ || targets.front().value.get_revision() > latest_->value.get_revision())) {
+  if (!targets.empty() && !may_precede_lost_transfer(targets.front().value) &&
+      (!latest_ || targets.front().value.get_revision() > latest_->value.get_revision())) {
     adopt_announcement(targets.front(), now);
   }
   if (const Cancellation* cancellation = main_ ? state.find_cancellation(latest_->value) : nullptr;
@@ -261,7 +278,8 @@ void TransferSlot::reconcile_dataset(bool has_sender, TimePoint now) {
   }
   VersionGoal goal{.generations = earlier_generations_,
                    .retirement_generation = find_retirement_generation(),
-                   .undone_generation = find_undone_generation(has_sender)};
+                   .undone_generation = find_undone_generation(has_sender),
+                   .lacks_transfer = lacks_transfer_};
   if (latest_ && latest_->value.generation < goal.retirement_generation) latest_.reset();
   // A cancelled or abandoned run of a version that the record names gives way to the run that delivered it.
   // The replica of an undone run would make its version current whenever it is reopened.

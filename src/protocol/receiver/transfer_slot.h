@@ -17,6 +17,8 @@ class TransferSlot {
       : context_(context), follower_(context, std::move(state)) {}
 
   void resume_stored_transfer(const StoredTransfer& stored, TimePoint now);
+  /// Call at start-up, after any resume_stored_transfer().
+  void finish_start() { lacks_transfer_ = !latest_ && follower_.get_state().kind == TransferKind::kDataset; }
   /// Returns false if the offer is not for this receiver, is invalid, or is superseded.
   bool accept_offer(const Offer& offer, MemberIndex origin, const Address& source_address, TimePoint now);
   /// Returns false unless the message is for one of the slot's transfers.
@@ -48,6 +50,8 @@ class TransferSlot {
   };
 
   void adopt_announcement(const Signed<Announcement>& announcement, TimePoint now);
+  /// True if the member has lost its stored transfer, and `announcement` may be older than that transfer's.
+  bool may_precede_lost_transfer(const Announcement& announcement) const;
   void stop_transfers(const auto& predicate, TimePoint now);
   void reconcile_dataset(bool has_sender, TimePoint now);
   /// Each of the next two returns true while it needs a refresh of the record.
@@ -84,6 +88,7 @@ class TransferSlot {
   SenderContact supplied_contact_;
   bool is_supplying_ = false;                               ///< The sender of supplied_ is heard.
   std::optional<std::array<size_t, 5>> reconciled_inputs_;  ///< Unset if reconciliation is due.
+  bool lacks_transfer_ = false;                             ///< See VersionGoal. Until the next adoption.
   size_t published_count_ = 0;
   VersionGoal goal_;
 };

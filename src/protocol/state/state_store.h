@@ -39,6 +39,8 @@ struct VersionGoal {
   std::vector<std::string> fleet_labels;  ///< See DesiredState.
   /// The running transfer, if its run is not committed. Its generation exempts it from a retirement only while it runs.
   std::optional<TransferId> uncommitted_id;
+  /// The member has started without a stored transfer, so only the versions' records show its latest run.
+  bool lacks_transfer = false;
 
   bool operator==(const VersionGoal&) const = default;
 };
@@ -55,6 +57,10 @@ struct StoredVersions {
   uint64_t max_generation = 0;                  ///< Of all stored versions.
   /// A read of a version's record has failed, so the revocations must be applied again later.
   bool has_unreadable_record = false;
+  /// The file that load_states() could not read is not replaced yet, because a later read may recover it.
+  bool has_unread_state = false;
+  /// The stored transfer's, of any key. Set only with VersionGoal::lacks_transfer and a current version.
+  std::optional<Signed<Announcement>> announcement;
 };
 
 struct LocalLabel {

@@ -146,6 +146,7 @@ void GoalApplier::store_generations() const {
 uint64_t GoalApplier::get_generation(const VersionRecord& record) const {
   const auto announced = goal_.generations.find(record.transfer.id);
   uint64_t generation = std::max(record.generation, announced == goal_.generations.end() ? 0 : announced->second);
+  if (goal_.lacks_transfer) generation = std::max(generation, record.resumed_generation);
   for (const VersionGoal::Target& target : goal_.targets) {
     if (is_copy_of(record, target)) generation = std::max(generation, target.generation);
   }

@@ -1,5 +1,7 @@
 #include "storage/dataset/version_auditor.h"
 
+#include <fmt/core.h>
+
 #include <utility>
 
 #include <bit>
@@ -81,8 +83,11 @@ class VersionAuditor::Audit {
 
   /// The version may have been cleaned up, replaced or marked during the audit.
   bool is_still_published() const {
-    const std::optional<PublishedVersion> version =
-        Catalog(file_system_, data_directory_).find_version(get_transfer().name, get_transfer().version);
+    const Catalog catalog(file_system_, data_directory_);
+    const std::optional<PublishedVersion> version = catalog.find_version(get_transfer().name, get_transfer().version);
+    // A failed audit is repeated.
+    if (!version && catalog.has_record_file(get_transfer().name, get_transfer().version))
+      throw Error(fmt::format("cannot read the record of version {}", get_transfer().version));
     return version && get_mark_status() == mark_status_ && version->record.transfer == get_transfer();
   }
 
@@ -278,22 +283,32 @@ void VersionAuditor::start_pass(Scope scope) {
     const Catalog catalog(file_system, data_directory);
     std::vector<std::shared_ptr<Audit>> audits;
     std::set<std::string> failed_datasets;
+    bool has_unreadable_record = false;
     for (const std::string& name : catalog.list_datasets()) {
       Scope dataset_scope = suspect_datasets.contains(name) ? Scope::kVerifiedVersions : scope;
       if (reported_datasets.contains(name)) dataset_scope = Scope::kReportedVersions;
       try {
-        for (const PublishedVersion& version : catalog.list_versions(name)) {
+        const std::vector<PublishedVersion> versions = catalog.list_versions(name);
+        for (const PublishedVersion& version : versions) {
           audits.push_back(std::make_shared<Audit>(file_system, data_directory, version, dataset_scope));
         }
+        const auto has_record = [&](const std::string& label) {
+          return is_valid_label(label) && catalog.has_record_file(name, label);
+        };
+        const Path versions_directory = DatasetLayout(data_directory, name).get_versions_directory();
+        has_unreadable_record |=
+            std::ranges::count_if(file_system.list_directory(versions_directory), has_record) > std::ssize(versions);
       } catch (const Error&) {
         failed_datasets.insert(name);
       }
     }
-    return std::pair(audits, failed_datasets);
+    return std::tuple(audits, failed_datasets, has_unreadable_record);
   };
   jobs_.submit(executors_.background, list_audits, [this](auto result) {
-    audits_ = std::move(result.first);
-    failed_datasets_.merge(result.second);
+    auto& [audits, failed_datasets, has_unreadable_record] = result;
+    audits_ = std::move(audits);
+    failed_datasets_.merge(failed_datasets);
+    has_marked_version_ |= has_unreadable_record;  // The pass has skipped that version, which may have a mark.
   });
 }
 

@@ -125,6 +125,13 @@ void StateRecords::apply_goal(const std::shared_ptr<Update>& update) {
     update->run_step([&] { update->applier.switch_current_version(); });
     update->run_step([&] { update->applier.store_bindings(); });
     update->run_step([&] { update->versions = update->applier.list_stored_versions(); });
+    update->run_step([&] {
+      if (!update->applier.get_goal().lacks_transfer || !update->versions.current) return;
+      for (const StoredTransfer& stored : transfers.load_all()) {
+        if (stored.announcement.value.transfer.get_slot_name() == update->state.get_slot_name())
+          update->versions.announcement = stored.announcement;
+      }
+    });
     update->versions.has_held_version = has_held_version;
     update->versions.has_unreadable_record = !has_read_records;
   };
@@ -151,6 +158,7 @@ void StateRecords::write_record(const std::shared_ptr<Update>& update) {
   const auto count = remaining_read_counts_.find(update->state.get_slot_name());
   const bool is_unread = count != remaining_read_counts_.end() && count->second > 0;
   if (is_unread) --count->second;
+  update->versions.has_unread_state = is_unread;
   const auto write = [update, is_unread, &file_system = file_system_, directory = get_state_directory(data_directory_),
                       namesakes_path = get_namesakes_path(data_directory_)] {
     update->run_step([&] { save_namesakes(file_system, namesakes_path, update->applier.get_goal().namesakes); });

@@ -1,4 +1,3 @@
-#include "known_bugs.h"
 #include "operator_fixture.h"
 #include "storage/dataset/catalog.h"
 
@@ -17,7 +16,9 @@ TEST_F(Operator, EarlierVersionReopensAfterReadErrorsOnItsLogAndItsRecord) {
   machine.make_file_unreadable(root / "labels/v1/record");
   fleet.get_world().run_for(7s);
 
-  expect_open_bug("unreadable-record-skips-gate-reopening", "missed", [&] { fleet.run_until_settled(); });
+  fleet.run_until_settled();
+
+  EXPECT_EQ(fleet.get_view(2).open_gates.size(), 2U);
 }
 
 }  // namespace

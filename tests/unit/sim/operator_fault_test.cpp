@@ -1,7 +1,6 @@
 // Sequences with unreadable records, unequal clocks and key rotations. FleetOperator also compares each step with its
 // model.
 
-#include "known_bugs.h"
 #include "operator_fixture.h"
 
 namespace treecast::sim {
@@ -37,7 +36,11 @@ TEST_F(Operator, UnreadableTransferRecordDoesNotUndoAConfirmedVersion) {
 
   fleet.get_world().get_receiver(2).make_file_unreadable(kDataDirectory / "transfers/dataset-dataset");
 
-  expect_open_bug("lost-transfer-record-undoes-version", "undone", [&] { fleet.run_for(5s); });
+  fleet.run_for(5s);
+  EXPECT_EQ(fleet.get_view(2).current_label, "v2");
+  drops_verdicts = false;
+  deliver_command(create_rollback("v1"));
+  EXPECT_EQ(fleet.get_view(2).current_label, "v1");
 }
 
 }  // namespace
