@@ -101,14 +101,38 @@ The geometric mean of `score` seeds 15 to 114 was 1.110, 1.111 and 1.111. This c
 | 6014564, 6018161 | A healthy member is ejected for `--min-rate` | [A new path started too slowly to be measured](bugs/healthy-member-below-floor.md) |
 | 9108850 | A member stays on an earlier version | [The sender was cut off at its verdict, and reported a delivery](bugs/delivered-verdict-lost.md) |
 
+## Seeds 11000000 to 11019999
+
+These are the first 20,000 seeds with all faults. Each failure was diagnosed on a commit at which it replays. Seed 10008497 is from an
+earlier range.
+
+| Seeds | Diagnosis |
+| --- | --- |
+| 10008497, 11000822, 11001297, 11002010, 11005958, 11007070, 11008466, 11009943 | [Members held a restored sender's lost frames beyond a gap](bugs/restored-sender-meets-frames-beyond-gap.md) |
+| 11001505, 11003203, 11004435, 11004463, 11007042, 11010821 | [A stream's sender replaced its unreadable generation with a lower one](bugs/lost-generation-fences-own-stream.md) |
+| 11003166, 11007041 | [An unreadable vote was never read again](bugs/unreadable-vote-never-read-again.md) |
+| 11009763, 11016892 | [Only one member of a forked claim was asked for proof](bugs/fork-of-one-claim-never-proven.md) |
+| 11014813, 11016561 | [A member without the roster served a take-over nothing](bugs/lost-roster-blocks-take-over.md) |
+| 11009909 | [A take-over took a truncated segment for a timeout](bugs/truncated-segment-blocks-take-over.md) |
+| 11002639 | [A failed retirement outranked a later push](bugs/failed-retirement-outranks-later-push.md) |
+| 11010985 | [`retire` ignored an unfinished push of an earlier key](bugs/retire-misses-unfinished-push-of-earlier-key.md) |
+| 11002867 | A wrong check. After a wipe, no running member knew of a canary from a host whose clock was 50 hours ahead, and it outranked the next push. Neither command knew of the other, so only the clocks can order them |
+| 11001618 | A wrong check. It let a take-over skip a frame only if a reply showed damage, but a fenced member has not verified its frames. The disks now decide |
+| 11010887 | A wrong simulation. A restored sender generated a label again, and did not record the conflict, as the real one does |
+
+The model had demanded only the current version's gate after a key rotation. An audit compares a version with its stored checksum and
+needs no key, so every gate must now reopen.
+
+The added kinds of fault had shifted every seed's schedule, so that CI ran none of its earlier ones. `--basic-faults` restores them, and costs 0.79
+times as much as all faults (seeds 1 to 100, one run each). In four of six sampled seeds, its faults and commands equal those of 0.3.0. The other
+two differ only after replayed datagrams, whose draws depend on the traffic. Adding the new faults from a second generator cost 1.34 times as
+much, and ran neither set of schedules unchanged.
+
 ## Open failures
 
-These seeds fail at commit 355d5a2 or near it, and are not diagnosed. A seed's schedule changes with the code.
+A seed's schedule changes with the code.
 
-| Seed | Report |
-| --- | --- |
-| 11002010 | A stream has no verdict. A member holds more than the sender confirms |
-| 11002639 | A member has no current version after a delivered `send` |
-| 11002867 | A member stays on an earlier version after a delivered `send` |
-| 11003166 | A push has no verdict, although a member holds all of it |
-| 11003203 | Each run of a stream fails with "a newer sender has taken over", for a generation that is ahead of its clock |
+| Seed | Commit | Report |
+| --- | --- | --- |
+| 11006677 | 2fbb7a2 | An earlier version's gate stays closed after transient read errors on its log |
+| 10007665 | Unknown | Reported as failing before 355d5a2. It passes there and at 2fbb7a2, and its report was not kept, so it is not diagnosed |

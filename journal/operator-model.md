@@ -133,5 +133,8 @@ then needs `--force-roster`.
 
 Six seeds were tests, and at least two passed with their fixes removed. Four scripted schedules replace them, and each fails
 with its fix removed. Seed 92875 tested an adoption rule that no longer exists; its replacement scripts the
-deadlock's condition, members that each lack other chunks of the same frames. The fix for seed 605, re-verification of a stalled member before the verdict, has no test that fails without it.
-`Regression.MemberThatCannotBeEjectedRecoversReleasedBytesAfterAReadError` scripts its schedule, but a read error now reopens the spool in any case.
+deadlock's condition, members that each lack other chunks of the same frames.
+
+The fix for seed 605 re-verifies a stalled member before the verdict. `Regression.MemberThatCannotBeEjectedRecoversReleasedBytesAfterAReadError`
+scripts that seed's schedule, but a read error now reopens the spool in any case. A second test uses a read that returns wrong bytes, and fails
+without the fix. It showed that [a later change had disabled the fix](bugs/late-join-search-disables-watchdog.md).

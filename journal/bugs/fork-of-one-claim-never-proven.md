@@ -1,7 +1,7 @@
 # A stream that resumes from a backup hangs without an error if a minority passes its lost frames on to the other members
 
 - **Status:** fixed
-- **Found by:** the fault finder, a model, in seed 11009763
+- **Found by:** the fault finder, a model, in seeds 11009763 and 11016892
 - **Symptom:** Three of eight members were ahead of the backup, and were ejected. The others fetched a lost frame from them, and confirmed
   nothing more. The sender neither ejected them nor advised `--take-over`.
 - **Cause:** Members at the same offset share one claim. `ForkDetector` suspected only the last member of a claim, whose fork was already

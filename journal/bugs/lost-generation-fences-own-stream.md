@@ -1,7 +1,7 @@
 # A stream that was taken over cannot resume if its `generation` file is unreadable once, or damaged
 
 - **Status:** fixed
-- **Found by:** the fault finder, a model, in seeds 11001505, 11003203, 11004435, 11004463 and 11007042
+- **Found by:** the fault finder, a model, in seeds 11001505, 11003203, 11004435, 11004463, 11007042 and 11010821
 - **Symptom:** Every run failed with "a newer sender has taken over", which named the sender's own earlier run. A backward clock step
   had the same effect as the take-over.
 - **Cause:** `SenderStore::advance_generation` took the unreadable record for a missing one, and replaced it with the time of day. A push then

@@ -22,11 +22,17 @@ class CatchUpWatchdog {
     return true;
   }
 
-  void restart_timer() { stall_ = {}; }
+  /// Reopening would start a late join's wait for a silent node again. The wait for a prompt reply does not count.
+  void record_wait(bool is_awaiting_node, TimePoint now) {
+    if (wait_.update(is_awaiting_node, now) >= kMinWaitTime) stall_ = {};
+  }
 
  private:
+  static constexpr Duration kMinWaitTime = 5s;
+
   uint64_t progress_ = 0;
   ConditionTimer stall_;
+  ConditionTimer wait_;
   Duration timeout_ = 60s;
 };
 

@@ -96,6 +96,12 @@ void HeldTransfer::handle_message(const Message& message, const Address& source_
   // A notice follows its offer at once, before the roster is loaded.
   if (!session_ && notice != nullptr && context_.name.may_match(NameHash::compute(notice->value.member_name)))
     early_notice_ = {*notice, message.origin};
+  // A take-over supplies no roster before it has imported the frames.
+  if (const auto* query = std::get_if<ObjectQuery>(&message.body);
+      query && !session_ && announcement_.value.is_fenced && query->object == ObjectId::from_stream(get_id())) {
+    if (auto responder = ObjectResponder::accept_query(context_.environment, message, source_address))
+      responder->send_log(*replica_, StripeLayout{announcement_.value});
+  }
   if (!session_ || (notice != nullptr && !handle_notice(*notice, message.origin))) return;
   if (notice != nullptr) store_neighbour_notice(*notice);
   if (std::holds_alternative<ObjectQuery>(message.body)) {
@@ -178,8 +184,7 @@ void HeldTransfer::poll_session(PollTimer& timer) {
   const bool lacks_released_bytes =
       session_ && replica_->get_received().get_contiguous_end(0) < session_->get_context().sender.release_offset;
   const bool may_catch_up = (phase != TransferPhase::kActive || lacks_released_bytes) && !status.is_aborted(phase);
-  // Reopening would start that wait again.
-  if (session_ && session_->get_late_joiner().is_awaiting_node(timer.now)) watchdog_.restart_timer();
+  watchdog_.record_wait(session_ && session_->get_late_joiner().is_awaiting_node(timer.now), timer.now);
   const bool needs_reopening = failure ? failure->reason == EjectionReason::kStorageError && timer.is_due(reopen_time_)
                                        : may_catch_up && watchdog_.poll(*replica_, timer.now);
   if (needs_reopening) restart(announcement_, true, timer.now);

@@ -18,11 +18,16 @@ constexpr Duration kMinLabelRetryInterval = 1s;
 /// If files keep changing, the replica fails, so that the operator gets the path.
 constexpr size_t kMaxChangeRestartCount = 3;
 
-ReadCache::Loader create_loader(std::shared_ptr<FrameSink> frame_sink) {
-  return [sink = std::move(frame_sink)](Offset offset, MutableByteView output) {
-    if (!sink->read(offset, output).empty()) {
+/// With `is_fenced`, missing bytes are served as zeros. A take-over verifies each frame, and cannot tell an unserved
+/// one from a timeout.
+ReadCache::Loader create_loader(std::shared_ptr<FrameSink> frame_sink, bool is_fenced) {
+  return [sink = std::move(frame_sink), is_fenced](Offset offset, MutableByteView output) {
+    const RangeSet missing = sink->read(offset, output);
+    if (!missing.empty() && !is_fenced) {
       throw Error(fmt::format("cannot read {} bytes at log offset {}", output.size(), offset));
     }
+    for (const Range range : missing.get_ranges())
+      std::ranges::fill(output.subspan(range.begin - offset, range.size()), 0);
   };
 }
 
@@ -33,7 +38,7 @@ DiskReplica::DiskReplica(PipelineContext context, const Signed<Announcement>& an
     : context_(std::move(context)),
       records_(std::move(records)),
       announcement_verifier_(std::move(announcement_verifier)),
-      read_cache_(context_.executors.read, kReadCacheSize, create_loader(context_.sink),
+      read_cache_(context_.executors.read, kReadCacheSize, create_loader(context_.sink, announcement.value.is_fenced),
                   [this](Range range, const std::string&) { handle_read_error(range); }),
       jobs_([this](const std::exception_ptr& error) { handle_job_error(error); }),
       self_(this, [](DiskReplica*) {}) {

@@ -56,6 +56,45 @@ TEST(Regression, MemberThatCannotBeEjectedRecoversReleasedBytesAfterAReadError) 
   EXPECT_EQ(workload.get_deliveries().at(0)[0].first_offset, 0U);
 }
 
+// Wrong bytes cause no read error, so the replica does not fail. The sender has no later frame at which to join late.
+TEST(Regression, MemberRecoversReleasedBytesBeforeTheVerdictAfterATransientlyCorruptRead) {
+  World world({.cluster = {.receiver_count = 1}, .version_count = 0, .stream_size = 100'000});
+  const Workload& workload = *world.get_workloads().front();
+  Machine& machine = world.get_receiver(0);
+  machine.reader_absence_count = 1;  // A reader's damage mark would also make the receiver read its spool again.
+  bool hides_publication = true;
+  world.add_send_filter([&](Transmission& transmission) {
+    auto* message = std::get_if<Message>(&transmission.content);
+    // As if the sender had deleted the released segment.
+    if (!hides_publication && std::holds_alternative<DataRun>(transmission.content)) return false;
+    auto* report = message && hides_publication ? std::get_if<Report>(&message->body) : nullptr;
+    if (!report) return true;
+    for (Claim& claim : report->summary.claims) claim.published_digest.reset();
+    return true;
+  });
+  world.run_until([&] { return is_complete(world, 0); });
+  world.run_for(2s);
+  const SessionProgress progress = workload.get_session()->get_progress();
+  ASSERT_EQ(progress.release_offset, progress.sent_end);
+  std::vector<Path> paths = machine.file_system.list_files_recursively(kDataDirectory);
+  std::erase_if(paths, [](const Path& path) { return path.string().find(".segment.") == std::string::npos; });
+  const auto invert_byte = [&] { machine.file_system.corrupt_byte(paths.at(0), 50'000); };
+  invert_byte();
+  machine.replace_disk(MemoryFileSystem(machine.file_system));
+  machine.start();
+  hides_publication = false;
+  world.run_for(5s);
+  ASSERT_TRUE(workload.get_deliveries().empty());
+  ASSERT_LT(workload.get_record(0).confirmed_end, progress.release_offset);
+
+  invert_byte();
+
+  world.run_until([&] { return !workload.get_deliveries().empty(); }, 180s);
+  machine.reader_absence_count = 0;
+  world.run_to_completion();
+  EXPECT_EQ(workload.get_deliveries().at(0)[0].first_offset, 0U);
+}
+
 TEST(Regression, GeneratedLabelThatNobodyHasSeenPassesToAChangedSource) {
   size_t reused_label_count = 0;
   for (uint64_t seed = 1; seed <= 150; ++seed) {
