@@ -26,6 +26,10 @@ constexpr uint64_t kSenderProberCount = 64;
 /// ones do so with a probability of this count over their position, so that the total is logarithmic in the fleet's
 /// size.
 constexpr uint32_t kLeadingProberCount = 3;
+/// This many failed searches for a parent of reports take longer than the failover of a root.
+constexpr uint32_t kDetachedSearchCount = 2;
+/// A starved member stays at the sender for this long, because predecessors that it supplies look level with it.
+constexpr Duration kSenderHoldTime = 10s;
 
 }  // namespace
 
@@ -197,7 +201,9 @@ void ParentSelector::send_probes(const Inputs& inputs) {
 bool ParentSelector::should_probe_sender(const Inputs& inputs) const {
   const auto sender = std::ranges::find(candidates_, kSenderIndex, &ParentCandidate::node);
   if (sender - candidates_.begin() <= 3 || (role_ == BindingRole::kReport && is_distrusted_)) return true;
-  if (role_ != BindingRole::kReport && problem_ >= Problem::kUnfit && draw_sender_probe(inputs)) return true;
+  if (problem_ >= Problem::kUnfit &&
+      (role_ == BindingRole::kReport ? draw_report_probe(inputs) : draw_sender_probe(inputs)))
+    return true;
   // A stall or a lost path to the sender shows in a whole subtree, and only its top can resolve it.
   const bool is_subtree_problem =
       role_ == BindingRole::kReport || problem_ == Problem::kStalled || inputs.requirement.is_partitioned;
@@ -230,6 +236,16 @@ bool ParentSelector::draw_sender_probe(const Inputs& inputs) const {
     silence_margin += candidate.reply ? -1 : 1;
   }
   return (problem_ == Problem::kStalled && silence_margin > 0) || draw_fraction() * (index + 1) < kLeadingProberCount;
+}
+
+// Without reports the sender's state reaches nobody, so a rack that has a path to the sender may not notice a stall.
+bool ParentSelector::draw_report_probe(const Inputs& inputs) const {
+  if (search_->round_count != kProbeRoundCount + 1 || failed_search_count_ < kDetachedSearchCount ||
+      compute_distance(context_, inputs.binding.get_parent()) <= Distance::kRack) {
+    return false;
+  }
+  const uint32_t rack_index = context_.topology->plan.compute_position(stripe_, context_.self).rack_index;
+  return draw_fraction() * (rack_index + 1) < kSenderProberCount;
 }
 
 Fitness ParentSelector::get_fitness(const ParentCandidate& candidate, const Inputs& inputs) const {
@@ -342,6 +358,10 @@ std::optional<MemberIndex> ParentSelector::finish_search(const ParentCandidate& 
     parent.hold_down_end = inputs.now + compute_backoff(kHoldDownTime, kMaxHoldDownTime, parent.fault_count++);
   }
   if (problem_ <= Problem::kSlowPath) optional_move_time_ = inputs.now + kHoldDownTime;
+  if (selected->node == kSenderIndex && problem_ <= Problem::kStalled && role_ == BindingRole::kLive &&
+      is_starved(inputs.now) && !context_.is_behind_site_cap(kSenderIndex)) {
+    optional_move_time_ = inputs.now + kSenderHoldTime;
+  }
   is_parent_out_of_order_ = selected->is_out_of_order;
   parent_fitness_ = Fitness::kGood;
   return selected->node;

@@ -72,6 +72,8 @@ class ParentSelector {
   bool should_probe_sender(const Inputs& inputs) const;
   /// True if this member's position in the stripe's order selects it to probe the sender in this search.
   bool draw_sender_probe(const Inputs& inputs) const;
+  /// The same for the reports of a rack that has long been detached.
+  bool draw_report_probe(const Inputs& inputs) const;
   Fitness get_fitness(const ParentCandidate& candidate, const Inputs& inputs) const;
   bool is_parent_faulty(const Inputs& inputs) const;
   /// True if an earlier member of this site answers, and is neither slow by its own fault nor bypassed.
