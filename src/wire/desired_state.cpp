@@ -31,8 +31,9 @@ bool has_scope_of(const LabelBinding& newer, const LabelBinding& older) {
          (is_revocation || newer.checksum == older.checksum);
 }
 
+// A proposal without a label is that of `retire`, of which only the highest generation matters.
 bool has_scope_of(const RevocationProposal& newer, const RevocationProposal& older) {
-  return newer.label == older.label && newer.generation == older.generation;
+  return newer.label == older.label && (newer.label.empty() || newer.generation == older.generation);
 }
 
 bool has_scope_of(const EjectionList& /*newer*/, const EjectionList& /*older*/) { return true; }
