@@ -1,7 +1,6 @@
 """One transfer's damaged final status hides no other transfer of its state directory."""
 
 import pytest
-from known_bugs import expect_bug, mark_open_bug
 from monitor_support import start_monitor_with_inventory, start_version
 from operations_support import open_url
 from stream_support import STREAM_NAME, send_stream
@@ -11,7 +10,7 @@ from tools.testbed.nodes import run_treecast
 
 
 @pytest.mark.parametrize(
-    "is_damaged", [False, pytest.param(True, marks=mark_open_bug("damaged-status-hides-all-sends"))]
+    "is_damaged", [False, True]
 )
 def test_dataset_is_shown_beside_an_ended_stream(cluster, is_damaged):
     sender = start_version(cluster, 1)
@@ -24,6 +23,5 @@ def test_dataset_is_shown_beside_an_ended_stream(cluster, is_damaged):
     status = run_treecast("status", "--state-dir", sender.state_directory)
     metrics = open_url(start_monitor_with_inventory(cluster), "/metrics").read().decode()
 
-    with expect_bug():
-        assert DATASET in status.stdout, status.stderr
-        assert any(line.startswith("treecast_send_state") and DATASET in line for line in metrics.splitlines())
+    assert DATASET in status.stdout, status.stderr
+    assert any(line.startswith("treecast_send_state") and DATASET in line for line in metrics.splitlines())

@@ -2,17 +2,13 @@
 
 import pytest
 from decision_support import generate_small_source
-from known_bugs import expect_bug, mark_open_bug
 from support import DATASET, build_preload_wrapper
 
 from tools.testbed.spec import DataPath
 
-# Not strict, because the bug depends on the compiler.
-OPEN_BUG = mark_open_bug("failed-stat-frees-label-twice", strict=False)
-
 
 # A string of up to 15 characters has no heap allocation.
-@pytest.mark.parametrize("label", ["v1", pytest.param("20270110T020000.000Z", marks=OPEN_BUG)])
+@pytest.mark.parametrize("label", ["v1", "20270110T020000.000Z"])
 def test_receiver_survives_an_error_of_lstat(create_cluster, system_call_faults, label):
     cluster = create_cluster(1, data_path=DataPath.LOOPBACK)
     receiver = cluster.receivers[0]
@@ -25,5 +21,4 @@ def test_receiver_survives_an_error_of_lstat(create_cluster, system_call_faults,
     receiver.kill()
     receiver.processes.clear()  # The cluster's own check for crashes would fail outside expect_bug().
 
-    with expect_bug():
-        assert not has_crashed and "storage_error" in log, log
+    assert not has_crashed and "storage_error" in log, log

@@ -2,7 +2,6 @@
 
 import pytest
 from installation import BUILD_DIRECTORY, run_command
-from known_bugs import expect_bug, mark_open_bug
 from support import generate_source
 from test_reader_retry import PROJECT
 
@@ -52,17 +51,15 @@ def cluster(start_cluster):
     return start_cluster(1, data_path=DataPath.LOOPBACK)
 
 
-@mark_open_bug("control-request-in-last-callback-hangs")
 def test_cancellation_after_the_verdict_fails_at_once(cluster, sender_path):
     output = run_command(sender_path, cluster.directory, generate_source(cluster), "delivered")
     duration_s = max(map(int, output.split()))
 
-    with expect_bug():
-        assert duration_s < 14
+    assert duration_s < 14
 
 
 @pytest.mark.parametrize(
-    "has_limit", [False, pytest.param(True, marks=mark_open_bug("thread-limit-throws-system-error"))]
+    "has_limit", [False, True]
 )
 def test_send_at_the_thread_limit_throws_no_other_exception(cluster, sender_path, has_limit):
     tracer = ["strace", "-o", "/dev/null", *(["-e", "inject=clone,clone3:error=EAGAIN"] if has_limit else [])]
@@ -71,5 +68,4 @@ def test_send_at_the_thread_limit_throws_no_other_exception(cluster, sender_path
     # The shell prints the exit code, which is 134 after an uncaught exception.
     output = run_command("sh", "-c", 'ulimit -c 0; "$@" 2> /dev/null; echo $?', "sh", *command)
 
-    with expect_bug():
-        assert int(output) == (1 if has_limit else 0)
+    assert int(output) == (1 if has_limit else 0)

@@ -2,16 +2,13 @@
 
 import pytest
 from decision_support import push_versions
-from known_bugs import expect_bug, mark_open_bug
 from support import start_operation
 
 
-@mark_open_bug("refused-revoke-shown-as-interrupted")
 @pytest.mark.parametrize("label", ["v1", "unknown"])
 def test_refused_revoke_keeps_the_status_of_the_delivered_push(cluster, label):
     push_versions(cluster, 1)
     sender = start_operation(cluster, "revoke", "--version", label)
     assert sender.wait_for_exit(30) == 2
     [status] = sender.read_stored_status()["transfers"]
-    with expect_bug():
-        assert (status["version"], status["state"]) == ("v1", "delivered")
+    assert (status["version"], status["state"]) == ("v1", "delivered")

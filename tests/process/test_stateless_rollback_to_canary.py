@@ -2,13 +2,11 @@
 
 import pytest
 from decision_support import generate_small_source, push_versions, run_operation, select_members
-from known_bugs import expect_bug, mark_open_bug
 from support import start_operation
 
 from tools.testbed.spec import DataPath
 
 
-@mark_open_bug("stateless-rollback-misses-canary")
 @pytest.mark.parametrize(("member_count", "holder_count"), [(5, 1), (30, 2)])
 def test_new_state_directory_finds_the_holders(start_cluster, member_count, holder_count):
     cluster = start_cluster(member_count, data_path=DataPath.LOOPBACK)
@@ -20,5 +18,4 @@ def test_new_state_directory_finds_the_holders(start_cluster, member_count, hold
     sender = start_operation(cluster, "rollback", "--version", "v2", *selection, state_name="standby")
 
     exit_code = sender.wait_for_exit(60)
-    with expect_bug():
-        assert exit_code == 0, sender.describe_log()
+    assert exit_code == 0, sender.describe_log()

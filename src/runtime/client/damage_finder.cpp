@@ -21,8 +21,9 @@ std::set<Damage> find_damage(const VersionChecker& checker) {
   };
   std::vector<std::future<std::vector<Damage>>> results(
       std::clamp(std::thread::hardware_concurrency(), 1U, kMaxThreadCount));
-  for (auto& result : results) result = std::async(std::launch::async, check_pieces);
-  results.push_back(std::async(std::launch::async, [&] { return checker.check_structure(); }));
+  // The default launch policy defers the call if no thread can be started.
+  for (auto& result : results) result = std::async(check_pieces);
+  results.push_back(std::async([&] { return checker.check_structure(); }));
 
   std::set<Damage> damage;
   for (auto& result : results) std::ranges::copy(result.get(), std::inserter(damage, damage.end()));

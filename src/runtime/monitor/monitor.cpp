@@ -13,6 +13,7 @@
 #include "runtime/naming.h"
 #include "runtime/node/network_options.h"
 #include "runtime/node/stop_event.h"
+#include "runtime/system_errors.h"
 #include "treecast/state_directory.h"
 
 namespace treecast {
@@ -130,9 +131,12 @@ class Monitor::Implementation {
   HttpServer server_;
 };
 
-Monitor::Monitor(MonitorOptions options) : implementation_(std::make_unique<Implementation>(std::move(options))) {}
+Monitor::Monitor(MonitorOptions options)
+    : implementation_(convert_system_errors([&] { return std::make_unique<Implementation>(std::move(options)); })) {}
 Monitor::~Monitor() = default;
-void Monitor::run() { implementation_->run(); }
+void Monitor::run() {
+  convert_system_errors([this] { implementation_->run(); });
+}
 void Monitor::stop() { implementation_->stop(); }
 
 }  // namespace treecast

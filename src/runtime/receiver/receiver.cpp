@@ -23,6 +23,7 @@
 #include "runtime/receiver/kept_log_server.h"
 #include "runtime/receiver/keyed_replica_store.h"
 #include "runtime/receiver/status_file.h"
+#include "runtime/system_errors.h"
 #include "storage/fs/posix_file_system.h"
 #include "storage/replica/disk_replica_store.h"
 #include "treecast/data_directory.h"
@@ -309,9 +310,12 @@ class Receiver::Implementation final : private PacketSink {
   std::vector<std::array<std::string, 3>> transfer_states_;  ///< Name, version and state at the latest refresh.
 };
 
-Receiver::Receiver(ReceiverOptions options) : implementation_(std::make_unique<Implementation>(std::move(options))) {}
+Receiver::Receiver(ReceiverOptions options)
+    : implementation_(convert_system_errors([&] { return std::make_unique<Implementation>(std::move(options)); })) {}
 Receiver::~Receiver() = default;
-void Receiver::run() { implementation_->run(); }
+void Receiver::run() {
+  convert_system_errors([this] { implementation_->run(); });
+}
 void Receiver::stop() { implementation_->stop(); }
 void Receiver::reload_keys() { implementation_->request_reload(); }
 

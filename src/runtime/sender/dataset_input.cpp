@@ -37,21 +37,28 @@ struct SurveyWaiter {
 std::optional<TransferId> import_version(const std::string& version, const InputContext& context) {
   check_label("version", version);
   const std::optional<CommonLog>& kept = context.history.get_published_log();
+  const bool is_known =
+      load_sent_label(context.store.get_file_system(), context.store.get_directory(), version).has_value();
   // Only the selected members keep a canary.
   for (const bool includes_unselected : {true, false}) {
     context.history.start_survey(version, includes_unselected);
     context.history.wait_until_idle(TimePoint::clock::now() + kRollbackSurveyTimeout);
     // Without the label in its state, the sender depends on the members' answers.
     const SurveyWaiter waiter{context.history};
-    if (!load_sent_label(context.store.get_file_system(), context.store.get_directory(), version) &&
-        !context.exchange.run_session(waiter, TimePoint::clock::now() + context.eject_after)) {
+    if (!is_known && !context.exchange.run_session(waiter, TimePoint::clock::now() + context.eject_after)) {
       throw Error("interrupted");
     }
     context.history.cancel_survey();
     if (kept || &context.history.get_surveyed_roster() == &context.exchange.get_roster()) break;
   }
-  if (!kept) return std::nullopt;
-  context.history.start_import(*kept, context.request.build_record(context.store).configuration_digest);
+  const Digest configuration_digest = context.request.build_record(context.store).configuration_digest;
+  if (!kept) {
+    if (is_known) return std::nullopt;
+    // The survey ignores a single holder, and its sample can miss a canary.
+    const auto found = context.history.import_label(version, configuration_digest, kRollbackSurveyTimeout);
+    return found && found->is_published ? std::optional(found->log.log.identity.id) : std::nullopt;
+  }
+  context.history.start_import(*kept, configuration_digest);
   context.history.wait_until_idle(kInfiniteFuture);
   return kept->log.identity.id;
 }

@@ -7,6 +7,7 @@
 #include "runtime/sender/report_summary.h"
 #include "runtime/sender/state_owner.h"
 #include "storage/fs/file_operations.h"
+#include "storage/fs/io_error.h"
 #include "storage/fs/posix_file_system.h"
 #include "storage/migration/format_check.h"
 #include "storage/source/content_hashes.h"
@@ -39,6 +40,22 @@ struct FirstAttemptRecord {
 SenderStore open_store(const Path& state_directory, TransferKind kind, const std::string& name) {
   check_state_owner(state_directory, kind, name);
   return {get_posix_file_system(), state_directory, kind, name};
+}
+
+/// Returns nullopt if the file is missing or damaged, and in the latter case sets `damage`.
+std::optional<SendStatus> load_status_file(const Path& path, std::optional<std::string>& damage) try {
+  const std::optional<Bytes> contents = read_file(get_posix_file_system(), path);
+  return contents ? std::optional(parse_send_status(as_text(*contents))) : std::nullopt;
+} catch (const Error& error) {
+  if (const auto* io_error = dynamic_cast<const IoError*>(&error); io_error && io_error->error_number != EIO) throw;
+  damage = fmt::format("{} is damaged: {}", path.string(), error.what());
+  write_log(LogSeverity::kWarning, *damage);
+  return std::nullopt;
+}
+
+std::optional<SendStatus> load_withdrawal_status(const Path& directory) {
+  std::optional<std::string> damage;
+  return load_status_file(directory / kWithdrawalStatusFileName, damage);
 }
 
 }  // namespace
@@ -109,7 +126,8 @@ uint64_t SendArchive::begin_run(bool is_withdrawal, uint64_t generation_floor) {
   return generation_;
 }
 
-void SendArchive::save_withdrawal_status(const std::string& operation, const std::string& version) const {
+void SendArchive::save_withdrawal_status(const std::string& operation, const std::string& version) {
+  if (!earlier_withdrawal_) earlier_withdrawal_.emplace(load_withdrawal_status(get_directory()));
   const SendStatus status{.kind = get_kind_name(store_.get_kind()),
                           .name = store_.get_name(),
                           .version = version,
@@ -118,6 +136,15 @@ void SendArchive::save_withdrawal_status(const std::string& operation, const std
                           .operation = operation,
                           .generation = generation_};
   replace_file(get_posix_file_system(), get_directory() / kWithdrawalStatusFileName, as_bytes(format_json(status)));
+}
+
+void SendArchive::restore_withdrawal_status() const try {
+  const Path path = get_directory() / kWithdrawalStatusFileName;
+  const std::optional<SendStatus>& status = earlier_withdrawal_.value();
+  status ? replace_file(get_posix_file_system(), path, as_bytes(format_json(*status)))
+         : get_posix_file_system().remove(path);
+} catch (const Error& error) {
+  write_log(LogSeverity::kWarning, std::string("cannot restore the status in the state directory: ") + error.what());
 }
 
 void SendArchive::end_run(const SendReport& report, const Verdict& verdict, const std::string& report_text,
@@ -201,13 +228,11 @@ std::optional<StoredSenderRecord> load_sender_record(const Path& directory) {
 }
 
 std::optional<SendStatus> load_interrupted_withdrawal(const SenderStateSummary& summary) {
-  const std::optional<Bytes> contents =
-      read_file(get_posix_file_system(), summary.directory / kWithdrawalStatusFileName);
-  if (!contents) return std::nullopt;
-  const SendStatus status = parse_send_status(as_text(*contents));
+  const std::optional<SendStatus> status = load_withdrawal_status(summary.directory);
+  if (!status) return std::nullopt;
   const bool has_report =
-      !summary.report_paths.empty() && get_report_generation(summary.report_paths.back()) >= status.generation;
-  return has_report ? std::nullopt : std::optional(status);
+      !summary.report_paths.empty() && get_report_generation(summary.report_paths.back()) >= status->generation;
+  return has_report ? std::nullopt : status;
 }
 
 SendStatus load_final_status(const SenderStateSummary& summary) {
@@ -218,9 +243,8 @@ SendStatus load_final_status(const SenderStateSummary& summary) {
                     .version = transfer.version,
                     .state = "interrupted",
                     .counters = collect_counters({}, {}, {})};
-  if (const std::optional<Bytes> contents = read_file(file_system, summary.directory / kFinalStatusFileName)) {
-    status = parse_send_status(as_text(*contents));
-  }
+  if (auto stored = load_status_file(summary.directory / kFinalStatusFileName, status.error))
+    status = std::move(*stored);
   if (status.generation == 0) {
     const GenerationRecord record = load_generation_record(file_system, summary.directory);
     status.generation = record.transfer_generation > 0 ? record.transfer_generation : record.generation;

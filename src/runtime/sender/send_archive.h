@@ -20,7 +20,9 @@ class SendArchive {
   /// Removes the previous run's final status, and returns a durable generation of at least `generation_floor`.
   uint64_t begin_run(bool is_withdrawal, uint64_t generation_floor);
   /// Call after begin_run() of a `revoke` or `retire`. The status applies until that run has stored its report.
-  void save_withdrawal_status(const std::string& operation, const std::string& version) const;
+  void save_withdrawal_status(const std::string& operation, const std::string& version);
+  /// Undoes save_withdrawal_status() for a run that was refused, and so stores no report.
+  void restore_withdrawal_status() const;
   /// Stores the outcome, the report and the final status. A failure is only logged: it does not change the verdict.
   void end_run(const SendReport& report, const Verdict& verdict, const std::string& report_text, SendStatus status);
   /// Replaces the final status with that of a run that has failed before it could announce anything.
@@ -51,6 +53,7 @@ class SendArchive {
   std::optional<Signature> own_proposal_;
   bool has_unsaved_record_ = false;
   uint64_t generation_ = 0;
+  std::optional<std::optional<SendStatus>> earlier_withdrawal_;  ///< Set by save_withdrawal_status().
   std::optional<bool> was_label_bound_;  ///< Before this run. Unset unless it is a push or a rollback.
 };
 

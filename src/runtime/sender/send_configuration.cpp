@@ -195,7 +195,9 @@ SendConfiguration resolve_send_configuration(const SenderOptions& options) {
       .start_wall_time = start_wall_time,
       .key = keys.front(),
       .earlier_keys = earlier_keys,
-      .endpoint = {listen_address, options.interface_name, resolve_address_option("--fanout", options.fanout_address)},
+      // The type is named, because GCC 12 destroys a nested braced aggregate twice if a later initializer throws.
+      .endpoint = EndpointOptions{listen_address, options.interface_name,
+                                  resolve_address_option("--fanout", options.fanout_address)},
       .metrics_address = resolve_address_option("--metrics", options.metrics_address),
       .announcement = announcement,
       .ejects_absent_members_early =

@@ -11,6 +11,7 @@
 #include "runtime/node/network_options.h"
 #include "runtime/sender/retirement_renewal.h"
 #include "runtime/sender/stored_roster.h"
+#include "runtime/system_errors.h"
 #include "storage/fs/file_operations.h"
 #include "storage/fs/posix_file_system.h"
 #include "storage/migration/version1_roster.h"
@@ -85,13 +86,14 @@ SendRun::SendRun(const SenderOptions& options, SendConfiguration configuration, 
                        ? std::make_unique<SenderHttpServer>(*configuration_.metrics_address, archive_.get_directory())
                        : nullptr),
       input_(create_input(open_input, options, stop_event)),
-      control_server_(runtime_.get_loop(), archive_.get_directory(), kControlSocketMode,
-                      {{"status", std::bind_front(&SendRun::handle_status_request, this)},
-                       {"trees", std::bind_front(&SendRun::handle_trees_request, this)},
-                       {"reload", [this](const ControlRequest&,
-                                         const ControlResponder& respond) { reloader_.request_reload(respond); }},
-                       {"cancel", std::bind_front(&SendRun::handle_cancel_request, this)},
-                       {"eject", std::bind_front(&SendRun::handle_eject_request, this)}}),
+      control_server_(std::in_place, runtime_.get_loop(), archive_.get_directory(), kControlSocketMode,
+                      std::map<std::string, ControlHandler>{
+                          {"status", std::bind_front(&SendRun::handle_status_request, this)},
+                          {"trees", std::bind_front(&SendRun::handle_trees_request, this)},
+                          {"reload", [this](const ControlRequest&,
+                                            const ControlResponder& respond) { reloader_.request_reload(respond); }},
+                          {"cancel", std::bind_front(&SendRun::handle_cancel_request, this)},
+                          {"eject", std::bind_front(&SendRun::handle_eject_request, this)}}),
       status_worker_(runtime_.get_loop(), "status"),
       observer_(runtime_.get_loop(), options),
       reloader_(runtime_.get_loop(), reload_event, options, configuration_),
@@ -163,7 +165,11 @@ SendReport SendRun::run(const StopEvent& stop_event) {
   const bool is_blocked =
       may_block && !runtime_.get_workers().try_stop_until(TimePoint::clock::now() + kBlockedInputTimeout);
   if (!is_blocked) runtime_.get_workers().stop();
-  if (verdict.is_usage_error && input_->is_withdrawal()) throw UsageError(verdict.failure);
+  if (verdict.is_usage_error && input_->is_withdrawal()) {
+    archive_.restore_withdrawal_status();
+    control_server_.reset();
+    throw UsageError(verdict.failure);
+  }
   archive_.save_desired_state(quorum_.get_record().build_stored_record());
 
   SendSnapshot snapshot = take_snapshot();
@@ -184,6 +190,7 @@ SendReport SendRun::run(const StopEvent& stop_event) {
   const std::string report_text = format_json(report) + "\n";
   archive_.end_run(report, verdict, report_text, final_status);
   if (is_last_run && !configuration_.report_file.empty()) write_report_file(configuration_.report_file, report_text);
+  control_server_.reset();
   observer_.wait_until_idle();
   if (is_blocked && on_blocked_input_) on_blocked_input_(report);
   if (verdict.is_usage_error) throw UsageError(verdict.failure);
@@ -298,19 +305,20 @@ Verdict SendRun::run_sessions(const StopEvent& stop_event) {
   bool has_error = false;
   bool is_usage_error = false;
   try {
-    runtime_.run_until(stop_event, std::bind_front(&SendRun::poll, this));
+    const auto run_loop = [&] { runtime_.run_until(stop_event, std::bind_front(&SendRun::poll, this)); };
+    convert_system_errors(run_loop);
     while (const std::optional<uint64_t> generation = operation_->get_retry_generation()) {
       write_log(LogSeverity::kInfo,
                 fmt::format("receivers hold a later generation; retrying above it, as {}", *generation));
       start_session(*generation);
-      runtime_.run_until(stop_event, std::bind_front(&SendRun::poll, this));
+      convert_system_errors(run_loop);
     }
   } catch (const Error& error) {
     failure = error.what();
     has_error = true;
     is_usage_error = dynamic_cast<const UsageError*>(&error) != nullptr;
   }
-  control_server_.poll(TimePoint::clock::now());  // Writes the reply to `cancel`.
+  control_server_->poll(TimePoint::clock::now());  // Writes the reply to `cancel`.
   const std::optional<Verdict>& verdict = operation_->get_verdict();
   if (verdict && !(verdict->is_delivered && verdict->is_unconfirmed)) return *verdict;
   return {
@@ -326,7 +334,7 @@ std::optional<TimePoint> SendRun::poll(TimePoint now) {
   // The input follows the session, whose release of data makes room in a stream's buffer.
   const bool is_progress_due = progress_timer_.restart_if_due(now);
   const TimePoint deadline =
-      std::min({operation_->poll(now), poll_input(is_progress_due, now), control_server_.poll(now)});
+      std::min({operation_->poll(now), poll_input(is_progress_due, now), control_server_->poll(now)});
   archive_.save_own_proposal(quorum_.get_own_proposal());
   if (is_progress_due) {
     const auto& counters = runtime_.get_environment().counters;

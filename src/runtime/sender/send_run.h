@@ -74,8 +74,8 @@ class SendRun final : private PacketSink {
   MemberHistory history_{runtime_, configuration_, archive_.get_store()};
   bool is_running_ = false;  ///< Opening the input may receive messages before the later members exist.
   std::unique_ptr<SendInput> input_;
-  ControlServer control_server_;
-  WorkerThread status_worker_;  ///< Formats status replies, whose size grows with the roster.
+  std::optional<ControlServer> control_server_;  ///< Unset once the loop has ended, so that requests fail at once.
+  WorkerThread status_worker_;                   ///< Formats status replies, whose size grows with the roster.
   SendObserver observer_;
   RosterReloader reloader_;
   Announcement announcement_;

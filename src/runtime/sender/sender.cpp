@@ -8,6 +8,7 @@
 #include "runtime/sender/failed_start.h"
 #include "runtime/sender/send_preview.h"
 #include "runtime/sender/send_run.h"
+#include "runtime/system_errors.h"
 
 namespace treecast {
 
@@ -20,7 +21,7 @@ struct Sender::Implementation {
     const auto start_time = std::chrono::system_clock::now();
     SendConfiguration configuration;
     try {
-      configuration = resolve_send_configuration(options);
+      configuration = convert_system_errors([&] { return resolve_send_configuration(options); });
     } catch (const UsageError&) {
       throw;
     } catch (const Error&) {
@@ -30,14 +31,16 @@ struct Sender::Implementation {
     record_first_attempt(options, description, configuration.start_wall_time);
     std::optional<SendRun> run;
     try {
-      run.emplace(options, configuration, description.kind, description.name, open_input, stop_event, reload_event);
+      convert_system_errors([&] {
+        run.emplace(options, configuration, description.kind, description.name, open_input, stop_event, reload_event);
+      });
     } catch (const UsageError&) {
       throw;
     } catch (const Error& error) {
       record_failed_start(configuration, description, start_time, error.what());
       throw;
     }
-    return run->run(stop_event);
+    return convert_system_errors([&] { return run->run(stop_event); });
   }
   SendReport send_to_whole_roster(const RunDescription& description, const SendRun::InputFactory& open_input) const {
     if (!options.selectors.empty()) throw UsageError("--only applies to `send` and `rollback` alone");
@@ -54,7 +57,8 @@ SendReport Sender::send_dataset(const DatasetInput& input) {
 }
 
 SendPreview Sender::preview_dataset(const DatasetInput& input) {
-  return preview_push(implementation_->options, input, implementation_->stop_event);
+  return convert_system_errors(
+      [&] { return preview_push(implementation_->options, input, implementation_->stop_event); });
 }
 
 SendReport Sender::roll_back_dataset(const std::string& name, const std::string& version) {

@@ -42,7 +42,8 @@ StoredLog DatasetSink::open() {
   if (write_state_.snapshot && !is_installed_) changed_link_indexes_ = write_state_.snapshot->list_changed_hard_links();
   encoded_manifest_.clear();
   manifest_ = cached_manifest_ = nullptr;
-  write_state_ = {.record = {.transfer = transfer_},
+  // The type is named, because GCC 12 destroys a nested braced aggregate twice if a later initializer throws.
+  write_state_ = {.record = VersionRecord{.transfer = transfer_},
                   .repaired_mark_size = publisher_.get_damage_mark_size(),
                   .damage_count = catalog_.get_damage_count(transfer_.name)};
   dirty_.entry_indexes.clear();
