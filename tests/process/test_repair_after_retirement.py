@@ -3,7 +3,6 @@
 import time
 
 from decision_support import generate_small_source, kill_receivers, push_versions, run_operation, wait_for_current_label
-from known_bugs import expect_bug, mark_open_bug
 from support import DATASET, start_operation
 
 from tools.testbed.polling import wait_until
@@ -12,7 +11,6 @@ from tools.testbed.polling import wait_until
 SENDER_LOSS_TIMEOUT_S = 12
 
 
-@mark_open_bug("earlier-retirement-blocks-repair")
 def test_member_repairs_its_current_version_after_an_uncommitted_resume(start_cluster):
     cluster = start_cluster(5)
     receivers = cluster.receivers
@@ -36,5 +34,4 @@ def test_member_repairs_its_current_version_after_an_uncommitted_resume(start_cl
     receivers[0].run_command("verify", DATASET)
 
     result = receivers[0].run_command("wait", DATASET, "--version", "v2", "--timeout", "15s")
-    with expect_bug():
-        assert result.returncode == 0, result.stderr
+    assert result.returncode == 0, result.stderr

@@ -171,7 +171,10 @@ bool TransferSlot::stop_abandoned_run(bool has_sender, PollTimer& timer) {
   if (!main_ || has_sender || !latest_->value.needs_label_votes() || !is_stored(main_->get_id())) return false;
   const bool hides_target = stored->current && stored->current->transfer == latest_->value.transfer &&
                             !goal_.targets.empty() && goal_.targets.front().generation > stored->published_generation;
-  if (!hides_target && goal_.retirement_generation == 0) return false;
+  const auto committed = stored->committed_generations.find(main_->get_id());
+  const bool hides_retirement =
+      goal_.retirement_generation > (committed == stored->committed_generations.end() ? 0 : committed->second);
+  if (!hides_target && !hides_retirement) return false;
   if (!follower_.poll_refresh(main_->get_context(), timer)) return true;
   stop_transfers([&](const HeldTransfer& transfer) { return &transfer == main_; }, timer.now);
   reconciled_inputs_.reset();

@@ -57,6 +57,8 @@ struct StoredVersions {
   uint64_t max_generation = 0;                  ///< Of all stored versions.
   /// A read of a version's record has failed, so the revocations must be applied again later.
   bool has_unreadable_record = false;
+  /// Of each stored version's latest committed run. A retirement with a higher generation deletes the version.
+  std::map<TransferId, uint64_t> committed_generations;
   /// The file that load_states() could not read is not replaced yet, because a later read may recover it.
   bool has_unread_state = false;
   /// The stored transfer's, of any key. Set only with VersionGoal::lacks_transfer and a current version.

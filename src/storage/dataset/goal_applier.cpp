@@ -116,6 +116,8 @@ StoredVersions GoalApplier::list_stored_versions() const {
   StoredVersions versions;
   for (const PublishedVersion& version : catalog_.list_versions(name_)) {
     versions.transfer_ids.push_back(version.record.transfer.id);
+    versions.committed_generations[version.record.transfer.id] =
+        std::max(version.record.generation, version.record.resumed_generation);
     for (const VersionGoal::Target& target : goal_.targets) {
       if (target.transfer.id != version.record.transfer.id && is_copy_of(version.record, target) &&
           was_log_installed(file_system_, layout_.get_log_directory(target.transfer.id))) {
