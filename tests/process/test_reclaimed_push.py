@@ -4,7 +4,6 @@ import time
 
 import pytest
 from decision_support import generate_small_source
-from known_bugs import expect_bug, mark_open_bug
 from support import DATASET, MB, build_preload_wrapper
 
 from tools.testbed.datasets import generate_dataset
@@ -16,9 +15,7 @@ FAILING_DATASETS = [f"other{index}" for index in range(24)]
 FAULT_DURATION_S = 10
 
 
-@pytest.mark.parametrize(
-    "is_cancelled", [False, pytest.param(True, marks=mark_open_bug("reclaim-reopens-sink-twice", strict=False))]
-)
+@pytest.mark.parametrize("is_cancelled", [False, True])
 def test_receiver_survives_failing_syncs_beside_a_cancelled_push(create_cluster, system_call_faults, is_cancelled):
     cluster = create_cluster(1, data_path=DataPath.LOOPBACK)
     receiver, error_directory = cluster.receivers[0], cluster.directory / "pending-errors"
@@ -43,9 +40,6 @@ def test_receiver_survives_failing_syncs_beside_a_cancelled_push(create_cluster,
         if unsent_datasets:
             cluster.start_send(source, unsent_datasets.pop())
         time.sleep(0.001)
-    has_crashed = receiver.process.has_crashed()
-    receiver.kill()
-    receiver.processes.clear()  # The cluster's own check for crashes would fail outside expect_bug().
 
-    with expect_bug():
-        assert not has_crashed
+    assert not receiver.process.has_crashed()
+    receiver.kill()

@@ -257,12 +257,16 @@ void DiskReplica::save_neighbour_notices(const std::vector<Signed<Notice>>& noti
 }
 
 // Passing through the write and sync executors in turn waits for all jobs of earlier pipelines that change the disk.
+// Only the latest call starts a pipeline, whose jobs would otherwise run during the next open().
 void DiskReplica::open_sink() {
   const auto do_nothing = [] {};
-  const auto submit_open = [this, do_nothing] {
+  const auto submit_open = [this, do_nothing, open_count = ++open_count_] {
     jobs_.submit(
         context_.executors.sync, [sink = context_.sink] { return sink->open(); },
-        [this](const StoredLog& log) { start_pipeline(log); });
+        [this, open_count](const StoredLog& log) {
+          context_.status.stored_end = std::max(log.stored.get_upper_bound(), log.trimmed.end);
+          if (open_count == open_count_) start_pipeline(log);
+        });
     jobs_.submit(context_.executors.sync, do_nothing,
                  [this] { context_.status.stored_end = context_.status.stored_end.value_or(0); });
   };
@@ -270,7 +274,6 @@ void DiskReplica::open_sink() {
 }
 
 void DiskReplica::start_pipeline(const StoredLog& log) {
-  context_.status.stored_end = std::max(log.stored.get_upper_bound(), log.trimmed.end);
   if (context_.status.failure) return;
   pipeline_ = std::make_unique<ReplicaPipeline>(context_, log,
                                                 [this](const std::exception_ptr& error) { handle_job_error(error); });

@@ -80,6 +80,7 @@ class DiskReplica final : public Replica {
   ReadCache read_cache_;
   std::unique_ptr<ReplicaPipeline> pipeline_;  ///< Null unless receiving.
   uint64_t verification_generation_ = 0;       ///< The highest Announcement::verification_generation so far.
+  uint64_t open_count_ = 0;                    ///< The calls of open_sink().
   size_t pending_file_check_count_ = 0;
   size_t change_restart_count_ = 0;  ///< Restarts for StoredDataChangedError since the last publication.
   Offset release_offset_ = 0;
