@@ -5,7 +5,6 @@ import time
 
 import pytest
 from decision_support import generate_small_source, kill_receivers, push_versions
-from known_bugs import expect_bug, mark_open_bug
 from support import DATASET, get_ejections, wait_for_version
 
 from tools.testbed.nodes import run_treecast
@@ -13,9 +12,7 @@ from tools.testbed.polling import wait_until
 from tools.testbed.spec import DataPath
 
 
-@pytest.mark.parametrize(
-    "are_neighbours_down", [False, pytest.param(True, marks=mark_open_bug("notice-copies-are-sent-once"))]
-)
+@pytest.mark.parametrize("are_neighbours_down", [False, True])
 def test_member_gets_a_notice_that_was_sent_while_its_neighbours_restarted(start_cluster, are_neighbours_down):
     cluster = start_cluster(3, data_path=DataPath.LOOPBACK)
     *neighbours, member = cluster.receivers
@@ -36,5 +33,29 @@ def test_member_gets_a_notice_that_was_sent_while_its_neighbours_restarted(start
     wait_for_version(member, "v2")
     with contextlib.suppress(TimeoutError):
         wait_until(lambda: member.get_transfer(DATASET)["ejection_reason"], "the member has its notice", 8)
-    with expect_bug():
-        assert member.get_transfer(DATASET)["ejection_reason"] == "operator"
+    assert member.get_transfer(DATASET)["ejection_reason"] == "operator"
+
+
+def test_member_gets_its_notice_although_its_neighbours_stay_down(start_cluster):
+    cluster = start_cluster(24, data_path=DataPath.LOOPBACK)
+    last_awaited_member, member = cluster.receivers[2], cluster.receivers[-1]  # They are no neighbours.
+    others = [receiver for receiver in cluster.receivers if receiver not in (last_awaited_member, member)]
+    push_versions(cluster, 1)
+    kill_receivers([last_awaited_member, member])
+    sender = cluster.start_send(generate_small_source(cluster, 2), DATASET, "--version", "v2", "--max-ejected", "2")
+    wait_until(lambda: (sender.get_status() or {}).get("complete_count") == len(others), "the others have published")
+
+    def list_notice_holders():
+        record_path = f"transfers/dataset-{DATASET}"
+        return [other for other in others if member.name.encode() in (other.data_directory / record_path).read_bytes()]
+
+    run_treecast("eject", DATASET, member.name, "--state-dir", sender.state_directory).check_returncode()
+    wait_until(lambda: len(list_notice_holders()) >= 4, "the neighbours have stored the notice")
+    time.sleep(1)  # Lets the remaining neighbours store it.
+    kill_receivers(list_notice_holders())
+    run_treecast("eject", DATASET, last_awaited_member.name, "--state-dir", sender.state_directory).check_returncode()
+    sender.wait_for_report(3)
+
+    cluster.start_receivers([member])
+    wait_for_version(member, "v2")
+    wait_until(lambda: member.get_transfer(DATASET)["ejection_reason"] == "operator", "the member has its notice")

@@ -103,7 +103,11 @@ void HeldTransfer::handle_message(const Message& message, const Address& source_
       responder->send_log(*replica_, StripeLayout{announcement_.value});
   }
   if (!session_ || (notice != nullptr && !handle_notice(*notice, message.origin))) return;
-  if (notice != nullptr) store_neighbour_notice(*notice);
+  if (notice != nullptr) {
+    store_neighbour_notice(*notice);
+    if (message.origin == kSenderIndex)
+      session_->get_context().send(kSenderIndex, NoticeAcknowledgment{notice->value.sequence_number});
+  }
   if (std::holds_alternative<ObjectQuery>(message.body)) {
     return answer_object_query(session_->get_context(), *replica_, message, source_address);
   }
@@ -188,7 +192,7 @@ void HeldTransfer::poll_session(PollTimer& timer) {
   const bool needs_reopening = failure ? failure->reason == EjectionReason::kStorageError && timer.is_due(reopen_time_)
                                        : may_catch_up && watchdog_.poll(*replica_, timer.now);
   if (needs_reopening) restart(announcement_, true, timer.now);
-  if (!session_ && !is_absent_from_roster_ && !is_removed()) {
+  if (!session_ && !is_absent_from_roster_ && !is_session_blocked()) {
     roster_fetcher_->poll(timer);
     if (recorded_topology_ || roster_fetcher_->get_topology()) start_session(timer.now);
   }
@@ -230,7 +234,7 @@ void HeldTransfer::handle_removal(const Signed<Notice>& notice, const Address& s
   if (is_removable() && !is_removed()) {
     notice_ = notice.value;
     replica_->save_notice(notice);
-    stop_session(now);
+    if (is_session_blocked()) stop_session(now);
     write_warning(notice.value.detail);
   }
   context_.environment.transport.send_message({.address = source_address, .channel = held.get_channel()},
@@ -272,6 +276,11 @@ void HeldTransfer::store_neighbour_notice(const Signed<Notice>& notice) {
   if (notice.value.sequence_number <= stored->value.sequence_number) return;
   *stored = notice;
   replica_->save_neighbour_notices(neighbour_notices_);
+}
+
+bool HeldTransfer::is_session_blocked() const {
+  const ReplicaStatus& status = replica_->get_status();
+  return is_removed() && !(notice_->is_deselection && (status.published_digest || status.was_current));
 }
 
 void HeldTransfer::write_warning(const std::string& text) const {

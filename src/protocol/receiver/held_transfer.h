@@ -76,6 +76,8 @@ class HeldTransfer {
            announcement_.value.transfer.kind == TransferKind::kStream;
   }
   bool is_removed() const { return is_removable() && notice_ && notice_->generation > announcement_.value.generation; }
+  /// A deselected member still repairs and serves the version if it has published it.
+  bool is_session_blocked() const;
   void write_warning(const std::string& text) const;
 
   const ReceiverContext& context_;

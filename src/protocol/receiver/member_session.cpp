@@ -108,7 +108,13 @@ void MemberSession::poll(PollTimer& timer) {
   fetcher_.poll(is_background, is_dormant(timer.now), timer);
   poll_gateways(timer);
   parent_role_.head.set_backfill_rate(fetcher_.get_spare_rate());
-  parent_role_.poll({replica_}, timer);
+  // A run that was resumed with --only must not spread to further members.
+  if (context_.is_active() && notice_ && notice_->is_deselection &&
+      notice_->generation > context_.get_announcement().generation) {
+    parent_role_.head.poll({replica_}, timer);
+  } else {
+    parent_role_.poll({replica_}, timer);
+  }
   poll_reports(timer);
 }
 

@@ -27,7 +27,7 @@ TransferSnapshot build_transfer_snapshot(const Announcement& announcement, const
   } else if (snapshot.ejection_reason &&
              !(announcement.transfer.kind == TransferKind::kDataset && replica.is_aborted(announcement.phase))) {
     set_state(TransferState::kEjected, notice->detail);
-  } else if (is_deselected && notice->generation > announcement.generation) {
+  } else if (is_deselected && notice->generation > announcement.generation && !replica.was_current) {
     set_state(TransferState::kFailed, notice->detail);
   } else if (replica.failure) {
     set_state(TransferState::kFailed, replica.failure->detail);

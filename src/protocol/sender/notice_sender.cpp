@@ -11,6 +11,9 @@ namespace {
 constexpr Duration kBatchInterval = 20ms;
 constexpr uint32_t kBatchSize = 8;
 constexpr size_t kNeighbourCopyCount = 4;
+constexpr Duration kCopyRepeatInterval = 200ms;
+/// A member that has just restarted takes a copy only after it has loaded the roster.
+constexpr Duration kCopyTimeout = 3s;
 constexpr Duration kMinRepeatInterval = 50ms;
 constexpr Duration kMaxRepeatInterval = 800ms;
 /// A removed receiver is often gone for good. It sends no reports, so a verdict awaits a fixed number of attempts.
@@ -39,7 +42,11 @@ void NoticeSender::enqueue_notice(Notice notice) {
 
 void NoticeSender::handle_acknowledgment(const NoticeAcknowledgment& acknowledgment, MemberIndex origin) {
   const auto entry = deliveries_.find(acknowledgment.sequence_number);
-  if (entry == deliveries_.end() || entry->second.member.value_or(origin) != origin) return;
+  if (entry == deliveries_.end()) return;
+  if (entry->second.member.value_or(origin) != origin) {
+    if (origin < members_.size()) entry->second.needs_copy_acknowledgment = false;
+    return;
+  }
   if (entry->second.member) members_[origin].is_notice_acknowledged = true;
   deliveries_.erase(entry);
 }
@@ -57,6 +64,7 @@ void NoticeSender::poll(bool has_verdict, PollTimer& timer) {
     for (auto& [sequence_number, delivery] : deliveries_) {
       if (!delivery.member || !delivery.notice.value.reason) continue;
       delivery.next_time = kInfinitePast;
+      delivery.needs_copy_acknowledgment = true;
       schedule_.emplace(kInfinitePast, ~sequence_number);
     }
   }
@@ -83,13 +91,27 @@ bool NoticeSender::are_notices_delivered(TimePoint now) const {
   });
 }
 
+bool NoticeSender::poll_copy_acknowledgments(bool is_verdict_stored, PollTimer& timer) {
+  if (is_verdict_stored) copy_deadline_ = std::min(copy_deadline_, timer.now + kCopyTimeout);
+  return context_.get_announcement().phase == TransferPhase::kConcluded &&
+         std::ranges::any_of(deliveries_, [](const auto& entry) { return entry.second.needs_copy_acknowledgment; }) &&
+         !timer.is_due(copy_deadline_);
+}
+
 void NoticeSender::send_notice(Delivery& delivery, TimePoint now) {
-  const bool needs_copies = delivery.next_time == kInfinitePast;
+  const bool is_first_copy = delivery.next_time == kInfinitePast;
   if (delivery.attempt_count == 0) delivery.notice = Signed<Notice>::create(delivery.notice.value, signer_);
   const Duration max_interval = delivery.member ? kMaxRepeatInterval : kMaxRemovalInterval;
   delivery.next_time = now + compute_backoff(kMinRepeatInterval, max_interval, delivery.attempt_count++);
   if (!delivery.member) return context_.send(*delivery.notice.value.address, delivery.notice);
-  if (needs_copies) {
+  if (delivery.needs_copy_acknowledgment) delivery.next_time = now + kCopyRepeatInterval;
+  if (delivery.needs_copy_acknowledgment && !is_first_copy) {
+    // All neighbours may be down, and any member can hold the notice.
+    for (size_t count = 0; count < kNeighbourCopyCount; ++count)
+      context_.send(static_cast<MemberIndex>(context_.environment.generate_random() % members_.size()),
+                    delivery.notice);
+  }
+  if (is_first_copy || delivery.needs_copy_acknowledgment) {
     // Neighbours are listed from the nearest to the most distant; some of each may have failed with the member.
     std::vector<MemberIndex> neighbours = find_neighbours(*context_.topology, *delivery.member);
     const auto is_ejected = [&](MemberIndex neighbour) { return members_[neighbour].is_ejected(); };

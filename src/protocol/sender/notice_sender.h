@@ -9,7 +9,8 @@
 namespace treecast {
 
 /// Repeats the latest notice for each member, and for each receiver that the roster no longer lists, until it
-/// is acknowledged. A member's neighbours get copies. Notices are paced, so that their acknowledgments cannot implode.
+/// is acknowledged. A member's neighbours get copies, which are repeated after the verdict until another member has
+/// acknowledged one. Notices are paced, so that their acknowledgments cannot implode.
 class NoticeSender {
  public:
   NoticeSender(const TransferContext& context, const Signer& signer, std::vector<MemberRecord>& members)
@@ -24,6 +25,9 @@ class NoticeSender {
   bool has_unsent_notices() const;
   /// True if every notice has been sent, and acknowledged by each member that was seen in the last seconds.
   bool are_notices_delivered(TimePoint now) const;
+  /// Call after the verdict. True while no member has acknowledged some ejection or its copy, until a timeout that
+  /// starts when `is_verdict_stored`.
+  bool poll_copy_acknowledgments(bool is_verdict_stored, PollTimer& timer);
   /// Sorted. Includes those that earlier generations removed.
   std::vector<std::string> list_removed_names() const { return {removed_names_.begin(), removed_names_.end()}; }
 
@@ -33,6 +37,7 @@ class NoticeSender {
     std::optional<MemberIndex> member;  ///< Unset for a removed receiver.
     uint32_t attempt_count = 0;
     TimePoint next_time = kInfinitePast;  ///< kInfinitePast until the neighbours have their copies.
+    bool needs_copy_acknowledgment = false;
   };
 
   void send_notice(Delivery& delivery, TimePoint now);
@@ -49,6 +54,7 @@ class NoticeSender {
   std::set<std::pair<TimePoint, uint64_t>> schedule_;
   bool has_verdict_ = false;
   TimePoint batch_time_ = kInfinitePast;
+  TimePoint copy_deadline_ = kInfiniteFuture;
 };
 
 }  // namespace treecast

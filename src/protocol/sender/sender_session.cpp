@@ -672,7 +672,8 @@ void SenderSession::poll_after_verdict(PollTimer& timer) {
                               request.revision < context_.get_announcement().get_revision();
                      });
   }
-  is_finished_ = !poll_verdict_storage(timer) &&
+  const bool is_verdict_stored = !poll_verdict_storage(timer);
+  is_finished_ = !notice_sender_.poll_copy_acknowledgments(is_verdict_stored, timer) && is_verdict_stored &&
                  ((is_phase_known && notice_sender_.are_notices_delivered(timer.now)) ||
                   (timer.is_due(verdict_->time + kMaxLingerTime) && !notice_sender_.has_unsent_notices()));
 }
