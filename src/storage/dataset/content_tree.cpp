@@ -127,7 +127,21 @@ size_t ContentTree::count_stored_entries() const {
   return entry_count;
 }
 
-void ContentTree::prepare_repair() const {
+bool ContentTree::matches_manifest() const {
+  const ManifestEntry root_entry{
+      .type = EntryType::kDirectory, .mode = manifest_->root_mode, .group_index = manifest_->root_group_index};
+  return has_published_access(root_entry, file_system_->get_status(root_).value_or(FileStatus())) &&
+         !file_system_->has_acl(root_) && std::ranges::all_of(manifest_->entries, [&](const ManifestEntry& entry) {
+           const std::optional<FileStatus> status = file_system_->get_status(root_ / entry.path);
+           return !compare_entry(entry, status) && has_published_access(entry, *status) &&
+                  has_modification_time(*status, entry.modification_time_ns);
+         });
+}
+
+void ContentTree::prepare_repair(bool is_damaged) const {
+  // If another user owns the root, this throws EPERM. Such a tree is usable only while it needs no change.
+  if (has_other_owner_than_parent(*file_system_, root_) && (is_damaged || !matches_manifest()))
+    file_system_->set_mode(root_, file_system_->get_status(root_).value_or(FileStatus()).mode & 0777);
   add_permissions(*file_system_, root_, 0500);
   const uint32_t owner_id = file_system_->get_status(root_).value_or(FileStatus()).owner_id;
   std::string skipped_prefix = "/";

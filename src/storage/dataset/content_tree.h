@@ -62,7 +62,9 @@ class ContentTree {
 
   /// Gives the owner read access to each entry again, as find_differences() and verification require. Also ends
   /// the hard links of entries with wrong attributes, because apply_attributes() would change the other links too.
-  void prepare_repair() const;
+  /// Throws IoError with a permission error if only a rebuild can repair the tree. Set `is_damaged` if file contents
+  /// may have to be written.
+  void prepare_repair(bool is_damaged = false) const;
   /// Removes extra and mismatched entries and the excess of long files, and makes their directories writable.
   void remove_differences(const std::vector<TreeDifference>& differences) const;
   /// Makes the next sync store the sizes of the files that an earlier attempt, which may have failed, has written.
@@ -80,6 +82,8 @@ class ContentTree {
   void apply_root_access(bool is_movable) const;
 
  private:
+  /// True if the root and all entries exist with the sizes and attributes of the manifest.
+  bool matches_manifest() const;
   /// The receiver can neither write another user's file or link nor set its attributes.
   void replace_foreign_entry(const ManifestEntry& entry) const;
   void apply_group(GroupIndex group_index, const Path& path, const FileStatus& status) const;

@@ -34,6 +34,10 @@ class DatasetLayout {
     return "versions/" + validate_label("version", label);
   }
   Path get_version_directory(const std::string& label) const { return root_ / get_link_target(label); }
+  /// Another user's version directory can be moved only within its parent. This name is no valid label.
+  Path get_foreign_directory(uint64_t inode) const {
+    return get_versions_directory() / fmt::format(".foreign-{}", inode);
+  }
 
   Path get_labels_directory() const { return root_ / "labels"; }
   Path get_label_directory(const std::string& label) const {

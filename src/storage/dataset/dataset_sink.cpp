@@ -15,6 +15,7 @@
 #include "storage/dataset/tree_seeder.h"
 #include "storage/dataset/version_checker.h"
 #include "storage/dataset/version_locks.h"
+#include "storage/dataset/version_rebuilder.h"
 #include "storage/fs/bad_blocks.h"
 #include "storage/fs/file_operations.h"
 #include "storage/fs/pieces.h"
@@ -238,18 +239,25 @@ void DatasetSink::commit_manifest(ByteView section) {
 }
 
 SeededContent DatasetSink::prepare_tree(const ContentTree& tree) try {
-  if (!is_installed_ && file_system_.list_directory(tree.get_root()).empty()) {
+  const bool is_rebuild = !is_installed_ && publisher_.is_rebuild_requested();
+  if (!is_installed_ && !is_rebuild && file_system_.list_directory(tree.get_root()).empty()) {
     std::optional<ChunkPredictor> predictor = seed_tree(tree, bases_, uses_hard_links_, seeded_byte_count_);
     if (!predictor) return {};
     SeededContent content = find_seeded_ranges(tree);
     content.predict_chunks = std::move(*predictor);
     return content;
   }
-  if (!is_read_only_) tree.prepare_repair();
+  if (!is_read_only_) tree.prepare_repair(/*is_damaged=*/write_state_.repaired_mark_size.has_value());
   if (const std::vector<TreeDifference> differences = tree.find_differences(); !differences.empty()) {
     mark_damaged();
     tree.remove_differences(differences);
     seed_tree(tree, bases_, uses_hard_links_, seeded_byte_count_);
+  }
+  if (is_rebuild) {
+    // The neighbours may be rebuilding too, and then serve only their staged files.
+    const uint64_t missing_size = get_content_size() - find_seeded_ranges(tree).all.count_values();
+    require_free_space(missing_size, missing_size);
+    copy_missing_files(tree, publisher_.get_version_directory(), seeded_byte_count_);
   }
   write_state_.is_resumed = !is_installed_;
   if (!is_installed_) unshare_changed_files(tree);
@@ -258,8 +266,7 @@ SeededContent DatasetSink::prepare_tree(const ContentTree& tree) try {
   return find_seeded_ranges(tree);
 } catch (const IoError& error) {
   // Another user's directory can be neither emptied nor moved out of the tree.
-  const bool is_denied = error.error_number == EACCES || error.error_number == EPERM;
-  if (!is_denied || !is_installed_ || is_read_only_) throw;
+  if (!is_permission_error(error.error_number) || !is_installed_ || is_read_only_) throw;
   if (file_system_.get_status(publisher_.get_staging_directory()) && !cleaner_.retire_staging_directory())
     move_held_copy(file_system_, layout_, transfer_.version, transfer_.id);
   mark_damaged();

@@ -235,8 +235,16 @@ bool VersionCleaner::retire_unless_held(const Path& path, const Path& lock_path)
   const Path trash = layout_.get_trash_directory();
   // On a full disk, `path` itself becomes the trash directory.
   const bool has_trash = try_action([&] { file_system_.create_directory(trash); });
-  add_permissions(file_system_, path, 0200);  // Moving a directory changes its ".." entry.
-  file_system_.rename(path, has_trash ? trash / std::to_string(status->inode) : trash);
+  try {
+    add_permissions(file_system_, path, 0200);  // Moving a directory changes its ".." entry.
+    file_system_.rename(path, has_trash ? trash / std::to_string(status->inode) : trash);
+  } catch (const IoError& error) {
+    if (!is_permission_error(error.error_number) || path.parent_path() != layout_.get_versions_directory() ||
+        !has_other_owner_than_parent(file_system_, path)) {
+      throw;
+    }
+    file_system_.rename(path, layout_.get_foreign_directory(status->inode));
+  }
   return true;
 }
 

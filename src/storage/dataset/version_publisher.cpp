@@ -78,8 +78,20 @@ void VersionPublisher::prepare_installation(const VersionRecord& record) const {
 void VersionPublisher::install_directory() const {
   if (file_system_.get_status(get_version_directory())) {
     record_replaced_copy(file_system_, layout_, transfer_.version, transfer_.id);
-    add_permissions(file_system_, get_version_directory(), 0200);  // Moving a directory changes its ".." entry.
-    file_system_.exchange(get_staging_directory(), get_version_directory());
+    try {
+      add_permissions(file_system_, get_version_directory(), 0200);  // Moving a directory changes its ".." entry.
+      file_system_.exchange(get_staging_directory(), get_version_directory());
+    } catch (const IoError& error) {
+      if (!is_permission_error(error.error_number) ||
+          !has_other_owner_than_parent(file_system_, get_version_directory()))
+        throw;
+      // A staging directory exists after each step, as after a single exchange. A repetition reuses `sibling`.
+      const Path sibling =
+          layout_.get_foreign_directory(file_system_.get_status(get_version_directory()).value().inode);
+      file_system_.create_directory(sibling);
+      file_system_.exchange(get_staging_directory(), sibling);
+      file_system_.exchange(sibling, get_version_directory());
+    }
   } else {
     file_system_.rename(get_staging_directory(), get_version_directory());
   }

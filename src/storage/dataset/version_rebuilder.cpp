@@ -41,7 +41,47 @@ bool add_files(const ContentTree& tree, const ContentTree& staged, std::span<con
   });
 }
 
+/// Returns FileType::kOther if `path` is missing or inaccessible.
+FileType find_file_type(FileSystem& file_system, const Path& path) try {
+  const std::optional<FileStatus> status = file_system.get_status(path);
+  return status ? status->type : FileType::kOther;
+} catch (const IoError& error) {
+  if (is_resource_error(error)) throw;
+  return FileType::kOther;
+}
+
+std::unique_ptr<File> open_if_readable(FileSystem& file_system, const Path& path) try {
+  if (find_file_type(file_system, path) != FileType::kRegular) return nullptr;
+  return file_system.open_file(path, OpenMode::kReadUncached);
+} catch (const Error& error) {
+  if (is_resource_error(error)) throw;
+  return nullptr;
+}
+
 }  // namespace
+
+void copy_missing_files(const ContentTree& staged, const Path& source_root, std::atomic<uint64_t>& copied_byte_count) {
+  FileSystem& file_system = staged.get_file_system();
+  // An interrupted copy must not count as a stored file.
+  const Path copy_path = staged.get_root().parent_path() / ".copy.tmp";
+  std::string skipped_prefix = "/";  // A link that has replaced a directory could lead out of the tree.
+  for (const ManifestEntry& entry : staged.get_manifest().entries) {
+    if (entry.path.starts_with(skipped_prefix)) continue;
+    if (entry.type == EntryType::kDirectory) {
+      staged.create_directory(entry);
+      if (find_file_type(file_system, source_root / entry.path) != FileType::kDirectory)
+        skipped_prefix = entry.path + "/";
+    }
+    if (entry.size == 0 || file_system.get_status(staged.get_root() / entry.path)) continue;
+    const std::unique_ptr<File> source = open_if_readable(file_system, source_root / entry.path);
+    if (!source) continue;
+    file_system.remove(copy_path);
+    copy_contents(*source, *file_system.open_file(copy_path, OpenMode::kWritePrivate), entry.size, /*verified_size=*/0);
+    file_system.set_modification_time(copy_path, entry.modification_time_ns);
+    file_system.rename(copy_path, staged.get_root() / entry.path);
+    copied_byte_count += entry.size;
+  }
+}
 
 bool rebuild_version_directory(const ContentTree& tree, const Path& data_directory, const TransferIdentity& transfer) {
   FileSystem& file_system = tree.get_file_system();

@@ -53,6 +53,12 @@ bool add_permissions(FileSystem& file_system, const Path& path, uint32_t mode) {
   return true;
 }
 
+bool has_other_owner_than_parent(FileSystem& file_system, const Path& path) {
+  const std::optional<FileStatus> status = file_system.get_status(path);
+  const std::optional<FileStatus> parent_status = file_system.get_status(get_parent_directory(path));
+  return status && parent_status && status->owner_id != parent_status->owner_id;
+}
+
 void remove_recursively(FileSystem& file_system, const Path& path) {
   const std::optional<FileStatus> status = file_system.get_status(path);
   if (!status) return;

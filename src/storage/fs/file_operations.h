@@ -17,6 +17,8 @@ void set_directory_permissions(FileSystem& file_system, const Path& path, uint32
 /// Adds the bits of `mode` to those of `path`, unless it is missing or a symbolic link. Returns true if that changed
 /// them.
 bool add_permissions(FileSystem& file_system, const Path& path, uint32_t mode);
+/// False if `path` is missing.
+bool has_other_owner_than_parent(FileSystem& file_system, const Path& path);
 /// Removes `path` and everything below it, read-only directories included. Never follows a symbolic link.
 void remove_recursively(FileSystem& file_system, const Path& path);
 /// Returns the sum, modulo 2^64, of the change times of all entries below `directory`.

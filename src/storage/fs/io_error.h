@@ -23,6 +23,8 @@ constexpr bool is_path_error(int error_number) {
          error_number == EPERM || error_number == ELOOP || error_number == ENAMETOOLONG || error_number == ENXIO;
 }
 
+constexpr bool is_permission_error(int error_number) { return error_number == EACCES || error_number == EPERM; }
+
 /// True if the process lacked descriptors or memory, which says nothing about the stored data.
 inline bool is_resource_error(const Error& error) {
   const auto* io_error = dynamic_cast<const IoError*>(&error);
