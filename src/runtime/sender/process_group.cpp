@@ -1,16 +1,14 @@
 #include "runtime/sender/process_group.h"
 
+#include <fcntl.h>
+#include <poll.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <csignal>
 #include <filesystem>
 #include <fstream>
 #include <map>
-#include <set>
-#include <string>
-#include <utility>
 
 namespace treecast {
 namespace {
@@ -42,12 +40,61 @@ ino_t find_pipe_inode(const path& link, mode_t access) {
   return stat(link.c_str(), &status) == 0 && S_ISFIFO(status.st_mode) ? status.st_ino : 0;
 }
 
+std::set<ino_t> list_pipe_inodes(const path& directory, mode_t access) {
+  std::set<ino_t> inodes;
+  for (const path& link : list_entries(directory / "fd")) inodes.insert(find_pipe_inode(link, access));
+  inodes.erase(0);
+  return inodes;
+}
+
+bool is_named_fifo(const path& link) {
+  std::error_code error;
+  return std::filesystem::read_symlink(link, error).is_absolute();
+}
+
+/// Asks the kernel, because the writer's descriptors may be unreadable. Does not work for a named FIFO.
+bool is_pipe_closed(const path& link) {
+  pollfd request{.fd = open(link.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)};
+  if (request.fd < 0) return false;
+  poll(&request, 1, 0);
+  close(request.fd);
+  return (request.revents & POLLHUP) != 0;
+}
+
+/// Sets input_inode and is_input_closed. Other pipes are no input: a program may read its child's output or a
+/// notification pipe, and continue after their end.
+void find_input(GroupProcess& process, const std::set<ino_t>& session_written_inodes) {
+  const path directory = path("/proc") / std::to_string(process.process_id);
+  std::string command_line;
+  std::getline(std::ifstream(directory / "cmdline"), command_line, '\xff');  // No UTF-8 text has this byte.
+  std::set<ino_t> seen_inodes;
+  std::map<ino_t, path> input_links;
+  for (const path& link : list_entries(directory / "fd")) {
+    const ino_t inode = find_pipe_inode(link, S_IRUSR);
+    if (!process.read_inodes.contains(inode)) continue;
+    if (is_named_fifo(link) && !session_written_inodes.contains(inode)) continue;
+    if (link.filename() == "0") {
+      input_links = {{inode, link}};
+      break;
+    }
+    // Opening /dev/fd/N creates a second descriptor of the pipe.
+    if (!seen_inodes.insert(inode).second || is_named_fifo(link) ||
+        command_line.find("/fd/" + link.filename().string() + '\0') != std::string::npos) {
+      input_links.emplace(inode, link);
+    }
+  }
+  // With several inputs, as in `cat <(a) <(b)`, their early ends could omit bytes in the middle of the output.
+  if (input_links.size() != 1) return;
+  process.input_inode = input_links.begin()->first;
+  process.is_input_closed = is_pipe_closed(input_links.begin()->second);
+}
+
 }  // namespace
 
 std::vector<GroupProcess> list_group_processes(pid_t session_id) {
   std::vector<GroupProcess> processes;
-  std::multimap<ino_t, pid_t> pipe_writers;
-  std::set<ino_t> log_pipes;
+  const std::set<ino_t> inherited_inodes = list_pipe_inodes("/proc/self", S_IRUSR);
+  std::set<ino_t> session_written_inodes;
   for (const path& directory : list_entries("/proc")) {
     const auto process_id = static_cast<pid_t>(std::strtol(directory.filename().c_str(), nullptr, 10));
     if (process_id <= 0 || getsid(process_id) != session_id) continue;
@@ -61,41 +108,21 @@ std::vector<GroupProcess> list_group_processes(pid_t session_id) {
     processes.push_back({.process_id = process_id,
                          .parent_id = parent_id,
                          .group_id = getpgid(process_id),
+                         .name = read_status_field(directory, "Name"),
                          .ignores_sigterm = has_sigterm("SigIgn"),
                          .catches_sigterm = has_sigterm("SigCgt"),
-                         .stdout_inode = find_pipe_inode(directory / "fd/1", S_IWUSR)});
-    if (processes.back().stdout_inode != 0) log_pipes.insert(find_pipe_inode(directory / "fd/2", S_IWUSR));
-    for (const path& link : list_entries(directory / "fd")) {
-      if (const ino_t inode = find_pipe_inode(link, S_IWUSR)) pipe_writers.emplace(inode, process_id);
-    }
+                         .stdout_inode = find_pipe_inode(directory / "fd/1", S_IWUSR),
+                         .stderr_inode = find_pipe_inode(directory / "fd/2", S_IWUSR),
+                         .written_inodes = list_pipe_inodes(directory, S_IWUSR),
+                         .read_inodes = list_pipe_inodes(directory, S_IRUSR)});
+    GroupProcess& process = processes.back();
+    std::erase_if(process.read_inodes, [&](ino_t inode) {
+      return inherited_inodes.contains(inode) || process.written_inodes.contains(inode);
+    });
+    session_written_inodes.insert(process.written_inodes.begin(), process.written_inodes.end());
   }
-  std::map<pid_t, ino_t> stdin_inodes;
-  for (const GroupProcess& process : processes) log_pipes.erase(process.stdout_inode);
   for (GroupProcess& process : processes) {
-    const ino_t stdin_inode = find_pipe_inode(path("/proc") / std::to_string(process.process_id) / "fd/0", S_IRUSR);
-    const auto [begin, end] = pipe_writers.equal_range(stdin_inode);
-    process.is_filter =
-        std::any_of(begin, end, [&](const auto& writer) { return writer.second != process.process_id; });
-    stdin_inodes[process.process_id] = stdin_inode;
-  }
-  // Each pass finds one more stage of a logger's pipeline.
-  std::set<pid_t> logger_ids;
-  for (bool has_changed = true; std::exchange(has_changed, false);) {
-    for (GroupProcess& process : processes) {
-      const ino_t stdin_inode = stdin_inodes[process.process_id];
-      const auto [begin, end] = pipe_writers.equal_range(stdin_inode);
-      const auto is_logger = [&](const auto& writer) { return logger_ids.contains(writer.second); };
-      if (!process.is_filter || !(log_pipes.contains(stdin_inode) || std::all_of(begin, end, is_logger))) continue;
-      process.is_filter = false;
-      process.is_logger = has_changed = true;
-      logger_ids.insert(process.process_id);
-    }
-  }
-  for (const GroupProcess& filter : processes) {
-    if (!filter.is_filter) continue;
-    const auto [begin, end] = pipe_writers.equal_range(stdin_inodes[filter.process_id]);
-    for (auto writer = begin; writer != end; ++writer)
-      std::ranges::find(processes, writer->second, &GroupProcess::process_id)->feeds_filter = true;
+    if (!process.read_inodes.empty()) find_input(process, session_written_inodes);
   }
   return processes;
 }

@@ -1,6 +1,7 @@
 #include "runtime/sender/producer_process.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -12,7 +13,8 @@
 
 #include "base/process.h"
 #include "base/time.h"
-#include "runtime/sender/process_group.h"
+#include "runtime/log.h"
+#include "runtime/sender/stop_plan.h"
 #include "runtime/spawn.h"
 
 namespace treecast {
@@ -20,25 +22,6 @@ namespace {
 
 /// For a process whose output is discarded.
 constexpr Duration kTerminationTimeout = 5s;
-
-/// Returns the filters' ancestors that are no stage of a pipeline, if one of them has a handler for SIGTERM. It takes
-/// all of them, because the kernel sends SIGHUP to a process group with a stopped member when the group's parent exits.
-std::set<pid_t> find_wrappers(const std::vector<GroupProcess>& processes) {
-  std::set<pid_t> wrapper_ids;
-  bool has_handler = false;
-  const auto find_parent = [&](const GroupProcess& child) {
-    return std::ranges::find(processes, child.parent_id, &GroupProcess::process_id);
-  };
-  for (const GroupProcess& process : processes) {
-    if (!process.is_filter) continue;
-    for (auto ancestor = find_parent(process); ancestor != processes.end(); ancestor = find_parent(*ancestor)) {
-      if (ancestor->is_filter || ancestor->feeds_filter) continue;
-      if (!wrapper_ids.insert(ancestor->process_id).second) break;
-      has_handler |= ancestor->catches_sigterm;
-    }
-  }
-  return has_handler ? wrapper_ids : std::set<pid_t>();
-}
 
 }  // namespace
 
@@ -55,55 +38,67 @@ ProducerProcess::ProducerProcess(const std::vector<std::string>& command, uint64
 
 ProducerProcess::~ProducerProcess() {
   const auto is_running = [this] { return waitpid(process_id_, nullptr, WNOHANG) == 0; };
-  if (exit_code_ || !is_running()) return;
+  const bool has_exited = exit_code_ || !is_running();
+  if (has_exited && !is_stop_pending_ && suspended_ids_.empty()) return;
   signal_group(SIGTERM);
   signal_group(SIGCONT);
   output_.reset();  // Unblocks a write to the full pipe.
   const TimePoint kill_time = TimePoint::clock::now() + kTerminationTimeout;
-  while (is_running()) {
+  while (!has_exited && is_running()) {
     if (TimePoint::clock::now() >= kill_time) signal_group(SIGKILL);
     std::this_thread::sleep_for(5ms);
   }
 }
 
-bool ProducerProcess::terminate_sources() {
+ProducerProcess::StopState ProducerProcess::terminate_sources(bool waits_for_closed_inputs) {
   struct stat output {};
   fstat(output_->get(), &output);
-  const std::vector<GroupProcess> processes = list_group_processes(process_id_);
-  const auto is_last_filter = [&](const GroupProcess& process) {
-    return process.is_filter && process.stdout_inode == output.st_ino;
-  };
-  const auto is_terminable_filter = [](const GroupProcess& process) {
-    return process.is_filter && !process.ignores_sigterm;
-  };
-  const bool spares_filters =
-      std::ranges::any_of(processes, is_last_filter) && std::ranges::any_of(processes, is_terminable_filter);
-  if (!spares_filters && std::ranges::none_of(processes, &GroupProcess::is_logger)) {
-    signal_group(SIGTERM);
-    return false;
+  const StopPlan plan = plan_stop(list_group_processes(process_id_), output.st_ino, waits_for_closed_inputs);
+  // A running wrapper may have started processes that the plan lacks, so the next call makes another.
+  bool has_suspended = false;
+  for (const auto& [wrapper_id, filter_ids] : plan.wrappers) {
+    if (!suspended_ids_.insert(wrapper_id).second) continue;
+    kill(wrapper_id, SIGSTOP);
+    has_suspended = true;
   }
-  if (spares_filters) wrapper_ids_ = find_wrappers(processes);
-  for (const pid_t wrapper_id : wrapper_ids_) kill(wrapper_id, SIGSTOP);
-  for (const GroupProcess& process : processes) {
-    if (process.is_filter) filter_ids_.insert(process.process_id);
-    if (wrapper_ids_.contains(process.process_id)) continue;
-    // Without its logger, a process would get SIGPIPE for a message before it has flushed its output.
-    if (!process.is_logger && !(spares_filters && process.is_filter)) kill(process.process_id, SIGTERM);
+  is_stop_pending_ = waits_for_closed_inputs && (has_suspended || plan.has_closed_input);
+  if (is_stop_pending_) return StopState::kPending;
+  for (const GroupProcess& source : plan.sources) {
+    if (source.read_inodes.empty() || source.catches_sigterm || source.ignores_sigterm) continue;
+    write_log(LogSeverity::kWarning,
+              fmt::format("the producer's process {} ({}) reads a pipe, but is not recognized as a filter; SIGTERM "
+                          "discards any output that it has buffered",
+                          source.process_id, source.name));
   }
-  return spares_filters;
+  wrappers_ = plan.wrappers;
+  if (plan.spared_ids.empty()) {
+    signal_group(SIGTERM);  // Also reaches the processes that have started since the listing.
+  } else {
+    for (const GroupProcess& source : plan.sources) kill(source.process_id, SIGTERM);
+  }
+  std::erase_if(suspended_ids_, [this](pid_t process_id) {
+    if (wrappers_.contains(process_id)) return false;
+    kill(process_id, SIGCONT);
+    return true;
+  });
+  return plan.spares_filters ? StopState::kFiltersSpared : StopState::kTerminated;
 }
 
 void ProducerProcess::poll_wrappers() {
-  if (wrapper_ids_.empty()) return;
-  const std::vector<GroupProcess> processes = list_group_processes(process_id_);
-  const auto is_spared = [this](const GroupProcess& process) { return filter_ids_.contains(process.process_id); };
-  if (std::ranges::any_of(processes, is_spared)) return;
-  for (const GroupProcess& process : processes) {
-    if (!wrapper_ids_.contains(process.process_id)) continue;
-    kill(process.process_id, SIGTERM);
-    kill(process.process_id, SIGCONT);
+  if (wrappers_.empty()) return;
+  std::set<pid_t> running_ids;
+  for (const GroupProcess& process : list_group_processes(process_id_)) running_ids.insert(process.process_id);
+  std::vector<pid_t> released_ids;
+  for (const auto& [wrapper_id, filter_ids] : wrappers_) {
+    const auto is_running = [&](pid_t process_id) { return running_ids.contains(process_id); };
+    if (is_running(wrapper_id) && std::ranges::none_of(filter_ids, is_running)) released_ids.push_back(wrapper_id);
   }
-  wrapper_ids_.clear();
+  for (const pid_t wrapper_id : released_ids) kill(wrapper_id, SIGTERM);
+  for (const pid_t wrapper_id : released_ids) {
+    kill(wrapper_id, SIGCONT);
+    wrappers_.erase(wrapper_id);
+    suspended_ids_.erase(wrapper_id);
+  }
 }
 
 void ProducerProcess::signal_group(int signal_number) const {

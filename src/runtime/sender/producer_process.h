@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -15,6 +16,12 @@ namespace treecast {
 /// signal from the terminal cannot make it exit with 0, which would end the stream.
 class ProducerProcess {
  public:
+  enum class StopState {
+    kPending,        ///< No process has got SIGTERM, so the output is that of an uninterrupted run.
+    kFiltersSpared,  ///< Later output comes from filters whose input ends early.
+    kTerminated,
+  };
+
   /// Passes `input_offset` as TREECAST_INPUT_OFFSET. Throws UsageError if the program cannot be started.
   ProducerProcess(const std::vector<std::string>& command, uint64_t input_offset, const std::string& base);
   ProducerProcess(const ProducerProcess&) = delete;
@@ -24,11 +31,10 @@ class ProducerProcess {
   int get_output_descriptor() const { return output_->get(); }
   /// Returns the exit code, 128 plus the number of the fatal signal, or nullopt while the process runs. Throws Error.
   std::optional<int> poll_exit_code();
-  /// Sends SIGTERM to the session, except to loggers and a pipeline's filters, which would lose their buffers. They
-  /// exit at the end of their input. Returns true if it has spared a filter that does not ignore the signal.
-  /// A wrapper such as `timeout` could pass the signal on to them, so it is suspended instead.
-  bool terminate_sources();
-  /// Sends SIGTERM to the suspended wrappers, and resumes them, if the spared filters have exited.
+  /// Suspends the wrappers of a StopPlan, and sends SIGTERM to its sources. Call it again after kPending, which it
+  /// returns only with `waits_for_closed_inputs`.
+  StopState terminate_sources(bool waits_for_closed_inputs);
+  /// Sends SIGTERM to each suspended wrapper whose filters have exited, and resumes it.
   void poll_wrappers();
   /// Signals every process group of the session.
   void signal_group(int signal_number) const;
@@ -38,8 +44,9 @@ class ProducerProcess {
   std::optional<Descriptor> output_;
   pid_t process_id_ = 0;
   std::optional<int> exit_code_;
-  std::set<pid_t> filter_ids_;
-  std::set<pid_t> wrapper_ids_;
+  bool is_stop_pending_ = false;
+  std::set<pid_t> suspended_ids_;
+  std::map<pid_t, std::set<pid_t>> wrappers_;  ///< See StopPlan.
 };
 
 }  // namespace treecast

@@ -27,7 +27,7 @@ constexpr uint64_t kMaxDrainSize = 64 * kMiB;
 /// A stopped producer is killed after this time, which is below systemd's default TimeoutStopSec of 90 s.
 constexpr Duration kProducerStopTimeout = 60s;
 constexpr Duration kForeignWriterTimeout = 5s;
-/// A filter may ignore the end of its input, so it gets SIGTERM too after this time.
+/// A filter may ignore the end of its input, so it gets SIGTERM too this long after that end.
 constexpr Duration kFilterStopTimeout = 30s;
 /// A new stream's sender asks this many members for an earlier stream of the name, with one retransmission.
 constexpr size_t kHistorySampleSize = 64;
@@ -121,7 +121,7 @@ class StreamSendInput final : public SendInput {
     if (command_.empty()) reader_.emplace(loop_, input.descriptor);
     // The members may refuse a resume, so its producer starts at the first poll().
     if (!get_transfer().is_resumed) start_input();
-    if (only_ends_) load_final_input();
+    if (only_ends_) unspooled_final_input_ = final_input_ = load_final_input();
   }
 
   TimePoint poll(TimePoint now) override {
@@ -165,8 +165,14 @@ class StreamSendInput final : public SendInput {
     if (!is_drained_ && !is_at_limit) reader_->consume(pending_bytes.empty() ? 0 : store_drained_bytes(pending_bytes));
     poll_source(now);
     if (!is_drained_ || !source_.is_input_spooled() || !source_.is_input_compared()) return false;
-    save_final_input();
-    if (kill_cause_) throw Error(fmt::format("the producer was killed, because it {} after SIGTERM", *kill_cause_));
+    const uint64_t dropped_size = save_final_input();
+    if (kill_cause_) throw Error(fmt::format("the producer was killed, because it {} after the stop", *kill_cause_));
+    if (dropped_size > 0) {
+      throw Error(fmt::format(
+          "its pipeline flushed {} bytes before it had written any at --input-offset, so they may stem from an "
+          "incomplete replay, and --end omits them; resume the stream to repeat them",
+          dropped_size));
+    }
     return true;
   }
 
@@ -215,36 +221,56 @@ class StreamSendInput final : public SendInput {
     file_system_.sync_directory(final_input_path_.parent_path());
   }
 
-  void load_final_input() {
-    LoadedRecord<FinalInput> record = read_record<FinalInput>(file_system_, final_input_path_);
-    if (record.is_damaged) {
+  /// Returns the stored final input, without the prefix that an interrupted end has spooled.
+  Bytes load_final_input() const {
+    const LoadedRecord<FinalInput> record = read_record<FinalInput>(file_system_, final_input_path_);
+    if (record.is_damaged && only_ends_) {
       throw Error(fmt::format("the producer's last output in {:?} is damaged; delete it to end the stream without it",
                               final_input_path_.string()));
     }
-    if (!record.value) return;
-    final_input_ = std::move(record.value->content);
-    // An interrupted end has spooled a prefix.
-    const Range unspooled{source_.get_spooled_offset(), record.value->offset + final_input_.size()};
-    if (record.value->offset <= unspooled.begin) unspooled_final_input_ = ByteView(final_input_).last(unspooled.size());
+    if (!record.value || record.value->offset > source_.get_spooled_offset()) return {};
+    const Range unspooled{source_.get_spooled_offset(), record.value->offset + record.value->content.size()};
+    const ByteView content = ByteView(record.value->content).last(unspooled.size());
+    return {content.begin(), content.end()};
   }
 
-  /// Omits the bytes that only repeat the spool.
-  void save_final_input() const {
+  /// Saves the flushed bytes beyond the spool, unless an earlier stop at this offset has saved as many. Returns their
+  /// size if it has dropped them because nothing shows that they continue the spool, or else 0.
+  uint64_t save_final_input() const {
     const uint64_t offset = source_.get_spooled_offset();
     const uint64_t size = Range{offset, input_offset_ + reader_->get_consumed_size()}.size();
-    if (size == 0 || final_input_.empty()) return;
+    if (size == 0 || final_input_.empty()) return 0;
     const ByteView content = ByteView(final_input_).last(size);
-    save_record(file_system_, final_input_path_, FinalInput{offset, {content.begin(), content.end()}});
+    const Bytes earlier = load_final_input();
+    const size_t common_size = std::min(earlier.size(), content.size());
+    const bool matches_earlier =
+        common_size > 0 && std::ranges::equal(content.first(common_size), ByteView(earlier).first(common_size));
+    if (may_skip_replay_ && !matches_earlier) return size;
+    if (size > earlier.size())
+      save_record(file_system_, final_input_path_, FinalInput{offset, {content.begin(), content.end()}});
+    return 0;
   }
 
   void begin_drain(TimePoint now) {
     drain_begin_time_ = now;
     source_.extend_buffer(3 * kMaxDrainSize);  // Frames add headers.
+    if (producer_) terminate_sources(now);
+  }
+
+  void terminate_sources(TimePoint now) {
+    // A process whose input pipe is closed may also be a source, such as one that reads a here-document.
+    const bool is_overdue = now >= *drain_begin_time_ + kFilterStopTimeout || drained_size_ >= kMaxDrainSize / 2;
+    if (is_overdue) {
+      kill_cause_ = fmt::format("had a process with a closed input pipe that still ran {:g} s or {} MiB",
+                                to_seconds(kFilterStopTimeout), kMaxDrainSize / 2 / kMiB);
+    }
     const uint64_t written_size = reader_->count_unconsumed_bytes();
-    if (!producer_ || !producer_->terminate_sources()) return;
+    stop_state_ = producer_->terminate_sources(!is_overdue);
+    if (stop_state_ != ProducerProcess::StopState::kFiltersSpared) return;
+    may_skip_replay_ = input_offset_ > 0 && reader_->get_consumed_size() + written_size == 0;
     // Flushed bytes that repeat the spool are compared with it, because the rest is useless if they differ.
     const Range unrepeated{input_offset_ + reader_->get_consumed_size(), source_.get_spooled_offset()};
-    max_spooled_drain_size_ = std::max(written_size, unrepeated.size());
+    max_spooled_drain_size_ = drained_size_ + std::max(written_size, unrepeated.size());
     filter_stop_time_ = now + kFilterStopTimeout;
   }
 
@@ -264,6 +290,10 @@ class StreamSendInput final : public SendInput {
   bool poll_producer_stop(TimePoint now) {
     if (drain_end_time_ != kInfiniteFuture) return true;
     if (!PollTimer(now).renew_if_due(producer_poll_time_, kProducerPollInterval)) return false;
+    if (stop_state_ == ProducerProcess::StopState::kPending) {
+      terminate_sources(now);
+      return false;
+    }
     producer_->poll_wrappers();
     if (now >= filter_stop_time_) {
       filter_stop_time_ = kInfiniteFuture;
@@ -320,6 +350,9 @@ class StreamSendInput final : public SendInput {
   Bytes final_input_;  ///< See FinalInput.
   ByteView unspooled_final_input_;
   std::optional<TimePoint> drain_begin_time_;
+  ProducerProcess::StopState stop_state_ = ProducerProcess::StopState::kPending;
+  /// The pipeline had written nothing at the stop, so a stage such as `tail -c` may still have skipped a replay.
+  bool may_skip_replay_ = false;
   TimePoint filter_stop_time_ = kInfiniteFuture;
   std::optional<std::string> kill_cause_;
   uint64_t max_spooled_drain_size_ = kMaxOffset;  ///< Later bytes go to final_input_.

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <map>
+
+#include "runtime/sender/process_group.h"
+
+namespace treecast {
+
+/// Assigns each process of a producer one of three roles, so that the stop follows the flow of data.
+struct StopPlan {
+  /// These get SIGTERM.
+  std::vector<GroupProcess> sources;
+  /// These exit at the end of their input: filters, the commands that they run, and the loggers on stderr.
+  std::set<pid_t> spared_ids;
+  /// The ancestors of filters, which could forward SIGTERM to them or start another command, each with the filters
+  /// that must exit before it gets the signal. It does not wait for a filter that waits for its output.
+  std::map<pid_t, std::set<pid_t>> wrappers;
+  bool spares_filters = false;
+  /// A filter's input is complete. It should finish before any process gets SIGTERM.
+  bool has_closed_input = false;
+};
+
+/// `output_inode` is the pipe of the producer's stdout. Without `waits_for_closed_inputs`, a process whose input pipe
+/// is closed is no filter.
+StopPlan plan_stop(std::vector<GroupProcess> processes, ino_t output_inode, bool waits_for_closed_inputs);
+
+}  // namespace treecast
