@@ -168,7 +168,7 @@ void ReceiverNode::answer_extent_query(const ExtentQuery& query, const Message& 
   if ((query.transfer || !transfer) && is_valid_label(query.stream_name)) {
     return context_.store.load_extent_reply(query, [this, name = query.stream_name, source_address, now,
                                                     transfer_id = message.transfer_id](ExtentReply reply) {
-      if (reply.has_failed && !reply.announcement) resume_recorded_stream(name, now);
+      if (reply.has_failed) resume_recorded_stream(name, reply.announcement, now);
       context_.environment.transport.send_message({.address = source_address},
                                                   {std::move(reply), transfer_id, MemberIndex{kMaxMemberCount}});
     });
@@ -181,10 +181,14 @@ void ReceiverNode::answer_extent_query(const ExtentQuery& query, const Message& 
        message.transfer_id, context ? context->self : MemberIndex{kMaxMemberCount}});
 }
 
-void ReceiverNode::resume_recorded_stream(const std::string& name, TimePoint now) {
-  TransferSlot* slot = find_slot(TransferKind::kStream, name);
-  if (slot == nullptr || slot->get_latest() || slot->get_follower().get_state().announcements.empty()) return;
-  const Offer offer{.announcement = slot->get_follower().get_state().announcements.front()};
+void ReceiverNode::resume_recorded_stream(const std::string& name, const std::optional<Signed<Announcement>>& stored,
+                                          TimePoint now) {
+  if (stored && !stored->verify(context_.verifier)) return;
+  TransferSlot* slot = stored ? &open_slot(TransferKind::kStream, name) : find_slot(TransferKind::kStream, name);
+  if (slot == nullptr || slot->get_latest()) return;
+  const std::vector<Signed<Announcement>>& recorded = slot->get_follower().get_state().announcements;
+  if (!stored && recorded.empty()) return;
+  const Offer offer{.announcement = stored ? *stored : recorded.front()};
   slot->accept_offer(offer, MemberIndex{kMaxMemberCount}, {}, now);
 }
 

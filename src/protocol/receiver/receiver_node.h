@@ -46,8 +46,10 @@ class ReceiverNode {
   void answer_vote_request(const VoteRequest& request, const Address& source_address);
   void answer_extent_query(const ExtentQuery& query, const Message& message, const Address& source_address,
                            TimePoint now);
-  /// Opens a spool whose transfer record is lost, with the announcement in the stream's desired-state record.
-  void resume_recorded_stream(const std::string& name, TimePoint now);
+  /// Opens a spool whose transfer record was lost or unreadable at the start. `stored` is that record's announcement,
+  /// if it is readable now. Otherwise the one in the stream's desired-state record is used.
+  void resume_recorded_stream(const std::string& name, const std::optional<Signed<Announcement>>& stored,
+                              TimePoint now);
   TransferSlot* find_slot(TransferKind kind, const std::string& name);
   TransferSlot& open_slot(TransferKind kind, const std::string& name);
   HeldTransfer* find_transfer(TransferId id);
