@@ -114,10 +114,13 @@ earlier range.
 | 11009763, 11016892 | [Only one member of a forked claim was asked for proof](bugs/fork-of-one-claim-never-proven.md) |
 | 11014813, 11016561 | [A member without the roster served a take-over nothing](bugs/lost-roster-blocks-take-over.md) |
 | 11009909 | [A take-over took a truncated segment for a timeout](bugs/truncated-segment-blocks-take-over.md) |
+| 11018467 | [A transfer record that had become readable was not opened](bugs/readable-record-blocks-take-over.md) |
+| 11006677 | [Nothing audited the mark of an unfinished repair](bugs/unfinished-repair-leaves-gate-closed.md) |
 | 11002639 | [A failed retirement outranked a later push](bugs/failed-retirement-outranks-later-push.md) |
 | 11010985 | [`retire` ignored an unfinished push of an earlier key](bugs/retire-misses-unfinished-push-of-earlier-key.md) |
 | 11002867 | A wrong check. After a wipe, no running member knew of a canary from a host whose clock was 50 hours ahead, and it outranked the next push. Neither command knew of the other, so only the clocks can order them |
 | 11001618 | A wrong check. It let a take-over skip a frame only if a reply showed damage, but a fenced member has not verified its frames. The disks now decide |
+| 11019462, 11019818 | A wrong check. After three read errors, the receiver replaces the link journal, which closes gates until a `wait` has them re-hashed. The check now requests that re-hash, and demands that the gates open |
 | 11010887 | A wrong simulation. A restored sender generated a label again, and did not record the conflict, as the real one does |
 
 The model had demanded only the current version's gate after a key rotation. An audit compares a version with its stored checksum and
@@ -134,5 +137,5 @@ A seed's schedule changes with the code.
 
 | Seed | Commit | Report |
 | --- | --- | --- |
-| 11006677 | 2fbb7a2 | An earlier version's gate stays closed after transient read errors on its log |
+| 11000704 | c4445b9 | An earlier version's gate stays closed after an unreadable record and the removal of its key |
 | 10007665 | Unknown | Reported as failing before 355d5a2. It passes there and at 2fbb7a2, and its report was not kept, so it is not diagnosed |

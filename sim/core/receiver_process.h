@@ -27,6 +27,7 @@ class ReceiverProcess final : public Process {
   }
 
   void reload_keys(TimePoint now) { receiver_.stop_untrusted_transfers(now); }
+  Storage& get_storage() { return storage_; }
   const ReceiverNode& get_receiver() const { return receiver_; }
 
  private:

@@ -1,5 +1,6 @@
 #include "sim/fuzz/dataset_workload.h"
 
+#include "sim/fuzz/disk_receiver.h"
 #include "sim/fuzz/violation.h"
 #include "storage/dataset/dataset_sink.h"
 #include "storage/dataset/tree_snapshot.h"
@@ -80,6 +81,10 @@ std::string DatasetWorkload::describe_pending_work() {
     if (machine.get_data_loss_count() > 0 && has_open_gate_with_wrong_contents(machine.file_system)) {
       return "the gate of a damaged version is open at " + describe_receiver(member);
     }
+    if (machine.get_data_loss_count() == 0 && machine.has_failed_link_journal_read() &&
+        machine.can_run_applications() && check_kept_versions(machine)) {
+      return "the gate of an intact version stays closed at " + describe_receiver(member);
+    }
     const bool is_complete = snapshot && snapshot->replica.published_digest &&
                              snapshot->announcement.transfer.version == label &&
                              check_current_version(machine.file_system) == label;
@@ -125,7 +130,7 @@ void DatasetWorkload::run_applications() {
   // A job starts on a random receiver. Damage to a published copy stays visible until the receiver has re-verified it.
   Machine& machine = context_.receivers[context_.random.draw_integer(0, context_.receivers.size() - 1)];
   if (context_.random.draw_boolean(0.05) && machine.can_run_applications() && machine.get_data_loss_count() == 0) {
-    check_kept_versions(machine.file_system);
+    check_kept_versions(machine);
   }
 }
 
@@ -150,7 +155,9 @@ bool DatasetWorkload::has_source_contents(MemoryFileSystem& disk, const Publishe
   return files == versions_[index] && files == versions_[label_index];
 }
 
-void DatasetWorkload::check_kept_versions(MemoryFileSystem& disk) const {
+bool DatasetWorkload::check_kept_versions(Machine& machine) const {
+  MemoryFileSystem& disk = machine.file_system;
+  bool needs_rehash = false;
   for (const PublishedVersion& version : Catalog(disk, kDataDirectory).list_versions(name_)) {
     if (version.is_damaged) continue;
     const std::string& label = version.record.transfer.version;
@@ -158,8 +165,15 @@ void DatasetWorkload::check_kept_versions(MemoryFileSystem& disk) const {
       throw Violation("copy: published version {} differs from its source", label);
     // A version's own directory is writable while it is being installed or retired.
     const std::optional<Path> path = TreeSnapshot::find_changed_path(disk, kDataDirectory, version);
-    if (path && path != version.directory) throw Violation("gate: {} closes version {}", path->string(), label);
+    if (!path || path == version.directory) continue;
+    if (!machine.has_failed_link_journal_read()) throw Violation("gate: {} closes version {}", path->string(), label);
+    needs_rehash = true;
   }
+  if (Node& node = machine.get_node(); needs_rehash) {
+    node.schedule(node.get_virtual_time(),
+                  [&node] { node.get_process<DiskReceiver>()->get_storage().get_store().check_files(); });
+  }
+  return needs_rehash;
 }
 
 bool DatasetWorkload::has_open_gate_with_wrong_contents(MemoryFileSystem& disk) const {

@@ -27,7 +27,8 @@ class DatasetWorkload final : public Workload {
   std::optional<std::string> check_current_version(MemoryFileSystem& disk) const;
   bool has_source_contents(MemoryFileSystem& disk, const PublishedVersion& version) const;
   /// For a disk that no fault has damaged: no version has changed, whatever was done to those that share its files.
-  void check_kept_versions(MemoryFileSystem& disk) const;
+  /// Returns true if a gate is closed after a read error in the link journal. Like `wait`, it then requests a re-hash.
+  bool check_kept_versions(Machine& machine) const;
   bool has_open_gate_with_wrong_contents(MemoryFileSystem& disk) const;
 
   std::vector<Files> versions_;

@@ -14,6 +14,7 @@ bool Machine::handle_operation(FileOperation operation, const Path& path) {
   const bool fails = (is_read && has_unreadable_record() && path == unreadable_path_) ||
                      (fault_injector_ && fault_injector_(operation, path));
   has_failed_read_ |= is_read && fails;
+  has_failed_link_journal_read_ |= is_read && fails && path.filename() == "links";
   return fails;
 }
 

@@ -37,6 +37,8 @@ class Machine {
   void end_read_errors() { unreadable_path_.clear(); }
   /// True once a read has failed, which the receiver may treat as damage until it reads those bytes again.
   bool has_failed_read() const { return has_failed_read_; }
+  /// The receiver may then have replaced a link journal, as if it were damaged.
+  bool has_failed_link_journal_read() const { return has_failed_link_journal_read_; }
   bool has_unreadable_record() const { return !unreadable_path_.empty(); }
   /// Kills the process; the next one has the address of `node`.
   void move_to_node(Node& node);
@@ -88,6 +90,7 @@ class Machine {
   bool has_disk_errors_ = false;
   MemoryFileSystem::FaultInjector fault_injector_;
   bool has_failed_read_ = false;
+  bool has_failed_link_journal_read_ = false;
   Path unreadable_path_;
   uint64_t write_count_ = 0;
   std::optional<MemoryFileSystem> interrupted_image_;

@@ -36,6 +36,8 @@ class VersionAuditor {
   void handle_damage_report(const std::string& name);
   /// Call it periodically. Repeats failed audits and those of marked versions, with exponential backoff.
   void retry_audits();
+  /// Makes retry_audits() look for marks that this object has not stored.
+  void record_possible_mark() { has_marked_version_ = true; }
   /// Starts the audits that were left to a replica which has since been closed before it finished.
   void resume_deferred_audits();
 

@@ -88,6 +88,10 @@ std::unique_ptr<Replica> DiskReplicaStore::create_replica(const Signed<Announcem
 }
 
 TimePoint DiskReplicaStore::poll(TimePoint now) {
+  // A replica marks its version during a repair, and may be closed before it has finished.
+  if (std::ranges::any_of(unpublished_replicas_, [](const auto& entry) { return entry.expired(); }))
+    auditor_.record_possible_mark();
+  unpublished_replicas_.clear();
   auditor_.resume_deferred_audits();
   failed_transfer_ids_.clear();
   const Duration stall_time = executor_monitor_.update_stall_time(now);
@@ -97,6 +101,8 @@ TimePoint DiskReplicaStore::poll(TimePoint now) {
     if (!replica) continue;
     replica->set_storage_stall_time(stall_time);
     deadline = std::min(deadline, replica->poll(now));
+    if (replica->get_transfer().kind == TransferKind::kDataset && !replica->get_status().published_digest)
+      unpublished_replicas_.push_back(entry);
     if (replica->get_status().failure) failed_transfer_ids_.insert(replica->get_transfer().id);
   }
   return deadline;

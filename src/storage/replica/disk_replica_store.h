@@ -95,6 +95,7 @@ class DiskReplicaStore final : public ReplicaStore, public StateStore {
   StateRecords states_{file_system_, options_.data_directory, executors_, records_};
   RosterCache rosters_{file_system_, options_.data_directory, executors_, verifier_};
   std::vector<std::weak_ptr<DiskReplica>> replicas_;
+  std::vector<std::weak_ptr<DiskReplica>> unpublished_replicas_;  ///< Of datasets, at the last poll().
   VersionAuditor auditor_;
   VersionSweeper sweeper_{file_system_, options_.data_directory, executors_};
   bool has_state_change_ = false;

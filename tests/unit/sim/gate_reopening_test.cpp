@@ -4,6 +4,29 @@
 namespace treecast::sim {
 namespace {
 
+TEST_F(Operator, VersionReopensAfterALaterCommandHasEndedTheRepairOfItsUnreadableLog) {
+  deliver_command(create_send(1));
+  deliver_command(create_send(2));
+  fleet.run_for(5s);
+  Machine& machine = fleet.get_world().get_receiver(2);
+  const auto find_version = [&] {
+    return Catalog(machine.file_system, kDataDirectory).find_version(kDatasetName, "v1");
+  };
+  machine.set_error_probability(FileOperation::kRead, 1,
+                                fmt::format("logs/{:016x}/frames", find_version()->record.transfer.id));
+  restrict_data_to_first_member(fleet.get_world().get_time() + 2s);
+  fleet.start_command(0, create_rollback("v1"));
+  fleet.run_for(1s);
+  fleet.kill_command(0);
+  ASSERT_TRUE(find_version()->is_damaged);
+  deliver_command(create_rollback("v2"));
+
+  machine.set_error_probability(FileOperation::kRead, 0);
+
+  fleet.run_until_settled();
+  EXPECT_TRUE(Catalog(machine.file_system, kDataDirectory).find_usable_version(kDatasetName, "v1"));
+}
+
 TEST_F(Operator, EarlierVersionReopensAfterReadErrorsOnItsLogAndItsRecord) {
   deliver_command(create_send(1));
   deliver_command(create_send(2));
