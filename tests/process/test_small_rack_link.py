@@ -1,6 +1,5 @@
 """--min-rate ejects no member for a narrow link that its whole rack shares."""
 
-from known_bugs import expect_bug, mark_open_bug
 from support import DATASET, start_slow_push
 
 from tools.testbed.polling import wait_until
@@ -12,7 +11,6 @@ def get_ejection_reasons(sender):
     return {member["name"]: member["ejection_reason"] for member in members if member["ejection_reason"]}
 
 
-@mark_open_bug("narrow-link-ejects-in-small-rack", strict=False)
 def test_push_ejects_no_member_behind_the_narrow_link_of_a_rack_of_two(start_cluster):
     cluster = start_cluster(8, data_path=DataPath.RELAY, rack_size=6)
     sender, _ = start_slow_push(cluster, 20, "--min-rate", "4mbit")
@@ -23,6 +21,4 @@ def test_push_ejects_no_member_behind_the_narrow_link_of_a_rack_of_two(start_clu
 
     wait_until(has_published_or_ejected, "the other rack has published, or a member is ejected", timeout_s=120)
 
-    reasons = get_ejection_reasons(sender)
-    with expect_bug():
-        assert reasons == {}
+    assert get_ejection_reasons(sender) == {}

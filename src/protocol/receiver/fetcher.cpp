@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "protocol/receiver/shared_link.h"
 #include "protocol/receiver/stripe_balancer.h"
 
 namespace treecast {
@@ -129,6 +130,7 @@ void Fetcher::poll(bool is_background, bool is_dormant, PollTimer& timer) {
   if (timer.now >= sample_time_ + kSampleInterval) {
     sample_progress(timer.now);
     detect_lossy_link(timer.now);
+    detect_own_limit(timer.now);
     move_live_cursor(timer.now);
     select_peers();
   }
@@ -170,7 +172,7 @@ RateEstimate Fetcher::get_estimate() const {
   const RateEstimate network = estimate_network_limit();
   const RateEstimate& backlog = progress_.get_backlog_limit();
   if (network.rate <= backlog.rate) return network;
-  const bool is_own_path = backlog.cause == RateLimitCause::kUpstream && is_slow();
+  const bool is_own_path = backlog.cause == RateLimitCause::kUpstream && progress_.is_slow() && needs_data();
   return {backlog.rate, is_own_path ? std::max(network.cause, RateLimitCause::kQueueing) : backlog.cause};
 }
 
@@ -292,6 +294,16 @@ void Fetcher::detect_lossy_link(TimePoint now) {
     lossy_link_end_ = now + kLossyLinkHoldTime;
 }
 
+void Fetcher::detect_own_limit(TimePoint now) {
+  if (!progress_.is_slow() && now >= lossy_link_end_) return;
+  const Offset lead_end =
+      context_.reuse_map.advance_offset(find_leading_end(BindingRole::kLive), window_.get_size() / 2);
+  if (progress_.get_backlog_limit().cause == RateLimitCause::kStorage || progress_.is_overloaded() ||
+      is_own_link_blocked(now) || !may_await_shared_link(context_, live_uplinks_, lead_end, now)) {
+    own_limit_end_ = now + kLossyLinkHoldTime;
+  }
+}
+
 // A policer with a low rate passes heartbeats and drops nearly all data, so the member measures neither loss nor lag.
 // Only a parent in the smallest scope that the member shares with another shows that the link is its own.
 bool Fetcher::is_own_link_blocked(TimePoint now) const {
@@ -405,7 +417,7 @@ void Fetcher::poll_uplinks(bool is_background, bool is_dormant, PollTimer& timer
                       .leading_end = find_leading_end(BindingRole::kLive),
                       .margin = static_cast<uint64_t>(static_cast<double>(window_.get_size()) * kLevelWindowShare),
                       .path_limit = network_limit,
-                      .is_slow = is_slow(),
+                      .is_slow = progress_.is_slow(),
                       .is_lagging = is_lagging(),
                       .is_dormant = is_dormant};
   const StripeBalancer live_balancer(live_uplinks_, context_.layout.get_run_size(), live_rate, cap - live_rate,

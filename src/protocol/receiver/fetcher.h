@@ -58,11 +58,11 @@ class Fetcher {
   }
   /// See SubtreeStatistics::has_capped_gap.
   bool has_capped_gap(TimePoint now) const;
-  /// See ProgressMonitor.
-  bool is_slow() const { return progress_.is_slow() && needs_data(); }
+  /// See ProgressMonitor. False while a shared link may be the limit.
+  bool is_slow() const { return progress_.is_slow() && has_own_limit(); }
   /// True if this member recently lagged behind a link that loses packets from nearly all of its parents. Most stripes
   /// then wait for a few, so it does not count as slow.
-  bool has_lossy_link(TimePoint now) const { return now < lossy_link_end_ && needs_data(); }
+  bool has_lossy_link(TimePoint now) const { return now < lossy_link_end_ && has_own_limit(); }
   bool is_slow_head() const { return progress_.is_slow_head() && needs_data(); }
   std::optional<Rate> get_backlogged_rate() const { return progress_.get_backlogged_rate(); }
   bool is_lagging() const { return progress_.is_lagging() && needs_data(); }
@@ -79,6 +79,8 @@ class Fetcher {
   void detect_discards();
   void sample_progress(TimePoint now);
   void detect_lossy_link(TimePoint now);
+  void detect_own_limit(TimePoint now);
+  bool has_own_limit() const { return sample_time_ < own_limit_end_ && needs_data(); }
   bool is_own_link_blocked(TimePoint now) const;
   bool has_retried_group() const { return group_retry_time_ != kInfinitePast; }
   void select_peers();
@@ -101,6 +103,7 @@ class Fetcher {
   TimePoint sample_time_;
   TimePoint group_retry_time_ = kInfinitePast;
   TimePoint lossy_link_end_ = kInfinitePast;
+  TimePoint own_limit_end_ = kInfinitePast;  ///< Until then, no shared link explains a low rate.
   TimePoint log_time_ = kInfinitePast;
   uint64_t arrived_size_ = 0;       ///< Since sample_time_.
   uint64_t live_arrived_size_ = 0;  ///< The same without back-fill.

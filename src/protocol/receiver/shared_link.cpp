@@ -1,0 +1,32 @@
+#include "protocol/receiver/shared_link.h"
+
+namespace treecast {
+namespace {
+
+constexpr Duration kMaxPeerSilence = 2s;
+/// A path that avoids the narrow link stays within these limits.
+constexpr double kMaxLoss = 0.1;
+constexpr Duration kMaxRoundTripTime = 100ms;
+
+}  // namespace
+
+bool may_await_shared_link(const TransferContext& context, const std::vector<Uplink>& uplinks, Offset lead_end,
+                           TimePoint now) {
+  // A single stripe's entry has no parent in its scope, however narrow its own link is.
+  if (uplinks.size() == 1) return false;
+  Distance scope = Distance::kSender;
+  for (const auto& [node, peer] : context.peers) {
+    const Distance distance = compute_distance(context, node);
+    if (distance != Distance::kHost && peer.get_silence(now) < kMaxPeerSilence) scope = std::min(scope, distance);
+  }
+  const auto shows_own_limit = [&](const Uplink& uplink) {
+    const ParentBinding& binding = uplink.get_binding();
+    return compute_distance(context, binding.get_parent()) <= scope &&
+           uplink.get_obtainable_size() > context.layout.get_run_size() &&
+           (binding.get_head_state().leading_end > lead_end || binding.get_monitor().get_loss() > kMaxLoss ||
+            binding.get_latest_round_trip_time() > kMaxRoundTripTime);
+  };
+  return scope <= Distance::kSite && std::ranges::none_of(uplinks, shows_own_limit);
+}
+
+}  // namespace treecast

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "protocol/receiver/uplink.h"
+
+namespace treecast {
+
+/// True if a link that a slow member shares with others may be its limit: a member of its rack answers, or else one of
+/// its site, and no parent in that scope holds a backlog and either has a congested path or is past `lead_end`.
+///
+/// In a small rack or site, one member can bring in most stripes, so their count does not locate the limit.
+bool may_await_shared_link(const TransferContext& context, const std::vector<Uplink>& uplinks, Offset lead_end,
+                           TimePoint now);
+
+}  // namespace treecast
