@@ -43,6 +43,10 @@ class Fabric:
     def set_inbound_loss(self, host: str, probability: float) -> None:
         raise ValueError(f"data path {self._spec.data_path} cannot drop packets")
 
+    def block_inbound_traffic(self, hosts: Sequence[str]) -> None:
+        for host in hosts:
+            self.set_inbound_loss(host, 1.0)
+
     def count_injected_drops(self) -> int:
         """Returns the number of packets that the configured loss has dropped on the receivers' links."""
         return 0
@@ -134,6 +138,13 @@ class FanoutFabric(Fabric):
 
     def set_outbound_loss(self, host: str, probability: float) -> None:
         self.update_links({f"{_get_table_name(host)}.up": {"loss": probability}})
+
+    def block_inbound_traffic(self, hosts: Sequence[str]) -> None:
+        """Uses one reload for all `hosts`, because a busy daemon needs 0.3 s for each."""
+        self.update_links({f"{_get_table_name(host)}.down": {"loss": 1.0} for host in hosts})
+
+    def block_outbound_traffic(self, hosts: Sequence[str]) -> None:
+        self.update_links({f"{_get_table_name(host)}.up": {"loss": 1.0} for host in hosts})
 
     def count_injected_drops(self) -> int:
         directions = [link["down"] for link in self.read_statistics()["links"]["receiver"].values()]

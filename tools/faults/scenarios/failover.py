@@ -23,13 +23,11 @@ def pause_receivers(push: Push, receivers: Sequence[Receiver]) -> None:
 
 
 def block_inbound_traffic(push: Push, receivers: Sequence[Receiver]) -> None:
-    for receiver in receivers:
-        push.cluster.fabric.set_inbound_loss(receiver.name, 1.0)
+    push.cluster.fabric.block_inbound_traffic([receiver.name for receiver in receivers])
 
 
 def block_outbound_traffic(push: Push, receivers: Sequence[Receiver]) -> None:
-    for receiver in receivers:
-        push.cluster.get_fanout().set_outbound_loss(receiver.name, 1.0)
+    push.cluster.get_fanout().block_outbound_traffic([receiver.name for receiver in receivers])
 
 
 def find_main_parent(push: Push, children: Sequence[Receiver], candidates: Sequence[Receiver]) -> list[Receiver]:
