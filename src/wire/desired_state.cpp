@@ -51,6 +51,15 @@ bool is_replaced(const Cancellation& entry, const std::vector<Cancellation>& ent
   });
 }
 
+/// `revoke` refuses the fleet's version, so only the verdict of a failed run can be revoked. It replaces no entry.
+std::vector<Signed<Announcement>> remove_revoked_verdicts(std::vector<Signed<Announcement>> entries,
+                                                          const DesiredState& state) {
+  std::erase_if(entries, [&](const auto& entry) {
+    return entry.value.is_fleet_wide() && state.is_revoked(entry.value.transfer.version);
+  });
+  return entries;
+}
+
 /// Keeps the newest `max_count` of the entries that satisfy `is_limited`, and all others.
 template <typename Entry>
 void merge_entries(std::vector<Entry>& entries, std::vector<Entry> added, size_t max_count, auto is_limited) {
@@ -92,8 +101,10 @@ DesiredState DesiredState::from_announcement(const Signed<Announcement>& announc
 void DesiredState::merge(const DesiredState& other) {
   merge_entries(decisions, other.decisions, 0, [](const auto&) { return false; });
   merge_entries(labels, other.labels, kMaxBindingCount, std::not_fn(&LabelEntry::is_revocation));
+  announcements = remove_revoked_verdicts(std::move(announcements), *this);
   // An absent member may depend on any selection's entry.
-  merge_entries(announcements, other.announcements, 0, [](const auto&) { return false; });
+  merge_entries(announcements, remove_revoked_verdicts(other.announcements, *this), 0,
+                [](const auto&) { return false; });
   merge_entries(cancellations, other.cancellations, kMaxCancellationCount, [](const auto&) { return true; });
   merge_entries(revocation_proposals, other.revocation_proposals, 0, [](const auto&) { return false; });
   merge_entries(ejection_lists, other.ejection_lists, 0, [](const auto&) { return false; });
@@ -105,7 +116,9 @@ void DesiredState::merge(const DesiredState& other) {
 }
 
 DesiredState DesiredState::find_missing_entries(DesiredState other) const {
-  std::erase_if(other.announcements, [&](const auto& entry) { return is_replaced(entry, announcements); });
+  const std::vector<Signed<Announcement>> remaining = remove_revoked_verdicts(announcements, other);
+  other.announcements = remove_revoked_verdicts(std::move(other.announcements), *this);
+  std::erase_if(other.announcements, [&](const auto& entry) { return is_replaced(entry, remaining); });
   std::erase_if(other.cancellations, [&](const auto& entry) { return is_replaced(entry, cancellations); });
   std::erase_if(other.decisions, [&](const auto& entry) { return is_replaced(entry, decisions); });
   std::erase_if(other.labels, [&](const auto& entry) { return is_replaced(entry, labels); });

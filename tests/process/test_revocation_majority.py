@@ -3,14 +3,11 @@
 import pytest
 
 from decision_support import EJECT_SOON, kill_receivers, push_versions, wait_for_equal_records
-from known_bugs import expect_bug, mark_open_bug
 from support import build_preload_wrapper, probe_gate, start_operation
 from tools.testbed.spec import DataPath
 
 
-@pytest.mark.parametrize(
-    "are_syncs_failing", [False, pytest.param(True, marks=mark_open_bug("revocation-stored-by-minority"))]
-)
+@pytest.mark.parametrize("are_syncs_failing", [False, True])
 def test_revoked_label_is_not_sent_again_to_a_majority_whose_syncs_had_failed(
     create_cluster, system_call_faults, are_syncs_failing
 ):
@@ -32,5 +29,4 @@ def test_revoked_label_is_not_sent_again_to_a_majority_whose_syncs_had_failed(
     sender = start_operation(cluster, "send", source, "--version", "v1", *EJECT_SOON, state_name="standby-state")
     send_exit_code = sender.wait_for_exit()
     gate_exit_codes = [probe_gate(receiver, "v1") for receiver in majority]
-    with expect_bug():
-        assert revoke_exit_code not in (0, 3) or (send_exit_code, gate_exit_codes) == (1, [1, 1]), sender.read_log()
+    assert revoke_exit_code not in (0, 3) or (send_exit_code, gate_exit_codes) == (1, [1, 1]), sender.read_log()

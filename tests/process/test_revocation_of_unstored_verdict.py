@@ -11,16 +11,13 @@ from decision_support import (
     push_versions,
     wait_for_equal_records,
 )
-from known_bugs import expect_bug, mark_open_bug
 from support import start_operation
 
 from tools.testbed.polling import wait_until
 from tools.testbed.spec import DataPath
 
 
-@pytest.mark.parametrize(
-    "has_verdict", [False, pytest.param(True, marks=mark_open_bug("revoke-misses-verdict-of-minority"))]
-)
+@pytest.mark.parametrize("has_verdict", [False, True])
 def test_members_have_a_current_version_after_a_failed_push_is_revoked(start_cluster, has_verdict):
     cluster = start_cluster(5, data_path=DataPath.LOOPBACK)
     informed, uninformed, absent = cluster.receivers[0], cluster.receivers[1:3], cluster.receivers[3:]
@@ -46,5 +43,4 @@ def test_members_have_a_current_version_after_a_failed_push_is_revoked(start_clu
 
     with contextlib.suppress(TimeoutError):
         wait_until(lambda: all(list_current_labels(cluster.receivers)), "every member has a current version", 10)
-    with expect_bug():
-        assert all(list_current_labels(cluster.receivers)), list_current_labels(cluster.receivers)
+    assert all(list_current_labels(cluster.receivers)), list_current_labels(cluster.receivers)

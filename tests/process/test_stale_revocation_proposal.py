@@ -37,7 +37,6 @@ def test_rollback_succeeds_after_the_repeated_revoke_was_refused(start_cluster, 
     run_operation(cluster, "send", *options, *EJECT_SOON, expected_exit_code=3)
     cluster.start_receivers([holder])
     wait_for_current_label(holder, "v2")
-    wait_for_equal_records(cluster.receivers)
     assert start_operation(cluster, "revoke", "--version", "v2").wait_for_exit(60) == 2
     run_operation(cluster, "send", generate_small_source(cluster, 3), "--version", "v3")
 

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "protocol/head/aggregation.h"
+#include "protocol/state/verdict_reports.h"
 
 namespace treecast {
 namespace {
@@ -211,7 +212,14 @@ void MemberSession::poll_reports(PollTimer& timer) {
       status.durable_end >= context_.sender.release_offset) {
     replica_.finish_catch_up();
   }
-  if (!context_.is_active()) return close_report_uplink();
+  if (!context_.is_active()) {
+    // A member does not search for another parent, because the sender may have exited.
+    verdict_time_ = std::min(verdict_time_, timer.now);
+    if (!has_report_path(timer.now) || !reports_after_verdict(context_.get_member_count()) ||
+        timer.is_due(verdict_time_ + kVerdictReportTime)) {
+      return close_report_uplink();
+    }
+  }
   if (!report_uplink_) report_uplink_.emplace(context_, replica_.get_received(), 0, BindingRole::kReport);
   report_uplink_->poll({.is_dormant = is_dormant(timer.now)}, timer);
   reporter_.update_rate(fetcher_.get_estimate().rate);
@@ -300,7 +308,7 @@ std::optional<HeadState> MemberSession::get_head_state(const Probe& probe, TimeP
   return HeadState{.available = {begin, std::min(end, std::max(available.get_upper_bound(), begin))},
                    .leading_end = fetcher_.find_leading_end(status.live_range && !is_live ? BindingRole::kBackfill
                                                                                           : BindingRole::kLive),
-                   .is_attached = is_attached(now),
+                   .is_attached = has_report_path(now),
                    .is_slow = fetcher_.is_slow_head() || (is_ejected() && fetcher_.needs_data()) || is_in_capped_gap,
                    .is_partitioned = probe.role != BindingRole::kReport && fetcher_.is_partitioned(probe.stripe, now)};
 }

@@ -39,7 +39,7 @@ class MemberSession {
   const TransferContext& get_context() const { return context_; }
   const LateJoiner& get_late_joiner() const { return late_joiner_; }
   /// True while a chain of live parents leads to the sender.
-  bool is_attached(TimePoint now) const { return report_uplink_ && report_uplink_->is_attached(now); }
+  bool is_attached(TimePoint now) const { return context_.is_active() && has_report_path(now); }
   TransferSnapshot get_snapshot(TimePoint now) const;
 
  private:
@@ -55,6 +55,7 @@ class MemberSession {
   bool is_spool_unread() const { return replica_.get_status().spool_state == SpoolState::kUnread; }
   bool is_awaiting_release() const { return replica_.get_status().spool_state == SpoolState::kUnreleased; }
   std::optional<Fault> find_fault(TimePoint now) const;
+  bool has_report_path(TimePoint now) const { return report_uplink_ && report_uplink_->is_attached(now); }
   bool is_ejected() const { return notice_ && notice_->reason; }
   bool is_dormant(TimePoint now) const { return now - contact_time_ > kDormancyTimeout; }
 
@@ -62,7 +63,7 @@ class MemberSession {
   Replica& replica_;
   const std::optional<Notice>& notice_;
   Fetcher fetcher_;
-  std::optional<Uplink> report_uplink_;  ///< Present until the verdict.
+  std::optional<Uplink> report_uplink_;  ///< Present until the verdict, or kVerdictReportTime after it.
   ParentRole parent_role_;
   std::map<StripeIndex, SiteGateway> gateways_;
   LateJoiner late_joiner_;
@@ -71,6 +72,7 @@ class MemberSession {
   RateFloorMonitor rate_floor_;
   ConditionTimer spool_full_;
   TimePoint contact_time_;  ///< The last sign of the sender, or after the verdict of a parent.
+  TimePoint verdict_time_ = kInfiniteFuture;
   TimePoint gateway_check_time_ = kInfinitePast;
 };
 

@@ -1,6 +1,6 @@
 #include "protocol/sender/revoked_contents.h"
 
-#include <utility>
+#include "protocol/state/late_proposals.h"
 
 namespace treecast {
 namespace {
@@ -77,14 +77,20 @@ void revoke_label(RosterQuorum& quorum, const Signer& signer, const std::string&
 }
 
 bool abandon_fleet_proposals(RosterQuorum& quorum, const Signer& signer) {
-  const std::string label = find_fleet_label(quorum);
   DesiredState entries;
   for (const Signed<RevocationProposal>& entry : quorum.get_state().revocation_proposals) {
+    const auto has_refused = [&](const Vote& vote) {
+      const DesiredState* record = quorum.get_record().find_merged_record(vote.state);
+      return record != nullptr && is_late_proposal(*record, entry.value) &&
+             !record->find_missing_entries({.revocation_proposals = {entry}}).empty();
+    };
+    if (!is_late_proposal(quorum.get_state(), entry.value) || !quorum.is_majority(quorum.find_voters(has_refused)))
+      continue;
     RevocationProposal proposal = entry.value;
-    if (!label.empty() && proposal.label == label && !std::exchange(proposal.is_abandoned, true))
-      entries.revocation_proposals.push_back(Signed<RevocationProposal>::create(proposal, signer));
+    proposal.is_abandoned = true;
+    entries.revocation_proposals.push_back(Signed<RevocationProposal>::create(proposal, signer));
   }
-  quorum.get_record().add_entries(entries);
+  if (!entries.empty()) quorum.get_record().add_entries(entries);
   return !entries.empty();
 }
 

@@ -15,8 +15,8 @@ ContentHashes find_content_hashes(const RosterQuorum& quorum, const Digest& chec
 void revoke_label(RosterQuorum& quorum, const Signer& signer, const std::string& label,
                   const std::vector<LabelBinding>& unsigned_contents, uint64_t generation);
 
-/// Abandons the open revocation proposals for the fleet's version, as their own runs would. Call it after the majority
-/// read. Returns false if there are none.
+/// Abandons the open revocation proposals for the fleet's version that a majority has refused; see is_late_proposal().
+/// Returns false if there are none.
 bool abandon_fleet_proposals(RosterQuorum& quorum, const Signer& signer);
 
 /// True if the fleet's version has these contents, which no revocation of another label then bars.

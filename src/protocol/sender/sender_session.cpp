@@ -6,6 +6,7 @@
 #include "protocol/head/aggregation.h"
 #include "protocol/objects/object_responder.h"
 #include "protocol/sender/revoked_contents.h"
+#include "protocol/state/verdict_reports.h"
 
 namespace treecast {
 namespace {
@@ -167,6 +168,7 @@ void SenderSession::handle_message(const Message& message, const Address& source
 TimePoint SenderSession::poll(TimePoint now) {
   PollTimer timer(now);
   quorum_.poll(timer);
+  if (abandon_fleet_proposals(quorum_, signer_)) quorum_.poll(timer);
   if (!verdict_) complete_revocations(now);
   if (!verdict_ && !policy_.superseding_generations.empty()) check_superseding_commands(now);
   if (!verdict_) check_desired_state(now);
@@ -275,7 +277,11 @@ std::optional<SenderSession::Handover> SenderSession::prepare_handover() const {
 }
 
 void SenderSession::handle_report(const Report& report, TimePoint now) {
-  if (verdict_ || !parent_role_.collector.handle_report(report, now)) return;
+  if (!parent_role_.collector.handle_report(report, now)) return;
+  if (verdict_) {
+    if (reports_after_verdict(members_.size())) quorum_.record_votes(report.summary.votes, now);
+    return;
+  }
   const std::vector<BranchMatch> branches = fork_detector_.check_summary(report.summary, now);
   quorum_.record_votes(report.summary.votes, now);
   const size_t first_event_index = events_.size();
@@ -325,7 +331,6 @@ bool SenderSession::record_unproven_refusal(MemberIndex origin) {
 void SenderSession::complete_revocations(TimePoint now) {
   if (are_revocations_complete_ || !quorum_.has_read_majority(now)) return;
   are_revocations_complete_ = true;
-  abandon_fleet_proposals(quorum_, signer_);
   for (const LabelEntry& entry : std::vector(quorum_.get_state().labels)) {
     if (!entry.is_revocation() || entry.value.content_hashes.data != 0) continue;
     revoke_label(quorum_, signer_, entry.label, {policy_.find_sent_contents(entry.label)}, context_.sender.generation);
@@ -573,7 +578,11 @@ std::optional<std::string> SenderSession::find_failure(TimePoint now) const {
       return source.error;
   }
   if (journal_.get_error()) return journal_.get_error();
-  if (is_revocation_proposed() && quorum_.has_read_majority(now)) return describe_revocation_proposal();
+  // Further votes may show that a proposal for the fleet's version can be abandoned. The verdict waits for that.
+  if (is_revocation_proposed() && quorum_.has_read_majority(now) &&
+      find_fleet_label(quorum_) != get_announcement().transfer.version) {
+    return describe_revocation_proposal();
+  }
   if (policy_.deadline && now - start_time_ >= *policy_.deadline) {
     return fmt::format("--deadline of {:g} s passed before every member had confirmed", to_seconds(*policy_.deadline));
   }
@@ -632,8 +641,9 @@ void SenderSession::announce(TransferPhase phase, const std::optional<Signed<Lab
 
 bool SenderSession::poll_verdict_storage(PollTimer& timer) {
   if (!verdict_->is_unconfirmed) return false;
-  if (timer.renew_if_due(sample_time_, kSampleInterval)) {
-    quorum_.poll_sample();
+  const Duration report_time = reports_after_verdict(members_.size()) ? kVerdictReportTime : Duration();
+  if (timer.is_due(verdict_->time + report_time) && timer.renew_if_due(sample_time_, kSampleInterval)) {
+    quorum_.poll_remaining_voters();
     timer.schedule(timer.now);
   }
   const std::string& label = get_announcement().transfer.version;
@@ -643,7 +653,7 @@ bool SenderSession::poll_verdict_storage(PollTimer& timer) {
   }
   // A `revoke` that has seen the verdict abandons its proposal.
   const bool awaits_revocation = verdict_->is_delivered && is_revocation_proposed();
-  verdict_->is_unconfirmed = !quorum_.is_stored_by_sample() || awaits_revocation;
+  verdict_->is_unconfirmed = !quorum_.is_stored_by_majority() || awaits_revocation;
   if (!verdict_->is_unconfirmed) return false;
   const bool is_cancelled = get_announcement().phase == TransferPhase::kCancelled;
   if (!timer.is_due(verdict_->time + (is_cancelled ? kCancellationTimeout : policy_.eject_after))) return true;

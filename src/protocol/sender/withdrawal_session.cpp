@@ -265,7 +265,17 @@ void WithdrawalSession::update_members(TimePoint now) {
   } else if (ejected_count_ == members_.size()) {
     fail("every member was ejected", now);
   } else if (awaited_count == 0) {
-    verdict_ = Verdict{.is_delivered = true, .time = now};
+    RangeSet remaining_members;
+    for (MemberIndex member = 0; member < members_.size(); ++member) {
+      if (members_[member].published_time) remaining_members.insert_value(member);
+    }
+    // A later command reads any majority. Members of a previous roster may still be storing the entry.
+    if (quorum_.is_majority(confirmed_members)) {
+      verdict_ = Verdict{.is_delivered = true, .time = now};
+    } else if (!is_majority(roster_, remaining_members) || now - query_time_ >= inputs_.policy.eject_after) {
+      fail("too few members have stored the entry: " + quorum_.describe_shortfall(confirmed_members, "the command"),
+           now);
+    }
   }
 }
 

@@ -1,6 +1,7 @@
 #include "protocol/state/roster_quorum.h"
 
 #include "protocol/backoff.h"
+#include "protocol/state/late_proposals.h"
 
 namespace treecast {
 namespace {
@@ -16,7 +17,8 @@ constexpr Duration kRosterWriteTimeout = 1s;
 /// True if `record` has each entry of `required`, except for those that its limits would drop. It must have a proposal
 /// for `label` in any case.
 bool has_all_entries(const DesiredState& record, const DesiredState& required, const std::string& label) {
-  const DesiredState missing = record.find_missing_entries(required);
+  DesiredState missing = record.find_missing_entries(required);
+  remove_late_proposals(record, missing);
   if (missing.empty()) return true;
   const auto is_proposal = [&](const LabelEntry& entry) { return entry.label == label && !entry.value.is_final(); };
   if (std::ranges::any_of(missing.labels, is_proposal) && !required.is_revoked(label)) return false;
@@ -46,7 +48,6 @@ void RosterQuorum::start_vote(const std::string& label, const Topology* reportin
   vote_roster_ = roster_;
   voters_ = {};
   polled_voters_ = stale_voters_ = skipped_voters_ = empty_voters_ = {};
-  samples_.clear();
   if (reporting) voters_.add_roster(record_.add_roster(reporting->encoded_roster), reporting->roster, true);
   const bool was_changing_roster = is_changing_roster_;
   set_roster(topology_);
@@ -125,15 +126,12 @@ void RosterQuorum::add_announcement(const Signed<Announcement>& announcement, Ti
   count_votes(now);
 }
 
-void RosterQuorum::poll_sample() {
-  const size_t voter_count = voters_.get_voters().size();
-  if (samples_.size() * kMaxSampleSize >= voter_count) return;
-  RangeSet sample;
-  for (size_t index = 0; index < kMaxSampleSize; ++index)
-    sample.insert_value((index * voter_count / kMaxSampleSize + samples_.size()) % voter_count);
-  if (samples_.empty()) polled_voters_ = {};
-  samples_.push_back(sample);
-  restart_poller(sample);
+void RosterQuorum::poll_remaining_voters() {
+  RangeSet voters{{0, voters_.get_voters().size()}};
+  voters.erase_all(polled_voters_);
+  // A small roster's votes must stay current, because they may bring a revocation or its proposal.
+  if (voters_.get_voters().size() > kMaxSampleSize) voters.erase_all(find_voters(&Vote::is_durable));
+  if (!voters.empty()) restart_poller(voters);
 }
 
 void RosterQuorum::repeat_read(TimePoint now) {
@@ -242,16 +240,6 @@ bool RosterQuorum::has_repeated_read() const {
   RangeSet voters = find_voters([](const Vote&) { return true; });
   voters.erase_all(stale_voters_);
   return is_majority(voters);
-}
-
-bool RosterQuorum::is_stored_by_sample() const {
-  const RangeSet voters = find_voters(&Vote::is_durable);
-  const auto has_stored = [&](RangeSet sample) {
-    sample.erase_all(voters);
-    return 2 * sample.count_values() < kMaxSampleSize;
-  };
-  return is_majority(voters) ||
-         (voters_.get_voters().size() > kMaxSampleSize && std::ranges::any_of(samples_, has_stored));
 }
 
 std::optional<Roster> RosterQuorum::find_stream_roster() const {

@@ -45,9 +45,8 @@ class RosterQuorum {
   void advance_roster_change(uint64_t generation, PollTimer& timer);
   /// Adds the entries that the reporting members learn from `announcement` itself.
   void add_announcement(const Signed<Announcement>& announcement, TimePoint now);
-  /// Polls up to kMaxSampleSize evenly spaced voters, because members send no reports after the verdict. Each call adds
-  /// others.
-  void poll_sample();
+  /// Also polls the reporting members, whose reports end with the verdict or soon after it.
+  void poll_remaining_voters();
   /// Offers the record without first reading a majority.
   void start_offers() { may_offer_record_ = true; }
   /// Asks the polled voters again. See has_repeated_read().
@@ -94,8 +93,8 @@ class RosterQuorum {
     if (is_forced_ || get_state().find_fleet_announcement() || !get_state().list_voting_rosters().empty()) return {};
     return roster_;
   }
-  /// True once a majority has stored the record. With over kMaxSampleSize voters, that of one sample is enough.
-  bool is_stored_by_sample() const;
+  /// True once a majority has stored the record.
+  bool is_stored_by_majority() const { return is_majority(find_voters(&Vote::is_durable)); }
   /// Identifies a reload's proposal that this sender has not made final. A later run may withdraw it, so a change of
   /// the result must be durable before the next poll().
   const std::optional<Signature>& get_own_proposal() const { return proposal_signature_; }
@@ -134,7 +133,6 @@ class RosterQuorum {
   RangeSet polled_voters_;
   RangeSet stale_voters_;  ///< Have not answered since repeat_read().
   RangeSet skipped_voters_;
-  std::vector<RangeSet> samples_;
   std::optional<VotePoller> poller_;
   std::vector<Vote> votes_;  ///< Partitions the voters by their latest vote.
   RangeSet empty_voters_;    ///< Have reported a record that is empty or unconfirmed.

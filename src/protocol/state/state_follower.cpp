@@ -3,6 +3,7 @@
 #include <set>
 
 #include "protocol/state/fleet_version.h"
+#include "protocol/state/late_proposals.h"
 
 namespace treecast {
 namespace {
@@ -304,6 +305,11 @@ void StateFollower::accept_object(const FetchedObject& object) {
   if (!fetched || fetched->get_slot_name() != get_state().get_slot_name()) return;
   DesiredState added = get_state().find_missing_entries(*fetched);
   added.remove_invalid_entries(inputs_.verifier);
+  if (!added.revocation_proposals.empty()) {
+    DesiredState merged = get_state();
+    merged.merge(added);
+    remove_late_proposals(merged, added);
+  }
   const ObjectReference previous = copy_.get_reference();
   const DesiredState proposals = extract_decisions(added, [&](const Decision& decision) {
     return decision.kind == DecisionKind::kProposedRoster && !has_roster(decision.roster);

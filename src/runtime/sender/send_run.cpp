@@ -68,7 +68,8 @@ std::string drain_input(SendInput& input, NodeRuntime& runtime) try {
 SendRun::SendRun(const SenderOptions& options, SendConfiguration configuration, TransferKind kind,
                  const std::string& name, const InputFactory& open_input, const StopEvent& stop_event,
                  const ReloadEvent& reload_event)
-    : configuration_(std::move(configuration)),
+    : options_(options),
+      configuration_(std::move(configuration)),
       signer_(configuration_.key.signing_seed),
       archive_(configuration_.state_directory, kind, name),
       runtime_(configuration_.endpoint, {derive_receiver_key(configuration_.key)}, *this),
@@ -256,6 +257,30 @@ void SendRun::follow_address_change() {
   create_session(handover);
 }
 
+// The members that have the recorded roster may answer only after the run has begun.
+void SendRun::follow_recorded_addresses() {
+  const SenderRecord& record = quorum_.get_record();
+  if (!session_) return;
+  if (!address_record_ && std::exchange(address_revision_, record.get_revision()) != record.get_revision() &&
+      !has_all_addresses(configuration_)) {
+    address_record_ = record.build_stored_record();
+  }
+  const auto handover = address_record_ && !reload_deadline_ ? session_->prepare_handover() : std::nullopt;
+  if (!handover) return;
+  SendConfiguration next = configuration_;
+  try {
+    if (!apply_stored_addresses(*std::exchange(address_record_, std::nullopt), options_, next)) return;
+  } catch (const Error& error) {
+    return write_log(LogSeverity::kWarning, fmt::format("cannot use the recorded addresses: {}", error.what()));
+  }
+  write_log(LogSeverity::kInfo, "continuing with the recorded addresses of the members whose names do not resolve");
+  announcement_.generation = archive_.begin_run(false, 0);
+  configuration_.topology = next.topology;
+  configuration_.whole_topology = next.whole_topology;
+  quorum_.set_roster(next.whole_topology);
+  create_session(handover);
+}
+
 void SendRun::create_session(const std::optional<SenderSession::Handover>& handover) {
   SenderPolicy policy = configuration_.policy;
   if (configuration_.ejects_absent_members_early) policy.absent_member_names = archive_.load_absent_member_names();
@@ -330,6 +355,7 @@ std::optional<TimePoint> SendRun::poll(TimePoint now) {
   reloader_.poll(std::bind_front(&SendRun::switch_configuration, this));
   input_->set_hang_up(reloader_.get_hang_up(now));
   if (address_timer_.restart_if_due(now)) follow_address_change();
+  follow_recorded_addresses();
   if (session_) session_->set_election_blocked(input_->is_size_check_pending());
   // The input follows the session, whose release of data makes room in a stream's buffer.
   const bool is_progress_due = progress_timer_.restart_if_due(now);

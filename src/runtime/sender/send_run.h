@@ -40,6 +40,7 @@ class SendRun final : private PacketSink {
   /// The selected members and their suppliers. Sets Announcement::suppliers.
   std::shared_ptr<const Topology> add_suppliers();
   void follow_address_change();
+  void follow_recorded_addresses();
   void create_session(const std::optional<SenderSession::Handover>& handover);
   /// Continues the transfer in a new generation. See RosterReloader::Applier.
   bool switch_configuration(const SendConfiguration& next);
@@ -58,6 +59,7 @@ class SendRun final : private PacketSink {
   void handle_cancel_request(const ControlRequest& request, const ControlResponder& respond);
   void handle_eject_request(const ControlRequest& request, const ControlResponder& respond);
 
+  const SenderOptions& options_;
   SendConfiguration configuration_;
   const TimePoint start_time_ = configuration_.start_time;
   const std::chrono::system_clock::time_point start_wall_time_ = configuration_.start_wall_time;
@@ -91,6 +93,8 @@ class SendRun final : private PacketSink {
   ProgressMeter progress_meter_;
   IntervalTimer address_timer_{1s};
   IntervalTimer progress_timer_{200ms};
+  uint64_t address_revision_ = 0;                     ///< Of the record, when it was last searched for addresses.
+  std::optional<StoredSenderRecord> address_record_;  ///< Awaits follow_recorded_addresses().
 };
 
 }  // namespace treecast

@@ -91,19 +91,6 @@ void check_same_fleet(const StoredSenderRecord& stored, const SendConfiguration&
       configuration.state_directory.string(), stored.state.name));
 }
 
-bool has_all_addresses(const SendConfiguration& configuration) {
-  return std::ranges::all_of(configuration.whole_topology->roster.members, &Member::has_address);
-}
-
-void apply_stored_addresses(const StoredSenderRecord& stored, const SenderOptions& options,
-                            SendConfiguration& configuration) {
-  std::vector<RosterRow> rows = configuration.whole_topology->roster.list_rows();
-  for (const Bytes& encoded_roster : stored.encoded_rosters) {
-    if (const std::optional<Roster> previous = decode_roster(encoded_roster)) keep_addresses(*previous, rows);
-  }
-  apply_roster(options, build_roster(std::move(rows)), configuration);
-}
-
 /// Returns the members' record and its rosters. Waits only briefly for a majority, because a `reload` may be needed
 /// to reach one.
 StoredSenderRecord read_member_rosters(const DesiredState& state, const SendConfiguration& configuration,
@@ -124,6 +111,22 @@ StoredSenderRecord read_member_rosters(const DesiredState& state, const SendConf
 }
 
 }  // namespace
+
+bool has_all_addresses(const SendConfiguration& configuration) {
+  return std::ranges::all_of(configuration.whole_topology->roster.members, &Member::has_address);
+}
+
+bool apply_stored_addresses(const StoredSenderRecord& stored, const SenderOptions& options,
+                            SendConfiguration& configuration) {
+  const std::vector<RosterRow> previous_rows = configuration.whole_topology->roster.list_rows();
+  std::vector<RosterRow> rows = previous_rows;
+  for (const Bytes& encoded_roster : stored.encoded_rosters) {
+    if (const std::optional<Roster> previous = decode_roster(encoded_roster)) keep_addresses(*previous, rows);
+  }
+  if (std::ranges::equal(rows, previous_rows, {}, &RosterRow::address, &RosterRow::address)) return false;
+  apply_roster(options, build_roster(std::move(rows)), configuration);
+  return true;
+}
 
 std::shared_ptr<const Topology> apply_stored_rosters(const StoredSenderRecord& stored, const SenderOptions& options,
                                                      SendConfiguration& configuration, QuorumRunner& runner) {

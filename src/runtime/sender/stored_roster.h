@@ -12,4 +12,9 @@ namespace treecast {
 std::shared_ptr<const Topology> apply_stored_rosters(const StoredSenderRecord& stored, const SenderOptions& options,
                                                      SendConfiguration& configuration, QuorumRunner& runner);
 
+bool has_all_addresses(const SendConfiguration& configuration);
+/// Gives the members whose names do not resolve their addresses in `stored`. Returns false if nothing has changed.
+bool apply_stored_addresses(const StoredSenderRecord& stored, const SenderOptions& options,
+                            SendConfiguration& configuration);
+
 }  // namespace treecast

@@ -37,6 +37,7 @@ class Operator : public testing::Test {
     });
   }
   /// Delivers `command` to member 0 alone. The others vote but get no data and no retirement, and then stop.
+  /// A retirement therefore fails, although it takes effect.
   void deliver_to_first_member(const Command& command, size_t host = 0) {
     const TimePoint end_time = fleet.get_world().get_time() + 4s;  // After the others have stopped.
     restrict_data_to_first_member(end_time);
@@ -49,7 +50,10 @@ class Operator : public testing::Test {
     fleet.run_for(3s);
     fleet.set_running_nodes(0b001);
     fleet.run_until_exit(host);
-    ASSERT_TRUE(fleet.get_result(host).is_delivered) << fleet.get_result(host).failure;
+    const CommandResult& result = fleet.get_result(host);
+    ASSERT_TRUE(command.is_publication() ? result.is_delivered
+                                         : result.failure.starts_with("too few members have stored the entry"))
+        << result.failure;
     ASSERT_EQ(fleet.get_result(host).confirmed_nodes, NodeSet(0b001));
   }
   /// `retire` writes its entry only after a majority has stored its proposal.
