@@ -1,7 +1,6 @@
 """`retire` frees a member's disk that is full."""
 
 from decision_support import get_current_label
-from known_bugs import expect_bug, mark_open_bug
 from support import (
     MB,
     fill_file_system,
@@ -14,8 +13,6 @@ from support import (
 from tools.testbed.spec import DataPath
 
 
-# The member's next attempt to write its record can precede the sender's check.
-@mark_open_bug("retire-fails-on-full-disk", strict=False)
 def test_retire_removes_the_dataset_from_a_full_disk(start_cluster):
     skip_unless_mounting_is_allowed()
     cluster = start_cluster(1, data_path=DataPath.LOOPBACK, tmpfs_bytes=40 * MB)
@@ -24,5 +21,4 @@ def test_retire_removes_the_dataset_from_a_full_disk(start_cluster):
 
     exit_code = start_operation(cluster, "retire").wait_for_exit(60)
 
-    with expect_bug():
-        assert (exit_code, get_current_label(cluster.receivers[0])) == (0, None)
+    assert (exit_code, get_current_label(cluster.receivers[0])) == (0, None)

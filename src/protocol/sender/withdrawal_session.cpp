@@ -47,10 +47,10 @@ TimePoint WithdrawalSession::poll(TimePoint now) {
   }
   const bool was_paused = now >= check_time_ + kAnswerTimeout;
   if (!timer.renew_if_due(check_time_, kCheckInterval)) return timer.get_next_deadline();
-  if (was_paused || !has_added_entry_) query_time_ = now;
-  if (!has_added_entry_) poll_before_write(was_paused, timer);
-  if (!verdict_ && has_added_entry_ && inputs_.label.empty()) check_later_commands(now);
-  if (!verdict_ && has_added_entry_) update_members(now);
+  if (was_paused || !entry_time_) query_time_ = now;
+  if (!entry_time_) poll_before_write(was_paused, timer);
+  if (!verdict_ && entry_time_ && inputs_.label.empty()) check_later_commands(now);
+  if (!verdict_ && entry_time_) update_members(now);
   if (const auto& deadline = inputs_.policy.deadline; !verdict_ && deadline && now - start_time_ >= *deadline) {
     fail(fmt::format("--deadline of {:g} s passed before every member had confirmed", to_seconds(*deadline)), now);
   }
@@ -87,7 +87,7 @@ void WithdrawalSession::poll_before_write(bool was_paused, PollTimer& timer) {
                                 !quorum_.is_majority(quorum_.find_voters(&Vote::is_durable));
     if (verdict_ || awaits_storage) return;
     inputs_.label.empty() ? add_retirement() : add_revocation();
-    has_added_entry_ = true;
+    entry_time_ = timer.now;
   }
   quorum_.poll(timer);
 }
@@ -115,7 +115,7 @@ DesiredState WithdrawalSession::sign_revocation_proposal(bool is_abandoned) cons
 
 bool WithdrawalSession::add_final_entries() {
   DesiredState entries;
-  if (!inputs_.label.empty() && !proposal_.empty() && !has_added_entry_)
+  if (!inputs_.label.empty() && !proposal_.empty() && !entry_time_)
     entries = sign_revocation_proposal(/*is_abandoned=*/true);
   // A revocation's own generation may be lower than the fleet-wide version's.
   EjectionList list{quorum_.get_state().get_slot_name(), inputs_.label,
@@ -126,7 +126,7 @@ bool WithdrawalSession::add_final_entries() {
     if (member.is_ejected())
       list.entries.push_back({NameHash::compute(member.notice->member_name).whole_name, *member.notice->reason});
   }
-  if (has_added_entry_ && !list.entries.empty())
+  if (entry_time_ && !list.entries.empty())
     entries.ejection_lists = {Signed<EjectionList>::create(std::move(list), inputs_.signer)};
   quorum_.get_record().add_entries(entries);
   return (verdict_->is_usage_error && abandon_fleet_proposals(quorum_, inputs_.signer)) || !entries.empty();
@@ -137,7 +137,7 @@ void WithdrawalSession::check_later_commands(TimePoint now) {
   const uint64_t generation =
       std::max({held_generation_, state.get_min_generation(),
                 state.announcements.empty() ? 0 : state.announcements.front().value.generation});
-  if (generation < inputs_.generation || (has_added_entry_ && generation == inputs_.generation)) return;
+  if (generation < inputs_.generation || (entry_time_ && generation == inputs_.generation)) return;
   allow_retry(inputs_.generation, generation, quorum_.get_run_time(now));
   fail(fmt::format("a newer sender has taken over: the members hold generation {}, and this sender has generation {}",
                    generation, inputs_.generation),
@@ -241,8 +241,7 @@ void WithdrawalSession::update_members(TimePoint now) {
     if (confirmed_members.contains_value(member)) {
       record.published_time = now;
       events_.push_back({MemberEvent::Kind::kPublished, member});
-    } else if (answer.reply && answer.reply->fault &&
-               now - (answered_count_ > 0 ? answer_time_ : start_time_) >= kFaultTimeout) {
+    } else if (answer.reply && answer.reply->fault && now - entry_time_.value() >= kFaultTimeout) {
       faults.push_back({member, answer.reply->fault->reason, answer.reply->fault->detail});
     } else if (now - std::max(answer.contact_time, answer.reply ? query_time_ : kInfinitePast) >=
                inputs_.policy.eject_after) {

@@ -29,7 +29,7 @@ class WithdrawalSession final : public SenderOperation {
   void handle_message(const Message& message, const Address& source_address, TimePoint now) override;
   TimePoint poll(TimePoint now) override;
   bool eject_member(MemberIndex member) override;
-  bool has_written_withdrawal() const override { return has_added_entry_; }
+  bool has_written_withdrawal() const override { return entry_time_.has_value(); }
 
  private:
   void poll_before_write(bool was_paused, PollTimer& timer);
@@ -64,7 +64,7 @@ class WithdrawalSession final : public SenderOperation {
   TimePoint repetition_time_ = kInfiniteFuture;  ///< When the second read began.
   DesiredState proposal_;                        ///< Has the RevocationProposal, once that is written.
   TimePoint linger_deadline_ = kInfinitePast;    ///< Until then, the members may fetch the final entries.
-  bool has_added_entry_ = false;
+  std::optional<TimePoint> entry_time_;          ///< When the revocation or retirement was added.
   size_t ejected_count_ = 0;
 };
 
