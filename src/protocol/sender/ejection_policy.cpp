@@ -82,6 +82,7 @@ EjectionPolicy::Decisions EjectionPolicy::evaluate(SourceStatus source, TimePoin
     if (is_absent && is_awaited(member) && !faults_.contains(member)) {
       decisions.ejections.push_back(describe_absence(member));
     }
+    if (silence >= kMinOutageTime) timers_[member].outage_time = now;
     evaluate_outages(member, elapsed, decisions);
   }
   evaluate_faults(decisions, now);
@@ -134,6 +135,7 @@ bool EjectionPolicy::has_own_outages(MemberIndex member) const {
   const OutageMonitor& outages = timers_[member].outages;
   const Offset lead_end =
       outages.get_confirmed_end() + context_.get_announcement().min_rate.get_byte_count(kMinOutageLag);
+  const Duration window = context_.get_announcement().get_rate_window();
   // The members of the same rack, of the same site, and of other sites.
   std::array<bool, 3> has_member{};
   std::array<bool, 3> has_leader{};
@@ -142,8 +144,11 @@ bool EjectionPolicy::has_own_outages(MemberIndex member) const {
     if (other == member) continue;
     const size_t scope = roster[other].site != roster[member].site ? 2 : roster[other].rack != roster[member].rack;
     const bool has_outage = timers_[other].outages.has_recent_outage();
-    has_member.at(scope) |= !members_[other].is_ejected();
-    has_leader.at(scope) |= !has_outage && (members_[other].published_time || members_[other].confirmed_end > lead_end);
+    // A published or ejected member has no OutageMonitor, but its reports still show the outages of a shared link.
+    const bool was_silent = !is_awaited(other) && timers_[other].outage_time > evaluation_time_ - window;
+    has_member.at(scope) |= is_awaited(other) || (!members_[other].is_ejected() && timers_[other].silence < window);
+    has_leader.at(scope) |=
+        !has_outage && !was_silent && (members_[other].published_time || members_[other].confirmed_end > lead_end);
     has_other_outage |= has_outage;
   }
   if (outages.is_crashing()) return has_leader[0] || has_leader[1] || has_leader[2];

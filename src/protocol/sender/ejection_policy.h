@@ -39,6 +39,7 @@ class EjectionPolicy {
     Duration lag{};  ///< Time spent over half a stream buffer behind the majority, or blocking it without progress.
     Offset confirmed_end = 0;  ///< At the previous evaluation of a stream's buffer.
     OutageMonitor outages;
+    TimePoint outage_time = kInfinitePast;  ///< Of its latest silence of kMinOutageTime, even if it is not awaited.
   };
   struct ReportedFault {
     Fault fault;

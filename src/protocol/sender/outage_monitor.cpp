@@ -6,7 +6,6 @@
 namespace treecast {
 namespace {
 
-constexpr Duration kMinOutageTime = 700ms;
 /// The failures of a member's heads interrupt its reports too, but less often and for a smaller share of the time.
 constexpr uint32_t kMinOutageCount = 4;
 constexpr double kMinDowntimeShare = 0.15;

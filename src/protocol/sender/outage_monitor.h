@@ -7,6 +7,8 @@
 
 namespace treecast {
 
+constexpr Duration kMinOutageTime = 700ms;
+
 /// Measures, at the sender, the rate of a member that crashes, pauses or loses its link repeatedly. Such a member never
 /// completes a window of its own RateFloorMonitor.
 class OutageMonitor {
