@@ -116,6 +116,7 @@ earlier range.
 | 11009909 | [A take-over took a truncated segment for a timeout](bugs/truncated-segment-blocks-take-over.md) |
 | 11018467 | [A transfer record that had become readable was not opened](bugs/readable-record-blocks-take-over.md) |
 | 11006677 | [Nothing audited the mark of an unfinished repair](bugs/unfinished-repair-leaves-gate-closed.md) |
+| 11000704 | [Clean-up deleted the log of a version whose record was unreadable](bugs/unreadable-record-loses-replacing-log.md) |
 | 11002639 | [A failed retirement outranked a later push](bugs/failed-retirement-outranks-later-push.md) |
 | 11010985 | [`retire` ignored an unfinished push of an earlier key](bugs/retire-misses-unfinished-push-of-earlier-key.md) |
 | 11002867 | A wrong check. After a wipe, no running member knew of a canary from a host whose clock was 50 hours ahead, and it outranked the next push. Neither command knew of the other, so only the clocks can order them |
@@ -124,7 +125,7 @@ earlier range.
 | 11010887 | A wrong simulation. A restored sender generated a label again, and did not record the conflict, as the real one does |
 
 The model had demanded only the current version's gate after a key rotation. An audit compares a version with its stored checksum and
-needs no key, so every gate must now reopen.
+needs no key, so every gate must now reopen. The exemption had hidden seed 11000704.
 
 The added kinds of fault had shifted every seed's schedule, so that CI ran none of its earlier ones. `--basic-faults` restores them, and costs 0.79
 times as much as all faults (seeds 1 to 100, one run each). In four of six sampled seeds, its faults and commands equal those of 0.3.0. The other
@@ -137,5 +138,4 @@ A seed's schedule changes with the code.
 
 | Seed | Commit | Report |
 | --- | --- | --- |
-| 11000704 | c4445b9 | An earlier version's gate stays closed after an unreadable record and the removal of its key |
 | 10007665 | Unknown | Reported as failing before 355d5a2. It passes there and at 2fbb7a2, and its report was not kept, so it is not diagnosed |

@@ -210,7 +210,10 @@ std::vector<Path> VersionCleaner::list_abandoned_logs() const {
     if (!is_valid_label(label)) continue;
     const std::optional<PublishedVersion> version = catalog_.find_version(transfer_.name, label);
     if (version) used_logs.insert(layout_.get_log_directory(version->record.transfer.id));
-    has_damaged_record |= !version && catalog_.has_record_file(transfer_.name, label);
+    if (version || !catalog_.has_record_file(transfer_.name, label)) continue;
+    has_damaged_record = true;
+    // Such a log may be installed although it has a staging directory, which is the replaced copy.
+    for (const Path& log : list_replacing_logs(file_system_, layout_, label)) used_logs.insert(log);
   }
   std::multimap<uint64_t, Path, std::greater<>> logs_by_size;
   for (const std::string& name : file_system_.list_directory(layout_.get_logs_directory())) {

@@ -26,6 +26,15 @@ bool try_lock_unheld_directory(File& directory) {
   return !directory.has_record_lock() && directory.try_lock(LockMode::kExclusive);
 }
 
+std::vector<Path> list_replacing_logs(FileSystem& file_system, const DatasetLayout& layout, const std::string& label) {
+  std::vector<Path> logs;
+  for (const std::string& name : file_system.list_directory(layout.get_label_directory(label))) {
+    if (name.starts_with(kReplacedCopyPrefix))
+      logs.push_back(layout.get_logs_directory() / name.substr(kReplacedCopyPrefix.size()));
+  }
+  return logs;
+}
+
 bool is_version_held(FileSystem& file_system, const DatasetLayout& layout, const std::string& label) {
   if (is_hook_running(file_system, layout, label)) return true;
   const Path label_directory = layout.get_label_directory(label);
@@ -34,11 +43,8 @@ bool is_version_held(FileSystem& file_system, const DatasetLayout& layout, const
     return true;
   }
   std::vector<Path> copies{layout.get_version_directory(label)};
-  for (const std::string& name : file_system.list_directory(label_directory)) {
-    if (!name.starts_with(kReplacedCopyPrefix)) continue;
-    copies.push_back(
-        DatasetLayout::get_staging_directory(layout.get_logs_directory() / name.substr(kReplacedCopyPrefix.size())));
-  }
+  for (const Path& log : list_replacing_logs(file_system, layout, label))
+    copies.push_back(DatasetLayout::get_staging_directory(log));
   // Releases before 0.4.0 did not record their replaced copies.
   if (const auto record = load_record_if_readable<VersionRecord>(file_system, layout.get_record_path(label))) {
     copies.push_back(DatasetLayout::get_staging_directory(layout.get_log_directory(record->transfer.id)));

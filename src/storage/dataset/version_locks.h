@@ -17,6 +17,9 @@ bool is_version_held(FileSystem& file_system, const DatasetLayout& layout, const
 void record_replaced_copy(FileSystem& file_system, const DatasetLayout& layout, const std::string& label,
                           TransferId id);
 
+/// Returns the log directories for which record_replaced_copy() was called with `label`.
+std::vector<Path> list_replacing_logs(FileSystem& file_system, const DatasetLayout& layout, const std::string& label);
+
 /// Frees the staging directory of the log `id`, which is a replaced copy of `label` that a job holds. The copy becomes
 /// the staging directory of an otherwise empty log, which clean-up retires once the job has ended.
 void move_held_copy(FileSystem& file_system, const DatasetLayout& layout, const std::string& label, TransferId id);

@@ -1,5 +1,8 @@
+#include <gmock/gmock.h>
+
 #include "operator_fixture.h"
 #include "storage/dataset/catalog.h"
+#include "storage/dataset/version_checker.h"
 
 namespace treecast::sim {
 namespace {
@@ -25,6 +28,22 @@ TEST_F(Operator, VersionReopensAfterALaterCommandHasEndedTheRepairOfItsUnreadabl
 
   fleet.run_until_settled();
   EXPECT_TRUE(Catalog(machine.file_system, kDataDirectory).find_usable_version(kDatasetName, "v1"));
+}
+
+TEST_F(Operator, VersionThatHasReplacedACopyKeepsItsLogWhileItsRecordIsUnreadable) {
+  const Command send{CommandKind::kSend, "v1", false, 1, kAllNodes};
+  deliver_command(send);
+  Machine& machine = fleet.get_world().get_receiver(2);
+  machine.make_file_unreadable(kDataDirectory / "datasets/dataset/labels/v1/record");
+  deliver_command(send, 1);  // Another transfer, whose staging directory receives the first copy.
+  deliver_command(create_send(2), 1);
+
+  fleet.set_running_nodes(0b011);
+  fleet.run_until_settled();
+
+  const auto version = Catalog(machine.file_system, kDataDirectory).find_usable_version(kDatasetName, "v1");
+  ASSERT_TRUE(version);
+  EXPECT_THAT(VersionChecker(machine.file_system, kDataDirectory, *version).check_structure(), testing::IsEmpty());
 }
 
 TEST_F(Operator, EarlierVersionReopensAfterReadErrorsOnItsLogAndItsRecord) {
