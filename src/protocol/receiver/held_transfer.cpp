@@ -105,8 +105,9 @@ void HeldTransfer::handle_message(const Message& message, const Address& source_
   if (!session_ || (notice != nullptr && !handle_notice(*notice, message.origin))) return;
   if (notice != nullptr) {
     store_neighbour_notice(*notice);
-    if (message.origin == kSenderIndex)
-      session_->get_context().send(kSenderIndex, NoticeAcknowledgment{notice->value.sequence_number});
+    // See NoticeSender::request_copy_acknowledgment().
+    if (const TransferContext& context = session_->get_context(); message.origin == context.self)
+      context.send(kSenderIndex, NoticeAcknowledgment{notice->value.sequence_number});
   }
   if (std::holds_alternative<ObjectQuery>(message.body)) {
     return answer_object_query(session_->get_context(), *replica_, message, source_address);

@@ -98,18 +98,28 @@ bool NoticeSender::poll_copy_acknowledgments(bool is_verdict_stored, PollTimer& 
          !timer.is_due(copy_deadline_);
 }
 
+// The member is random, because all neighbours may be down.
+void NoticeSender::request_copy_acknowledgment(const Signed<Notice>& notice) const {
+  const size_t first_index = context_.environment.generate_random() % members_.size();
+  for (size_t distance = 0; distance < members_.size(); ++distance) {
+    const auto member = static_cast<MemberIndex>((first_index + distance) % members_.size());
+    if (members_[member].is_ejected() || context_.get_address(member) == Address{}) continue;
+    const Announcement& announcement = context_.get_announcement();
+    return context_.environment.transport.send_message(
+        {.address = context_.get_address(member), .channel = announcement.get_channel()},
+        {notice, announcement.transfer.id, member});
+  }
+}
+
 void NoticeSender::send_notice(Delivery& delivery, TimePoint now) {
   const bool is_first_copy = delivery.next_time == kInfinitePast;
   if (delivery.attempt_count == 0) delivery.notice = Signed<Notice>::create(delivery.notice.value, signer_);
   const Duration max_interval = delivery.member ? kMaxRepeatInterval : kMaxRemovalInterval;
   delivery.next_time = now + compute_backoff(kMinRepeatInterval, max_interval, delivery.attempt_count++);
   if (!delivery.member) return context_.send(*delivery.notice.value.address, delivery.notice);
-  if (delivery.needs_copy_acknowledgment) delivery.next_time = now + kCopyRepeatInterval;
-  if (delivery.needs_copy_acknowledgment && !is_first_copy) {
-    // All neighbours may be down, and any member can hold the notice.
-    for (size_t count = 0; count < kNeighbourCopyCount; ++count)
-      context_.send(static_cast<MemberIndex>(context_.environment.generate_random() % members_.size()),
-                    delivery.notice);
+  if (delivery.needs_copy_acknowledgment) {
+    delivery.next_time = now + kCopyRepeatInterval;
+    request_copy_acknowledgment(delivery.notice);
   }
   if (is_first_copy || delivery.needs_copy_acknowledgment) {
     // Neighbours are listed from the nearest to the most distant; some of each may have failed with the member.

@@ -40,6 +40,8 @@ class NoticeSender {
     bool needs_copy_acknowledgment = false;
   };
 
+  /// Sends one member a copy with that member's index as its origin. Only such copies are acknowledged.
+  void request_copy_acknowledgment(const Signed<Notice>& notice) const;
   void send_notice(Delivery& delivery, TimePoint now);
 
   const TransferContext& context_;
