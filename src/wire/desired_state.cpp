@@ -83,6 +83,7 @@ bool Decision::decode_version1(ByteView bytes) {
   if (!announcement || !announcement->transfer.is_retirement()) return false;
   *this = {announcement->transfer.get_slot_name(), DecisionKind::kRetirement, announcement->generation,
            announcement->roster, announcement->plan};
+  is_from_version1 = true;
   return true;
 }
 

@@ -24,9 +24,13 @@ struct Decision {
   ObjectReference roster;
   PlanParameters plan;           ///< Lets a member share the Topology of its transfer.
   bool is_withdrawable = false;  ///< A reload's proposal, which only its proposer may make final.
+  /// A retirement of release 0.2.0, even if it was signed again. That release's later versions have no generation.
+  bool is_from_version1 = false;
 
   bool decode_version1(ByteView bytes);
-  void visit_fields(auto& visit) { visit(slot_name, kind, generation, roster, plan, is_withdrawable); }
+  void visit_fields(auto& visit) {
+    visit(slot_name, kind, generation, roster, plan, is_withdrawable, is_from_version1);
+  }
 };
 
 struct LabelEntry : Signed<LabelBinding> {

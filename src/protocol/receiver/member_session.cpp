@@ -8,10 +8,6 @@
 namespace treecast {
 namespace {
 
-/// One sync of a healthy file system can take longer than --rate-window.
-constexpr int kStorageStallWindowCount = 3;
-constexpr Duration kMinStorageStallTime = 10s;
-
 /// Removes what other nodes still repeat of `member`'s own reports, which may stem from an earlier incarnation.
 void remove_member(Summary& summary, MemberIndex member) {
   for (Claim& claim : summary.claims) claim.members.erase(Range::from_value(member));
@@ -321,7 +317,7 @@ std::optional<Fault> MemberSession::find_fault(TimePoint now) const {
   // Hung storage asks for no data, so the member never counts as slow.
   const Duration stall_time = std::min(replica_.get_status().storage_stall_time, rate_floor_.get_idle_time(now));
   if (!announcement.min_rate.is_zero() && !replica_.get_status().published_digest &&
-      stall_time > std::max(kStorageStallWindowCount * announcement.get_rate_window(), kMinStorageStallTime)) {
+      stall_time > compute_storage_stall_timeout(announcement.get_rate_window())) {
     return Fault{
         context_.self, EjectionReason::kBelowRateFloor,
         fmt::format("0.0 Mbit/s is below --min-rate {:.1f} Mbit/s (a storage job has been blocked for {:.0f} s)",

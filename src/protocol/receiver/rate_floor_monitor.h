@@ -9,6 +9,12 @@
 
 namespace treecast {
 
+/// The time after which a blocked storage job violates the floor. One sync of a healthy file system can take longer
+/// than `rate_window`.
+constexpr Duration compute_storage_stall_timeout(Duration rate_window) {
+  return std::max<Duration>(3 * rate_window, 10s);
+}
+
 /// Detects that a receiver's own rate has been below the floor for a whole window in which data was available to it.
 class RateFloorMonitor {
  public:

@@ -410,7 +410,7 @@ uint64_t TransferSlot::find_retirement_generation() const {
   const Signed<Decision>* retirement = follower_.get_state().find_retirement();
   if (retirement == nullptr) return 0;
   const bool is_superseded = latest_ && latest_->value.generation >= retirement->value.generation;
-  if (is_superseded && retirement->format != SignedFormat::kTagged) return 0;
+  if (is_superseded && retirement->value.is_from_version1) return 0;
   // A member outside the retirement's roster keeps its versions until a later push that includes it is delivered.
   const bool applies =
       follower_.find_own_index(retirement->value.roster).has_value() ||

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "protocol/receiver/rate_floor_monitor.h"
 #include "runtime/log.h"
 #include "runtime/naming.h"
 #include "runtime/sender/send_input.h"
@@ -143,13 +144,21 @@ class PushInput final : public DatasetSendInput {
   bool is_started_ = false;
 };
 
+/// Exceeds the time that it takes to eject a member that is silent, or whose disk hangs.
+Duration compute_stall_timeout(const InputContext& context) {
+  const Announcement& announcement = context.exchange.get_announcement();
+  const Duration floor_timeout =
+      announcement.min_rate.is_zero() ? Duration() : compute_storage_stall_timeout(announcement.get_rate_window());
+  return std::max(context.eject_after, floor_timeout) + kStallMargin;
+}
+
 /// The sender has no data, so the rollback can complete only while some member makes progress.
 class RollbackSendInput final : public DatasetSendInput {
  public:
   RollbackSendInput(const std::string& version, const InputContext& context)
       : DatasetSendInput(
             open_rollback_transfer(context.store, context.request, version, import_version(version, context))),
-        stall_timeout_(context.eject_after + kStallMargin) {
+        stall_timeout_(compute_stall_timeout(context)) {
     add_suppliers(context.history.get_published_log().value_or(CommonLog()), context);
     if (!supplier_names_.empty() || !context.history.has_unselected_members()) return;
     // The survey ignores a single holder, and its sample can miss a canary.

@@ -14,6 +14,7 @@ class MemberExchange {
 
   Environment& get_environment() { return runtime_.get_environment(); }
   const Roster& get_roster() const { return configuration_.topology->roster; }
+  const Announcement& get_announcement() const { return configuration_.announcement; }
   Address get_sender_address() const {
     Address address = configuration_.announcement.sender_address;
     address.port = runtime_.get_local_address().port;
