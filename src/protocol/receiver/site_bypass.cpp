@@ -1,5 +1,6 @@
 #include "protocol/receiver/site_bypass.h"
 
+#include <cmath>
 #include <utility>
 
 namespace treecast {
@@ -8,6 +9,8 @@ namespace {
 /// Covers a search, a new binding and its first bytes.
 constexpr Duration kDelayPerHost = 1s;
 constexpr Duration kDelayPerRack = 2 * kDelayPerHost;
+/// In a stall, the delay after the second rack's grows by this much for each doubling of the rack's index.
+constexpr Duration kDelayPerRackDoubling = 250ms;
 /// For this time after a bypass, a predecessor must be within kMaxPredecessorLag. ParentRequirement::margin, which
 /// applies afterwards, can exceed what the sender sends in several seconds.
 constexpr Duration kBypassHoldTime = 10s;
@@ -33,7 +36,7 @@ void SiteBypass::record_replies(std::span<ParentCandidate> candidates, const Par
   const Duration round_trip_time = binding.get_latest_round_trip_time();
   const bool is_queued = round_trip_time > kMaxQueuelessRoundTripTime && requirement.is_relay && !requirement.is_behind;
   // A member whose parent is in its rack would cross the same narrow rack link.
-  const bool is_overdue = is_queued || (requirement.is_stripe_overdue &&
+  const bool is_overdue = is_queued || (requirement.is_stripe_overdue && !binding.get_head_state().is_partitioned &&
                                         compute_distance(context_, binding.get_parent()) == Distance::kSite);
   const Duration max_reply_delay = is_queued ? kMaxQueuelessRoundTripTime / 2 : Duration::max();
   // A slow predecessor may be about to reach overdue_end, so it must deliver one more frame.
@@ -54,9 +57,9 @@ void SiteBypass::record_replies(std::span<ParentCandidate> candidates, const Par
   if (has_site_progress && !is_overdue_) deadline_ = kInfiniteFuture;
   const bool is_waiting = is_overdue || requirement.stall_time >= kSiteStallTimeout;
   if (deadline_ != kInfiniteFuture || !has_remote_holder || !is_waiting) return;
-  deadline_ = now + compute_delay();
   required_end_ = required_end;
   is_overdue_ = is_overdue;
+  deadline_ = now + compute_delay();
 }
 
 void SiteBypass::record_parent_change(MemberIndex parent, TimePoint now) {
@@ -96,7 +99,12 @@ Duration SiteBypass::compute_delay() const {
   const uint32_t host_index =
       position.host_index - plan.compute_position(stripe_, find_entry(Distance::kRack)).host_index;
   const bool is_host_entry = find_entry(Distance::kHost) == context_.self;
-  return rack_index * kDelayPerRack + host_index * kDelayPerHost + (is_host_entry ? 0s : kDelayPerHost);
+  // Most earlier racks may be unable to cross. The first bytes end a stall, so close deadlines suffice for it.
+  const Duration rack_delay =
+      is_overdue_ || rack_index == 0
+          ? rack_index * kDelayPerRack
+          : kDelayPerRack + from_seconds(to_seconds(kDelayPerRackDoubling) * std::log2(rack_index));
+  return rack_delay + host_index * kDelayPerHost + (is_host_entry ? 0s : kDelayPerHost);
 }
 
 }  // namespace treecast
