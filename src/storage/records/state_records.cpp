@@ -19,6 +19,15 @@ std::optional<T> try_load_record(FileSystem& file_system, const Path& path) try 
   return std::nullopt;
 }
 
+/// The read error may still be transient, so the file that is about to be replaced keeps the name `kept_path`.
+void keep_unreadable_file(FileSystem& file_system, const Path& path, const Path& kept_path) try {
+  create_directories(file_system, kept_path.parent_path());
+  file_system.remove(kept_path);
+  if (file_system.try_create_hard_link(path, kept_path)) file_system.sync_directory(kept_path.parent_path());
+} catch (const IoError&) {
+  // The other members usually have the same entries, so the member continues without the file.
+}
+
 Path get_namesakes_path(const Path& data_directory) { return data_directory / "namesakes"; }
 
 void save_namesakes(FileSystem& file_system, const Path& path, const Namesakes& namesakes) {
@@ -159,20 +168,29 @@ void StateRecords::write_record(const std::shared_ptr<Update>& update) {
   const bool is_unread = count != remaining_read_counts_.end() && count->second > 0;
   if (is_unread) --count->second;
   update->versions.has_unread_state = is_unread;
-  const auto write = [update, is_unread, &file_system = file_system_, directory = get_state_directory(data_directory_),
+  const bool is_last_read = is_unread && count->second == 0;
+  const bool is_recovered = recovered_slot_names_.contains(update->state.get_slot_name());
+  const Path kept_path = data_directory_ / "unreadable-desired" / update->state.get_slot_name();
+  const auto write = [update, is_unread, is_last_read, is_recovered, kept_path, &file_system = file_system_,
+                      directory = get_state_directory(data_directory_),
                       namesakes_path = get_namesakes_path(data_directory_)] {
     update->run_step([&] { save_namesakes(file_system, namesakes_path, update->applier.get_goal().namesakes); });
     update->run_step([&] {
       const Path path = directory / update->state.get_slot_name();
       const Bytes bytes = encode_record(update->state);
+      if (is_last_read) keep_unreadable_file(file_system, path, kept_path);
       if (is_unread) update->versions.recovered_state = load_record<DesiredState>(file_system, path);
+      if (!is_unread && !is_recovered)
+        update->versions.recovered_state = try_load_record<DesiredState>(file_system, kept_path);
       if (update->state.empty() || update->versions.recovered_state) return;
       if (has_file_contents(file_system, path, bytes)) return file_system.sync_directory(directory);
       if (!file_system.get_status(path)) create_directories(file_system, directory);
       replace_file(file_system, path, bytes);
     });
+    if (is_recovered && !update->first_error) update->run_step([&] { file_system.remove(kept_path); });
   };
-  jobs_.submit(executors_.background, write, [this, update] {
+  jobs_.submit(executors_.background, write, [this, update, is_unread] {
+    if (update->versions.recovered_state && !is_unread) recovered_slot_names_.insert(update->state.get_slot_name());
     if (update->versions.recovered_state || !update->first_error)
       remaining_read_counts_.erase(update->state.get_slot_name());
     update->versions.error = update->first_error;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "protocol/state/state_store.h"
 #include "storage/common/job_scope.h"
@@ -34,6 +35,8 @@ class StateRecords {
   const TransferRecords transfers_;
   /// By slot name, the reads that remain before a file that load_all() could not read is replaced.
   std::map<std::string, int> remaining_read_counts_;
+  /// The slots whose replaced file has become readable, and was returned as StoredVersions::recovered_state.
+  std::set<std::string> recovered_slot_names_;
   JobScope jobs_{[](const std::exception_ptr&) {}};
 };
 

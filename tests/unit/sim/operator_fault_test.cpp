@@ -29,6 +29,24 @@ TEST_F(Operator, UnreadableRecordOfACanaryDoesNotMakeTheFleetVersionCurrent) {
   EXPECT_EQ(fleet.get_view(1).current_label, "v2");
 }
 
+TEST_F(Operator, RetirementSurvivesAReadErrorThatOutlastsTheRereadsOfItsOnlyRecord) {
+  deliver_command(create_send(1));
+  fleet.set_running_nodes(0b101);
+  deliver_command({.kind = CommandKind::kRetire, .roster = kAllNodes});
+  fleet.set_running_nodes(0b100);
+  fleet.wipe_member(0);
+  Machine& machine = fleet.get_world().get_receiver(2);
+  machine.kill();
+  machine.start();
+  machine.set_error_probability(FileOperation::kRead, 1, "desired/");
+  fleet.run_for(15s);
+
+  machine.set_error_probability(FileOperation::kRead, 0);
+
+  fleet.run_until_settled();
+  for (const size_t node : {0, 1, 2}) EXPECT_TRUE(fleet.get_view(node).open_gates.empty()) << "member " << node;
+}
+
 TEST_F(Operator, UnreadableTransferRecordDoesNotUndoAConfirmedVersion) {
   deliver_command(create_send(1));
   drop_verdicts_to(2);
