@@ -9,7 +9,9 @@
   (`ParentSelector::has_site_predecessor`, `SiteBypass::is_bypassed`) binds across the link and takes the stripe's whole share, which is the whole cap.
   The entry keeps its own share, because it yields only while a replacement probes it. [The flood of a narrow link](single-stripe-floods-shared-link.md)
   has a similar cause.
-- **Fix:** Not tried yet. A bypassed entry could fetch from the member that has replaced it, or the members that cross could divide the share.
+- **Fix:** One attempt let an entry yield its share to every replacement that probes it. The link still carried 1.4 to 1.9 times the cap in three
+  runs, and a returning rack stalled the others for up to 17 s in the simulator, so it was undone. It did lower a late site's input with a single
+  stripe, which is 1.9 times the log in the simulator, to 1.1 times. A bypassed entry could fetch from the member that has replaced it, or the members that cross could divide the share.
 - **Cost:** None
 - **Test:** `tests/process/test_site_cap_with_single_stripe.py::test_site_cap_holds_if_the_entry_has_a_narrow_upload`, an expected failure that is not
   strict. It showed in 10 of 10 runs. Without the narrow upload, the link carries 0.94 to 1.01 times the cap.
