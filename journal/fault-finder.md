@@ -117,11 +117,13 @@ earlier range.
 | 11018467 | [A transfer record that had become readable was not opened](bugs/readable-record-blocks-take-over.md) |
 | 11006677 | [Nothing audited the mark of an unfinished repair](bugs/unfinished-repair-leaves-gate-closed.md) |
 | 11000704 | [Clean-up deleted the log of a version whose record was unreadable](bugs/unreadable-record-loses-replacing-log.md) |
+| 11005756 | [A member replaced its desired state during a long read error](bugs/long-read-error-erases-retirement.md) |
 | 11002639 | [A failed retirement outranked a later push](bugs/failed-retirement-outranks-later-push.md) |
 | 11010985 | [`retire` ignored an unfinished push of an earlier key](bugs/retire-misses-unfinished-push-of-earlier-key.md) |
 | 11002867 | A wrong check. After a wipe, no running member knew of a canary from a host whose clock was 50 hours ahead, and it outranked the next push. Neither command knew of the other, so only the clocks can order them |
 | 11001618 | A wrong check. It let a take-over skip a frame only if a reply showed damage, but a fenced member has not verified its frames. The disks now decide |
 | 11019462, 11019818 | A wrong check. After three read errors, the receiver replaces the link journal, which closes gates until a `wait` has them re-hashed. The check now requests that re-hash, and demands that the gates open |
+| 11008486 | A wrong check. A member without a fault was ahead of a restored sender, which ejected it. It joined the new branch late, and its reader reported the gap, as it must |
 | 11010887 | A wrong simulation. A restored sender generated a label again, and did not record the conflict, as the real one does |
 
 The model had demanded only the current version's gate after a key rotation. An audit compares a version with its stored checksum and

@@ -80,6 +80,7 @@ class Machine {
   uint32_t reader_absence_count = 0;  ///< While it is nonzero, no reader of a stream runs.
   /// The end of the latest fault that can make the machine slow or unreachable. Set by whoever injects network faults.
   TimePoint unhealthy_until = kInfinitePast;
+  bool was_on_lost_branch = false;  ///< A restored sender has ejected it for frames that the backup lacks.
 
  private:
   /// The file system's fault injector.

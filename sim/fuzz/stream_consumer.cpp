@@ -60,7 +60,7 @@ void StreamConsumer::handle_stop(const SpoolReadResult& result) {
   const bool was_trimmed_unread =
       state_ == SpoolReadState::kTrimmed && spools.at(0).load_checkpoint().first_offset <= offset_;
   if (state_ == SpoolReadState::kReplaced || was_trimmed_unread ||
-      (is_interrupted && machine_.unhealthy_until == kInfinitePast) ||
+      (is_interrupted && machine_.unhealthy_until == kInfinitePast && !machine_.was_on_lost_branch) ||
       (state_ == SpoolReadState::kDamaged && machine_.get_data_loss_count() == 0 && !machine_.has_failed_read()) ||
       (state_ == SpoolReadState::kEnded && offset_ != branches_.back().size())) {
     throw Violation("reader: member {} stopped in state {} at offset {}", machine_.get_node().get_index(),

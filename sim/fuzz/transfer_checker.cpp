@@ -154,9 +154,12 @@ void TransferChecker::check_release(const SenderSession& session) {
 }
 
 void TransferChecker::check_ejection(MemberIndex member, const Notice& notice, Duration eject_after) const {
-  const Machine& machine = receivers_[member];
+  Machine& machine = receivers_[member];
   // A minority may be ahead of a restored sender.
-  if (notice.reason == EjectionReason::kVersionConflict && has_restored_sender_) return;
+  if (notice.reason == EjectionReason::kVersionConflict && has_restored_sender_) {
+    machine.was_on_lost_branch = true;
+    return;
+  }
   // Absence ends with its cause, whereas a member may stay behind, or failed, for long after a fault.
   const bool is_absence = notice.reason == EjectionReason::kUnreachable || notice.reason == EjectionReason::kNeverSeen;
   if (machine.unhealthy_until > (is_absence ? machine.get_node().get_virtual_time() - eject_after : kInfinitePast)) {
