@@ -1,10 +1,10 @@
 """A running reader keeps its unread data while the receiver replaces the segment that it reads."""
 
 import os
+import shutil
 import subprocess
 
 import pytest
-from known_bugs import expect_bug, mark_open_bug
 from storage_support import mount_data_disk
 from stream_support import STREAM_NAME
 from support import MB
@@ -14,10 +14,8 @@ from tools.testbed.loop_disk import corrupt_image
 from tools.testbed.spec import DataPath
 
 
-@pytest.mark.parametrize(
-    "has_bad_block", [False, pytest.param(True, marks=mark_open_bug("replaced-segment-loses-reader-lock"))]
-)
-def test_paused_reader_keeps_its_data_through_a_repair(create_cluster, has_bad_block):
+@pytest.mark.parametrize("fault", ["none", "lasting", "transient"])
+def test_paused_reader_keeps_its_data_through_a_repair(create_cluster, fault):
     options = ("--stream-retention", "1MB", "--stream-spool", "32MB")
     cluster = create_cluster(data_path=DataPath.LOOPBACK, receiver_options=options)
     receiver = cluster.receivers[0]
@@ -31,7 +29,11 @@ def test_paused_reader_keeps_its_data_through_a_repair(create_cluster, has_bad_b
     write_and_confirm(sender, sender_input, content[1000:MB], MB)
     receiver.kill()
     subprocess.run(["sync", "--file-system", receiver.data_directory], check=True)
-    if has_bad_block:
+    if fault == "transient":  # The state after a replacement, with an original that is readable again.
+        [path] = get_spool_directory(receiver).glob("*.segment.*")
+        transfer_id, _, log_offset, _ = path.name.split(".")
+        shutil.copy(path.rename(path.with_name(f"{transfer_id}.unreadable.{log_offset}.0")), path)
+    if fault == "lasting":
         corrupt_image(image_path, content[100_000:][:64])
     for path in get_spool_directory(receiver).glob("*.segment.*"):
         with path.open() as segment:
@@ -45,6 +47,5 @@ def test_paused_reader_keeps_its_data_through_a_repair(create_cluster, has_bad_b
     tail.resume()
     output += tail.stdout_pipe.read()
 
-    with expect_bug():
-        assert tail.wait_for_exit(30) == 0, tail.read_log()
-        assert output == content
+    assert tail.wait_for_exit(30) == 0, tail.read_log()
+    assert output == content

@@ -191,10 +191,12 @@ std::vector<StoredStream> list_stored_streams(const std::filesystem::path& data_
   std::vector<StoredStream> streams;
   for (const SpoolFiles& files : list_spools(file_system, get_spool_directory(data_directory, name))) {
     const SpoolCheckpoint checkpoint = files.load_checkpoint();
-    const bool is_current = current && current->announcement.value.transfer.id == files.get_transfer_id();
     const StreamHistory::Entry* entry = history.find_entry(files.get_transfer_id());
+    // If the transfer record is unreadable, the history shows which stream began last.
+    const bool is_current = current ? current->announcement.value.transfer.id == files.get_transfer_id()
+                                    : entry && !entry->is_lost && entry == &history.entries.back();
     uint64_t term = entry ? get_latest_term(entry->take_overs) : 0;
-    if (is_current) term = get_latest_term(current->announcement.value.take_overs);
+    if (is_current && current) term = get_latest_term(current->announcement.value.take_overs);
     streams.push_back({format_transfer_id(files.get_transfer_id(), term), find_earliest_offset(files, 0),
                        checkpoint.synced_end.content_offset, is_current});
   }

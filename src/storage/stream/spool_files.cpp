@@ -6,6 +6,7 @@
 #include <cstdio>
 
 #include "storage/fs/file_operations.h"
+#include "storage/stream/unreadable_segments.h"
 #include "treecast/error.h"
 
 namespace treecast {
@@ -147,6 +148,8 @@ void SpoolFiles::remove_mark(const Path& path) const {
 
 std::unique_ptr<File> SpoolFiles::lock_consumed_segment(LogPosition begin, Offset end, bool keeps_unread) const {
   if (keeps_unread && !has_mark(get_read_mark_path(end))) return nullptr;
+  // First, because a reader locks the copy before it unlocks the original.
+  if (has_reader_in_original(*this, begin)) return nullptr;
   std::unique_ptr<File> file = file_system_.open_file(get_segment_path(begin), OpenMode::kWrite);
   return file->try_lock(LockMode::kExclusive) ? std::move(file) : nullptr;
 }

@@ -6,6 +6,24 @@
 #include "treecast/error.h"
 
 namespace treecast {
+namespace {
+
+/// For kLatest, returns the stream that began last, although its transfer record is unreadable. A reader that waited
+/// for the record would take the stored bytes for new ones.
+std::optional<TransferIdentity> find_unrecorded_transfer(FileSystem& file_system, const Path& spool_directory,
+                                                         const StreamHistory& history,
+                                                         const SpoolReadOptions& options) {
+  if (options.start != SpoolStart::kLatest || history.entries.empty()) return std::nullopt;
+  const StreamHistory::Entry& entry = history.entries.back();
+  if (entry.is_lost) {
+    throw Error(fmt::format("the transfer record and the history of stream {:?} are unreadable; pass --transfer",
+                            spool_directory.filename().string()));
+  }
+  if (SpoolFiles(file_system, spool_directory, entry.transfer_id).list_segments().empty()) return std::nullopt;
+  return TransferIdentity{.id = entry.transfer_id, .base = entry.base};
+}
+
+}  // namespace
 
 std::optional<TransferId> select_transfer(FileSystem& file_system, const Path& spool_directory,
                                           const StreamHistory& history, const TransferIdentity* current,
@@ -18,16 +36,18 @@ std::optional<TransferId> select_transfer(FileSystem& file_system, const Path& s
     throw UsageError(fmt::format("transfer {:016x} of stream {:?} was not started with --base {}", *options.transfer_id,
                                  name, options.base));
   }
-  if (current == nullptr) return std::nullopt;
+  const std::optional<TransferIdentity> latest =
+      current ? *current : find_unrecorded_transfer(file_system, spool_directory, history, options);
+  if (!latest) return std::nullopt;
 
   const std::vector<SpoolFiles> spools = list_spools(file_system, spool_directory);
-  TransferIdentity selected = *current;
+  TransferIdentity selected = *latest;
   const auto is_selected = [&](const SpoolFiles& files) { return files.get_transfer_id() == selected.id; };
-  if (!options.base.empty() && options.base != current->base) {
+  if (!options.base.empty() && options.base != latest->base) {
     const std::optional<TransferId> replaced_id = history.find_latest_transfer(options.base);
     for (const SpoolFiles& files : spools) {
       const StreamHistory::Entry* entry = history.find_entry(files.get_transfer_id());
-      if (replaced_id || !entry || !entry->is_lost || entry->transfer_id == current->id) continue;
+      if (replaced_id || !entry || !entry->is_lost || entry->transfer_id == latest->id) continue;
       throw Error(
           fmt::format("the history of stream {:?} was damaged, so the base of the replaced transfer {:016x} is "
                       "unknown; select that one with --transfer instead of --base, or retry once the stream "

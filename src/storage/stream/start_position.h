@@ -23,7 +23,7 @@ struct SpoolReadOptions {
   std::function<bool(bool is_last)> wait_until_consumed;
 };
 
-/// Returns nullopt if the stream has not begun. `current` is null if the receiver has no transfer of this name.
+/// Returns nullopt if the stream has not begun. `current` is null if the receiver has no readable record of one.
 /// Throws UsageError if options.offset may refer to another transfer.
 std::optional<TransferId> select_transfer(FileSystem& file_system, const Path& spool_directory,
                                           const StreamHistory& history, const TransferIdentity* current,

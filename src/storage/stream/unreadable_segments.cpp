@@ -24,6 +24,10 @@ Path get_original_path(const SpoolFiles& files, LogPosition segment, int index) 
 /// Bounds the space that a lasting failure of all reads can take.
 constexpr int kMaxOriginalCount = 3;
 
+bool is_locked(FileSystem& file_system, const Path& path) {
+  return file_system.get_status(path) && !file_system.open_file(path, OpenMode::kRead)->try_lock(LockMode::kExclusive);
+}
+
 /// Returns nullopt after EIO.
 std::optional<Bytes> read_block(File& file, uint64_t offset, uint64_t end) try {
   Bytes block(std::min(kBlockSize, end - offset));
@@ -95,10 +99,17 @@ void restore_unreadable_segments(const SpoolFiles& files) {
       const bool is_complete =
           restore_blocks(*file_system.open_file(path, OpenMode::kRead), *segment, end - segments[index].log_offset);
       segment->sync();
-      if (!is_complete) continue;
+      if (!is_complete || is_locked(file_system, path)) continue;
     }
     file_system.remove(path);
   }
+}
+
+bool has_reader_in_original(const SpoolFiles& files, LogPosition segment) {
+  for (int index = 0; index < kMaxOriginalCount; ++index) {
+    if (is_locked(files.get_file_system(), get_original_path(files, segment, index))) return true;
+  }
+  return false;
 }
 
 }  // namespace treecast

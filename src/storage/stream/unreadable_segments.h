@@ -11,5 +11,7 @@ namespace treecast {
 bool replace_unreadable_segments(const SpoolFiles& files);
 /// Copies the blocks that have become readable from the kept originals, and deletes those that are no longer needed.
 void restore_unreadable_segments(const SpoolFiles& files);
+/// True if a reader has the lock of one of the originals of `segment`. See SegmentCursor::lock_segment().
+bool has_reader_in_original(const SpoolFiles& files, LogPosition segment);
 
 }  // namespace treecast
