@@ -8,6 +8,6 @@
 - **Cause:** From reading the code: the entry receives at the full rate, so no child can pass it in [a trial](single-stripe-floods-shared-link.md).
   A child that is still behind after 1.5 s returns, and `ParentSelector::is_preferred_site_parent` then keeps it there for 30 s or more.
   Its parent holds the data, so it counts as slow by its own fault.
-- **Fix:** The return to the site was undone, so [the flood](single-stripe-floods-shared-link.md) is open again.
+- **Fix:** That rule was undone. [Its replacement](single-stripe-floods-shared-link.md) judges a trial by the member's rate, and lets a member leave a parent that it falls behind.
 - **Cost:** None
 - **Test:** `tests/process/test_narrow_entry_upload.py::test_push_ejects_no_child_of_an_entry_with_a_narrow_upload`

@@ -5,6 +5,7 @@ from known_bugs import expect_bug, mark_open_bug
 from simulator_support import simulate_transfer
 
 MAX_COPY_COUNT = 1.1
+MAX_STALL_S = 10
 HEADER_OVERHEAD = 1514 / 1428  # The wire size of a full packet over its payload.
 NARROW_SITE_LINK = (
     "--racks 8,8,8/6 --stripes 1 --data-path relay --size 60MB --max-rate 30mbit --min-rate 8mbit --site-rate 12mbit "
@@ -30,11 +31,23 @@ def test_one_copy_is_offered_to_a_site_link_that_halves():
         assert result["links"]["site_input_over_size"][1] <= MAX_COPY_COUNT * HEADER_OVERHEAD
 
 
-@mark_open_bug("single-stripe-floods-shared-link")
 def test_single_stripe_crosses_a_narrow_site_link_once():
     result = simulate_delivery(NARROW_SITE_LINK)
+    assert result["links"]["site_input_over_size"][1] <= 1.3 and result["ejections"]["count"] == 0
+
+
+@pytest.mark.parametrize("fault", ["kill:node=0", "disk-rate:node=0:100kbit", "input-link-rate:node=0:200kbit"])
+def test_members_behind_a_narrow_site_link_leave_an_entry_that_fails(fault):
+    result = simulate_delivery(f"{NARROW_SITE_LINK} --min-rate 4mbit --eject-after 10s --fault 15s:{fault}")
+    assert result["ejections"]["survivor_count"] == 0
+    assert result["longest_survivor_stall"]["duration_s"] <= MAX_STALL_S
+
+
+@mark_open_bug("single-stripe-trials-eject-members")
+def test_single_stripe_stream_ejects_nobody_behind_a_narrow_site_link():
+    result = simulate_delivery(f"{NARROW_SITE_LINK} --stream-rate 30mbit")
     with expect_bug():
-        assert result["links"]["site_input_over_size"][1] <= 1.3 and result["ejections"]["count"] == 0
+        assert result["ejections"]["count"] == 0
 
 
 def test_one_busy_host_does_not_slow_the_group():

@@ -29,6 +29,7 @@ struct ParentRequirement {
   const ReuseMap* reuse_map = &kEmptyReuseMap;  ///< Measures the margin.
   Duration stall_time{};                        ///< How long needed_offset has been sent and has not arrived.
   Offset overdue_end = 0;     ///< Another stripe reached this offset seconds ago, and the parent has not. Otherwise 0.
+  Rate goodput;               ///< Of the present binding.
   bool is_relay = false;      ///< The child takes the whole stripe from its parent, at the sender's rate.
   bool is_satisfied = false;  ///< The group has delivered all of the stripe so far, so any parent suffices.
   bool is_behind = false;     ///< needed_offset is more than a margin behind the sender.

@@ -51,6 +51,7 @@ bool ParentSelector::handle_reply(const Heartbeat& heartbeat, MemberIndex origin
 std::optional<MemberIndex> ParentSelector::poll(const ParentBinding& binding, const ParentRequirement& requirement,
                                                 TimePoint now) {
   const Inputs inputs{binding, requirement, now};
+  if (!requirement.is_striped) site_trial_.update(requirement.goodput, requirement.is_slow, now);
   if (std::exchange(needed_offset_, requirement.needed_offset) != requirement.needed_offset) trimmed_search_count_ = 0;
   site_bypass_.record_requirement(requirement);
   if (const Problem previous = std::exchange(problem_, diagnose_parent(inputs)); problem_ != previous) {
@@ -108,6 +109,7 @@ ParentSelector::Problem ParentSelector::diagnose_parent(const Inputs& inputs) {
   if (unfit_time > kUnfitTimeout || parent_fitness_ == Fitness::kUnusable) return kUnfit;
   if (now >= site_bypass_.get_deadline() && binding.get_head_state().available.end < site_bypass_.get_required_end())
     return kUnfit;
+  if (site_trial_.has_failed()) return kImprovable;
   // A planned entry yields its share of the site cap only while its replacement probes it.
   if (now < optional_move_time_) return is_replacement_entry(inputs) ? kImprovable : kNone;
   if (requirement.is_path_slow) return kSlowPath;
@@ -252,6 +254,7 @@ Fitness ParentSelector::get_fitness(const ParentCandidate& candidate, const Inpu
   const auto& [binding, requirement, now] = inputs;
   if (context_.is_behind_site_cap(candidate.node) && has_site_predecessor(inputs)) return Fitness::kUnusable;
   if (is_bypassed(candidate, inputs)) return Fitness::kUnusable;
+  if (is_preferred_site_parent(candidate, inputs)) return Fitness::kGood;
   if (candidate.node == binding.get_parent()) {
     if (is_parent_faulty(inputs)) return Fitness::kUnusable;
     if (problem_ == Problem::kStalled) return std::max(parent_fitness_, Fitness::kWaiting);
@@ -287,6 +290,29 @@ bool ParentSelector::has_site_predecessor(const Inputs& inputs) const {
              (!candidate.was_faulty || inputs.now >= candidate.hold_down_end);
     return !is_parent_faulty(inputs) && parent_fitness_ < fitness_limit && !inputs.binding.get_head_state().is_slow;
   });
+}
+
+bool ParentSelector::is_preferred_site_parent(const ParentCandidate& candidate, const Inputs& inputs) const {
+  const auto& [binding, requirement, now] = inputs;
+  if (problem_ >= Problem::kStalled || candidate.distance > Distance::kSite || candidate.is_out_of_order) return false;
+  if (candidate.node == binding.get_parent()) return site_trial_.is_holding() && parent_fitness_ != Fitness::kUnusable;
+  return site_trial_.has_failed() && candidate.fitness != Fitness::kUnusable && !candidate.reply->is_partitioned &&
+         (!candidate.was_faulty || now >= candidate.hold_down_end) &&
+         candidate.reply->available.end + requirement.margin / 2 >= requirement.needed_offset;
+}
+
+void ParentSelector::update_site_trial(const ParentCandidate& parent, const ParentCandidate& selected,
+                                       const Inputs& inputs) {
+  // A stream's buffer keeps a member from passing a slow entry, so its trial would show nothing.
+  if (inputs.requirement.is_striped || role_ != BindingRole::kLive || context_.is_stream()) return;
+  if (selected.distance > Distance::kSite) {
+    if (parent.distance <= Distance::kSite) site_trial_.start(inputs.requirement.is_slow, inputs.now);
+  } else if (site_trial_.is_running() && !selected.is_out_of_order && problem_ <= Problem::kSlowPath &&
+             inputs.requirement.is_slow) {
+    site_trial_.start_hold(inputs.now);
+  } else if (!site_trial_.is_holding()) {
+    site_trial_.cancel();
+  }
 }
 
 // A stripe enters a capped site twice from the return of its planned entry until the replacement notices that.
@@ -357,6 +383,7 @@ std::optional<MemberIndex> ParentSelector::finish_search(const ParentCandidate& 
     parent.was_faulty = is_parent_faulty(inputs);
     parent.hold_down_end = inputs.now + compute_backoff(kHoldDownTime, kMaxHoldDownTime, parent.fault_count++);
   }
+  update_site_trial(parent, *selected, inputs);
   if (problem_ <= Problem::kSlowPath) optional_move_time_ = inputs.now + kHoldDownTime;
   if (selected->node == kSenderIndex && problem_ <= Problem::kStalled && role_ == BindingRole::kLive &&
       is_starved(inputs.now) && !context_.is_behind_site_cap(kSenderIndex)) {

@@ -3,6 +3,7 @@
 #include "protocol/receiver/parent_binding.h"
 #include "protocol/receiver/parent_candidates.h"
 #include "protocol/receiver/site_bypass.h"
+#include "protocol/receiver/site_trial.h"
 
 namespace treecast {
 
@@ -81,6 +82,9 @@ class ParentSelector {
   bool is_bypassed(const ParentCandidate& candidate, const Inputs& inputs) const {
     return site_bypass_.is_bypassed(candidate, inputs.binding, inputs.requirement, inputs.now);
   }
+  /// True if a single stripe should come from this predecessor in the site, although it is slow.
+  bool is_preferred_site_parent(const ParentCandidate& candidate, const Inputs& inputs) const;
+  void update_site_trial(const ParentCandidate& parent, const ParentCandidate& selected, const Inputs& inputs);
   bool is_replacement_entry(const Inputs& inputs) const;
   /// True for a replacement entry, and for a former one that has yielded to a predecessor that does not deliver.
   bool needs_level_parent(const Inputs& inputs) const {
@@ -109,6 +113,7 @@ class ParentSelector {
   bool was_replacement_entry_ = false;
   /// Before it, kImprovable and kSlowPath are ignored, except that a replacement entry probes its planned parent.
   TimePoint optional_move_time_ = kInfinitePast;
+  SiteTrial site_trial_;
   ConditionTimer unfitness_;
   ConditionTimer starvation_;  ///< Continues across changes of the parent.
 

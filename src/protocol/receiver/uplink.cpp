@@ -233,6 +233,7 @@ ParentRequirement Uplink::build_requirement(TimePoint now) const {
           .reuse_map = &reuse_map,
           .stall_time = stall_.get_duration(now),
           .overdue_end = is_overdue ? trailing_end_ : 0,
+          .goodput = estimator_.get_delivered_rate(),
           .is_relay = demand_.is_relay && !demand_.is_slow,
           .is_satisfied = !demand_.is_relay && needed_offset >= loss_detector_.get_expected_end(),
           .is_behind = reuse_map.count_transmitted({needed_offset, demand_.sent_end}) > demand_.margin ||
