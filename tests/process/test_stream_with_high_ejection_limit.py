@@ -4,14 +4,13 @@ import contextlib
 
 import pytest
 from decision_support import kill_receivers
-from known_bugs import expect_bug, mark_open_bug
 from take_over_support import SHORT_TIMEOUT, run_take_over, start_confirmed_stream
 from test_stream_take_over import start_take_over, write_and_wait
 
 from tools.testbed.polling import wait_until
 from tools.testbed.spec import DataPath
 
-LIMITS = ["50%", pytest.param("100%", marks=mark_open_bug("high-ejection-limit-confirms-on-minority"))]
+LIMITS = ["50%", "100%"]
 
 
 @pytest.mark.parametrize("max_ejected", LIMITS)
@@ -31,8 +30,7 @@ def test_take_over_keeps_bytes_that_were_confirmed_while_most_members_were_down(
 
     offset = run_take_over(cluster, *SHORT_TIMEOUT)
 
-    with expect_bug():
-        assert offset is None or offset >= confirmed_offset
+    assert offset is None or offset >= confirmed_offset
 
 
 @pytest.mark.parametrize("max_ejected", LIMITS)
@@ -55,5 +53,4 @@ def test_old_sender_does_not_deliver_a_stream_that_was_taken_over(start_cluster,
     # A sender that waits for the majority does not exit, which is correct.
     with contextlib.suppress(TimeoutError):
         wait_until(sender.report_path.exists, "the old sender has written its report", timeout_s=15)
-    with expect_bug():
-        assert not sender.report_path.exists() or sender.read_report()["result"] == "failed"
+    assert not sender.report_path.exists() or sender.read_report()["result"] == "failed"

@@ -3,7 +3,6 @@
 import os
 
 import pytest
-from known_bugs import expect_bug, mark_open_bug
 from stream_support import STREAM_NAME, wipe_receiver
 from support import MB
 from take_over_support import SHORT_TIMEOUT, kill_and_eject, run_take_over, start_confirmed_stream, write_and_confirm
@@ -12,7 +11,6 @@ from tools.testbed.nodes import run_treecast
 from tools.testbed.spec import DataPath
 
 
-@mark_open_bug("answering-roster-abandons-confirmed-bytes")
 @pytest.mark.parametrize("keeps_holder", [False, True], ids=["all-holders-removed", "last-holder-wiped"])
 def test_take_over_keeps_confirmed_bytes_that_only_removed_members_hold(start_cluster, keeps_holder):
     cluster = start_cluster(5, data_path=DataPath.LOOPBACK)
@@ -33,5 +31,6 @@ def test_take_over_keeps_confirmed_bytes_that_only_removed_members_hold(start_cl
 
     offset = run_take_over(cluster, *SHORT_TIMEOUT)
 
-    with expect_bug():
-        assert offset in (None, confirmed_offset)
+    assert offset in (None, confirmed_offset)
+    if offset is None:
+        assert run_take_over(cluster, *SHORT_TIMEOUT, "--force-roster") < confirmed_offset

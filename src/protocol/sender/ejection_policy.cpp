@@ -108,7 +108,11 @@ void EjectionPolicy::evaluate_faults(Decisions& decisions, TimePoint now) {
     const bool has_expired = reason == EjectionReason::kDataExpired && record.is_ejected() &&
                              record.notice->reason != reason && record.notice->reason != EjectionReason::kOperator &&
                              record.notice->reason != EjectionReason::kBelowRateFloor;
-    if (!record.is_ejected() || has_expired) decisions.ejections.push_back(reported.fault);
+    const bool has_returned_with_conflict =
+        reason == EjectionReason::kVersionConflict && context_.is_stream() && record.is_ejected() &&
+        (record.notice->reason == EjectionReason::kNeverSeen || record.notice->reason == EjectionReason::kUnreachable);
+    if (!record.is_ejected() || has_expired || has_returned_with_conflict)
+      decisions.ejections.push_back(reported.fault);
   }
 }
 

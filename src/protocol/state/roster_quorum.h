@@ -88,6 +88,7 @@ class RosterQuorum {
   /// The members that have confirmed a stream's latest bytes, at their newest addresses. Returns nullopt while that
   /// roster is unknown. With --force-roster, or without a stream, returns the run's roster.
   std::optional<Roster> find_stream_roster() const;
+  bool is_forced() const { return is_forced_; }
   /// The run's roster, if find_stream_roster() returns it only because the record names none.
   std::optional<ObjectReference> find_assumed_roster() const {
     if (is_forced_ || get_state().find_fleet_announcement() || !get_state().list_voting_rosters().empty()) return {};

@@ -147,6 +147,12 @@ void TakeOverSession::start_fence(TimePoint now) {
     throw UsageError(
         fmt::format("--take-over: the members hold no unfinished stream {} that has data", inputs_.stream_name));
   }
+  if (inputs_.requires_released_bytes && lacks_released_bytes()) {
+    throw Error(fmt::format(
+        "--take-over: no member holds all confirmed bytes of stream {}; members that have left the roster may. "
+        "--force-roster continues without those bytes",
+        inputs_.stream_name));
+  }
   const uint64_t term_begin = get_term_begin(latest->generation) + kTermSize;
   if (term_begin > kMaxTakeOverCount * kTermSize) {
     throw UsageError(fmt::format("--take-over: a stream name can be taken over only {} times", kMaxTakeOverCount));

@@ -43,6 +43,7 @@ class TakeOverSession {
     NeighbourBudget neighbour_budget;
     std::vector<PublicKey> earlier_keys;
     std::optional<ObjectReference> assumed_roster;  ///< Identifies `roster` if no record has confirmed it.
+    bool requires_released_bytes = false;           ///< False with --force-roster.
   };
 
   TakeOverSession(Environment& environment, Inputs inputs, TimePoint now);

@@ -290,6 +290,11 @@ void SendRun::create_session(const std::optional<SenderSession::Handover>& hando
   const SenderTransfer<SenderSource>& transfer = input_->get_transfer();
   const std::string& label = transfer.identity.version;
   topology_ = add_suppliers();
+  // The majority of a take-over must include a member that has confirmed each byte. An empty membership confirms none.
+  if (const auto member_count = static_cast<uint32_t>(topology_->roster.members.size());
+      transfer.identity.kind == TransferKind::kStream && member_count > 1) {
+    policy.max_ejected_count = std::min(policy.max_ejected_count, member_count / 2);
+  }
   operation_.reset();
   if (input_->is_withdrawal()) {
     operation_ = std::make_unique<WithdrawalSession>(

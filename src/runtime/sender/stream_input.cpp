@@ -91,7 +91,8 @@ void take_stream_over(const StreamRequest& stream, const InputContext& context) 
       exchange.get_environment(),
       {context.store.get_name(), roster, context.request.signer, importer, exchange.get_sender_address(),
        context.eject_after, static_cast<uint64_t>(std::chrono::system_clock::now().time_since_epoch() / 1us),
-       find_neighbour_budget(roster), context.request.earlier_keys, context.quorum.find_assumed_roster()},
+       find_neighbour_budget(roster), context.request.earlier_keys, context.quorum.find_assumed_roster(),
+       /*requires_released_bytes=*/!context.quorum.is_forced()},
       TimePoint::clock::now());
   if (!exchange.run_session(session)) throw Error("interrupted; repeat --take-over");
   if (!importer.get_unsent_directory()) return;
