@@ -10,6 +10,7 @@ from tools.testbed.spec import DataPath
 LINK_RATE = 20_000_000
 
 
+@pytest.mark.exclusive  # Saturated CPUs would keep every member below the floor.
 @pytest.mark.parametrize("is_link_restored", [True, False], ids=["restored_link", "narrow_link"])
 def test_rate_floor_ejects_a_lagging_member_only_if_its_link_stays_narrow(start_cluster, is_link_restored):
     cluster = start_cluster(8, data_path=DataPath.MULTICAST, rack_size=8, link_rate=LINK_RATE)

@@ -1,8 +1,11 @@
 """Congestion control under narrow links and busy hosts, in deterministic runs of treecast-sim."""
 
+import json
+import subprocess
+
 import pytest
 from known_bugs import expect_bug, mark_open_bug
-from simulator_support import simulate_transfer
+from simulator_support import get_simulator_path, simulate_transfer
 
 MAX_COPY_COUNT = 1.1
 MAX_STALL_S = 10
@@ -48,6 +51,23 @@ def test_single_stripe_stream_ejects_nobody_behind_a_narrow_site_link():
     result = simulate_delivery(f"{NARROW_SITE_LINK} --stream-rate 30mbit")
     with expect_bug():
         assert result["ejections"]["count"] == 0
+
+
+@mark_open_bug("long-round-trip-stalls-members")
+def test_push_reaches_a_site_with_a_round_trip_of_two_seconds():
+    result = simulate_delivery("--racks 4,4/4 --size 20MB --max-rate 10mbit --site-rtt 2s")
+    with expect_bug():
+        assert result["ejections"]["count"] == 0
+
+
+@pytest.mark.slow
+@mark_open_bug("overloaded-host-stalls-backfill", strict=False)
+def test_members_of_an_overloaded_host_keep_confirming_data():
+    command = [get_simulator_path(), "score", "--case", "shared-hosts-group", "--seed", "2"]
+    output = subprocess.check_output(command, text=True)
+    result, _ = json.JSONDecoder().raw_decode(output, output.index("{"))
+    with expect_bug():
+        assert result["longest_survivor_stall"]["duration_s"] <= MAX_STALL_S
 
 
 def test_one_busy_host_does_not_slow_the_group():
