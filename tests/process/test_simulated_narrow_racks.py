@@ -19,7 +19,7 @@ def test_single_stripe_ejects_no_member_behind_a_narrow_rack_link():
 @mark_open_bug("long-rack-queue-stalls-large-capped-site", strict=False)
 def test_long_rack_queue_stalls_no_other_rack_of_a_large_capped_site():
     result = simulate_transfer(
-        "--racks 10/20,20,20,20 --data-path relay --size 30MB --max-site-rate 10mbit --time-limit 25s --seed 2 "
+        "--racks 10/20,20,20,20 --data-path relay --size 30MB --max-site-rate 10mbit --time-limit 25s --seed 4 "
         "--fault 2s:link-rate:rack=0:900kbit"
     )
     with expect_bug():
