@@ -106,6 +106,9 @@ The geometric mean of `score` seeds 15 to 114 was 1.110, 1.111 and 1.111. This c
 These are the first 20,000 seeds with all faults. Each failure was diagnosed on a commit at which it replays. Seed 10008497 is from an
 earlier range.
 
+The range ran once while the fixes landed, and 29 seeds failed. Its first 11,700 seeds ran again on later commits, where three further seeds failed.
+All of them pass at af83d33. The whole range has not run on one commit that has all fixes, and a fix moves rare failures to other seeds.
+
 | Seeds | Diagnosis |
 | --- | --- |
 | 10008497, 11000822, 11001297, 11002010, 11005958, 11007070, 11008466, 11009943 | [Members held a restored sender's lost frames beyond a gap](bugs/restored-sender-meets-frames-beyond-gap.md) |
@@ -140,4 +143,4 @@ A seed's schedule changes with the code.
 
 | Seed | Commit | Report |
 | --- | --- | --- |
-| 10007665 | Unknown | Reported as failing before 355d5a2. It passes there and at 2fbb7a2, and its report was not kept, so it is not diagnosed |
+| 10007665 | Unknown | Reported as failing before 355d5a2. It passes there, at 2fbb7a2 and at af83d33, and its report was not kept, so it is not diagnosed |
