@@ -49,6 +49,8 @@ class HeldTransfer {
   void load_roster();
   /// See Replica::set_publication_blocked(). A dataset starts blocked.
   void set_publication_blocked(bool is_blocked, PollTimer& timer);
+  /// A superseded run that is still active is not offered to other members.
+  void set_superseded(bool is_superseded) { is_superseded_ = is_superseded; }
 
   const Signed<Announcement>& get_announcement() const { return announcement_; }
   TransferId get_id() const { return announcement_.value.transfer.id; }
@@ -94,6 +96,7 @@ class HeldTransfer {
   uint64_t roster_tag_ = 0;
   std::list<SelectionServer> servers_;
   bool is_absent_from_roster_ = false;
+  bool is_superseded_ = false;
   bool is_publication_blocked_;
   TimePoint start_time_;
   TimePoint reopen_time_ = kInfiniteFuture;  ///< When to retry after a storage error.

@@ -92,7 +92,7 @@ void MemberSession::handle_data(const DataHeader& header, uint64_t size, ByteVie
   if (gateway != gateways_.end()) gateway->second.forward_data({header.offset, header.offset + size});
 }
 
-void MemberSession::poll(PollTimer& timer) {
+void MemberSession::poll(PollTimer& timer, bool makes_offers) {
   if (context_.get_announcement().is_fenced) return parent_role_.announcer.poll(timer);
   late_joiner_.poll(timer);
   // After the verdict no sender advances the release point for a member that catches up.
@@ -105,12 +105,10 @@ void MemberSession::poll(PollTimer& timer) {
   fetcher_.poll(is_background, is_dormant(timer.now), timer);
   poll_gateways(timer);
   parent_role_.head.set_backfill_rate(fetcher_.get_spare_rate());
-  // A run that was resumed with --only must not spread to further members.
-  if (context_.is_active() && notice_ && notice_->is_deselection &&
-      notice_->generation > context_.get_announcement().generation) {
-    parent_role_.head.poll({replica_}, timer);
-  } else {
+  if (makes_offers) {
     parent_role_.poll({replica_}, timer);
+  } else {
+    parent_role_.head.poll({replica_}, timer);
   }
   poll_reports(timer);
 }

@@ -158,10 +158,23 @@ void TransferSlot::poll(size_t name_count, PollTimer& timer) {
     reconciled_inputs_ = inputs;
     vote_ = follower_.get_vote();
   }
-  for (HeldTransfer& transfer : transfers_) transfer.poll(name_count, timer);
+  for (HeldTransfer& transfer : transfers_) {
+    transfer.set_superseded(is_superseded(transfer.get_announcement().value));
+    transfer.poll(name_count, timer);
+  }
   if (follower_.get_state().kind != TransferKind::kDataset) return;
   const bool is_refreshing = block_unconfirmed_publications(timer);
   if (!stop_abandoned_run(has_sender, timer) && !is_refreshing) follower_.stop_refresh();
+}
+
+bool TransferSlot::is_superseded(const Announcement& run) const {
+  if (run.transfer.kind != TransferKind::kDataset || run.phase != TransferPhase::kActive) return false;
+  const auto is_later_selection = [&](const Signed<Announcement>& other) {
+    return other.value.transfer.id == run.transfer.id && other.value.generation > run.generation &&
+           other.value.scope == TransferScope::kPartial;
+  };
+  return (latest_ && latest_->value.generation > run.generation) || (supplied_ && is_later_selection(*supplied_)) ||
+         std::ranges::any_of(follower_.get_state().announcements, is_later_selection);
 }
 
 // An uncommitted run of a stored version must not outrank a decision that this member has missed. A member confirms
