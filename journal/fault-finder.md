@@ -106,7 +106,7 @@ The geometric mean of `score` seeds 15 to 114 was 1.110, 1.111 and 1.111. This c
 These are the first 20,000 seeds with all faults. Each failure was diagnosed on a commit at which it replays. Seed 10008497 is from an
 earlier range.
 
-The range ran once while the fixes landed, and 29 seeds failed. Its first 11,700 seeds ran again on later commits, where three further seeds failed.
+The range ran once while the fixes landed, and 29 seeds failed. Its first 14,500 seeds ran again on later commits, where three further seeds failed.
 All of them pass at af83d33. The whole range has not run on one commit that has all fixes, and a fix moves rare failures to other seeds.
 
 | Seeds | Diagnosis |
