@@ -5,7 +5,6 @@ import os
 
 import pytest
 from decision_support import generate_small_source, run_operation
-from known_bugs import expect_bug, mark_open_bug
 from storage_support import get_version_directory, requires_root, start_as_service_user
 from test_foreign_directories import push_two_versions, run_gate
 
@@ -16,7 +15,7 @@ pytestmark = requires_root
 
 
 @pytest.mark.parametrize(
-    "is_top_directory_foreign", [False, pytest.param(True, marks=mark_open_bug("foreign-rebuild-ignores-flock"))]
+    "is_top_directory_foreign", [False, True]
 )
 def test_locked_version_outlasts_later_pushes_after_a_rebuild(create_cluster, is_top_directory_foreign):
     cluster = create_cluster(1, data_path=DataPath.LOOPBACK)
@@ -36,7 +35,6 @@ def test_locked_version_outlasts_later_pushes_after_a_rebuild(create_cluster, is
         for number in range(3, 7):
             run_operation(cluster, "send", generate_small_source(cluster, number), "--version", f"v{number}")
 
-        with expect_bug():
-            assert (directory / "file").exists()
+        assert (directory / "file").exists()
     finally:
         os.close(descriptor)

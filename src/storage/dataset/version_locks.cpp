@@ -8,6 +8,23 @@ namespace {
 
 /// Followed by the name of a log directory, it names an empty file in the label's directory.
 constexpr std::string_view kReplacedCopyPrefix = "replaced-";
+/// The same for the name of an entry of the versions directory.
+constexpr std::string_view kForeignCopyPrefix = "sibling-";
+
+std::vector<Path> list_recorded_paths(FileSystem& file_system, const Path& label_directory, std::string_view prefix,
+                                      const Path& parent) {
+  std::vector<Path> paths;
+  for (const std::string& name : file_system.list_directory(label_directory)) {
+    if (name.starts_with(prefix)) paths.push_back(parent / name.substr(prefix.size()));
+  }
+  return paths;
+}
+
+// Not synced, because no lock survives a power loss.
+void record_path(FileSystem& file_system, const Path& label_directory, std::string_view prefix, const Path& path) {
+  file_system.create_directory(label_directory);
+  file_system.open_file(label_directory / (std::string(prefix) + path.filename().string()), OpenMode::kWrite);
+}
 
 /// A hook that has outlived its receiver has no other hold.
 bool is_hook_running(FileSystem& file_system, const DatasetLayout& layout, const std::string& label) {
@@ -27,12 +44,8 @@ bool try_lock_unheld_directory(File& directory) {
 }
 
 std::vector<Path> list_replacing_logs(FileSystem& file_system, const DatasetLayout& layout, const std::string& label) {
-  std::vector<Path> logs;
-  for (const std::string& name : file_system.list_directory(layout.get_label_directory(label))) {
-    if (name.starts_with(kReplacedCopyPrefix))
-      logs.push_back(layout.get_logs_directory() / name.substr(kReplacedCopyPrefix.size()));
-  }
-  return logs;
+  return list_recorded_paths(file_system, layout.get_label_directory(label), kReplacedCopyPrefix,
+                             layout.get_logs_directory());
 }
 
 bool is_version_held(FileSystem& file_system, const DatasetLayout& layout, const std::string& label) {
@@ -42,7 +55,9 @@ bool is_version_held(FileSystem& file_system, const DatasetLayout& layout, const
       file_system.open_file(label_directory, OpenMode::kRead)->has_record_lock()) {
     return true;
   }
-  std::vector<Path> copies{layout.get_version_directory(label)};
+  std::vector<Path> copies =
+      list_recorded_paths(file_system, label_directory, kForeignCopyPrefix, layout.get_versions_directory());
+  copies.push_back(layout.get_version_directory(label));
   for (const Path& log : list_replacing_logs(file_system, layout, label))
     copies.push_back(DatasetLayout::get_staging_directory(log));
   // Releases before 0.4.0 did not record their replaced copies.
@@ -63,12 +78,14 @@ void move_held_copy(FileSystem& file_system, const DatasetLayout& layout, const 
   file_system.rename(copy, DatasetLayout::get_staging_directory(layout.get_log_directory(new_id)));
 }
 
-// Not synced, because no lock survives a power loss.
 void record_replaced_copy(FileSystem& file_system, const DatasetLayout& layout, const std::string& label,
                           TransferId id) {
-  const std::string name = std::string(kReplacedCopyPrefix) + layout.get_log_directory(id).filename().string();
-  file_system.create_directory(layout.get_label_directory(label));
-  file_system.open_file(layout.get_label_directory(label) / name, OpenMode::kWrite);
+  record_path(file_system, layout.get_label_directory(label), kReplacedCopyPrefix, layout.get_log_directory(id));
+}
+
+void record_foreign_copy(FileSystem& file_system, const DatasetLayout& layout, const std::string& label,
+                         const Path& sibling) {
+  record_path(file_system, layout.get_label_directory(label), kForeignCopyPrefix, sibling);
 }
 
 }  // namespace treecast

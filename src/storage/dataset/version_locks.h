@@ -17,6 +17,10 @@ bool is_version_held(FileSystem& file_system, const DatasetLayout& layout, const
 void record_replaced_copy(FileSystem& file_system, const DatasetLayout& layout, const std::string& label,
                           TransferId id);
 
+/// The same before it moves to `sibling`, which is in the versions directory.
+void record_foreign_copy(FileSystem& file_system, const DatasetLayout& layout, const std::string& label,
+                         const Path& sibling);
+
 /// Returns the log directories for which record_replaced_copy() was called with `label`.
 std::vector<Path> list_replacing_logs(FileSystem& file_system, const DatasetLayout& layout, const std::string& label);
 

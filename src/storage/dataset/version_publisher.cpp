@@ -88,6 +88,9 @@ void VersionPublisher::install_directory() const {
       // A staging directory exists after each step, as after a single exchange. A repetition reuses `sibling`.
       const Path sibling =
           layout_.get_foreign_directory(file_system_.get_status(get_version_directory()).value().inode);
+      // The receiver cannot test the locks of a directory that it cannot read.
+      if ((file_system_.get_status(get_version_directory()).value().mode & 04) != 0)
+        record_foreign_copy(file_system_, layout_, transfer_.version, sibling);
       file_system_.create_directory(sibling);
       file_system_.exchange(get_staging_directory(), sibling);
       file_system_.exchange(sibling, get_version_directory());
