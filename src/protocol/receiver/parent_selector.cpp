@@ -247,7 +247,9 @@ bool ParentSelector::draw_report_probe(const Inputs& inputs) const {
     return false;
   }
   const uint32_t rack_index = context_.topology->plan.compute_position(stripe_, context_.self).rack_index;
-  return draw_fraction() * (rack_index + 1) < kSenderProberCount;
+  // The first searches still overlap with a slow failover, in which the sender answers every probe.
+  const uint32_t doubling_count = std::min(failed_search_count_ - kDetachedSearchCount, 3U);
+  return draw_fraction() * (rack_index + 1) < (kSenderProberCount << doubling_count) / 8;
 }
 
 Fitness ParentSelector::get_fitness(const ParentCandidate& candidate, const Inputs& inputs) const {
