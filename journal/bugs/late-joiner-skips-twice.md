@@ -6,6 +6,7 @@
   its skip skips again if it has missed heartbeats, or has itself held back the release point. The gap is reported, and no byte is wrong.
 - **Cause:** `LateJoiner::poll` estimates how fast the neighbours trim from 300 ms of the release point's progress, which is zero in both
   cases.
-- **Fix:** Not tried yet. Use the progress of the sender's sent end too, over at least two heartbeats.
+- **Fix:** Tried and not adopted: a margin that waits for six of the sender's ticks, and also counts the progress of its sent end, fixed
+  the case of missed heartbeats. Four of eight seeds of the other case still skipped twice, for a cause that is not diagnosed.
 - **Cost:** None
 - **Test:** Both tests of `tests/unit/sim/late_join_test.cpp`, which are expected failures.

@@ -249,7 +249,8 @@ bool ParentSelector::draw_report_probe(const Inputs& inputs) const {
   const uint32_t rack_index = context_.topology->plan.compute_position(stripe_, context_.self).rack_index;
   // The first searches still overlap with a slow failover, in which the sender answers every probe.
   const uint32_t doubling_count = std::min(failed_search_count_ - kDetachedSearchCount, 3U);
-  return draw_fraction() * (rack_index + 1) < (kSenderProberCount << doubling_count) / 8;
+  const uint64_t prober_count = (kSenderProberCount << doubling_count) / 8;
+  return draw_fraction() * (rack_index + 1) < static_cast<double>(prober_count);
 }
 
 Fitness ParentSelector::get_fitness(const ParentCandidate& candidate, const Inputs& inputs) const {
