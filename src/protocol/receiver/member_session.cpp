@@ -94,6 +94,7 @@ void MemberSession::handle_data(const DataHeader& header, uint64_t size, ByteVie
 
 void MemberSession::poll(PollTimer& timer, bool makes_offers) {
   if (context_.get_announcement().is_fenced) return parent_role_.announcer.poll(timer);
+  context_.makes_offers = makes_offers;
   late_joiner_.poll(timer);
   // After the verdict no sender advances the release point for a member that catches up.
   const bool is_concluded = context_.get_announcement().phase == TransferPhase::kConcluded;
@@ -302,7 +303,7 @@ std::optional<HeadState> MemberSession::get_head_state(const Probe& probe, TimeP
   return HeadState{.available = {begin, std::min(end, std::max(available.get_upper_bound(), begin))},
                    .leading_end = fetcher_.find_leading_end(status.live_range && !is_live ? BindingRole::kBackfill
                                                                                           : BindingRole::kLive),
-                   .is_attached = has_report_path(now),
+                   .is_attached = context_.makes_offers && has_report_path(now),
                    .is_slow = fetcher_.is_slow_head() || (is_ejected() && fetcher_.needs_data()) || is_in_capped_gap,
                    .is_partitioned = probe.role != BindingRole::kReport && fetcher_.is_partitioned(probe.stripe, now)};
 }

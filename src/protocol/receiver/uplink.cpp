@@ -266,7 +266,7 @@ void Uplink::check_parent(TimePoint now) {
   }
   // A silent parent may not know the transfer yet.
   if (binding_.get_silence(now) >= kHeartbeatInterval && binding_.get_parent() != kSenderIndex &&
-      now - offer_time_ >= 1s) {
+      context_.makes_offers && now - offer_time_ >= 1s) {
     offer_time_ = now;
     context_.send_offer(binding_.get_parent());
   }
