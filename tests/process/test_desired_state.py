@@ -1,5 +1,7 @@
 """No later command, absence or roster change undoes an operator's decision about a dataset."""
 
+import subprocess
+
 import pytest
 from decision_support import (
     EJECT_SOON,
@@ -28,6 +30,7 @@ from tools.testbed.datasets import hash_files, invert_bytes
 from tools.testbed.nodes import run_treecast
 from tools.testbed.polling import wait_until
 from tools.testbed.processes import get_binary_path
+from tools.testbed.removal import remove_path
 from tools.testbed.spec import DataPath
 
 # Exceeds the 5 s for which a sender with a majority waits for the other members.
@@ -402,3 +405,30 @@ def test_member_refuses_revoked_contents_that_a_wiped_majority_has_published(sta
     for receiver in wiped:
         wait_for_closed_gate(receiver, report["version"])
     assert get_current_label(informed) == "v1" and probe_gate(informed, report["version"]) != 0
+
+
+def test_restored_majority_that_has_published_revoked_contents_returns_to_the_fleet_version(start_fleet):
+    cluster = start_fleet()
+    informed, *restored = cluster.receivers
+    _, bad_source = push_versions(cluster, 2)
+    run_operation(cluster, "rollback", "--version", "v1")
+    kill_receivers(restored)
+    for receiver in restored:
+        subprocess.run(["cp", "-a", receiver.data_directory, cluster.directory / receiver.name], check=True)
+    cluster.start_receivers(restored)
+    run_operation(cluster, "revoke", "--version", "v2")
+    kill_receivers(cluster.receivers)
+    for receiver in restored:
+        remove_path(receiver.data_directory)
+        (cluster.directory / receiver.name).rename(receiver.data_directory)
+    cluster.start_receivers(restored)
+    sender = start_operation(cluster, "send", bad_source, "--version", "v3", state_name="other-state")
+    for receiver in restored:
+        wait_for_current_label(receiver, "v3")
+    sender.kill()
+
+    cluster.start_receivers([informed])
+
+    for receiver in cluster.receivers:
+        wait_for_current_label(receiver, "v1")
+        wait_until(lambda: probe_gate(receiver, "v3") != 0, f"{receiver.name} has no open gate for v3")

@@ -263,18 +263,21 @@ def test_sender_remembers_a_holder_that_has_stopped(cluster):
 
 def test_holder_without_a_free_inode_closes_its_gate_after_the_sender_was_killed(create_cluster):
     skip_unless_mounting_is_allowed()
-    cluster = create_cluster(2)
-    other_receiver, holder = cluster.receivers
+    cluster = create_cluster(4)
+    other_receiver, voter, paused_receiver, holder = cluster.receivers
     cluster.resources.enter_context(mount_tmpfs(holder.data_directory, 8 * MB))
     cluster.start_receivers()
     source = prepare_label_reuse(cluster, MB)
-    cluster.start_receivers([other_receiver])
+    cluster.start_receivers([other_receiver, voter, paused_receiver])
     sender = cluster.start_send(source, DATASET, "--version", "v1", "--allow-shrink")
-    wait_until(sender.get_status, "the sender is running")
+    wait_until(lambda: paused_receiver.get_transfer(DATASET).get("durable_offset", 0) >= MB, "the data has spread")
+    paused_receiver.process.pause()  # Delays the verdict by --eject-after.
     run_treecast("eject", DATASET, holder.name, "--state-dir", sender.state_directory).check_returncode()
     wait_until(lambda: probe_gate(other_receiver, "v1") == 0, "the other contents are published")
+    sender.check_running()
     sender.kill()
-    other_receiver.kill()
+    for receiver in other_receiver, voter, paused_receiver:
+        receiver.kill()
     cluster.start_receivers([holder])
     wait_until(lambda: holder.get_transfer(DATASET)["state"] == "complete", "the holder has re-verified v1")
     holder.process.pause()

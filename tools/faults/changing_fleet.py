@@ -38,6 +38,7 @@ class ChangingFleet:
         self.untouched = self.members[:member_count // 4]
         self.absent: Receiver | None = None
         self.late_names: set[str] = set()
+        self._joining_members: list[Receiver] = []  # Those that the latest change_servers() has started.
         self.removed_names: list[str] = []
         self._spares = self.cluster.receivers[member_count:]
         self._generator = random.Random(trial.variant.seed)
@@ -65,7 +66,8 @@ class ChangingFleet:
         moved.kill()
         moved.address = self._spares.pop().address
         moved.start("--listen", moved.address)
-        for member in filter(None, [added, wiped, self.absent]):
+        self._joining_members = list(filter(None, [added, wiped, self.absent]))
+        for member in self._joining_members:
             self._start_server(member)
         self.absent = stopped
         self._change_offset = self._producer.get_offset()
@@ -90,7 +92,7 @@ class ChangingFleet:
     def wait_for_readers(self) -> None:
         offset = self._producer.get_offset()
         for member in self.list_running():
-            timeout_s = READ_TIMEOUT_S + (SILENT_NEIGHBOUR_TIMEOUT_S if member.name in self.late_names else 0)
+            timeout_s = READ_TIMEOUT_S + (SILENT_NEIGHBOUR_TIMEOUT_S if member in self._joining_members else 0)
             wait_until(lambda: self._supervise_reader(member).get_offset() > offset, f"{member.name} reads", timeout_s)
 
     def add_key(self) -> None:
