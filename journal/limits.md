@@ -11,7 +11,6 @@ The README lists these apart from the known issues. Each follows from what a nod
 | A filter's output after its source has crashed is part of the stream | The members may confirm those bytes before the pipeline's exit code exists | A resume with an overlapping `--input-offset` compares them, and refuses other input |
 | `wait` outlasts a sender that is stopped, killed or cut off | The member cannot tell that from a pause, and the same command resumes the push | A sender that fails announces it. `--timeout` bounds the wait |
 | A wiped majority with a sender without state binds a label again | While every holder is silent, every message is one that a new fleet would send too | The sender waits `--eject-after` for a holder. A holder that returns spreads its revocations, and the gates close. `wait --checksum` is right throughout |
-| After wiped disks or `--force-roster`, the clocks of two sender hosts can order their commands | No running member knew the earlier command, so nothing but its generation, which comes from a clock, relates it to the later one | Synchronized clocks give the right order. With an intact majority, the later command wins whatever the clocks say |
 | `--force-roster` loses what only the lost members held | The operator declares those members gone | Without the option, the command refuses |
 | An absent stream member has a gap; a stopped reader loses what another marked as read | Spools are finite, so the alternative is to stop the stream for everybody, without a bound | The report lists the member under `joined_late`, and the reader fails at the gap. `--max-ejected 0` chooses the stop |
 | A command waits without a majority; a stream waits beyond `--max-ejected` | Two minorities could otherwise decide differently | `--deadline` bounds the wait, and `status` names its cause |

@@ -9,6 +9,7 @@ from decision_support import (
     EJECT_SOON,
     assert_labels_remain,
     generate_small_source,
+    get_current_label,
     kill_receivers,
     list_current_labels,
     push_versions,
@@ -16,7 +17,9 @@ from decision_support import (
     select_members,
     wait_for_current_label,
     wait_for_equal_records,
+    wipe_receivers,
 )
+from known_bugs import expect_bug, mark_open_bug
 from support import DATASET, build_preload_wrapper, start_operation
 
 from tools.testbed.layout import SENDER_NAME
@@ -186,3 +189,31 @@ def test_revoke_does_not_eject_the_member_that_answered_first(cluster):
 
     assert revocation.wait_for_exit(60) in (0, 3)
     assert cluster.receivers[2].name in revocation.read_report()["delivered"]
+
+
+@pytest.mark.parametrize(
+    "is_clock_fast", [False, pytest.param(True, marks=mark_open_bug("fast-clock-undoes-push-after-wipe"))]
+)
+def test_push_that_a_wipe_has_hidden_does_not_undo_a_later_one(cluster, send_with_fast_clock, is_clock_fast):
+    push_versions(cluster, 1)
+    wiped, informed, uninformed = cluster.receivers
+    uninformed.kill()
+    if is_clock_fast:
+        send_with_fast_clock(cluster, *EJECT_SOON, expected_exit_code=3)
+    else:
+        options = (generate_small_source(cluster, 2), "--version", "v2", *EJECT_SOON)
+        run_operation(cluster, "send", *options, state_name="other", expected_exit_code=3)
+    informed.kill()
+    wipe_receivers(cluster, [wiped])
+    cluster.start_receivers([uninformed])
+    options = (generate_small_source(cluster, 3), "--version", "v3", *EJECT_SOON)
+    assert run_operation(cluster, "send", *options, expected_exit_code=3)["delivered"] == [wiped.name, uninformed.name]
+
+    cluster.start_receivers([informed])
+
+    wait_until(lambda: len(set(list_current_labels(cluster.receivers))) == 1, "the members have one current version")
+    label = get_current_label(informed)
+    run_operation(cluster, "send", *options[:3])
+    assert list_current_labels(cluster.receivers) == ["v3"] * 3
+    with expect_bug():
+        assert label == "v3"
