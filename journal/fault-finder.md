@@ -37,7 +37,7 @@ eject a healthy member. It is now judged at the decision.
 
 Catch-up was demanded whenever one copy of a dataset was intact. Since the roster is a file of its own, that copy's holder may
 have lost it while every other disk was emptied (seed 131557). No node then knows an address, so catch-up is demanded only while
-some member has the roster or an undamaged disk.
+some member has the roster or an undamaged disk. That case is [an open bug](bugs/lost-last-roster-blocks-catch-up.md).
 
 ## Speed
 
@@ -123,7 +123,7 @@ All of them pass at af83d33. The whole range has not run on one commit that has 
 | 11005756 | [A member replaced its desired state during a long read error](bugs/long-read-error-erases-retirement.md) |
 | 11002639 | [A failed retirement outranked a later push](bugs/failed-retirement-outranks-later-push.md) |
 | 11010985 | [`retire` ignored an unfinished push of an earlier key](bugs/retire-misses-unfinished-push-of-earlier-key.md) |
-| 11002867 | A wrong check. After a wipe, no running member knew of a canary from a host whose clock was 50 hours ahead, and it outranked the next push. Neither command knew of the other, so only the clocks can order them |
+| 11002867 | [An open bug](bugs/fast-clock-undoes-push-after-wipe.md), which the model exempts. After a wipe, no running member knew of a canary from a host whose clock was 50 hours ahead, and it outranked the next push |
 | 11001618 | A wrong check. It let a take-over skip a frame only if a reply showed damage, but a fenced member has not verified its frames. The disks now decide |
 | 11019462, 11019818 | A wrong check. After three read errors, the receiver replaces the link journal, which closes gates until a `wait` has them re-hashed. The check now requests that re-hash, and demands that the gates open |
 | 11008486 | A wrong check. A member without a fault was ahead of a restored sender, which ejected it. It joined the new branch late, and its reader reported the gap, as it must |
@@ -136,6 +136,20 @@ The added kinds of fault had shifted every seed's schedule, so that CI ran none 
 times as much as all faults (seeds 1 to 100, one run each). In four of six sampled seeds, its faults and commands equal those of 0.3.0. The other
 two differ only after replayed datagrams, whose draws depend on the traffic. Adding the new faults from a second generator cost 1.34 times as
 much, and ran neither set of schedules unchanged.
+
+## Narrowed exemptions
+
+A model that had not written the exemptions compared each with the case that it was added for.
+
+| Check | It excused | It now excuses |
+| --- | --- | --- |
+| `ejection`, `fork` | Every `version_conflict` of a healthy member after a sender's restore | One whose disk ends with a frame that the sender's log lacks |
+| `reader` | Every later gap or abandoned range of that member | One gap |
+| `reader` | Damage after any failed read; any error while a record is unreadable | Damage after a failed read of a segment; an error that names that record |
+| `release` | Any start of a take-over up to which no single disk held the whole log | A start just after a frame that no disk has intact |
+| `gate` | A closed gate after one failed read of the link journal | After three in a row, at which the receiver replaces it |
+| `verdict` | Three holders in any roster | Only a majority |
+| `undone`, `missed` | A higher earlier generation after any wipe, even with equal clocks or one state directory | Only with unequal clocks, two state directories, and a wiped holder or `--force-roster` |
 
 ## Open failures
 

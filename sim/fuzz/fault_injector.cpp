@@ -460,6 +460,7 @@ void FaultInjector::mark_unhealthy(Range members) {
 }
 
 void FaultInjector::log_fault(Range nodes, std::string_view description) {
+  if (const auto& observer = world_.get_options().fault_observer) observer(description);
   cluster_.get_node(nodes.begin)
       .write_log(LogLevel::kWarning, fmt::format("FAULT on nodes {}..{} until {:.3f}: {}", nodes.begin, nodes.end - 1,
                                                  to_seconds(end_time_), description));

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <span>
 #include <utility>
 
 #include "sim/fuzz/violation.h"
@@ -18,8 +19,10 @@ bool is_send_of(const Command& command, const std::string& label, uint32_t conte
 
 }  // namespace
 
-size_t FleetModel::start_command(const Command& command, NodeSet reachable_nodes) {
+size_t FleetModel::start_command(const Command& command, NodeSet reachable_nodes, SenderHost host) {
   runs_.push_back({command, reachable_nodes & command.roster, {command.roster}, quorum_loss_count_});
+  runs_.back().host = host;
+  for (const Member& member : members_) runs_.back().stored_generations.push_back(member.stored_generation);
   quorum_loss_count_ += command.forces_roster;
   return runs_.size() - 1;
 }
@@ -38,20 +41,15 @@ void FleetModel::finish_command(size_t index, const CommandResult& result, NodeS
   if (!result.is_delivered) return;
   NodeSet nodes = verdict_holders;
   for (size_t node = 0; node < members_.size(); ++node) nodes[node] = nodes[node] || members_[node].wipe_index > index;
-  // A roster of over five members is sampled, and three of the sample suffice. Half counts with the first name.
+  // Half counts with the first name.
   const size_t holder_count = (nodes & result.roster).count();
   const bool has_first_node = nodes[std::countr_zero(result.roster.to_ulong())];
-  if (run.command.is_publication() && holder_count < 3 &&
-      2 * holder_count + (has_first_node ? 1 : 0) <= result.roster.count()) {
+  if (run.command.is_publication() && 2 * holder_count + (has_first_node ? 1 : 0) <= result.roster.count()) {
     throw Violation("verdict: {} was delivered, but only {} of its members have stored that", describe_run(index),
                     holder_count);
   }
   for (size_t earlier_index = 0; earlier_index < index; ++earlier_index) {
-    const Run& earlier = runs_[earlier_index];
-    if (earlier.is_delivered && earlier.generation > run.generation && earlier.quorum_loss_count < quorum_loss_count_ &&
-        (earlier.informed_nodes & run.reachable_nodes).none()) {
-      run.outranking_indexes.insert(earlier_index);
-    }
+    if (is_outranked(index, earlier_index)) run.outranking_indexes.insert(earlier_index);
   }
   run.confirmed_nodes = result.confirmed_nodes;
   run.informed_nodes = verdict_holders;
@@ -76,7 +74,10 @@ void FleetModel::record_outage(NodeSet nodes) {
 
 void FleetModel::record_wipe(size_t node) {
   record_outage(NodeSet().set(node));
-  for (Run& run : runs_) run.informed_nodes.reset(node);
+  for (Run& run : runs_) {
+    run.informed_nodes.reset(node);
+    run.wiped_generation = std::max(run.wiped_generation, members_[node].stored_generation);
+  }
   members_[node] = {.wipe_index = runs_.size()};
   ++quorum_loss_count_;
 }
@@ -189,6 +190,22 @@ bool FleetModel::must_know(size_t index, size_t earlier_index) const {
   // A sender waits 5 s for every member before it binds a label. Otherwise any one member may be the first to answer.
   const bool binds_label = run.command.kind == CommandKind::kSend && earlier.command.kind == CommandKind::kSend;
   return binds_label ? informed_nodes.any() : run.rosters.size() == 1 && informed_nodes == run.command.roster;
+}
+
+bool FleetModel::is_outranked(size_t index, size_t earlier_index) const {
+  const Run& run = runs_[index];
+  const Run& earlier = runs_[earlier_index];
+  if (!earlier.is_delivered || earlier.generation <= run.generation || earlier.host.state_id == run.host.state_id)
+    return false;
+  for (size_t node = 0; node < members_.size(); ++node) {
+    if (run.reachable_nodes[node] && run.stored_generations[node] >= earlier.generation) return false;
+  }
+  // A generation may derive from the clock of any earlier command.
+  const auto has_other_clock = [&](const Run& other) { return other.host.clock_offset != run.host.clock_offset; };
+  const auto forces_roster = [](const Run& other) { return other.command.forces_roster; };
+  return std::ranges::any_of(std::span(runs_).first(earlier_index + 1), has_other_clock) &&
+         (earlier.wiped_generation >= earlier.generation ||
+          std::ranges::any_of(std::span(runs_).subspan(earlier_index), forces_roster));
 }
 
 std::optional<size_t> FleetModel::find_blocking_revocation(size_t index) const {

@@ -4,6 +4,7 @@
 #include <set>
 #include <vector>
 
+#include "base/time.h"
 #include "sim/fuzz/operator_command.h"
 
 namespace treecast::sim {
@@ -16,6 +17,12 @@ struct MemberView {
   bool operator==(const MemberView&) const = default;
 };
 
+/// The host on which a command starts.
+struct SenderHost {
+  size_t state_id = 0;  ///< Differs between hosts, and changes with each restore from a backup.
+  Duration clock_offset{};
+};
+
 /// What the manual promises about one dataset, given only the operator's commands, their reports and the faults. It
 /// uses no production code. Commands take effect in the order of their starts. docs/simulator.md lists the rules and
 /// their exemptions. The check and finish functions throw Violation.
@@ -24,13 +31,15 @@ class FleetModel {
   explicit FleetModel(size_t node_count) : members_(node_count) {}
 
   /// Returns the command's index. `command.label` is the label that the sender has selected.
-  size_t start_command(const Command& command, NodeSet reachable_nodes);
+  size_t start_command(const Command& command, NodeSet reachable_nodes, SenderHost host = {});
   void record_reload(size_t index, NodeSet roster);
   /// `verdict_holders` are the members whose disks have the command's verdict, or a later entry that replaces it.
   void finish_command(size_t index, const CommandResult& result, NodeSet verdict_holders);
   /// The running senders may fail to reach `nodes` from now on.
   void record_outage(NodeSet nodes);
   void record_wipe(size_t node);
+  /// Sets the highest generation of a verdict on the disk of `node`. Call it before start_command() and record_wipe().
+  void record_stored_generation(size_t node, uint64_t generation) { members_[node].stored_generation = generation; }
   /// Adds the generations of verdicts that some disk has.
   void record_stored_verdicts(const std::set<uint64_t>& generations) {
     stored_verdicts_.insert(generations.begin(), generations.end());
@@ -62,7 +71,10 @@ class FleetModel {
     bool is_refused = false;       ///< Its report says that it has changed nothing.
     bool has_published = false;    ///< A member has published or selected its label since its start.
     bool has_majority = false;     ///< A majority of every roster that may be in force has confirmed it.
-    /// The earlier deliveries of higher generations that a wipe or --force-roster has hidden from this sender.
+    SenderHost host;
+    std::vector<uint64_t> stored_generations;  ///< By node, at the start.
+    uint64_t wiped_generation = 0;             ///< The highest one that a wipe has erased since the start.
+    /// The earlier deliveries for which is_outranked() is true.
     IndexSet outranking_indexes;
   };
   struct Member {
@@ -70,11 +82,15 @@ class FleetModel {
     IndexSet known_indexes;   ///< The delivered commands that it has confirmed or followed since its last wipe.
     size_t wipe_index = 0;    ///< The number of commands that had started at its last wipe.
     size_t switch_index = 0;  ///< The same at the last change of its current version.
+    uint64_t stored_generation = 0;
   };
 
   void check_gate(size_t node, const std::string& label, uint32_t content_id);
   /// True if the sender of the command `index` cannot have missed the delivered command `earlier_index`.
   bool must_know(size_t index, size_t earlier_index) const;
+  /// True if only unequal clocks order the two commands, and wrongly:
+  /// journal/bugs/fast-clock-undoes-push-after-wipe.md.
+  bool is_outranked(size_t index, size_t earlier_index) const;
   /// Returns the revocation because of which the command `index` must be refused.
   std::optional<size_t> find_blocking_revocation(size_t index) const;
   bool revokes_content(size_t revocation_index, uint32_t content_id) const;

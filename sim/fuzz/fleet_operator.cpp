@@ -55,13 +55,19 @@ DesiredState read_durable_record(const Machine& machine) {
       .value_or(DesiredState());
 }
 
+/// Returns the highest generation of a verdict or retirement in that record.
+uint64_t read_stored_generation(const Machine& machine) {
+  const DesiredState record = read_durable_record(machine);
+  uint64_t generation = record.get_min_generation();
+  for (const Signed<Announcement>& entry : record.announcements)
+    generation = std::max(generation, entry.value.generation);
+  return generation;
+}
+
 NodeSet find_verdict_holders(World& world, uint64_t generation) {
   NodeSet nodes;
   for (size_t node = 0; node < world.get_options().cluster.receiver_count; ++node) {
-    const DesiredState record = read_durable_record(world.get_receiver(node));
-    nodes[node] = record.get_min_generation() >= generation ||
-                  std::ranges::any_of(record.announcements,
-                                      [&](const auto& entry) { return entry.value.generation >= generation; });
+    nodes[node] = read_stored_generation(world.get_receiver(node)) >= generation;
   }
   return nodes;
 }
@@ -114,7 +120,11 @@ std::optional<std::string> FleetOperator::start_command(size_t host, Command com
   }
   command.label = get_process(host)->get_label();
   const NodeSet reachable_nodes = hosts_[host].partition_removals.empty() ? find_healthy_nodes() : NodeSet();
-  hosts_[host].command_index = model_.start_command(command, reachable_nodes);
+  for (size_t node = 0; node < get_all_nodes().count(); ++node) {
+    model_.record_stored_generation(node, read_stored_generation(world_.get_receiver(node)));
+  }
+  const size_t state_id = machine.get_data_loss_count() * kHostCount + host;
+  hosts_[host].command_index = model_.start_command(command, reachable_nodes, {state_id, machine.wall_clock_offset});
   write_log(fmt::format("command {} on host {}: {}", *hosts_[host].command_index, host, describe_command(command)));
   return command.label;
 }
@@ -173,6 +183,7 @@ void FleetOperator::set_running_nodes(NodeSet nodes) {
 
 void FleetOperator::wipe_member(size_t node) {
   write_log(fmt::format("wipes member {}", node));
+  model_.record_stored_generation(node, read_stored_generation(world_.get_receiver(node)));
   world_.get_receiver(node).replace_disk({});
   if (running_nodes_[node]) world_.get_receiver(node).start();
   model_.record_wipe(node);
@@ -268,6 +279,7 @@ void FleetOperator::record_result(Host& host, const CommandResult& result) {
 }
 
 void FleetOperator::write_log(const std::string& text) const {
+  if (const auto& observer = world_.get_options().fault_observer) observer(text);
   hosts_[0].machine.get_node().write_log(LogLevel::kWarning, "OPERATOR " + text);
 }
 

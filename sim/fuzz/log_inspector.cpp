@@ -1,5 +1,7 @@
 #include "sim/fuzz/log_inspector.h"
 
+#include <algorithm>
+
 namespace treecast::sim {
 namespace {
 
@@ -27,6 +29,13 @@ Offset LogInspector::find_correct_end(FrameSink& sink, Offset known_end) {
     }
   }
   return end;
+}
+
+bool LogInspector::contains_frame(ByteView bytes, Offset end) const {
+  return std::ranges::any_of(verified_frames_, [&](const auto& entry) {
+    const Frame& frame = entry.second;
+    return frame.header.get_log_end() == end && as_text(bytes).find(as_text(frame.bytes)) != std::string_view::npos;
+  });
 }
 
 const LogInspector::Frame* LogInspector::find_correct_frame(FrameSink& sink, Offset offset) {

@@ -14,6 +14,8 @@ class LogInspector {
   /// Opens `sink`, and returns the end of its correct or trimmed prefix. Content below `known_end`, an earlier result
   /// for the same disk, is not read again.
   Offset find_correct_end(FrameSink& sink, Offset known_end);
+  /// True if `bytes` contain a frame that ends at log offset `end`, and that find_correct_end() has verified.
+  bool contains_frame(ByteView bytes, Offset end) const;
 
  private:
   struct Frame {

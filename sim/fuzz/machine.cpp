@@ -13,8 +13,11 @@ bool Machine::handle_operation(FileOperation operation, const Path& path) {
   const bool is_read = operation == FileOperation::kRead;
   const bool fails = (is_read && has_unreadable_record() && path == unreadable_path_) ||
                      (fault_injector_ && fault_injector_(operation, path));
-  has_failed_read_ |= is_read && fails;
-  has_failed_link_journal_read_ |= is_read && fails && path.filename() == "links";
+  has_failed_segment_read_ |= is_read && fails && path.native().find(".segment.") != std::string::npos;
+  if (is_read && path.filename() == "links") {
+    link_journal_error_count_ = fails ? link_journal_error_count_ + 1 : 0;
+    has_failed_link_journal_read_ |= link_journal_error_count_ == 3;
+  }
   return fails;
 }
 

@@ -35,11 +35,12 @@ class Machine {
   /// The same for the file `path`.
   void make_file_unreadable(const Path& path);
   void end_read_errors() { unreadable_path_.clear(); }
-  /// True once a read has failed, which the receiver may treat as damage until it reads those bytes again.
-  bool has_failed_read() const { return has_failed_read_; }
-  /// The receiver may then have replaced a link journal, as if it were damaged.
+  /// True once a read of a spool segment has failed, which the receiver may treat as damage.
+  bool has_failed_segment_read() const { return has_failed_segment_read_; }
+  /// True after three consecutive failed reads of a link journal, which the receiver then replaces as if damaged.
   bool has_failed_link_journal_read() const { return has_failed_link_journal_read_; }
   bool has_unreadable_record() const { return !unreadable_path_.empty(); }
+  const Path& get_unreadable_path() const { return unreadable_path_; }
   /// Kills the process; the next one has the address of `node`.
   void move_to_node(Node& node);
 
@@ -80,7 +81,8 @@ class Machine {
   uint32_t reader_absence_count = 0;  ///< While it is nonzero, no reader of a stream runs.
   /// The end of the latest fault that can make the machine slow or unreachable. Set by whoever injects network faults.
   TimePoint unhealthy_until = kInfinitePast;
-  bool was_on_lost_branch = false;  ///< A restored sender has ejected it for frames that the backup lacks.
+  /// It was ejected for frames that a restored sender lacks, and its reader has not met the resulting gap yet.
+  bool was_on_lost_branch = false;
 
  private:
   /// The file system's fault injector.
@@ -90,7 +92,8 @@ class Machine {
   bool is_enabled_ = true;
   bool has_disk_errors_ = false;
   MemoryFileSystem::FaultInjector fault_injector_;
-  bool has_failed_read_ = false;
+  bool has_failed_segment_read_ = false;
+  uint32_t link_journal_error_count_ = 0;
   bool has_failed_link_journal_read_ = false;
   Path unreadable_path_;
   uint64_t write_count_ = 0;

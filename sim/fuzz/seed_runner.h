@@ -10,8 +10,9 @@ namespace treecast::sim {
 struct SeedOptions {
   bool is_verbose = false;  ///< Prints the configuration, the faults and the nodes' logs to stderr.
   std::set<NodeIndex> traced_nodes;
-  bool uses_basic_faults = false;   ///< See WorldOptions.
-  bool runs_only_operator = false;  ///< Skips the worlds that follow the operator's.
+  bool uses_basic_faults = false;                        ///< See WorldOptions.
+  bool runs_only_operator = false;                       ///< Skips the worlds that follow the operator's.
+  std::function<void(std::string_view)> fault_observer;  ///< See WorldOptions.
 };
 
 /// Runs the world and the faults that `seed` selects, then demands completion. Throws Violation.

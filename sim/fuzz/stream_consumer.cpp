@@ -26,7 +26,10 @@ void StreamConsumer::read_available_bytes() {
       term_ = get_latest_term(spool_->get_take_overs());
     }
   } catch (const Error& error) {
-    if (machine_.get_data_loss_count() == 0 && !machine_.has_unreadable_record()) {
+    const bool names_unreadable_record =
+        machine_.has_unreadable_record() &&
+        std::string_view(error.what()).find(machine_.get_unreadable_path().native()) != std::string_view::npos;
+    if (machine_.get_data_loss_count() == 0 && !names_unreadable_record) {
       throw Violation("reader: member {} failed: {}", machine_.get_node().get_index(), error.what());
     }
     machine_.get_node().write_log(LogLevel::kDebug, error.what());
@@ -59,9 +62,12 @@ void StreamConsumer::handle_stop(const SpoolReadResult& result) {
   const std::vector<SpoolFiles> spools = list_spools(machine_.file_system, spool_->get_watch_directory());
   const bool was_trimmed_unread =
       state_ == SpoolReadState::kTrimmed && spools.at(0).load_checkpoint().first_offset <= offset_;
+  const bool has_left_lost_branch =
+      state_ == SpoolReadState::kTrimmed && std::exchange(machine_.was_on_lost_branch, false);
   if (state_ == SpoolReadState::kReplaced || was_trimmed_unread ||
-      (is_interrupted && machine_.unhealthy_until == kInfinitePast && !machine_.was_on_lost_branch) ||
-      (state_ == SpoolReadState::kDamaged && machine_.get_data_loss_count() == 0 && !machine_.has_failed_read()) ||
+      (is_interrupted && machine_.unhealthy_until == kInfinitePast && !has_left_lost_branch) ||
+      (state_ == SpoolReadState::kDamaged && machine_.get_data_loss_count() == 0 &&
+       !machine_.has_failed_segment_read()) ||
       (state_ == SpoolReadState::kEnded && offset_ != branches_.back().size())) {
     throw Violation("reader: member {} stopped in state {} at offset {}", machine_.get_node().get_index(),
                     static_cast<int>(state_), offset_);

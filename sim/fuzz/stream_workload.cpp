@@ -153,11 +153,31 @@ bool StreamWorkload::is_published(MemoryFileSystem& disk, const TransferIdentity
   return SpoolReader(disk, kDataDirectory, name_, options).read().state == SpoolReadState::kEnded;
 }
 
+bool StreamWorkload::holds_other_branch(MemoryFileSystem& disk, const TransferIdentity& transfer) const {
+  const std::optional<FrameHeader> header =
+      find_last_header({disk, get_spool_directory(kDataDirectory, name_), transfer.id}, {});
+  if (!header) return false;
+  RunOrigin origin{latest_run_id_, kMaxOffset};
+  while (origin.run_id != header->run_id && run_origins_.contains(origin.run_id))
+    origin = run_origins_.at(origin.run_id);
+  return origin.run_id != header->run_id || header->get_log_end() > origin.end;
+}
+
+void StreamWorkload::record_run(uint64_t run_id, const SenderStore& state, TransferId transfer_id,
+                                Offset produced_end) {
+  MemoryFileSystem image(get_sender_machine().file_system);  // A copy has no read errors.
+  const std::optional<FrameHeader> header = find_header_before(
+      {image, get_transfer_directory(state.get_directory(), transfer_id), transfer_id}, produced_end);
+  run_origins_[run_id] = {header ? header->run_id : latest_run_id_, produced_end};
+  latest_run_id_ = run_id;
+}
+
 SenderTransfer<SenderSource> StreamWorkload::open_transfer(SenderStore& state, const TransferRequest& request) {
   if (get_sender_machine().get_data_loss_count() > 0) spooled_offset_ = 0;  // The spool may be an older one.
   appended_offset_ = spooled_offset_ - context_.random.draw_integer(0, std::min<uint64_t>(spooled_offset_, 5000));
   is_input_closed_ = false;
   auto transfer = open_stream_transfer(state, request, {context_.options.stream_buffer_size, appended_offset_});
+  record_run(request.new_transfer_id, state, transfer.identity.id, transfer.source->get_status().produced_end);
   if (is_restore_unchecked_) {
     const TransferId id = transfer.identity.id;
     restored_header_ =
@@ -239,7 +259,9 @@ void StreamWorkload::reset_forked_member(MemberIndex member) {
       snapshot->replica.failure->reason != EjectionReason::kVersionConflict) {
     return;
   }
-  if (branches_.size() == 1 || (machine.unhealthy_until == kInfinitePast && !has_restored_sender_)) {
+  MemoryFileSystem image(machine.file_system);
+  const bool is_on_lost_branch = has_restored_sender_ && holds_other_branch(image, snapshot->announcement.transfer);
+  if (branches_.size() == 1 || (machine.unhealthy_until == kInfinitePast && !is_on_lost_branch)) {
     throw Violation("fork: {} is on another branch", describe_receiver(member));
   }
   machine.replace_disk({});

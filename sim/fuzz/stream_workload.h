@@ -18,15 +18,22 @@ class StreamWorkload final : public Workload {
 
  private:
   class TakeOverProcess;
+  /// The log that a sender's run has continued.
+  struct RunOrigin {
+    uint64_t run_id = 0;  ///< Of its last frame.
+    Offset end = 0;
+  };
 
   std::unique_ptr<FrameSink> create_sink(FileSystem& disk, const TransferIdentity& transfer) const override;
   bool is_published(MemoryFileSystem& disk, const TransferIdentity& transfer) const override;
+  bool holds_other_branch(MemoryFileSystem& disk, const TransferIdentity& transfer) const override;
   bool has_data_to_send() const override { return get_deliveries().empty() && !is_stream_lost_; }
   SenderTransfer<SenderSource> open_transfer(SenderStore& state, const TransferRequest& request) override;
   TimePoint poll_source(SenderSource& source, TimePoint now) override;
   void run_applications() override;
   void start_sender() override;
 
+  void record_run(uint64_t run_id, const SenderStore& state, TransferId transfer_id, Offset produced_end);
   void run_producer();
   void record_confirmed_offset(const SenderSource& source);
   uint64_t count_data_losses() const;
@@ -46,6 +53,8 @@ class StreamWorkload final : public Workload {
   std::vector<Bytes> branches_;                     ///< See StreamConsumer.
   std::map<uint64_t, uint64_t> take_over_offsets_;  ///< Likewise.
   uint64_t take_over_offset_ = 0;                   ///< The end of the last frame that the latest take-over imported.
+  std::map<uint64_t, RunOrigin> run_origins_;       ///< By run id.
+  uint64_t latest_run_id_ = 0;
   bool needs_take_over_ = false;
   bool is_stream_lost_ = false;
   /// From a restore to the next take-over: the number of runs that had failed before.

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "sim/fuzz/violation.h"
+#include "storage/fs/file_operations.h"
 
 namespace treecast::sim {
 namespace {
@@ -114,6 +115,10 @@ bool TransferChecker::is_damaged_everywhere(Offset end) {
   bool has_lost_data = false;
   for (MemberIndex member = 0; member < members_.size(); ++member) {
     if (is_durable(member, {end})) return false;
+    MemoryFileSystem image = receivers_[member].file_system.copy_durable_state();
+    for (const Path& path : image.list_files_recursively(kDataDirectory)) {
+      if (inspector_.contains_frame(read_file(image, path).value(), end)) return false;
+    }
     has_lost_data |= receivers_[member].get_data_loss_count() > 0;
   }
   return has_lost_data;
@@ -155,15 +160,16 @@ void TransferChecker::check_release(const SenderSession& session) {
 
 void TransferChecker::check_ejection(MemberIndex member, const Notice& notice, Duration eject_after) const {
   Machine& machine = receivers_[member];
-  // A minority may be ahead of a restored sender.
-  if (notice.reason == EjectionReason::kVersionConflict && has_restored_sender_) {
-    machine.was_on_lost_branch = true;
-    return;
-  }
   // Absence ends with its cause, whereas a member may stay behind, or failed, for long after a fault.
   const bool is_absence = notice.reason == EjectionReason::kUnreachable || notice.reason == EjectionReason::kNeverSeen;
   if (machine.unhealthy_until > (is_absence ? machine.get_node().get_virtual_time() - eject_after : kInfinitePast)) {
     return;
+  }
+  // A minority may be ahead of a restored sender.
+  if (notice.reason == EjectionReason::kVersionConflict && has_restored_sender_) {
+    MemoryFileSystem image(machine.file_system);
+    machine.was_on_lost_branch |= disk_reader_.holds_other_branch(image, transfer_);
+    if (machine.was_on_lost_branch) return;
   }
   throw Violation("ejection: healthy member {} was ejected from {} as {}: {}", member, transfer_.name,
                   to_string(*notice.reason), notice.detail);

@@ -14,6 +14,10 @@ class DiskReader {
   virtual std::unique_ptr<FrameSink> create_sink(FileSystem& disk, const TransferIdentity& transfer) const = 0;
   /// True if applications see the transfer as complete. Throws Violation if they would get wrong data.
   virtual bool is_published(MemoryFileSystem& disk, const TransferIdentity& transfer) const = 0;
+  /// True if the last frame on `disk` is not part of the latest sender's log.
+  virtual bool holds_other_branch(MemoryFileSystem& /*disk*/, const TransferIdentity& /*transfer*/) const {
+    return false;
+  }
 };
 
 /// Compares what the nodes of one transfer say with what the receivers' disks would hold after a power loss.
@@ -62,7 +66,7 @@ class TransferChecker {
     return node_maps_.at(session.get_announcement().generation).get_record(session, node);
   }
   bool is_durable(MemberIndex member, Holding holding);
-  /// True if a member has lost data, and no disk holds the log up to `end`.
+  /// True if a member has lost data, and no disk has an intact copy of the frame that ends at `end`.
   bool is_damaged_everywhere(Offset end);
   void check_report(NodeIndex node, MemberIndex member, const Summary& summary);
   void check_release(const SenderSession& session);

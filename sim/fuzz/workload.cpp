@@ -168,6 +168,7 @@ bool Workload::may_remove_earlier_keys() const {
 }
 
 void Workload::restore_sender(const MemoryFileSystem& backup) {
+  if (context_.options.fault_observer) context_.options.fault_observer("sender restored");
   sender_.get_node().write_log(LogLevel::kWarning, "FAULT sender restored from a backup");
   sender_.replace_disk(backup);
   sender_.start();

@@ -30,6 +30,8 @@ struct WorldOptions {
 
   /// Random schedules omit storage outages, unreadable records, restored senders, clock offsets and key rotations.
   bool uses_basic_faults = false;
+  /// If set, it gets the description of each fault of a FaultInjector, and of each event of a FleetOperator.
+  std::function<void(std::string_view)> fault_observer;
 };
 
 }  // namespace treecast::sim

@@ -61,19 +61,26 @@ TEST_F(FleetModelTest, RefusedSendAndRollbackOfPermittedContentsExcuseNoLoss) {
 }
 
 TEST_F(FleetModelTest, HigherGenerationOutranksALaterDeliveryOnlyIfAWipeHasHiddenIt) {
-  const auto return_to_first_version = [&](bool wipes_member, NodeSet reachable_nodes) {
+  const auto return_to_first_version = [&](NodeSet wiped_nodes, NodeSet reachable_nodes, SenderHost host) {
     model = FleetModel(3);
     run_command(create_send("v1", 1), delivery, 0b011);
-    if (wipes_member) model.record_wipe(0);
+    for (const size_t node : {0, 1}) model.record_stored_generation(node, delivery.generation);
+    for (const size_t node : {0, 1, 2}) {
+      if (wiped_nodes[node]) model.record_wipe(node);
+    }
     CommandResult result = delivery;
     --result.generation;
-    model.finish_command(model.start_command(create_send("v2", 2), reachable_nodes), result, kAllNodes);
+    model.finish_command(model.start_command(create_send("v2", 2), reachable_nodes, host), result, kAllNodes);
     model.check_view(2, {"v1", {{"v1", 1}, {"v2", 2}}});
   };
 
-  EXPECT_NO_THROW(return_to_first_version(true, 0b101));
-  EXPECT_THROW(return_to_first_version(true, 0b111), Violation);
-  EXPECT_THROW(return_to_first_version(false, 0b100), Violation);
+  const SenderHost other_host{.state_id = 1, .clock_offset = -1h};
+  EXPECT_NO_THROW(return_to_first_version(0b001, 0b101, other_host));
+  EXPECT_THROW(return_to_first_version(0b001, 0b111, other_host), Violation);
+  EXPECT_THROW(return_to_first_version(0b000, 0b100, other_host), Violation);
+  EXPECT_THROW(return_to_first_version(0b100, 0b100, other_host), Violation);
+  EXPECT_THROW(return_to_first_version(0b001, 0b101, {.state_id = 1}), Violation);
+  EXPECT_THROW(return_to_first_version(0b001, 0b101, {.clock_offset = -1h}), Violation);
 }
 
 TEST_F(FleetModelTest, RevokedContentsAreBarredOnceTheFleetHasOthers) {
