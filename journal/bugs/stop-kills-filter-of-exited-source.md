@@ -11,9 +11,12 @@
   pipe is a filter, with or without a writer. If its input is closed, no process gets SIGTERM until it has exited, and
   its ancestors are suspended so that they start no further batch. Its output is that of an uninterrupted run, so it is
   spooled. After 30 s or 32 MiB it counts as a source, and the report's error says so. A named FIFO without a writer in
-  the session still makes no filter, because its writer is usually another service; the sender logs a warning for its
+  the session still makes no filter, because its writer is usually another service; the stop reports a loss for its
   reader.
 - **Cost:** A source whose stdin is a closed pipe, as with a here-document or `echo query | produce`, cannot be told
-  from a filter. Its stop takes 30 s and exits with 1. Its output is still spooled.
+  from a filter. Its stop takes 30 s and exits with 1. Its output is still spooled. No rule can do better without a
+  loss: `echo q | sh -c 'read q; printf a; sleep N; printf b'` has the same descriptors, counters and children during
+  the sleep whether it is a filter with N = 2 or a source with N = 3600. A SIGTERM handler is no sign either, because
+  `gzip` and `xz` have one.
 - **Test:** `tests/process/test_pipeline_stop_filters.py::test_end_includes_the_output_of_a_slow_filter` fails without
   the fix, and passed ten times. That file also covers loops of batches, a resume, and the limit.

@@ -16,6 +16,7 @@ def stop_producer(cluster, script):
     wait_until(lambda: "filter is ready" in sender.read_log(), "the filter has started")
     wait_for_offset(cluster.receivers[0], 1)
     assert sender.terminate() == 1
+    return sender
 
 
 def end_and_read_stream(cluster):

@@ -1,7 +1,6 @@
 #include "runtime/sender/producer_process.h"
 
 #include <fcntl.h>
-#include <fmt/format.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -13,7 +12,6 @@
 
 #include "base/process.h"
 #include "base/time.h"
-#include "runtime/log.h"
 #include "runtime/sender/stop_plan.h"
 #include "runtime/spawn.h"
 
@@ -37,6 +35,7 @@ ProducerProcess::ProducerProcess(const std::vector<std::string>& command, uint64
 }
 
 ProducerProcess::~ProducerProcess() {
+  flush_monitor_.reset();  // Ends the filters' inputs.
   const auto is_running = [this] { return waitpid(process_id_, nullptr, WNOHANG) == 0; };
   const bool has_exited = exit_code_ || !is_running();
   if (has_exited && !is_stop_pending_ && suspended_ids_.empty()) return;
@@ -53,23 +52,20 @@ ProducerProcess::~ProducerProcess() {
 ProducerProcess::StopState ProducerProcess::terminate_sources(bool waits_for_closed_inputs) {
   struct stat output {};
   fstat(output_->get(), &output);
-  const StopPlan plan = plan_stop(list_group_processes(process_id_), output.st_ino, waits_for_closed_inputs);
+  const std::vector<GroupProcess> processes = list_group_processes(process_id_);
+  const StopPlan plan = plan_stop(processes, output.st_ino, waits_for_closed_inputs);
   // A running wrapper may have started processes that the plan lacks, so the next call makes another.
   bool has_suspended = false;
   for (const auto& [wrapper_id, filter_ids] : plan.wrappers) {
     if (!suspended_ids_.insert(wrapper_id).second) continue;
+    if (!resume_guard_) resume_guard_ = std::make_unique<ResumeGuard>(process_id_);
     kill(wrapper_id, SIGSTOP);
     has_suspended = true;
   }
   is_stop_pending_ = waits_for_closed_inputs && (has_suspended || plan.has_closed_input);
   if (is_stop_pending_) return StopState::kPending;
-  for (const GroupProcess& source : plan.sources) {
-    if (source.read_inodes.empty() || source.catches_sigterm || source.ignores_sigterm) continue;
-    write_log(LogSeverity::kWarning,
-              fmt::format("the producer's process {} ({}) reads a pipe, but is not recognized as a filter; SIGTERM "
-                          "discards any output that it has buffered",
-                          source.process_id, source.name));
-  }
+  pipe_reader_names_ = plan.pipe_reader_names;
+  if (plan.spares_filters) flush_monitor_ = std::make_unique<FlushMonitor>(processes, plan);
   wrappers_ = plan.wrappers;
   if (plan.spared_ids.empty()) {
     signal_group(SIGTERM);  // Also reaches the processes that have started since the listing.
@@ -84,10 +80,12 @@ ProducerProcess::StopState ProducerProcess::terminate_sources(bool waits_for_clo
   return plan.spares_filters ? StopState::kFiltersSpared : StopState::kTerminated;
 }
 
-void ProducerProcess::poll_wrappers() {
-  if (wrappers_.empty()) return;
+void ProducerProcess::poll_filters(TimePoint now) {
+  if (!flush_monitor_) return;
+  const std::vector<GroupProcess> processes = list_group_processes(process_id_);
+  flush_monitor_->poll(processes, now);
   std::set<pid_t> running_ids;
-  for (const GroupProcess& process : list_group_processes(process_id_)) running_ids.insert(process.process_id);
+  for (const GroupProcess& process : processes) running_ids.insert(process.process_id);
   std::vector<pid_t> released_ids;
   for (const auto& [wrapper_id, filter_ids] : wrappers_) {
     const auto is_running = [&](pid_t process_id) { return running_ids.contains(process_id); };

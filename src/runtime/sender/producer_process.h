@@ -3,12 +3,15 @@
 #include <sys/types.h>
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
 #include "net/descriptor.h"
+#include "runtime/sender/flush_monitor.h"
+#include "runtime/sender/resume_guard.h"
 
 namespace treecast {
 
@@ -34,8 +37,13 @@ class ProducerProcess {
   /// Suspends the wrappers of a StopPlan, and sends SIGTERM to its sources. Call it again after kPending, which it
   /// returns only with `waits_for_closed_inputs`.
   StopState terminate_sources(bool waits_for_closed_inputs);
-  /// Sends SIGTERM to each suspended wrapper whose filters have exited, and resumes it.
-  void poll_wrappers();
+  /// Polls the FlushMonitor. Sends SIGTERM to each suspended wrapper whose filters have exited, and resumes it.
+  void poll_filters(TimePoint now);
+  /// See FlushMonitor.
+  bool has_closed_filter_input() const { return flush_monitor_ && flush_monitor_->has_closed_input(); }
+  bool verify_flush() { return !has_closed_filter_input() || flush_monitor_->verify_flush(); }
+  /// See StopPlan.
+  const std::set<std::string>& get_pipe_reader_names() const { return pipe_reader_names_; }
   /// Signals every process group of the session.
   void signal_group(int signal_number) const;
   bool is_group_running() const;
@@ -46,7 +54,10 @@ class ProducerProcess {
   std::optional<int> exit_code_;
   bool is_stop_pending_ = false;
   std::set<pid_t> suspended_ids_;
+  std::unique_ptr<ResumeGuard> resume_guard_;  ///< Null until a wrapper is suspended.
   std::map<pid_t, std::set<pid_t>> wrappers_;  ///< See StopPlan.
+  std::set<std::string> pipe_reader_names_;
+  std::unique_ptr<FlushMonitor> flush_monitor_;  ///< Null unless the stop has spared filters.
 };
 
 }  // namespace treecast

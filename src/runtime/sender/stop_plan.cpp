@@ -8,18 +8,6 @@ namespace {
 
 using Processes = std::vector<GroupProcess>;
 
-/// Returns the ancestors in the session, nearest first.
-std::vector<const GroupProcess*> list_ancestors(const Processes& processes, const GroupProcess& process) {
-  std::vector<const GroupProcess*> ancestors;
-  for (pid_t parent_id = process.parent_id; ancestors.size() < processes.size();) {
-    const auto parent = std::ranges::find(processes, parent_id, &GroupProcess::process_id);
-    if (parent == processes.end()) break;
-    ancestors.push_back(&*parent);
-    parent_id = parent->parent_id;
-  }
-  return ancestors;
-}
-
 /// Returns the pipes that `writer` writes, directly or through filters.
 std::set<ino_t> find_downstream_pipes(const Processes& processes, const GroupProcess& writer) {
   std::set<ino_t> inodes = writer.written_inodes;
@@ -80,6 +68,24 @@ bool is_run_by_filter(const Processes& processes, const GroupProcess& process) {
   return false;
 }
 
+/// True if SIGTERM may discard input that `source` has taken from a pipe, and that would have reached the output. A
+/// handler of the signal is trusted to flush unless the process is also given pipes as inputs, as in `sort <(a) <(b)`.
+bool may_lose_input(const Processes& processes, const GroupProcess& source, ino_t output_inode) {
+  const auto is_read = [&](ino_t inode) {
+    return inode == output_inode || std::ranges::any_of(processes, [&](const GroupProcess& reader) {
+             return reader.read_inodes.contains(inode);
+           });
+  };
+  if (source.has_unreadable_descriptors && !source.ignores_sigterm) {
+    return std::ranges::any_of(processes, [&](const GroupProcess& writer) {
+      return writer.stdout_inode != 0 && writer.stdout_inode != writer.stderr_inode && !is_read(writer.stdout_inode);
+    });
+  }
+  if (source.read_inodes.empty() || source.ignores_sigterm || (source.catches_sigterm && !source.has_input_candidate))
+    return false;
+  return std::ranges::any_of(source.written_inodes, is_read);
+}
+
 }  // namespace
 
 StopPlan plan_stop(Processes processes, ino_t output_inode, bool waits_for_closed_inputs) {
@@ -103,6 +109,7 @@ StopPlan plan_stop(Processes processes, ino_t output_inode, bool waits_for_close
     const bool is_command = is_run_by_filter(processes, process);
     if (!is_command && process.input_inode == 0) continue;
     plan.spared_ids.insert(process.process_id);
+    plan.filter_ids.insert(process.process_id);
     if (is_command) continue;
     plan.has_closed_input |= process.is_input_closed;
     for (const GroupProcess* ancestor : list_ancestors(processes, process)) {
@@ -115,8 +122,12 @@ StopPlan plan_stop(Processes processes, ino_t output_inode, bool waits_for_close
       plan.wrappers.erase(process.process_id);
     } else if (!plan.wrappers.contains(process.process_id)) {
       plan.sources.push_back(process);
+      if (may_lose_input(processes, process, output_inode)) plan.pipe_reader_names.insert(process.name);
     }
   }
+  // A shell whose child died first would start its next command.
+  std::ranges::stable_sort(plan.sources, {},
+                           [&](const GroupProcess& source) { return list_ancestors(processes, source).size(); });
   return plan;
 }
 

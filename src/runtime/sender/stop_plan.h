@@ -8,10 +8,13 @@ namespace treecast {
 
 /// Assigns each process of a producer one of three roles, so that the stop follows the flow of data.
 struct StopPlan {
-  /// These get SIGTERM.
+  /// These get SIGTERM. Parents precede their children.
   std::vector<GroupProcess> sources;
   /// These exit at the end of their input: filters, the commands that they run, and the loggers on stderr.
   std::set<pid_t> spared_ids;
+  std::set<pid_t> filter_ids;  ///< The filters and their commands.
+  /// The sources that read a pipe, so that SIGTERM may discard its content and their buffers.
+  std::set<std::string> pipe_reader_names;
   /// The ancestors of filters, which could forward SIGTERM to them or start another command, each with the filters
   /// that must exit before it gets the signal. It does not wait for a filter that waits for its output.
   std::map<pid_t, std::set<pid_t>> wrappers;

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -122,7 +123,12 @@ class StreamSendInput final : public SendInput {
     if (command_.empty()) reader_.emplace(loop_, input.descriptor);
     // The members may refuse a resume, so its producer starts at the first poll().
     if (!get_transfer().is_resumed) start_input();
-    if (only_ends_) unspooled_final_input_ = final_input_ = load_final_input();
+    if (!only_ends_) return;
+    FinalInput stored = load_final_input();
+    unspooled_final_input_ = final_input_ = std::move(stored.content);
+    if (stored.loss.empty()) return;
+    write_log(LogSeverity::kWarning, fmt::format("stream {} ends without the last output of its stopped producer: {}",
+                                                 input.name, stored.loss));
   }
 
   TimePoint poll(TimePoint now) override {
@@ -166,14 +172,8 @@ class StreamSendInput final : public SendInput {
     if (!is_drained_ && !is_at_limit) reader_->consume(pending_bytes.empty() ? 0 : store_drained_bytes(pending_bytes));
     poll_source(now);
     if (!is_drained_ || !source_.is_input_spooled() || !source_.is_input_compared()) return false;
-    const uint64_t dropped_size = save_final_input();
-    if (kill_cause_) throw Error(fmt::format("the producer was killed, because it {} after the stop", *kill_cause_));
-    if (dropped_size > 0) {
-      throw Error(fmt::format(
-          "its pipeline flushed {} bytes before it had written any at --input-offset, so they may stem from an "
-          "incomplete replay, and --end omits them; resume the stream to repeat them",
-          dropped_size));
-    }
+    const std::string loss = save_final_input();
+    if (!loss.empty()) throw Error(loss);
     return true;
   }
 
@@ -223,7 +223,7 @@ class StreamSendInput final : public SendInput {
   }
 
   /// Returns the stored final input, without the prefix that an interrupted end has spooled.
-  Bytes load_final_input() const {
+  FinalInput load_final_input() const {
     const LoadedRecord<FinalInput> record = read_record<FinalInput>(file_system_, final_input_path_);
     if (record.is_damaged && only_ends_) {
       throw Error(fmt::format("the producer's last output in {:?} is damaged; delete it to end the stream without it",
@@ -232,24 +232,55 @@ class StreamSendInput final : public SendInput {
     if (!record.value || record.value->offset > source_.get_spooled_offset()) return {};
     const Range unspooled{source_.get_spooled_offset(), record.value->offset + record.value->content.size()};
     const ByteView content = ByteView(record.value->content).last(unspooled.size());
-    return {content.begin(), content.end()};
+    return {source_.get_spooled_offset(), {content.begin(), content.end()}, record.value->loss};
   }
 
-  /// Saves the flushed bytes beyond the spool, unless an earlier stop at this offset has saved as many. Returns their
-  /// size if it has dropped them because nothing shows that they continue the spool, or else 0.
-  uint64_t save_final_input() const {
+  /// Saves the flushed bytes that are shown to continue the spool, unless an earlier stop at this offset has saved as
+  /// many. Returns FinalInput::loss of this stop.
+  std::string save_final_input() {
     const uint64_t offset = source_.get_spooled_offset();
     const uint64_t size = Range{offset, input_offset_ + reader_->get_consumed_size()}.size();
-    if (size == 0 || final_input_.empty()) return 0;
-    const ByteView content = ByteView(final_input_).last(size);
-    const Bytes earlier = load_final_input();
+    ByteView content = ByteView(final_input_).last(std::min<uint64_t>(size, final_input_.size()));
+    std::vector<std::string> losses = list_signal_losses();
+    const uint64_t flush_size =
+        std::min<uint64_t>(Range{unflushed_size_, reader_->get_consumed_size()}.size(), content.size());
+    if (flush_size > 0 && !producer_->verify_flush()) {
+      content = content.first(content.size() - flush_size);
+      losses.push_back(fmt::format(
+          "a filter may have continued with another input or command after its source was stopped, so the {} bytes "
+          "that followed could leave a gap, and --end omits them; resume the stream to repeat them",
+          flush_size));
+    }
+    const Bytes earlier = content.empty() && losses.empty() ? Bytes() : load_final_input().content;
     const size_t common_size = std::min(earlier.size(), content.size());
     const bool matches_earlier =
         common_size > 0 && std::ranges::equal(content.first(common_size), ByteView(earlier).first(common_size));
-    if (may_skip_replay_ && !matches_earlier) return size;
-    if (size > earlier.size())
-      save_record(file_system_, final_input_path_, FinalInput{offset, {content.begin(), content.end()}});
-    return 0;
+    if (may_skip_replay_ && !content.empty() && !matches_earlier) {
+      losses.push_back(fmt::format(
+          "its pipeline flushed {} bytes before it had written any at --input-offset, so they may stem from an "
+          "incomplete replay, and --end omits them; resume the stream to repeat them",
+          std::exchange(content, {}).size()));
+    }
+    std::string loss = fmt::format("{}", fmt::join(losses, "; "));
+    if (content.size() > earlier.size() || !loss.empty()) {
+      if (content.size() <= earlier.size()) content = earlier;
+      save_record(file_system_, final_input_path_, FinalInput{offset, {content.begin(), content.end()}, loss});
+    }
+    return loss;
+  }
+
+  std::vector<std::string> list_signal_losses() const {
+    std::vector<std::string> losses;
+    if (kill_cause_)
+      losses.push_back(fmt::format("the producer was killed, because it {} after the stop", *kill_cause_));
+    if (!producer_) return losses;
+    for (const std::string& name : producer_->get_pipe_reader_names()) {
+      losses.push_back(
+          fmt::format("its process ({}) reads a pipe, but is not recognized as a filter, so SIGTERM may have discarded "
+                      "buffered output",
+                      name));
+    }
+    return losses;
   }
 
   void begin_drain(TimePoint now) {
@@ -273,6 +304,7 @@ class StreamSendInput final : public SendInput {
     const Range unrepeated{input_offset_ + reader_->get_consumed_size(), source_.get_spooled_offset()};
     max_spooled_drain_size_ = drained_size_ + std::max(written_size, unrepeated.size());
     filter_stop_time_ = now + kFilterStopTimeout;
+    unflushed_size_ = reader_->get_consumed_size() + written_size;
   }
 
   /// Returns the size of the prefix of `bytes` that it has taken.
@@ -295,7 +327,9 @@ class StreamSendInput final : public SendInput {
       terminate_sources(now);
       return false;
     }
-    producer_->poll_wrappers();
+    if (!producer_->has_closed_filter_input())
+      unflushed_size_ = reader_->get_consumed_size() + reader_->count_unconsumed_bytes();
+    producer_->poll_filters(now);
     if (now >= filter_stop_time_) {
       filter_stop_time_ = kInfiniteFuture;
       producer_->signal_group(SIGTERM);
@@ -354,6 +388,7 @@ class StreamSendInput final : public SendInput {
   ProducerProcess::StopState stop_state_ = ProducerProcess::StopState::kPending;
   /// The pipeline had written nothing at the stop, so a stage such as `tail -c` may still have skipped a replay.
   bool may_skip_replay_ = false;
+  uint64_t unflushed_size_ = 0;  ///< A lower bound on this run's output before any filter's input ended.
   TimePoint filter_stop_time_ = kInfiniteFuture;
   std::optional<std::string> kill_cause_;
   uint64_t max_spooled_drain_size_ = kMaxOffset;  ///< Later bytes go to final_input_.

@@ -9,9 +9,10 @@ namespace treecast {
 struct FinalInput {
   uint64_t offset = 0;  ///< The spooled offset at the stop.
   Bytes content;
+  std::string loss;  ///< The stop's error if some output is, or may be, in neither the spool nor `content`.
 
   static Path get_path(const Path& transfer_directory) { return transfer_directory / "final-input"; }
-  void visit_fields(auto& visit) { visit(offset, content); }
+  void visit_fields(auto& visit) { visit(offset, content, loss); }
 };
 
 }  // namespace treecast
