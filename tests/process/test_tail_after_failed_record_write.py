@@ -1,7 +1,6 @@
 """A reader that waits for the next stream outlasts a failed write of that stream's transfer record."""
 
 import pytest
-from known_bugs import expect_bug, mark_open_bug
 from stream_support import STREAM_NAME, send_stream
 from support import build_preload_wrapper
 
@@ -9,11 +8,7 @@ from tools.testbed.polling import wait_until
 from tools.testbed.spec import DataPath
 
 
-# Not strict, because the reader must run within the 1 s before the receiver repeats the write.
-@pytest.mark.parametrize(
-    "has_error",
-    [False, pytest.param(True, marks=mark_open_bug("failed-record-write-cancels-waiting-tail", strict=False))],
-)
+@pytest.mark.parametrize("has_error", [False, True])
 def test_waiting_reader_gets_the_next_stream(create_cluster, system_call_faults, has_error):
     cluster = create_cluster(2, data_path=DataPath.LOOPBACK)
     receiver, error_directory = cluster.receivers[0], cluster.directory / "pending-errors"
@@ -33,5 +28,4 @@ def test_waiting_reader_gets_the_next_stream(create_cluster, system_call_faults,
     sender_input.close()
     assert list(error_directory.iterdir()) == []
 
-    with expect_bug():
-        assert (tail.stdout_pipe.read(), tail.wait_for_exit(30)) == (b"second", 0), tail.read_log()
+    assert (tail.stdout_pipe.read(), tail.wait_for_exit(30)) == (b"second", 0), tail.read_log()

@@ -65,7 +65,14 @@ bool replace_if_unreadable(FileSystem& file_system, const Path& path, const Path
   file_system.remove(copy_path);
   copy_contents(*file, *file_system.open_file(copy_path, OpenMode::kWrite), file->get_status().size, 0);
   file_system.rename(copy_path, original_path.empty() ? path : original_path);
-  if (!original_path.empty()) file_system.exchange(original_path, path);
+  try {
+    if (!original_path.empty()) file_system.exchange(original_path, path);
+  } catch (const Error&) {
+    // The copy must not pass for a kept original.
+    const std::optional<FileStatus> status = file_system.get_status(path);
+    if (status && status->inode == file->get_status().inode) file_system.remove(original_path);
+    throw;
+  }
   file_system.sync_directory(path.parent_path());
   return true;
 }

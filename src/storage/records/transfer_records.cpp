@@ -34,6 +34,11 @@ std::vector<StoredTransfer> TransferRecords::load_all() const {
   return transfers;
 }
 
+bool TransferRecords::has_other_transfer(const TransferIdentity& transfer) const {
+  const std::optional<ReceiverTransferRecord> record = load_transfer_record(file_system_, get_path(transfer));
+  return record && record->announcement.value.transfer.id != transfer.id;
+}
+
 std::vector<ObjectReference> TransferRecords::list_rosters() const {
   std::vector<ObjectReference> rosters;
   for (const std::string& file_name : file_system_.list_directory(directory_)) {

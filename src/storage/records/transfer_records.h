@@ -18,6 +18,8 @@ class TransferRecords {
 
   /// Omits damaged records; the transfer resumes when it is offered again.
   std::vector<StoredTransfer> load_all() const;
+  /// True if the current transfer of this name is readable, and is another than `transfer`.
+  bool has_other_transfer(const TransferIdentity& transfer) const;
   /// The rosters of the current transfers and their predecessors.
   std::vector<ObjectReference> list_rosters() const;
   /// Makes the announcement's transfer the current one of its name. Keeps the notice of the same transfer.

@@ -261,12 +261,16 @@ void DiskReplica::save_neighbour_notices(const std::vector<Signed<Notice>>& noti
 void DiskReplica::open_sink() {
   const auto do_nothing = [] {};
   const auto submit_open = [this, do_nothing, open_count = ++open_count_] {
-    jobs_.submit(
-        context_.executors.sync, [sink = context_.sink] { return sink->open(); },
-        [this, open_count](const StoredLog& log) {
-          context_.status.stored_end = std::max(log.stored.get_upper_bound(), log.trimmed.end);
-          if (open_count == open_count_) start_pipeline(log);
-        });
+    const auto open = [sink = context_.sink, records = records_, transfer = context_.transfer, open_count] {
+      // Opening adds a stream to the history, and readers take it for a replaced one while the record names another.
+      if (open_count == 1 && transfer.kind == TransferKind::kStream && records && records->has_other_transfer(transfer))
+        throw Error(fmt::format("cannot store the transfer record of stream {}", transfer.name));
+      return sink->open();
+    };
+    jobs_.submit(context_.executors.sync, open, [this, open_count](const StoredLog& log) {
+      context_.status.stored_end = std::max(log.stored.get_upper_bound(), log.trimmed.end);
+      if (open_count == open_count_) start_pipeline(log);
+    });
     jobs_.submit(context_.executors.sync, do_nothing,
                  [this] { context_.status.stored_end = context_.status.stored_end.value_or(0); });
   };

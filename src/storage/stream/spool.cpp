@@ -5,6 +5,7 @@
 #include "storage/fs/io_error.h"
 #include "storage/log/trailer.h"
 #include "storage/stream/segment_cursor.h"
+#include "storage/stream/unreadable_segments.h"
 #include "treecast/error.h"
 
 namespace treecast {
@@ -151,7 +152,7 @@ std::optional<Digest> Spool::load_checksum(Offset end) const {
 void Spool::truncate(Offset end) {
   end_ = end;
   while (!segments_.empty() && segments_.back().log_offset > end) {
-    file_system_.remove(files_.get_segment_path(segments_.back()));
+    remove_segment_keeping_locks(files_, segments_.back());
     file_system_.sync_directory(files_.get_directory());
     const std::lock_guard lock(mutex_);
     segments_.pop_back();

@@ -50,7 +50,14 @@ SpoolReadResult SpoolReader::read() {
     // The attempt may have selected a segment that was then trimmed.
     seek_segment();
     if (const auto result = read_frames()) return *result;
-    if (offset_ < files_->load_checkpoint().retained_begin.content_offset) return handle_gap();
+    if (const SpoolCheckpoint latest = files_->load_checkpoint(); offset_ < latest.retained_begin.content_offset) {
+      // Until the receiver has stored a frame at its join position, it may skip further.
+      const bool is_joining = latest.synced_end == latest.retained_begin &&
+                              latest.detached.end == latest.retained_begin.log_offset &&
+                              find_earliest_offset(*files_, offset_ + 1) == latest.retained_begin.content_offset;
+      if (!is_joining) return handle_gap();
+      return (current ? find_interruption(*current) : std::nullopt).value_or(SpoolReadResult{});
+    }
     if (is_segment_being_trimmed_) return {SpoolReadState::kNoData};
     if (std::exchange(reported_damage_offset_, offset_) != offset_) create_mark(files_->get_damage_mark_path());
   }

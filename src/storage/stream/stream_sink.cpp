@@ -195,7 +195,12 @@ RangeSet StreamSink::read(Offset offset, MutableByteView output) {
   std::unique_lock lock(verification_mutex_);
   for (Range range; !(range = unverified_.find_first_overlap(requested)).empty();) {
     const Range verified = spool_.verify_segment(range.begin, find_verifiable_begin());
-    if (!verified.contains(range.begin)) return {requested};
+    if (!verified.contains(range.begin)) {
+      // Only once, so that another node serves the bytes if it can. Otherwise the neighbour must see the damage to skip
+      // it.
+      unverified_.erase({verified.begin, spool_.find_segment(range.begin).second});
+      return {requested};
+    }
     unverified_.erase(verified);
   }
   lock.unlock();

@@ -24,6 +24,14 @@ Path get_original_path(const SpoolFiles& files, LogPosition segment, int index) 
 /// Bounds the space that a lasting failure of all reads can take.
 constexpr int kMaxOriginalCount = 3;
 
+std::optional<Path> find_free_original_path(const SpoolFiles& files, LogPosition segment) {
+  for (int index = 0; index < kMaxOriginalCount; ++index) {
+    Path path = get_original_path(files, segment, index);
+    if (!files.get_file_system().get_status(path)) return path;
+  }
+  return std::nullopt;
+}
+
 bool is_locked(FileSystem& file_system, const Path& path) {
   return file_system.get_status(path) && !file_system.open_file(path, OpenMode::kRead)->try_lock(LockMode::kExclusive);
 }
@@ -68,13 +76,8 @@ bool replace_unreadable_segments(const SpoolFiles& files) {
   FileSystem& file_system = files.get_file_system();
   bool has_replaced = false;
   for (const LogPosition segment : files.list_segments()) {
-    const Path path = files.get_segment_path(segment);
-    for (int index = 0; index < kMaxOriginalCount; ++index) {
-      const Path original_path = get_original_path(files, segment, index);
-      if (file_system.get_status(original_path)) continue;
-      has_replaced |= replace_if_unreadable(file_system, path, original_path);
-      break;
-    }
+    if (const std::optional<Path> original_path = find_free_original_path(files, segment))
+      has_replaced |= replace_if_unreadable(file_system, files.get_segment_path(segment), *original_path);
   }
   return has_replaced;
 }
@@ -100,9 +103,23 @@ void restore_unreadable_segments(const SpoolFiles& files) {
           restore_blocks(*file_system.open_file(path, OpenMode::kRead), *segment, end - segments[index].log_offset);
       segment->sync();
       if (!is_complete || is_locked(file_system, path)) continue;
+    } else if (file_system.get_status(path).value_or(FileStatus{}).size == 0 && is_locked(file_system, path)) {
+      continue;  // Its segment is not written again yet.
     }
     file_system.remove(path);
   }
+}
+
+void remove_segment_keeping_locks(const SpoolFiles& files, LogPosition segment) {
+  FileSystem& file_system = files.get_file_system();
+  const Path path = files.get_segment_path(segment);
+  const std::optional<Path> original_path =
+      is_locked(file_system, path) ? find_free_original_path(files, segment) : std::nullopt;
+  if (!original_path) return file_system.remove(path);
+  const std::unique_ptr<File> file = file_system.open_file(path, OpenMode::kWrite);
+  file->resize(0);  // Its frames must never be restored.
+  file->sync();
+  file_system.rename(path, *original_path);
 }
 
 bool has_reader_in_original(const SpoolFiles& files, LogPosition segment) {

@@ -11,6 +11,8 @@ namespace treecast {
 bool replace_unreadable_segments(const SpoolFiles& files);
 /// Copies the blocks that have become readable from the kept originals, and deletes those that are no longer needed.
 void restore_unreadable_segments(const SpoolFiles& files);
+/// Removes a segment that will be written again. If a reader has its lock, keeps the file as an empty original.
+void remove_segment_keeping_locks(const SpoolFiles& files, LogPosition segment);
 /// True if a reader has the lock of one of the originals of `segment`. See SegmentCursor::lock_segment().
 bool has_reader_in_original(const SpoolFiles& files, LogPosition segment);
 

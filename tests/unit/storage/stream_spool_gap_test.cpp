@@ -96,6 +96,18 @@ TEST_F(LateJoinTest, JoinThatFailedBeforeItsFirstSegmentIsNoDamage) {
             SpoolReadState::kNoData);
 }
 
+TEST_F(LateJoinTest, ReaderNamesNoOffsetThatASecondSkipDiscards) {
+  join_stream(17'000);
+  EXPECT_EQ(drain_reader(reader_), SpoolReadState::kNoData);
+
+  const uint64_t first_offset = join_stream(22'000);
+  send_content(0);
+
+  const SpoolReadResult result = reader_.read();
+  EXPECT_EQ(result.state, SpoolReadState::kTrimmed);
+  EXPECT_EQ(result.resume_offset, first_offset);
+}
+
 TEST_F(LateJoinTest, UnreadDataSurvivesTheJoinAndAPowerLossAndIsTrimmedOnceRead) {
   const uint64_t first_offset = join_stream(20'000);
   file_system_.crash(1);
@@ -138,7 +150,10 @@ TEST_F(LateJoinTest, UnreadDataBeforeOneGapDoesNotKeepReadDataBeforeTheNext) {
   const Range frame{header.log_offset, header.get_log_end()};
   receiver_->replica->write(frame, sender_->read(frame));
   receiver_->run_until_idle();
-  join_stream(22'000);
+  const FrameHeader& next = *std::ranges::find(headers_, join_stream(22'000), &FrameHeader::content_offset);
+  const Range next_frame{next.log_offset, next.get_log_end()};
+  receiver_->replica->write(next_frame, sender_->read(next_frame));
+  receiver_->run_until_idle();
   SpoolReader reader = create_reader(first_offset);
   EXPECT_EQ(drain_reader(reader), SpoolReadState::kTrimmed);
   restart_receiver(20'000);

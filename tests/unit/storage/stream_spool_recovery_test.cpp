@@ -103,6 +103,15 @@ TEST_F(StreamSpoolTest, RestartVerifiesOldReleasedSegmentsWhenTheyAreServed) {
   file_system_.corrupt_byte(get_segment_path(0), 300);
   EXPECT_FALSE(is_served(0));
   EXPECT_TRUE(is_served(1));
+
+  // A neighbour that has found no other copy needs the damaged frame to skip it.
+  receiver_.reset();
+  StreamSink sink(file_system_, "/data", sender_->identity, Verifier({get_signer().get_public_key()}), 50'000, false,
+                  {});
+  sink.open();
+  Bytes bytes(400);
+  EXPECT_FALSE(sink.read(sender_->identity.log_begin, bytes).empty());
+  EXPECT_TRUE(sink.read(sender_->identity.log_begin, bytes).empty());
 }
 
 }  // namespace
