@@ -1,8 +1,11 @@
 """Members continue if their heads lose the path to the sender or its site, but still answer."""
 
+import itertools
 import time
 
-from support import DATASET, start_slow_push
+import pytest
+
+from support import DATASET, check_delivery, start_slow_push
 
 from tools.testbed.layout import SENDER_NAME
 from tools.testbed.spec import DataPath
@@ -55,3 +58,16 @@ def test_fleet_continues_through_the_only_rack_that_reaches_the_sender(start_clu
     network[SENDER_NAME].block_from(*(network[receiver.name] for receiver in partitioned_receivers))
     stall_s = measure_longest_stall(connected_receiver, 2 * MAX_STALL_S)
     assert stall_s <= MAX_STALL_S
+
+
+@pytest.mark.parametrize("site_size", [2, 4])
+def test_push_completes_if_only_the_last_member_of_each_isolated_site_reaches_the_sender(start_cluster, site_size):
+    site_count = 3
+    cluster = start_cluster(site_count * site_size, data_path=DataPath.NAMESPACE_RELAY, site_count=site_count, rack_size=1)
+    sender, source = start_slow_push(cluster, 8)
+    sites = [[receiver.name for receiver in cluster.receivers[index::site_count]] for index in range(site_count)]
+    for first_names, second_names in itertools.combinations(sites, 2):
+        partition_hosts(cluster, first_names, second_names)
+    partition_hosts(cluster, [SENDER_NAME], [name for names in sites for name in names[:-1]])
+    assert sender.wait_for_exit(60) == 0
+    check_delivery(cluster, sender, source)

@@ -156,6 +156,7 @@ void MemberSession::handle_heartbeat(const Heartbeat& heartbeat, MemberIndex ori
   if (!context_.is_active()) contact_time_ = now;
   if (heartbeat.sender.tick > sender.tick) {
     contact_time_ = context_.tick_time = now;
+    tick_monitor_.record_increase(now);
     sender.tick = heartbeat.sender.tick;
     sender.rate = context_.is_active() ? std::min(heartbeat.sender.rate, kUnlimitedRate) : Rate{};
     sender.release_offset = heartbeat.sender.release_offset;
@@ -209,11 +210,12 @@ void MemberSession::poll_reports(PollTimer& timer) {
   }
   if (!context_.is_active()) {
     // A member does not search for another parent, because the sender may have exited.
-    verdict_time_ = std::min(verdict_time_, timer.now);
-    if (!has_report_path(timer.now) || !reports_after_verdict(context_.get_member_count()) ||
-        timer.is_due(verdict_time_ + kVerdictReportTime)) {
-      return close_report_uplink();
+    if (verdict_time_ == kInfiniteFuture) {
+      verdict_time_ = timer.now;
+      has_unordered_path_ = !has_report_path(timer.now) && tick_monitor_.is_sender_running(timer.now);
     }
+    const bool has_path = has_report_path(timer.now) || (has_unordered_path_ && report_uplink_);
+    if (!has_path || timer.is_due(verdict_time_ + kVerdictReportTime)) return close_report_uplink();
   }
   if (!report_uplink_) report_uplink_.emplace(context_, replica_.get_received(), 0, BindingRole::kReport);
   report_uplink_->poll({.is_dormant = is_dormant(timer.now)}, timer);

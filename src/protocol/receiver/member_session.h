@@ -6,6 +6,7 @@
 #include "protocol/receiver/rate_floor_monitor.h"
 #include "protocol/receiver/reporter.h"
 #include "protocol/receiver/site_gateway.h"
+#include "protocol/receiver/tick_monitor.h"
 #include "protocol/receiver/transfer_snapshot.h"
 #include "protocol/stream/late_joiner.h"
 
@@ -38,8 +39,10 @@ class MemberSession {
 
   const TransferContext& get_context() const { return context_; }
   const LateJoiner& get_late_joiner() const { return late_joiner_; }
-  /// True while a chain of live parents leads to the sender.
-  bool is_attached(TimePoint now) const { return context_.is_active() && has_report_path(now); }
+  /// True while a chain of live parents leads to the sender. Only its tick shows that if a parent is out of order.
+  bool is_attached(TimePoint now) const {
+    return context_.is_active() && (has_report_path(now) || tick_monitor_.is_sender_running(now));
+  }
   TransferSnapshot get_snapshot(TimePoint now) const;
 
  private:
@@ -70,9 +73,11 @@ class MemberSession {
   Claimant claimant_;
   Reporter reporter_;
   RateFloorMonitor rate_floor_;
+  TickMonitor tick_monitor_;
   ConditionTimer spool_full_;
   TimePoint contact_time_;  ///< The last sign of the sender, or after the verdict of a parent.
   TimePoint verdict_time_ = kInfiniteFuture;
+  bool has_unordered_path_ = false;  ///< At the verdict, only the tick showed a path to the sender.
   TimePoint gateway_check_time_ = kInfinitePast;
 };
 

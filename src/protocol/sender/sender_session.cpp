@@ -278,10 +278,7 @@ std::optional<SenderSession::Handover> SenderSession::prepare_handover() const {
 
 void SenderSession::handle_report(const Report& report, TimePoint now) {
   if (!parent_role_.collector.handle_report(report, now)) return;
-  if (verdict_) {
-    if (reports_after_verdict(members_.size())) quorum_.record_votes(report.summary.votes, now);
-    return;
-  }
+  if (verdict_) return quorum_.record_votes(report.summary.votes, now);
   const std::vector<BranchMatch> branches = fork_detector_.check_summary(report.summary, now);
   quorum_.record_votes(report.summary.votes, now);
   const size_t first_event_index = events_.size();
@@ -641,7 +638,7 @@ void SenderSession::announce(TransferPhase phase, const std::optional<Signed<Lab
 
 bool SenderSession::poll_verdict_storage(PollTimer& timer) {
   if (!verdict_->is_unconfirmed) return false;
-  const Duration report_time = reports_after_verdict(members_.size()) ? kVerdictReportTime : Duration();
+  const Duration report_time = compute_verdict_poll_delay(members_.size());
   if (timer.is_due(verdict_->time + report_time) && timer.renew_if_due(sample_time_, kSampleInterval)) {
     quorum_.poll_remaining_voters();
     timer.schedule(timer.now);
