@@ -32,7 +32,8 @@ std::optional<Route> find_route(const Address& peer) {
 
 uint32_t get_interface_index(const std::string& name) {
   const uint32_t index = if_nametoindex(name.c_str());
-  if (index == 0) throw UsageError(fmt::format("network interface \"{}\" does not exist", name));
+  // This is no UsageError, because the interface may appear later, and a service manager must then try again.
+  if (index == 0) throw Error(fmt::format("network interface \"{}\" does not exist", name));
   return index;
 }
 

@@ -31,7 +31,7 @@ def test_unknown_interface_is_refused_at_once(create_cluster):
     cluster.receivers[0].start("--interface", "missing0")
     sender = cluster.start_send(generate_source(cluster), DATASET, "--interface", "missing0")
     for process in cluster.receivers[0].process, sender:
-        assert process.wait_for_exit(20) == 2
+        assert process.wait_for_exit(20) == 1
         assert "missing0" in process.read_log()
 
 

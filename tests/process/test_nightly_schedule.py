@@ -10,12 +10,12 @@ from pathlib import Path
 
 import pytest
 
-from known_bugs import expect_bug, mark_open_bug
 from support import MB, skip_unless_mounting_is_allowed
 from systemd_support import (
     PACKAGING_DIRECTORY,
     SET_UP_SCRIPT,
     SystemdHost,
+    boot_host,
     create_cgroup,
     populate_root_directory,
 )
@@ -23,24 +23,42 @@ from tools.testbed.datasets import write_seeded_file
 from tools.testbed.polling import wait_until
 from tools.testbed.processes import Process
 
-SKIPS_NIGHT = mark_open_bug("daylight-saving-time-skips-push")
 
-
-@pytest.mark.parametrize(
-    "time_zone",
-    ["UTC", *(pytest.param(name, marks=SKIPS_NIGHT) for name in ("America/New_York", "Europe/Berlin"))],
-)
+@pytest.mark.parametrize("time_zone", ["UTC", "America/New_York", "Europe/Berlin", "Australia/Sydney"])
 def test_timer_elapses_on_every_day(time_zone):
     if not Path("/usr/share/zoneinfo", time_zone).exists():
         pytest.skip("the test requires tzdata")
     timer = (PACKAGING_DIRECTORY / "systemd/treecast-send@.timer").read_text()
-    command = ["systemd-analyze", "calendar", "--base-time=2027-02-28 23:59:59", "--iterations=100"]
+    command = ["systemd-analyze", "calendar", "--base-time=2026-12-31 23:59:59", "--iterations=400"]
     command += re.findall("^OnCalendar=(.+)", timer, re.M)
     output = subprocess.check_output(command, text=True, env=os.environ | {"TZ": time_zone})
-    start_days = {int(day) for day in re.findall(r"(?:Next elapse|Iter\S* #\d+): \w+ 2027-03-(\d+)", output)}
-    assert len(start_days) >= 30, output
-    with expect_bug():
-        assert sorted(start_days) == list(range(1, 32))
+    start_days = set(re.findall(r"(?:Next elapse|Iter\S* #\d+): \w+ 2027-(\d+-\d+)", output))
+    assert len(start_days) == 365
+
+
+def test_adjacent_timer_entries_start_a_single_push(tmp_path):
+    with boot_host(tmp_path) as host:
+        host.write_file("/srv/treecast/reference/file", "content")
+        start_time = datetime.datetime.now(datetime.UTC) + datetime.timedelta(seconds=5)
+        drop_in = f"[Timer]\nAccuracySec=1us\nOnCalendar=\nOnCalendar={start_time:%T} UTC\n"
+        drop_in += f"OnCalendar={start_time - datetime.timedelta(seconds=1):%T}.999999 UTC\nPersistent=yes\n"
+        host.write_file("/etc/systemd/system/treecast-send@.timer.d/time.conf", drop_in)
+        counter = "[Service]\nExecStartPre=+sh -c 'echo start >>/run/starts'\n"
+        host.write_file("/etc/systemd/system/treecast-send@.service.d/count.conf", counter)
+        stamp_path = "/var/lib/systemd/timers/stamp-treecast-send@reference.timer"
+        # The stamp makes a start that was delayed by a loaded machine count as missed.
+        host.run_script(f"mkdir -p $(dirname {stamp_path}); touch --date '1 hour ago' {stamp_path}")
+        host.run_script("systemctl daemon-reload; systemctl start treecast-send@reference.timer")
+        current_path = host.root_directory / "var/lib/treecast/datasets/reference/current"
+        wait_until(current_path.exists, "the push is published")
+        command = "systemctl show --property SubState --value treecast-send@reference.timer"
+        wait_until(lambda: host.run_script(command) == "waiting\n", "the timer waits for the next night")
+        # A restart reads the stamp, as a boot does.
+        host.run_script("systemctl restart treecast-send@reference.timer")
+        wait_until(lambda: host.run_script(command) == "waiting\n", "the timer waits again")
+        next_time = host.run_script(command.replace("SubState", "NextElapseUSecRealtime"))
+        assert f"{start_time + datetime.timedelta(days=1):%F}" in next_time
+        assert host.run_script("cat /run/starts") == "start\n"
 
 
 @contextlib.contextmanager
@@ -60,7 +78,7 @@ def boot_root_directory(root_directory, log_path):
 
 
 @pytest.mark.parametrize(
-    "crash_time", ["before-start", pytest.param("during-push", marks=mark_open_bug("reboot-abandons-nightly-push"))]
+    "crash_time", ["before-start", "during-push"]
 )
 def test_nightly_push_is_delivered_after_a_reboot_of_the_sender(tmp_path, crash_time):
     skip_unless_mounting_is_allowed()
@@ -92,8 +110,6 @@ def test_nightly_push_is_delivered_after_a_reboot_of_the_sender(tmp_path, crash_
 
         with boot_root_directory(root_directory, tmp_path / "boot-2.log") as host:
             host.run_script("systemctl start treecast; systemctl is-active treecast-send@reference.timer")
-            timeout_s = 10 if crash_time == "during-push" else 60
             with contextlib.suppress(TimeoutError):
-                wait_until((dataset_directory / "current").exists, "the push is published", timeout_s)
-            with expect_bug():
-                assert (dataset_directory / "current").exists(), (root_directory / "var/log/units.log").read_text()
+                wait_until((dataset_directory / "current").exists, "the push is published", 60)
+            assert (dataset_directory / "current").exists(), (root_directory / "var/log/units.log").read_text()

@@ -5,7 +5,6 @@ import os
 
 import pytest
 
-from known_bugs import expect_bug, mark_open_bug
 from support import MB
 from systemd_support import boot_host
 from tools.testbed.datasets import write_seeded_file
@@ -14,9 +13,7 @@ from tools.testbed.loop_disk import corrupt_image, mount_loop_disk
 SENDER_COMMAND = "setpriv --reuid treecast-send --regid treecast-send --clear-groups treecast"
 SENDER_OPTIONS = "--dataset reference --config /etc/treecast/treecast.toml"
 
-pytestmark = pytest.mark.parametrize(
-    "has_filter", [False, pytest.param(True, marks=mark_open_bug("unit-filter-blocks-mincore"))]
-)
+pytestmark = pytest.mark.parametrize("has_filter", [False, True])
 
 
 @pytest.fixture
@@ -44,8 +41,7 @@ def host(tmp_path, has_filter):
 def test_unchanged_file_is_linked(host):
     host.run_script(f"{SENDER_COMMAND} send /srv/reference --version v2 {SENDER_OPTIONS}")
     link_count = host.run_script("stat --format %h /var/lib/treecast/datasets/reference/versions/v2/file")
-    with expect_bug():
-        assert link_count == "2\n"
+    assert link_count == "2\n"
 
 
 def test_rollback_does_not_confirm_mapped_pages_of_a_corrupt_disk(host, tmp_path):
@@ -60,5 +56,4 @@ def test_rollback_does_not_confirm_mapped_pages_of_a_corrupt_disk(host, tmp_path
     with path.open("rb") as file:
         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
         is_intact = file.read() == content
-    with expect_bug():
-        assert is_intact
+    assert is_intact

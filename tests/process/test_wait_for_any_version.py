@@ -2,7 +2,6 @@
 
 import pytest
 from decision_support import wipe_receivers
-from known_bugs import expect_bug, mark_open_bug
 from support import DATASET, MB, generate_source
 
 from tools.testbed.nodes import run_treecast
@@ -14,11 +13,7 @@ FLEET_VERSION_SIZE = MB
 CATCH_UP_RATE = "800kbit"
 
 
-# Not strict, because a neighbour must offer the cancelled push before the catch-up ends.
-@pytest.mark.parametrize(
-    "has_cancelled_push",
-    [False, pytest.param(True, marks=mark_open_bug("any-version-fails-for-earlier-cancel", strict=False))],
-)
+@pytest.mark.parametrize("has_cancelled_push", [False, True])
 def test_wiped_member_waits_for_the_fleet_version(start_cluster, has_cancelled_push):
     cluster = start_cluster(3, data_path=DataPath.LOOPBACK)
     receiver = cluster.receivers[-1]
@@ -34,5 +29,4 @@ def test_wiped_member_waits_for_the_fleet_version(start_cluster, has_cancelled_p
     wipe_receivers(cluster, [receiver])
     result = run_treecast("wait", DATASET, "--data-dir", receiver.data_directory, "--any-version", "--timeout", "50s")
 
-    with expect_bug():
-        assert (result.returncode, result.stdout.endswith("/v1\n")) == (0, True), result.stderr
+    assert (result.returncode, result.stdout.endswith("/v1\n")) == (0, True), result.stderr

@@ -138,7 +138,8 @@ WaitResult check_dataset(const Catalog& catalog, const DatasetQuery& query, Reha
   }
   if (is_queried_transfer) {
     if (transfer->state == "ejected") result.outcome = WaitOutcome::kEjected;
-    if (transfer->state == "failed") {
+    // Without a label, another version may still arrive, such as the fleet's on a wiped member.
+    if (transfer->state == "failed" && query.version) {
       will_retry = transfer->will_retry && result.outcome != WaitOutcome::kFailed;
       result.outcome = WaitOutcome::kFailed;
     }

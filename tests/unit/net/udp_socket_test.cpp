@@ -174,7 +174,7 @@ TEST(UdpSocket, ReceiveBufferOverflowIsCounted) {
 }
 
 TEST(Route, UnknownInterfaceIsRefused) {
-  EXPECT_THAT([] { get_interface_index("absent0"); }, ThrowsMessage<UsageError>(HasSubstr("absent0")));
+  EXPECT_THAT([] { get_interface_index("absent0"); }, ThrowsMessage<Error>(HasSubstr("absent0")));
 }
 
 TEST_F(NetworkNamespaceTest, RouteHasLocalAddressInterfaceAndMtu) {
