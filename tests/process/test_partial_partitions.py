@@ -63,7 +63,8 @@ def test_fleet_continues_through_the_only_rack_that_reaches_the_sender(start_clu
 @pytest.mark.parametrize("site_size", [2, 4])
 def test_push_completes_if_only_the_last_member_of_each_isolated_site_reaches_the_sender(start_cluster, site_size):
     site_count = 3
-    cluster = start_cluster(site_count * site_size, data_path=DataPath.NAMESPACE_RELAY, site_count=site_count, rack_size=1)
+    member_count = site_count * site_size
+    cluster = start_cluster(member_count, data_path=DataPath.NAMESPACE_RELAY, site_count=site_count, rack_size=1)
     sender, source = start_slow_push(cluster, 8)
     sites = [[receiver.name for receiver in cluster.receivers[index::site_count]] for index in range(site_count)]
     for first_names, second_names in itertools.combinations(sites, 2):
