@@ -10,7 +10,6 @@ from decision_support import (
     select_members,
     wait_for_current_label,
 )
-from known_bugs import expect_bug, mark_open_bug
 from support import DATASET, start_operation
 
 from tools.testbed.nodes import run_treecast
@@ -43,8 +42,7 @@ def start_deselected_cluster(start_cluster):
 def assert_unselected_member_keeps_v1(cluster):
     unselected_receiver = cluster.receivers[3]
     cluster.start_receivers([unselected_receiver])
-    with expect_bug():
-        assert_labels_remain([unselected_receiver], ["v1"], OFFER_DURATION_S)
+    assert_labels_remain([unselected_receiver], ["v1"], OFFER_DURATION_S)
 
 
 @pytest.mark.parametrize("label", ["v1", "v2"])
@@ -56,11 +54,7 @@ def test_partial_rollback_changes_no_unselected_member(start_cluster, label):
     assert_unselected_member_keeps_v1(cluster)
 
 
-# Not strict, because the remaining case is a race.
-@pytest.mark.parametrize(
-    "is_cancelled",
-    [False, pytest.param(True, marks=mark_open_bug("cancelled-canary-restarts-stopped-push", strict=False))],
-)
+@pytest.mark.parametrize("is_cancelled", [False, True])
 def test_later_canary_changes_no_unselected_member(start_cluster, is_cancelled):
     cluster = start_deselected_cluster(start_cluster)
     holder, canary = cluster.receivers[0], cluster.receivers[-1]

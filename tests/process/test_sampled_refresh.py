@@ -1,4 +1,4 @@
-"""Above 64 members, a member without a sender reads only a sample before it publishes."""
+"""A member without a sender reads a majority before it publishes."""
 
 import pytest
 from decision_support import (
@@ -6,6 +6,9 @@ from decision_support import (
     generate_small_source,
     kill_receivers,
     push_versions,
+    run_operation,
+    select_members,
+    wait_for_current_label,
     wait_for_equal_records,
 )
 from known_bugs import expect_bug, mark_open_bug
@@ -16,24 +19,97 @@ from tools.testbed.nodes import run_treecast
 from tools.testbed.polling import wait_until
 from tools.testbed.spec import DataPath
 
+# Exceeds the time to fetch a version, to wait for silent neighbours and to ask a majority.
+PUBLICATION_DURATION_S = 10
+SMALL_MEMBER_COUNT = 20
 
-@pytest.mark.slow
-@mark_open_bug("sampled-refresh-misses-cancel")
-def test_member_does_not_publish_a_version_whose_cancellation_a_majority_has_stored(start_cluster):
-    cluster = start_cluster(MEMBER_COUNT, data_path=DataPath.LOOPBACK)
-    absent, *present = cluster.receivers
-    sampled = [cluster.receivers[index * MEMBER_COUNT // SAMPLE_SIZE] for index in range(1, SAMPLE_SIZE // 2 + 1)]
+
+def list_sampled_members(cluster):
+    """With the first member, these are a majority of its sample."""
+    return [cluster.receivers[index * MEMBER_COUNT // SAMPLE_SIZE] for index in range(1, SAMPLE_SIZE // 2 + 1)]
+
+
+def list_neighbours(cluster):
+    """Returns the neighbours of the first member."""
+    member_count = len(cluster.receivers)
+    distances = [2**exponent for exponent in range((member_count - 1).bit_length())]
+    indexes = {sign * distance % member_count for distance in distances for sign in (1, -1)}
+    return [cluster.receivers[index] for index in sorted(indexes)]
+
+
+def start_without_first_member(start_cluster, member_count):
+    cluster = start_cluster(member_count, data_path=DataPath.LOOPBACK)
     push_versions(cluster, 1)
     wait_for_equal_records(cluster.receivers)
-    absent.kill()
+    cluster.receivers[0].kill()
+    return cluster
+
+
+def start_unfinished_push(cluster):
+    """Returns a sender of v2, which all members but the first have published."""
     sender = start_operation(cluster, "send", generate_small_source(cluster, 2), "--version", "v2")
-    wait_until(lambda: (sender.get_status() or {}).get("complete_count") == len(present), "the others have published")
-    kill_receivers(sampled)
+    present_count = len(cluster.receivers) - 1
+    wait_until(lambda: (sender.get_status() or {}).get("complete_count") == present_count, "the others have published")
+    return sender
+
+
+def replace_running_members(cluster, stale_receivers):
+    """Leaves only `stale_receivers` running, and the first member, which receives v2 from them."""
+    absent, *present = cluster.receivers
+    kill_receivers([receiver for receiver in present if receiver not in stale_receivers])
+    cluster.start_receivers([*stale_receivers, absent])
+    wait_until(lambda: absent.get_transfer(DATASET).get("version") == "v2", "the first member receives v2")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("member_count", "list_stale_members"),
+    [(MEMBER_COUNT, list_sampled_members), (SMALL_MEMBER_COUNT, list_neighbours)],
+)
+def test_member_does_not_publish_a_version_whose_cancellation_a_majority_has_stored(
+    start_cluster, member_count, list_stale_members
+):
+    cluster = start_without_first_member(start_cluster, member_count)
+    stale_receivers = list_stale_members(cluster)
+    sender = start_unfinished_push(cluster)
+    kill_receivers(stale_receivers)
     run_treecast("cancel", DATASET, "--state-dir", sender.state_directory).check_returncode()
     sender.wait_for_report(1)
-    kill_receivers([receiver for receiver in present if receiver not in sampled])
 
-    cluster.start_receivers([*sampled, absent])
+    replace_running_members(cluster, stale_receivers)
+
+    assert_labels_remain(cluster.receivers[:1], ["v1"], 30 if member_count > SAMPLE_SIZE else PUBLICATION_DURATION_S)
+
+
+@pytest.mark.slow
+def test_member_publishes_an_interrupted_push_once_a_bare_majority_runs(start_cluster):
+    cluster = start_without_first_member(start_cluster, MEMBER_COUNT)
+    start_unfinished_push(cluster).terminate()
+    # The first member asks the running ones last.
+    kill_receivers(cluster.receivers[1 : MEMBER_COUNT // 2])
+
+    cluster.start_receivers(cluster.receivers[:1])
+
+    wait_for_current_label(cluster.receivers[0], "v2")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    "member_count",
+    [SMALL_MEMBER_COUNT, pytest.param(MEMBER_COUNT, marks=mark_open_bug("sampled-refresh-misses-revocation"))],
+)
+def test_member_does_not_publish_a_canary_whose_revocation_a_majority_has_stored(start_cluster, member_count):
+    cluster = start_without_first_member(start_cluster, member_count)
+    stale_receivers = list_neighbours(cluster)
+    selection = select_members(cluster.receivers[0], *stale_receivers)
+    options = ("--eject-after", "3s", "--max-ejected", len(stale_receivers) + 1)
+    arguments = ("send", generate_small_source(cluster, 2), "--version", "v2", *selection)
+    run_operation(cluster, *arguments, *options, expected_exit_code=3)
+    wait_for_equal_records(cluster.receivers[1:])
+    kill_receivers(stale_receivers)
+    run_operation(cluster, "revoke", "--version", "v2", *options, expected_exit_code=3)
+
+    replace_running_members(cluster, stale_receivers)
 
     with expect_bug():
-        assert_labels_remain([absent], ["v1"], 30)
+        assert_labels_remain(cluster.receivers[:1], ["v1"], PUBLICATION_DURATION_S)

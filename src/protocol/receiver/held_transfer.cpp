@@ -35,6 +35,7 @@ void HeldTransfer::resume(const Signed<Announcement>& announcement, TimePoint no
   const Announcement& held = announcement_.value;
   const Announcement& offered = announcement.value;
   replica_->save_announcement(announcement);
+  suspended_removal_.reset();
   if (held.generation == offered.generation) return follow_announcement(announcement, now);
   // Reopening drops the buffered bytes of a branch that a take-over abandons, and checks the stored ones.
   const bool is_same_branch = held.take_overs == offered.take_overs;
@@ -55,7 +56,12 @@ void HeldTransfer::resume(const Signed<Announcement>& announcement, TimePoint no
 void HeldTransfer::follow_announcement(const Signed<Announcement>& announcement, TimePoint now) {
   if (announcement.value.get_revision() == announcement_.value.get_revision()) return;
   if (is_standby_) replica_->save_announcement(announcement);  // A standby publishes by its latest run.
-  if (announcement.value.generation != announcement_.value.generation) return restart(announcement, false, now);
+  if (announcement.value.generation != announcement_.value.generation) {
+    if (!is_standby_ && !suspended_removal_ && is_removed()) suspended_removal_ = notice_;
+    if (suspended_removal_ && suspended_removal_->generation > announcement.value.generation)
+      notice_ = std::exchange(suspended_removal_, std::nullopt);
+    return restart(announcement, false, now);
+  }
   poll_limiter_.record_activity(now);
   announcement_ = announcement;
   if (session_) session_->update_announcement(announcement);
@@ -254,10 +260,12 @@ bool HeldTransfer::handle_notice(const Signed<Notice>& notice, MemberIndex origi
     return false;
   }
   if (notice.value.member_name != context.get_name(context.self)) return true;
+  // A readmission belongs to a later run, which must reach this member first.
+  if (is_removed()) return false;
   const bool is_new = !notice_ || notice.value.sequence_number > notice_->sequence_number;
   if (is_new) {
     notice_ = notice.value;
-    replica_->save_notice(notice);
+    if (!suspended_removal_) replica_->save_notice(notice);
     if (notice.value.reason) {
       context.write_log(LogLevel::kWarning, "ejected by the sender: {}: {}", to_string(*notice.value.reason),
                         notice.value.detail);

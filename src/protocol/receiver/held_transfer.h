@@ -88,6 +88,8 @@ class HeldTransfer {
   Signed<Announcement> announcement_;
   std::unique_ptr<Replica> replica_;
   std::optional<Notice> notice_;
+  /// The removal from the stored run, while this member supplies a later run that it does not store.
+  std::optional<Notice> suspended_removal_;
   std::vector<Signed<Notice>> neighbour_notices_;  ///< The latest of each member. They outlast the session.
   std::optional<std::pair<Signed<Notice>, MemberIndex>> early_notice_;  ///< With its origin. Not yet verified.
   std::unique_ptr<RosterFetcher> roster_fetcher_;

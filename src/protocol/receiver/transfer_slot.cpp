@@ -169,11 +169,16 @@ void TransferSlot::poll(size_t name_count, PollTimer& timer) {
 
 bool TransferSlot::is_superseded(const Announcement& run) const {
   if (run.transfer.kind != TransferKind::kDataset || run.phase != TransferPhase::kActive) return false;
+  return (latest_ && latest_->value.generation > run.generation) || has_later_selection(run);
+}
+
+bool TransferSlot::has_later_selection(const Announcement& run) const {
+  if (run.phase != TransferPhase::kActive) return false;
   const auto is_later_selection = [&](const Signed<Announcement>& other) {
     return other.value.transfer.id == run.transfer.id && other.value.generation > run.generation &&
            other.value.scope == TransferScope::kPartial;
   };
-  return (latest_ && latest_->value.generation > run.generation) || (supplied_ && is_later_selection(*supplied_)) ||
+  return (supplied_ && is_later_selection(*supplied_)) ||
          std::ranges::any_of(follower_.get_state().announcements, is_later_selection);
 }
 
@@ -188,7 +193,7 @@ bool TransferSlot::stop_abandoned_run(bool has_sender, PollTimer& timer) {
   const bool hides_retirement =
       goal_.retirement_generation > (committed == stored->committed_generations.end() ? 0 : committed->second);
   if (!hides_target && !hides_retirement) return false;
-  if (!follower_.poll_refresh(main_->get_context(), timer)) return true;
+  if (!follower_.poll_refresh(main_->get_context(), /*allows_sample=*/true, timer)) return true;
   stop_transfers([&](const HeldTransfer& transfer) { return &transfer == main_; }, timer.now);
   reconciled_inputs_.reset();
   timer.schedule(timer.now);
@@ -212,8 +217,10 @@ bool TransferSlot::block_unconfirmed_publications(PollTimer& timer) {
       const Signed<Decision>* retirement = follower_.get_state().find_retirement();
       const bool may_be_retired = retirement && !follower_.has_roster(retirement->value.roster) &&
                                   retirement->value.generation > announcement.generation;
-      is_confirmed = follower_.poll_refresh(transfer.get_context(), timer) && !may_be_retired &&
-                     !follower_.get_state().find_cancellation(announcement);
+      // Only a whole majority shows that a run without a verdict was not cancelled.
+      const bool allows_sample = announcement.phase != TransferPhase::kActive;
+      is_confirmed = follower_.poll_refresh(transfer.get_context(), allows_sample, timer) && !may_be_retired &&
+                     !follower_.get_state().find_cancellation(announcement) && !has_later_selection(announcement);
     }
     // A publication reads the revocations from the stored record, which the first saves restore.
     const bool is_record_restored = stored && (is_current || !stored->has_unread_state);

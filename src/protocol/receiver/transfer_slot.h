@@ -71,9 +71,10 @@ class TransferSlot {
   /// The record's announcements that include this member, the newest first.
   Announcements list_targets() const;
   uint64_t find_retirement_generation() const;
-  /// True for a dataset's active `run` if this member has adopted a later run, or knows of one of the same transfer
-  /// with --only.
+  /// True for a dataset's active `run` if this member has adopted a later run, or has_later_selection().
   bool is_superseded(const Announcement& run) const;
+  /// True for an active `run` if this member knows of a later run of the same transfer with --only.
+  bool has_later_selection(const Announcement& run) const;
   bool is_stored(TransferId id) const;
   void select_standbys(const Announcements& targets, uint64_t undone_generation, bool has_sender, TimePoint now);
 

@@ -92,7 +92,7 @@ void StateFollower::handle_offer(const StateOffer& offer, const Address& source_
   if (offer.needs_reply || (has_other_record && !offer.is_reply)) copy_.send_reply(source_address, offer.token);
 }
 
-bool StateFollower::poll_refresh(const TransferContext* transfer, PollTimer& timer) {
+bool StateFollower::poll_refresh(const TransferContext* transfer, bool allows_sample, PollTimer& timer) {
   if (!refresh_) {
     refresh_.emplace(inputs_.environment.generate_random() | 1, timer.now);
     if (transfer) {
@@ -104,23 +104,31 @@ bool StateFollower::poll_refresh(const TransferContext* transfer, PollTimer& tim
   // An entry takes effect only with its roster, which the neighbours' further offers supply.
   const auto is_usable = [this](const ObjectReference& reference) { return is_merged(reference) && has_all_rosters(); };
   const auto request_offer = [this](const Address& address, uint64_t token) { copy_.request_offer(address, token); };
-  const bool has_ended = (refresh_->has_timed_out(timer) && poll_refresh_majority(transfer, timer)) ||
-                         refresh_->poll(timer, is_usable, request_offer);
+  const auto is_read = std::bind_front(&StateFollower::is_merged, this);
+  const auto [topology, self] = find_refresh_roster(transfer);
+  const bool is_sampled = topology && allows_sample && topology->roster.members.size() > kMaxSampleSize;
+  bool has_ended = false;
+  if (is_sampled) {
+    has_ended = (refresh_->has_timed_out(timer) &&
+                 refresh_->poll_sample(topology->roster, self, copy_.is_unconfirmed, timer, is_read)) ||
+                refresh_->poll(timer, is_usable, request_offer);
+  } else if (refresh_->poll(timer, is_usable, request_offer) || refresh_->has_timed_out(timer)) {
+    has_ended =
+        !topology || refresh_->poll_majority(topology, self, copy_.is_unconfirmed, timer, is_read, request_offer);
+  }
   if (has_ended) confirm_record();
   return has_ended && !is_loading_ && !has_changed_ && !needs_save_ && !is_saving_;
 }
 
-bool StateFollower::poll_refresh_majority(const TransferContext* transfer, PollTimer& timer) {
-  const auto poll_majority = [&](const Roster& roster, MemberIndex self) {
-    return refresh_->poll_majority(roster, self, copy_.is_unconfirmed, timer,
-                                   std::bind_front(&StateFollower::is_merged, this));
-  };
+std::pair<std::shared_ptr<const Topology>, MemberIndex> StateFollower::find_refresh_roster(
+    const TransferContext* transfer) const {
   const std::vector<ObjectReference> rosters = get_state().list_voting_rosters();
   if (const std::optional<MemberIndex> self = rosters.empty() ? std::nullopt : find_own_index(rosters.back());
       self && has_roster(rosters.back())) {
-    return poll_majority(rosters_.at(rosters.back()).load->topology->roster, *self);
+    return {rosters_.at(rosters.back()).load->topology, *self};
   }
-  return transfer == nullptr || poll_majority(transfer->topology->roster, transfer->self);
+  if (transfer == nullptr) return {};
+  return {transfer->topology, transfer->self};
 }
 
 const Bytes* StateFollower::find_object(const Digest& digest) const {

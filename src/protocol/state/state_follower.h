@@ -50,8 +50,9 @@ class StateFollower {
   /// Completes `goal` with the record's labels and generations, applies it and stores the record.
   void save_state(VersionGoal goal);
   /// Starts or continues a RecordRefresh, which includes the neighbours in the roster of `transfer` unless that is
-  /// null. Returns true once it has ended, and its result is applied.
-  bool poll_refresh(const TransferContext* transfer, PollTimer& timer);
+  /// null. Returns true once it has ended, and its result is applied. With `allows_sample`, the neighbours or a sample
+  /// may stand for the majority of a roster of over kMaxSampleSize members.
+  bool poll_refresh(const TransferContext* transfer, bool allows_sample, PollTimer& timer);
   void stop_refresh() { refresh_.reset(); }
   /// Clears Vote::is_unconfirmed.
   void confirm_record() {
@@ -86,8 +87,9 @@ class StateFollower {
     std::optional<MemberIndex> self;
   };
 
-  /// Counts in the recorded roster, or in that of `transfer` if the recorded one lacks this member.
-  bool poll_refresh_majority(const TransferContext* transfer, PollTimer& timer);
+  /// Returns the recorded roster, or that of `transfer` if the recorded one lacks this member, with this member's
+  /// index. The roster is null if there is neither.
+  std::pair<std::shared_ptr<const Topology>, MemberIndex> find_refresh_roster(const TransferContext* transfer) const;
   /// Returns the trusted announcements and decisions of `entries`, and adds the others to untrusted_records_.
   DesiredState separate_untrusted_entries(DesiredState entries);
   /// See DesiredState::fleet_labels.
