@@ -1,14 +1,17 @@
 # If no member runs when a sender with a new state directory starts, a promotion sends the canary again, and changed directory times fail its first attempt
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** the canary fixer, a model
 - **Symptom:** The holders receive the whole version again. With other directory times, `send` fails with `version_conflict`, and succeeds
   when it is repeated.
 - **Cause:** The sender fixes its transfer ID and manifest after at most 2 s without an answer, so that `status` and `cancel` work while no
   member runs.
-- **Fix:** Tried and undone: with a wait of up to 60 s for the first answer, `status` showed no running send for that time, because the control
-  socket opens with the transfer. What remains is to keep the label search running, and to replace the transfer under a running session if a late
-  answer names a log.
-- **Cost:** None
+- **Fix:** An unanswered label search continues under the running session, which produces nothing meanwhile. If it finds a log, the command
+  opens its input again and continues that log, without a report in between. It keeps its start time and the rest of its `--deadline`. An
+  earlier attempt waited up to 60 s before the session began, and was undone because `status` showed no send. [An interruption or `eject` in
+  that time](repeated-promotion-refetches-canary.md) still prevents this.
+- **Cost:** In that case the source is scanned twice, and the control socket is closed during the second scan. A sender that has sent the
+  dataset before, and gets no answer about a new `--version` within 0.5 s, now reads no content until a member answers.
 - **Test:**
-  `tests/process/test_new_state_directory.py::test_promotion_that_starts_before_the_members_sends_nothing_to_the_holder_of_the_canary`.
+  `tests/process/test_new_state_directory.py::test_promotion_that_starts_before_the_members_sends_nothing_to_the_holder_of_the_canary`,
+  whose four cases fail without the fix, and `test_deadline_of_a_promotion_includes_the_wait_for_the_members`.

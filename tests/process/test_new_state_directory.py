@@ -3,6 +3,7 @@
 import os
 
 import pytest
+from decision_support import get_current_label
 from known_bugs import expect_bug, mark_open_bug
 from monitor_support import select_receivers, start_version
 from support import DATASET, MB, start_operation, wait_for_version
@@ -76,20 +77,64 @@ def test_label_that_nobody_has_published_continues_after_a_directory_time_has_ch
     assert (cluster.receivers[0].get_current_directory(DATASET) / "index").stat().st_mtime_ns == expected_time_ns
 
 
-@mark_open_bug("promotion-before-members-refetches-canary")
-def test_promotion_that_starts_before_the_members_sends_nothing_to_the_holder_of_the_canary(start_cluster):
+def start_stopped_cluster_with_canary(start_cluster):
+    """The first member has the canary v2, whose source has a subdirectory. No member runs."""
     cluster = start_cluster(data_path=DataPath.LOOPBACK)
-    canary = cluster.receivers[0]
     start_version(cluster, 1).wait_for_report()
-    start_version(cluster, 2, *select_receivers(canary)).wait_for_report()
+    write_seeded_file(cluster.directory / "source2/index/file", MB, seed=2)
+    start_version(cluster, 2, *select_receivers(cluster.receivers[0])).wait_for_report()
     for receiver in cluster.receivers:
         receiver.process.terminate()
+    return cluster
 
-    sender = start_version(cluster, 2, state_name="new")
+
+def start_promotion(cluster, *options):
+    sender = start_version(cluster, 2, *options, state_name="new")
     wait_until(sender.get_status, "the sender is running")
+    return sender
+
+
+@pytest.mark.parametrize("has_sent_before", [False, True])
+@pytest.mark.parametrize("has_other_times", [False, True])
+def test_promotion_that_starts_before_the_members_sends_nothing_to_the_holder_of_the_canary(
+    start_cluster, has_sent_before, has_other_times
+):
+    cluster = start_stopped_cluster_with_canary(start_cluster)
+    if has_sent_before:
+        cluster.start_receivers()
+        start_version(cluster, 3, *select_receivers(cluster.receivers[1]), state_name="new").wait_for_report()
+        for receiver in cluster.receivers:
+            receiver.process.terminate()
+    if has_other_times:
+        os.utime(cluster.directory / "source2/index", (0, 0))
+    sender = start_promotion(cluster)
+
     cluster.start_receivers()
     sender.wait_for_report()
 
-    received_size = canary.get_counter("payload_bytes_received")
+    assert cluster.receivers[0].get_counter("payload_bytes_received") < MB / 2
+    assert [get_current_label(receiver) for receiver in cluster.receivers] == ["v2"] * len(cluster.receivers)
+
+
+def test_deadline_of_a_promotion_includes_the_wait_for_the_members(start_cluster):
+    cluster = start_stopped_cluster_with_canary(start_cluster)
+    sender = start_promotion(cluster, "--deadline", "8s")
+
+    cluster.start_receivers(cluster.receivers[:1])
+
+    error = sender.wait_for_report(1)["error"]
+    assert "starting again" in sender.read_log()
+    assert error.startswith("--deadline of") and float(error.split()[2]) < 8
+
+
+@mark_open_bug("repeated-promotion-refetches-canary")
+def test_promotion_that_was_interrupted_before_the_members_started_sends_nothing_to_the_holder(start_cluster):
+    cluster = start_stopped_cluster_with_canary(start_cluster)
+    start_promotion(cluster).terminate()
+    cluster.start_receivers()
+
+    start_version(cluster, 2, state_name="new").wait_for_report()
+
+    received_size = cluster.receivers[0].get_counter("payload_bytes_received")
     with expect_bug():
         assert received_size < MB / 2

@@ -107,6 +107,8 @@ class PushInput final : public DatasetSendInput {
     } else if (delivered_version_ && published && published->log.identity == delivered_version_->identity) {
       history_.cancel_survey();
     }
+    if (history_.is_searching() && !quorum_.get_answered_voters().empty())
+      history_.limit_search(now + kLateAnswerTimeout);
     const TimePoint deadline = history_.poll(now);
     // Answers may arrive after the transfer was opened.
     if (const std::optional<KeptLog> median = history_.get_median_log();
@@ -114,7 +116,7 @@ class PushInput final : public DatasetSendInput {
       request_.previous_version = median;
       check_source_size(store_, request_, source_.get_manifest());
     }
-    if (!history_.is_idle() || is_started_) return deadline;
+    if (!history_.is_idle() || history_.is_searching() || is_started_) return deadline;
     // Only the members' version may show that a group has lost its name.
     if (source_.has_unnamed_groups() && !delivered_version_ && history_.is_survey_inconclusive()) return deadline;
     if (base_ids_) {
@@ -131,6 +133,10 @@ class PushInput final : public DatasetSendInput {
     return now;
   }
 
+  bool needs_reopening() const override {
+    const std::optional<LabelSearch::Result>& found = history_.get_late_search_result();
+    return !is_started_ && found && found->log.log.identity.id != get_transfer().identity.id;
+  }
   bool is_size_check_pending() const override { return !request_.allows_shrink && history_.is_survey_inconclusive(); }
   bool allows_revoked_contents() const override { return request_.allows_revoked; }
 
@@ -206,15 +212,15 @@ class RollbackSendInput final : public DatasetSendInput {
 }  // namespace
 
 std::optional<ImportedLog> import_label_log(const DatasetInput& input, MemberHistory& history, const SenderStore& store,
-                                            const TransferRequest& request) {
+                                            const TransferRequest& request, bool is_reopened) {
   if (!is_valid_label(input.version)) return std::nullopt;
   const std::optional<TransferRecord>& stored = store.get_transfer();
   const std::optional<SentLabel> sent = load_sent_label(store.get_file_system(), store.get_directory(), input.version);
-  if ((sent && !sent->is_released) ||
-      (stored && stored->identity.version == input.version && stored->outcome != TransferOutcome::kCancelled))
-    return std::nullopt;
+  const bool is_stored = (sent && !sent->is_released) || (stored && stored->identity.version == input.version &&
+                                                          stored->outcome != TransferOutcome::kCancelled);
+  if (is_stored && !is_reopened) return std::nullopt;
   const auto result = history.import_label(input.version, request.build_record(store).configuration_digest,
-                                           stored ? kPushSurveyTimeout : kRollbackSurveyTimeout);
+                                           stored && !is_reopened ? kPushSurveyTimeout : kRollbackSurveyTimeout);
   if (!result) return std::nullopt;
   return ImportedLog{result->log.log.identity, result->is_published};
 }
@@ -250,7 +256,8 @@ std::vector<TransferId> start_base_imports(MemberHistory& history, const Transfe
 
 std::unique_ptr<SendInput> open_dataset_input(const DatasetInput& input, const InputContext& context) {
   const std::optional<ImportedLog> imported_log =
-      import_label_log(input, context.history, context.store, context.request);
+      import_label_log(input, context.history, context.store, context.request, context.is_reopened);
+  if (!context.is_reopened) context.history.resume_unanswered_search();
   context.history.start_survey(std::nullopt);
   context.history.wait_until_idle(TimePoint::clock::now() + kPushSurveyTimeout);
   const std::unique_ptr<InputWatchdog> watchdog = context.watch_scan(input.version);

@@ -29,15 +29,16 @@ void MemberHistory::start_survey(std::optional<std::string> label, bool includes
   topology_ = includes_unselected ? configuration_.whole_topology : configuration_.topology;
   survey_.emplace(KeptLogsRequest{store_.get_name(), label_, configuration_.announcement.dscp},
                   topology_->roster.members.size(), query_id_,
-                  std::bind_front(&MemberHistory::send_request, this, query_id_));
+                  std::bind_front(&MemberHistory::send_request, this, topology_, query_id_));
 }
 
 std::optional<LabelSearch::Result> MemberHistory::import_label(const std::string& label,
                                                                const Digest& configuration_digest, Duration timeout) {
   topology_ = configuration_.whole_topology;
-  search_.emplace(KeptLogsRequest{store_.get_name(), label, configuration_.announcement.dscp, /*is_label_search=*/true},
-                  topology_->roster, configuration_.topology->roster, query_id_,
-                  std::bind_front(&MemberHistory::send_request, this, ~query_id_));
+  search_ = std::make_unique<LabelSearch>(
+      KeptLogsRequest{store_.get_name(), label, configuration_.announcement.dscp, /*is_label_search=*/true},
+      topology_->roster, configuration_.topology->roster, query_id_,
+      std::bind_front(&MemberHistory::send_request, this, topology_, ~query_id_));
   const TimePoint deadline = TimePoint::clock::now() + timeout;
   runtime_.run_until(StopEvent(), [&](TimePoint now) {
     PollTimer timer(now);
@@ -45,6 +46,7 @@ std::optional<LabelSearch::Result> MemberHistory::import_label(const std::string
     return has_ended ? std::nullopt : std::optional(timer.get_next_deadline());
   });
   std::optional<LabelSearch::Result> result = search_->find_result();
+  if (!search_->has_reply()) unanswered_search_ = std::move(search_);
   search_.reset();
   if (result) start_import(result->log, configuration_digest);
   wait_until_idle(kInfiniteFuture);
@@ -67,11 +69,11 @@ void MemberHistory::wait_until_idle(TimePoint deadline) {
 }
 
 void MemberHistory::handle_message(const Message& message, TimePoint now) {
+  const auto* logs = std::get_if<KeptLogs>(&message.body);
+  if (logs && search_ && message.transfer_id == ~query_id_) search_->handle_reply(message.origin, *logs, now);
   if (message.origin >= topology_->roster.members.size()) return;
   if (survey_ && message.transfer_id != ~query_id_) survey_->add_member(message.origin);
-  const auto* logs = std::get_if<KeptLogs>(&message.body);
   if (logs && survey_ && message.transfer_id == query_id_) survey_->handle_reply(message.origin, *logs, now);
-  if (logs && search_ && message.transfer_id == ~query_id_) search_->handle_reply(message.origin, *logs, now);
 }
 
 TimePoint MemberHistory::poll(TimePoint now) {
@@ -79,6 +81,10 @@ TimePoint MemberHistory::poll(TimePoint now) {
   if (survey_ && imports_.empty() && topology_ != configuration_.topology && topology_ != configuration_.whole_topology)
     start_survey(label_);
   PollTimer timer(now);
+  if (search_ && (search_->poll(timer) || (!search_->has_reply() && timer.is_due(search_deadline_)))) {
+    late_search_result_ = search_->find_result();
+    search_.reset();
+  }
   if (survey_ && survey_->poll(timer)) {
     published_log_ = survey_->find_common_log(&KeptLogs::published);
     unfinished_log_ = survey_->find_common_log(&KeptLogs::unfinished);
@@ -96,9 +102,10 @@ TimePoint MemberHistory::poll(TimePoint now) {
   return timer.get_next_deadline();
 }
 
-void MemberHistory::send_request(TransferId query_id, MemberIndex member, MessageBody request) {
+void MemberHistory::send_request(const std::shared_ptr<const Topology>& topology, TransferId query_id,
+                                 MemberIndex member, MessageBody request) {
   runtime_.get_environment().transport.send_message(
-      {.address = topology_->roster.members[member].address, .channel = configuration_.announcement.get_channel()},
+      {.address = topology->roster.members[member].address, .channel = configuration_.announcement.get_channel()},
       {std::move(request), query_id, member});
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <utility>
 
 #include "protocol/history/label_search.h"
 #include "protocol/objects/object_fetcher.h"
@@ -22,6 +23,10 @@ class MemberHistory {
   /// while no survey runs. The holders are indexes into get_surveyed_roster().
   std::optional<LabelSearch::Result> import_label(const std::string& label, const Digest& configuration_digest,
                                                   Duration timeout);
+  /// Resumes the search of import_label() in poll(), if no member had answered it.
+  void resume_unanswered_search() { search_ = std::exchange(unanswered_search_, nullptr); }
+  /// A resumed search ends at `time` unless a member has answered it.
+  void limit_search(TimePoint time) { search_deadline_ = std::min(search_deadline_, time); }
   /// Call it after the survey. See TransferRecord for `configuration_digest`.
   void start_import(const CommonLog& log, const Digest& configuration_digest);
   void cancel_survey() { survey_.reset(); }
@@ -46,10 +51,14 @@ class MemberHistory {
   const std::optional<CommonLog>& get_unfinished_log() const { return unfinished_log_; }
   /// See KeptLogSurvey. Returns nullopt while is_survey_inconclusive().
   std::optional<KeptLog> get_median_log() const { return is_survey_inconclusive() ? std::nullopt : median_log_; }
+  bool is_searching() const { return search_ != nullptr; }
+  /// The log that a resumed search has found. It is not imported.
+  const std::optional<LabelSearch::Result>& get_late_search_result() const { return late_search_result_; }
   bool has_only_errors() const { return has_only_errors_; }
 
  private:
-  void send_request(TransferId query_id, MemberIndex member, MessageBody request);
+  void send_request(const std::shared_ptr<const Topology>& topology, TransferId query_id, MemberIndex member,
+                    MessageBody request);
   Path get_download_path() const;
   void start_download(TimePoint now);
   /// Fetches the rest of the frame file from its first holder, and removes that holder from the list.
@@ -64,7 +73,10 @@ class MemberHistory {
   const TransferId query_id_;
   std::optional<std::string> label_;
   std::optional<KeptLogSurvey> survey_;
-  std::optional<LabelSearch> search_;     ///< Its messages have the complement of query_id_.
+  std::unique_ptr<LabelSearch> search_;  ///< Its messages have the complement of query_id_.
+  std::unique_ptr<LabelSearch> unanswered_search_;
+  TimePoint search_deadline_ = kInfiniteFuture;
+  std::optional<LabelSearch::Result> late_search_result_;
   std::optional<TimePoint> result_time_;  ///< Of the survey's first result.
   TimePoint min_survey_end_ = kInfinitePast;
   std::optional<CommonLog> published_log_;

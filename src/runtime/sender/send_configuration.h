@@ -12,6 +12,7 @@ struct SendConfiguration {
   /// These precede the name lookups, so that commands are ordered by their start.
   TimePoint start_time;
   std::chrono::system_clock::time_point start_wall_time;
+  bool is_input_reopened = false;  ///< See SendInput::needs_reopening().
   SenderKey key;
   std::vector<PublicKey> earlier_keys;             ///< Those of the key file's other lines.
   std::shared_ptr<const Topology> topology;        ///< Of the selected members.

@@ -23,6 +23,8 @@ class SendInput {
   virtual bool allows_revoked_contents() const { return true; }
   /// True while the members' answers may still show that the source has shrunk too much.
   virtual bool is_size_check_pending() const { return false; }
+  /// True while the input has produced nothing, and would continue the members' log if it were opened again.
+  virtual bool needs_reopening() const { return false; }
   /// Members outside --only that keep the version.
   virtual std::vector<std::string> list_supplier_names() const { return {}; }
   /// Feeds the source and returns the next deadline. Throws Error if the input cannot be read.
@@ -70,6 +72,7 @@ struct InputContext {
   /// Returns the watchdog for the scan of a source, or nullptr. `version` is empty without --version.
   std::function<std::unique_ptr<InputWatchdog>(const std::string& version)> watch_scan;
   std::function<void()> save_record;  ///< Stores the record of `quorum` in the state directory.
+  bool is_reopened = false;           ///< See SendInput::needs_reopening().
 };
 
 /// A run's position in a command with StreamInput::ends_previous.

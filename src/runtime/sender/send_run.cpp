@@ -123,7 +123,8 @@ std::unique_ptr<SendInput> SendRun::create_input(const InputFactory& open_input,
   version1::upgrade_sender_transfer(archive_.get_store(), request, *configuration_.topology);
   return open_input({runtime_.get_loop(), archive_.get_store(), history_, request, configuration_.policy.eject_after,
                      exchange_, quorum_, watch_scan,
-                     [this] { archive_.save_desired_state(quorum_.get_record().build_stored_record()); }});
+                     [this] { archive_.save_desired_state(quorum_.get_record().build_stored_record()); },
+                     configuration_.is_input_reopened});
 }
 
 void SendRun::report_blocked_scan(const SenderOptions& options, const std::string& version, bool is_interrupted) const {
@@ -145,6 +146,7 @@ void SendRun::report_blocked_scan(const SenderOptions& options, const std::strin
 
 SendReport SendRun::run(const StopEvent& stop_event) {
   is_running_ = true;
+  session_start_time_ = TimePoint::clock::now();
   const TransferIdentity& transfer = announcement_.transfer;
   write_log(LogSeverity::kInfo,
             fmt::format("{} {} {}{} from {} to {} members through {}, in packets of up to {} bytes",
@@ -367,6 +369,7 @@ std::optional<TimePoint> SendRun::poll(TimePoint now) {
   const TimePoint deadline =
       std::min({operation_->poll(now), poll_input(is_progress_due, now), control_server_->poll(now)});
   archive_.save_own_proposal(quorum_.get_own_proposal());
+  check_input_reopening(now);
   if (is_progress_due) {
     const auto& counters = runtime_.get_environment().counters;
     progress_meter_.add_sample({now, counters.data_bytes_sent, counters.reused_bytes});
@@ -405,6 +408,21 @@ TimePoint SendRun::poll_input(bool checks_progress, TimePoint now) {
     session_->fail(error.what(), now);  // It tells the members.
     return now;
   }
+}
+
+void SendRun::check_input_reopening(TimePoint now) const {
+  const auto is_ejected_by_operator = [](const MemberRecord& member) {
+    return member.notice && member.notice->reason == EjectionReason::kOperator;
+  };
+  if (!input_->needs_reopening() || operation_->get_verdict() || reload_deadline_ || !eject_responders_.empty() ||
+      std::ranges::any_of(operation_->get_members(), is_ejected_by_operator)) {
+    return;
+  }
+  write_log(LogSeverity::kInfo, "the members have a log of this version; starting again in order to continue it");
+  SendConfiguration next = configuration_;
+  next.is_input_reopened = true;
+  if (next.policy.deadline) *next.policy.deadline -= now - session_start_time_;
+  throw InputReopening(std::move(next));
 }
 
 void SendRun::report_events(TimePoint now) {

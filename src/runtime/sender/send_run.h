@@ -15,6 +15,13 @@
 
 namespace treecast {
 
+/// Ends a SendRun without a report. The command continues with another one, which has `configuration`.
+struct InputReopening : std::exception {
+  explicit InputReopening(SendConfiguration next) : configuration(std::move(next)) {}
+
+  SendConfiguration configuration;
+};
+
 /// One run of `send` or `stream`: joins a SenderSession to the network, the input and the state directory.
 class SendRun final : private PacketSink {
  public:
@@ -25,7 +32,7 @@ class SendRun final : private PacketSink {
           const InputFactory& open_input, const StopEvent& stop_event, const ReloadEvent& reload_event);
   ~SendRun() override { runtime_.get_workers().stop(); }
 
-  /// Sends until the verdict or `stop_event`, and stores the report. Call once.
+  /// Sends until the verdict or `stop_event`, and stores the report. Call once. Throws InputReopening.
   SendReport run(const StopEvent& stop_event);
 
  private:
@@ -48,6 +55,8 @@ class SendRun final : private PacketSink {
   std::optional<TimePoint> poll(TimePoint now);
   /// Returns the input's next deadline.
   TimePoint poll_input(bool checks_progress, TimePoint now);
+  /// Throws InputReopening if the input needs it, unless an operator's request would be lost.
+  void check_input_reopening(TimePoint now) const;
   void answer_eject_requests();
   void report_events(TimePoint now);
   SendSnapshot take_snapshot() const;
@@ -85,6 +94,7 @@ class SendRun final : private PacketSink {
   std::unique_ptr<SenderOperation> operation_;
   SenderSession* session_ = nullptr;  ///< operation_, unless that is a withdrawal.
   Range superseding_generations_;     ///< See SenderPolicy.
+  TimePoint session_start_time_;      ///< --deadline counts from it.
   std::optional<TimePoint> reload_deadline_;
   std::multimap<MemberIndex, ControlResponder> eject_responders_;  ///< Wait until their ejection is durable.
   ControlResponder cancel_responder_;                              ///< Set while `cancel` waits for its reply.

@@ -29,6 +29,15 @@ struct Sender::Implementation {
       throw;
     }
     record_first_attempt(options, description, configuration.start_wall_time);
+    try {
+      return run_input(description, configuration, start_time, open_input);
+    } catch (const InputReopening& reopening) {
+      return run_input(description, reopening.configuration, start_time, open_input);
+    }
+  }
+  SendReport run_input(const RunDescription& description, const SendConfiguration& configuration,
+                       std::chrono::system_clock::time_point start_time,
+                       const SendRun::InputFactory& open_input) const {
     std::optional<SendRun> run;
     try {
       convert_system_errors([&] {
