@@ -20,6 +20,11 @@ from tools.testbed.spec import DataPath
 OFFER_DURATION_S = 8
 
 
+def wait_for_stored_deselections(receivers):
+    paths = [receiver.data_directory / "transfers" / f"dataset-{DATASET}" for receiver in receivers]
+    wait_until(lambda: all(b"resumed with --only" in path.read_bytes() for path in paths), "the notices are stored")
+
+
 def start_deselected_cluster(start_cluster):
     """The first three members publish an interrupted push of v2, which is then resumed for the last member only."""
     cluster = start_cluster(5, data_path=DataPath.LOOPBACK)
@@ -32,10 +37,7 @@ def start_deselected_cluster(start_cluster):
     sender.terminate()
     cluster.start_receivers(cluster.receivers[-1:])
     run_operation(cluster, *arguments, *select_members(cluster.receivers[-1]))
-    wait_until(
-        lambda: all("resumed with --only" in receiver.process.read_log() for receiver in cluster.receivers[:3]),
-        "the holders of v2 have their notices",
-    )
+    wait_for_stored_deselections(cluster.receivers[:3])
     return cluster
 
 

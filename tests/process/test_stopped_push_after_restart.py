@@ -10,16 +10,10 @@ from decision_support import (
     wait_for_current_label,
 )
 from support import DATASET, start_operation
-from test_deselection_after_later_commands import OFFER_DURATION_S
+from test_deselection_after_later_commands import OFFER_DURATION_S, wait_for_stored_deselections
 
 from tools.testbed.polling import wait_until
 from tools.testbed.spec import DataPath
-
-
-def wait_for_log_text(receivers, text):
-    wait_until(
-        lambda: all(text in receiver.process.read_log() for receiver in receivers), f"the receivers have logged {text}"
-    )
 
 
 def interrupt_push(cluster, absent_receivers):
@@ -41,7 +35,7 @@ def test_restarted_holder_offers_no_stopped_push_to_its_planned_parent(start_clu
     arguments = interrupt_push(cluster, [unselected, selected])
     cluster.start_receivers([selected])
     run_operation(cluster, *arguments, *select_members(selected))
-    wait_for_log_text(holders, "resumed with --only")
+    wait_for_stored_deselections(holders)
     kill_receivers(holders)
 
     cluster.start_receivers([unselected])
@@ -57,10 +51,13 @@ def test_restarted_supplier_of_an_interrupted_rollback_offers_no_stopped_push(st
     arguments = interrupt_push(cluster, [unselected, selected])
     # Neither run has a verdict, because the selected member is down.
     sender = start_operation(cluster, *arguments, *select_members(selected))
-    wait_for_log_text(holders, "resumed with --only")
+    wait_for_stored_deselections(holders)
     sender.terminate()
     sender = start_operation(cluster, "rollback", "--version", "v2", *select_members(selected))
-    wait_for_log_text(holders, "readmitted by the sender")
+    wait_until(
+        lambda: all("readmitted by the sender" in holder.process.read_log() for holder in holders),
+        "the suppliers are readmitted",
+    )
     sender.terminate()
     kill_receivers(holders)
 

@@ -212,7 +212,7 @@ bool TransferSlot::block_unconfirmed_publications(PollTimer& timer) {
     if (is_attached && announcement.is_label_committed()) follower_.confirm_record();
     bool is_confirmed =
         is_attached || (is_stored(transfer.get_id()) && (is_current || announcement.phase != TransferPhase::kActive));
-    if (!is_confirmed && transfer.get_replica().get_status().is_publishable) {
+    if (!is_confirmed && transfer.get_replica().get_status().is_publishable && !has_later_selection(announcement)) {
       is_refreshing = true;
       const Signed<Decision>* retirement = follower_.get_state().find_retirement();
       const bool may_be_retired = retirement && !follower_.has_roster(retirement->value.roster) &&
@@ -220,7 +220,7 @@ bool TransferSlot::block_unconfirmed_publications(PollTimer& timer) {
       // Only a whole majority shows that a run without a verdict was not cancelled.
       const bool allows_sample = announcement.phase != TransferPhase::kActive;
       is_confirmed = follower_.poll_refresh(transfer.get_context(), allows_sample, timer) && !may_be_retired &&
-                     !follower_.get_state().find_cancellation(announcement) && !has_later_selection(announcement);
+                     !follower_.get_state().find_cancellation(announcement);
     }
     // A publication reads the revocations from the stored record, which the first saves restore.
     const bool is_record_restored = stored && (is_current || !stored->has_unread_state);
