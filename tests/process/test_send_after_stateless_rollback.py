@@ -3,13 +3,10 @@
 import pytest
 
 from decision_support import EJECT_SOON, generate_small_source, push_versions, run_operation
-from known_bugs import expect_bug, mark_open_bug
 from support import get_ejections, start_operation
 
 
-@pytest.mark.parametrize(
-    "state_name", ["state", pytest.param("new-state", marks=mark_open_bug("adopted-log-keeps-delivered-ejections"))]
-)
+@pytest.mark.parametrize("state_name", ["state", "new-state"])
 def test_send_readmits_member_that_an_earlier_rollback_ejected(cluster, state_name):
     source, _ = push_versions(cluster, 2)
     member = cluster.receivers[2]
@@ -23,5 +20,4 @@ def test_send_readmits_member_that_an_earlier_rollback_ejected(cluster, state_na
     sender = start_operation(cluster, "send", source, "--version", "v1", state_name=state_name)
 
     assert sender.wait_for_exit(60) in (0, 3), sender.describe_log()
-    with expect_bug():
-        assert get_ejections(sender.read_report()) == {}
+    assert get_ejections(sender.read_report()) == {}

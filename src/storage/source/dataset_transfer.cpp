@@ -185,6 +185,9 @@ void adopt_imported_log(SenderStore& state, const TransferRequest& request, cons
   if (const std::optional<TransferRecord>& previous = state.get_transfer()) {
     record.delivered_ids = previous->delivered_ids;
     record.is_delivery_partial = previous->is_delivery_partial;
+    // The state has the journal of an earlier command. As a delivered transfer, this one readmits its ejected members.
+    if (previous->was_delivered(id) || previous->abandoned_id == id || previous->identity.id == id)
+      record.outcome = TransferOutcome::kDelivered;
   }
   state.begin_transfer(std::move(record));
 }
