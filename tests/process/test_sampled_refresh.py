@@ -86,7 +86,8 @@ def test_member_publishes_an_interrupted_push_once_a_bare_majority_runs(start_cl
     cluster = start_without_first_member(start_cluster, MEMBER_COUNT)
     start_unfinished_push(cluster).terminate()
     # The first member asks the running ones last.
-    kill_receivers(cluster.receivers[1 : MEMBER_COUNT // 2])
+    majority_begin = MEMBER_COUNT // 2
+    kill_receivers(cluster.receivers[1:majority_begin])
 
     cluster.start_receivers(cluster.receivers[:1])
 
