@@ -2,7 +2,6 @@
 
 import pytest
 
-from known_bugs import expect_bug, mark_open_bug
 from systemd_support import boot_host
 from tools.testbed.polling import wait_until
 
@@ -28,5 +27,4 @@ def test_receiver_starts_once_its_interface_exists(tmp_path, setting):
             return state if state in ("active", "failed") else None
 
         state = wait_until(get_final_state, "the unit is active or has failed")
-        with expect_bug():
-            assert state == "active"
+        assert state == "active"

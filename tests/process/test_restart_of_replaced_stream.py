@@ -2,18 +2,15 @@
 
 import pytest
 
-from known_bugs import expect_bug, mark_open_bug
 from stream_support import STREAM_NAME, wait_for_offset
 from tools.testbed.polling import wait_until
 
 PERMANENT_EXIT_CODE = 2
 RESUME_OPTIONS = ("--input-offset", "spooled")
 UNIT_OPTIONS = (*RESUME_OPTIONS, "--end-previous", f"--permanent-failure-exit-code={PERMANENT_EXIT_CODE}")
-# Not strict: the exit code is right if the desired-state record arrives before the replies to the resume check.
-OPEN_BUG = mark_open_bug("unit-restarts-replaced-stream-sender", strict=False)
 
 
-@pytest.mark.parametrize("is_restarted", [False, pytest.param(True, marks=OPEN_BUG)])
+@pytest.mark.parametrize("is_restarted", [False, True])
 def test_replaced_sender_fails_permanently(cluster, is_restarted):
     arguments = ["stream", STREAM_NAME, *UNIT_OPTIONS, "--", "sh", "-c", "printf record; exec sleep 600"]
     sender = cluster.start_sender(STREAM_NAME, arguments)
@@ -31,5 +28,4 @@ def test_replaced_sender_fails_permanently(cluster, is_restarted):
         sender = cluster.start_sender(STREAM_NAME, arguments)
     exit_code = sender.wait_for_exit(60)
     assert "a newer sender has taken over" in sender.read_log()
-    with expect_bug():
-        assert exit_code == PERMANENT_EXIT_CODE
+    assert exit_code == PERMANENT_EXIT_CODE

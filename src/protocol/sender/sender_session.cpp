@@ -125,6 +125,7 @@ void SenderSession::poll_resume_check(PollTimer& timer) {
   if (result && result->failure) {
     fail(std::move(*result->failure), timer.now);
     verdict_->is_cancelled = verdict_->is_state_stale = result->is_cancelled;
+    verdict_->is_superseded = result->is_superseded;
   } else if (result && (!result->has_other_roster || quorum_.has_read_majority(timer.now))) {
     resume_check_.reset();
     if (!awaits_roster_change()) start_vote(timer.now);

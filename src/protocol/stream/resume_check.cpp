@@ -9,6 +9,12 @@ constexpr Duration kWarningDelay = 1s;
 
 bool is_silent(const StreamSurvey::Respondent& member) { return !member.spool; }
 
+bool follows_newer_sender(const StreamSurvey::Respondent& member, const Announcement& own) {
+  const std::optional<Announcement>& held = member.announcement;
+  return held && (member.spool->is_replaced ||
+                  (held->transfer == own.transfer && held->get_branch_generation() > own.get_branch_generation()));
+}
+
 }  // namespace
 
 ResumeCheck::ResumeCheck(const TransferContext& context, std::vector<PublicKey> trusted_keys, const LogSource& source,
@@ -37,6 +43,7 @@ std::optional<ResumeCheck::Result> ResumeCheck::poll(PollTimer& timer) {
   size_t objecting_count = 0;
   std::optional<std::string> first_objection;
   bool has_other_roster = false;
+  bool is_superseded = false;
   bool awaits_member = !has_asked_all;
   for (MemberIndex index = 0; index < members_.size(); ++index) {
     const StreamSurvey::Respondent& member = survey_.get_respondents()[index];
@@ -45,6 +52,7 @@ std::optional<ResumeCheck::Result> ResumeCheck::poll(PollTimer& timer) {
     std::optional<std::string> objection = find_objection(member);
     ++answered_count;
     has_other_roster |= member.announcement && member.announcement->roster != context_.get_announcement().roster;
+    is_superseded |= follows_newer_sender(member, context_.get_announcement());
     agreeing_count += !objection && member.spool->is_informed;
     objecting_count += objection.has_value();
     if (!first_objection) first_objection = std::move(objection);
@@ -57,7 +65,7 @@ std::optional<ResumeCheck::Result> ResumeCheck::poll(PollTimer& timer) {
   const bool has_half = 2 * (has_released ? agreeing_count : answered_count) >= member_count;
   if (answered_count == member_count || 2 * objecting_count >= member_count ||
       (timer.is_due(deadline_) && (first_objection || has_half))) {
-    return Result{.failure = first_objection, .has_other_roster = has_other_roster};
+    return Result{.failure = first_objection, .has_other_roster = has_other_roster, .is_superseded = is_superseded};
   }
   if (has_asked_all && timer.is_due(warning_time_)) {
     warning_time_ = kInfiniteFuture;
@@ -74,8 +82,7 @@ std::optional<ResumeCheck::Result> ResumeCheck::poll(PollTimer& timer) {
 std::optional<std::string> ResumeCheck::find_objection(const StreamSurvey::Respondent& member) const {
   const Announcement& own = context_.get_announcement();
   const std::optional<Announcement>& held = member.announcement;
-  if (held && (member.spool->is_replaced ||
-               (held->transfer == own.transfer && held->get_branch_generation() > own.get_branch_generation()))) {
+  if (follows_newer_sender(member, own)) {
     return fmt::format("a newer sender has taken over: {} follows {} from {}", member.name,
                        member.spool->is_replaced ? "a later stream" : "a take-over", held->sender_address.to_string());
   }

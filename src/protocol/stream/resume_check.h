@@ -16,6 +16,7 @@ class ResumeCheck {
     std::optional<std::string> failure;
     bool is_cancelled = false;      ///< A member has shown the stream's signed cancellation.
     bool has_other_roster = false;  ///< A member's announcement names another roster than this run.
+    bool is_superseded = false;     ///< With a failure: a member follows a take-over or a later stream.
   };
 
   /// Half of the roster suffices if none objects, because it intersects every majority: after `timeout`, or at once if
