@@ -12,7 +12,7 @@ CREATE_INTERFACE = "ip link add data0 type veth peer name data1; ip address add 
     "setting",
     [
         pytest.param('listen = "10.250.0.2:7400"', id="listen"),
-        pytest.param('interface = "data0"', id="interface", marks=mark_open_bug("late-interface-stops-units")),
+        pytest.param('interface = "data0"', id="interface"),
     ],
 )
 def test_receiver_starts_once_its_interface_exists(tmp_path, setting):
