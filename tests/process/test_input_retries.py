@@ -52,8 +52,9 @@ def test_label_accepts_a_source_whose_directory_time_was_corrected(cluster):
         receiver.kill()
     sender = start_standby()
     wait_until(sender.get_status, "the sender is running")
+    sender.terminate()
     cluster.start_receivers()
-    assert "only modification times differ" in sender.wait_for_report(1)["error"]
+    assert "only modification times differ" in start_standby().wait_for_report(1)["error"]
     os.utime(directory, ns=(time_ns, time_ns))
 
     exit_code = start_standby().wait_for_exit(60)

@@ -116,7 +116,7 @@ class PushInput final : public DatasetSendInput {
       request_.previous_version = median;
       check_source_size(store_, request_, source_.get_manifest());
     }
-    if (!history_.is_idle() || history_.is_searching() || is_started_) return deadline;
+    if (!history_.is_idle() || (history_.is_searching() && !delivered_version_) || is_started_) return deadline;
     // Only the members' version may show that a group has lost its name.
     if (source_.has_unnamed_groups() && !delivered_version_ && history_.is_survey_inconclusive()) return deadline;
     if (base_ids_) {
