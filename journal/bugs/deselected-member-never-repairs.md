@@ -9,6 +9,6 @@
 - **Fix:** A deselected member keeps its session, also after a restart, if the version is its current one. The session fetches and serves,
   but makes no offers, so the version does not spread to members that never saw the push.
 - **Cost:** A member that had joined the push, and was down when it was deselected, can finish it from those members, as after any
-  interrupted push.
+  interrupted push, [unless the resumed push is delivered](absent-member-completes-stopped-push.md).
 - **Test:** `tests/process/test_deselected_member_repair.py`, with and without a restart, and with a member that must stay at the old
   version.

@@ -11,21 +11,13 @@ from decision_support import (
     wait_for_current_label,
     wait_for_equal_records,
 )
-from known_bugs import expect_bug, mark_open_bug
-from support import start_operation
+from support import DATASET, start_operation
+from test_deselection_after_later_commands import OFFER_DURATION_S, wait_for_stored_deselections
 
-from tools.testbed.polling import wait_until
 from tools.testbed.spec import DataPath
 
-# Exceeds the time in which each member offers a transfer to all of its neighbours.
-OFFER_DURATION_S = 8
 
-
-# Not strict, because the holder must make its offer before it has fetched a neighbour's record.
-@pytest.mark.parametrize(
-    "misses_resume",
-    [False, pytest.param(True, marks=mark_open_bug("absent-holder-restarts-stopped-push", strict=False))],
-)
+@pytest.mark.parametrize("misses_resume", [False, True])
 def test_returning_holder_changes_no_unselected_member(start_cluster, misses_resume):
     cluster = start_cluster(5, data_path=DataPath.LOOPBACK)
     *holders, unselected_receiver, canary = cluster.receivers
@@ -40,10 +32,7 @@ def test_returning_holder_changes_no_unselected_member(start_cluster, misses_res
         holders[0].kill()
     cluster.start_receivers([canary])
     run_operation(cluster, *arguments, *select_members(canary))
-    wait_until(
-        lambda: all("resumed with --only" in holder.process.read_log() for holder in holders[misses_resume:]),
-        "the running holders of v2 have their notices",
-    )
+    wait_for_stored_deselections(holders[misses_resume:])
     cluster.start_receivers([unselected_receiver])
     wait_for_equal_records(cluster.receivers[1:])
     assert_labels_remain([unselected_receiver], ["v1"], 1)
@@ -52,5 +41,5 @@ def test_returning_holder_changes_no_unselected_member(start_cluster, misses_res
         holders[0].kill()
     cluster.start_receivers(holders[:1])
 
-    with expect_bug():
-        assert_labels_remain([unselected_receiver], ["v1"], OFFER_DURATION_S)
+    assert_labels_remain([unselected_receiver], ["v1"], OFFER_DURATION_S)
+    assert unselected_receiver.get_transfer(DATASET)["version"] == "v1"

@@ -10,7 +10,6 @@ import time
 
 import pytest
 from decision_support import select_members, wait_for_current_label
-from known_bugs import expect_bug, mark_open_bug
 from stored_release import StoredCluster, get_archive_path
 from support import DATASET, wait_for_version
 from test_upgrade_rosters import send_version
@@ -52,9 +51,7 @@ def generate_archive():
         subprocess.run(["tar", "-cJf", ARCHIVE_PATH, *options, "keys", "data", "state"], check=True)
 
 
-@pytest.mark.parametrize(
-    "is_upgraded", [False, pytest.param(True, marks=mark_open_bug("upgraded-rotation-allows-revoking-fleet-version"))]
-)
+@pytest.mark.parametrize("is_upgraded", [False, True])
 def test_fleet_version_of_a_removed_key_cannot_be_revoked(tmp_path, is_upgraded):
     with StoredCluster(tmp_path) as cluster:
         if is_upgraded:
@@ -68,9 +65,7 @@ def test_fleet_version_of_a_removed_key_cannot_be_revoked(tmp_path, is_upgraded)
 
         exit_code = cluster.start_operation("revoke", DATASET, "--version", "v1").wait_for_exit(60)
 
-        assert exit_code in (0, 2)
-        with expect_bug():
-            assert exit_code == 2
+        assert exit_code == 2
 
 
 if __name__ == "__main__":

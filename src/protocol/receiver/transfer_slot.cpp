@@ -79,6 +79,8 @@ bool TransferSlot::accept_offer(const Offer& offer, MemberIndex origin, const Ad
     refuse_offer(context_, offer, latest_, source_address);
     return false;
   }
+  // A holder that has missed its deselection still offers the stopped run.
+  if (transfer == nullptr && origin != kSenderIndex && has_later_selection(offered)) return false;
   const bool is_supplier = offered.suppliers.contains_value(offer.recipient);
   // A sender that has yet to commit is running now, so its generation may be lower only because of its clock.
   if (!is_supplier && may_precede_lost_transfer(offered) && (origin != kSenderIndex || !offered.needs_label_votes()))

@@ -178,7 +178,12 @@ std::optional<std::string> WithdrawalSession::check_revocation() const {
   if (state.is_revoked(inputs_.label)) return std::nullopt;
   const size_t current_count = std::ranges::count_if(
       quorum_.get_answers(), [](const VotePoller::Answer& answer) { return answer.reply && answer.reply->is_current; });
-  if (2 * current_count > quorum_.get_answers().size() || find_fleet_label(quorum_) == inputs_.label) {
+  const std::string fleet_label = find_fleet_label(quorum_);
+  // Release 0.3.0 dropped the fleet's entry with its key. That version is still current where no canary is.
+  const auto has_label = [&](const auto& entry) { return entry.value.transfer.version == inputs_.label; };
+  const bool may_be_fleet_version = fleet_label.empty() && current_count > 0 && !state.announcements.empty() &&
+                                    std::ranges::none_of(state.announcements, has_label);
+  if (2 * current_count > quorum_.get_answers().size() || fleet_label == inputs_.label || may_be_fleet_version) {
     return fmt::format("cannot revoke version {:?}, which is the current one; roll back or send another first",
                        inputs_.label);
   }
