@@ -1,0 +1,34 @@
+"""A member that published a push before it was resumed with `--only` restores a deleted directory or record."""
+
+import pytest
+from decision_support import wait_for_equal_records
+from known_bugs import expect_bug, mark_open_bug
+from storage_support import get_version_directory
+from support import DATASET, get_dataset_directory
+from test_deselected_member_repair import resume_with_last_member
+
+from tools.testbed.removal import remove_path
+from tools.testbed.spec import DataPath
+
+OPEN_BUG = mark_open_bug("deselected-member-never-rebuilds")
+
+
+@pytest.mark.parametrize(
+    "deleted_entry", ["link", pytest.param("directory", marks=OPEN_BUG), pytest.param("record", marks=OPEN_BUG)]
+)
+def test_deselected_member_restores_its_current_version(start_cluster, deleted_entry):
+    cluster = start_cluster(4, data_path=DataPath.LOOPBACK)
+    receiver = cluster.receivers[0]
+    resume_with_last_member(cluster)
+    wait_for_equal_records(cluster.receivers)
+
+    if deleted_entry == "link":
+        receiver.get_current_directory(DATASET).unlink()
+    elif deleted_entry == "directory":
+        remove_path(get_version_directory(receiver, "v2"))
+    else:
+        next(get_dataset_directory(receiver).glob("*/v2/record")).unlink()
+
+    result = receiver.run_command("wait", DATASET, "--version", "v2", "--timeout", "15s")
+    with expect_bug():
+        assert result.returncode == 0, result.stderr
