@@ -1,0 +1,63 @@
+"""A stop adds nothing to a stream that an uninterrupted producer would not write at that offset."""
+
+import shlex
+
+import pytest
+from known_bugs import expect_bug, mark_open_bug
+from stream_support import run_tail, wait_for_offset
+from test_pipeline_stop_output import end_and_read_stream
+from test_stream_ends import start_producer
+
+from tools.testbed.polling import wait_until
+
+TRAP_BUG = mark_open_bug("trap-continues-stopped-script")
+RECORD_BUG = mark_open_bug("stop-completes-truncated-record")
+CLEAN_UP_TRAP = "trap 'echo cleaning up >&2' EXIT INT TERM"
+# An uninterrupted run prints "ab".
+FIRST_COMMAND = """sh -c 'printf a; echo "source is ready" >&2; sleep 60 && printf b'"""
+
+
+def stop_script(cluster, script, offset=1):
+    """Stops the sender once a member has stored `offset` bytes, and returns the error in its report."""
+    sender = start_producer(cluster, f"exec bash -c {shlex.quote(script)}")
+    wait_until(lambda: "source is ready" in sender.read_log(), "the source has written its output")
+    wait_for_offset(cluster.receivers[0], offset)
+    assert sender.terminate() == 1
+    return sender.read_report()["error"]
+
+
+@pytest.mark.parametrize("trap", [":", pytest.param(CLEAN_UP_TRAP, marks=TRAP_BUG)], ids=["no_trap", "trap"])
+def test_resume_continues_a_script_whose_first_command_was_stopped(cluster, trap):
+    stop_script(cluster, f"{trap}; {FIRST_COMMAND}; env printf c")
+
+    script = "printf abc | tail -c +$((TREECAST_INPUT_OFFSET + 1))"
+    start_producer(cluster, script, "--input-offset", "spooled").wait_for_report(timeout_s=60)
+
+    result = run_tail(cluster, cluster.receivers[0])[:2]
+    with expect_bug():
+        assert result == (0, b"abc")
+
+
+@pytest.mark.parametrize("trap", [":", pytest.param(CLEAN_UP_TRAP, marks=TRAP_BUG)], ids=["no_trap", "trap"])
+def test_end_appends_no_later_command_to_a_stopped_pipeline(cluster, trap):
+    stop_script(cluster, f"{trap}; {FIRST_COMMAND} | cat; env printf c")
+
+    result = end_and_read_stream(cluster)
+
+    with expect_bug():
+        assert result == (0, b"a")
+
+
+@pytest.mark.parametrize(
+    "command, offset", [("cat", 19), pytest.param("grep --line-buffered -v DEBUG", 11, marks=RECORD_BUG)]
+)
+def test_end_does_not_terminate_a_record_that_the_stop_truncated(cluster, command, offset):
+    # A source that uses stdio writes blocks of 4096 bytes to a pipe, so its output ends inside a line.
+    source = r"""sh -c 'printf "price=1000\nprice=12"; echo "source is ready" >&2; sleep 60 && echo 34'"""
+    error = stop_script(cluster, f"{source} | {command}", offset)
+
+    exit_code, output = end_and_read_stream(cluster)
+
+    assert exit_code == 0
+    with expect_bug():
+        assert b"price=1000\nprice=1234\n".startswith(output), error
