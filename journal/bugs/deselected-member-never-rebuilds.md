@@ -3,7 +3,8 @@
 - **Status:** open
 - **Found by:** the fourth history tester, a model
 - **Symptom:** A push of v2 is interrupted when some members have published it, and resumed with `--only` of another. If such a member then loses the version's
-  directory or record, it has all bytes again within seconds, but its gate stays closed, even after a restart. `status` shows `lost_contact`.
+  directory or record, it has all bytes again within seconds, but its gate stays closed. `status` shows `lost_contact`. That happens after a restart, and
+  sometimes without one.
 - **Cause:** The fix for [a returning holder](absent-holder-restarts-stopped-push.md) blocks the publication of a run that has a later selection.
   `TransferSlot::block_unconfirmed_publications()` exempts only a stored, current version, and one without its directory or record is not stored.
 - **Fix:** Not tried yet. Exempt a replica whose `current` link names the version, as `ReplicaStatus::was_current` shows.

@@ -22,12 +22,15 @@ def test_deselected_member_restores_its_current_version(start_cluster, deleted_e
     resume_with_last_member(cluster)
     wait_for_equal_records(cluster.receivers)
 
+    # A running receiver may still list the version as stored when it restores it.
+    receiver.kill()
     if deleted_entry == "link":
         receiver.get_current_directory(DATASET).unlink()
     elif deleted_entry == "directory":
         remove_path(get_version_directory(receiver, "v2"))
     else:
         next(get_dataset_directory(receiver).glob("*/v2/record")).unlink()
+    cluster.start_receivers([receiver])
 
     result = receiver.run_command("wait", DATASET, "--version", "v2", "--timeout", "15s")
     with expect_bug():
