@@ -6,13 +6,9 @@ import signal
 import pytest
 
 from decision_support import push_versions
-from known_bugs import expect_bug, mark_open_bug
 from stream_support import STREAM_NAME
 from support import DATASET, MB, generate_source, push_dataset, start_operation
 from tools.testbed.polling import wait_until
-
-IMPORT_IGNORES_STOP = mark_open_bug("header-import-ignores-stop")
-SURVEY_IGNORES_DEADLINE = mark_open_bug("stateless-survey-ignores-deadline")
 
 
 def wait_for_optional_exit(sender, timeout_s):
@@ -23,7 +19,7 @@ def wait_for_optional_exit(sender, timeout_s):
 
 
 @pytest.mark.parametrize("trigger", ["signal", "deadline"])
-@pytest.mark.parametrize("label", ["v2", pytest.param("v1", marks=IMPORT_IGNORES_STOP)])
+@pytest.mark.parametrize("label", ["v2", "v1"])
 def test_send_ends_while_it_copies_frame_headers(cluster, trigger, label):
     source = generate_source(cluster, 20 * MB)
     push_dataset(cluster, source, "--version", "v1")
@@ -35,13 +31,10 @@ def test_send_ends_while_it_copies_frame_headers(cluster, trigger, label):
 
     exit_code = wait_for_optional_exit(sender, 10 if label == "v1" else 30)
 
-    with expect_bug():
-        assert exit_code == 1
+    assert exit_code == 1
 
 
-@pytest.mark.parametrize(
-    "command", ["revoke", *(pytest.param(name, marks=SURVEY_IGNORES_DEADLINE) for name in ("rollback", "take-over"))]
-)
+@pytest.mark.parametrize("command", ["revoke", "rollback", "take-over"])
 def test_command_ends_at_its_deadline_while_no_member_answers(cluster, command):
     if command == "take-over":
         previous_sender, sender_input = cluster.start_stream(STREAM_NAME)
@@ -58,5 +51,16 @@ def test_command_ends_at_its_deadline_while_no_member_answers(cluster, command):
 
     exit_code = wait_for_optional_exit(sender, 30 if command == "revoke" else 8)
 
-    with expect_bug():
-        assert exit_code == 1
+    assert exit_code == 1
+
+
+def test_dry_run_ends_at_its_deadline_while_most_members_are_silent(start_cluster):
+    cluster = start_cluster(9)
+    source = generate_source(cluster, MB)
+    push_dataset(cluster, source, "--version", "v1")
+    for receiver in cluster.receivers[2:]:
+        receiver.process.pause()
+
+    sender = start_operation(cluster, "send", source, "--dry-run", "--deadline", "3s", state_name="new-state")
+
+    assert wait_for_optional_exit(sender, 15) is not None

@@ -20,6 +20,7 @@ struct SenderPolicy {
   Duration eject_after = 60s;
   uint32_t max_ejected_count = 0;
   std::optional<Duration> deadline;
+  Duration elapsed_time{};  ///< Has passed before the session, and counts toward `deadline`.
   /// Streams: eject a small minority that falls a whole buffer behind. True unless --min-rate is given.
   bool ejects_lagging_members = true;
   /// Streams: a silent member may block a full buffer until eject_after. True with --min-rate 0.

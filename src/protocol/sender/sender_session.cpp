@@ -581,7 +581,7 @@ std::optional<std::string> SenderSession::find_failure(TimePoint now) const {
       find_fleet_label(quorum_) != get_announcement().transfer.version) {
     return describe_revocation_proposal();
   }
-  if (policy_.deadline && now - start_time_ >= *policy_.deadline) {
+  if (policy_.deadline && now - start_time_ + policy_.elapsed_time >= *policy_.deadline) {
     return fmt::format("--deadline of {:g} s passed before every member had confirmed", to_seconds(*policy_.deadline));
   }
   if (ejection_policy_.get_feedback_silence() < policy_.eject_after) return std::nullopt;

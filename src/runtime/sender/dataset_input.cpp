@@ -46,9 +46,7 @@ std::optional<TransferId> import_version(const std::string& version, const Input
     context.history.wait_until_idle(TimePoint::clock::now() + kRollbackSurveyTimeout);
     // Without the label in its state, the sender depends on the members' answers.
     const SurveyWaiter waiter{context.history};
-    if (!is_known && !context.exchange.run_session(waiter, TimePoint::clock::now() + context.eject_after)) {
-      throw Error("interrupted");
-    }
+    if (!is_known) context.exchange.wait_for_session(waiter, TimePoint::clock::now() + context.eject_after);
     context.history.cancel_survey();
     if (kept || &context.history.get_surveyed_roster() == &context.exchange.get_roster()) break;
   }
@@ -60,7 +58,7 @@ std::optional<TransferId> import_version(const std::string& version, const Input
     return found && found->is_published ? std::optional(found->log.log.identity.id) : std::nullopt;
   }
   context.history.start_import(*kept, configuration_digest);
-  context.history.wait_until_idle(kInfiniteFuture);
+  context.history.wait_for_imports();
   return kept->log.identity.id;
 }
 

@@ -33,6 +33,19 @@ class MemberExchange {
     return !stop_event_.is_set();
   }
 
+  /// Like run_session(), for a wait that may be long. Throws like wait_until().
+  void wait_for_session(auto& session, TimePoint deadline, std::string_view advice = "") {
+    handler_ = [&session](const Message& message, TimePoint now) { session.handle_message(message, now); };
+    wait_until([&](PollTimer& timer) { return session.poll(timer) || timer.is_due(deadline); }, advice);
+    handler_ = nullptr;
+  }
+
+  /// Runs the event loop until `is_done` returns true. Throws Error, which ends with `advice`, if the sender is stopped
+  /// or its --deadline passes first.
+  void wait_until(const std::function<bool(PollTimer&)>& is_done, std::string_view advice = "");
+  /// The total time in wait_until().
+  Duration get_wait_duration() const { return wait_duration_; }
+
   void handle_message(const Message& message, TimePoint now) const {
     if (handler_) handler_(message, now);
   }
@@ -42,6 +55,7 @@ class MemberExchange {
   const SendConfiguration& configuration_;
   const StopEvent& stop_event_;
   std::function<void(const Message&, TimePoint)> handler_;
+  Duration wait_duration_{};
 };
 
 }  // namespace treecast

@@ -16,8 +16,10 @@ constexpr uint64_t kWriteSize = 256 * kKiB;
 
 }  // namespace
 
-MemberHistory::MemberHistory(NodeRuntime& runtime, const SendConfiguration& configuration, SenderStore& store)
+MemberHistory::MemberHistory(NodeRuntime& runtime, MemberExchange& exchange, const SendConfiguration& configuration,
+                             SenderStore& store)
     : runtime_(runtime),
+      exchange_(exchange),
       configuration_(configuration),
       topology_(configuration.topology),
       store_(store),
@@ -49,7 +51,7 @@ std::optional<LabelSearch::Result> MemberHistory::import_label(const std::string
   if (!search_->has_reply()) unanswered_search_ = std::move(search_);
   search_.reset();
   if (result) start_import(result->log, configuration_digest);
-  wait_until_idle(kInfiniteFuture);
+  wait_for_imports();
   return result;
 }
 
@@ -65,6 +67,14 @@ void MemberHistory::wait_until_idle(TimePoint deadline) {
   runtime_.run_until(StopEvent(), [&](TimePoint now) {
     const TimePoint poll_deadline = std::min(poll(now), deadline);
     return is_idle() || now >= deadline ? std::nullopt : std::optional(poll_deadline);
+  });
+}
+
+void MemberHistory::wait_for_imports() {
+  if (is_idle()) return;
+  exchange_.wait_until([this](PollTimer& timer) {
+    timer.schedule(poll(timer.now));
+    return is_idle();
   });
 }
 

@@ -6,6 +6,7 @@
 #include "protocol/history/label_search.h"
 #include "protocol/objects/object_fetcher.h"
 #include "runtime/node/node_runtime.h"
+#include "runtime/sender/member_exchange.h"
 #include "runtime/sender/send_configuration.h"
 #include "storage/common/job_scope.h"
 #include "storage/source/sender_state.h"
@@ -15,7 +16,8 @@ namespace treecast {
 /// Asks the members which logs of a dataset they keep, and copies those that the sender's state lacks into it.
 class MemberHistory {
  public:
-  MemberHistory(NodeRuntime& runtime, const SendConfiguration& configuration, SenderStore& store);
+  MemberHistory(NodeRuntime& runtime, MemberExchange& exchange, const SendConfiguration& configuration,
+                SenderStore& store);
 
   /// `label` selects the published version; the default is the current one.
   void start_survey(std::optional<std::string> label, bool includes_unselected = false);
@@ -36,6 +38,8 @@ class MemberHistory {
   void extend_survey(TimePoint time) { min_survey_end_ = time; }
   /// Runs the event loop until is_idle() or `deadline`.
   void wait_until_idle(TimePoint deadline);
+  /// Runs the event loop until is_idle(). Throws like MemberExchange::wait_until().
+  void wait_for_imports();
 
   void handle_message(const Message& message, TimePoint now);
   /// Returns the next deadline. Throws Error if the state cannot be written.
@@ -67,6 +71,7 @@ class MemberHistory {
   void finish_download();
 
   NodeRuntime& runtime_;
+  MemberExchange& exchange_;
   const SendConfiguration& configuration_;
   std::shared_ptr<const Topology> topology_;  ///< Of the survey. A reload replaces that of configuration_.
   SenderStore& store_;

@@ -58,12 +58,13 @@ void check_label_is_free(const SenderTransfer<DatasetSource>& transfer, const De
 
 class PreviewRun final : private PacketSink {
  public:
-  PreviewRun(SendConfiguration configuration, const std::string& name)
+  PreviewRun(SendConfiguration configuration, const std::string& name, const StopEvent& stop_event)
       : configuration_(std::move(configuration)),
         signer_(configuration_.key.signing_seed),
         archive_(configuration_.state_directory, TransferKind::kDataset, name),
         runtime_(configuration_.endpoint, {derive_receiver_key(configuration_.key)}, *this),
-        history_(runtime_, configuration_, archive_.get_store()),
+        exchange_(runtime_, configuration_, stop_event),
+        history_(runtime_, exchange_, configuration_, archive_.get_store()),
         quorum_(runtime_.get_environment(), {{{TransferKind::kDataset, name}},
                                              configuration_.whole_topology,
                                              signer_,
@@ -75,7 +76,7 @@ class PreviewRun final : private PacketSink {
   SendPreview preview_input(const DatasetInput& input, const StopEvent& stop_event) {
     const TransferRequest request{runtime_.get_workers().get_executors(), signer_, generate_random<TransferId>()};
     const std::optional<ImportedLog> imported_log = import_label_log(input, history_, archive_.get_store(), request);
-    const bool has_answer = survey_members(stop_event);
+    const bool has_answer = survey_members();
     if (has_answer) read_member_records(stop_event);
     const SenderRecord sender_record(runtime_.get_environment(), signer_, {}, merge_records());
     const DesiredState& state = sender_record.get_state();
@@ -83,7 +84,7 @@ class PreviewRun final : private PacketSink {
         open_dataset_transfer(archive_.get_store(), request, create_dataset_request(input, history_, imported_log));
     const TransferRecord& record = archive_.get_store().get_transfer().value();
     const std::vector<TransferId> base_ids = has_answer ? start_base_imports(history_, record) : record.list_base_ids();
-    history_.wait_until_idle(kInfiniteFuture);
+    history_.wait_for_imports();
     transfer.source->start_production(base_ids);
     const Digest checksum = produce_log(*transfer.source, stop_event);
     check_label_is_free(transfer, state, checksum);
@@ -108,13 +109,13 @@ class PreviewRun final : private PacketSink {
   }
 
   /// Returns false if nobody answers within kSurveyTimeout. Otherwise waits for as many answers as a send does.
-  bool survey_members(const StopEvent& stop_event) {
+  bool survey_members() {
     history_.start_survey(std::nullopt);
     history_.wait_until_idle(TimePoint::clock::now() + kSurveyTimeout);
     if (history_.is_idle()) {
-      runtime_.run_until(stop_event, [&](TimePoint now) {
-        const TimePoint deadline = history_.poll(now);
-        return history_.is_survey_inconclusive() ? std::optional(deadline) : std::nullopt;
+      exchange_.wait_until([this](PollTimer& timer) {
+        timer.schedule(history_.poll(timer.now));
+        return !history_.is_survey_inconclusive();
       });
       return true;
     }
@@ -160,6 +161,7 @@ class PreviewRun final : private PacketSink {
   const Signer signer_;
   SendArchive archive_;
   NodeRuntime runtime_;
+  MemberExchange exchange_;
   MemberHistory history_;
   RosterQuorum quorum_;  ///< Starts without the sender's record, so that it adds no entry to the members'.
 };
@@ -173,7 +175,7 @@ SendPreview preview_push(const SenderOptions& options, const DatasetInput& input
     if (options.on_blocked_input) options.on_blocked_input({.error = "interrupted while the source does not answer"});
   });
   const StateSnapshot snapshot(configuration.state_directory, input.name, directory.get_path());
-  return PreviewRun(redirect_configuration(configuration, directory.get_path()), input.name)
+  return PreviewRun(redirect_configuration(configuration, directory.get_path()), input.name, stop_event)
       .preview_input(input, stop_event);
 } catch (const std::filesystem::filesystem_error& error) {
   throw Error(error.what());

@@ -82,7 +82,7 @@ class SendRun final : private PacketSink {
   const bool is_repeated_on_failure_;
   const std::function<void(const SendReport&)> on_blocked_input_;
   std::unique_ptr<SenderHttpServer> http_server_;  ///< Null without --metrics.
-  MemberHistory history_{runtime_, configuration_, archive_.get_store()};
+  MemberHistory history_{runtime_, exchange_, configuration_, archive_.get_store()};
   bool is_running_ = false;  ///< Opening the input may receive messages before the later members exist.
   std::unique_ptr<SendInput> input_;
   std::optional<ControlServer> control_server_;  ///< Unset once the loop has ended, so that requests fail at once.

@@ -74,8 +74,7 @@ void take_stream_over(const StreamRequest& stream, const InputContext& context) 
   write_log(LogSeverity::kInfo, fmt::format("asking the members for the state of stream {}", context.store.get_name()));
   const RecordReader reader{context.quorum};
   context.quorum.start_vote("", nullptr);
-  if (!exchange.run_session(reader, TimePoint::clock::now() + context.eject_after))
-    throw Error("interrupted; repeat --take-over");
+  exchange.wait_for_session(reader, TimePoint::clock::now() + context.eject_after, "; repeat --take-over");
   if (!reader.is_finished(TimePoint::clock::now())) {
     throw Error(fmt::format("--take-over needs a majority of the members to answer within --eject-after ({:g} s): {}",
                             to_seconds(context.eject_after),
@@ -95,7 +94,7 @@ void take_stream_over(const StreamRequest& stream, const InputContext& context) 
        find_neighbour_budget(roster), context.request.earlier_keys, context.quorum.find_assumed_roster(),
        /*requires_released_bytes=*/!context.quorum.is_forced()},
       TimePoint::clock::now());
-  if (!exchange.run_session(session)) throw Error("interrupted; repeat --take-over");
+  exchange.wait_for_session(session, kInfiniteFuture, "; repeat --take-over");
   if (!importer.get_unsent_directory()) return;
   write_log(
       LogSeverity::kWarning,
