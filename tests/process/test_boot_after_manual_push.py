@@ -5,7 +5,6 @@ from pathlib import Path
 
 import pytest
 
-from known_bugs import expect_bug, mark_open_bug
 from support import MB, skip_unless_mounting_is_allowed
 from systemd_support import SET_UP_SCRIPT, populate_root_directory
 from test_nightly_schedule import boot_root_directory
@@ -26,7 +25,7 @@ def get_timer_state(host):
     return host.run_script(f"systemctl show --property SubState --value {UNIT_NAME}.timer").strip()
 
 
-@pytest.mark.parametrize("has_manual_push", [False, pytest.param(True, marks=mark_open_bug("boot-undoes-rollback"))])
+@pytest.mark.parametrize("has_manual_push", [False, True])
 def test_boot_keeps_a_rollback_after_a_stopped_nightly_push(tmp_path, has_manual_push):
     skip_unless_mounting_is_allowed()
     with tempfile.TemporaryDirectory(prefix="treecast-") as root_name:
@@ -59,5 +58,4 @@ def test_boot_keeps_a_rollback_after_a_stopped_nightly_push(tmp_path, has_manual
         with boot_root_directory(root_directory, tmp_path / "boot-2.log") as host:
             host.run_script("systemctl start treecast")
             wait_until(lambda: get_timer_state(host) == "waiting", "the timer waits for the next night", 60)
-            with expect_bug():
-                assert (dataset_directory / "current").resolve().name == "earlier"
+            assert (dataset_directory / "current").resolve().name == "earlier"

@@ -148,7 +148,7 @@ void SendArchive::restore_withdrawal_status() const try {
 }
 
 void SendArchive::end_run(const SendReport& report, const Verdict& verdict, const std::string& report_text,
-                          SendStatus status) {
+                          SendStatus status, bool is_repeated_on_failure) {
   status.running = false;
   status.rate_bps = 0;
   status.generation = generation_;
@@ -161,8 +161,8 @@ void SendArchive::end_run(const SendReport& report, const Verdict& verdict, cons
       }
       return;
     }
-    if ((report.result != SendResult::kFailed || report.is_failure_permanent) && load_first_attempt(report.version))
-      save_first_attempt("", 0);
+    const bool is_final = report.result != SendResult::kFailed || report.is_failure_permanent;
+    if (is_repeated_on_failure && is_final && load_first_attempt(report.version)) save_first_attempt("", 0);
     if (verdict.superseding_generation) store_.advance_generation(*verdict.superseding_generation);
     const Signed<Decision>* retirement = record_.state.find_retirement();
     if (report.operation == "retire" && (!retirement || retirement->value.generation < generation_))

@@ -24,7 +24,9 @@ class SendArchive {
   /// Undoes save_withdrawal_status() for a run that was refused, and so stores no report.
   void restore_withdrawal_status() const;
   /// Stores the outcome, the report and the final status. A failure is only logged: it does not change the verdict.
-  void end_run(const SendReport& report, const Verdict& verdict, const std::string& report_text, SendStatus status);
+  /// Only a run that `is_repeated_on_failure` ends its supervisor's attempts, which may continue after a manual push.
+  void end_run(const SendReport& report, const Verdict& verdict, const std::string& report_text, SendStatus status,
+               bool is_repeated_on_failure);
   /// Replaces the final status with that of a run that has failed before it could announce anything.
   void save_failed_start(const SendReport& report, uint64_t generation_floor);
   const StoredSenderRecord& get_record() const { return record_; }

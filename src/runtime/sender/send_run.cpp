@@ -191,7 +191,7 @@ SendReport SendRun::run(const StopEvent& stop_event) {
   });
   const bool is_last_run = input_->complete_report(report);
   const std::string report_text = format_json(report) + "\n";
-  archive_.end_run(report, verdict, report_text, final_status);
+  archive_.end_run(report, verdict, report_text, final_status, is_repeated_on_failure_);
   if (is_last_run && !configuration_.report_file.empty()) write_report_file(configuration_.report_file, report_text);
   control_server_.reset();
   observer_.wait_until_idle();
