@@ -16,13 +16,13 @@ from tools.testbed.spec import DataPath
 DELAY_WRAPPER = ["strace", "-D", "-f", "-o", "/dev/null", "-e", "inject=pwrite64:delay_exit=500ms"]
 DELAY_WRAPPER += ["-e", "trace=pwrite64"]
 # Not strict: the receiver detects the write if this process is descheduled for the whole delay.
-OPEN_BUG = mark_open_bug("coinciding-write-is-published", strict=False)
+OPEN_BUG = mark_open_bug("open-writer-of-large-file-is-missed", strict=False)
 
 
 @requires_root
 @pytest.mark.parametrize(
     ("file_size", "keeps_file_open"),
-    [(300_000, False), pytest.param(100_000, False, marks=OPEN_BUG), pytest.param(300_000, True, marks=OPEN_BUG)],
+    [(300_000, False), (100_000, False), (100_000, True), pytest.param(300_000, True, marks=OPEN_BUG)],
 )
 def test_write_during_the_receivers_own_is_repaired(create_cluster, file_size, keeps_file_open):
     cluster = create_cluster(1, data_path=DataPath.LOOPBACK)

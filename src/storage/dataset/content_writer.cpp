@@ -1,5 +1,6 @@
 #include "storage/dataset/content_writer.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "storage/common/frame_sink.h"
@@ -7,6 +8,28 @@
 #include "storage/fs/bad_blocks.h"
 
 namespace treecast {
+namespace {
+
+/// Returns the contents that the entry's file has once `pieces` are written at `file_offset`. Missing bytes are zeros.
+Bytes predict_contents(const ContentTree& tree, size_t entry_index, uint64_t file_offset, const Pieces& pieces) {
+  const ManifestEntry& entry = tree.get_manifest().entries[entry_index];
+  Bytes contents(entry.size);
+  if (count_bytes(pieces) < entry.size) tree.read(entry.content_offset, contents, OpenMode::kRead);
+  uint8_t* output = contents.data() + file_offset;
+  for (const ByteView piece : pieces) output = std::ranges::copy(piece, output).out;
+  return contents;
+}
+
+/// Bytes beyond the end of `file` count as zeros. Returns false after a read error.
+bool has_contents(File& file, const Bytes& expected_contents) try {
+  Bytes contents(expected_contents.size());
+  file.read(0, contents);
+  return contents == expected_contents;
+} catch (const IoError&) {
+  return false;
+}
+
+}  // namespace
 
 ContentWriter::ContentWriter(TreeSnapshot& snapshot, SyncGroup& sync_group)
     : snapshot_(snapshot), sync_group_(sync_group), aligned_buffer_(2 * kHugePageSize, true) {}
@@ -58,9 +81,16 @@ void ContentWriter::write_file_range(uint64_t file_offset, const Pieces& pieces)
     }
   };
   if (file_size < kMinAllocatedFileSize) {
+    // The two reads enclose the interval in which a change does not show in the change time.
+    const Bytes expected_contents = predict_contents(tree, entry_index_, file_offset, pieces);
     write_pieces();
-    if (count_bytes(pieces) == file_size) return snapshot_.finish_open_file(entry_index_, *file_);
-    return snapshot_.record_entry(entry_index_, file_->get_status());
+    if (count_bytes(pieces) == file_size) {
+      snapshot_.finish_open_file(entry_index_, *file_);
+    } else {
+      snapshot_.record_entry(entry_index_, file_->get_status());
+    }
+    has_unwatched_write_ |= !has_contents(*file_, expected_contents);
+    return;
   }
   // The change time does not show a change during the write itself, which takes long for a large file.
   FileStatus status;

@@ -15,7 +15,7 @@ class ContentWriter {
   /// The memory of `content` must stay valid until flush().
   void write(uint64_t content_offset, std::span<const ByteView> content);
   void flush();
-  /// True if another process may have written to a file during one of the writes, unnoticed.
+  /// True if another process may have written to a file during one of the writes, so that it needs a re-hash.
   bool has_unwatched_write() const { return has_unwatched_write_; }
 
  private:

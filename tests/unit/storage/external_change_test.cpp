@@ -81,6 +81,32 @@ TEST_F(ExternalChangeTest, WriterFindsATruncationDuringItsWrite) {
   EXPECT_THROW(writer.flush(), StoredDataChangedError);
 }
 
+TEST_F(ExternalChangeTest, WriterFindsAChangeElsewhereInASmallFileDuringItsWrite) {
+  for (const bool changes_file : {false, true}) {
+    const Dataset dataset = Dataset().add_file(changes_file ? "changed" : "intact", generate_bytes(3000, 1));
+    TreeSnapshot snapshot({file_system_, "/data", std::make_shared<Manifest>(dataset.manifest)});
+    const std::unique_ptr<SyncGroup> sync_group = snapshot.get_tree().get_file_system().create_sync_group("/");
+    ContentWriter writer(snapshot, *sync_group);
+    const auto write_part = [&](uint64_t offset) {
+      writer.write(offset, std::array{ByteView(dataset.content).subspan(offset, 1000)});
+      writer.flush();
+    };
+    write_part(1000);
+    write_part(2000);
+    bool is_change_due = changes_file;
+    file_system_.set_fault_injector([&](FileOperation operation, const Path& path) {
+      if (operation == FileOperation::kWrite && std::exchange(is_change_due, false))
+        file_system_.open_file(path, OpenMode::kWrite)->write(2000, Bytes(100));
+      return false;
+    });
+
+    write_part(0);
+
+    file_system_.set_fault_injector({});
+    EXPECT_EQ(writer.has_unwatched_write(), changes_file);
+  }
+}
+
 TEST(OtherWriterTest, OnlyAWriterThatClosesDuringTheActionIsDetected) {
   FileSystem& file_system = get_posix_file_system();
   const Path path = Path(testing::TempDir()) / ("treecast-other-writer-" + std::to_string(getpid()));

@@ -44,7 +44,7 @@ TEST_F(LiveCursorTest, StoresAndServesFramesBeyondAGapButClaimsOnlyThePrefix) {
   EXPECT_FALSE(process.get_status().live_range);
   EXPECT_EQ(process.get_status().consumed_end, live.end);
   EXPECT_EQ(process.get_status().durable_end, live.end);
-  EXPECT_EQ(content_read_count, 0U);
+  EXPECT_EQ(content_read_count, 2U);  // ContentWriter's, around its one write. The merge reads nothing.
   EXPECT_EQ(process.fetch_missing(), transfer_.log.size() - live.end);
   expect_published(file_system_, transfer_);
 }
