@@ -286,7 +286,7 @@ void SendRun::follow_recorded_addresses() {
 void SendRun::create_session(const std::optional<SenderSession::Handover>& handover) {
   SenderPolicy policy = configuration_.policy;
   if (configuration_.ejects_absent_members_early) policy.absent_member_names = archive_.load_absent_member_names();
-  policy.elapsed_time = exchange_.get_wait_duration();
+  policy.elapsed_time += exchange_.get_wait_duration();
   policy.superseding_generations = superseding_generations_;
   policy.allows_revoked_contents = input_->allows_revoked_contents();
   policy.find_sent_contents = std::bind_front(&SendArchive::find_sent_contents, &archive_);
@@ -422,7 +422,7 @@ void SendRun::check_input_reopening(TimePoint now) const {
   write_log(LogSeverity::kInfo, "the members have a log of this version; starting again in order to continue it");
   SendConfiguration next = configuration_;
   next.is_input_reopened = true;
-  if (next.policy.deadline) *next.policy.deadline -= now - session_start_time_;
+  next.policy.elapsed_time += exchange_.get_wait_duration() + (now - session_start_time_);
   throw InputReopening(std::move(next));
 }
 
