@@ -2,7 +2,6 @@
 
 import pytest
 from decision_support import wait_for_equal_records
-from known_bugs import expect_bug, mark_open_bug
 from storage_support import get_version_directory
 from support import DATASET, get_dataset_directory
 from test_deselected_member_repair import resume_with_last_member
@@ -10,12 +9,8 @@ from test_deselected_member_repair import resume_with_last_member
 from tools.testbed.removal import remove_path
 from tools.testbed.spec import DataPath
 
-OPEN_BUG = mark_open_bug("deselected-member-never-rebuilds")
 
-
-@pytest.mark.parametrize(
-    "deleted_entry", ["link", pytest.param("directory", marks=OPEN_BUG), pytest.param("record", marks=OPEN_BUG)]
-)
+@pytest.mark.parametrize("deleted_entry", ["link", "directory", "record"])
 def test_deselected_member_restores_its_current_version(start_cluster, deleted_entry):
     cluster = start_cluster(4, data_path=DataPath.LOOPBACK)
     receiver = cluster.receivers[0]
@@ -33,5 +28,4 @@ def test_deselected_member_restores_its_current_version(start_cluster, deleted_e
     cluster.start_receivers([receiver])
 
     result = receiver.run_command("wait", DATASET, "--version", "v2", "--timeout", "15s")
-    with expect_bug():
-        assert result.returncode == 0, result.stderr
+    assert result.returncode == 0, result.stderr

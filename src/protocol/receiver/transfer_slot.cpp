@@ -214,7 +214,10 @@ bool TransferSlot::block_unconfirmed_publications(PollTimer& timer) {
     if (is_attached && announcement.is_label_committed()) follower_.confirm_record();
     bool is_confirmed =
         is_attached || (is_stored(transfer.get_id()) && (is_current || announcement.phase != TransferPhase::kActive));
-    if (!is_confirmed && transfer.get_replica().get_status().is_publishable && !has_later_selection(announcement)) {
+    const ReplicaStatus& status = transfer.get_replica().get_status();
+    // A member that has published a stopped push still restores it.
+    const bool is_stopped = has_later_selection(announcement) && !status.was_current;
+    if (!is_confirmed && status.is_publishable && !is_stopped) {
       is_refreshing = true;
       const Signed<Decision>* retirement = follower_.get_state().find_retirement();
       const bool may_be_retired = retirement && !follower_.has_roster(retirement->value.roster) &&
