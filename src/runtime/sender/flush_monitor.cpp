@@ -5,6 +5,7 @@
 #include <sys/wait.h>
 
 #include <algorithm>
+#include <cctype>
 #include <utility>
 
 namespace treecast {
@@ -13,17 +14,37 @@ namespace {
 /// An empty pipe is closed after this time even if no filter is seen to wait for it.
 constexpr Duration kEmptyPipeTimeout = 10s;
 
-/// Returns `rchar` of /proc/PID/io, which includes the process's reaped children, or nullopt if it has been reaped.
-std::optional<uint64_t> read_counter(std::ifstream& file) {
+/// Returns a value of /proc/PID/io, which includes the process's reaped children, or nullopt if it has been reaped.
+std::optional<uint64_t> read_counter(std::ifstream& file, std::string_view counter_name = "rchar:") {
   file.clear();
+  file.seekg(0);
   std::string name;
-  uint64_t size = 0;
-  return file.seekg(0) >> name >> size && name == "rchar:" ? std::optional(size) : std::nullopt;
+  for (uint64_t size = 0; file >> name >> size;) {
+    if (name == counter_name) return size;
+  }
+  return std::nullopt;
+}
+
+/// A later stage such as `gzip` may hide that the output of these programs is text.
+bool is_line_filter(const GroupProcess& process) {
+  const std::set<std::string> names{"awk", "cut", "gawk", "grep", "jq", "mawk", "rg", "sed"};
+  return names.contains(process.name);
+}
+
+/// These programs complete no record.
+bool is_byte_filter(const GroupProcess& process) {
+  const std::set<std::string> names{"cat", "dd", "head", "pv", "tail", "tee"};
+  return names.contains(process.name);
+}
+
+bool is_text(ByteView bytes) {
+  return std::ranges::all_of(bytes, [](uint8_t byte) { return byte >= ' ' || std::isspace(byte) || byte == '\x1b'; });
 }
 
 }  // namespace
 
-FlushMonitor::FlushMonitor(const std::vector<GroupProcess>& processes, const StopPlan& plan) {
+FlushMonitor::FlushMonitor(const std::vector<GroupProcess>& processes, const StopPlan& plan)
+    : continuing_shell_ids_(plan.continuing_shell_ids) {
   prctl(PR_GET_CHILD_SUBREAPER, &was_subreaper_);
   prctl(PR_SET_CHILD_SUBREAPER, 1UL);
   for (const GroupProcess& source : plan.sources) source_ids_.insert(source.process_id);
@@ -45,6 +66,10 @@ FlushMonitor::FlushMonitor(const std::vector<GroupProcess>& processes, const Sto
     }
   }
   has_closed_input_ = is_unverifiable_;
+  is_input_truncated_ = std::ranges::any_of(plan.sources, [this](const GroupProcess& source) {
+    return !source.catches_sigterm && !source.ignores_sigterm && source.name != "sleep" &&
+           (source.has_unreadable_descriptors || is_holding_pipe(source.written_inodes));
+  });
 }
 
 FlushMonitor::~FlushMonitor() {
@@ -76,6 +101,16 @@ bool FlushMonitor::verify_flush() {
   uint64_t expected_size = 0;
   for (const auto& [inode, size] : expected_sizes_) expected_size += size;
   return !is_unverifiable_ && read_size >= expected_size && read_size <= expected_size + tolerated_size_;
+}
+
+bool FlushMonitor::may_have_completed_record(ByteView flush) const {
+  return is_input_truncated_ && !has_only_byte_filters_ && !flush.empty() &&
+         (has_line_filter_flushed_ || (flush.back() == '\n' && is_text(flush)));
+}
+
+bool FlushMonitor::is_holding_pipe(const std::set<ino_t>& inodes) const {
+  return std::ranges::any_of(inodes,
+                             [this](ino_t inode) { return pipes_.contains(inode) && pipes_.at(inode).write_end; });
 }
 
 FlushMonitor::Filters FlushMonitor::list_filters(const std::vector<GroupProcess>& processes) {
@@ -110,7 +145,7 @@ bool FlushMonitor::poll_pipe(const std::vector<GroupProcess>& processes, const F
                              TimePoint now) {
   InputPipe& pipe = pipes_.at(inode);
   const bool has_writer = std::ranges::any_of(processes, [&](const GroupProcess& process) {
-    return process.written_inodes.contains(inode) ||
+    return (process.written_inodes.contains(inode) && !continuing_shell_ids_.contains(process.process_id)) ||
            (process.has_unreadable_descriptors && source_ids_.contains(process.process_id));
   });
   int unread_size = 0;
@@ -155,7 +190,10 @@ void FlushMonitor::record_expected_size(const Filters& filters, ino_t inode) {
   if (!expected_sizes_.emplace(inode, 0).second) return;
   for (const auto& [process, input_inode] : filters) {
     if (input_inode != inode) continue;
-    const std::optional<uint64_t> size = read_counter(counters_.at(process->process_id).file);
+    ReadCounter& counter = counters_.at(process->process_id);
+    const std::optional<uint64_t> size = read_counter(counter.file);
+    has_only_byte_filters_ &= is_byte_filter(*process);
+    if (is_line_filter(*process)) counter.written_size = read_counter(counter.file, "wchar:");
     expected_sizes_[inode] += size.value_or(0);
     // The counter omits what splice() and mmap() read.
     is_unverifiable_ |= !size || has_file_argument_after_input(process->process_id);
@@ -166,6 +204,8 @@ void FlushMonitor::record_expected_size(const Filters& filters, ino_t inode) {
 
 /// Does nothing while a filter may still reap the process, and thereby add this counter to its own.
 void FlushMonitor::record_final_size(pid_t process_id, ReadCounter& counter) {
+  if (const std::optional<uint64_t> written_size = std::exchange(counter.written_size, std::nullopt))
+    has_line_filter_flushed_ |= read_counter(counter.file, "wchar:") != written_size;
   if (!counter.final_size && !counters_.contains(read_parent_id(process_id)))
     counter.final_size = read_counter(counter.file);
 }

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 
+#include "base/bytes.h"
 #include "base/time.h"
 #include "net/descriptor.h"
 #include "runtime/sender/stop_plan.h"
@@ -32,6 +33,11 @@ class FlushMonitor {
   bool has_closed_input() const { return has_closed_input_; }
   /// True if the output since has_closed_input() became true is a flush.
   bool verify_flush();
+  /// True if a filter may have taken the fragment of a line for a record. `flush` is the pipeline's output since
+  /// has_closed_input() became true.
+  bool may_have_completed_record(ByteView flush) const;
+  /// True if it holds one of the pipes `inodes`.
+  bool is_holding_pipe(const std::set<ino_t>& inodes) const;
 
  private:
   struct InputPipe {
@@ -42,6 +48,7 @@ class FlushMonitor {
     std::ifstream file;    ///< /proc/PID/io, which only root can open after the exit.
     bool is_root = false;  ///< Its parent was no filter, so no other counter will include it.
     std::optional<uint64_t> final_size;
+    std::optional<uint64_t> written_size;  ///< Of a running line filter, at the end of its input.
   };
   /// The running filters and their commands, each with the key of pipes_ that it or an ancestor reads, or 0.
   using Filters = std::map<const GroupProcess*, ino_t>;
@@ -56,6 +63,8 @@ class FlushMonitor {
 
   std::map<pid_t, bool> is_filter_by_id_;
   std::set<pid_t> source_ids_;
+  /// They count as no writers, so what they write is read after the end of the input.
+  std::set<pid_t> continuing_shell_ids_;
   std::set<pid_t> group_ids_;
   std::map<ino_t, InputPipe> pipes_;
   std::map<pid_t, ReadCounter> counters_;
@@ -63,6 +72,9 @@ class FlushMonitor {
   uint64_t tolerated_size_ = 0;
   bool has_closed_input_ = false;
   bool is_unverifiable_ = false;
+  bool is_input_truncated_ = false;  ///< A source dies without a handler, so its output may end inside a line.
+  bool has_only_byte_filters_ = true;
+  bool has_line_filter_flushed_ = false;
   int was_subreaper_ = 0;
 };
 

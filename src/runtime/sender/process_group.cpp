@@ -78,11 +78,15 @@ bool is_pipe_closed(const path& link) {
   return (request.revents & POLLHUP) != 0;
 }
 
+bool is_shell_executable(const path& executable_path) {
+  const std::set<path> shell_names{"sh", "ash", "bash", "busybox", "dash", "ksh", "ksh93", "mksh", "zsh"};
+  return shell_names.contains(executable_path.filename());
+}
+
 /// A shell moves its stdin to the first free descriptor from 10 on while it runs `command < FILE`.
 std::optional<path> find_saved_stdin(const GroupProcess& process) {
-  const std::set<path> shell_names{"sh", "ash", "bash", "busybox", "dash", "ksh", "ksh93", "mksh", "zsh"};
+  if (!process.is_shell) return std::nullopt;
   const path directory = get_process_directory(process.process_id);
-  if (!shell_names.contains(read_executable_path(directory).filename())) return std::nullopt;
   for (int descriptor = 10; descriptor < 20; ++descriptor) {
     const path link = directory / "fd" / std::to_string(descriptor);
     if (process.read_inodes.contains(find_pipe_inode(link, S_IRUSR)) && !is_named_fifo(link)) return link;
@@ -143,6 +147,7 @@ std::vector<GroupProcess> list_group_processes(pid_t session_id) {
                          .name = read_status_field(directory, "Name"),
                          .ignores_sigterm = has_sigterm("SigIgn"),
                          .catches_sigterm = has_sigterm("SigCgt"),
+                         .is_shell = is_shell_executable(read_executable_path(directory)),
                          .is_runnable = state.starts_with('R') || state.starts_with('D'),
                          .is_multithreaded = read_status_field(directory, "Threads") != "1",
                          .has_unreadable_descriptors = read_executable_path(directory).empty(),

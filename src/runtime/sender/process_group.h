@@ -16,6 +16,7 @@ struct GroupProcess {
   std::string name;
   bool ignores_sigterm = false;
   bool catches_sigterm = false;
+  bool is_shell = false;
   bool is_runnable = false;
   bool is_multithreaded = false;
   bool has_unreadable_descriptors = false;

@@ -67,6 +67,8 @@ ProducerProcess::StopState ProducerProcess::terminate_sources(bool waits_for_clo
   pipe_reader_names_ = plan.pipe_reader_names;
   if (plan.spares_filters) flush_monitor_ = std::make_unique<FlushMonitor>(processes, plan);
   wrappers_ = plan.wrappers;
+  continuing_shell_ids_ = plan.continuing_shell_ids;
+  output_inode_ = output.st_ino;
   if (plan.spared_ids.empty()) {
     signal_group(SIGTERM);  // Also reaches the processes that have started since the listing.
   } else {
@@ -80,16 +82,20 @@ ProducerProcess::StopState ProducerProcess::terminate_sources(bool waits_for_clo
   return plan.spares_filters ? StopState::kFiltersSpared : StopState::kTerminated;
 }
 
-void ProducerProcess::poll_filters(TimePoint now) {
-  if (!flush_monitor_) return;
-  const std::vector<GroupProcess> processes = list_group_processes(process_id_);
-  flush_monitor_->poll(processes, now);
+void ProducerProcess::poll_filters(const std::vector<GroupProcess>& processes, TimePoint now) {
+  if (flush_monitor_) flush_monitor_->poll(processes, now);
   std::set<pid_t> running_ids;
   for (const GroupProcess& process : processes) running_ids.insert(process.process_id);
   std::vector<pid_t> released_ids;
-  for (const auto& [wrapper_id, filter_ids] : wrappers_) {
+  for (const GroupProcess& process : processes) {
+    const auto wrapper = wrappers_.find(process.process_id);
     const auto is_running = [&](pid_t process_id) { return running_ids.contains(process_id); };
-    if (is_running(wrapper_id) && std::ranges::none_of(filter_ids, is_running)) released_ids.push_back(wrapper_id);
+    if (wrapper == wrappers_.end() || std::ranges::any_of(wrapper->second, is_running)) continue;
+    if (continuing_shell_ids_.contains(process.process_id)) {
+      if (flush_monitor_ && flush_monitor_->is_holding_pipe(process.written_inodes)) continue;
+      has_resumed_shell_ |= process.written_inodes.contains(output_inode_);
+    }
+    released_ids.push_back(process.process_id);
   }
   for (const pid_t wrapper_id : released_ids) kill(wrapper_id, SIGTERM);
   for (const pid_t wrapper_id : released_ids) {

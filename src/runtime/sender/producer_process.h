@@ -37,11 +37,18 @@ class ProducerProcess {
   /// Suspends the wrappers of a StopPlan, and sends SIGTERM to its sources. Call it again after kPending, which it
   /// returns only with `waits_for_closed_inputs`.
   StopState terminate_sources(bool waits_for_closed_inputs);
-  /// Polls the FlushMonitor. Sends SIGTERM to each suspended wrapper whose filters have exited, and resumes it.
-  void poll_filters(TimePoint now);
+  /// Polls the FlushMonitor. Sends SIGTERM to each suspended wrapper whose filters and sources have exited, and resumes
+  /// it.
+  void poll_filters(const std::vector<GroupProcess>& processes, TimePoint now);
+  std::vector<GroupProcess> list_processes() const { return list_group_processes(process_id_); }
   /// See FlushMonitor.
   bool has_closed_filter_input() const { return flush_monitor_ && flush_monitor_->has_closed_input(); }
   bool verify_flush() { return !has_closed_filter_input() || flush_monitor_->verify_flush(); }
+  bool may_have_completed_record(ByteView flush) const {
+    return flush_monitor_ && flush_monitor_->may_have_completed_record(flush);
+  }
+  /// True once it has resumed one of StopPlan::continuing_shell_ids that writes the output directly.
+  bool has_resumed_shell() const { return has_resumed_shell_; }
   /// See StopPlan.
   const std::set<std::string>& get_pipe_reader_names() const { return pipe_reader_names_; }
   /// Signals every process group of the session.
@@ -56,6 +63,9 @@ class ProducerProcess {
   std::set<pid_t> suspended_ids_;
   std::unique_ptr<ResumeGuard> resume_guard_;  ///< Null until a wrapper is suspended.
   std::map<pid_t, std::set<pid_t>> wrappers_;  ///< See StopPlan.
+  std::set<pid_t> continuing_shell_ids_;       ///< See StopPlan.
+  bool has_resumed_shell_ = false;
+  ino_t output_inode_ = 0;
   std::set<std::string> pipe_reader_names_;
   std::unique_ptr<FlushMonitor> flush_monitor_;  ///< Null unless the stop has spared filters.
 };

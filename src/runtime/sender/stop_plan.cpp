@@ -86,6 +86,32 @@ bool may_lose_input(const Processes& processes, const GroupProcess& source, ino_
   return std::ranges::any_of(source.written_inodes, is_read);
 }
 
+/// Makes each shell that traps or ignores SIGTERM a wrapper of the sources that it runs. It is also suspended if it
+/// runs none, or it could start one before the signal.
+void add_trapping_shells(const Processes& processes, StopPlan& plan) {
+  for (const GroupProcess& shell : processes) {
+    if (!shell.is_shell || !(shell.catches_sigterm || shell.ignores_sigterm) ||
+        plan.spared_ids.contains(shell.process_id))
+      continue;
+    const std::set<ino_t> downstream_inodes = find_downstream_pipes(processes, shell);
+    std::set<pid_t> source_ids;
+    bool is_command_interrupted = plan.wrappers.contains(shell.process_id);
+    for (const GroupProcess& source : plan.sources) {
+      if (std::ranges::count(list_ancestors(processes, source), &shell) == 0 ||
+          downstream_inodes.contains(source.input_inode)) {
+        continue;
+      }
+      source_ids.insert(source.process_id);
+      is_command_interrupted |= !source.ignores_sigterm && source.name != "sleep";
+    }
+    std::set<pid_t>& awaited_ids = plan.wrappers[shell.process_id];
+    if (!is_command_interrupted) continue;
+    awaited_ids.merge(source_ids);
+    plan.continuing_shell_ids.insert(shell.process_id);
+  }
+  std::erase_if(plan.sources, [&](const GroupProcess& source) { return plan.wrappers.contains(source.process_id); });
+}
+
 }  // namespace
 
 StopPlan plan_stop(Processes processes, ino_t output_inode, bool waits_for_closed_inputs) {
@@ -125,6 +151,7 @@ StopPlan plan_stop(Processes processes, ino_t output_inode, bool waits_for_close
       if (may_lose_input(processes, process, output_inode)) plan.pipe_reader_names.insert(process.name);
     }
   }
+  add_trapping_shells(processes, plan);
   // A shell whose child died first would start its next command.
   std::ranges::stable_sort(plan.sources, {},
                            [&](const GroupProcess& source) { return list_ancestors(processes, source).size(); });

@@ -238,16 +238,22 @@ class StreamSendInput final : public SendInput {
   /// many. Returns FinalInput::loss of this stop.
   std::string save_final_input() {
     const uint64_t offset = source_.get_spooled_offset();
-    const uint64_t size = Range{offset, input_offset_ + reader_->get_consumed_size()}.size();
+    const uint64_t kept_size = reader_->get_consumed_size() - discarded_size_;
+    const uint64_t size = Range{offset, input_offset_ + kept_size}.size();
     ByteView content = ByteView(final_input_).last(std::min<uint64_t>(size, final_input_.size()));
     std::vector<std::string> losses = list_signal_losses();
-    const uint64_t flush_size =
-        std::min<uint64_t>(Range{unflushed_size_, reader_->get_consumed_size()}.size(), content.size());
+    const uint64_t flush_size = std::min<uint64_t>(Range{unflushed_size_, kept_size}.size(), content.size());
     if (flush_size > 0 && !producer_->verify_flush()) {
       content = content.first(content.size() - flush_size);
       losses.push_back(fmt::format(
           "a filter may have continued with another input or command after its source was stopped, so the {} bytes "
           "that followed could leave a gap, and --end omits them; resume the stream to repeat them",
+          flush_size));
+    } else if (flush_size > 0 && producer_->may_have_completed_record(content.last(flush_size))) {
+      content = content.first(content.size() - flush_size);
+      losses.push_back(fmt::format(
+          "its source may have died inside a line, which a filter takes for a whole record, so --end omits the {} "
+          "bytes that the filters flushed; resume the stream to repeat them",
           flush_size));
     }
     const Bytes earlier = content.empty() && losses.empty() ? Bytes() : load_final_input().content;
@@ -272,6 +278,11 @@ class StreamSendInput final : public SendInput {
     std::vector<std::string> losses;
     if (kill_cause_)
       losses.push_back(fmt::format("the producer was killed, because it {} after the stop", *kill_cause_));
+    if (discarded_size_ > 0) {
+      losses.push_back(fmt::format(
+          "a shell that traps SIGTERM wrote {} bytes after its command was stopped, which could leave a gap",
+          discarded_size_));
+    }
     if (!producer_) return losses;
     for (const std::string& name : producer_->get_pipe_reader_names()) {
       losses.push_back(
@@ -308,8 +319,12 @@ class StreamSendInput final : public SendInput {
 
   /// Returns the size of the prefix of `bytes` that it has taken.
   size_t store_drained_bytes(ByteView bytes) {
-    size_t size = bytes.size();
-    if (drained_size_ < max_spooled_drain_size_) {
+    const uint64_t kept_size = Range{reader_->get_consumed_size(), max_kept_size_}.size();
+    size_t size = kept_size == 0 ? bytes.size() : std::min<uint64_t>(bytes.size(), kept_size);
+    bytes = bytes.first(size);
+    if (kept_size == 0) {
+      discarded_size_ += size;
+    } else if (drained_size_ < max_spooled_drain_size_) {
       size = source_.append(bytes.first(std::min<uint64_t>(size, max_spooled_drain_size_ - drained_size_)));
     } else {
       final_input_.insert(final_input_.end(), bytes.begin(), bytes.end());
@@ -326,9 +341,12 @@ class StreamSendInput final : public SendInput {
       terminate_sources(now);
       return false;
     }
-    if (!producer_->has_closed_filter_input())
-      unflushed_size_ = reader_->get_consumed_size() + reader_->count_unconsumed_bytes();
-    producer_->poll_filters(now);
+    const std::vector<GroupProcess> processes = producer_->list_processes();
+    // After the listing, so that it includes the output of the processes that have exited.
+    const uint64_t written_size = reader_->get_consumed_size() + reader_->count_unconsumed_bytes();
+    if (!producer_->has_closed_filter_input()) unflushed_size_ = written_size;
+    producer_->poll_filters(processes, now);
+    if (producer_->has_resumed_shell()) max_kept_size_ = std::min(max_kept_size_, written_size);
     if (now >= filter_stop_time_) {
       filter_stop_time_ = kInfiniteFuture;
       producer_->signal_group(SIGTERM);
@@ -391,6 +409,8 @@ class StreamSendInput final : public SendInput {
   TimePoint filter_stop_time_ = kInfiniteFuture;
   std::optional<std::string> kill_cause_;
   uint64_t max_spooled_drain_size_ = kMaxOffset;  ///< Later bytes go to final_input_.
+  uint64_t max_kept_size_ = kMaxOffset;  ///< Of this run's output. Later bytes may stem from a shell's next command.
+  uint64_t discarded_size_ = 0;
   bool is_drained_ = false;
   uint64_t drained_size_ = 0;
   TimePoint drain_end_time_ = kInfiniteFuture;
