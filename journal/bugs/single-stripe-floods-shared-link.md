@@ -5,8 +5,8 @@
 - **Symptom:** Six members behind a link of 12 Mbit/s fetched 2.2 to 2.6 copies. Longer pushes ejected some of them under a floor of 8 Mbit/s.
 - **Cause:** With one stripe, any backlog counts as the member's own slow path. The site's entry is then slow, so its children bind across the link, share it, and become slow too.
 - **Fix:** In a push, a member that has left its site compares its rate with the one before (`SiteTrial`). If it is still slow, and not a quarter
-  faster after 1.5 s, it returns and stays for 4 minutes. It leaves earlier if its rate halves, or if it falls behind that parent.
-  Streams, and [some pushes](single-stripe-trials-eject-members.md), are not covered. Two attempts failed:
+  faster after 1.5 s, it returns and stays for [up to 4 minutes](single-stripe-holds-slow-entry.md). It leaves earlier if its rate halves, or if it falls behind that parent.
+  [Streams](single-stripe-stream-floods-shared-link.md) are not covered. Two attempts failed:
   - Judging the trial by whether the member had passed its predecessor ejected [the children of an entry with a narrow upload](narrow-upload-ejects-children-of-entry.md).
   - Repeating the trial after 30 s took enough of the link to eject the entry, in one of two seeds.
 - **Cost:** If both the entry and the site's link are slow, or the link recovers and the entry does not, the site runs at the entry's rate for up to 4 minutes.

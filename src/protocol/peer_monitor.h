@@ -12,6 +12,9 @@ class PeerMonitor {
     silence_ = {};
     reply_time_ = now;
   }
+  /// Whether its latest answer to a probe for live data showed that it has failed, or trails this member by a window.
+  void set_trailing(bool is_trailing) { is_trailing_ = is_trailing; }
+  bool is_trailing() const { return is_trailing_; }
   bool has_recent_reply(TimePoint now) const { return now - reply_time_ < 2 * kDormantInterval; }
   /// Time since the oldest request or probe that no reply has followed.
   Duration get_silence(TimePoint now) const { return silence_.get_duration(now); }
@@ -29,6 +32,7 @@ class PeerMonitor {
   ConditionTimer silence_;
   TimePoint reply_time_ = kInfinitePast;
   TimePoint probe_time_ = kInfinitePast;
+  bool is_trailing_ = false;
 };
 
 }  // namespace treecast

@@ -14,6 +14,7 @@ NARROW_SITE_LINK = (
     "--racks 8,8,8/6 --stripes 1 --data-path relay --size 60MB --max-rate 30mbit --min-rate 8mbit --site-rate 12mbit "
     "--shared-queue 100kB --site-rtt 1ms"
 )
+SMALL_SINGLE_STRIPE_FLEET = "--racks 6,2/4 --stripes 1 --min-rate 4mbit --max-rate 10mbit"
 
 
 def simulate_delivery(options):
@@ -46,11 +47,50 @@ def test_members_behind_a_narrow_site_link_leave_an_entry_that_fails(fault):
     assert result["longest_survivor_stall"]["duration_s"] <= MAX_STALL_S
 
 
-@mark_open_bug("single-stripe-trials-eject-members")
-def test_single_stripe_stream_ejects_nobody_behind_a_narrow_site_link():
-    result = simulate_delivery(f"{NARROW_SITE_LINK} --stream-rate 30mbit")
+@pytest.mark.parametrize("options", ["--stream-rate 30mbit", "--data-path multicast --seed 2"])
+def test_single_stripe_ejects_nobody_behind_a_narrow_site_link(options):
+    assert simulate_delivery(f"{NARROW_SITE_LINK} {options}")["ejections"]["count"] == 0
+
+
+@mark_open_bug("single-stripe-stream-floods-shared-link", strict=False)
+def test_single_stripe_stream_crosses_a_narrow_site_link_once():
+    result = simulate_delivery(f"{NARROW_SITE_LINK} --stream-rate 30mbit --size 40MB")
     with expect_bug():
-        assert result["ejections"]["count"] == 0
+        assert result["links"]["site_input_over_size"][1] <= 1.3
+
+
+@pytest.mark.parametrize("options", ["--data-path relay", "--data-path relay --stream-rate 10mbit", ""])
+@pytest.mark.parametrize("node", [0, 1, 6])
+def test_single_stripe_ejects_only_the_member_with_a_narrow_link(options, node):
+    result = simulate_delivery(
+        f"{SMALL_SINGLE_STRIPE_FLEET} --size 25MB {options} --seed 2 "
+        f"--fault 2s:link-rate:node={node}:2mbit 2s:queue:node={node}:100kB"
+    )
+    assert result["ejections"]["members"] == {"below_rate_floor": [node]}
+
+
+@mark_open_bug("single-stripe-narrow-upload-ejects-child", strict=False)
+def test_single_stripe_ejects_no_child_of_an_entry_with_a_narrow_upload():
+    options = (
+        f"{SMALL_SINGLE_STRIPE_FLEET} --size 60MB --data-path relay "
+        "--fault 2s:output-link-rate:node=0:1mbit 2s:queue:node=0:50kB"
+    )
+    results = [simulate_delivery(f"{options} --seed {seed}") for seed in (1, 3, 9)]
+    with expect_bug():
+        assert not any(result["ejections"]["survivor_count"] for result in results)
+
+
+@pytest.mark.slow
+@mark_open_bug("large-roster-confirms-late", strict=False)
+def test_admission_rate_suffices_for_the_largest_roster():
+    member_count, max_member_count = 8000, 100_000
+    result = simulate_delivery(
+        f"--receivers {member_count} --sites 3 --site-rtt 12ms,70ms --loss 0.1% --size 20kB --link-rate 400mbit "
+        "--stripes 1 --coalesce 5ms"
+    )
+    admission_time_s = result["verdict_s"] - result["completion_s"]["max"]
+    with expect_bug():
+        assert admission_time_s * max_member_count / member_count <= MAX_STALL_S
 
 
 @mark_open_bug("long-round-trip-stalls-members")
@@ -63,7 +103,7 @@ def test_push_reaches_a_site_with_a_round_trip_of_two_seconds():
 @pytest.mark.slow
 @mark_open_bug("overloaded-host-stalls-backfill", strict=False)
 def test_members_of_an_overloaded_host_keep_confirming_data():
-    command = [get_simulator_path(), "score", "--case", "shared-hosts-group", "--seed", "2"]
+    command = [get_simulator_path(), "score", "--case", "shared-hosts-group", "--seed", "4"]
     output = subprocess.check_output(command, text=True)
     result, _ = json.JSONDecoder().raw_decode(output, output.index("{"))
     with expect_bug():

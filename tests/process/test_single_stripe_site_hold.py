@@ -1,6 +1,5 @@
 """With --stripes 1, members leave a slow site entry once their site's link has recovered."""
 
-from known_bugs import expect_bug, mark_open_bug
 from support import DATASET, MB, start_slow_push
 from test_partial_partitions import get_durable_offset
 
@@ -10,7 +9,6 @@ from tools.testbed.spec import DataPath
 NARROW_LINK = {"rate": "3200kbit", "queue": "64KiB"}
 
 
-@mark_open_bug("single-stripe-holds-slow-entry", strict=False)
 def test_members_pass_a_slow_entry_after_the_site_link_has_recovered(start_cluster):
     cluster = start_cluster(15, data_path=DataPath.RELAY, site_count=3, rack_size=5)
     entry, *healthy_receivers = cluster.receivers[1::3]
@@ -29,5 +27,4 @@ def test_members_pass_a_slow_entry_after_the_site_link_has_recovered(start_clust
     wait_for_entry_progress(6 * MB)
 
     lead_size = min(map(get_durable_offset, healthy_receivers)) - get_durable_offset(entry)
-    with expect_bug():
-        assert lead_size > 2 * MB
+    assert lead_size > 2 * MB

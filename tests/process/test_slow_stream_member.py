@@ -25,7 +25,6 @@ def wait_for_ejection(sender, receiver):
     return reason
 
 
-@mark_open_bug("failed-neighbour-hides-slow-member", strict=False)
 def test_stream_ejects_a_slow_member_whose_only_rack_neighbour_has_a_full_disk(create_cluster):
     skip_unless_mounting_is_allowed()
     cluster = create_cluster(8, data_path=DataPath.RELAY, rack_size=2)
@@ -38,8 +37,7 @@ def test_stream_ejects_a_slow_member_whose_only_rack_neighbour_has_a_full_disk(c
     cluster.fabric.set_rate(slow_receiver.placement.host, 2_000_000)
 
     reason = wait_for_ejection(sender, slow_receiver)
-    with expect_bug():
-        assert reason == "below_rate_floor"
+    assert reason == "below_rate_floor"
 
 
 @mark_open_bug("heavy-loss-holds-stream-below-floor", strict=False)

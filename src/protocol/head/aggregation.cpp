@@ -58,6 +58,8 @@ void compact_claims(std::vector<Claim>& claims, uint64_t offset_tolerance) {
 /// Replaces the excess registrations with a claim of no bytes, which tells the sender that their members are alive.
 void defer_registrations(Summary& summary) {
   Claim claim;
+  // A head passes an admission on only while its child still reports that registration, so the selection is stable.
+  if (summary.registrations.size() > kMaxRegistrationCount) std::ranges::sort(summary.registrations);
   for (; summary.registrations.size() > kMaxRegistrationCount; summary.registrations.pop_back()) {
     claim.members.insert_value(summary.registrations.back().member);
   }

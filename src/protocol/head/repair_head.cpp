@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kBindingTimeout = 3s;
 constexpr double kPacingHeadroom = 1.15;
+/// An overloaded host polls about this rarely, and must still serve back-fill at its spare rate.
+constexpr Duration kMaxBackfillCredit = 300ms;
 /// Bounds one poll's work, so that a backlog cannot delay heartbeats.
 constexpr uint32_t kMaxBatchesPerPoll = 128;
 /// Bindings beyond the plan that a node accepts in one stripe.
@@ -102,7 +104,7 @@ void RepairHead::send_batches(const ServedLog& log, PollTimer& timer) {
     idle_count = size == 0 ? idle_count + 1 : 0;
     if (size == 0) continue;
     next_child_index_ = index;
-    if (is_backfill) backfill_pacer_.record_transmission(size, backfill_rate_, timer.now);
+    if (is_backfill) backfill_pacer_.record_transmission(size, backfill_rate_, timer.now, kMaxBackfillCredit);
     Rate total_rate;
     for (const ChildBinding& binding : bindings_) total_rate = total_rate + binding.get_rate();
     pacer_.record_transmission(size, total_rate * kPacingHeadroom, timer.now);

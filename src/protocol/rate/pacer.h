@@ -27,9 +27,9 @@ class Pacer {
  public:
   TimePoint get_ready_time() const { return ready_time_; }
 
-  /// Requires a nonzero rate.
-  void record_transmission(uint64_t byte_count, Rate rate, TimePoint now) {
-    ready_time_ = std::max(ready_time_, now - (is_backlogged_ ? kMaxPacingCredit : kBatchTime)) +
+  /// Requires a nonzero rate. A late call may make up for `max_credit`.
+  void record_transmission(uint64_t byte_count, Rate rate, TimePoint now, Duration max_credit = kMaxPacingCredit) {
+    ready_time_ = std::max(ready_time_, now - (is_backlogged_ ? max_credit : kBatchTime)) +
                   rate.get_transmission_time(byte_count);
     is_backlogged_ = true;
   }

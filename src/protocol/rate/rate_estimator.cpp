@@ -47,6 +47,10 @@ constexpr Duration kPeakDecayPeriod = 1s;
 constexpr double kMaxCongestedBalance = 1.1;
 constexpr double kBalanceExponent = 0.7;
 
+Rate get_min_rate(TrafficClass traffic_class) {
+  return traffic_class == TrafficClass::kBackfill ? kProgressRate : kLowestRate;
+}
+
 }  // namespace
 
 RateEstimator::RateEstimator(TrafficClass traffic_class, double share)
@@ -86,8 +90,8 @@ void RateEstimator::add_sample(const PathSample& sample, uint32_t packet_size, c
 
 void RateEstimator::change_path(TrafficClass traffic_class, bool may_be_faster, Rate mean_sent_rate) {
   traffic_class_ = traffic_class;
-  // Below kLowestRate, a path would yield no sample before the next change of the parent, and so never speed up.
-  const Rate initial_rate = std::max(mean_sent_rate * (1 + kMaxDrainShare), kLowestRate * share_);
+  // Below the minimum, a path would yield no sample before the next change of the parent, and so never speed up.
+  const Rate initial_rate = std::max(mean_sent_rate * (1 + kMaxDrainShare), get_min_rate(traffic_class) * share_);
   if (!mean_sent_rate.is_zero()) estimate_.rate = std::min(estimate_.rate, initial_rate);
   if (may_be_faster) headroom_ = std::max(headroom_, kMaxDrainShare);
 }
@@ -183,8 +187,7 @@ void RateEstimator::decrease_rate(const PathSample& sample, Duration delay_targe
   // Going well below the passed rate tests whether the tolerated loss is random.
   if (cause == RateLimitCause::kLoss) drain_share += get_tolerated_loss() / 2 + 2 * kLossMargin;
   const Rate rate = get_passed_rate() * (1 - std::min(drain_share, kMaxDrainShare));
-  const Rate min_rate = traffic_class_ == TrafficClass::kBackfill ? kProgressRate : kLowestRate;
-  estimate_ = {std::max(rate * balance, min_rate * share_), cause};
+  estimate_ = {std::max(rate * balance, get_min_rate(traffic_class_) * share_), cause};
   gain_ = rate / (sent_rate_ + Rate{1});
   const Duration interval = std::min(sample.arrival_interval, kHeadroomDoublingTime);
   headroom_ = std::max(headroom_ / std::exp2(to_seconds(interval) / to_seconds(kHeadroomHalvingTime)), kMinHeadroom);

@@ -42,6 +42,11 @@ struct ParentRequirement {
 
   /// `is_out_of_order`: the node follows the child in the stripe's order, and so may be its descendant.
   Fitness assess_head(const HeadState& head, Distance distance, bool is_out_of_order, bool is_parent) const;
+  bool is_slow_unstriped() const { return is_slow && !is_striped; }
+  /// True if `head` holds enough that the child lacks to be worth a move.
+  bool is_far_ahead(const HeadState& head) const {
+    return needed_offset && reuse_map->count_transmitted({*needed_offset, head.available.end}) > margin / 2;
+  }
   bool is_held_by(const HeadState& head) const { return needed_offset && head.available.contains(*needed_offset); }
 };
 

@@ -30,6 +30,8 @@ constexpr uint32_t kLeadingProberCount = 3;
 constexpr uint32_t kDetachedSearchCount = 2;
 /// A starved member stays at the sender for this long, because predecessors that it supplies look level with it.
 constexpr Duration kSenderHoldTime = 10s;
+/// About one window. Members that wait for the same link stay closer together.
+constexpr uint64_t kMaxLagMarginCount = 3;
 
 }  // namespace
 
@@ -39,6 +41,13 @@ bool ParentSelector::handle_reply(const Heartbeat& heartbeat, MemberIndex origin
   const auto candidate = std::ranges::find(candidates_, origin, &ParentCandidate::node);
   if (candidate == candidates_.end()) return true;
   context_.peers[origin].record_reply(now);
+  if (role_ == BindingRole::kLive) {
+    // A failed node answers with an empty state.
+    const bool has_failed = !heartbeat.is_accepting && heartbeat.head.available.end == 0;
+    const uint64_t lag_size =
+        requirement.reuse_map->count_transmitted({heartbeat.head.leading_end, requirement.leading_end});
+    context_.peers[origin].set_trailing(has_failed || lag_size > kMaxLagMarginCount * requirement.margin);
+  }
   if (candidate->first_probe_time && !candidate->reply)
     candidate->reply_delay = std::min(now - *candidate->first_probe_time, kMaxQueuelessRoundTripTime);
   candidate->reply = heartbeat.head;
@@ -120,6 +129,7 @@ bool ParentSelector::is_improvable(const Inputs& inputs) const {
   const MemberIndex parent = inputs.binding.get_parent();
   const MemberIndex self = context_.self;
   const MemberIndex planned_parent = context_.topology->plan.get_parent(stripe_, self);
+  if (is_parent_slow_too(inputs)) return true;
   const auto is_nearer = [&](MemberIndex other) {
     return other < context_.get_member_count() &&
            compute_distance(context_, other) < compute_distance(context_, parent);
@@ -179,9 +189,11 @@ void ParentSelector::send_probes(const Inputs& inputs) {
     if (problem_ == Problem::kImprovable && inputs.now < optional_move_time_) return false;
     if (candidate.node == kSenderIndex) return is_wide && should_probe_sender(inputs);
     if (is_wide) return true;
-    if (candidate.is_out_of_order && !inputs.requirement.is_behind) return false;
-    const bool may_be_better = problem_ != Problem::kImprovable || candidate.distance < parent_distance ||
-                               (candidate.distance == parent_distance && is_parent_overloaded(inputs));
+    if (candidate.is_out_of_order && !inputs.requirement.is_behind && !inputs.requirement.is_slow_unstriped())
+      return false;
+    const bool may_be_better =
+        problem_ != Problem::kImprovable || candidate.distance < parent_distance ||
+        (candidate.distance == parent_distance && (is_parent_overloaded(inputs) || is_parent_slow_too(inputs)));
     const bool avoids_cap = candidate.distance == Distance::kSite && context_.is_behind_site_cap(parent);
     return may_be_better && near_counts.at(!candidate.is_out_of_order ? 0 : avoids_cap ? 2 : 1)++ < kNearCandidateCount;
   };
@@ -355,6 +367,9 @@ std::optional<MemberIndex> ParentSelector::finish_search(const ParentCandidate& 
       has_option ? &best : (problem_ == Problem::kSilent || is_parent_out_of_order_ ? &candidates_.front() : &parent);
   if (selected == &parent && inputs.binding.get_state() != ParentBinding::State::kRefused) selected = nullptr;
   count_trimmed_search(inputs);
+  if (parent.distance <= Distance::kSite)
+    was_site_parent_ahead_ = inputs.requirement.is_far_ahead(inputs.binding.get_head_state());
+  if (inputs.requirement.is_slow_unstriped() && is_own_limit_proven(inputs)) own_limit_time_ = inputs.now;
   search_.reset();
   is_distrusted_ = false;
   Duration max_interval = is_replacement_entry(inputs) ? kHeartbeatInterval : kMaxSearchInterval;
@@ -395,6 +410,26 @@ std::optional<MemberIndex> ParentSelector::finish_search(const ParentCandidate& 
   is_parent_out_of_order_ = selected->is_out_of_order;
   parent_fitness_ = Fitness::kGood;
   return selected->node;
+}
+
+bool ParentSelector::is_own_limit_proven(const Inputs& inputs) const {
+  const auto& [binding, requirement, now] = inputs;
+  for (const Distance scope : {Distance::kRack, Distance::kSite}) {
+    bool has_reply = false;
+    std::optional<bool> was_probed;  // nullopt if the scope has no candidate.
+    for (const ParentCandidate& candidate : candidates_) {
+      const bool is_parent = candidate.node == binding.get_parent();
+      if (candidate.distance != scope) continue;
+      was_probed = was_probed.value_or(false) || is_parent || candidate.first_probe_time;
+      if (is_parent ? problem_ == Problem::kSilent : !candidate.reply || context_.peers[candidate.node].is_trailing())
+        continue;
+      has_reply = true;
+      const HeadState& head = is_parent ? binding.get_head_state() : *candidate.reply;
+      if (was_site_parent_ahead_ && !head.is_slow && requirement.is_far_ahead(head)) return true;
+    }
+    if (has_reply || !was_probed.value_or(true)) return false;
+  }
+  return true;
 }
 
 void ParentSelector::count_trimmed_search(const Inputs& inputs) {

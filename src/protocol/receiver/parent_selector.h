@@ -39,6 +39,8 @@ class ParentSelector {
   bool is_starved(TimePoint now) const;
   /// True if repeated searches have found the needed bytes trimmed, and no node that holds them.
   bool is_data_expired() const;
+  /// The end of the latest search which showed that no shared link limits a slow member with a single stripe.
+  TimePoint get_own_limit_time() const { return own_limit_time_; }
 
  private:
   /// Reasons to search, in ascending order of urgency.
@@ -94,8 +96,15 @@ class ParentSelector {
   bool is_parent_overloaded(const Inputs& inputs) const {
     return compute_overload(inputs.binding.get_head_state().relay_count, inputs) > 0;
   }
+  /// True if a single stripe's parent may be what makes the member slow.
+  static bool is_parent_slow_too(const Inputs& inputs) {
+    return inputs.requirement.is_slow_unstriped() && inputs.binding.get_head_state().is_slow;
+  }
   Cost compute_cost(const ParentCandidate& candidate, const Inputs& inputs) const;
   std::optional<MemberIndex> finish_search(const ParentCandidate& best, const Inputs& inputs);
+  /// True if the member did not keep up with its latest parent in the site, and a member of its rack that is not slow
+  /// is far ahead. If none of the rack answers, the site takes its place. If none of the site does, no link is shared.
+  bool is_own_limit_proven(const Inputs& inputs) const;
   void count_trimmed_search(const Inputs& inputs);
   void schedule_search(Duration interval, TimePoint now);
   double draw_fraction() const;
@@ -113,6 +122,8 @@ class ParentSelector {
   bool was_replacement_entry_ = false;
   /// Before it, kImprovable and kSlowPath are ignored, except that a replacement entry probes its planned parent.
   TimePoint optional_move_time_ = kInfinitePast;
+  bool was_site_parent_ahead_ = false;  ///< At the end of the latest search from a parent in the site.
+  TimePoint own_limit_time_ = kInfinitePast;
   SiteTrial site_trial_;
   ConditionTimer unfitness_;
   ConditionTimer starvation_;  ///< Continues across changes of the parent.

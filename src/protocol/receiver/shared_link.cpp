@@ -7,17 +7,20 @@ constexpr Duration kMaxPeerSilence = 2s;
 /// A path that avoids the narrow link stays within these limits.
 constexpr double kMaxLoss = 0.1;
 constexpr Duration kMaxRoundTripTime = 100ms;
+/// Exceeds the interval between the searches of a member with a slow path.
+constexpr Duration kMaxSearchAge = 3s;
 
 }  // namespace
 
 bool may_await_shared_link(const TransferContext& context, const std::vector<Uplink>& uplinks, Offset lead_end,
                            TimePoint now) {
-  // A single stripe's entry has no parent in its scope, however narrow its own link is.
-  if (uplinks.size() == 1) return false;
+  // A single stripe's parent may be anywhere, so its searches supply the evidence.
+  if (uplinks.size() == 1) return now >= uplinks.front().get_own_limit_time() + kMaxSearchAge;
   Distance scope = Distance::kSender;
   for (const auto& [node, peer] : context.peers) {
     const Distance distance = compute_distance(context, node);
-    if (distance != Distance::kHost && peer.get_silence(now) < kMaxPeerSilence) scope = std::min(scope, distance);
+    if (distance != Distance::kHost && !peer.is_trailing() && peer.get_silence(now) < kMaxPeerSilence)
+      scope = std::min(scope, distance);
   }
   const auto shows_own_limit = [&](const Uplink& uplink) {
     const ParentBinding& binding = uplink.get_binding();

@@ -9,8 +9,8 @@ namespace {
 /// Covers a search, a new binding and its first bytes.
 constexpr Duration kDelayPerHost = 1s;
 constexpr Duration kDelayPerRack = 2 * kDelayPerHost;
-/// In a stall, the delay after the second rack's grows by this much for each doubling of the rack's index.
-constexpr Duration kDelayPerRackDoubling = 250ms;
+/// In a stall, the delay of a later rack or host grows by this much for each doubling of its index.
+constexpr Duration kDelayPerDoubling = 250ms;
 /// For this time after a bypass, a predecessor must be within kMaxPredecessorLag. ParentRequirement::margin, which
 /// applies afterwards, can exceed what the sender sends in several seconds.
 constexpr Duration kBypassHoldTime = 10s;
@@ -99,12 +99,15 @@ Duration SiteBypass::compute_delay() const {
   const uint32_t host_index =
       position.host_index - plan.compute_position(stripe_, find_entry(Distance::kRack)).host_index;
   const bool is_host_entry = find_entry(Distance::kHost) == context_.self;
-  // Most earlier racks may be unable to cross. The first bytes end a stall, so close deadlines suffice for it.
-  const Duration rack_delay =
-      is_overdue_ || rack_index == 0
-          ? rack_index * kDelayPerRack
-          : kDelayPerRack + from_seconds(to_seconds(kDelayPerRackDoubling) * std::log2(rack_index));
-  return rack_delay + host_index * kDelayPerHost + (is_host_entry ? 0s : kDelayPerHost);
+  // Most earlier racks or hosts may be unable to cross. The first bytes end a stall, so close deadlines suffice for it.
+  const Duration rack_delay = is_overdue_ || rack_index == 0
+                                  ? rack_index * kDelayPerRack
+                                  : kDelayPerRack + from_seconds(to_seconds(kDelayPerDoubling) * std::log2(rack_index));
+  const Duration host_delay =
+      is_overdue_ || host_index <= 1
+          ? host_index * kDelayPerHost
+          : kDelayPerHost + 500ms + from_seconds(to_seconds(kDelayPerDoubling) * std::log2(host_index - 1));
+  return rack_delay + host_delay + (is_host_entry ? 0s : kDelayPerHost);
 }
 
 }  // namespace treecast

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "protocol/backoff.h"
 #include "protocol/rate/rate_estimator.h"
 
 namespace treecast {
@@ -21,7 +22,9 @@ class SiteTrial {
     if (state_ == State::kHolding) {
       held_goodput_ = std::max(held_goodput_, goodput_);
       const bool has_degraded = is_slow || goodput_ < held_goodput_ * kMinHoldShare;
-      if (elapsed > (has_degraded ? kMinHoldTime : kMaxHoldTime)) cancel();
+      const bool has_expired = elapsed > compute_backoff(kFirstHoldTime, kMaxHoldTime, expired_hold_count_);
+      expired_hold_count_ += has_expired ? 1 : 0;
+      if (has_expired || (has_degraded && elapsed > kMinHoldTime)) cancel();
     } else if (elapsed >= kTrialTime) {
       state_ = goodput_ > site_goodput_ * kMinGain ? State::kIdle : is_slow ? State::kFailed : State::kRunning;
     }
@@ -53,10 +56,13 @@ class SiteTrial {
   static constexpr double kMinGain = 1.25;
   /// Covers the trials of the site's other members, which lower the entry's rate.
   static constexpr Duration kMinHoldTime = 4s;
+  /// Each hold that expires doubles the next, so a member notices a recovery within about the length of the outage.
+  static constexpr Duration kFirstHoldTime = 8s;
   static constexpr Duration kMaxHoldTime = 4min;
   static constexpr double kMinHoldShare = 0.5;
 
   State state_ = State::kIdle;
+  uint32_t expired_hold_count_ = 0;
   TimePoint start_time_;
   TimePoint update_time_ = kInfinitePast;
   Rate goodput_;

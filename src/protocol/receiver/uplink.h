@@ -67,6 +67,7 @@ class Uplink {
   bool has_capped_gap(TimePoint now) const;
   /// The distance of the nearest parent that has lately answered and sent data of which nothing arrived, if any.
   std::optional<Distance> find_blocked_distance(TimePoint now) const;
+  TimePoint get_own_limit_time() const { return selector_.get_own_limit_time(); }
   bool is_data_expired() const { return selector_.is_data_expired(); }
   const RateEstimator& get_estimator() const { return estimator_; }
   /// The requested bytes that the parent held at its latest heartbeat.

@@ -59,6 +59,14 @@ TEST(AggregationTest, MembersWithDeferredRegistrationsClaimNoBytes) {
   EXPECT_FALSE(summary.claims[0].published_digest);
 }
 
+TEST(AggregationTest, ReportedRegistrationsDoNotDependOnTheirOrder) {
+  Summary summary;
+  for (MemberIndex member = 5000; member > 0; --member) summary.registrations.push_back({member - 1, 1});
+  compact_summary(summary, 0);
+  ASSERT_EQ(summary.claims.size(), 1u);
+  EXPECT_EQ(summary.claims[0].members, (RangeSet{{summary.registrations.size(), 5000}}));
+}
+
 TEST(AggregationTest, MergesOnlyClaimsOfEqualRunId) {
   Summary summary;
   for (uint64_t member = 0; member < 40; ++member) {

@@ -181,6 +181,11 @@ TEST_F(RateEstimatorTest, NewPathAfterAParentThatSentLittleStartsAtTheLowestRate
   EXPECT_EQ(estimator.get_estimate().rate, kLowestRate);
 }
 
+TEST_F(RateEstimatorTest, NewBackfillPathStartsAtTheProgressRateIfTheOtherStripesAreIdle) {
+  estimator.change_path(TrafficClass::kBackfill, true, Rate::from_mbit(0.03));
+  EXPECT_EQ(estimator.get_estimate().rate, kProgressRate);
+}
+
 TEST(PathOverloadTest, SourceThatIgnoresTheEstimateIsDetectedWithoutAnyDelay) {
   RateEstimator estimator(TrafficClass::kSource, 1);
   const auto add_second = [&](uint64_t received_size) {
