@@ -16,6 +16,7 @@ void StreamConsumer::read_available_bytes() {
       // After a data loss, the receiver fetches segments again that the reader has already passed.
       spool_options_ = {
           .offset = offset_, .marks_skipped_as_read = machine_.get_data_loss_count() > 0, .consumer_term = term_};
+      spool_options_.transfer_id = transfer_id_;
       spool_ = std::make_unique<SpoolReader>(machine_.file_system, kDataDirectory, stream_name_, spool_options_);
     }
     // After a power cut inside the sync of a read mark, read() would never have returned.

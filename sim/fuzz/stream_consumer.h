@@ -17,6 +17,8 @@ class StreamConsumer {
         branches_(branches),
         take_over_offsets_(take_over_offsets) {}
 
+  /// Passes `transfer_id` from now on, as with `tail --transfer`.
+  void select_transfer(TransferId transfer_id) { transfer_id_ = transfer_id; }
   /// Throws Violation.
   void read_available_bytes();
 
@@ -40,6 +42,7 @@ class StreamConsumer {
   const std::map<uint64_t, uint64_t>& take_over_offsets_;
   std::unique_ptr<SpoolReader> spool_;
   SpoolReadOptions spool_options_;  ///< With which spool_ was opened.
+  std::optional<TransferId> transfer_id_;
   uint64_t offset_ = 0;
   uint64_t term_ = 0;                   ///< See SpoolReadOptions::consumer_term.
   std::optional<size_t> branch_index_;  ///< Of the bytes that were read since the last gap.

@@ -147,9 +147,9 @@ std::unique_ptr<FrameSink> StreamWorkload::create_sink(FileSystem& disk, const T
 bool StreamWorkload::is_published(MemoryFileSystem& disk, const TransferIdentity&) const {
   SpoolReader reader(disk, kDataDirectory, name_, {});
   const std::optional<StoredTransfer> current = reader.load_current_transfer();
-  const SpoolReadOptions options{
-      .offset = branches_.back().size(),
-      .consumer_term = current ? get_latest_term(current->announcement.value.take_overs) : 0};
+  SpoolReadOptions options{.offset = branches_.back().size(),
+                           .consumer_term = current ? get_latest_term(current->announcement.value.take_overs) : 0};
+  options.transfer_id = selected_transfer_id_;
   return SpoolReader(disk, kDataDirectory, name_, options).read().state == SpoolReadState::kEnded;
 }
 
@@ -176,7 +176,13 @@ SenderTransfer<SenderSource> StreamWorkload::open_transfer(SenderStore& state, c
   if (get_sender_machine().get_data_loss_count() > 0) spooled_offset_ = 0;  // The spool may be an older one.
   appended_offset_ = spooled_offset_ - context_.random.draw_integer(0, std::min<uint64_t>(spooled_offset_, 5000));
   is_input_closed_ = false;
+  const bool has_only_failed_runs = opening_count_++ > 0 && run_origins_.empty();
   auto transfer = open_stream_transfer(state, request, {context_.options.stream_buffer_size, appended_offset_});
+  // A failed start may have recorded another transfer of this name, so an offset alone is ambiguous.
+  if (has_only_failed_runs && transfer.identity.name_reuse != NameReuse::kNone) {
+    selected_transfer_id_ = transfer.identity.id;
+    for (StreamConsumer& consumer : consumers_) consumer.select_transfer(transfer.identity.id);
+  }
   record_run(request.new_transfer_id, state, transfer.identity.id, transfer.source->get_status().produced_end);
   if (is_restore_unchecked_) {
     const TransferId id = transfer.identity.id;

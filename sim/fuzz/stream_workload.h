@@ -55,6 +55,8 @@ class StreamWorkload final : public Workload {
   uint64_t take_over_offset_ = 0;                   ///< The end of the last frame that the latest take-over imported.
   std::map<uint64_t, RunOrigin> run_origins_;       ///< By run id.
   uint64_t latest_run_id_ = 0;
+  size_t opening_count_ = 0;  ///< Calls of open_transfer(), including those that have failed.
+  std::optional<TransferId> selected_transfer_id_;
   bool needs_take_over_ = false;
   bool is_stream_lost_ = false;
   /// From a restore to the next take-over: the number of runs that had failed before.

@@ -41,7 +41,8 @@ void TransferChecker::check_message(const Message& message) {
   }
 }
 
-void TransferChecker::check_sender_start(const SenderSession& session, const NodeMap& nodes, uint64_t data_loss_count) {
+void TransferChecker::check_sender_start(const SenderSession& session, const NodeMap& nodes, uint64_t data_loss_count,
+                                         bool has_source_error) {
   node_maps_.insert_or_assign(session.get_announcement().generation, nodes);
   // A dataset's source files are its buffer, so its release point starts again with each run.
   if (transfer_.kind == TransferKind::kDataset) release_offset_ = confirmed_end_ = 0;
@@ -58,6 +59,8 @@ void TransferChecker::check_sender_start(const SenderSession& session, const Nod
   // A fenced member serves its frames unverified, so its reply need not show the damage that a take-over skips.
   if (is_taken_over && get_released_end(session) > confirmed_end_ && is_damaged_everywhere(get_released_end(session)))
     confirmed_end_ = max_confirmed_end_ = get_released_end(session);
+  // A dataset's source that has failed releases its log, so that the members fetch from each other.
+  if (transfer_.kind == TransferKind::kDataset && has_source_error) confirmed_end_ = get_released_end(session);
   confirmed_end_ = std::min(confirmed_end_, get_released_end(session));  // A crash discards a pending release.
   for (MemberIndex member = 0; member < members_.size(); ++member) {
     MemberState& state = update_member(member);

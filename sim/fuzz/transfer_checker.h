@@ -30,7 +30,8 @@ class TransferChecker {
   /// Call for each message of the transfer, when it is sent.
   void check_message(const Message& message);
   /// Call when a generation starts. `data_loss_count` is that of the sender's machine.
-  void check_sender_start(const SenderSession& session, const NodeMap& nodes, uint64_t data_loss_count);
+  void check_sender_start(const SenderSession& session, const NodeMap& nodes, uint64_t data_loss_count,
+                          bool has_source_error);
   /// Call after each poll of the sender.
   void check_sender(const SenderSession& session);
   /// Call when the sender decides on an ejection.

@@ -110,7 +110,9 @@ class Workload::SenderProcess final : public Process, private MembershipJournal 
                                        transfer.is_resumed};
     nodes = NodeMap(cluster, *topologies.members);
     session.emplace(node.get_environment(), inputs, node.get_local_time(), handover);
-    if (workload.is_sole_sender()) checker.check_sender_start(*session, nodes, workload.sender_.get_data_loss_count());
+    if (workload.is_sole_sender())
+      checker.check_sender_start(*session, nodes, workload.sender_.get_data_loss_count(),
+                                 transfer.source->get_status().error.has_value());
   }
 
   Announcement create_announcement(const Node& node) {
