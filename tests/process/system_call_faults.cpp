@@ -2,6 +2,7 @@
 //   FAULT_SOCKET_BUFFER_LIMIT  caps socket buffers at this many bytes, as net.core.rmem_max and wmem_max do.
 //   FAULT_SYNC_TRIGGER_FILE    fails fsync and fdatasync with EIO while this file exists.
 //   FAULT_SYNC_DELAY_MS        delays fsync and fdatasync.
+//   FAULT_SYNC_DELAY_FILE      applies that delay only while this file exists.
 //   FAULT_WRITE_BACK_FILE      fails the write-back of files with this name, so they read as zeros. As on Linux after
 //                              another process has seen the error, only descriptors open during the write report it.
 //   FAULT_PENDING_ERRORS       names a directory. Each of its entries fails one sync of a file with the same name.
@@ -59,7 +60,10 @@ std::filesystem::path get_file_name(int descriptor) {
 }
 
 int run_sync_call(long call_number, int descriptor) {
-  if (const char* delay_ms = std::getenv("FAULT_SYNC_DELAY_MS")) usleep(std::atoi(delay_ms) * 1000);
+  const char* delay_ms = std::getenv("FAULT_SYNC_DELAY_MS");
+  const char* delay_path = std::getenv("FAULT_SYNC_DELAY_FILE");
+  if (delay_ms != nullptr && (delay_path == nullptr || access(delay_path, F_OK) == 0))
+    usleep(std::atoi(delay_ms) * 1000);
   const char* trigger_path = std::getenv("FAULT_SYNC_TRIGGER_FILE");
   if (trigger_path != nullptr && access(trigger_path, F_OK) == 0) return fail_with(EIO);
   const char* directory = std::getenv("FAULT_PENDING_ERRORS");
