@@ -1,10 +1,15 @@
-# A stop and `--end` turn a truncated line into a complete, wrong record if a filter such as `perl` or `python` precedes a compressor
+# A stop and `--end` can turn a truncated line into a wrong last record if a script filters the lines before a compressor, as in `produce | filter.py | gzip`
 
 - **Status:** open
-- **Found by:** the first tester of the fixes, a model
-- **Symptom:** With `produce | perl -lpe 1 | gzip`, readers get a valid archive whose last line is `price=12` and a newline, where the value is 1234. No report or log
-  names a loss. Release 0.3.0 ends with a prefix of the true output.
-- **Cause:** `FlushMonitor::may_have_completed_record` recognizes line filters by a list of names, or by a flush that is text, which the compressor hides.
-- **Fix:** Not tried yet. The plan: count every filter that writes after the end of its input as a line filter, unless it is a known compressor or byte filter.
+- **Found by:** the producer fixer, a model
+- **Symptom:** The source had no SIGTERM handler, and died inside a line. The script completed the line, and the
+  decompressed stream ended with that record. The stop named no loss.
+- **Cause:** `FlushMonitor::may_have_completed_record` sees only the last stage's output, and knows the line filters of
+  earlier stages only by name.
+- **Fix:** Tried: dropping the flush of known line filters covers `grep`, `sed`, `awk`, `cut`, `jq` and `rg`. An unknown
+  first stage that writes at the end of its input has the same counters as `gzip` in `produce | gzip | tail -c +N`,
+  whose flush must be kept. The sender would have to read the pipes between the stages. A source that finishes its
+  record on SIGTERM avoids the bug.
 - **Cost:** None
-- **Test:** `tests/process/test_stop_of_other_programs.py::test_end_does_not_terminate_a_truncated_record_before_a_compressor`. It passes with `grep` as the filter.
+- **Test:** `tests/process/test_stop_invents_output.py::test_compressor_hides_no_completed_record`, whose case with a
+  script is an expected failure.
