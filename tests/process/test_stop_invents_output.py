@@ -5,7 +5,6 @@ import shlex
 import sys
 
 import pytest
-from known_bugs import expect_bug, mark_open_bug
 from stream_support import run_tail, wait_for_offset
 from test_pipeline_stop_output import end_and_read_stream
 from test_stream_ends import start_producer
@@ -63,14 +62,9 @@ def test_end_does_not_terminate_a_record_that_the_stop_truncated(cluster, comman
     [
         ("grep --line-buffered -v DEBUG", r"a\nb", False),
         ("grep --line-buffered -v DEBUG", r"a\n", True),
-        pytest.param(
-            f"{sys.executable} -uc 'for line in open(0): print(line.strip())'",
-            r"a\nb",
-            False,
-            id="script",
-            marks=mark_open_bug("compressor-hides-completed-record"),
-        ),
+        (f"{sys.executable} -uc 'for line in open(0): print(line.strip())'", r"a\nb", False),
     ],
+    ids=["fragment", "whole_line", "script"],
 )
 def test_compressor_hides_no_completed_record(cluster, command, text, is_kept):
     source = f"""sh -c 'printf "{text}"; sleep 1; echo "source is ready" >&2; sleep 60 && echo c'"""
@@ -78,9 +72,8 @@ def test_compressor_hides_no_completed_record(cluster, command, text, is_kept):
     error = stop_script(cluster, f"printf x; {source} | {command} | gzip")
 
     output = end_and_read_stream(cluster)[1]
-    with expect_bug():
-        assert gzip.decompress(output[1:]) == (b"a\n" if is_kept else b"")
-        assert ("inside a line" not in error) == is_kept
+    assert gzip.decompress(output[1:]) == (b"a\n" if is_kept else b"")
+    assert ("inside a line" not in error) == is_kept
 
 
 def test_end_includes_the_text_that_a_byte_filter_has_buffered(cluster):

@@ -5,14 +5,11 @@ import sys
 import zlib
 
 import pytest
-from known_bugs import expect_bug, mark_open_bug
 from test_pipeline_stop_output import end_and_read_stream
 from test_stream_ends import start_producer
 
 from tools.testbed.polling import wait_until
 
-HANDLER_BUG = mark_open_bug("handler-continues-stopped-program")
-RECORD_BUG = mark_open_bug("compressor-hides-completed-record")
 # The handler requests an exit after the current batch, whose output is "abc".
 BATCH_PROGRAM = """import signal, subprocess, sys, threading
 stop_event = threading.Event()
@@ -33,21 +30,19 @@ def stop_and_read_stream(cluster, script):
     return output
 
 
-@pytest.mark.parametrize("has_handler", [False, pytest.param(True, marks=HANDLER_BUG)])
+@pytest.mark.parametrize("has_handler", [False, True])
 def test_stop_spools_no_later_command_of_a_program_whose_child_it_terminated(cluster, has_handler):
     command = shlex.join([sys.executable, "-c", BATCH_PROGRAM, str(has_handler)])
 
     output = stop_and_read_stream(cluster, f"exec {command}")
 
-    with expect_bug():
-        assert b"abc".startswith(output)
+    assert b"abc".startswith(output)
 
 
-@pytest.mark.parametrize("command", ["grep -v DEBUG", pytest.param("perl -lpe 1", marks=RECORD_BUG)])
+@pytest.mark.parametrize("command", ["grep -v DEBUG", "perl -lpe 1"])
 def test_end_does_not_terminate_a_truncated_record_before_a_compressor(cluster, command):
     source = r"""sh -c 'printf "price=1000\nprice=12"; sleep 1; echo "source is ready" >&2; sleep 60 && echo 34'"""
 
     output = stop_and_read_stream(cluster, f"{source} | {command} | gzip")
 
-    with expect_bug():
-        assert b"price=1000\nprice=1234\n".startswith(zlib.decompressobj(wbits=31).decompress(output))
+    assert b"price=1000\nprice=1234\n".startswith(zlib.decompressobj(wbits=31).decompress(output))

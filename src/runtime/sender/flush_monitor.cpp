@@ -25,15 +25,14 @@ std::optional<uint64_t> read_counter(std::ifstream& file, std::string_view count
   return std::nullopt;
 }
 
-/// A later stage such as `gzip` may hide that the output of these programs is text.
-bool is_line_filter(const GroupProcess& process) {
-  const std::set<std::string> names{"awk", "cut", "gawk", "grep", "jq", "mawk", "rg", "sed"};
+bool is_compressor(const GroupProcess& process) {
+  const std::set<std::string> names{"bgzip", "brotli", "bzip2", "gzip", "lz4", "pigz", "xz", "zstd"};
   return names.contains(process.name);
 }
 
-/// These programs complete no record.
+/// These programs pass bytes on unchanged.
 bool is_byte_filter(const GroupProcess& process) {
-  const std::set<std::string> names{"cat", "dd", "head", "pv", "tail", "tee"};
+  const std::set<std::string> names{"cat", "dd", "head", "pv", "tail", "tee", "timeout"};
   return names.contains(process.name);
 }
 
@@ -188,12 +187,18 @@ void FlushMonitor::open_counters(const Filters& filters) {
 
 void FlushMonitor::record_expected_size(const Filters& filters, ino_t inode) {
   if (!expected_sizes_.emplace(inode, 0).second) return;
+  // A later stage such as `gzip` hides whether this one has flushed a line.
+  const bool is_flush_hidden = std::ranges::any_of(filters, [&](const auto& filter) {
+    return filter.second != inode && is_holding_pipe({filter.second}) && !is_byte_filter(*filter.first) &&
+           !filter.first->is_shell;
+  });
   for (const auto& [process, input_inode] : filters) {
     if (input_inode != inode) continue;
     ReadCounter& counter = counters_.at(process->process_id);
     const std::optional<uint64_t> size = read_counter(counter.file);
     has_only_byte_filters_ &= is_byte_filter(*process);
-    if (is_line_filter(*process)) counter.written_size = read_counter(counter.file, "wchar:");
+    if (is_flush_hidden && !process->is_shell && !is_byte_filter(*process) && !is_compressor(*process))
+      counter.written_size = read_counter(counter.file, "wchar:");
     expected_sizes_[inode] += size.value_or(0);
     // The counter omits what splice() and mmap() read.
     is_unverifiable_ |= !size || has_file_argument_after_input(process->process_id);

@@ -48,7 +48,7 @@ class FlushMonitor {
     std::ifstream file;    ///< /proc/PID/io, which only root can open after the exit.
     bool is_root = false;  ///< Its parent was no filter, so no other counter will include it.
     std::optional<uint64_t> final_size;
-    std::optional<uint64_t> written_size;  ///< Of a running line filter, at the end of its input.
+    std::optional<uint64_t> written_size;  ///< Of a running filter that may complete a line, at the end of its input.
   };
   /// The running filters and their commands, each with the key of pipes_ that it or an ancestor reads, or 0.
   using Filters = std::map<const GroupProcess*, ino_t>;

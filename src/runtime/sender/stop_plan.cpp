@@ -86,28 +86,30 @@ bool may_lose_input(const Processes& processes, const GroupProcess& source, ino_
   return std::ranges::any_of(source.written_inodes, is_read);
 }
 
-/// Makes each shell that traps or ignores SIGTERM a wrapper of the sources that it runs. It is also suspended if it
+/// Makes each process that survives SIGTERM a wrapper of the commands that it runs. A shell is also suspended if it
 /// runs none, or it could start one before the signal.
 void add_trapping_shells(const Processes& processes, StopPlan& plan) {
-  for (const GroupProcess& shell : processes) {
-    if (!shell.is_shell || !(shell.catches_sigterm || shell.ignores_sigterm) ||
-        plan.spared_ids.contains(shell.process_id))
-      continue;
-    const std::set<ino_t> downstream_inodes = find_downstream_pipes(processes, shell);
+  for (const GroupProcess& parent : processes) {
+    if (!(parent.catches_sigterm || parent.ignores_sigterm) || plan.spared_ids.contains(parent.process_id)) continue;
+    const std::set<ino_t> downstream_inodes = find_downstream_pipes(processes, parent);
     std::set<pid_t> source_ids;
-    bool is_command_interrupted = plan.wrappers.contains(shell.process_id);
+    bool is_command_interrupted = plan.wrappers.contains(parent.process_id);
     for (const GroupProcess& source : plan.sources) {
-      if (std::ranges::count(list_ancestors(processes, source), &shell) == 0 ||
+      // Another program's helpers and forked workers may wait for it, and it collects their output itself.
+      const bool is_command =
+          parent.is_shell || (source.written_inodes.contains(parent.stdout_inode) && !source.ignores_sigterm &&
+                              (!source.catches_sigterm || source.name != parent.name));
+      if (!is_command || std::ranges::count(list_ancestors(processes, source), &parent) == 0 ||
           downstream_inodes.contains(source.input_inode)) {
         continue;
       }
       source_ids.insert(source.process_id);
       is_command_interrupted |= !source.ignores_sigterm && source.name != "sleep";
     }
-    std::set<pid_t>& awaited_ids = plan.wrappers[shell.process_id];
+    if (parent.is_shell) plan.wrappers.try_emplace(parent.process_id);
     if (!is_command_interrupted) continue;
-    awaited_ids.merge(source_ids);
-    plan.continuing_shell_ids.insert(shell.process_id);
+    plan.wrappers[parent.process_id].merge(source_ids);
+    plan.continuing_shell_ids.insert(parent.process_id);
   }
   std::erase_if(plan.sources, [&](const GroupProcess& source) { return plan.wrappers.contains(source.process_id); });
 }

@@ -18,8 +18,8 @@ struct StopPlan {
   /// The ancestors of filters, which could forward SIGTERM to them or start another command, each with the filters
   /// that must exit before it gets the signal. It does not wait for a filter that waits for its output.
   std::map<pid_t, std::set<pid_t>> wrappers;
-  /// The shells that survive SIGTERM, and may run their next command after the stop has cut one short. They are also
-  /// in `wrappers`, and wait for the sources that they run.
+  /// The shells and other parents that survive SIGTERM, and may run their next command after the stop has cut one
+  /// short. They are also in `wrappers`, and wait for the sources that they run.
   std::set<pid_t> continuing_shell_ids;
   bool spares_filters = false;
   /// A filter's input is complete. It should finish before any process gets SIGTERM.

@@ -280,7 +280,7 @@ class StreamSendInput final : public SendInput {
       losses.push_back(fmt::format("the producer was killed, because it {} after the stop", *kill_cause_));
     if (discarded_size_ > 0) {
       losses.push_back(fmt::format(
-          "a shell that traps SIGTERM wrote {} bytes after its command was stopped, which could leave a gap",
+          "a process that handles SIGTERM wrote {} bytes after its command was stopped, which could leave a gap",
           discarded_size_));
     }
     if (!producer_) return losses;
