@@ -62,6 +62,7 @@ bool Fetcher::handle_data(const DataHeader& header, uint64_t size, ByteView payl
   if (header.is_from_group) {
     counters.group_bytes_received += size;
     group_.handle_data(header, size, now);
+    has_received_group_data_ = true;
   }
   const StripeIndex stripe = context_.layout.get_stripe(header.offset);
   if (!live_uplinks_.empty()) live_uplinks_[stripe].handle_data(header, size, now);
@@ -327,8 +328,7 @@ bool Fetcher::is_own_link_blocked(TimePoint now) const {
 // that, or the link itself, keeps the member below --min-rate.
 void Fetcher::retry_group(TimePoint now) {
   const Announcement& announcement = context_.get_announcement();
-  const bool has_group =
-      announcement.group.kind != GroupKind::kNone && context_.is_active() && !context_.sender.is_group_suspended;
+  const bool has_group = has_received_group_data_ && context_.is_active() && !context_.sender.is_group_suspended;
   if (!has_group || !is_lagging() || get_goodput() >= context_.sender.rate * kMaxFloodedShare ||
       get_estimate().cause == RateLimitCause::kStorage ||
       now < group_retry_time_ + announcement.get_rate_window() / 4) {

@@ -27,7 +27,7 @@ class Fetcher {
   void handle_beacon(const Beacon& beacon, MemberIndex origin, TimePoint now);
   /// `is_background`: the member catches up outside the transfer, at the catch-up rate at most.
   void poll(bool is_background, bool is_dormant, PollTimer& timer);
-  /// Makes a lagging member, which is about to violate --min-rate, join the group again.
+  /// Makes a lagging member, which is about to violate --min-rate, join the group again if its data ever arrived.
   void retry_group(TimePoint now);
   /// True until it is clear whether retry_group(), which clears is_slow(), has raised the goodput above --min-rate.
   bool is_group_retry_undecided(TimePoint now) const;
@@ -100,6 +100,7 @@ class Fetcher {
   std::optional<uint32_t> final_packet_size_;   ///< The latest result of finished probes. Outlasts a change of parents.
   bool is_group_oversized_ = false;
   bool has_child_in_group_ = false;
+  bool has_received_group_data_ = false;
   TimePoint sample_time_;
   TimePoint group_retry_time_ = kInfinitePast;
   TimePoint lossy_link_end_ = kInfinitePast;

@@ -227,12 +227,12 @@ void MemberSession::poll_reports(PollTimer& timer) {
   // durable_end starts from zero and rises as stored bytes are re-verified, which counts as progress.
   // So do linking and verifying skipped bytes, which can continue long after the last skip has arrived.
   const uint64_t local_byte_count = status.seeded_byte_count + status.reused_byte_count;
+  const bool is_writable = status.spool_state == SpoolState::kWritable;
   rate_floor_.update(
       {.fetched_size = fetcher_.get_fetched_byte_count() + local_byte_count,
        .stored_size = status.durable_end + replica_.get_stored().count_values({status.consumed_end, kMaxOffset})},
-      status.spool_state == SpoolState::kWritable &&
-          (fetcher_.is_slow() || fetcher_.has_lossy_link(timer.now) || fetcher_.is_group_retry_undecided(timer.now)),
-      timer.now);
+      is_writable && (fetcher_.is_slow() || fetcher_.has_lossy_link(timer.now)),
+      is_writable && fetcher_.is_group_retry_undecided(timer.now), timer.now);
   if (rate_floor_.is_at_risk()) fetcher_.retry_group(timer.now);
   Summary summary = build_own_summary(timer.now);
   merge_summary(summary, collect_child_summaries(binding, timer.now));
