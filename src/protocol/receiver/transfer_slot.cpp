@@ -165,7 +165,11 @@ void TransferSlot::poll(size_t name_count, PollTimer& timer) {
     transfer.poll(name_count, timer);
   }
   if (follower_.get_state().kind != TransferKind::kDataset) return;
-  const bool is_refreshing = block_unconfirmed_publications(timer);
+  // A member that no version selects has no publication that would confirm its record.
+  const bool is_confirming = transfers_.empty() && follower_.needs_confirmation() &&
+                             !follower_.get_state().announcements.empty() && list_targets().empty();
+  if (is_confirming) follower_.poll_refresh(nullptr, /*allows_sample=*/true, timer);
+  const bool is_refreshing = block_unconfirmed_publications(timer) || is_confirming;
   if (!stop_abandoned_run(has_sender, timer) && !is_refreshing) follower_.stop_refresh();
 }
 

@@ -14,6 +14,17 @@ constexpr Duration kAnswerTimeout = 400ms;
 constexpr Duration kFaultTimeout = 2s;
 constexpr Duration kMaxLingerTime = 2s;
 
+/// Release 0.3.0 dropped the fleet's entry with its key. That version is older than the record's canaries.
+bool may_precede_canaries(const DesiredState& state, const std::string& label) {
+  if (state.announcements.empty()) return false;
+  const auto has_label = [&](const auto& entry) { return entry.value.transfer.version == label; };
+  const auto is_later_binding = [&](const LabelEntry& entry) {
+    return entry.label == label && entry.value.generation > state.announcements.back().value.generation;
+  };
+  return std::ranges::none_of(state.announcements, has_label) && std::ranges::none_of(state.cancellations, has_label) &&
+         std::ranges::none_of(state.labels, is_later_binding);
+}
+
 }  // namespace
 
 WithdrawalSession::WithdrawalSession(Environment& environment, Inputs inputs, TimePoint now)
@@ -179,10 +190,8 @@ std::optional<std::string> WithdrawalSession::check_revocation() const {
   const size_t current_count = std::ranges::count_if(
       quorum_.get_answers(), [](const VotePoller::Answer& answer) { return answer.reply && answer.reply->is_current; });
   const std::string fleet_label = find_fleet_label(quorum_);
-  // Release 0.3.0 dropped the fleet's entry with its key. That version is still current where no canary is.
-  const auto has_label = [&](const auto& entry) { return entry.value.transfer.version == inputs_.label; };
-  const bool may_be_fleet_version = fleet_label.empty() && current_count > 0 && !state.announcements.empty() &&
-                                    std::ranges::none_of(state.announcements, has_label);
+  const bool may_be_fleet_version =
+      fleet_label.empty() && current_count > 0 && may_precede_canaries(state, inputs_.label);
   if (2 * current_count > quorum_.get_answers().size() || fleet_label == inputs_.label || may_be_fleet_version) {
     return fmt::format("cannot revoke version {:?}, which is the current one; roll back or send another first",
                        inputs_.label);

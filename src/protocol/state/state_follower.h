@@ -54,6 +54,8 @@ class StateFollower {
   /// may stand for the majority of a roster of over kMaxSampleSize members.
   bool poll_refresh(const TransferContext* transfer, bool allows_sample, PollTimer& timer);
   void stop_refresh() { refresh_.reset(); }
+  /// True while Vote::is_unconfirmed is set, and a refresh in the recorded roster could clear it.
+  bool needs_confirmation() const { return copy_.is_unconfirmed && find_refresh_roster(nullptr).first != nullptr; }
   /// Clears Vote::is_unconfirmed.
   void confirm_record() {
     if (std::exchange(copy_.is_unconfirmed, false)) request_save();
