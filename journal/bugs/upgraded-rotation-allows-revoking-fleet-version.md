@@ -9,6 +9,5 @@
   both records. That leaves only the count of `is_current` in `check_revocation`.
 - **Fix:** If the record has canaries but no fleet's version, `revoke` refuses a label that is current on a member and
   that no canary names.
-- **Cost:** In such a record, a failed fleet-wide push that a member has published can be revoked only after another
-  version is delivered to the fleet.
+- **Cost:** See [the regression that this caused](cancelled-canary-cannot-be-revoked.md), which narrowed the guard.
 - **Test:** `tests/process/test_upgrade_after_rotation.py`. It passes if the current release runs the same steps.

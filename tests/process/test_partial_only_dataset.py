@@ -9,7 +9,6 @@ from decision_support import (
     wait_for_current_label,
     wait_for_equal_records,
 )
-from known_bugs import expect_bug, mark_open_bug
 from support import DATASET, start_operation
 
 from tools.testbed.nodes import run_treecast
@@ -22,9 +21,7 @@ def send_version(cluster, number, *options):
     return start_operation(cluster, "send", generate_small_source(cluster, number), "--version", f"v{number}", *options)
 
 
-@pytest.mark.parametrize(
-    "has_fleet_version", [True, pytest.param(False, marks=mark_open_bug("cancelled-canary-cannot-be-revoked"))]
-)
+@pytest.mark.parametrize("has_fleet_version", [True, False])
 def test_cancelled_canary_can_be_revoked(start_cluster, has_fleet_version):
     cluster = start_cluster(MEMBER_COUNT, data_path=DataPath.LOOPBACK)
     absent, *canaries = cluster.receivers[:3]
@@ -40,15 +37,11 @@ def test_cancelled_canary_can_be_revoked(start_cluster, has_fleet_version):
     sender = start_operation(cluster, "revoke", "--version", "v2", *EJECT_SOON)
 
     exit_code = sender.wait_for_exit(60)
-    assert exit_code in (2, 3), sender.describe_log()
-    with expect_bug():
-        assert exit_code == 3, sender.describe_log()
+    assert exit_code == 3, sender.describe_log()
     wait_for_current_label(canaries[0], "v1")
 
 
-@pytest.mark.parametrize(
-    "is_member_down", [False, pytest.param(True, marks=mark_open_bug("unselected-member-delays-partial-pushes"))]
-)
+@pytest.mark.parametrize("is_member_down", [False, True])
 def test_later_push_does_not_wait_for_an_unselected_member(start_cluster, is_member_down):
     cluster = start_cluster(MEMBER_COUNT, data_path=DataPath.LOOPBACK)
     selection = select_members(*cluster.receivers[:2])
@@ -60,6 +53,4 @@ def test_later_push_does_not_wait_for_an_unselected_member(start_cluster, is_mem
     sender = send_version(cluster, 3, *selection, "--deadline", "20s")
 
     exit_code = sender.wait_for_exit(60)
-    assert exit_code == 0 or "most members have no record" in sender.read_log(), sender.describe_log()
-    with expect_bug():
-        assert exit_code == 0
+    assert exit_code == 0, sender.describe_log()
