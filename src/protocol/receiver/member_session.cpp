@@ -3,7 +3,6 @@
 #include <set>
 
 #include "protocol/head/aggregation.h"
-#include "protocol/state/verdict_reports.h"
 
 namespace treecast {
 namespace {
@@ -210,12 +209,10 @@ void MemberSession::poll_reports(PollTimer& timer) {
   }
   if (!context_.is_active()) {
     // A member does not search for another parent, because the sender may have exited.
-    if (verdict_time_ == kInfiniteFuture) {
-      verdict_time_ = timer.now;
+    if (!has_unordered_path_)
       has_unordered_path_ = !has_report_path(timer.now) && tick_monitor_.is_sender_running(timer.now);
-    }
-    const bool has_path = has_report_path(timer.now) || (has_unordered_path_ && report_uplink_);
-    if (!has_path || timer.is_due(verdict_time_ + kVerdictReportTime)) return close_report_uplink();
+    const bool hears_sender = *has_unordered_path_ && timer.now < context_.tick_time + kContactTimeout;
+    if (!report_uplink_ || !(has_report_path(timer.now) || hears_sender)) return close_report_uplink();
   }
   if (!report_uplink_) report_uplink_.emplace(context_, replica_.get_received(), 0, BindingRole::kReport);
   report_uplink_->poll({.is_dormant = is_dormant(timer.now)}, timer);

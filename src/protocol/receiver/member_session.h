@@ -66,7 +66,7 @@ class MemberSession {
   Replica& replica_;
   const std::optional<Notice>& notice_;
   Fetcher fetcher_;
-  std::optional<Uplink> report_uplink_;  ///< Present until the verdict, or kVerdictReportTime after it.
+  std::optional<Uplink> report_uplink_;  ///< After the verdict, present while a path leads to the sender.
   ParentRole parent_role_;
   std::map<StripeIndex, SiteGateway> gateways_;
   LateJoiner late_joiner_;
@@ -76,8 +76,8 @@ class MemberSession {
   TickMonitor tick_monitor_;
   ConditionTimer spool_full_;
   TimePoint contact_time_;  ///< The last sign of the sender, or after the verdict of a parent.
-  TimePoint verdict_time_ = kInfiniteFuture;
-  bool has_unordered_path_ = false;  ///< At the verdict, only the tick showed a path to the sender.
+  /// Set at the verdict. True if only the tick then showed a path to the sender.
+  std::optional<bool> has_unordered_path_;
   TimePoint gateway_check_time_ = kInfinitePast;
 };
 

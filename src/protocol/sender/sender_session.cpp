@@ -670,6 +670,8 @@ bool SenderSession::poll_verdict_storage(PollTimer& timer) {
 void SenderSession::poll_after_verdict(PollTimer& timer) {
   bool is_phase_known = true;
   if (!context_.is_active() || get_announcement().has_failed) {
+    // Members report for as long as the tick shows that their votes can arrive.
+    if (!context_.is_active() && timer.renew_if_due(verdict_tick_time_, kTickInterval)) ++context_.sender.tick;
     parent_role_.poll(transmitter_.get_served_log(), timer);
     // A child that has the verdict unbinds, or puts the new revision in its requests.
     const std::vector<ChildBinding>& bindings = parent_role_.head.get_bindings();

@@ -149,6 +149,7 @@ class SenderSession final : public SenderOperation {
   TimePoint start_time_;
   TimePoint join_time_ = kInfiniteFuture;  ///< When the latest member joined.
   TimePoint tick_time_;
+  TimePoint verdict_tick_time_ = kInfinitePast;
   TimePoint sample_time_ = kInfinitePast;  ///< When poll_verdict_storage() extends its sample.
   uint64_t tick_byte_count_ = 0;
   std::pair<uint64_t, bool> checked_state_;  ///< The record's revision, and whether the checksum was known.

@@ -5,13 +5,8 @@
 
 namespace treecast {
 
-/// Members keep reporting for this long after a verdict or a cancellation, so that the sender
-/// learns without polling them that a majority has stored it.
-constexpr Duration kVerdictReportTime = 2s;
-
-/// The sender of a small transfer polls its members at once, beside their reports.
-constexpr Duration compute_verdict_poll_delay(size_t member_count) {
-  return member_count > kMaxSampleSize ? kVerdictReportTime : Duration();
-}
+/// Members keep reporting after a verdict or a cancellation. The sender of a large transfer waits this long for their
+/// votes before it polls them, and that of a small one polls at once.
+constexpr Duration compute_verdict_poll_delay(size_t member_count) { return member_count > kMaxSampleSize ? 2s : 0s; }
 
 }  // namespace treecast
