@@ -284,7 +284,12 @@ Summary MemberSession::build_own_summary(TimePoint now) const {
 
 std::optional<HeadState> MemberSession::get_head_state(const Probe& probe, TimePoint now) const {
   const ReplicaStatus& status = replica_.get_status();
-  if (status.failure || status.is_aborted(context_.get_announcement().phase)) return std::nullopt;
+  if (status.failure) return std::nullopt;
+  if (status.is_aborted(context_.get_announcement().phase)) {
+    // The children's votes confirm the cancellation.
+    if (probe.role != BindingRole::kReport || !report_uplink_) return std::nullopt;
+    return HeadState{.is_attached = has_report_path(now)};
+  }
   const RangeSet& available = replica_.get_available();
   const bool is_live = status.live_range && probe.needed_offset >= status.live_range->begin;
   const Offset begin = is_live ? status.live_range->begin : find_served_begin(replica_);
