@@ -8,6 +8,6 @@
   which prevents loops. It therefore also counted as having no sender, and had to read a majority before it published. After the verdict, members of
   transfers to at most 64 stopped reporting, so only the sender's own polls could confirm it.
 - **Fix:** A member also has a sender if the tick has increased 20 times, for at least 2 s and without a gap of 1 s (`TickMonitor`). Stale ticks cannot do that.
-  Members of every transfer report for 2 s after the verdict, also through such a parent.
-- **Cost:** Such a member may publish up to 2 s later than others. Members of small transfers send reports for 2 s longer.
+  Members of every transfer [keep reporting after the verdict](slow-disk-misses-verdict-reports.md), also through such a parent.
+- **Cost:** Such a member may publish up to 2 s later than others.
 - **Test:** `tests/process/test_partial_partitions.py::test_push_completes_if_only_the_last_member_of_each_isolated_site_reaches_the_sender`.

@@ -5,7 +5,6 @@ import threading
 
 import pytest
 
-from known_bugs import expect_bug, mark_open_bug
 from support import DATASET, MB, build_preload_wrapper, start_slow_push
 from test_partial_partitions import partition_hosts
 from tools.testbed.layout import SENDER_NAME
@@ -15,11 +14,9 @@ from tools.testbed.spec import DataPath
 
 SITE_COUNT = 3
 FAULT_DURATION_S = 2  # Shorter than the delay, so that only one sync of each thread is delayed.
-# Not strict, because the delayed sync must be the one that stores the cancellation.
-REPORT_BUG = mark_open_bug("slow-disk-misses-verdict-reports", strict=False)
 
 
-@pytest.mark.parametrize("is_partitioned", [False, pytest.param(True, marks=REPORT_BUG)])
+@pytest.mark.parametrize("is_partitioned", [False, True])
 def test_cancel_is_confirmed_by_members_with_slow_disks(create_cluster, system_call_faults, is_partitioned):
     cluster = create_cluster(2 * SITE_COUNT, data_path=DataPath.NAMESPACE_RELAY, site_count=SITE_COUNT, rack_size=1)
     slow_receivers = cluster.receivers[:SITE_COUNT]
@@ -47,5 +44,4 @@ def test_cancel_is_confirmed_by_members_with_slow_disks(create_cluster, system_c
     result = run_treecast("cancel", DATASET, "--state-dir", sender.state_directory)
 
     wait_until(lambda: set(list_values("state")) == {"failed"}, "every member has the cancellation")
-    with expect_bug():
-        assert result.returncode == 0, result.stderr
+    assert result.returncode == 0, result.stderr
