@@ -11,5 +11,5 @@
   therefore yields to every command since the stopped one, and exits with 2.
 - **Cost:** If no other command followed the manual push, the boot sends that label once more. After such a command, the
   first `systemctl start` of that day exits with 2
-- **Test:** `tests/process/test_boot_after_manual_push.py::test_boot_keeps_a_rollback_after_a_stopped_nightly_push`, under a real systemd. It passes
+- **Test:** `tests/process/test_boot_after_manual_push.py::test_boot_keeps_a_rollback_after_an_interrupted_nightly_push`, under a real systemd. It passes
   without the manual push.
