@@ -6,11 +6,8 @@
   decompressed stream ended with that record. The stop named no loss.
 - **Cause:** `FlushMonitor::may_have_completed_record` sees only the last stage's output, and knows the line filters of
   earlier stages only by name.
-- **Fix:** The list names the programs that are safe instead: compressors, and filters that only copy bytes. If any
-  other filter writes at the end of its input while a later stage transforms that output, the flush is dropped and
-  reported.
-- **Cost:** After a source without a SIGTERM handler, a block-buffered or unknown filter before a compressor always has
-  the flush dropped.
+- **Fix:** The list names the safe programs instead, at every stage; see `stop-completes-truncated-record`.
+- **Cost:** See there.
 - **Test:** `tests/process/test_stop_invents_output.py::test_compressor_hides_no_completed_record` and
   `tests/process/test_stop_of_other_programs.py::test_end_does_not_terminate_a_truncated_record_before_a_compressor`
   fail without the fix, and passed ten times.

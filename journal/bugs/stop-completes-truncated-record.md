@@ -8,11 +8,11 @@
   `--stop-exit-code`, and no report or log names a loss. Release 0.3.0 ends with a prefix of the true output.
 - **Cause:** `FlushMonitor::verify_flush` accepts whatever a filter writes from its memory as its trailer, and `--end` and `--end-previous`
   append it. A resume discards it, and is right.
-- **Fix:** A filter has usually consumed the source's last byte before the stop, so the sender cannot look at it. If a
-  source dies without a handler, the sender drops and reports a flush that is text and ends with a newline. For filters
-  before a compressor, see `compressor-hides-completed-record`. One program that both parses lines and writes binary
-  output cannot be told from `gzip`, so its flush counts as a trailer.
-- **Cost:** After a source without a handler, the flush of a block-buffered text filter is dropped and reported even if
-  every record was whole. A line-buffered filter loses nothing.
+- **Fix:** A filter has usually consumed the source's last byte before the stop, so the sender cannot look at it. If the
+  stop terminates a source other than `sleep` or a shell with a trap, the flush is dropped and reported unless only
+  known compressors and copying programs have written after the end of their input, according to `wchar`. Earlier
+  attempts listed the line filters, tested the flush for text and trusted a source's handler, and each missed cases.
+- **Cost:** The flush of any other buffering filter is dropped and reported even if every record was whole. A
+  line-buffered filter loses nothing.
 - **Test:** `tests/process/test_stop_invents_output.py::test_end_does_not_terminate_a_record_that_the_stop_truncated`
   fails without the fix. It and `test_compressor_hides_no_completed_record` passed ten times.

@@ -46,3 +46,23 @@ def test_end_does_not_terminate_a_truncated_record_before_a_compressor(cluster, 
     output = stop_and_read_stream(cluster, f"{source} | {command} | gzip")
 
     assert b"price=1000\nprice=1234\n".startswith(zlib.decompressobj(wbits=31).decompress(output))
+
+
+def test_stop_spools_no_truncated_output_that_a_program_has_captured(cluster):
+    program = BATCH_PROGRAM.replace('subprocess.run(["sh"', 'batch = subprocess.run(["sh"')
+    program = program.replace('printf b"])', 'printf b"], stdout=-1).stdout; sys.stdout.buffer.write(batch)')
+
+    output = stop_and_read_stream(cluster, "exec " + shlex.join([sys.executable, "-uc", program, "True"]))
+
+    assert b"abc".startswith(output)
+
+
+def test_end_completes_no_record_without_a_newline_after_a_source_with_a_handler(cluster):
+    program = """import os, signal, time
+signal.signal(signal.SIGTERM, lambda *arguments: os._exit(1))
+os.write(1, b"12"); time.sleep(1); os.write(2, b"source is ready"); time.sleep(60); os.write(1, b"34")"""
+    source = shlex.join([sys.executable, "-c", program])
+
+    output = stop_and_read_stream(cluster, f"""{source} | awk '{{printf "<%s>", $0}}'""")
+
+    assert b"<1234>".startswith(output)

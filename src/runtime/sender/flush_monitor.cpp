@@ -5,7 +5,6 @@
 #include <sys/wait.h>
 
 #include <algorithm>
-#include <cctype>
 #include <utility>
 
 namespace treecast {
@@ -25,19 +24,11 @@ std::optional<uint64_t> read_counter(std::ifstream& file, std::string_view count
   return std::nullopt;
 }
 
-bool is_compressor(const GroupProcess& process) {
-  const std::set<std::string> names{"bgzip", "brotli", "bzip2", "gzip", "lz4", "pigz", "xz", "zstd"};
-  return names.contains(process.name);
-}
-
-/// These programs pass bytes on unchanged.
+/// True for the programs that are known to encode or copy a truncated input without completing its last record.
 bool is_byte_filter(const GroupProcess& process) {
-  const std::set<std::string> names{"cat", "dd", "head", "pv", "tail", "tee", "timeout"};
+  const std::set<std::string> names{"base64", "bgzip", "brotli", "bzip2", "cat", "dd",      "gzip", "head",
+                                    "lz4",    "pigz",  "pv",     "tail",  "tee", "timeout", "xz",   "zstd"};
   return names.contains(process.name);
-}
-
-bool is_text(ByteView bytes) {
-  return std::ranges::all_of(bytes, [](uint8_t byte) { return byte >= ' ' || std::isspace(byte) || byte == '\x1b'; });
 }
 
 }  // namespace
@@ -65,8 +56,9 @@ FlushMonitor::FlushMonitor(const std::vector<GroupProcess>& processes, const Sto
     }
   }
   has_closed_input_ = is_unverifiable_;
+  // A handler proves no complete record: the runtimes of Go and Node.js always install one.
   is_input_truncated_ = std::ranges::any_of(plan.sources, [this](const GroupProcess& source) {
-    return !source.catches_sigterm && !source.ignores_sigterm && source.name != "sleep" &&
+    return !source.ignores_sigterm && source.name != "sleep" && source.name != "timeout" &&
            (source.has_unreadable_descriptors || is_holding_pipe(source.written_inodes));
   });
 }
@@ -100,11 +92,6 @@ bool FlushMonitor::verify_flush() {
   uint64_t expected_size = 0;
   for (const auto& [inode, size] : expected_sizes_) expected_size += size;
   return !is_unverifiable_ && read_size >= expected_size && read_size <= expected_size + tolerated_size_;
-}
-
-bool FlushMonitor::may_have_completed_record(ByteView flush) const {
-  return is_input_truncated_ && !has_only_byte_filters_ && !flush.empty() &&
-         (has_line_filter_flushed_ || (flush.back() == '\n' && is_text(flush)));
 }
 
 bool FlushMonitor::is_holding_pipe(const std::set<ino_t>& inodes) const {
@@ -187,18 +174,11 @@ void FlushMonitor::open_counters(const Filters& filters) {
 
 void FlushMonitor::record_expected_size(const Filters& filters, ino_t inode) {
   if (!expected_sizes_.emplace(inode, 0).second) return;
-  // A later stage such as `gzip` hides whether this one has flushed a line.
-  const bool is_flush_hidden = std::ranges::any_of(filters, [&](const auto& filter) {
-    return filter.second != inode && is_holding_pipe({filter.second}) && !is_byte_filter(*filter.first) &&
-           !filter.first->is_shell;
-  });
   for (const auto& [process, input_inode] : filters) {
     if (input_inode != inode) continue;
     ReadCounter& counter = counters_.at(process->process_id);
     const std::optional<uint64_t> size = read_counter(counter.file);
-    has_only_byte_filters_ &= is_byte_filter(*process);
-    if (is_flush_hidden && !process->is_shell && !is_byte_filter(*process) && !is_compressor(*process))
-      counter.written_size = read_counter(counter.file, "wchar:");
+    if (!is_byte_filter(*process)) counter.written_size = read_counter(counter.file, "wchar:");
     expected_sizes_[inode] += size.value_or(0);
     // The counter omits what splice() and mmap() read.
     is_unverifiable_ |= !size || has_file_argument_after_input(process->process_id);

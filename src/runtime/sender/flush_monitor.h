@@ -4,7 +4,6 @@
 #include <map>
 #include <optional>
 
-#include "base/bytes.h"
 #include "base/time.h"
 #include "net/descriptor.h"
 #include "runtime/sender/stop_plan.h"
@@ -33,9 +32,8 @@ class FlushMonitor {
   bool has_closed_input() const { return has_closed_input_; }
   /// True if the output since has_closed_input() became true is a flush.
   bool verify_flush();
-  /// True if a filter may have taken the fragment of a line for a record. `flush` is the pipeline's output since
-  /// has_closed_input() became true.
-  bool may_have_completed_record(ByteView flush) const;
+  /// True if a filter may have taken the fragment of a record for a whole one. Call it after verify_flush().
+  bool may_have_completed_record() const { return is_input_truncated_ && has_line_filter_flushed_; }
   /// True if it holds one of the pipes `inodes`.
   bool is_holding_pipe(const std::set<ino_t>& inodes) const;
 
@@ -72,8 +70,7 @@ class FlushMonitor {
   uint64_t tolerated_size_ = 0;
   bool has_closed_input_ = false;
   bool is_unverifiable_ = false;
-  bool is_input_truncated_ = false;  ///< A source dies without a handler, so its output may end inside a line.
-  bool has_only_byte_filters_ = true;
+  bool is_input_truncated_ = false;  ///< A terminated source's output may end inside a record.
   bool has_line_filter_flushed_ = false;
   int was_subreaper_ = 0;
 };

@@ -44,9 +44,7 @@ class ProducerProcess {
   /// See FlushMonitor.
   bool has_closed_filter_input() const { return flush_monitor_ && flush_monitor_->has_closed_input(); }
   bool verify_flush() { return !has_closed_filter_input() || flush_monitor_->verify_flush(); }
-  bool may_have_completed_record(ByteView flush) const {
-    return flush_monitor_ && flush_monitor_->may_have_completed_record(flush);
-  }
+  bool may_have_completed_record() const { return flush_monitor_ && flush_monitor_->may_have_completed_record(); }
   /// True once it has resumed one of StopPlan::continuing_shell_ids that writes the output directly.
   bool has_resumed_shell() const { return has_resumed_shell_; }
   /// See StopPlan.

@@ -95,16 +95,16 @@ void add_trapping_shells(const Processes& processes, StopPlan& plan) {
     std::set<pid_t> source_ids;
     bool is_command_interrupted = plan.wrappers.contains(parent.process_id);
     for (const GroupProcess& source : plan.sources) {
-      // Another program's helpers and forked workers may wait for it, and it collects their output itself.
-      const bool is_command =
-          parent.is_shell || (source.written_inodes.contains(parent.stdout_inode) && !source.ignores_sigterm &&
-                              (!source.catches_sigterm || source.name != parent.name));
-      if (!is_command || std::ranges::count(list_ancestors(processes, source), &parent) == 0 ||
+      if (std::ranges::count(list_ancestors(processes, source), &parent) == 0 ||
           downstream_inodes.contains(source.input_inode)) {
         continue;
       }
-      source_ids.insert(source.process_id);
       is_command_interrupted |= !source.ignores_sigterm && source.name != "sleep";
+      // Another program's helpers and forked workers may wait for it.
+      if (parent.is_shell || (source.written_inodes.contains(parent.stdout_inode) && !source.ignores_sigterm &&
+                              (!source.catches_sigterm || source.name != parent.name))) {
+        source_ids.insert(source.process_id);
+      }
     }
     if (parent.is_shell) plan.wrappers.try_emplace(parent.process_id);
     if (!is_command_interrupted) continue;

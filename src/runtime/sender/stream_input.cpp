@@ -249,7 +249,7 @@ class StreamSendInput final : public SendInput {
           "a filter may have continued with another input or command after its source was stopped, so the {} bytes "
           "that followed could leave a gap, and --end omits them; resume the stream to repeat them",
           flush_size));
-    } else if (flush_size > 0 && producer_->may_have_completed_record(content.last(flush_size))) {
+    } else if (flush_size > 0 && producer_->may_have_completed_record()) {
       content = content.first(content.size() - flush_size);
       losses.push_back(fmt::format(
           "its source may have died inside a line, which a filter takes for a whole record, so --end omits the {} "
