@@ -1,6 +1,6 @@
 # After a `rollback --only` has failed by ejecting all of its members, every repetition fails with "every member was ejected", although they run again
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** the tester of the state fixes, a model
 - **Symptom:** `rollback --version v1 --only name=HOST --max-ejected 1` ejects HOST, which is down, and exits with 1. The default limit
   prevents that ejection. Once HOST is back, the same command
@@ -8,7 +8,6 @@
   `never_seen` and exits with 3, which ends the failures. Release 0.3.0 exits with 0 in all of these cases.
 - **Cause:** `TransferRecord::has_unfinished_run` stays set after a run that has failed with every member ejected, so `NoticeJournal`
   readmits nobody. `SenderSession` then fails on the empty membership before a member can report.
-- **Fix:** Not tried yet. The plan is to readmit the members at the start of a dataset's run if the journal ejects all of them, or to
-  clear `has_unfinished_run` at that failure.
-- **Cost:** None
+- **Fix:** A push or rollback that fails with every member ejected readmits them in its journal.
+- **Cost:** Such a failure also ends the ejections that an operator made with `eject`.
 - **Test:** `tests/process/test_command_after_failed_rollback.py`. It passes if the member runs during the first rollback.

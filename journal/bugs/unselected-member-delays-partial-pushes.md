@@ -11,4 +11,5 @@
   refresh as a member that catches up.
 - **Cost:** Each such member reads its neighbours' records once, and up to 64 members those of a majority.
 - **Test:** `tests/process/test_partial_only_dataset.py::test_later_push_does_not_wait_for_an_unselected_member`. It passes if all
-  members run.
+  members run. Its set-up now waits until the records are confirmed, which took up to 1.6 s under load; without that wait
+  it failed once in eleven runs.

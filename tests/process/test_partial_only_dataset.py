@@ -47,6 +47,7 @@ def test_later_push_does_not_wait_for_an_unselected_member(start_cluster, is_mem
     selection = select_members(*cluster.receivers[:2])
     for number in (1, 2):
         run_operation(cluster, "send", generate_small_source(cluster, number), "--version", f"v{number}", *selection)
+    wait_for_equal_records(cluster.receivers)  # A stored record also shows whether it is confirmed.
     if is_member_down:
         cluster.receivers[-1].kill()
 

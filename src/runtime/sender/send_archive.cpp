@@ -11,6 +11,7 @@
 #include "storage/fs/posix_file_system.h"
 #include "storage/migration/format_check.h"
 #include "storage/source/content_hashes.h"
+#include "storage/source/notice_journal.h"
 #include "storage/source/source_history.h"
 #include "storage/stream/stream_transfer.h"
 #include "treecast/error.h"
@@ -174,6 +175,9 @@ void SendArchive::end_run(const SendReport& report, const Verdict& verdict, cons
       record_label_conflict(store_, *verdict.conflicting_binding);
     } else if (verdict.is_state_stale) {
       store_.record_outcome(TransferOutcome::kCancelled);
+    } else if (store_.get_kind() == TransferKind::kDataset && report.operation != "retire" && !report.ejected.empty() &&
+               report.delivered.empty() && report.unconfirmed.empty()) {
+      readmit_journal_members(store_);  // Otherwise every repetition fails at once, because it has no member.
     }
     if (report.result == SendResult::kFailed) release_unproposed_label();
     if (store_.get_kind() == TransferKind::kDataset) update_absent_members(report);

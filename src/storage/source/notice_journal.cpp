@@ -44,11 +44,11 @@ NoticeBatch load_journal(FileSystem& file_system, const Path& path, bool tolerat
   return journal;
 }
 
-void append_readmissions(std::vector<Notice>& notices) {
+void append_readmissions(std::vector<Notice>& notices, bool keeps_removals = false) {
   std::map<std::string, Notice> latest_notices;
   for (const Notice& notice : notices) latest_notices[notice.member_name] = notice;
   for (const auto& [member, latest] : latest_notices) {
-    if (!latest.reason) continue;
+    if (!latest.reason || (keeps_removals && latest.reason == EjectionReason::kRemoved)) continue;
     notices.push_back({.transfer_id = latest.transfer_id,
                        .member_name = member,
                        .sequence_number = notices.back().sequence_number + 1,
@@ -120,6 +120,12 @@ void copy_journal(const SenderStore& state, TransferId successor_id) {
   const Path directory = get_transfer_directory(state.get_directory(), successor_id);
   create_directories(state.get_file_system(), directory);
   save_record(state.get_file_system(), directory / kJournalFileName, journal);
+}
+
+void readmit_journal_members(const SenderStore& state) {
+  NoticeBatch journal = load_journal(state.get_file_system(), get_journal_path(state));
+  append_readmissions(journal.notices, /*keeps_removals=*/true);
+  replace_file(state.get_file_system(), get_journal_path(state), encode_record(journal));
 }
 
 void rename_journal_members(const SenderStore& state, const std::map<std::string, std::string>& new_names) {
