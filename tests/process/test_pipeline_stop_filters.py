@@ -5,12 +5,21 @@ import signal
 
 import pytest
 from stream_support import run_tail, wait_for_offset
-from test_pipeline_stop_output import SOURCE, end_and_read_stream, stop_producer
+from test_pipeline_stop_output import SOURCE, end_and_read_stream
 from test_producer_stop import FILTER
 from test_stream_ends import start_producer
 
+from tools.testbed.polling import wait_until
+
 # Needs 2 s for the rest of its input, as a compressor does.
 SLOW_FILTER = """sh -c 'dd bs=1 count=1 status=none; echo "filter is ready" >&2; sleep 2 && cat && printf .'"""
+
+
+def stop_producer(cluster, script):
+    """Does not wait for a member's sync, which can outlast the filter's 2 s on a busy disk."""
+    sender = start_producer(cluster, script)
+    wait_until(lambda: "filter is ready" in sender.read_log(), "the filter has started")
+    assert sender.terminate() == 1
 
 
 def stop_and_end_stream(cluster, script):
