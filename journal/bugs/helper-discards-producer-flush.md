@@ -1,0 +1,10 @@
+# A stop discards and reports what a producer flushes at SIGTERM if the producer has a child process, even a tunnel that writes no output
+
+- **Status:** open
+- **Found by:** the tester of the producer's stop, a model
+- **Symptom:** The stop exits with 1, and `--end` ends the stream without the flush, possibly inside a record. In `produce | gzip`, the buffer and trailer of `gzip` are dropped too.
+  A resume repeats the output. Release 0.3.0 keeps no flush at all.
+- **Cause:** `add_trapping_shells` takes every terminated descendant other than `sleep` for an interrupted command, after which the parent's output could leave a gap.
+- **Fix:** Not tried yet. The plan is to signal only the parent at first if it is no shell, so that no command is interrupted.
+- **Cost:** None
+- **Test:** `tests/process/test_stop_with_helper_process.py::test_end_includes_the_flush_of_a_producer_with_a_helper`, whose control has no helper.
