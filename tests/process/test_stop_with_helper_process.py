@@ -7,7 +7,6 @@ import pytest
 from known_bugs import expect_bug, mark_open_bug
 from test_stop_of_other_programs import stop_and_read_stream
 
-RECORD_BUG = mark_open_bug("helper-hides-truncated-record")
 FLUSH_BUG = mark_open_bug("helper-discards-producer-flush")
 # An uninterrupted run prints "price=1234\n". The handler writes argv[2] and exits.
 PROGRAM = """import os, signal, subprocess, sys, time
@@ -25,12 +24,11 @@ def format_command(has_helper, flushed_text):
     return shlex.join([sys.executable, "-c", PROGRAM, str(has_helper), flushed_text])
 
 
-@pytest.mark.parametrize("has_helper", [False, pytest.param(True, marks=RECORD_BUG)])
+@pytest.mark.parametrize("has_helper", [False, True])
 def test_end_does_not_terminate_a_truncated_record_of_a_source_with_a_helper(cluster, has_helper):
     output = stop_and_read_stream(cluster, f"{format_command(has_helper, '')} | grep -v DEBUG")
 
-    with expect_bug():
-        assert b"price=1234\n".startswith(output)
+    assert b"price=1234\n".startswith(output)
 
 
 @pytest.mark.parametrize("has_helper", [False, pytest.param(True, marks=FLUSH_BUG)])
