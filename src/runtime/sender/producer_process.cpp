@@ -56,11 +56,18 @@ ProducerProcess::StopState ProducerProcess::terminate_sources(bool waits_for_clo
   const StopPlan plan = plan_stop(processes, output.st_ino, waits_for_closed_inputs);
   // A running wrapper may have started processes that the plan lacks, so the next call makes another.
   bool has_suspended = false;
-  for (const auto& [wrapper_id, filter_ids] : plan.wrappers) {
-    if (!suspended_ids_.insert(wrapper_id).second) continue;
+  const auto suspend_process = [&](pid_t process_id) {
+    if (plan.spared_ids.contains(process_id) || !suspended_ids_.insert(process_id).second) return;
     if (!resume_guard_) resume_guard_ = std::make_unique<ResumeGuard>(process_id_);
-    kill(wrapper_id, SIGSTOP);
+    kill(process_id, SIGSTOP);
     has_suspended = true;
+  };
+  for (const GroupProcess& process : processes) {
+    if (!plan.wrappers.contains(process.process_id)) continue;
+    // A shell with job control would take a suspended child for a finished one.
+    const std::vector<const GroupProcess*> ancestors = list_ancestors(processes, process);
+    for (size_t index = ancestors.size(); index > 0; --index) suspend_process(ancestors[index - 1]->process_id);
+    suspend_process(process.process_id);
   }
   is_stop_pending_ = waits_for_closed_inputs && (has_suspended || plan.has_closed_input);
   if (is_stop_pending_) return StopState::kPending;

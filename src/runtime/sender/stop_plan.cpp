@@ -86,7 +86,7 @@ bool may_lose_input(const Processes& processes, const GroupProcess& source, ino_
   return std::ranges::any_of(source.written_inodes, is_read);
 }
 
-/// Makes each process that survives SIGTERM a wrapper of the commands that it runs. A shell is also suspended if it
+/// Makes each process that survives SIGTERM a wrapper of the commands that it runs. It is also suspended if it
 /// runs none, or it could start one before the signal.
 void add_trapping_shells(const Processes& processes, StopPlan& plan) {
   for (const GroupProcess& parent : processes) {
@@ -106,7 +106,7 @@ void add_trapping_shells(const Processes& processes, StopPlan& plan) {
         source_ids.insert(source.process_id);
       }
     }
-    if (parent.is_shell) plan.wrappers.try_emplace(parent.process_id);
+    plan.wrappers.try_emplace(parent.process_id);
     if (!is_command_interrupted) continue;
     plan.wrappers[parent.process_id].merge(source_ids);
     plan.continuing_shell_ids.insert(parent.process_id);
