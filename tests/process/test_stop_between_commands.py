@@ -4,7 +4,6 @@ import subprocess
 import sys
 
 import pytest
-from known_bugs import expect_bug, mark_open_bug
 
 from tools.testbed.polling import wait_until
 from tools.testbed.processes import get_binary_path
@@ -32,13 +31,10 @@ def stop_and_read_stream(cluster, name, has_handler):
     return subprocess.run(command, capture_output=True, check=True, timeout=60).stdout
 
 
-@pytest.mark.parametrize(
-    "has_handler", [False, pytest.param(True, marks=mark_open_bug("stop-terminates-unlisted-command", strict=False))]
-)
+@pytest.mark.parametrize("has_handler", [False, True])
 def test_stop_leaves_no_gap_in_the_output_of_short_commands(start_cluster, has_handler):
     cluster = start_cluster(1)
 
     outputs = [stop_and_read_stream(cluster, f"updates{index}", has_handler) for index in range(STOP_COUNT)]
 
-    with expect_bug():
-        assert [output for output in outputs if not (b"ab" * len(output)).startswith(output)] == []
+    assert [output for output in outputs if not (b"ab" * len(output)).startswith(output)] == []
