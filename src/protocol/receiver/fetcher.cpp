@@ -132,6 +132,7 @@ void Fetcher::poll(bool is_background, bool is_dormant, PollTimer& timer) {
     sample_progress(timer.now);
     detect_lossy_link(timer.now);
     detect_own_limit(timer.now);
+    detect_slow_backfill(timer.now);
     move_live_cursor(timer.now);
     select_peers();
   }
@@ -303,6 +304,25 @@ void Fetcher::detect_own_limit(TimePoint now) {
       is_own_link_blocked(now) || !may_await_shared_link(context_, live_uplinks_, lead_end, now)) {
     own_limit_end_ = now + kLossyLinkHoldTime;
   }
+}
+
+// A full buffer holds a stream's front to the rate of the member's back-fill, so the live cursor shows no backlog.
+// The back-fill only prolongs a limit that the live cursor has shown, because it may also be slow by design.
+void Fetcher::detect_slow_backfill(TimePoint now) {
+  if (!context_.is_stream() || live_uplinks_.size() > 1 || !has_received_group_data_ ||
+      get_goodput() >= context_.get_announcement().min_rate) {
+    slow_backfill_end_ = kInfinitePast;
+    was_rack_path_congested_ = false;
+    return;
+  }
+  // A search alone may take a shared link for the member's own.
+  was_rack_path_congested_ |= has_congested_rack_path(context_, live_uplinks_.front());
+  if (!was_rack_path_congested_ || backfill_uplinks_.empty() || !replica_.get_status().live_range || !has_own_limit())
+    return;
+  const bool is_congested = backfill_uplinks_.front().get_estimator().get_estimate().cause != RateLimitCause::kProbing;
+  if (is_congested && !may_await_shared_link(context_, backfill_uplinks_, kMaxOffset, now))
+    own_limit_end_ = now + kLossyLinkHoldTime;
+  slow_backfill_end_ = own_limit_end_;
 }
 
 // A policer with a low rate passes heartbeats and drops nearly all data, so the member measures neither loss nor lag.

@@ -59,7 +59,7 @@ class Fetcher {
   /// See SubtreeStatistics::has_capped_gap.
   bool has_capped_gap(TimePoint now) const;
   /// See ProgressMonitor. False while a shared link may be the limit.
-  bool is_slow() const { return progress_.is_slow() && has_own_limit(); }
+  bool is_slow() const { return (progress_.is_slow() || sample_time_ < slow_backfill_end_) && has_own_limit(); }
   /// True if this member recently lagged behind a link that loses packets from nearly all of its parents. Most stripes
   /// then wait for a few, so it does not count as slow.
   bool has_lossy_link(TimePoint now) const { return now < lossy_link_end_ && has_own_limit(); }
@@ -80,6 +80,7 @@ class Fetcher {
   void sample_progress(TimePoint now);
   void detect_lossy_link(TimePoint now);
   void detect_own_limit(TimePoint now);
+  void detect_slow_backfill(TimePoint now);
   bool has_own_limit() const { return sample_time_ < own_limit_end_ && needs_data(); }
   bool is_own_link_blocked(TimePoint now) const;
   bool has_retried_group() const { return group_retry_time_ != kInfinitePast; }
@@ -104,7 +105,9 @@ class Fetcher {
   TimePoint sample_time_;
   TimePoint group_retry_time_ = kInfinitePast;
   TimePoint lossy_link_end_ = kInfinitePast;
-  TimePoint own_limit_end_ = kInfinitePast;  ///< Until then, no shared link explains a low rate.
+  TimePoint own_limit_end_ = kInfinitePast;      ///< Until then, no shared link explains a low rate.
+  TimePoint slow_backfill_end_ = kInfinitePast;  ///< Until then, the member is slow without a live backlog.
+  bool was_rack_path_congested_ = false;         ///< Since the goodput last reached --min-rate.
   TimePoint log_time_ = kInfinitePast;
   uint64_t arrived_size_ = 0;       ///< Since sample_time_.
   uint64_t live_arrived_size_ = 0;  ///< The same without back-fill.

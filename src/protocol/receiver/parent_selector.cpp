@@ -369,7 +369,9 @@ std::optional<MemberIndex> ParentSelector::finish_search(const ParentCandidate& 
   count_trimmed_search(inputs);
   if (parent.distance <= Distance::kSite)
     was_site_parent_ahead_ = inputs.requirement.is_far_ahead(inputs.binding.get_head_state());
-  if (inputs.requirement.is_slow_unstriped() && is_own_limit_proven(inputs)) own_limit_time_ = inputs.now;
+  // ParentRequirement::is_slow describes the live cursor.
+  const bool may_be_slow = inputs.requirement.is_slow || role_ == BindingRole::kBackfill;
+  if (may_be_slow && !inputs.requirement.is_striped && is_own_limit_proven(inputs)) own_limit_time_ = inputs.now;
   search_.reset();
   is_distrusted_ = false;
   Duration max_interval = is_replacement_entry(inputs) ? kHeartbeatInterval : kMaxSearchInterval;

@@ -4,6 +4,9 @@
 
 namespace treecast {
 
+/// True if the parent of `uplink` is in the member's rack, holds a backlog, and has a lossy or queued path.
+bool has_congested_rack_path(const TransferContext& context, const Uplink& uplink);
+
 /// True if a link that a slow member shares with others may be its limit: a member of its rack answers, or else one of
 /// its site, and no parent in that scope holds a backlog and either has a congested path or is past `lead_end`.
 /// A member that has failed or is far behind has a limit of its own, so its answers do not count.
