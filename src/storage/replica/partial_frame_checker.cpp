@@ -22,12 +22,16 @@ TimePoint PartialFrameChecker::poll(TimePoint now) {
     if (window_.is_resident(range) && !window_.get_available().contains(range))
       chunks.emplace_back(range, frame->header.chunks[index].digest);
   });
+  bool has_discarded = false;
   for (const auto& [range, digest] : chunks) {
     Bytes bytes(range.size());
     window_.read(range.begin, bytes);
-    compute_sha256(bytes) == digest ? window_.expose_stored(range) : window_.discard(range);
+    const bool is_intact = compute_sha256(bytes) == digest;
+    is_intact ? window_.expose_stored(range) : window_.discard(range);
+    has_discarded |= !is_intact;
   }
   check_time_ = now + kCheckDelay;
+  if (has_discarded) discard_handler_();
   return kInfiniteFuture;
 }
 

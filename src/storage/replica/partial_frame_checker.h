@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "base/time.h"
 #include "storage/replica/frame_table.h"
 
@@ -10,7 +12,9 @@ namespace treecast {
 /// on the event loop.
 class PartialFrameChecker {
  public:
-  PartialFrameChecker(LogWindow& window, FrameTable& frames) : window_(window), frames_(frames) {}
+  /// poll() calls `discard_handler` last, if it has discarded a chunk.
+  PartialFrameChecker(LogWindow& window, FrameTable& frames, std::function<void()> discard_handler)
+      : window_(window), frames_(frames), discard_handler_(std::move(discard_handler)) {}
 
   /// Discards the chunks that fail. Returns the time at which to call again.
   TimePoint poll(TimePoint now);
@@ -18,6 +22,7 @@ class PartialFrameChecker {
  private:
   LogWindow& window_;
   FrameTable& frames_;
+  std::function<void()> discard_handler_;
   std::optional<Offset> frame_begin_;  ///< Of the frame that is checked at check_time_.
   TimePoint check_time_;
 };

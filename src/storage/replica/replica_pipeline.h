@@ -60,7 +60,7 @@ class ReplicaPipeline {
   SyncScheduler sync_scheduler_;
   WriteScheduler write_scheduler_;
   ChunkReuser reuser_;
-  PartialFrameChecker partial_checker_{context_.window, frames_};
+  PartialFrameChecker partial_checker_{context_.window, frames_, [this] { update_state(); }};
 
   std::optional<Offset> live_begin_;
   RangeSet abandoned_;  ///< Left by the live cursor. Its incomplete frames are dropped once the others are found.

@@ -66,6 +66,26 @@ TEST_F(ExternalChangeTest, RepairsAPartialFileThatChangedAfterItsReverification)
   expect_repair();
 }
 
+TEST_F(ExternalChangeTest, ConsumedEndFallsToAChunkThatFailsInAnIncompleteFrame) {
+  const Transfer transfer(Dataset().add_file("file", generate_bytes(5000, 1)));
+  const Range payload = transfer.content_ranges.get_ranges().at(0);
+  process_.open_transfer(transfer);
+  process_.deliver({0, payload.end});
+  process_.run_until_idle();
+  invert_first_byte(kStagingDirectory / "file");
+  file_system_.open_file(kStagingDirectory / "file", OpenMode::kWrite)->resize(payload.size() - 1);
+
+  process_.open_transfer(transfer);
+  // The fetcher requests nothing below consumed_end, and no job need follow the discard.
+  process_.step_observer = [&] {
+    EXPECT_LE(process_.get_status().consumed_end, process_.get_replica().get_received().get_contiguous_end(0));
+  };
+  process_.run_until_idle();
+
+  ASSERT_EQ(process_.get_replica().get_received().get_contiguous_end(0), payload.begin);
+  EXPECT_EQ(process_.get_status().consumed_end, payload.begin);
+}
+
 TEST_F(ExternalChangeTest, WriterFindsATruncationDuringItsWrite) {
   const Dataset dataset = Dataset().add_file("large", generate_bytes(kMinAllocatedFileSize, 1));
   TreeSnapshot snapshot({file_system_, "/data", std::make_shared<Manifest>(dataset.manifest)});
