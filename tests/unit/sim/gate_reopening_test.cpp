@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "known_bugs.h"
 #include "operator_fixture.h"
 #include "storage/dataset/catalog.h"
 #include "storage/dataset/version_checker.h"
@@ -28,6 +29,20 @@ TEST_F(Operator, VersionReopensAfterALaterCommandHasEndedTheRepairOfItsUnreadabl
 
   fleet.run_until_settled();
   EXPECT_TRUE(Catalog(machine.file_system, kDataDirectory).find_usable_version(kDatasetName, "v1"));
+
+  // The same repair, ended by a reload that removes the member.
+  machine.set_error_probability(FileOperation::kRead, 1,
+                                fmt::format("logs/{:016x}/frames", find_version()->record.transfer.id));
+  restrict_data_to_first_member(fleet.get_world().get_time() + 2s);
+  fleet.start_command(0, create_rollback("v1"));
+  fleet.run_for(1s);
+  ASSERT_TRUE(find_version()->is_damaged);
+  fleet.reload_roster(0, 0b011);
+  machine.set_error_probability(FileOperation::kRead, 0);
+  fleet.run_until_exit(0);
+  ASSERT_TRUE(fleet.get_result(0).is_delivered);
+
+  expect_open_bug("removed-member-keeps-gate-closed", "missed", [&] { fleet.run_until_settled(); });
 }
 
 TEST_F(Operator, VersionThatHasReplacedACopyKeepsItsLogWhileItsRecordIsUnreadable) {
