@@ -58,9 +58,10 @@ FlushMonitor::FlushMonitor(const std::vector<GroupProcess>& processes, const Sto
   has_closed_input_ = is_unverifiable_;
   // A handler proves no complete record: the runtimes of Go and Node.js always install one.
   is_input_truncated_ = std::ranges::any_of(processes, [&](const GroupProcess& source) {
-    // A wrapper may write too, and only a shell buffers nothing.
-    const bool is_terminated =
-        source_ids_.contains(source.process_id) || (plan.wrappers.contains(source.process_id) && !source.is_shell);
+    // A wrapper may write too. A shell buffers nothing, but may have begun a record before an interrupted command.
+    const bool is_terminated = source_ids_.contains(source.process_id) ||
+                               continuing_shell_ids_.contains(source.process_id) ||
+                               (plan.wrappers.contains(source.process_id) && !source.is_shell);
     return is_terminated && !source.ignores_sigterm && source.name != "sleep" && source.name != "timeout" &&
            (source.has_unreadable_descriptors || is_holding_pipe(source.written_inodes));
   });
