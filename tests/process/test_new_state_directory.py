@@ -118,13 +118,15 @@ def test_promotion_that_starts_before_the_members_sends_nothing_to_the_holder_of
 
 def test_deadline_of_a_promotion_includes_the_wait_for_the_members(start_cluster):
     cluster = start_stopped_cluster_with_canary(start_cluster)
-    sender = start_promotion(cluster, "--deadline", "8s")
+    sender = start_promotion(cluster, "--deadline", "20s")
+    wait_until(lambda: sender.get_status()["elapsed_s"] > 10, "half of the deadline has passed")
 
     cluster.start_receivers(cluster.receivers[:1])
 
-    error = sender.wait_for_report(1)["error"]
+    report = sender.wait_for_report(1)
     assert "starting again" in sender.read_log()
-    assert error.startswith("--deadline of") and float(error.split()[2]) < 8
+    assert report["error"].startswith("--deadline of 20 s")
+    assert report["duration_s"] < 28  # A deadline that began again would pass after 30 s.
 
 
 @mark_open_bug("repeated-promotion-refetches-canary")

@@ -83,7 +83,6 @@ def test_end_includes_the_output_of_a_filter_of_a_process_substitution(cluster, 
         f"while :; do printf abc | {SLOW_FILTER}; done",
         f"while :; do printf abc | {SLOW_FILTER}; done | cat",
         f"printf abc | timeout 300 {SLOW_FILTER} | cat; printf unexpected",
-        f"(trap exit TERM; printf abc; x=$(sleep 20 | cat)) | {SLOW_FILTER}",
         f"(echo 1; exec sleep 20) | while read x; do sh -c 'sleep 1; printf abc' <&- | {SLOW_FILTER}; done",
         f"while read x; do printf abc | {SLOW_FILTER}; done < <(echo 1; exec sleep 20)",
     ],
@@ -93,6 +92,17 @@ def test_end_includes_the_output_of_every_form_of_pipeline(cluster, script):
     result = stop_and_end_stream(cluster, script.replace("FIFO", str(cluster.directory / "fifo")))
 
     assert result == (0, b"abc.")
+
+
+@pytest.mark.parametrize("trap", [":", "trap exit TERM"])
+@pytest.mark.parametrize("is_byte_filter", [False, True])
+def test_only_a_byte_filter_flushes_after_an_interrupted_command_substitution(cluster, trap, is_byte_filter):
+    substitution = """$(sh -c 'sleep 1; echo "filter is ready" >&2; exec sleep 20' | cat)"""
+    last_stage = "dd obs=100 status=none" if is_byte_filter else "sed s/c/c./"
+
+    result = stop_and_end_stream(cluster, f"({trap}; printf abc; x={substitution}) | {last_stage}")
+
+    assert result == (0, b"abc" if is_byte_filter else b"")
 
 
 def test_resume_keeps_the_output_of_a_filter_whose_input_was_complete(cluster):

@@ -21,7 +21,6 @@ def wait_for_ejection(sender, receiver, timeout_s):
     return reason
 
 
-@mark_open_bug("group-retry-keeps-slow-stream-member", strict=False)
 def test_stream_ejects_a_slow_member_that_holds_the_full_buffer(start_cluster):
     cluster = start_cluster(6, data_path=DataPath.FANOUT, rack_size=3)
     slow_receiver = cluster.receivers[3]
@@ -33,8 +32,7 @@ def test_stream_ejects_a_slow_member_that_holds_the_full_buffer(start_cluster):
     cluster.get_fanout().update_links({f"receiver.{slow_receiver.name}": {"rate": "4mbit", "queue": "32KiB"}})
 
     reason = wait_for_ejection(sender, slow_receiver, timeout_s=15)
-    with expect_bug():
-        assert reason == "below_rate_floor"
+    assert reason == "below_rate_floor"
 
 
 @mark_open_bug("trailing-neighbour-ejects-behind-shared-link", strict=False)

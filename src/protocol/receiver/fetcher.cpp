@@ -133,6 +133,7 @@ void Fetcher::poll(bool is_background, bool is_dormant, PollTimer& timer) {
     detect_lossy_link(timer.now);
     detect_own_limit(timer.now);
     detect_slow_backfill(timer.now);
+    detect_congested_backfill(timer.now);
     move_live_cursor(timer.now);
     select_peers();
   }
@@ -323,6 +324,16 @@ void Fetcher::detect_slow_backfill(TimePoint now) {
   if (is_congested && !may_await_shared_link(context_, backfill_uplinks_, kMaxOffset, now))
     own_limit_end_ = now + kLossyLinkHoldTime;
   slow_backfill_end_ = own_limit_end_;
+}
+
+// After a retry of the group, the live data may end or slow to a full buffer, so only the back-fill shows the limit.
+// Its parents are always ahead, so only a congested path shows that the limit is the member's own.
+void Fetcher::detect_congested_backfill(TimePoint now) {
+  if (!has_retried_group() || backfill_uplinks_.empty() || compute_usual_backlog(backfill_uplinks_) == 0 ||
+      may_await_shared_link(context_, backfill_uplinks_, kMaxOffset, now)) {
+    return;
+  }
+  own_limit_end_ = lossy_link_end_ = now + kLossyLinkHoldTime;
 }
 
 // A policer with a low rate passes heartbeats and drops nearly all data, so the member measures neither loss nor lag.

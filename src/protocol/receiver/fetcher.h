@@ -81,6 +81,7 @@ class Fetcher {
   void detect_lossy_link(TimePoint now);
   void detect_own_limit(TimePoint now);
   void detect_slow_backfill(TimePoint now);
+  void detect_congested_backfill(TimePoint now);
   bool has_own_limit() const { return sample_time_ < own_limit_end_ && needs_data(); }
   bool is_own_link_blocked(TimePoint now) const;
   bool has_retried_group() const { return group_retry_time_ != kInfinitePast; }
