@@ -2,7 +2,7 @@
 
 - **Status:** open
 - **Found by:** the lead, a model
-- **Symptom:** The test of [the fixed case](recovered-member-ejected-behind-shared-link.md) failed in 5 of 66 runs at a load average above
+- **Symptom:** The test of [the fixed case](recovered-member-ejected-behind-shared-link.md) failed in 5 of 56 runs at a load average above
   100. The member was ejected about 11 s after it had begun to lag.
 - **Cause:** Not diagnosed. In the four logs that were read, the member had not retried the group. An overloaded machine may make the path
   from a parent in the rack look congested.
