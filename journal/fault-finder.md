@@ -154,7 +154,8 @@ A model that had not written the exemptions compared each with the case that it 
 ## Later runs
 
 All of seeds 11000000 to 11019999 passed with the narrowed exemptions, on the product code of 64d93ce. On 4016297, 3 of the 6,000 seeds that finished
-failed. Two further seeds are from another range.
+failed. With the fix for the first two, the whole range ran on that commit, and three seeds failed; they are under "Open failures". Two further
+seeds are from another range.
 
 | Seeds | Diagnosis |
 | --- | --- |
@@ -171,3 +172,5 @@ A seed's schedule changes with the code.
 | --- | --- | --- |
 | 10007665 | Unknown | Reported as failing before 355d5a2. It passes there, at 2fbb7a2 and at af83d33, and its report was not kept, so it is not diagnosed |
 | 11002088 | 4016297 | [A removed member keeps a gate closed](bugs/removed-member-keeps-gate-closed.md) |
+| 11005948 | 65c5f3b | Probably a wrong check. A canary failed after its member had published it, and was then revoked. The member went to the fleet's version, as the manual says, but the model expects the earlier canary, because it counts only delivered ones |
+| 11014753 | 65c5f3b | [A canary of another transfer is not supplied](bugs/canary-of-another-transfer-is-not-supplied.md) |
