@@ -29,6 +29,8 @@ if(TREECAST_BUILD_TESTS)
   find_package(GTest REQUIRED)
 endif()
 
+include(cmake/precompiled_headers.cmake)
+
 # Builds the current directory as the library treecast_NAME, linked to the remaining arguments,
 # and tests/unit/NAME as the test program NAME_test. With TEST_SHARDS N, ctest divides its tests among N processes.
 function(treecast_add_module name)
@@ -39,12 +41,14 @@ function(treecast_add_module name)
   target_include_directories(treecast_${name} PUBLIC
     "$<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src;${PROJECT_SOURCE_DIR}/include>")
   target_link_libraries(treecast_${name} PUBLIC ${module_UNPARSED_ARGUMENTS})
+  treecast_precompile_headers(treecast_${name} library)
   set_property(GLOBAL APPEND PROPERTY TREECAST_MODULES treecast_${name})
 
   file(GLOB test_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/unit/${name}/*.cpp)
   if(TREECAST_BUILD_TESTS AND test_sources)
     add_executable(${name}_test ${test_sources})
     target_link_libraries(${name}_test PRIVATE treecast_${name} GTest::gmock GTest::gtest_main rapidcheck)
+    treecast_precompile_headers(${name}_test test)
     if(module_TEST_SHARDS)
       math(EXPR last_index "${module_TEST_SHARDS} - 1")
       foreach(index RANGE ${last_index})

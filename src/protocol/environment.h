@@ -3,6 +3,7 @@
 #include <functional>
 #include <string>
 
+#include "protocol/connection/connection.h"
 #include "protocol/counters.h"
 #include "protocol/objects/object_router.h"
 #include "protocol/transport.h"
@@ -23,6 +24,9 @@ struct Environment {
   std::optional<uint64_t> cookie_secret;       ///< See ObjectCookie.
   std::optional<std::string> network_failure;  ///< Set while this host's own link or address is unusable.
   Duration input_delay{};  ///< How long the packet that is being handled, or was handled last, waited in its socket.
+  /// If set, the pull engine moves the unicast data, on all nodes of the fleet alike. It takes less CPU time, and a
+  /// slow host delays no other. It is off until it passes the tests of all promises; see journal/pull-engine.md.
+  Connector* connector = nullptr;
 };
 
 }  // namespace treecast

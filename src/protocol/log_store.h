@@ -7,6 +7,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/payload.h"
 #include "wire/stream_messages.h"
 #include "wire/summary.h"
 
@@ -20,11 +21,17 @@ class LogReader {
   /// Bytes in RAM, verified or not, and verified bytes on disk. Excludes trimmed bytes and, after a restart, stored
   /// bytes that are not yet re-verified.
   virtual const RangeSet& get_available() const = 0;
-  /// Returns true if `range`, which is available and at most one run long, is in RAM. Otherwise starts to load it,
+  /// Returns true if `range`, which is available and at most 1 MiB long, is in RAM. Otherwise starts to load it,
   /// unless it is being loaded or too many loads are pending; the caller asks again at its next poll.
   virtual bool prefetch(Range range) = 0;
   /// Copies bytes for which prefetch() has just returned true.
   virtual void read(Offset offset, MutableByteView output) = 0;
+  /// Like read(), by reference.
+  virtual Payload share_payload(Range range) {
+    const Buffer buffer = allocate_buffer(range.size());
+    read(range.begin, buffer.bytes);
+    return {range.size(), {buffer.share()}};
+  }
   /// Bytes at or above `offset` are likely to be requested soon; those below need not stay in RAM.
   virtual void set_cache_begin(Offset offset) = 0;
   /// Every member has confirmed the bytes below `offset`, so a stream spool may trim them. Never decreases.
@@ -186,6 +193,16 @@ class Replica : public LogReader {
   /// Buffers the bytes of `range` that are not yet received, and returns their count. Bytes that do not fit
   /// the buffer stay missing. `payload` is empty only with the simulator's virtual payloads.
   virtual uint64_t write(Range range, ByteView payload) = 0;
+  /// Like write(), and keeps a reference to the memory instead of a copy.
+  virtual uint64_t adopt_payload(Offset offset, const Payload& payload) {
+    if (payload.pieces.empty()) return write({offset, offset + payload.size}, {});
+    uint64_t new_size = 0;
+    for (const SharedBytes& piece : payload.pieces) {
+      new_size += write({offset, offset + piece.bytes.size()}, piece.bytes);
+      offset += piece.bytes.size();
+    }
+    return new_size;
+  }
   /// Marks the missing bytes of `range` as received, to be filled from local chunks that have the signed digest.
   virtual void skip(Range range) = 0;
   /// Requires is_open. See ExtentQuery.

@@ -1,0 +1,74 @@
+#pragma once
+
+// Reliable, ordered, congestion-controlled and encrypted delivery between two nodes. Every call is made on the event
+// loop, returns without blocking and calls nothing back. The event loop polls the protocol after a listener has a new
+// connection, and after a connection has received a record, become writable or changed its state.
+
+#include <memory>
+#include <optional>
+
+#include "base/payload.h"
+#include "wire/announcement.h"
+
+namespace treecast {
+
+constexpr size_t kMaxRecordMessageSize = 64 * kKiB;
+constexpr uint64_t kMaxRecordPayloadSize = kMiB;
+
+/// The unit of delivery. A received payload has memory of its own, which the replica adopts without a copy.
+struct Record {
+  Bytes message;
+  Payload payload;
+};
+
+enum class ConnectionState : uint8_t {
+  kConnecting,
+  kOpen,
+  kClosed,  ///< Refused, closed by the peer or failed. Final. Records that have arrived can still be received.
+};
+
+/// Destroying a connection discards its queued records, and tells the peer if the path works. An idle connection sends
+/// nothing, so its user detects a silent peer.
+class Connection {
+ public:
+  virtual ~Connection() = default;
+
+  virtual ConnectionState get_state() const = 0;
+  /// Queues `record` in any state, and whether or not is_writable(). Sends it once the protocol's poll has returned.
+  virtual void send_record(Record record) = 0;
+  /// True while the queue is too short to keep the path busy. A queued record cannot be withdrawn or overtaken, so the
+  /// queue holds little more than that.
+  virtual bool is_writable() const = 0;
+  virtual std::optional<Record> receive_record() = 0;
+  /// The bytes that have arrived, those of incomplete records included.
+  virtual uint64_t get_received_size() const = 0;
+};
+
+/// What a connection is for. The channel selects the cluster key and the DSCP value.
+struct Service {
+  Channel channel;
+  uint64_t session_tag = 0;  ///< Both ends must agree on it and on channel.id.
+  uint32_t max_packet_size = kStandardPacketSize;
+};
+
+/// Connections to a service are refused unless its listener exists.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+
+  /// Returns an open connection whose peer has proved that it holds the cluster key, or nullptr.
+  virtual std::unique_ptr<Connection> accept_connection() = 0;
+};
+
+/// Outlives its connections and listeners.
+class Connector {
+ public:
+  virtual ~Connector() = default;
+
+  /// `address` is the peer's roster address, or the sender's.
+  virtual std::unique_ptr<Connection> open_connection(const Address& address, const Service& service) = 0;
+  /// If a service has several listeners, the latest gets the connections.
+  virtual std::unique_ptr<Listener> open_listener(const Service& service) = 0;
+};
+
+}  // namespace treecast
