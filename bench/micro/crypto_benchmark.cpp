@@ -17,7 +17,8 @@ void measure_encryption(benchmark::State& state) {
   const std::array<uint8_t, kDatagramHeaderSize> header{};
   std::array<uint8_t, kGcmTagSize> tag{};
   Bytes payload(state.range(0));
-  while (state.KeepRunning()) cipher.encrypt({ByteView(header).last<kGcmNonceSize>(), header, payload, tag});
+  const GcmPiece piece{payload, payload.data()};
+  while (state.KeepRunning()) cipher.encrypt({ByteView(header).last<kGcmNonceSize>(), header, {&piece, 1}}, tag);
   state.SetBytesProcessed(state.iterations() * state.range(0));
 }
 BENCHMARK_TEMPLATE(measure_encryption, OpensslAesGcm)->Arg(64)->Arg(1400)->Arg(8900)->Arg(65'000);

@@ -1,9 +1,5 @@
 #include "crypto/datagram.h"
 
-#include <openssl/core_names.h>
-#include <openssl/kdf.h>
-#include <openssl/params.h>
-
 #include <boost/multi_index/hashed_index.hpp>
 #include <boost/multi_index/key.hpp>
 #include <boost/multi_index/sequenced_index.hpp>
@@ -12,6 +8,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "crypto/aes_gcm.h"
+#include "crypto/key_derivation.h"
 #include "crypto/random.h"
 
 namespace treecast {
@@ -33,20 +30,6 @@ static_assert(kCounterOffset + sizeof(uint32_t) == kDatagramHeaderSize && kGcmTa
 static_assert(kMaxSessionByteCount / kShortDatagramOverhead < std::numeric_limits<uint32_t>::max(),
               "the byte limit must end a session before a counter value repeats");
 
-/// HKDF-SHA-256 without a salt. The arguments are copies because OSSL_PARAM takes mutable pointers.
-AesKey derive_key(ClusterKey key, Bytes info) {
-  static EVP_KDF* const algorithm = EVP_KDF_fetch(nullptr, "HKDF", nullptr);
-  const std::unique_ptr<EVP_KDF_CTX, decltype(&EVP_KDF_CTX_free)> context(EVP_KDF_CTX_new(algorithm), EVP_KDF_CTX_free);
-  std::string digest_name = "SHA256";
-  const std::array parameters{OSSL_PARAM_construct_utf8_string(OSSL_KDF_PARAM_DIGEST, digest_name.data(), 0),
-                              OSSL_PARAM_construct_octet_string(OSSL_KDF_PARAM_KEY, key.data(), key.size()),
-                              OSSL_PARAM_construct_octet_string(OSSL_KDF_PARAM_INFO, info.data(), info.size()),
-                              OSSL_PARAM_construct_end()};
-  AesKey output{};
-  TREECAST_CHECK(EVP_KDF_derive(context.get(), output.data(), output.size(), parameters.data()) == 1);
-  return output;
-}
-
 uint16_t derive_key_id(const ClusterKey& key) {
   return load_little_endian<uint16_t>(derive_key(key, encode(std::string("treecast v1 key id"))).data());
 }
@@ -54,7 +37,7 @@ uint16_t derive_key_id(const ClusterKey& key) {
 AesKey derive_session_key(const ClusterKey& key, const SessionId& session_id) {
   Bytes info;
   Encoder{info}(std::string("treecast v1 session key"), session_id);
-  return derive_key(key, std::move(info));
+  return derive_key(key, info);
 }
 
 ShortId get_short_id(const SessionId& session_id) { return load_little_endian<ShortId>(&session_id[kShortIdIndex]); }

@@ -19,7 +19,7 @@
 
 namespace treecast {
 
-constexpr uint8_t kWireVersion = 4;
+constexpr uint8_t kWireVersion = 5;
 constexpr uint8_t kInventoryVersion = 127;
 constexpr size_t kDatagramHeaderSize = 19;
 constexpr size_t kDatagramTagSize = 16;

@@ -84,5 +84,5 @@ def test_datagram_of_another_wire_version_is_named(create_cluster):
     with socket.socket(type=socket.SOCK_DGRAM) as old_sender:
         old_sender.sendto(b"\1" + datagram[1:], (ip_address, int(port)))
     wait_until(lambda: receiver.get_counter("wrong_version_packets") == 1, "the datagram is counted")
-    assert "uses wire version 1 and this host uses 4" in receiver.run_command("status").stdout
+    assert "uses wire version 1 and this host uses 5" in receiver.run_command("status").stdout
     assert receiver.get_counter("authentication_failures") == 0

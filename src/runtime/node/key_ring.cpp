@@ -17,9 +17,10 @@ std::vector<Field> extract_fields(const std::vector<ReceiverKey>& keys, Field Re
 }  // namespace
 
 KeyRing::KeyRing(const std::vector<ReceiverKey>& keys)
-    : public_keys_(extract_fields(keys, &ReceiverKey::public_key)),
+    : cluster_keys_(extract_fields(keys, &ReceiverKey::cluster_key)),
+      public_keys_(extract_fields(keys, &ReceiverKey::public_key)),
       verifier_(public_keys_),
-      opener_(extract_fields(keys, &ReceiverKey::cluster_key)) {
+      opener_(cluster_keys_) {
   for (const ReceiverKey& key : keys) sealers_.emplace_back(key.cluster_key);
 }
 
@@ -72,10 +73,14 @@ size_t KeyRing::select_peer_key(const Address& peer) const {
   return is_known ? entry->second.key_index : latest_key_index_;
 }
 
-void KeyRing::seal_datagram(TransferId transfer_id, MutableByteView datagram, HeaderForm form, const Address& peer) {
+size_t KeyRing::select_key_index(TransferId transfer_id, const Address& peer) const {
   const auto assignment =
       std::ranges::find(assignments_, transfer_id, [](const Assignment& entry) { return entry.transfer.id; });
-  sealers_[assignment == assignments_.end() ? select_peer_key(peer) : assignment->key_index].seal(datagram, form);
+  return assignment == assignments_.end() ? select_peer_key(peer) : assignment->key_index;
+}
+
+void KeyRing::seal_datagram(TransferId transfer_id, MutableByteView datagram, HeaderForm form, const Address& peer) {
+  sealers_[select_key_index(transfer_id, peer)].seal(datagram, form);
 }
 
 }  // namespace treecast

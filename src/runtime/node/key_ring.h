@@ -30,6 +30,11 @@ class KeyRing {
   }
   /// From now on, the transfer uses the key whose sender signed `announcement`.
   void assign_key(const Signed<Announcement>& announcement);
+  const std::vector<ClusterKey>& get_cluster_keys() const { return cluster_keys_; }
+  /// The key that seal_datagram() would use.
+  const ClusterKey& select_cluster_key(TransferId transfer_id, const Address& peer) const {
+    return cluster_keys_[select_key_index(transfer_id, peer)];
+  }
   /// Accepts the sender of each key.
   const Verifier& get_verifier() const { return verifier_; }
 
@@ -45,7 +50,9 @@ class KeyRing {
   };
 
   size_t select_peer_key(const Address& peer) const;
+  size_t select_key_index(TransferId transfer_id, const Address& peer) const;
 
+  std::vector<ClusterKey> cluster_keys_;
   std::vector<PublicKey> public_keys_;
   Verifier verifier_;
   DatagramOpener opener_;
