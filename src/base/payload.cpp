@@ -2,12 +2,6 @@
 
 namespace treecast {
 
-Buffer allocate_buffer(size_t size) {
-  std::shared_ptr<uint8_t[]> memory = std::make_shared_for_overwrite<uint8_t[]>(size);
-  const MutableByteView bytes(memory.get(), size);
-  return {std::move(memory), bytes};
-}
-
 Payload Payload::slice(Range range) const {
   Payload result{range.size()};
   uint64_t begin = 0;

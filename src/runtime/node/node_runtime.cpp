@@ -4,6 +4,7 @@
 
 #include <system_error>
 
+#include "base/buffer_pool.h"
 #include "base/units.h"
 #include "crypto/random.h"
 #include "fanout/fanout_client.h"
@@ -54,7 +55,7 @@ void NodeRuntime::run_until(const StopEvent& stop_event,
     turn_start_time_ = kInfiniteFuture;
     datagram_end_ = nullptr;
 
-    const TimePoint deadline = std::min(*poll_deadline, flush_deadline);
+    const TimePoint deadline = std::min({*poll_deadline, flush_deadline, trim_buffer_pool(now)});
     const ProtocolCounters& counters = environment_.counters;
     const uint64_t active_size = counters.payload_bytes_received - counters.group_bytes_received +
                                  counters.relay_bytes_sent + counters.repair_bytes_sent;

@@ -1,12 +1,13 @@
 #include "storage/common/read_cache.h"
 
 #include "base/check.h"
+#include "storage/fs/pieces.h"
 
 namespace treecast {
 namespace {
 
 constexpr size_t kMaxPendingLoadCount = 64;
-constexpr uint64_t kReadAheadBlockCount = 2;
+constexpr uint64_t kReadAheadBlockCount = 4;
 /// The requests of different stripes are a few blocks apart, so their density is measured over this many.
 constexpr uint64_t kHistoryBlockCount = 8;
 
@@ -48,15 +49,20 @@ bool ReadCache::prefetch_blocks(Range range, uint64_t block_size, const std::fun
 }
 
 void ReadCache::read(Offset offset, MutableByteView output) const {
-  for (auto next = index_.upper_bound(offset); !output.empty(); ++next) {
+  copy_pieces(list_pieces(share_range({offset, offset + output.size()})), output);
+}
+
+Payload ReadCache::share_range(Range range) const {
+  Payload payload;
+  for (auto next = index_.upper_bound(range.begin); !range.empty(); ++next) {
     TREECAST_CHECK(next != index_.end());
     const Entry& entry = **next->second;
-    TREECAST_CHECK(entry.is_loaded && entry.range.contains(offset));
-    const size_t size = std::min<uint64_t>(output.size(), entry.range.end - offset);
-    std::copy_n(entry.load->bytes.begin() + (offset - entry.range.begin), size, output.begin());
-    offset += size;
-    output = output.subspan(size);
+    TREECAST_CHECK(entry.is_loaded && entry.range.contains(range.begin));
+    const Range part = range.intersect(entry.range);
+    payload.append(entry.load->buffer.share({part.begin - entry.range.begin, part.end - entry.range.begin}));
+    range.begin = part.end;
   }
+  return payload;
 }
 
 void ReadCache::clear() {
@@ -80,8 +86,8 @@ void ReadCache::start_load(Range range) {
   executor_.submit(
       [loader = loader_, load = entry->load, range] {
         try {
-          load->bytes.resize(range.size());
-          (*loader)(range.begin, load->bytes);
+          load->buffer = allocate_buffer(range.size());
+          (*loader)(range.begin, load->buffer.bytes);
         } catch (const std::exception& error) {
           load->error = error.what();
         }

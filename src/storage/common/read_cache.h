@@ -6,18 +6,17 @@
 #include <optional>
 #include <string>
 
-#include "base/bytes.h"
 #include "base/executor.h"
-#include "base/range_set.h"
+#include "base/payload.h"
 
 namespace treecast {
 
 /// A bounded, asynchronous cache of log bytes that are on disk: the implementation of LogReader::prefetch() and
-/// LogReader::read(). Used on the event loop only. May be destroyed with loads pending.
+/// LogReader::share_payload(). Used on the event loop only. May be destroyed with loads pending.
 class ReadCache {
  public:
   /// Fills `output` with the log bytes at `offset`, or throws Error. Runs on the executor, possibly after the cache is
-  /// destroyed, so it must share ownership of what it uses.
+  /// destroyed, so it must share ownership of what it uses. Calls overlap if the executor is a pool.
   using Loader = std::function<void(Offset offset, MutableByteView output)>;
   /// Called on the event loop after the loader threw; never after the cache is destroyed.
   using ErrorHandler = std::function<void(Range range, const std::string& message)>;
@@ -36,6 +35,8 @@ class ReadCache {
   bool prefetch_blocks(Range range, uint64_t block_size, const std::function<Range(Range)>& find_loadable);
   /// Copies bytes for which prefetch() has just returned true.
   void read(Offset offset, MutableByteView output) const;
+  /// Like read(), by reference.
+  Payload share_range(Range range) const;
   bool has_pending_loads() const { return pending_load_count_ > 0; }
   /// Frees all cached bytes and discards the results of pending loads.
   void clear();
@@ -43,7 +44,7 @@ class ReadCache {
  private:
   /// The part of an entry that the executor writes.
   struct Load {
-    Bytes bytes;
+    Buffer buffer;
     std::optional<std::string> error;
   };
   struct Entry {

@@ -4,11 +4,9 @@
 
 #include <new>
 
-#include "base/bytes.h"
+#include "base/buffer_pool.h"
 
 namespace treecast {
-
-constexpr size_t kHugePageSize = 2 * kMiB;
 
 /// Page-aligned memory that becomes resident when it is touched and, unlike heap memory, always returns to the
 /// operating system when it is destroyed.

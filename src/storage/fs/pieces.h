@@ -2,8 +2,7 @@
 
 // A byte string that is scattered over several buffers.
 
-#include "base/bytes.h"
-#include "base/range_set.h"
+#include "base/payload.h"
 
 namespace treecast {
 
@@ -29,6 +28,36 @@ inline Pieces slice_pieces(std::span<const ByteView> pieces, Range range) {
 
 inline void append_pieces(std::span<const ByteView> pieces, Bytes& output) {
   for (const ByteView piece : pieces) output.insert(output.end(), piece.begin(), piece.end());
+}
+
+inline Pieces list_pieces(const Payload& payload) {
+  Pieces pieces;
+  pieces.reserve(payload.pieces.size());
+  for (const SharedBytes& piece : payload.pieces) pieces.push_back(piece.bytes);
+  return pieces;
+}
+
+/// `output` has room for all of `pieces`.
+inline void copy_pieces(std::span<const ByteView> pieces, MutableByteView output) {
+  uint8_t* next = output.data();
+  for (const ByteView piece : pieces) next = std::ranges::copy(piece, next).out;
+}
+
+inline SharedBytes join_pieces(std::span<const ByteView> pieces) {
+  const Buffer buffer = allocate_buffer(count_bytes(pieces));
+  copy_pieces(pieces, buffer.bytes);
+  return buffer.share();
+}
+
+inline void append_payload(const Payload& payload, Payload& output) {
+  for (const SharedBytes& piece : payload.pieces) output.append(piece);
+}
+
+/// Returns a contiguous copy if that costs less than a system call for each piece, and otherwise `payload`.
+inline Payload join_small_pieces(const Payload& payload) {
+  constexpr uint64_t kMinAveragePieceSize = 16 * kKiB;
+  if (payload.pieces.size() <= 1 + payload.size / kMinAveragePieceSize) return payload;
+  return {payload.size, {join_pieces(list_pieces(payload))}};
 }
 
 }  // namespace treecast

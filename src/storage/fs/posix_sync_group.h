@@ -14,6 +14,7 @@ class PosixSyncGroup final : public SyncGroup {
  public:
   explicit PosixSyncGroup(const Path& directory);
 
+  /// Thread-safe: several workers write at once.
   void track_write(const Path& path, const std::function<void()>& write) override;
   void sync(std::span<const Path> paths) override;
 

@@ -142,7 +142,7 @@ void ChunkReuser::start_write() {
     frame->unverified.insert_all(check->pending);
     frame->unverified.insert_all(check->deferred);
     batch.push_back({.header = check->header,
-                     .memory = {{check->bytes}, {check}},
+                     .bytes = {check->bytes.size(), {{check, check->bytes}}},
                      .is_stored = true,
                      .is_verified = frame->unverified.empty()});
     if (frame->header_digest && check->unwritten.empty()) continue;

@@ -9,8 +9,8 @@
 namespace treecast {
 namespace {
 
-constexpr uint64_t kReadCacheSize = 16 * kMiB;
-constexpr uint64_t kReadBlockSize = 512 * kKiB;
+constexpr uint64_t kReadCacheSize = 32 * kMiB;
+constexpr uint64_t kReadBlockSize = kMiB;
 constexpr Duration kMemoryCheckInterval = 500ms;
 /// A read error may be transient, so a stream's released bytes are offered again after this interval.
 constexpr Duration kReadRetryInterval = 30s;
@@ -38,7 +38,9 @@ DiskReplica::DiskReplica(PipelineContext context, const Signed<Announcement>& an
     : context_(std::move(context)),
       records_(std::move(records)),
       announcement_verifier_(std::move(announcement_verifier)),
-      read_cache_(context_.executors.read, kReadCacheSize, create_loader(context_.sink, announcement.value.is_fenced),
+      // A dataset's reads are direct, so several must be in flight. A stream's must not queue behind a dataset's jobs.
+      read_cache_(context_.transfer.kind == TransferKind::kDataset ? context_.executors.pool : context_.executors.read,
+                  kReadCacheSize, create_loader(context_.sink, announcement.value.is_fenced),
                   [this](Range range, const std::string&) { handle_read_error(range); }),
       jobs_([this](const std::exception_ptr& error) { handle_job_error(error); }),
       self_(this, [](DiskReplica*) {}) {
@@ -137,13 +139,17 @@ bool DiskReplica::prefetch(Range range) {
 }
 
 void DiskReplica::read(Offset offset, MutableByteView output) {
-  for (Range rest{offset, offset + output.size()}; !rest.empty();) {
-    const Range gap = context_.window.get_absent().find_first_overlap(rest);
-    if (gap.empty()) return context_.window.read(rest.begin, output.last(rest.size()));
-    context_.window.read(rest.begin, output.subspan(rest.begin - offset, gap.begin - rest.begin));
-    read_cache_.read(gap.begin, output.subspan(gap.begin - offset, gap.size()));
-    rest.begin = gap.end;
+  copy_pieces(list_pieces(share_payload({offset, offset + output.size()})), output);
+}
+
+Payload DiskReplica::share_payload(Range range) {
+  Payload payload;
+  for (Range gap; !(gap = context_.window.get_absent().find_first_overlap(range)).empty(); range.begin = gap.end) {
+    append_payload(context_.window.share_range({range.begin, gap.begin}), payload);
+    append_payload(read_cache_.share_range(gap), payload);
   }
+  append_payload(context_.window.share_range(range), payload);
+  return payload;
 }
 
 void DiskReplica::skip(Range range) {
@@ -361,7 +367,8 @@ void DiskReplica::free_idle_memory(TimePoint now) {
   memory_check_time_ = now + kMemoryCheckInterval;
   if (!is_read_cache_used_) read_cache_.clear();
   const bool held_memory = may_hold_memory_;
-  may_hold_memory_ = context_.window.free_idle_memory(now) || is_read_cache_used_;
+  context_.window.evict_cache(now);
+  may_hold_memory_ = context_.window.has_resident_bytes() || is_read_cache_used_;
   is_read_cache_used_ = read_cache_.has_pending_loads();
   if (may_hold_memory_ || !held_memory || !context_.status.published_digest) return;
   const auto release_memory = [sink = context_.sink] { sink->release_memory(); };

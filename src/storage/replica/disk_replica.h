@@ -35,6 +35,7 @@ class DiskReplica final : public Replica {
   const RangeSet& get_available() const override { return context_.window.get_available(); }
   bool prefetch(Range range) override;
   void read(Offset offset, MutableByteView output) override;
+  Payload share_payload(Range range) override;
   void set_cache_begin(Offset offset) override { context_.window.set_cache_begin(offset); }
   void release(Offset offset) override { release_offset_ = offset; }
 
@@ -42,7 +43,12 @@ class DiskReplica final : public Replica {
   const RangeSet& get_received() const override { return context_.window.get_received(); }
   const RangeSet& get_stored() const override { return context_.window.get_stored(); }
   void set_buffer_capacity(uint64_t size) override { context_.window.set_capacity(size); }
-  uint64_t write(Range range, ByteView payload) override { return pipeline_ ? pipeline_->write(range, payload) : 0; }
+  uint64_t write(Range range, ByteView payload) override {
+    return adopt_payload(range.begin, {range.size(), {{nullptr, payload}}});
+  }
+  uint64_t adopt_payload(Offset offset, const Payload& payload) override {
+    return pipeline_ ? pipeline_->adopt_payload(offset, payload) : 0;
+  }
   void skip(Range range) override;
   LogExtent get_extent(uint64_t entry_margin) const override { return context_.sink->get_extent(entry_margin); }
   std::optional<uint64_t> skip_to_frame(Offset offset, ByteView header) override;

@@ -66,15 +66,16 @@ bool FrameVerifier::start_job(Executor& executor, bool allows_partial_batch) {
 
 void FrameVerifier::add_payload_check(const PendingFrame& frame, Job& job) const {
   const Range range = frame.get_payload_range();
-  job.payloads[frame.range.begin] = {range, frame.header.chunks, context_.window.pin_range(range)};
+  job.payloads[frame.range.begin] = {range, frame.header.chunks, context_.window.share_range(range)};
   job.payload_size += range.size();
 }
 
 void FrameVerifier::hash_payloads(std::map<Offset, PayloadCheck>& checks) {
   std::vector<ByteView> inputs;
-  std::deque<Bytes> joined_chunks;  // Copies of the chunks that cross a block boundary.
-  for (const auto& [frame_begin, check] : checks) {
-    const Pieces payload = check.memory.get_pieces();
+  std::deque<Bytes> joined_chunks;  // Copies of the chunks that lie in several pieces.
+  for (auto& [frame_begin, check] : checks) {
+    check.bytes = join_small_pieces(check.bytes);
+    const Pieces payload = list_pieces(check.bytes);
     uint64_t offset = 0;
     for (const Chunk& chunk : check.chunks) {
       offset += chunk.size;

@@ -25,7 +25,7 @@ class FrameVerifier {
   struct PayloadCheck {
     Range range;
     std::vector<Chunk> chunks;
-    PinnedRange memory;
+    Payload bytes;
     RangeSet failed;
   };
   /// A payload is hashed together with its header if both are resident, which saves a hand-over between threads.

@@ -11,11 +11,13 @@ namespace treecast {
 FrameWriter::Result FrameWriter::write_batch(const std::vector<Frame>& frames, Offset release_offset) {
   if (std::exchange(has_incomplete_batch_, true)) throw Error("an earlier batch of frames could not be written");
   Result result;
+  std::vector<Payload> written_payloads;  // Valid until the flush.
   for (const Frame& frame : frames) {
+    const Pieces pieces = list_pieces(written_payloads.emplace_back(join_small_pieces(frame.bytes)));
     if (frame.unseeded) {
-      sink_->write_unseeded(frame.header, frame.memory.get_pieces(), *frame.unseeded);
+      sink_->write_unseeded(frame.header, pieces, *frame.unseeded);
     } else if (!frame.is_stored) {
-      const FrameSink::WriteResult written = sink_->write(frame.header, frame.memory.get_pieces(), release_offset);
+      const FrameSink::WriteResult written = sink_->write(frame.header, pieces, release_offset);
       if (!written.trimmed.empty()) result.trimmed = written.trimmed;
       if (!written.is_written) {
         result.is_spool_unread = written.is_unread;
@@ -38,7 +40,7 @@ FrameWriter::Result FrameWriter::write_batch(const std::vector<Frame>& frames, O
   commit_earlier_frames();
   for (const Frame& frame : std::span(frames).first(result.frame_count)) {
     if (!frame.is_verified) continue;
-    const Pieces pieces = frame.memory.get_pieces();
+    const Pieces pieces = list_pieces(frame.bytes);
     if (frame.header.log_offset == committed_end_) {
       commit_frame(frame.header, pieces, result);
       commit_earlier_frames();

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "storage/replica/block_buffer.h"
+#include "storage/fs/pieces.h"
 #include "storage/replica/uncommitted_frames.h"
 
 namespace treecast {
@@ -10,7 +10,7 @@ class FrameWriter {
  public:
   struct Frame {
     FrameHeader header;
-    PinnedRange memory;                ///< The header, and the payload unless it is content that the sink holds.
+    Payload bytes;                     ///< The header, and the payload unless it is content that the sink holds.
     bool is_stored = false;            ///< The sink already holds the frame.
     std::optional<RangeSet> unseeded;  ///< Set if the sink holds a part; see FrameSink::write_unseeded().
     bool is_verified = true;           ///< False if some chunks are not; the frame is then passed again.

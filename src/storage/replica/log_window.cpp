@@ -3,15 +3,22 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/non_temporal_copy.h"
 
 namespace treecast {
 namespace {
 
 /// Repairs are requested within a few round trips. The limit makes the cache's size proportional to the rate.
 constexpr Duration kMaxCacheAge = 600ms;
-/// The bytes within this distance of the log's stored or verified prefix get memory even if the pool is full, so that
+/// The bytes within this distance of the log's stored or verified prefix get memory even if the window is full, so that
 /// the prefix always grows.
 constexpr uint64_t kReserveSize = 8 * kMiB;
+
+SharedBytes copy_to_buffer(ByteView bytes) {
+  const Buffer buffer = allocate_buffer(bytes.size());
+  copy_non_temporal(bytes, buffer.bytes.data());
+  return buffer.share();
+}
 
 }  // namespace
 
@@ -30,20 +37,22 @@ Offset LogWindow::get_resident_end(Offset offset) const {
   return absent.empty() ? received.end : absent.begin;
 }
 
-uint64_t LogWindow::write(Range range, ByteView payload) {
-  TREECAST_CHECK(payload.size() == range.size());
+uint64_t LogWindow::adopt_piece(Offset offset, const SharedBytes& piece) {
+  const Range range{offset, offset + piece.bytes.size()};
   uint64_t new_byte_count = 0;
   for (Range rest = range, gap; !rest.empty() && !(gap = received_.find_first_gap(rest)).empty();
        rest.begin = gap.end) {
-    if (!reclaim_memory() && !buffer_.is_allocated(gap) && gap.begin >= stored_.get_contiguous_end(0) + kReserveSize) {
-      break;
-    }
-    buffer_.write(gap.begin, payload.subspan(gap.begin - range.begin, gap.size()), !skipped_.empty());
+    const bool has_room = reclaim_memory(gap.size()) || count_unstored_bytes() + gap.size() <= capacity_;
+    if (!has_room && gap.begin >= stored_.get_contiguous_end(0) + kReserveSize) break;
+    SharedBytes part = piece.slice({gap.begin - offset, gap.end - offset});
+    // A small part would keep far more memory alive than the capacity counts.
+    const bool needs_copy = !piece.owner || gap.size() < range.size() / 2;
+    pieces_.insert(gap.begin, needs_copy ? copy_to_buffer(part.bytes) : std::move(part));
     for (RangeSet* set : {&received_, &available_}) set->insert(gap);
-    for (Range rest_of_gap = gap, part; !(part = verified_.find_first_overlap(rest_of_gap)).empty();
-         rest_of_gap.begin = part.end) {
-      unwritten_.insert(part);
-      absent_.erase(part);
+    for (Range rest_of_gap = gap, taken; !(taken = verified_.find_first_overlap(rest_of_gap)).empty();
+         rest_of_gap.begin = taken.end) {
+      unwritten_.insert(taken);
+      absent_.erase(taken);
     }
     new_byte_count += gap.size();
   }
@@ -59,28 +68,29 @@ void LogWindow::skip(Range range) {
 }
 
 void LogWindow::read(Offset offset, MutableByteView output) const {
-  TREECAST_CHECK(is_resident({offset, offset + output.size()}));
-  buffer_.read(offset, output);
+  copy_pieces(list_pieces(share_range({offset, offset + output.size()})), output);
 }
 
 bool LogWindow::may_fill(Offset offset) const {
   return !has_memory_pressure() || offset < verified_.get_contiguous_end(0) + kReserveSize;
 }
 
-PinnedRange LogWindow::start_fill(Range range) {
+void LogWindow::start_fill(Range range) {
   TREECAST_CHECK(absent_.contains(range) && filling_.find_first_overlap(range).empty());
+  reclaim_memory(range.size());
   filling_.insert(range);
-  reclaim_memory();
-  return buffer_.allocate_range(range);
 }
 
-void LogWindow::finish_fill(Range range) {
+void LogWindow::finish_fill(Offset offset, SharedBytes bytes) {
+  const Range range{offset, offset + bytes.bytes.size()};
+  pieces_.insert(offset, std::move(bytes));
   for (RangeSet* set : {&filling_, &absent_}) set->erase(range);
 }
 
 void LogWindow::replace_with_skip(Range range) {
   for (RangeSet* set : {&available_, &rejected_}) set->erase(range);
   for (RangeSet* set : {&skipped_, &absent_}) set->insert(range);
+  pieces_.erase(range);
 }
 
 void LogWindow::mark_taken(Range frame) {
@@ -99,7 +109,10 @@ void LogWindow::mark_verified(Range range) {
   reused_byte_count_ += skipped_.count_values(range);
   for (RangeSet* set : {&verified_, &stored_, &available_}) set->insert(range);
   for (RangeSet* set : {&skipped_, &rejected_, &unwritten_}) set->erase(range);
-  buffer_.enqueue_blocks(range, eviction_time_);
+  if (const uint64_t size = pieces_.count_bytes(range); size > 0) {
+    cache_.push_back({range, eviction_time_, size});
+    cached_size_ += size;
+  }
 }
 
 void LogWindow::mark_trimmed(Range range) {
@@ -107,6 +120,7 @@ void LogWindow::mark_trimmed(Range range) {
   trimmed_ = {range.begin, std::max(range.end, trimmed_.end)};
   for (RangeSet* set : {&received_, &stored_, &verified_, &absent_}) set->insert(range);
   mark_unavailable(range);
+  pieces_.erase(range);
 }
 
 void LogWindow::mark_unavailable(Range range) {
@@ -133,7 +147,7 @@ void LogWindow::drop(Range range) {
   TREECAST_CHECK(verified_.find_first_overlap(range).empty() && filling_.find_first_overlap(range).empty());
   for (RangeSet* set : {&received_, &absent_, &stored_, &skipped_}) set->erase(range);
   mark_unavailable(range);
-  buffer_.enqueue_blocks(range, eviction_time_);
+  pieces_.erase(range);
 }
 
 ByteSource LogWindow::discard_suspect_bytes(Range range) {
@@ -150,34 +164,31 @@ bool LogWindow::discard_overlap(Range range, const RangeSet& set) {
 
 void LogWindow::evict_cache(TimePoint now) {
   eviction_time_ = now;
-  while (const BlockBuffer::QueuedBlock* const block = buffer_.find_oldest_block()) {
-    const bool is_useful = block->range.end > cache_begin_ && now - block->time < kMaxCacheAge;
-    if (is_useful && buffer_.get_queued_size() <= capacity_ / 2) return;
-    evict_oldest_block();
+  while (!cache_.empty()) {
+    const bool is_useful = cache_.front().range.end > cache_begin_ && now - cache_.front().time < kMaxCacheAge;
+    if (is_useful && cached_size_ <= capacity_ / 2) return;
+    evict_oldest_range();
   }
 }
 
-bool LogWindow::reclaim_memory() {
-  while (buffer_.get_size() >= capacity_ && buffer_.find_oldest_block()) evict_oldest_block();
-  return buffer_.get_size() < capacity_;
+bool LogWindow::reclaim_memory(uint64_t size) {
+  while (get_size() + size > capacity_ && !cache_.empty()) evict_oldest_range();
+  return get_size() + size <= capacity_;
 }
 
-void LogWindow::evict_oldest_block() {
-  const Range block = buffer_.find_oldest_block()->range;
-  bool is_needed = !filling_.find_first_overlap(block).empty() || !unwritten_.find_first_overlap(block).empty();
-  for (Range rest = block, gap; !is_needed && !(gap = verified_.find_first_gap(rest)).empty(); rest.begin = gap.end) {
-    is_needed = received_.count_values(gap) > absent_.count_values(gap);
-  }
-  buffer_.dequeue_block(/*should_free=*/!is_needed);
-  if (is_needed) return;
-  for (Range rest = block, part; !(part = verified_.find_first_overlap(rest)).empty(); rest.begin = part.end) {
-    absent_.insert(part);
-  }
+uint64_t LogWindow::count_unstored_bytes() const {
+  uint64_t byte_count = 0;
+  for (const Range range : available_.get_ranges()) byte_count += range.size() - stored_.count_values(range);
+  for (const Range range : unwritten_.get_ranges()) byte_count += rejected_.count_values(range);
+  return byte_count;
 }
 
-bool LogWindow::free_idle_memory(TimePoint now) {
-  evict_cache(now);
-  return buffer_.shrink_pool(now);
+void LogWindow::evict_oldest_range() {
+  const CachedRange& oldest = cache_.front();
+  pieces_.erase(oldest.range);
+  absent_.insert(oldest.range);
+  cached_size_ -= oldest.size;
+  cache_.pop_front();
 }
 
 }  // namespace treecast

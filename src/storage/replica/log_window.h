@@ -1,21 +1,23 @@
 #pragma once
 
+#include <deque>
+
 #include "storage/common/frame_sink.h"
-#include "storage/replica/block_buffer.h"
+#include "storage/fs/pieces.h"
+#include "storage/replica/piece_map.h"
 
 namespace treecast {
 
 /// Where the bytes of a range came from.
 enum class ByteSource : uint8_t { kNetwork, kDisk, kBase };
 
-/// The state of every byte of a replica's log, and the memory pool that holds some of them. Used on the event loop
-/// only.
+/// The state of every byte of a replica's log, and the bytes that are in RAM. Used on the event loop only.
 ///
-///   missing --write-----------------------------------------------> resident --mark_verified--> verified
+///   missing --adopt_piece-----------------------------------------> resident --mark_verified--> verified
 ///   stored --reset--> absent --start_fill--> ... --finish_fill----> resident
 ///   missing --skip--> absent and skipped
 ///   resident or skipped --mark_taken--> taken by the ChunkReuser --mark_verified--> verified
-///   taken --reject--> rejected --write--> taken
+///   taken --reject--> rejected --adopt_piece--> taken
 ///   any unverified state --drop or discard--> missing
 class LogWindow {
  public:
@@ -45,17 +47,19 @@ class LogWindow {
   uint64_t get_reused_byte_count() const { return reused_byte_count_; }
 
   /// See Replica.
-  uint64_t write(Range range, ByteView payload);
+  /// A piece without an owner is copied.
+  uint64_t adopt_piece(Offset offset, const SharedBytes& piece);
   void skip(Range range);
   /// Copies resident bytes.
   void read(Offset offset, MutableByteView output) const;
-  PinnedRange pin_range(Range range) const { return buffer_.pin_range(range); }
+  /// `range` is resident.
+  Payload share_range(Range range) const { return pieces_.share_range(range); }
 
   /// False if loading local bytes at `offset` would take memory that the network's bytes need.
   bool may_fill(Offset offset) const;
-  /// Returns the memory that a job must fill with the absent `range`.
-  PinnedRange start_fill(Range range);
-  void finish_fill(Range range);
+  /// A job is loading the absent `range`.
+  void start_fill(Range range);
+  void finish_fill(Offset offset, SharedBytes bytes);
   void replace_with_skip(Range range);
   /// `frame` counts as stored from now on. Its resident bytes stay in RAM until they are verified or rejected.
   void mark_taken(Range frame);
@@ -72,7 +76,7 @@ class LogWindow {
   /// Makes `range` unavailable until restore_unreadable().
   void mark_unreadable(Range range);
   void restore_unreadable();
-  /// Makes the unverified `range` missing, so that the protocol fetches it. No job may be using its memory.
+  /// Makes the unverified `range` missing, so that the protocol fetches it.
   void drop(Range range);
   /// Like drop(), and ignores further skips of the bytes that were skipped.
   void discard(Range range);
@@ -82,27 +86,37 @@ class LogWindow {
 
   void set_capacity(uint64_t size) { capacity_ = size; }
   /// True if the bytes that cannot be evicted take more than a quarter of the capacity.
-  bool has_memory_pressure() const { return buffer_.get_size() - buffer_.get_queued_size() > capacity_ / 4; }
+  bool has_memory_pressure() const { return get_size() - cached_size_ > capacity_ / 4; }
   void set_cache_begin(Offset offset) { cache_begin_ = offset; }
   /// Evicts verified bytes that are unlikely to be requested, or exceed the cache's limit.
   void evict_cache(TimePoint now);
-  /// Call periodically. Returns false once no memory is left to free.
-  bool free_idle_memory(TimePoint now);
+  bool has_resident_bytes() const { return get_size() > 0; }
 
  private:
-  /// Evicts cached blocks while the pool is full. Returns false if it still is.
-  bool reclaim_memory();
-  /// Frees the oldest queued block unless it has unverified bytes, whose verification or drop will queue it again.
-  void evict_oldest_block();
+  /// Verified bytes that are still in RAM.
+  struct CachedRange {
+    Range range;
+    TimePoint time;
+    uint64_t size = 0;
+  };
+
+  uint64_t get_size() const { return pieces_.get_size() + filling_.count_values(); }
+  /// Evicts cached bytes until `size` more fit the capacity. Returns false if they do not.
+  bool reclaim_memory(uint64_t size);
+  /// The resident bytes that take a part of the protocol's window.
+  uint64_t count_unstored_bytes() const;
+  void evict_oldest_range();
   /// Returns true if `range` overlaps `set`.
   bool discard_overlap(Range range, const RangeSet& set);
 
-  BlockBuffer buffer_;
+  PieceMap pieces_;
+  std::deque<CachedRange> cache_;  ///< The oldest first.
+  uint64_t cached_size_ = 0;
   RangeSet received_;
   RangeSet available_;
   RangeSet unreadable_;  ///< Would be available, had a read not failed.
   RangeSet absent_;
-  RangeSet filling_;  ///< Absent bytes whose memory a job is filling.
+  RangeSet filling_;  ///< Absent bytes that a job is loading.
   RangeSet stored_;
   RangeSet verified_;
   RangeSet skipped_;

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/check.h"
+
 namespace treecast {
 namespace {
 
@@ -43,8 +45,14 @@ ReplicaPipeline::~ReplicaPipeline() {
   context_.status.is_loading = false;
 }
 
-uint64_t ReplicaPipeline::write(Range range, ByteView payload) {
-  const uint64_t new_byte_count = context_.window.write(range, payload);
+uint64_t ReplicaPipeline::adopt_payload(Offset offset, const Payload& payload) {
+  const Range range{offset, offset + payload.size};
+  uint64_t new_byte_count = 0;
+  for (const SharedBytes& piece : payload.pieces) {
+    new_byte_count += context_.window.adopt_piece(offset, piece);
+    offset += piece.bytes.size();
+  }
+  TREECAST_CHECK(offset == range.end);
   if (new_byte_count == 0) return 0;
   unrouted_.insert(range);
   deferred_size_ += new_byte_count;

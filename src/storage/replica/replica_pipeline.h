@@ -26,7 +26,7 @@ class ReplicaPipeline {
   ~ReplicaPipeline();
 
   /// See Replica.
-  uint64_t write(Range range, ByteView payload);
+  uint64_t adopt_payload(Offset offset, const Payload& payload);
   void skip(Range range);
   void set_live_cursor(std::optional<Offset> frame_begin);
 

@@ -4,7 +4,7 @@
 namespace treecast {
 namespace {
 
-/// One block each.
+constexpr uint64_t kLoadSize = kMiB;
 constexpr size_t kMaxJobCount = 16;
 
 }  // namespace
@@ -20,27 +20,28 @@ StoredLogLoader::StoredLogLoader(PipelineContext& context, RangeSet stored, JobS
 void StoredLogLoader::start_jobs(Offset end) {
   for (Range range; job_count_ < kMaxJobCount && !(range = unloaded_.find_first_overlap({0, end})).empty();) {
     if (!context_.window.may_fill(range.begin)) return;
-    const Offset block_end = (range.begin / BlockBuffer::kBlockSize + 1) * BlockBuffer::kBlockSize;
-    start_load(range.intersect({0, block_end}));
+    start_load(range.intersect({0, (range.begin / kLoadSize + 1) * kLoadSize}));
   }
 }
 
 void StoredLogLoader::start_load(Range range) {
   unloaded_.erase(range);
   ++job_count_;
+  context_.window.start_fill(range);
+  const Buffer buffer = allocate_buffer(range.size());
   jobs_.submit(
       context_.executors.pool,
-      [sink = context_.sink, range, memory = context_.window.start_fill(range)] {
+      [sink = context_.sink, range, buffer] {
         try {
-          return sink->read_uncached(range.begin, memory.pieces.front());
+          return sink->read_uncached(range.begin, buffer.bytes);
         } catch (const Error& error) {
           if (is_resource_error(error)) throw;
           return RangeSet{range};
         }
       },
-      [this, range](const RangeSet& unreadable) {
+      [this, range, buffer](const RangeSet& unreadable) {
         --job_count_;
-        context_.window.finish_fill(range);
+        context_.window.finish_fill(range.begin, buffer.share());
         for (const Range lost : unreadable.get_ranges()) context_.window.discard(lost);
         if (!unreadable.empty()) failure_handler_(ByteSource::kDisk);
         load_handler_(range);

@@ -80,7 +80,7 @@ uint64_t WriteScheduler::count_bytes_to_write(const PendingFrame& frame) const {
 FrameWriter::Frame WriteScheduler::prepare_write(const PendingFrame& frame) const {
   FrameWriter::Frame result{.header = frame.header, .is_stored = context_.window.get_stored().contains(frame.range)};
   const bool needs_payload = frame.header.kind != FrameKind::kContent || !result.is_stored;
-  result.memory = context_.window.pin_range(
+  result.bytes = context_.window.share_range(
       {frame.range.begin, needs_payload ? frame.range.end : frame.header.get_payload_offset()});
   return result;
 }

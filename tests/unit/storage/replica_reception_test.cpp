@@ -37,7 +37,7 @@ TEST_F(ReplicaReceptionTest, PublishesDatasetsWithoutContent) {
   }
 }
 
-TEST_F(ReplicaReceptionTest, HandlesFramesThatCrossBlockBoundaries) {
+TEST_F(ReplicaReceptionTest, HandlesFramesOfSeveralPieces) {
   const Transfer transfer(Dataset().add_file("large", generate_bytes(3'500'000, 1)), 1, "v1", 250'000);
   Process(file_system_).receive(transfer);
   expect_published(file_system_, transfer);
@@ -80,7 +80,7 @@ TEST_F(ReplicaReceptionTest, FullBufferRefusesBytesExceptAtThePrefix) {
   const Transfer transfer(Dataset().add_file("large", generate_bytes(14 * kMiB, 1)), 1, "v1", 100'000);
   Process process(file_system_);
   process.open_transfer(transfer);
-  process.get_replica().set_buffer_capacity(kMiB);
+  process.get_replica().set_buffer_capacity(2);
   for (const Offset offset : {9 * kMiB, 11 * kMiB, 13 * kMiB, kMiB}) process.deliver(Range::from_value(offset));
   EXPECT_EQ(process.get_replica().get_received(),
             (RangeSet{Range::from_value(kMiB), Range::from_value(9 * kMiB), Range::from_value(11 * kMiB)}));
