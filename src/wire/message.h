@@ -239,7 +239,8 @@ using MessageBody =
     std::variant<Offer, Refusal, Probe, Request, Heartbeat, MtuProbe, Unbind, Report, Admission, Beacon, Skip,
                  Signed<Notice>, NoticeAcknowledgment, Signed<DoctorRequest>, DoctorProbe, DoctorReply, ObjectQuery,
                  ExtentQuery, ExtentReply, ObjectCookie, DoctorPeerRequest, DoctorPeerReply, KeptLogsRequest, KeptLogs,
-                 StateOffer, VoteRequest, VoteReply, RetirementQuery, RetirementReply>;
+                 StateOffer, VoteRequest, VoteReply, RetirementQuery, RetirementReply, BlockQuery, BlockReply,
+                 MajorityQuery, MajorityReply, ClockQuery, ClockReply>;
 
 struct Message {
   MessageBody body;

@@ -24,6 +24,79 @@ struct StateOffer {
   }
 };
 
+/// What each query of a majority read names. Member indexes, also Message::origin, refer to `roster`.
+struct ReadScope {
+  TransferKind kind = TransferKind::kDataset;
+  std::string name;
+  ObjectReference roster;
+  MemberIndex recipient = 0;
+  uint8_t dscp = 0;
+
+  void visit_fields(auto& visit) { visit(kind, name, roster, recipient, dscp); }
+};
+
+/// Two objects that the origin of a reply supplies. Together, they have every entry that it has read.
+struct ReadResult {
+  ObjectReference state;       ///< Its record.
+  ObjectReference unverified;  ///< A DesiredState with the entries that its keys do not verify.
+
+  void visit_fields(auto& visit) { visit(state, unverified); }
+};
+
+/// Asks a member to read the records of `block`, a range of the roster that contains it.
+struct BlockQuery {
+  ReadScope scope;
+  uint64_t token = 0;  ///< Random, and the same throughout the tree of one read.
+  Range block;
+  uint64_t round = 0;  ///< Increases with each retransmission at the root. A member forwards each round once.
+
+  void visit_fields(auto& visit) { visit(scope, Fixed{token}, block, round); }
+};
+
+/// "`result` has the entries that `members` held after they had received `token`." Each reply is true by itself.
+struct BlockReply {
+  uint64_t token = 0;
+  Range block;
+  RangeSet members;
+  ReadResult result;
+  bool is_unconfirmed = false;  ///< Applies to all of `members`. See Vote.
+  bool is_relay = false;        ///< The origin forwards the query to the rest of `block`.
+
+  void visit_fields(auto& visit) { visit(Fixed{token}, block, members, result, is_unconfirmed, is_relay); }
+};
+
+/// Asks a member with a lower index for the result of a majority read that begins after this query's arrival.
+struct MajorityQuery {
+  ReadScope scope;
+  uint64_t token = 0;
+  bool counts_unconfirmed = false;  ///< Members that may have lost their record count towards the majority.
+
+  void visit_fields(auto& visit) { visit(scope, Fixed{token}, counts_unconfirmed); }
+};
+
+struct MajorityReply {
+  uint64_t token = 0;
+  std::optional<ReadResult> result;  ///< Unset while the read for `token` continues.
+  bool should_lead = false;          ///< The origin's read is stalled, so the recipient tries one of its own.
+
+  void visit_fields(auto& visit) { visit(Fixed{token}, result, should_lead); }
+};
+
+/// Sender to a member.
+struct ClockQuery {
+  uint64_t token = 0;
+  uint8_t dscp = 0;  ///< For the reply.
+
+  void visit_fields(auto& visit) { visit(Fixed{token}, dscp); }
+};
+
+struct ClockReply {
+  uint64_t token = 0;
+  uint64_t wall_time_us = 0;  ///< Since the Unix epoch.
+
+  void visit_fields(auto& visit) { visit(Fixed{token}, wall_time_us); }
+};
+
 /// Sender to a member whose vote no report carries.
 struct VoteRequest {
   uint64_t token = 0;
