@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "base/address_hash.h"
+#include "protocol/connection/packet.h"
 #include "protocol/transport.h"
 #include "sim/core/link.h"
 #include "sim/core/random.h"
@@ -28,7 +29,7 @@ struct DataRun {
   Bytes payload;  ///< Empty with virtual payloads.
 };
 
-/// What one call of the Transport sends.
+/// What one call of the Transport or of a PacketPath sends.
 struct Transmission {
   NodeIndex source = 0;
   Address source_address;
@@ -36,7 +37,7 @@ struct Transmission {
   NodeIndex destination = 0;  ///< For kUnicast.
   TransferId group = 0;       ///< For the other scopes.
   PacketRun wire_sizes;
-  std::variant<Message, DataRun> content;
+  std::variant<Message, DataRun, ConnectionPackets> content;
 };
 
 /// Consecutive packets of a transmission, which travel as one event.

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "protocol/connection/datagram_connector.h"
 #include "sim/core/trace.h"
 
 namespace treecast::sim {
@@ -20,6 +21,33 @@ PacketRun divide_into_packets(uint64_t size, uint32_t payload_size, uint32_t ove
 }
 
 }  // namespace
+
+/// Carries packets without encoding or encrypting them.
+class Node::Path final : public PacketPath {
+ public:
+  Path(Node& node, const Destination& peer) : node_(node), peer_(peer) {}
+
+  Bytes get_hello() const override { return {}; }
+  bool accept_hello(ByteView /*hello*/) override { return true; }
+  void send_control(const ConnectionPackets& packets) override {
+    constexpr uint32_t kLinkOverhead = kEthernetHeaderSize + kIpAndUdpHeaderSize;
+    auto transmission = std::make_shared<Transmission>();
+    transmission->wire_sizes = packets.count == 1 ? PacketRun{1, packets.compute_datagram_size() + kLinkOverhead}
+                                                  : divide_into_packets(packets.stream_size, packets.segment_size,
+                                                                        kPacketOverhead + kLinkOverhead);
+    transmission->content = packets;
+    node_.send_transmission(peer_, std::move(transmission));
+  }
+  bool send_data(const ConnectionPackets& packets) override {
+    if (node_.check_send_buffer_full()) return false;
+    send_control(packets);
+    return true;
+  }
+
+ private:
+  Node& node_;
+  Destination peer_;
+};
 
 Node::Node(Network& network, Domain& domain, Processor& processor, std::string name, const Address& address,
            const NodeOptions& options, uint64_t seed)
@@ -38,8 +66,16 @@ Node::Node(Network& network, Domain& domain, Processor& processor, std::string n
   domain.receive = [this](const PacketBatch& batch) { receive_batch(batch); };
 }
 
+Node::~Node() { kill(); }
+
 void Node::kill() {
   process_.reset();
+  connector_.reset();
+  if (options_.has_connector) {
+    connector_ = std::make_unique<DatagramConnector>(static_cast<Transport&>(*this), static_cast<PacketNetwork&>(*this),
+                                                     environment_.generate_random);
+  }
+  environment_.connector = connector_.get();
   ++kill_count_;
   for (const auto& [group, is_paused] : std::exchange(groups_, {})) network_.change_membership(get_index(), group, -1);
   deadline_ = kInfiniteFuture;
@@ -147,7 +183,12 @@ void Node::read_socket(Socket& socket, bool reads_all) {
 
 void Node::poll_process() {
   const TimePoint local_time = get_local_time();
-  const Duration timeout = std::min<Duration>(process_->poll(local_time) - local_time, 24h);
+  TimePoint deadline;
+  do {
+    deadline = process_->poll(local_time);
+    if (connector_) deadline = std::min(deadline, connector_->poll(local_time));
+  } while (connector_ && connector_->has_events());
+  const Duration timeout = std::min<Duration>(deadline - local_time, 24h);
   turn_end_time_ = processor_.charge(std::exchange(turn_cost_, 0ns) + processor_.get_options().wakeup_cost);
   scheduling_delay_ = processor_.draw_scheduling_delay();
   ++counters_.polls;
@@ -183,7 +224,14 @@ void Node::dispatch_batch(const PacketBatch& batch, TimePoint local_time) {
   if (const auto* message = std::get_if<Message>(&batch.transmission->content)) {
     ++counters_.messages_received;
     if (environment_.object_router.handle_message(*message)) return;
+    if (connector_ && connector_->handle_message(*message, batch.transmission->source_address, local_time)) return;
     return process_->handle_message(*message, batch.transmission->source_address, local_time);
+  }
+  if (const auto* packets = std::get_if<ConnectionPackets>(&batch.transmission->content)) {
+    if (!connector_) return;
+    const TimePoint arrival_time = local_time - environment_.input_delay;
+    if (batch.count == packets->count) return connector_->handle_packets(*packets, arrival_time, local_time);
+    return connector_->handle_packets(packets->slice(batch.first_index, batch.count), arrival_time, local_time);
   }
   const auto& run = std::get<DataRun>(batch.transmission->content);
   const uint64_t run_offset = uint64_t{batch.first_index} * run.payload_size;
@@ -209,14 +257,7 @@ void Node::send_message(const Destination& destination, const Message& message) 
 bool Node::send_data(const Destination& destination, const DataHeader& header, uint64_t size, uint32_t payload_size,
                      LogReader& log) {
   TREECAST_CHECK(size > 0 && log.get_available().contains({header.offset, header.offset + size}));
-  remove_departed_sends();
-  if (queued_send_size_ > options_.send_buffer_size) {
-    // Linux reports a socket as writable once half of its buffer is free.
-    if (!std::exchange(is_send_blocked_, true)) {
-      schedule(queued_sends_[queued_sends_.size() / 2].departure_time, [this] { is_send_blocked_ = false; });
-    }
-    return false;
-  }
+  if (check_send_buffer_full()) return false;
   if (header.is_from_group && options_.group_rate_limit) {
     group_policer_.rate = *options_.group_rate_limit;
     group_policer_.burst_size = group_policer_.rate.get_byte_count(kGroupPolicerBurstDuration);
@@ -237,6 +278,20 @@ bool Node::send_data(const Destination& destination, const DataHeader& header, u
   }
   transmission->wire_sizes = divide_into_packets(size, payload_size, kDataWireOverhead);
   send_transmission(destination, std::move(transmission));
+  return true;
+}
+
+std::unique_ptr<PacketPath> Node::create_path(const Destination& peer, ConnectionEnd /*end*/, ConnectionId /*id*/) {
+  return std::make_unique<Path>(*this, peer);
+}
+
+bool Node::check_send_buffer_full() {
+  remove_departed_sends();
+  if (queued_send_size_ <= options_.send_buffer_size) return false;
+  // Linux reports a socket as writable once half of its buffer is free.
+  if (!std::exchange(is_send_blocked_, true)) {
+    schedule(queued_sends_[queued_sends_.size() / 2].departure_time, [this] { is_send_blocked_ = false; });
+  }
   return true;
 }
 

@@ -2,9 +2,14 @@
 
 #include <set>
 
+#include "protocol/connection/packet_path.h"
 #include "protocol/environment.h"
 #include "sim/core/network.h"
 #include "sim/core/processor.h"
+
+namespace treecast {
+class DatagramConnector;
+}
 
 namespace treecast::sim {
 
@@ -23,6 +28,7 @@ class Process {
 struct NodeOptions {
   /// Data packets carry bytes, and messages pass through encode() and decode().
   bool has_real_payloads = false;
+  bool has_connector = is_pull_engine_selected();  ///< For processes that start later. See Environment::connector.
   /// Of each socket, in wire bytes. On a host without a CPU model, it limits only a paused process or group.
   uint64_t receive_buffer_size = 4 * kMiB;
   uint64_t send_buffer_size = 4 * kMiB;  ///< send_data() fails while the host's uplink queues more of the node's bytes.
@@ -50,12 +56,12 @@ struct NodeCounters {
 };
 
 /// Two sockets, a clock and an event loop, for one process at a time.
-class Node final : private Transport {
+class Node final : private Transport, private PacketNetwork {
  public:
   Node(Network& network, Domain& domain, Processor& processor, std::string name, const Address& address,
        const NodeOptions& options, uint64_t seed);
   Node(const Node&) = delete;
-  ~Node() override { kill(); }
+  ~Node() override;
 
   /// Kills the current process and starts a T, constructed from this node and `arguments`.
   template <typename T, typename... Arguments>
@@ -104,6 +110,7 @@ class Node final : private Transport {
   const NodeCounters& get_counters() const { return counters_; }
 
  private:
+  class Path;
   struct ReceivedBatch {
     PacketBatch batch;
     TimePoint arrival_time;  ///< On the node's clock.
@@ -128,7 +135,10 @@ class Node final : private Transport {
   void set_group_paused(const Channel& channel, bool is_paused) override;
   TimePoint get_group_backlog_time(const Channel& channel) const override;
   bool is_group_paused() const;
+  std::unique_ptr<PacketPath> create_path(const Destination& peer, ConnectionEnd end, ConnectionId id) override;
 
+  /// If it returns true, the node is polled once the send buffer has room.
+  bool check_send_buffer_full();
   void send_transmission(const Destination& destination, std::shared_ptr<Transmission> transmission);
   void remove_departed_sends();
   void dispatch_batch(const PacketBatch& batch, TimePoint local_time);
@@ -155,6 +165,7 @@ class Node final : private Transport {
   Environment environment_;
   NodeCounters counters_;
 
+  std::unique_ptr<DatagramConnector> connector_;
   std::unique_ptr<Process> process_;
   uint64_t kill_count_ = 0;
   TimePoint deadline_ = kInfiniteFuture;  ///< Of the next poll, in virtual time.

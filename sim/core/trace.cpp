@@ -60,6 +60,14 @@ std::string format_content(const PacketBatch& batch) {
                        run->header.offset + run->size, batch.first_index, batch.count,
                        batch.transmission->wire_sizes.count, run->header.path_tag, run->header.timestamp);
   }
+  if (const auto* packets = std::get_if<ConnectionPackets>(&batch.transmission->content)) {
+    const PacketHeader& header = packets->header;
+    FieldFormatter formatter{fmt::format("Connection #{:x} number {} stream {}+{} packets {}+{} of {}",
+                                         header.connection_id, header.number, header.stream_offset,
+                                         packets->stream_size, batch.first_index, batch.count, packets->count)};
+    formatter(header.requests_feedback, std::optional(packets->feedback));
+    return formatter.text;
+  }
   MessageBody body = std::get<Message>(batch.transmission->content).body;
   FieldFormatter formatter{get_message_name(body.index())};
   std::visit(formatter, body);

@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "wire/announcement.h"
+#include "wire/connection_signal.h"
 #include "wire/data_packet.h"
 #include "wire/doctor_messages.h"
 #include "wire/history_messages.h"
@@ -240,7 +241,7 @@ using MessageBody =
                  Signed<Notice>, NoticeAcknowledgment, Signed<DoctorRequest>, DoctorProbe, DoctorReply, ObjectQuery,
                  ExtentQuery, ExtentReply, ObjectCookie, DoctorPeerRequest, DoctorPeerReply, KeptLogsRequest, KeptLogs,
                  StateOffer, VoteRequest, VoteReply, RetirementQuery, RetirementReply, BlockQuery, BlockReply,
-                 MajorityQuery, MajorityReply, ClockQuery, ClockReply>;
+                 MajorityQuery, MajorityReply, ClockQuery, ClockReply, ConnectionSignal>;
 
 struct Message {
   MessageBody body;

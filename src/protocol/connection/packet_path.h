@@ -1,0 +1,37 @@
+#pragma once
+
+#include "protocol/connection/packet.h"
+#include "protocol/transport.h"
+
+namespace treecast {
+
+/// The keys of one datagram connection, and its way to the peer. No call blocks or calls back.
+class PacketPath {
+ public:
+  virtual ~PacketPath() = default;
+
+  /// This end's part of the key exchange. An acceptor's is available after accept_hello().
+  virtual Bytes get_hello() const = 0;
+  /// Derives the keys. Returns false if `hello` is invalid.
+  [[nodiscard]] virtual bool accept_hello(ByteView hello) = 0;
+  /// Sends a single packet, even while send_data() fails.
+  virtual void send_control(const ConnectionPackets& packet) = 0;
+  /// Returns false, having sent nothing, under back-pressure. The event loop polls again once that has ended.
+  [[nodiscard]] virtual bool send_data(const ConnectionPackets& packets) = 0;
+};
+
+enum class ConnectionEnd : uint8_t { kInitiator, kAcceptor };
+
+/// What the runtime or the simulator supplies to a DatagramConnector.
+class PacketNetwork {
+ public:
+  virtual ~PacketNetwork() = default;
+
+  /// `id` is in the header of the packets that arrive for this path.
+  virtual std::unique_ptr<PacketPath> create_path(const Destination& peer, ConnectionEnd end, ConnectionId id) = 0;
+};
+
+/// True if the environment variable TREECAST_ENGINE selects the pull engine. See Environment::connector.
+bool is_pull_engine_selected();
+
+}  // namespace treecast
