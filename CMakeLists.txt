@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(treecast VERSION 0.4.0 LANGUAGES CXX)
+project(treecast VERSION 0.5.0 LANGUAGES CXX)
 
 option(TREECAST_BUILD_TESTS "Build the unit tests and the simulator" ${PROJECT_IS_TOP_LEVEL})
 option(TREECAST_BUILD_FUZZERS "Build the libFuzzer targets; needs clang" OFF)

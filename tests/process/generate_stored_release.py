@@ -112,12 +112,16 @@ def generate_decisions(cluster):
     cluster.start_operation("send", "conflicted", *options, state_name="other-state").wait_for_report(1)
 
 
-def write_and_kill(stream, content, receivers, end_offset):
+def write_and_wait(stream, content, receivers, end_offset):
     sender, sender_input = stream
     sender_input.write(content)
     for receiver in receivers:
         wait_until(lambda: receiver.get_transfer(sender.transfer_name).get("durable_offset") == end_offset, "stored")
-    sender.kill()
+
+
+def write_and_kill(stream, content, receivers, end_offset):
+    write_and_wait(stream, content, receivers, end_offset)
+    stream[0].kill()
 
 
 def write_and_end(stream, content):
@@ -131,35 +135,43 @@ def generate_stream_histories(cluster):
     *others, last = cluster.receivers
     write_and_end(cluster.start_stream("replaced", "--base", "reference@v1"), b"first")
     write_and_end(cluster.start_stream("replaced", "--base", "reference@v2"), b"second")
-    for name in ("taken-over", "taken-over-ended"):
-        write_and_kill(cluster.start_stream(name), b"ab", cluster.receivers, 2)
+    write_and_kill(cluster.start_stream("taken-over-ended"), b"ab", cluster.receivers, 2)
     write_and_end(cluster.start_other_stream("taken-over-ended", "--take-over", "--input-offset", 2), b"cd")
 
+    stream = cluster.start_stream("taken-over")
+    write_and_wait(stream, b"ab", cluster.receivers, 2)
     for receiver in others:
         receiver.process.terminate()
-    write_and_kill(cluster.start_stream("taken-over", "--input-offset", 2), b"cd", [last], 4)
+    write_and_kill(stream, b"cd", [last], 4)
     last.process.terminate()
     cluster.start_receivers(others)
-    sender, sender_input = cluster.start_other_stream("taken-over", "--take-over", "--input-offset", 2)
+    # A take-over waits --eject-after for the absent member.
+    options = ("--take-over", "--input-offset", 2, "--eject-after", "5s")
+    sender, sender_input = cluster.start_other_stream("taken-over", *options)
     sender_input.write(b"CDEF")
     for receiver in others:
         wait_until(lambda: receiver.get_transfer("taken-over").get("durable_offset") == 6, "the new bytes are stored")
     cluster.start_receivers([last])
-    wait_until(lambda: sender.get_status().get("ejected_count"), "the forked member is ejected")
+    wait_until(lambda: last.get_transfer("taken-over").get("ejection_reason") == "version_conflict", "it is ejected")
     sender.kill()
 
 
+def generate_proposal(cluster):
+    """Leaves the last receiver stopped."""
+    first, second, last = cluster.receivers
+    sender = send_version(cluster, "proposed", "v1", "--max-rate", "2mbit", "--deadline", "12s")
+    wait_until(lambda: sender.get_status().get("sent_offset", 0) > 400_000, "a third of the data is sent")
+    for receiver in (second, last):
+        receiver.process.terminate()  # They have voted, but the sender proposes only near the end of the data.
+    sender.wait_for_report(1)
+    assert (first.data_directory / "bindings" / "proposed" / "v1").exists()
+    cluster.start_receivers([second])
+
+
 def generate_missed_decisions(cluster):
-    first, second, _ = cluster.receivers
     for command, dataset in (("rollback", "missed-rollback"), ("revoke", "missed-revocation")):
         cluster.start_operation(command, dataset, "--version", "v1", "--eject-after", "3s").wait_for_report(3)
     cluster.start_operation("retire", "missed-retirement", "--eject-after", "3s").wait_for_report(3)
-
-    sender = send_version(cluster, "proposed", "v1", "--deadline", "10s")
-    wait_until(lambda: second.get_transfer("proposed").get("durable_offset"), "the second receiver has answered")
-    second.kill()  # The sender still waits for the last receiver, and has proposed nothing.
-    sender.wait_for_report(1)
-    assert (first.data_directory / "bindings" / "proposed" / "v1").exists()
 
 
 if __name__ == "__main__":
@@ -170,7 +182,9 @@ if __name__ == "__main__":
         if release != "0.1.0":
             generate_decisions(cluster)
             generate_stream_histories(cluster)
-        cluster.receivers[-1].process.terminate()
+            generate_proposal(cluster)
+        else:
+            cluster.receivers[-1].process.terminate()
         send_version(cluster, "reference", "v2", "--eject-after", "5s").wait_for_report(3)
         if release != "0.1.0":
             generate_missed_decisions(cluster)

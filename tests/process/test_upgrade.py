@@ -19,7 +19,7 @@ STORED_NAMES["0.2.0"] = STORED_NAMES["0.1.0"] | {
     *("proposed", "missed-rollback", "missed-revocation"),
     *("replaced", "taken-over", "taken-over-ended"),
 }
-STORED_NAMES["0.3.0"] = STORED_NAMES["0.2.0"]
+STORED_NAMES["0.3.0"] = STORED_NAMES["0.4.0"] = STORED_NAMES["0.2.0"]
 
 
 @pytest.fixture(params=STORED_NAMES)

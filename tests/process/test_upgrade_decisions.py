@@ -29,7 +29,7 @@ STORED_VERSIONS = {
 }
 
 
-@pytest.fixture(params=["0.2.0", "0.3.0"])
+@pytest.fixture(params=["0.2.0", "0.3.0", "0.4.0"])
 def cluster(request, tmp_path):
     with StoredCluster(tmp_path) as stored_cluster:
         stored_cluster.unpack_archive(request.param)
