@@ -14,7 +14,7 @@ namespace treecast {
   COUNTER(packets_received, "Datagrams received, invalid ones included") \
   COUNTER(wrong_key_packets, "Datagrams sealed with a cluster key that this process lacks") \
   COUNTER(wrong_version_packets, "Datagrams of another wire version") \
-  COUNTER(unknown_session_packets, "Data packets dropped because no heartbeat or beacon had named their session") \
+  COUNTER(unknown_session_packets, "Data packets dropped because their connection or session is unknown") \
   COUNTER(authentication_failures, "Datagrams that were truncated, corrupted or forged") \
   COUNTER(malformed_packets, "Authenticated datagrams that could not be decoded") \
   COUNTER(unsupported_messages, "Messages of a type that only a later release knows") \

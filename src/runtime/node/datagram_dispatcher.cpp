@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "protocol/connection/datagram_connector.h"
 #include "wire/message_bundle.h"
 
 namespace treecast {
@@ -76,6 +77,7 @@ void DatagramDispatcher::dispatch_message(const Address& source_address, ByteVie
   Message message;
   const DecodeStatus status = decode_tagged(plaintext, message);
   if (status == DecodeStatus::kOk && environment_.object_router.handle_message(message)) return;
+  if (status == DecodeStatus::kOk && connector_ && connector_->handle_message(message, source_address, now)) return;
   if (status == DecodeStatus::kOk) return sink_.handle_message(message, source_address, now);
   ++(status == DecodeStatus::kUnsupported ? counters_.unsupported_messages : counters_.malformed_packets);
 }

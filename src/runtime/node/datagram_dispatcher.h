@@ -11,6 +11,8 @@
 
 namespace treecast {
 
+class DatagramConnector;
+
 /// The protocol's side of a DatagramDispatcher.
 class PacketSink {
  public:
@@ -35,6 +37,8 @@ class DatagramDispatcher {
   /// `input_delay` is in the environment while the sink handles this datagram.
   void dispatch_datagram(const Address& source_address, MutableByteView datagram, TimePoint now, Duration input_delay);
   void flush_data();
+  /// `connector` gets the connections' signals, instead of the sink.
+  void set_connector(DatagramConnector& connector) { connector_ = &connector; }
   /// Describes the datagrams of the last ten minutes that had an unknown key or another wire version.
   std::vector<std::string> get_warnings(TimePoint now) const;
 
@@ -46,6 +50,7 @@ class DatagramDispatcher {
   RuntimeCounters& counters_;
   Environment& environment_;
   PacketSink& sink_;
+  DatagramConnector* connector_ = nullptr;
   DataHeader batch_header_;
   Bytes batch_payload_;
   TimePoint batch_time_;

@@ -9,6 +9,7 @@
 #include "crypto/random.h"
 #include "fanout/fanout_client.h"
 #include "runtime/log.h"
+#include "runtime/node/datagram_connections.h"
 
 namespace treecast {
 namespace {
@@ -35,6 +36,15 @@ NodeRuntime::NodeRuntime(const EndpointOptions& options, const std::vector<Recei
       environment_{transport_, generate_random<uint64_t>, write_protocol_log} {
   if (const std::optional<std::string> warning = get_socket_buffer_warning())
     write_log(LogSeverity::kWarning, *warning);
+  if (!is_pull_engine_selected()) return;
+  connections_ = std::make_unique<DatagramConnections>(endpoint_, transport_, key_ring_, counters_);
+  environment_.connector = &connections_->get_connector();
+  dispatcher_.set_connector(connections_->get_connector());
+}
+
+NodeRuntime::~NodeRuntime() {
+  if (connections_) connections_->get_connector().poll(TimePoint::clock::now());
+  transport_.flush_messages();
 }
 
 void NodeRuntime::run_until(const StopEvent& stop_event,
@@ -43,9 +53,8 @@ void NodeRuntime::run_until(const StopEvent& stop_event,
   turn_start_time_ = kInfiniteFuture;
   while (!stop_event.is_set()) {
     const TimePoint now = TimePoint::clock::now();
-    const std::optional<TimePoint> poll_deadline = poll(now);
-    transport_.flush_messages();
-    const TimePoint flush_deadline = endpoint_.flush(now);
+    const std::optional<TimePoint> poll_deadline = poll_protocol(poll, now);
+    const TimePoint flush_deadline = flush_output(now);
     report_network_change();
     if (!poll_deadline) break;
 
@@ -66,6 +75,25 @@ void NodeRuntime::run_until(const StopEvent& stop_event,
     if (TimePoint::clock::now() - std::max(deadline, now) > kPauseThreshold) drain_sockets();
   }
   loop_.unwatch_descriptor(stop_event.get_descriptor());
+}
+
+std::optional<TimePoint> NodeRuntime::poll_protocol(const std::function<std::optional<TimePoint>(TimePoint)>& poll,
+                                                    TimePoint now) {
+  if (!connections_) return poll(now);
+  for (DatagramConnector& connector = connections_->get_connector();;) {
+    const std::optional<TimePoint> deadline = poll(now);
+    now = TimePoint::clock::now();  // A stale send time would look like a queue on the path.
+    const TimePoint connector_deadline = connector.poll(now);
+    if (!deadline) return std::nullopt;
+    if (!connector.has_events()) return std::min(*deadline, connector_deadline);
+  }
+}
+
+TimePoint NodeRuntime::flush_output(TimePoint now) {
+  transport_.flush_messages();
+  const TimePoint deadline = endpoint_.flush(now);
+  const bool has_waiting_data = connections_ && connections_->finish_turn();
+  return has_waiting_data && deadline > now + kBlockedRetryInterval ? now : deadline;
 }
 
 CounterValues NodeRuntime::get_counters() const {
@@ -133,6 +161,7 @@ void NodeRuntime::handle_datagram(const Address& source_address, MutableByteView
   datagram_end_ = datagram.data() + datagram.size();
   packet_count_ += datagram.size() / kStandardPacketSize + 1;
   turn_start_time_ = std::min(turn_start_time_, read_time_);
+  if (connections_ && connections_->handle_datagram(datagram, endpoint_.get_arrival_time(), read_time_)) return;
   dispatcher_.dispatch_datagram(source_address, datagram, read_time_, read_time_ - endpoint_.get_arrival_time());
   transport_.flush_messages();  // The next datagram can change the key of a reply.
 }

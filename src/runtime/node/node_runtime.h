@@ -10,12 +10,16 @@
 
 namespace treecast {
 
+class DatagramConnections;
+
 /// What a sender and a receiver have in common: the event loop, sockets, keys, worker threads and counters.
 /// Used on one thread.
 class NodeRuntime {
  public:
   /// Binds the socket. `sink` is called only inside run_until(). Throws UsageError or Error.
   NodeRuntime(const EndpointOptions& options, const std::vector<ReceiverKey>& keys, PacketSink& sink);
+  /// Tells the peers of the connections that were destroyed.
+  ~NodeRuntime();
 
   /// Each turn handles a bounded batch of datagrams and completions, calls `poll` once, flushes the send queue, and
   /// sleeps until the deadline that `poll` returned. Returns when `stop_event` is set or `poll` returns nullopt.
@@ -37,6 +41,10 @@ class NodeRuntime {
 
  private:
   std::optional<std::string> get_socket_buffer_warning() const;
+  /// Polls the protocol and its connections, until neither has news for the other.
+  std::optional<TimePoint> poll_protocol(const std::function<std::optional<TimePoint>(TimePoint)>& poll, TimePoint now);
+  /// Sends what is queued, and returns the time by which it must be called again.
+  TimePoint flush_output(TimePoint now);
   void wait_for_events(TimePoint earliest_time, TimePoint deadline);
   void handle_datagram(const Address& source_address, MutableByteView datagram);
   void drain_sockets();
@@ -54,6 +62,7 @@ class NodeRuntime {
   Endpoint endpoint_;
   SealedTransport transport_;
   Environment environment_;
+  std::unique_ptr<DatagramConnections> connections_;  ///< Null unless is_pull_engine_selected().
   WakeupCoalescer coalescer_{endpoint_.get_socket().get_receive_buffer_size()};
   uint64_t packet_count_ = 0;                    ///< Received. A jumbo packet counts as several standard ones.
   uint64_t active_size_ = 0;                     ///< The data received by unicast or sent, until the previous turn.
