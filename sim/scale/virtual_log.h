@@ -35,6 +35,7 @@ class VirtualLogReader : public Interface {
     return true;
   }
   void read(Offset, MutableByteView output) override { std::fill(output.begin(), output.end(), 0); }
+  Payload share_payload(Range range) override { return {range.size()}; }
   void set_cache_begin(Offset) override {}
   void release(Offset) override {}
 

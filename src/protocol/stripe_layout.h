@@ -8,8 +8,9 @@ namespace treecast {
 /// A *position* numbers the bytes of one stripe consecutively, so that a request for many runs is a single range.
 class StripeLayout {
  public:
-  explicit StripeLayout(const Announcement& announcement)
-      : stripe_count_(announcement.plan.stripe_count), run_size_(announcement.run_size) {}
+  /// The layout's run is `batch_count` of the announcement's, which are one GSO batch each.
+  explicit StripeLayout(const Announcement& announcement, uint64_t batch_count = 1)
+      : stripe_count_(announcement.plan.stripe_count), run_size_(announcement.run_size * batch_count) {}
 
   uint32_t get_stripe_count() const { return stripe_count_; }
   uint32_t get_stripe_mask() const { return static_cast<uint32_t>((uint64_t{1} << stripe_count_) - 1); }

@@ -26,6 +26,9 @@ struct SessionKey {
   bool operator==(const SessionKey&) const = default;
 };
 
+/// The pull engine's runs, its *blocks*, have about 250 kB.
+constexpr uint64_t kBatchesPerBlock = 4;
+
 /// What all components of one node share for one generation of a transfer.
 struct TransferContext {
   Environment& environment;
@@ -33,7 +36,7 @@ struct TransferContext {
   MemberIndex self = kSenderIndex;
   std::shared_ptr<const Topology> topology;
   uint64_t roster_tag = 0;  ///< Nonzero if `topology` has the recorded roster instead of the announcement's.
-  StripeLayout layout{signed_announcement.value};
+  StripeLayout layout{signed_announcement.value, environment.connector ? kBatchesPerBlock : 1};
   SenderState sender{.generation = signed_announcement.value.generation};  ///< The latest known.
   ReuseMap reuse_map;
   mutable TransferCounters counters;

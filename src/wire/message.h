@@ -9,6 +9,7 @@
 #include "wire/data_packet.h"
 #include "wire/doctor_messages.h"
 #include "wire/history_messages.h"
+#include "wire/holdings.h"
 #include "wire/name_hash.h"
 #include "wire/object_messages.h"
 #include "wire/state_messages.h"
@@ -241,7 +242,7 @@ using MessageBody =
                  Signed<Notice>, NoticeAcknowledgment, Signed<DoctorRequest>, DoctorProbe, DoctorReply, ObjectQuery,
                  ExtentQuery, ExtentReply, ObjectCookie, DoctorPeerRequest, DoctorPeerReply, KeptLogsRequest, KeptLogs,
                  StateOffer, VoteRequest, VoteReply, RetirementQuery, RetirementReply, BlockQuery, BlockReply,
-                 MajorityQuery, MajorityReply, ClockQuery, ClockReply, ConnectionSignal>;
+                 MajorityQuery, MajorityReply, ClockQuery, ClockReply, ConnectionSignal, HoldingsQuery, Holdings>;
 
 struct Message {
   MessageBody body;

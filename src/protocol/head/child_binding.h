@@ -1,16 +1,10 @@
 #pragma once
 
 #include "protocol/head/repair_queue.h"
+#include "protocol/pull/served_log.h"
 #include "protocol/rate/pacer.h"
-#include "protocol/transfer_context.h"
 
 namespace treecast {
-
-/// The part of a log that a head may send.
-struct ServedLog {
-  LogReader& reader;
-  Offset end = kMaxOffset;  ///< The sender serves nothing that it has not yet paced out.
-};
 
 /// A parent's end of the binding with one child in one stripe: paces out what the child requests.
 class ChildBinding {

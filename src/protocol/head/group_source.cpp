@@ -8,10 +8,10 @@ constexpr Duration kTailBeaconInterval = 3ms;
 
 }  // namespace
 
-GroupSource::GroupSource(const TransferContext& context, const RepairHead& head, uint8_t path_tag,
+GroupSource::GroupSource(const TransferContext& context, const ParentRole& role, uint8_t path_tag,
                          uint32_t offered_stripes)
     : context_(context),
-      head_(head),
+      role_(role),
       beacon_{.generation = context.sender.generation,
               .path_tag = path_tag,
               .offered_stripes = offered_stripes,
@@ -64,12 +64,19 @@ void GroupSource::send_beacon(TimePoint now) {
 
 void GroupSource::update_active_stripes(TimePoint now) {
   std::array<uint32_t, static_cast<size_t>(GroupReception::kMaxValue) + 1> masks{};
-  for (const ChildBinding& binding : head_.get_bindings()) {
+  for (const ChildBinding& binding : role_.head.get_bindings()) {
     const Request& request = binding.get_request();
     if (RepairHead::is_live(binding, now) && request.role == BindingRole::kLive)
       masks.at(static_cast<size_t>(request.reception)) |= 1U << request.stripe;
   }
-  const auto [unknown, silent, from_parent, from_other] = masks;
+  auto [unknown, silent, from_parent, from_other] = masks;
+  if (role_.server) {
+    for (const auto& [member, child] : role_.server->get_children()) {
+      silent |= child.group.silent_stripes;
+      from_parent |= child.group.direct_stripes;
+      from_other |= child.group.indirect_stripes;
+    }
+  }
   // A stripe on which no child has an opinion keeps its state.
   beacon_.active_stripes = ((beacon_.active_stripes & ~silent) | from_parent) & ~from_other & beacon_.offered_stripes;
   if (context_.sender.is_group_suspended) beacon_.active_stripes = 0;

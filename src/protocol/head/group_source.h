@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/head/repair_head.h"
+#include "protocol/head/parent_role.h"
 
 namespace treecast {
 
@@ -12,7 +12,7 @@ constexpr uint8_t get_gateway_path_tag(StripeIndex stripe) { return static_cast<
 /// data goes out only for the stripes in which the node's children receive those beacons.
 class GroupSource {
  public:
-  GroupSource(const TransferContext& context, const RepairHead& head, uint8_t path_tag, uint32_t offered_stripes);
+  GroupSource(const TransferContext& context, const ParentRole& role, uint8_t path_tag, uint32_t offered_stripes);
 
   bool has_active_stripes() const { return beacon_.active_stripes != 0; }
   bool is_active(StripeIndex stripe) const { return (beacon_.active_stripes >> stripe & 1) != 0; }
@@ -31,7 +31,7 @@ class GroupSource {
   void update_active_stripes(TimePoint now);
 
   const TransferContext& context_;
-  const RepairHead& head_;
+  const ParentRole& role_;
   Beacon beacon_;
   TimestampSequence timestamps_;
   Offset announced_end_ = 0;

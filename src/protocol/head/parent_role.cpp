@@ -11,6 +11,8 @@ void ParentRole::handle_message(const Message& message, const Address& source_ad
   } else if (const auto* probe = std::get_if<Probe>(&message.body)) {
     head.handle_probe(*probe, message.origin, now);
     announcer.repeat_notice(message.origin, now);
+  } else if (const auto* query = std::get_if<HoldingsQuery>(&message.body)) {
+    if (server) server->handle_query(*query, message.origin, now);
   } else if (const auto* unbind = std::get_if<Unbind>(&message.body)) {
     head.handle_unbind(*unbind);
   } else if (std::holds_alternative<ObjectQuery>(message.body)) {
@@ -23,8 +25,13 @@ void ParentRole::handle_message(const Message& message, const Address& source_ad
 }
 
 void ParentRole::poll(const ServedLog& log, PollTimer& timer) {
-  head.poll(log, timer);
+  serve_children(log, timer);
   announcer.poll(timer);
+}
+
+void ParentRole::serve_children(const ServedLog& log, PollTimer& timer) {
+  head.poll(log, timer);
+  if (server) server->poll(log, timer);
 }
 
 void ParentRole::collect_summaries(Summary& summary, TimePoint now) {

@@ -74,7 +74,7 @@ void RepairHead::poll(const ServedLog& log, PollTimer& timer) {
   if (timer.now >= maintenance_time_) {
     maintenance_time_ = timer.now + 10ms;
     remove_stale_bindings(timer.now);
-    log.reader.set_cache_begin(get_lowest_needed_offset(log, timer.now));
+    if (!context_.environment.connector) log.reader.set_cache_begin(get_lowest_needed_offset(log, timer.now));
   }
   if (!bindings_.empty()) timer.schedule(maintenance_time_ + 1s);
 

@@ -85,7 +85,7 @@ void answer_object_query(const TransferContext& context, LogReader& log, const M
   if (responder && object == ObjectId::from_reference(announcement.roster)) {
     responder->send_bytes(context.topology->encoded_roster);
   } else if (responder && context.is_stream() && object == ObjectId::from_stream(announcement.transfer.id)) {
-    responder->send_log(log, context.layout);
+    responder->send_log(log, StripeLayout{context.get_announcement()});
   }
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/receiver/group_listener.h"
+#include "protocol/receiver/fetch_engine.h"
 #include "protocol/receiver/progress_monitor.h"
 #include "protocol/receiver/receive_window.h"
 #include "protocol/receiver/uplink.h"
@@ -12,46 +12,41 @@ namespace treecast {
 ///
 ///   following --has missed much--> back-filling --the hole is filled--> following
 ///   either --keeps falling behind--> lagging (outside the group, one cursor) --gains on the sender--> either
-class Fetcher {
+class Fetcher final : public FetchEngine {
  public:
   Fetcher(const TransferContext& context, Replica& replica, TimePoint now);
 
   void handle_offer(MemberIndex origin);
-  /// Returns true if any of the bytes were new.
-  bool handle_data(const DataHeader& header, uint64_t size, ByteView payload, TimePoint now);
+  bool handle_data(const DataHeader& header, uint64_t size, ByteView payload, TimePoint now) override;
   /// Returns true if the heartbeat is authentic.
   bool handle_heartbeat(const Heartbeat& heartbeat, MemberIndex origin, TimePoint now);
   /// Yields --max-site-rate to a replacement entry that has yet to reach this member's live cursor.
   void handle_probe(const Probe& probe, MemberIndex origin, TimePoint now);
   void handle_mtu_probe(const MtuProbe& probe);
-  void handle_beacon(const Beacon& beacon, MemberIndex origin, TimePoint now);
-  /// `is_background`: the member catches up outside the transfer, at the catch-up rate at most.
-  void poll(bool is_background, bool is_dormant, PollTimer& timer);
+  void handle_beacon(const Beacon& beacon, MemberIndex origin, TimePoint now) override;
+  void poll(bool is_background, bool is_dormant, PollTimer& timer) override;
   /// Makes a lagging member, which is about to violate --min-rate, join the group again if its data ever arrived.
   void retry_group(TimePoint now);
   /// True until it is clear whether retry_group(), which clears is_slow(), has raised the goodput above --min-rate.
   bool is_group_retry_undecided(TimePoint now) const;
   /// Shows a lagging member that the group still enters its site.
   void set_child_in_group(bool has_child_in_group) { has_child_in_group_ = has_child_in_group; }
-  /// Leaves the group and ends all bindings.
-  void stop(TimePoint now);
+  void stop(TimePoint now) override;
 
-  bool needs_data() const;
-  /// Indexed by stripe. Empty if the member needs no data.
-  const std::vector<Uplink>& get_uplinks() const { return live_uplinks_; }
-  const GroupListener& get_group() const { return group_; }
-  Range get_live_window() const { return window_.get_live_window(); }
+  bool needs_data() const override;
+  std::optional<MemberIndex> get_parent(StripeIndex stripe) const override {
+    return live_uplinks_.empty() ? std::nullopt : std::optional(live_uplinks_[stripe].get_binding().get_parent());
+  }
+  const GroupListener& get_group() const override { return group_; }
+  Range get_live_window() const override { return window_.get_live_window(); }
   /// See HeadState::leading_end.
   Offset find_leading_end(BindingRole role) const;
-  /// The rate that the member asks of the sender.
-  RateEstimate get_estimate() const;
-  Rate get_goodput() const { return progress_.get_goodput(); }
+  RateEstimate get_estimate() const override;
+  Rate get_goodput() const override { return progress_.get_goodput(); }
   Rate get_spare_rate() const { return needs_data() ? progress_.get_spare_rate() : kUnlimitedRate; }
-  /// True if the path from a parent does not carry the transfer's packet size.
-  bool has_small_path() const { return get_packet_size(true) < context_.get_announcement().max_packet_size; }
-  /// The packet size that the member asks of the group.
-  uint32_t get_group_packet_size() const;
-  bool is_data_expired() const;
+  bool has_small_path() const override { return get_packet_size(true) < context_.get_announcement().max_packet_size; }
+  uint32_t get_group_packet_size() const override;
+  bool is_data_expired() const override;
   /// See HeadState::is_partitioned.
   bool is_partitioned(StripeIndex stripe, TimePoint now) const {
     return !live_uplinks_.empty() && live_uplinks_[stripe].is_partitioned(now);
@@ -59,15 +54,16 @@ class Fetcher {
   /// See SubtreeStatistics::has_capped_gap.
   bool has_capped_gap(TimePoint now) const;
   /// See ProgressMonitor. False while a shared link may be the limit.
-  bool is_slow() const { return (progress_.is_slow() || sample_time_ < slow_backfill_end_) && has_own_limit(); }
+  bool is_slow() const override {
+    return (progress_.is_slow() || sample_time_ < slow_backfill_end_) && has_own_limit();
+  }
   /// True if this member recently lagged behind a link that loses packets from nearly all of its parents. Most stripes
   /// then wait for a few, so it does not count as slow.
   bool has_lossy_link(TimePoint now) const { return now < lossy_link_end_ && has_own_limit(); }
   bool is_slow_head() const { return progress_.is_slow_head() && needs_data(); }
-  std::optional<Rate> get_backlogged_rate() const { return progress_.get_backlogged_rate(); }
-  bool is_lagging() const { return progress_.is_lagging() && needs_data(); }
-  /// Bytes received in this generation.
-  uint64_t get_fetched_byte_count() const { return fetched_byte_count_; }
+  std::optional<Rate> get_backlogged_rate() const override { return progress_.get_backlogged_rate(); }
+  bool is_lagging() const override { return progress_.is_lagging() && needs_data(); }
+  uint64_t get_fetched_byte_count() const override { return fetched_byte_count_; }
 
  private:
   void visit_uplinks(const auto& visit);

@@ -15,6 +15,8 @@ constexpr char kAbsentFromRoster[] = "this receiver's name matches no member of 
 std::optional<SessionKey> find_session_key(const Message& message) {
   if (const auto* request = std::get_if<Request>(&message.body))
     return SessionKey{request->revision / Announcement::kRevisionsPerGeneration, request->roster_tag};
+  if (const auto* query = std::get_if<HoldingsQuery>(&message.body))
+    return SessionKey{query->revision / Announcement::kRevisionsPerGeneration, query->roster_tag};
   const auto* probe = std::get_if<Probe>(&message.body);
   if (probe == nullptr || probe->generation == 0) return std::nullopt;
   return SessionKey{probe->generation, probe->roster_tag};
@@ -130,6 +132,7 @@ bool HeldTransfer::handle_data(const DataHeader& header, uint64_t size, ByteView
 void HeldTransfer::poll(size_t name_count, PollTimer& timer) {
   const bool is_finished =
       session_ && announcement_.value.phase != TransferPhase::kActive && replica_->get_status().published_digest;
+  if ((session_ && session_->has_clients()) || !servers_.empty()) poll_limiter_.record_activity(timer.now);
   poll_limiter_.poll(is_finished, name_count, timer, [&](PollTimer& own_timer) { poll_session(own_timer); });
 }
 

@@ -31,13 +31,21 @@ MemberSession::MemberSession(Environment& environment, const Inputs& inputs, Tim
     : context_{environment, inputs.announcement, inputs.self, inputs.topology, inputs.roster_tag},
       replica_(inputs.replica),
       notice_(inputs.notice),
-      fetcher_(context_, replica_, now),
-      parent_role_(context_, std::bind_front(&MemberSession::get_head_state, this)),
+      fetcher_(create_fetcher(now)),
+      parent_role_(context_, std::bind_front(&MemberSession::get_head_state, this),
+                   std::bind_front(&PullFetcher::get_route, pull_fetcher_.get())),
       late_joiner_(context_, replica_, inputs.verifier),
       claimant_(context_, inputs.vote),
       reporter_(context_),
       rate_floor_(context_.get_announcement().min_rate, context_.get_announcement().get_rate_window()),
       contact_time_(now) {}
+
+FetchEngine& MemberSession::create_fetcher(TimePoint now) {
+  if (!context_.environment.connector) return *(push_fetcher_ = std::make_unique<Fetcher>(context_, replica_, now));
+  PullFetcher::Listener listener{std::bind_front(&MemberSession::forward_to_gateway, this),
+                                 std::bind_front(&MemberSession::handle_skip, this)};
+  return *(pull_fetcher_ = std::make_unique<PullFetcher>(context_, replica_, std::move(listener), now));
+}
 
 void MemberSession::update_announcement(const Signed<Announcement>& announcement) {
   context_.signed_announcement = announcement;
@@ -49,19 +57,22 @@ void MemberSession::handle_message(const Message& message, const Address& source
   const MemberIndex origin = message.origin;
   if (origin != kSenderIndex && origin >= context_.get_member_count()) {
     ++context_.environment.counters.invalid_messages;
-  } else if (const auto* heartbeat = std::get_if<Heartbeat>(&message.body)) {
+    return;
+  }
+  if (pull_fetcher_) pull_fetcher_->handle_message(message, now);
+  if (const auto* heartbeat = std::get_if<Heartbeat>(&message.body)) {
     handle_heartbeat(*heartbeat, origin, now);
   } else if (const auto* beacon = std::get_if<Beacon>(&message.body)) {
     fetcher_.handle_beacon(*beacon, origin, now);
   } else if (const auto* skip = std::get_if<Skip>(&message.body)) {
     handle_skip(*skip);
   } else if (const auto* probe = std::get_if<MtuProbe>(&message.body)) {
-    fetcher_.handle_mtu_probe(*probe);
+    if (push_fetcher_) push_fetcher_->handle_mtu_probe(*probe);
     if (report_uplink_) report_uplink_->handle_mtu_probe(*probe);
   } else if (const auto* admission = std::get_if<Admission>(&message.body)) {
     handle_admission(*admission);
   } else if (const auto* offer = std::get_if<Offer>(&message.body)) {
-    fetcher_.handle_offer(origin);
+    if (push_fetcher_) push_fetcher_->handle_offer(origin);
     if (report_uplink_) report_uplink_->handle_offer(origin);
     // The offer may predate a move to the sender, and no other parent could do better.
     if (report_uplink_ && offer->is_unreported && report_uplink_->get_binding().get_parent() != kSenderIndex)
@@ -71,7 +82,8 @@ void MemberSession::handle_message(const Message& message, const Address& source
   } else if (const auto* notice = std::get_if<Signed<Notice>>(&message.body)) {
     parent_role_.announcer.store_notice(*notice);
   } else {
-    if (const auto* child_probe = std::get_if<Probe>(&message.body)) fetcher_.handle_probe(*child_probe, origin, now);
+    if (const auto* child_probe = std::get_if<Probe>(&message.body); child_probe && push_fetcher_)
+      push_fetcher_->handle_probe(*child_probe, origin, now);
     late_joiner_.handle_message(message, now);
     if (origin != kSenderIndex) parent_role_.handle_message(message, source_address, now);
   }
@@ -86,9 +98,13 @@ void MemberSession::handle_data(const DataHeader& header, uint64_t size, ByteVie
   }
   if (context_.get_announcement().is_fenced || !fetcher_.handle_data(header, size, payload, now)) return;
   parent_role_.head.handle_arrival({header.offset, header.offset + size});
-  if (header.is_from_group || gateways_.empty() || header.offset < fetcher_.get_live_window().begin) return;
-  const auto gateway = gateways_.find(context_.layout.get_stripe(header.offset));
-  if (gateway != gateways_.end()) gateway->second.forward_data({header.offset, header.offset + size});
+  if (!header.is_from_group) forward_to_gateway({header.offset, header.offset + size});
+}
+
+void MemberSession::forward_to_gateway(Range offsets) {
+  if (gateways_.empty() || offsets.begin < fetcher_.get_live_window().begin) return;
+  const auto gateway = gateways_.find(context_.layout.get_stripe(offsets.begin));
+  if (gateway != gateways_.end()) gateway->second.forward_data(offsets);
 }
 
 void MemberSession::poll(PollTimer& timer, bool makes_offers) {
@@ -101,14 +117,15 @@ void MemberSession::poll(PollTimer& timer, bool makes_offers) {
     replica_.release(is_concluded ? kMaxOffset : context_.sender.release_offset);
   }
   const bool is_background = !context_.is_active() || (is_ejected() && !context_.is_stream());
-  fetcher_.set_child_in_group(fetcher_.is_lagging() && parent_role_.head.has_child_in_group(timer.now));
+  if (push_fetcher_)
+    push_fetcher_->set_child_in_group(fetcher_.is_lagging() && parent_role_.head.has_child_in_group(timer.now));
   fetcher_.poll(is_background, is_dormant(timer.now), timer);
   poll_gateways(timer);
-  parent_role_.head.set_backfill_rate(fetcher_.get_spare_rate());
+  if (push_fetcher_) parent_role_.head.set_backfill_rate(push_fetcher_->get_spare_rate());
   if (makes_offers) {
     parent_role_.poll({replica_}, timer);
   } else {
-    parent_role_.head.poll({replica_}, timer);
+    parent_role_.serve_children({replica_}, timer);
   }
   poll_reports(timer);
 }
@@ -134,13 +151,18 @@ TransferSnapshot MemberSession::get_snapshot(TimePoint now) const {
 
   std::set<MemberIndex> parents;
   if (report_uplink_) parents.insert(report_uplink_->get_binding().get_parent());
-  for (StripeIndex stripe = 0; stripe < fetcher_.get_uplinks().size(); ++stripe) {
-    parents.insert(fetcher_.get_uplinks()[stripe].get_binding().get_parent());
+  for (StripeIndex stripe = 0; stripe < context_.layout.get_stripe_count(); ++stripe) {
+    const std::optional<MemberIndex> parent = fetcher_.get_parent(stripe);
+    if (!parent) continue;
+    parents.insert(*parent);
     if (fetcher_.needs_data() && !fetcher_.get_group().is_receiving(stripe)) ++snapshot.relayed_stripe_count;
   }
   std::set<MemberIndex> children;
   for (const ChildBinding& binding : parent_role_.head.get_bindings()) {
     if (RepairHead::is_live(binding, now)) children.insert(binding.get_member());
+  }
+  if (parent_role_.server) {
+    for (const MemberIndex member : parent_role_.server->list_clients()) children.insert(member);
   }
   snapshot.parents.assign(parents.begin(), parents.end());
   snapshot.children.assign(children.begin(), children.end());
@@ -150,7 +172,8 @@ TransferSnapshot MemberSession::get_snapshot(TimePoint now) const {
 void MemberSession::handle_heartbeat(const Heartbeat& heartbeat, MemberIndex origin, TimePoint now) {
   SenderState& sender = context_.sender;
   const bool is_authentic = (report_uplink_ && report_uplink_->handle_heartbeat(heartbeat, origin, now)) ||
-                            fetcher_.handle_heartbeat(heartbeat, origin, now);
+                            (push_fetcher_ && push_fetcher_->handle_heartbeat(heartbeat, origin, now));
+  if (is_authentic && heartbeat.is_reply && pull_fetcher_) pull_fetcher_->handle_reply(heartbeat, origin, now);
   if (!is_authentic || heartbeat.sender.generation != sender.generation) return;
   if (!context_.is_active()) contact_time_ = now;
   if (heartbeat.sender.tick > sender.tick) {
@@ -187,12 +210,11 @@ void MemberSession::poll_gateways(PollTimer& timer) {
   for (auto& [stripe, gateway] : gateways_) gateway.poll(replica_, fetcher_.get_group_packet_size(), timer);
   if (context_.get_announcement().group.kind == GroupKind::kNone || timer.now < gateway_check_time_) return;
   gateway_check_time_ = timer.now + 20ms;
-  const std::vector<Uplink>& uplinks = fetcher_.get_uplinks();
   for (StripeIndex stripe = 0; stripe < context_.layout.get_stripe_count(); ++stripe) {
-    const MemberIndex parent = stripe < uplinks.size() ? uplinks[stripe].get_binding().get_parent() : context_.self;
+    const MemberIndex parent = fetcher_.get_parent(stripe).value_or(context_.self);
     const bool is_site_root = parent == kSenderIndex || context_.get_site(parent) != context_.get_site(context_.self);
     if (is_site_root && fetcher_.get_group().needs_gateway(stripe, timer.now) && !is_dormant(timer.now)) {
-      gateways_.try_emplace(stripe, context_, parent_role_.head, stripe);
+      gateways_.try_emplace(stripe, context_, parent_role_, stripe);
     } else {
       gateways_.erase(stripe);
     }
@@ -218,6 +240,8 @@ void MemberSession::poll_reports(PollTimer& timer) {
   report_uplink_->poll({.is_dormant = is_dormant(timer.now)}, timer);
   reporter_.update_rate(fetcher_.get_estimate().rate);
   const ParentBinding& binding = report_uplink_->get_binding();
+  if (pull_fetcher_ && binding.get_state() == ParentBinding::State::kBound)
+    pull_fetcher_->set_packet_size(binding.get_packet_size(), binding.is_packet_size_final());
   if (!reporter_.is_due(binding, is_dormant(timer.now), timer)) return;
 
   spool_full_.update(is_spool_unread(), timer.now);
@@ -228,9 +252,9 @@ void MemberSession::poll_reports(PollTimer& timer) {
   rate_floor_.update(
       {.fetched_size = fetcher_.get_fetched_byte_count() + local_byte_count,
        .stored_size = status.durable_end + replica_.get_stored().count_values({status.consumed_end, kMaxOffset})},
-      is_writable && (fetcher_.is_slow() || fetcher_.has_lossy_link(timer.now)),
-      is_writable && fetcher_.is_group_retry_undecided(timer.now), timer.now);
-  if (rate_floor_.is_at_risk()) fetcher_.retry_group(timer.now);
+      is_writable && (fetcher_.is_slow() || (push_fetcher_ && push_fetcher_->has_lossy_link(timer.now))),
+      is_writable && push_fetcher_ && push_fetcher_->is_group_retry_undecided(timer.now), timer.now);
+  if (rate_floor_.is_at_risk() && push_fetcher_) push_fetcher_->retry_group(timer.now);
   Summary summary = build_own_summary(timer.now);
   merge_summary(summary, collect_child_summaries(binding, timer.now));
   reporter_.send(std::move(summary), binding, timer);
@@ -265,7 +289,7 @@ Summary MemberSession::build_own_summary(TimePoint now) const {
   const ReplicaStatus& status = replica_.get_status();
   if (!is_ejected() && status.spool_window) summary.statistics->spool_windows.push_back({*status.spool_window, 1});
   if (!is_ejected() && status.spool_state == SpoolState::kWritable) {
-    summary.statistics->has_capped_gap = fetcher_.has_capped_gap(now);
+    summary.statistics->has_capped_gap = push_fetcher_ && push_fetcher_->has_capped_gap(now);
     summary.statistics->rates.push_back({estimate.rate, 1, context_.self, estimate.cause});
     if (const std::optional<Rate> rate = fetcher_.get_backlogged_rate())
       summary.statistics->backlogged_rates.push_back({*rate, 1, context_.self, estimate.cause});
@@ -290,6 +314,10 @@ std::optional<HeadState> MemberSession::get_head_state(const Probe& probe, TimeP
     if (probe.role != BindingRole::kReport || !report_uplink_) return std::nullopt;
     return HeadState{.is_attached = has_report_path(now)};
   }
+  if (!push_fetcher_) {
+    return HeadState{.is_attached = context_.makes_offers && has_report_path(now),
+                     .is_slow = is_ejected() && fetcher_.needs_data()};
+  }
   const RangeSet& available = replica_.get_available();
   const bool is_live = status.live_range && probe.needed_offset >= status.live_range->begin;
   const Offset begin = is_live ? status.live_range->begin : find_served_begin(replica_);
@@ -304,12 +332,13 @@ std::optional<HeadState> MemberSession::get_head_state(const Probe& probe, TimeP
   // Behind a site cap, back-fill may get 2% of the rate, so a child's live cursor must not wait for it.
   const bool is_in_capped_gap = status.live_range && !is_live && probe.role == BindingRole::kLive &&
                                 context_.is_behind_site_cap(kSenderIndex) && probe.is_replacement_entry;
-  return HeadState{.available = {begin, std::min(end, std::max(available.get_upper_bound(), begin))},
-                   .leading_end = fetcher_.find_leading_end(status.live_range && !is_live ? BindingRole::kBackfill
-                                                                                          : BindingRole::kLive),
-                   .is_attached = context_.makes_offers && has_report_path(now),
-                   .is_slow = fetcher_.is_slow_head() || (is_ejected() && fetcher_.needs_data()) || is_in_capped_gap,
-                   .is_partitioned = probe.role != BindingRole::kReport && fetcher_.is_partitioned(probe.stripe, now)};
+  return HeadState{
+      .available = {begin, std::min(end, std::max(available.get_upper_bound(), begin))},
+      .leading_end =
+          push_fetcher_->find_leading_end(status.live_range && !is_live ? BindingRole::kBackfill : BindingRole::kLive),
+      .is_attached = context_.makes_offers && has_report_path(now),
+      .is_slow = push_fetcher_->is_slow_head() || (is_ejected() && fetcher_.needs_data()) || is_in_capped_gap,
+      .is_partitioned = probe.role != BindingRole::kReport && push_fetcher_->is_partitioned(probe.stripe, now)};
 }
 
 std::optional<Fault> MemberSession::find_fault(TimePoint now) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/head/parent_role.h"
+#include "protocol/pull/pull_fetcher.h"
 #include "protocol/receiver/claimant.h"
 #include "protocol/receiver/fetcher.h"
 #include "protocol/receiver/rate_floor_monitor.h"
@@ -38,6 +39,7 @@ class MemberSession {
   void stop(TimePoint now);
 
   const TransferContext& get_context() const { return context_; }
+  bool has_clients() const { return parent_role_.server && parent_role_.server->has_clients(); }
   const LateJoiner& get_late_joiner() const { return late_joiner_; }
   /// True while a chain of live parents leads to the sender. Only its tick shows that if a parent is out of order.
   bool is_attached(TimePoint now) const {
@@ -49,6 +51,9 @@ class MemberSession {
   void handle_heartbeat(const Heartbeat& heartbeat, MemberIndex origin, TimePoint now);
   void handle_admission(const Admission& admission);
   void handle_skip(const Skip& skip);
+  /// Passes bytes that have arrived by unicast to the site's group.
+  void forward_to_gateway(Range offsets);
+  FetchEngine& create_fetcher(TimePoint now);
   void close_report_uplink();
   void poll_gateways(PollTimer& timer);
   void poll_reports(PollTimer& timer);
@@ -65,7 +70,9 @@ class MemberSession {
   TransferContext context_;
   Replica& replica_;
   const std::optional<Notice>& notice_;
-  Fetcher fetcher_;
+  std::unique_ptr<Fetcher> push_fetcher_;  ///< Exactly one of these two is set.
+  std::unique_ptr<PullFetcher> pull_fetcher_;
+  FetchEngine& fetcher_;
   std::optional<Uplink> report_uplink_;  ///< After the verdict, present while a path leads to the sender.
   ParentRole parent_role_;
   std::map<StripeIndex, SiteGateway> gateways_;

@@ -4,14 +4,6 @@
 
 namespace treecast {
 
-Distance compute_distance(const TransferContext& context, MemberIndex node) {
-  if (node == kSenderIndex) return Distance::kSender;
-  const Member& self = context.topology->roster.members[context.self];
-  const Member& other = context.topology->roster.members[node];
-  return static_cast<Distance>(int{self.host != other.host} + int{self.rack != other.rack} +
-                               int{self.site != other.site});
-}
-
 Fitness ParentRequirement::assess_head(const HeadState& head, Distance distance, bool is_out_of_order,
                                        bool is_parent) const {
   using enum Fitness;

@@ -1,16 +1,11 @@
 #pragma once
 
-#include "protocol/transfer_context.h"
+#include "protocol/distance.h"
 
 namespace treecast {
 
 /// A longer round trip is a queue. Also bounds the allowance of reports, which must fail over before an ejection.
 constexpr Duration kMaxQueuelessRoundTripTime = 800ms;
-
-/// The smallest scope that holds both a member and another node. The sender counts as the farthest.
-enum class Distance : uint8_t { kHost, kRack, kSite, kRemote, kSender };
-
-Distance compute_distance(const TransferContext& context, MemberIndex node);
 
 /// How well a node would serve a child, best first.
 enum class Fitness : uint8_t {

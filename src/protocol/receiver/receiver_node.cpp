@@ -41,7 +41,9 @@ void ReceiverNode::handle_message(const Message& message, const Address& source_
   for (TransferSlot& slot : slots_) {
     if (slot.handle_message(message, source_address, now)) return;
   }
-  if (!std::holds_alternative<Request>(message.body) && !std::holds_alternative<Probe>(message.body)) return;
+  if (!std::holds_alternative<Request>(message.body) && !std::holds_alternative<Probe>(message.body) &&
+      !std::holds_alternative<HoldingsQuery>(message.body))
+    return;
   for (TransferSlot& slot : slots_) slot.request_standby(message.transfer_id);
 }
 

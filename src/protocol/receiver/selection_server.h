@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/head/repair_head.h"
+#include "protocol/pull/pull_server.h"
 
 namespace treecast {
 
@@ -13,7 +14,7 @@ class SelectionServer {
   SelectionServer(const SelectionServer&) = delete;
   SelectionServer& operator=(const SelectionServer&) = delete;
 
-  /// Takes a Probe, Request or Unbind.
+  /// Takes a Probe, Request, HoldingsQuery or Unbind.
   void handle_message(const Message& message, const Address& source_address, TimePoint now);
   /// Returns false once no member uses the server.
   bool poll(PollTimer& timer);
@@ -26,6 +27,7 @@ class SelectionServer {
   const TransferContext context_;
   const std::unique_ptr<Replica>& replica_;
   RepairHead head_;
+  std::optional<PullServer> server_;
   TimePoint request_time_;
 };
 

@@ -14,7 +14,8 @@ void SiteGateway::poll(LogReader& reader, uint32_t packet_size, PollTimer& timer
   // What cannot be sent at once is dropped, as by a router, and repaired through the tree.
   for (Range unsent : unsent_.get_ranges()) {
     while (!unsent.empty()) {
-      const Range batch{unsent.begin, std::min(unsent.end, context_.layout.get_run_end(unsent.begin))};
+      const Range batch{unsent.begin,
+                        std::min(unsent.end, StripeLayout{context_.get_announcement()}.get_run_end(unsent.begin))};
       if (reader.get_available().contains(batch) && reader.prefetch(batch) &&
           source_.send_data(reader, batch, source_.get_payload_size(packet_size), timer.now)) {
         context_.count_sent_bytes(0, batch.size());

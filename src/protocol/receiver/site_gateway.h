@@ -8,8 +8,8 @@ namespace treecast {
 /// reach sends that stripe, as it arrives, to the group within the site.
 class SiteGateway {
  public:
-  SiteGateway(const TransferContext& context, const RepairHead& head, StripeIndex stripe)
-      : context_(context), stripe_(stripe), source_(context, head, get_gateway_path_tag(stripe), 1U << stripe) {}
+  SiteGateway(const TransferContext& context, const ParentRole& role, StripeIndex stripe)
+      : context_(context), stripe_(stripe), source_(context, role, get_gateway_path_tag(stripe), 1U << stripe) {}
 
   void forward_data(Range offsets);
   void forward_skip(const Skip& skip) const;

@@ -93,6 +93,7 @@ void RateGovernor::update(const SubtreeStatistics& statistics, Duration feedback
   if (decision_.cause == RateLimitCause::kMaxRate || announcement.group.kind == GroupKind::kNone)
     apply_minority_limit(statistics.rates);
   if (lacks_feedback) decision_ = {std::min(decision_.rate * 0.1 + Rate{1}, kLowestRate), RateLimitCause::kNoFeedback};
+  decision_.max_rate = announcement.max_rate * payload_share + Rate{1};
 }
 
 }  // namespace treecast

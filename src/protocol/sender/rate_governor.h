@@ -17,6 +17,7 @@ class RateGovernor {
     Rate rate = kInitialRate;
     RateLimitCause cause = RateLimitCause::kProbing;
     std::optional<MemberIndex> limiting_member;
+    Rate max_rate = kUnlimitedRate;  ///< The payload that --max-rate allows.
   };
 
   RateGovernor(const TransferContext& context, const RepairHead& head, const std::vector<MemberRecord>& members)

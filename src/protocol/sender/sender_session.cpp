@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "protocol/head/aggregation.h"
 #include "protocol/objects/object_responder.h"
+#include "protocol/rate/rate_estimator.h"
 #include "protocol/sender/revoked_contents.h"
 #include "protocol/state/verdict_reports.h"
 
@@ -53,6 +54,10 @@ SenderSession::SenderSession(Environment& environment, const Inputs& inputs, Tim
           context_,
           [this](const Probe& /*probe*/, TimePoint /*now*/) {
             return HeadState{{source_.get_status().release_offset, context_.sender.sent_end}, kMaxOffset, true};
+          },
+          [this](Offset offset, Offset /*reuse_end*/) {
+            return StripeRoute{offset < source_.get_status().release_offset ? Prospect::kTrimmed : Prospect::kRouted,
+                               kMaxOffset};
           }),
       ledger_(members_, events_),
       membership_(context_, inputs.journal, members_, events_, policy_.max_ejected_count),
@@ -60,7 +65,7 @@ SenderSession::SenderSession(Environment& environment, const Inputs& inputs, Tim
       notice_sender_(context_, signer_, members_),
       inviter_(context_, members_, now),
       governor_(context_, parent_role_.head, members_),
-      transmitter_(context_, parent_role_.head, members_, source_),
+      transmitter_(context_, parent_role_, members_, source_),
       election_(context_, quorum_, signer_, source_.get_status(), inputs.known_binding),
       confirmed_end_(handover && context_.is_stream() ? handover->confirmed_end : source_.get_status().release_offset),
       start_time_(handover ? handover->start_time : now),
@@ -208,6 +213,8 @@ TimePoint SenderSession::poll(TimePoint now) {
     poll_after_verdict(timer);
   } else {
     start_when_joined(timer);
+    // A root's request may raise the transmitter's flow limit.
+    if (parent_role_.server) parent_role_.server->poll(transmitter_.get_served_log(), timer);
     if (!is_disconnected()) transmitter_.poll(governor_.get_decision(), statistics_.min_packet_size, timer);
     context_.sender.sent_end = transmitter_.get_served_log().end;
     parent_role_.poll(transmitter_.get_served_log(), timer);
@@ -247,6 +254,12 @@ RateGovernor::Decision SenderSession::find_rate_limit() const {
       decision.cause == RateLimitCause::kStorage || transmitter_.is_spool_window_full() || source.buffer_usage >= 1;
   if (is_blocked && slowest_member_ && ejection_policy_.has_unread_spool(*slowest_member_)) {
     return {decision.rate, RateLimitCause::kSpoolUnread, slowest_member_};
+  }
+  if (transmitter_.is_pulled() && !transmitter_.is_idle() && decision.cause != RateLimitCause::kNoFeedback) {
+    if (transmitter_.is_paced()) return {decision.max_rate, RateLimitCause::kMaxRate};
+    return {context_.sender.rate,
+            decision.cause < RateLimitCause::kMaxRate ? decision.cause : RateLimitCause::kQueueing,
+            decision.limiting_member};
   }
   if (!transmitter_.is_idle() || decision.cause == RateLimitCause::kNoFeedback) return decision;
   if (transmitter_.is_spool_window_full()) return {decision.rate, RateLimitCause::kSpoolWindow, slowest_member_};
@@ -463,7 +476,10 @@ void SenderSession::advance_tick(TimePoint now) {
   const Rate measured_rate = Rate::from_bytes(byte_count - std::exchange(tick_byte_count_, byte_count), interval);
   // The pacing rate is exact where the measured one is rounded to whole batches.
   const Rate pacing_rate = governor_.get_decision().rate;
-  context_.sender.rate = transmitter_.is_paced() ? pacing_rate : measured_rate;
+  context_.sender.rate = transmitter_.is_pulled()
+                             ? update_average(context_.sender.rate, measured_rate, interval, 4 * kTickInterval)
+                         : transmitter_.is_paced() ? pacing_rate
+                                                   : measured_rate;
   // After a restart of the fleet, the roots join before they have opened their replicas.
   if (transmitter_.is_started() && !context_.is_stream()) transmitter_.skip_held_bytes();
   transmitter_.update_fallback(governor_.get_decision(), measured_rate, interval, now);

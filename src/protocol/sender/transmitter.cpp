@@ -12,6 +12,8 @@ constexpr uint64_t kMaxReadAheadSize = 64 * kMiB;
 /// A log this small reaches members through the trees before a group could be ready.
 constexpr uint64_t kSmallLogRunCount = 2;
 constexpr uint32_t kMaxBatchesPerPoll = 32;
+/// Connections pace their own packets, so --max-rate releases the log in larger steps.
+constexpr Duration kPulledBatchTime = 25ms;
 /// More than the largest frame, and less than any receive window.
 constexpr uint64_t kMinFlowWindow = 2 * kMiB;
 
@@ -29,13 +31,13 @@ Offset find_median_confirmed_end(const std::vector<MemberRecord>& members) {
 
 }  // namespace
 
-Transmitter::Transmitter(TransferContext& context, const RepairHead& head, const std::vector<MemberRecord>& members,
+Transmitter::Transmitter(TransferContext& context, const ParentRole& role, const std::vector<MemberRecord>& members,
                          LogSource& source)
     : context_(context),
-      head_(head),
+      role_(role),
       members_(members),
       source_(source),
-      group_(context, head, kSenderPathTag,
+      group_(context, role, kSenderPathTag,
              context.get_announcement().group.kind == GroupKind::kNone ? 0 : context.layout.get_stripe_mask()),
       fallback_(context),
       resume_offset_(std::max(context.get_announcement().transfer.log_begin, source.get_status().release_offset)) {}
@@ -47,8 +49,16 @@ void Transmitter::start() {
 
 void Transmitter::skip_held_bytes() {
   std::vector<Offset> held_ends;
-  for (const ChildBinding& binding : head_.get_bindings()) {
-    if (binding.is_confirmed()) held_ends.push_back(binding.get_request().received_end);
+  for (const ChildBinding& binding : role_.head.get_bindings()) {
+    if (binding.is_confirmed() && !role_.server) held_ends.push_back(binding.get_request().received_end);
+  }
+  if (role_.server) {
+    for (const auto& [member, child] : role_.server->get_children()) held_ends.push_back(child.received_end);
+    // A root that has the whole log sends no queries.
+    for (StripeIndex stripe = 0; stripe < context_.layout.get_stripe_count(); ++stripe) {
+      const MemberRecord& root = members_[context_.topology->plan.get_children(stripe, kSenderIndex).front()];
+      if (root.published_time) held_ends.push_back(root.confirmed_end);
+    }
   }
   if (held_ends.empty()) return;
   // The median ignores a root that is far ahead of the fleet, such as a canary.
@@ -95,7 +105,7 @@ void Transmitter::update_fallback(const RateGovernor::Decision& decision, Rate s
                     .pacing_rate = decision.rate,
                     .is_send_blocked = std::exchange(is_send_blocked_, false),
                     .cause = decision.cause,
-                    .is_group_policed = is_group_policed(head_.get_bindings(), now),
+                    .is_group_policed = is_group_policed(role_.head.get_bindings(), now),
                     .is_demand_met = is_idle_ || decision.cause == RateLimitCause::kMaxRate},
                    now);
 }
@@ -120,10 +130,14 @@ bool Transmitter::send_next(const RateGovernor::Decision& decision, uint32_t min
   if (!timer.is_due(pacer_.get_ready_time())) return false;
 
   const uint32_t payload_size = group_.get_payload_size(min_packet_size);
-  const Range batch{sent_end_,
-                    std::min({skipped.empty() ? unsent.end : skipped.begin, context_.layout.get_run_end(sent_end_),
-                              sent_end_ + Pacer::compute_batch_size(decision.rate, payload_size,
-                                                                    decision.cause == RateLimitCause::kLoss)})};
+  const Rate rate = is_pulled() ? decision.max_rate : decision.rate;
+  const Offset batch_end = is_pulled()
+                               ? std::min(context_.layout.get_run_end(sent_end_),
+                                          sent_end_ + std::max(rate.get_byte_count(kPulledBatchTime), kSmallBatchSize))
+                               : std::min(StripeLayout{context_.get_announcement()}.get_run_end(sent_end_),
+                                          sent_end_ + Pacer::compute_batch_size(
+                                                          rate, payload_size, decision.cause == RateLimitCause::kLoss));
+  const Range batch{sent_end_, std::min(skipped.empty() ? unsent.end : skipped.begin, batch_end)};
   if (group_.is_active(context_.layout.get_stripe(batch.begin))) {
     if (!source_.prefetch(batch)) return false;
     if (!group_.send_data(source_, batch, payload_size, timer.now)) {
@@ -132,7 +146,7 @@ bool Transmitter::send_next(const RateGovernor::Decision& decision, uint32_t min
       return true;
     }
   }
-  pacer_.record_transmission(batch.size(), decision.rate, timer.now);
+  pacer_.record_transmission(batch.size(), rate, timer.now);
   advance(batch.end);
   return true;
 }
@@ -156,7 +170,15 @@ Offset Transmitter::get_sendable_end() const {
 }
 
 void Transmitter::update_flow_limit(TimePoint now) {
-  std::vector<RootLimit> roots = list_root_limits(head_.get_bindings(), members_, now);
+  if (role_.server) {
+    // The members must learn of one more block in each stripe, or they would not notice a root that requests nothing.
+    const uint64_t cycle_size = context_.layout.get_run_size() * context_.layout.get_stripe_count();
+    const Offset requested_end = std::max(role_.server->get_requested_end(), resume_offset_);
+    flow_limit_ =
+        is_pulled() ? context_.reuse_map.advance_offset(requested_end, cycle_size) : sent_end_ + kMinReadAheadSize;
+    return;
+  }
+  std::vector<RootLimit> roots = list_root_limits(role_.head.get_bindings(), members_, now);
   if (roots.empty()) return;
   if (now >= median_update_time_) {
     median_update_time_ = now + kHeartbeatInterval;

@@ -10,7 +10,7 @@ namespace treecast {
 /// advancing the sent offset, and adds the source's reusable ranges to the context's reuse map.
 class Transmitter {
  public:
-  Transmitter(TransferContext& context, const RepairHead& head, const std::vector<MemberRecord>& members,
+  Transmitter(TransferContext& context, const ParentRole& role, const std::vector<MemberRecord>& members,
               LogSource& source);
 
   /// Until this call only a log of a few runs is released. Continues from what the children hold.
@@ -23,6 +23,8 @@ class Transmitter {
   /// Limits a stream to `size` bytes above its release point, or to one frame if that is more.
   void set_spool_window(uint64_t size) { spool_window_ = std::min(size, kMaxOffset); }
 
+  /// True if the roots pull all stripes, so that only --max-rate paces the log.
+  bool is_pulled() const { return role_.server && !group_.has_active_stripes(); }
   bool is_started() const { return is_started_; }
   bool is_group_suspended() const { return fallback_.is_group_suspended(); }
   /// True if the source or the spool window, and not the rate, held back the last poll.
@@ -45,7 +47,7 @@ class Transmitter {
   void advance(Offset end);
 
   TransferContext& context_;
-  const RepairHead& head_;
+  const ParentRole& role_;
   const std::vector<MemberRecord>& members_;
   LogSource& source_;
   GroupSource group_;

@@ -41,8 +41,10 @@ std::vector<BranchMatch> ForkDetector::check_summary(const Summary& summary, Tim
 }
 
 void ForkDetector::handle_message(const Message& message, TimePoint now) {
-  if (const auto* request = std::get_if<Request>(&message.body)) {
-    if (request->received_end > std::max(initial_produced_end_, context_.sender.sent_end)) {
+  const auto* request = std::get_if<Request>(&message.body);
+  if (const auto* query = std::get_if<HoldingsQuery>(&message.body); request || query) {
+    if ((request ? request->received_end : query->received_end) >
+        std::max(initial_produced_end_, context_.sender.sent_end)) {
       add_suspect(message.origin, now);
     }
   } else if (const auto* reply = std::get_if<ExtentReply>(&message.body)) {

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "protocol/transfer_context.h"
+
+namespace treecast {
+
+/// The smallest scope that holds two nodes. The sender counts as the farthest.
+enum class Distance : uint8_t { kHost, kRack, kSite, kRemote, kSender };
+
+inline Distance compute_distance(const Roster& roster, MemberIndex first, MemberIndex second) {
+  if (first == kSenderIndex || second == kSenderIndex) return Distance::kSender;
+  const Member& one = roster.members[first];
+  const Member& other = roster.members[second];
+  return static_cast<Distance>(int{one.host != other.host} + int{one.rack != other.rack} + int{one.site != other.site});
+}
+
+inline Distance compute_distance(const TransferContext& context, MemberIndex node) {
+  return compute_distance(context.topology->roster, context.self, node);
+}
+
+}  // namespace treecast

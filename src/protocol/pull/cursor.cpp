@@ -1,0 +1,101 @@
+#include "protocol/pull/cursor.h"
+
+#include <utility>
+
+namespace treecast {
+namespace {
+
+/// Under a cap, a request is for at most this much time, and a late one may make up for as much.
+constexpr Duration kPacingInterval = 50ms;
+
+}  // namespace
+
+Cursor::Cursor(const TransferContext& context, PeerTable& peers, const MissingBytes& missing, uint32_t index)
+    : context_(context), missing_(missing), site_pacers_(context.layout.get_stripe_count()) {
+  for (StripeIndex stripe = 0; stripe < context.layout.get_stripe_count(); ++stripe)
+    lanes_.emplace_back(context, peers, missing, index, stripe);
+}
+
+void Cursor::poll(const CursorDemand& demand, PollTimer& timer) {
+  const Range previous = std::exchange(window_, demand.window);
+  const bool has_moved = window_.begin < previous.begin || window_.begin >= previous.end;
+  if (has_moved && !window_.empty()) positions_.clear();
+  const bool is_review_due = (has_moved && !window_.empty()) ||
+                             std::exchange(group_stripes_, demand.group_stripes) != demand.group_stripes ||
+                             timer.now >= std::min(review_time_, latest_review_time_ + kHeartbeatInterval);
+  if (is_review_due) update_overdue_end(timer.now);
+  for (StripeIndex stripe = 0; stripe < lanes_.size(); ++stripe) {
+    const bool is_repair = (demand.group_stripes >> stripe & 1) != 0;
+    lanes_[stripe].set_demand({.window = window_,
+                               .request_end = is_repair ? std::min(window_.end, demand.lost_ends[stripe]) : window_.end,
+                               .known_end = demand.known_end,
+                               .overdue_end = overdue_end_,
+                               .is_repair = is_repair,
+                               .is_backlogged = demand.is_backlogged});
+  }
+  if (is_review_due) {
+    PollTimer review_timer(timer.now);
+    for (Lane& lane : lanes_) lane.review_requests(review_timer);
+    review_time_ = review_timer.get_next_deadline();
+    latest_review_time_ = timer.now;
+  }
+  send_requests(demand, timer);
+  timer.schedule(review_time_);
+}
+
+Offset Cursor::find_position() const {
+  std::array<Offset, kMaxStripeCount> storage;
+  const std::span offsets(storage.data(), lanes_.size());
+  for (StripeIndex stripe = 0; stripe < offsets.size(); ++stripe)
+    offsets[stripe] = missing_.find_first(stripe, window_.begin).begin;
+  const auto median = offsets.begin() + std::ssize(offsets) / 2;
+  std::ranges::nth_element(offsets, median);
+  return *median;
+}
+
+void Cursor::update_overdue_end(TimePoint now) {
+  const Offset position = std::min(find_position(), window_.end);
+  positions_.emplace_back(now, position);
+  while (positions_.size() > 1 && now - positions_[1].first >= kOverdueDelay) positions_.pop_front();
+  // The stripes advance side by side, so they are out of step by one block of each in any case.
+  const uint64_t cycle_size = context_.layout.get_run_size() * lanes_.size();
+  const auto [time, earlier_position] = positions_.front();
+  const Offset end = now - time >= kOverdueDelay ? std::min(earlier_position, position) : window_.begin;
+  // On a fast link, the window holds less than kOverdueDelay.
+  overdue_end_ =
+      std::max(Range{cycle_size, end}.size(), Range{std::max(window_.size() / 2, cycle_size), position}.size());
+}
+
+void Cursor::send_requests(const CursorDemand& demand, PollTimer& timer) {
+  const Rate stripe_site_rate = std::max(demand.max_site_rate * (1.0 / static_cast<double>(lanes_.size())), Rate{1});
+  const auto find_assignment = [&](StripeIndex stripe) {
+    std::optional<Lane::Assignment> assignment = lanes_[stripe].find_assignment(timer.now);
+    if (assignment && context_.is_behind_site_cap(assignment->supplier->peer.get_node()) &&
+        !timer.is_due(site_pacers_[stripe].get_ready_time())) {
+      assignment.reset();
+    }
+    return assignment;
+  };
+  std::array<std::optional<Lane::Assignment>, kMaxStripeCount> assignments;
+  for (StripeIndex stripe = 0; stripe < lanes_.size(); ++stripe) assignments[stripe] = find_assignment(stripe);
+  while (true) {
+    // The oldest range comes first, so that a cap does not stall the prefix.
+    const auto oldest =
+        std::ranges::min_element(std::span(assignments.data(), lanes_.size()), {},
+                                 [](const auto& next) { return next ? next->range.begin : kMaxOffset; });
+    if (!*oldest || !timer.is_due(pacer_.get_ready_time())) return;
+    auto& [supplier, range] = **oldest;
+    const StripeIndex stripe = context_.layout.get_stripe(range.begin);
+    const bool enters_site = context_.is_behind_site_cap(supplier->peer.get_node());
+    const Rate rate = std::min(demand.max_rate, enters_site ? stripe_site_rate : kUnlimitedRate);
+    range.end = std::min(range.end, range.begin + std::max(rate.get_byte_count(kPacingInterval), kSmallBatchSize));
+    lanes_[stripe].send_request(**oldest, timer.now);
+    if (demand.max_rate < kUnlimitedRate)
+      pacer_.record_transmission(range.size(), demand.max_rate, timer.now, kPacingInterval);
+    if (enters_site)
+      site_pacers_[stripe].record_transmission(range.size(), stripe_site_rate, timer.now, kPacingInterval);
+    *oldest = find_assignment(stripe);
+  }
+}
+
+}  // namespace treecast

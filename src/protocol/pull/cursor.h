@@ -1,0 +1,51 @@
+#pragma once
+
+#include "protocol/pull/lane.h"
+#include "protocol/rate/pacer.h"
+
+namespace treecast {
+
+/// What a member fetches at one position of the log.
+struct CursorDemand {
+  Range window;
+  Offset known_end = 0;               ///< See LaneDemand.
+  uint32_t group_stripes = 0;         ///< Bit mask of the stripes that the group delivers.
+  std::span<const Offset> lost_ends;  ///< For each of those stripes: the bytes that are missing below this were lost.
+  Rate max_rate = kUnlimitedRate;
+  Rate max_site_rate = kUnlimitedRate;  ///< For the bytes that all stripes together bring into the site.
+  bool is_backlogged = false;           ///< See StripeRoute.
+};
+
+/// The lanes of all stripes at one position of the log. Compares them with each other, and applies the rate caps.
+class Cursor {
+ public:
+  Cursor(const TransferContext& context, PeerTable& peers, const MissingBytes& missing, uint32_t index);
+
+  /// Makes the next poll() review all requests.
+  void request_review() { review_time_ = kInfinitePast; }
+  void poll(const CursorDemand& demand, PollTimer& timer);
+
+  std::deque<Lane>& get_lanes() { return lanes_; }
+  const std::deque<Lane>& get_lanes() const { return lanes_; }
+  Range get_window() const { return window_; }
+  /// See StripeRoute.
+  Offset find_position() const;
+
+ private:
+  void update_overdue_end(TimePoint now);
+  void send_requests(const CursorDemand& demand, PollTimer& timer);
+
+  const TransferContext& context_;
+  const MissingBytes& missing_;
+  std::deque<Lane> lanes_;
+  Range window_;
+  uint32_t group_stripes_ = 0;
+  std::deque<std::pair<TimePoint, Offset>> positions_;  ///< Of the last kOverdueDelay, and the one before.
+  Offset overdue_end_ = 0;
+  TimePoint review_time_ = kInfinitePast;
+  TimePoint latest_review_time_ = kInfinitePast;
+  Pacer pacer_;
+  std::vector<Pacer> site_pacers_;  ///< By stripe.
+};
+
+}  // namespace treecast

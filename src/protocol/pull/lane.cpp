@@ -1,0 +1,246 @@
+#include "protocol/pull/lane.h"
+
+#include <utility>
+
+namespace treecast {
+namespace {
+
+/// A holder that delivers nothing for this long, beyond its round trips, has failed, whatever it answers.
+constexpr Duration kDeliveryTimeout = 1200ms;
+/// A parent that lacks the bytes gets the time to replace such a holder of its own.
+constexpr Duration kStarvationTimeout = 2 * kDeliveryTimeout;
+
+bool has_credit(const Candidate& candidate) { return candidate.requested.count_values() < candidate.credit.get_size(); }
+
+}  // namespace
+
+void Lane::handle_holdings(MemberIndex node, const StripeHoldings& holdings, TimePoint now) {
+  Candidate* const candidate = router_.handle_holdings(node, holdings, now);
+  if (candidate == nullptr) return;
+  const StripeRoute& route = holdings.route;
+  candidate->is_behind = route.position < demand_.overdue_end || (route.is_backlogged && !demand_.is_backlogged);
+}
+
+void Lane::handle_delivery(MemberIndex node, Range range, Offset held_end, TimePoint now) {
+  Candidate* const candidate = router_.find_candidate(node);
+  if (candidate == nullptr || candidate->requested.find_first_overlap(range).empty()) return;
+  for (const Range part : candidate->requested.get_ranges()) requested_.erase(part.intersect(range));
+  candidate->requested.erase(range);
+  candidate->delivered.insert(range);
+  candidate->credit.record_delivery(range.size(), candidate->peer.get_round_trip_time(), now);
+  const bool continues_held = candidate->held.begin <= range.begin && range.begin <= candidate->held.end;
+  candidate->held = {continues_held ? candidate->held.begin : range.begin, held_end};
+  // Requests go out in groups, so that their cost follows the bytes at any rate.
+  is_blocked_ &= candidate->requested.count_values() > candidate->credit.get_size() * 2 / 3;
+}
+
+void Lane::handle_refusal(MemberIndex node, Range range) {
+  Candidate* const candidate = router_.find_candidate(node);
+  if (candidate == nullptr || candidate->requested.find_first_overlap(range).empty()) return;
+  refused_.insert(range);
+  candidate->held = {};
+  cancel_requests(*candidate, range);
+}
+
+void Lane::handle_corruption(TimePoint now) {
+  for (Candidate& candidate : router_.get_candidates()) {
+    const auto is_discarded = [&](Range range) { return !missing_.find_first(range).empty(); };
+    if (std::ranges::none_of(candidate.delivered.get_ranges(), is_discarded)) continue;
+    candidate.delivered.clear();
+    candidate.penalize(now);
+  }
+}
+
+void Lane::review_requests(PollTimer& timer) {
+  const Offset previous_offset =
+      std::exchange(needed_offset_, missing_.find_first(stripe_, demand_.window.begin).begin);
+  if (needed_offset_ != previous_offset) stall_ = {};
+  const Urgency urgency = assess_urgency(timer.now);
+  if (urgency >= Urgency::kOverdue) penalize_stalled_supplier(timer.now);
+  router_.poll({cursor_index_, needed_offset_}, urgency, timer);
+  for (Candidate& candidate : router_.get_candidates()) review_candidate(candidate, timer.now);
+  refused_.erase({0, needed_offset_});
+  next_offset_ = needed_offset_;
+  is_blocked_ = false;
+  if (urgency != Urgency::kIdle) timer.schedule(timer.now + kHeartbeatInterval);
+}
+
+Urgency Lane::assess_urgency(TimePoint now) {
+  const bool is_needed = needed_offset_ < std::min(demand_.known_end, demand_.request_end);
+  const Candidate* const parent = router_.get_parent();
+  const Duration round_trip_time = parent ? parent->peer.get_round_trip_time() : 0s;
+  const Duration stall_time = stall_.update(is_needed, now);
+  if (!is_needed) return Urgency::kIdle;
+  if (stall_time >= kStarvationTimeout + 4 * round_trip_time) return Urgency::kStarved;
+  const bool is_overdue = needed_offset_ < demand_.overdue_end || stall_time >= kOverdueDelay + round_trip_time;
+  return is_overdue ? Urgency::kOverdue : Urgency::kFlowing;
+}
+
+void Lane::penalize_stalled_supplier(TimePoint now) {
+  for (Candidate& supplier : router_.get_candidates()) {
+    if (!supplier.requested.contains_value(needed_offset_)) continue;
+    const bool is_holder = supplier.holds(needed_offset_, now);
+    const Duration stall_time =
+        is_holder
+            ? std::min({stall_.get_duration(now), now - supplier.peer.get_data_time(), now - supplier.request_time})
+            : std::min(stall_.get_duration(now), now - supplier.request_time);
+    if (stall_time < (is_holder ? kDeliveryTimeout : kStarvationTimeout) + 4 * supplier.peer.get_round_trip_time())
+      return;
+    if (!is_holder && !find_holder(needed_offset_, &supplier, now, [](const Candidate&) { return true; })) return;
+    context_.write_log(LogLevel::kDebug, "{} does not deliver log offset {}",
+                       context_.get_name(supplier.peer.get_node()), needed_offset_);
+    supplier.penalize(now);
+    cancel_requests(supplier, {0, kMaxOffset});
+    if (is_holder) supplier.peer.close_connection();
+    return;
+  }
+}
+
+void Lane::review_candidate(Candidate& candidate, TimePoint now) {
+  candidate.delivered.erase({0, demand_.window.begin});
+  if (candidate.requested.empty()) return;
+  const bool is_parent = &candidate == router_.get_parent();
+  if (candidate.close_count != candidate.peer.get_close_count() || !candidate.is_usable(now) ||
+      (!is_parent && now < candidate.penalty_end && router_.get_parent() && !router_.get_parent()->is_demoted(now))) {
+    return cancel_requests(candidate, {0, kMaxOffset});
+  }
+  RangeSet unneeded = candidate.requested;
+  for (Range rest : candidate.requested.get_ranges()) {
+    rest = rest.intersect({demand_.window.begin, demand_.request_end});
+    for (Range range; !(range = missing_.find_first(rest)).empty(); rest.begin = range.end) unneeded.erase(range);
+  }
+  for (const Range range : unneeded.get_ranges()) cancel_requests(candidate, range);
+  if (candidate.requested.empty()) return;
+
+  const Offset offset = candidate.requested.get_ranges().front().begin;
+  const bool is_overdue = offset < demand_.overdue_end || stall_.get_duration(now) >= kOverdueDelay;
+  if (!is_parent && !router_.can_wait_at(candidate, now) && (is_overdue || !demand_.is_repair)) {
+    refused_.insert({offset, demand_.is_repair ? candidate.requested.get_upper_bound() : 0});
+    cancel_requests(candidate, {candidate.holds(offset, now) ? candidate.held.end : 0, kMaxOffset});
+  } else if (is_overdue && !candidate.holds(offset, now)) {
+    const Distance distance = router_.get_parent() ? router_.get_parent()->get_distance() : Distance::kSender;
+    const Candidate* holder =
+        find_holder(offset, &candidate, now, [&](const Candidate& other) { return other.get_distance() <= distance; });
+    if (holder) cancel_requests(candidate, holder->held);
+  }
+  // The node has become slower since it was given these requests.
+  if (is_overdue && candidate.requested.count_values() > 2 * candidate.credit.get_size()) {
+    const StripeLayout& layout = context_.layout;
+    const Offset end = layout.to_offset(stripe_, layout.to_position(stripe_, offset) + candidate.credit.get_size());
+    cancel_requests(candidate, {end, kMaxOffset});
+  }
+}
+
+void Lane::cancel_requests(Candidate& candidate, Range bounds) {
+  for (Range range; !(range = candidate.requested.find_first_overlap(bounds)).empty();) {
+    for (RangeSet* set : {&candidate.requested, &requested_}) set->erase(range);
+    if (candidate.close_count == candidate.peer.get_close_count()) candidate.peer.cancel_request(range);
+    next_offset_ = std::min(next_offset_, range.begin);
+    is_blocked_ = false;
+  }
+}
+
+void Lane::cancel_all_requests() {
+  for (Candidate& candidate : router_.get_candidates()) cancel_requests(candidate, {0, kMaxOffset});
+}
+
+void Lane::expedite_query() {
+  if (Candidate* const parent = router_.get_parent()) parent->query_time = parent->reply_time = kInfinitePast;
+}
+
+std::optional<Lane::Assignment> Lane::find_assignment(TimePoint now) {
+  if (is_blocked_ || next_offset_ >= demand_.request_end) return std::nullopt;
+  Range range;
+  for (Offset offset = std::max(next_offset_, demand_.window.begin); range.empty();) {
+    const Range missing = missing_.find_first(stripe_, offset);
+    next_offset_ = missing.begin;
+    if (next_offset_ >= demand_.request_end) return std::nullopt;
+    range = requested_.find_first_gap(missing);
+    offset = missing.end;
+  }
+  next_offset_ = range.begin;
+  // A window that ends within a block would divide every block.
+  if (range.end > demand_.request_end && !demand_.is_repair && range.begin >= demand_.window.begin + kMiB * 2)
+    return std::nullopt;
+  range.end = std::min(range.end, demand_.request_end);
+  if (range.empty()) return std::nullopt;
+  Candidate* const supplier = select_supplier(range, now);
+  is_blocked_ = supplier == nullptr;
+  if (is_blocked_) return std::nullopt;
+  range.end = std::min(range.end, range.begin + supplier->credit.get_size());
+  if (supplier != router_.get_parent() && supplier->held.contains(range.begin))
+    range.end = std::min(range.end, supplier->held.end);
+  return Assignment{supplier, range};
+}
+
+void Lane::send_request(const Assignment& assignment, TimePoint now) {
+  Candidate& supplier = *assignment.supplier;
+  if (std::exchange(supplier.close_count, supplier.peer.get_close_count()) != supplier.close_count) {
+    requested_.erase_all(supplier.requested);
+    supplier.requested.clear();
+  }
+  if (supplier.requested.empty()) supplier.request_time = now;
+  for (RangeSet* set : {&supplier.requested, &requested_}) set->insert(assignment.range);
+  const bool may_wait = &supplier == router_.get_parent() || (!demand_.is_repair && router_.can_wait_at(supplier, now));
+  supplier.peer.add_request(assignment.range, may_wait);
+  next_offset_ = assignment.range.end;
+}
+
+Candidate* Lane::find_holder(Offset offset, const Candidate* excluded, TimePoint now, const auto& predicate) {
+  const auto get_rank = [&](const Candidate& candidate) {
+    return std::tuple(now < candidate.penalty_end, candidate.is_behind, candidate.get_distance());
+  };
+  Candidate* best = nullptr;
+  for (Candidate& candidate : router_.get_candidates()) {
+    if (!candidate.holds(offset, now) || &candidate == excluded || !predicate(candidate)) continue;
+    if (!best || get_rank(candidate) < get_rank(*best)) best = &candidate;
+  }
+  return best;
+}
+
+Candidate* Lane::find_site_peer(TimePoint now) {
+  for (Candidate& candidate : router_.get_candidates()) {
+    if (candidate.get_distance() <= Distance::kSite && candidate.is_usable(now) && !candidate.is_demoted(now))
+      return &candidate;
+  }
+  return nullptr;
+}
+
+Candidate* Lane::select_supplier(Range range, TimePoint now) {
+  const Offset offset = range.begin;
+  Candidate* const parent = router_.get_parent();
+  const bool is_routed = parent && router_.can_wait_at(*parent, now);
+  const Distance parent_distance = is_routed ? parent->get_distance() : Distance::kSender;
+  const bool is_held = is_routed && parent->holds(offset, now);
+  const bool is_overdue = offset < demand_.overdue_end || stall_.get_duration(now) >= kOverdueDelay;
+  Candidate* first = find_holder(offset, nullptr, now, [&](const Candidate& other) {
+    if (is_routed && other.is_demoted(now) && (is_held || !is_overdue)) return false;
+    return other.get_distance() < parent_distance || (other.get_distance() == parent_distance && !is_held);
+  });
+  if (!first && demand_.is_repair && parent &&
+      context_.get_site(parent->peer.get_node()) != context_.get_site(context_.self) &&
+      refused_.find_first_overlap(range).empty()) {
+    first = find_site_peer(now);
+  }
+  if (!first) first = parent;
+  if (!first || has_credit(*first)) return first;
+  if (!is_overdue) return nullptr;
+
+  if (Candidate* const holder = find_holder(offset, first, now, [&](const Candidate& other) {
+        return other.get_distance() <= first->get_distance() && has_credit(other) && now >= other.penalty_end;
+      })) {
+    return holder;
+  }
+  Candidate* const alternative = first->holds(offset, now) ? router_.find_alternative(*first, offset, now) : nullptr;
+  return alternative && has_credit(*alternative) ? alternative : nullptr;
+}
+
+Offset Lane::find_held_end(Distance distance, TimePoint now) const {
+  Offset end = needed_offset_;
+  for (const Candidate& candidate : router_.get_candidates()) {
+    if (candidate.get_distance() <= distance && candidate.is_usable(now)) end = std::max(end, candidate.held.end);
+  }
+  return end;
+}
+
+}  // namespace treecast

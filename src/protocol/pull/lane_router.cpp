@@ -1,0 +1,220 @@
+#include "protocol/pull/lane_router.h"
+
+#include <utility>
+
+#include "protocol/backoff.h"
+#include "protocol/head/announcer.h"
+#include "protocol/pull/pull_service.h"
+
+namespace treecast {
+namespace {
+
+constexpr Duration kMinPenalty = 2 * kRefreshInterval;
+constexpr Duration kMaxPenalty = 1min;
+constexpr Duration kMinQueryInterval = 100ms;
+/// In each round of a search, about this many of a stripe's first hosts query the sender.
+constexpr uint32_t kSenderQueryCount = 3;
+
+}  // namespace
+
+void Candidate::penalize(TimePoint now) {
+  penalty_end = now + compute_backoff(kMinPenalty, kMaxPenalty, penalty_count++);
+}
+
+LaneRouter::LaneRouter(const TransferContext& context, PeerTable& peers, StripeIndex stripe)
+    : context_(context), peers_(peers), stripe_(stripe) {
+  add_candidate(context.topology->plan.get_parent(stripe, context.self), CandidateKind::kPredecessor);
+}
+
+void LaneRouter::add_candidate(MemberIndex node, CandidateKind kind) {
+  if (node == context_.self || (node != kSenderIndex && node >= context_.get_member_count())) return;
+  if (Candidate* candidate = find_candidate(node)) {
+    candidate->kind = std::min(candidate->kind, kind);
+    return;
+  }
+  candidates_.push_back(
+      {.peer = peers_.try_emplace(node, context_, node).first->second,
+       .kind = kind,
+       .is_earlier = node == kSenderIndex || context_.topology->plan.precedes(stripe_, node, context_.self)});
+}
+
+void LaneRouter::add_candidates(CandidateKind kind) {
+  const Plan& plan = context_.topology->plan;
+  if (!added_kind_) {
+    for (const MemberIndex node : plan.get_backup_parents(stripe_, context_.self))
+      add_candidate(node, CandidateKind::kPredecessor);
+    for (StripeIndex stripe = 0; stripe < plan.get_stripe_count(); ++stripe)
+      add_candidate(plan.get_parent(stripe, context_.self), CandidateKind::kPeer);
+    added_kind_ = CandidateKind::kPeer;
+  }
+  if (*added_kind_ >= kind) return;
+  for (const MemberIndex node : find_neighbours(*context_.topology, context_.self)) add_candidate(node, kind);
+  added_kind_ = kind;
+}
+
+Candidate* LaneRouter::find_candidate(MemberIndex node) {
+  const auto candidate =
+      std::ranges::find_if(candidates_, [&](const Candidate& other) { return other.peer.get_node() == node; });
+  return candidate == candidates_.end() ? nullptr : &*candidate;
+}
+
+Candidate* LaneRouter::handle_holdings(MemberIndex node, const StripeHoldings& holdings, TimePoint now) {
+  Candidate* candidate = find_candidate(node);
+  const std::optional<MemberIndex>& parent = holdings.route.parent;
+  if (candidate == nullptr || (parent && *parent != kSenderIndex && *parent >= context_.get_member_count()))
+    return nullptr;
+  candidate->route = holdings.route;
+  candidate->held = {holdings.need.offset, holdings.held_end};
+  candidate->reply_time = now;
+  if (!holdings.importers.empty() || holdings.route.detour) add_candidates(CandidateKind::kPeer);
+  for (const uint64_t importer : holdings.importers)
+    add_candidate(static_cast<MemberIndex>(importer), CandidateKind::kPeer);
+  return candidate;
+}
+
+bool LaneRouter::is_importer(const Candidate& candidate) const {
+  return candidate.route->parent && compute_distance(context_.topology->roster, candidate.peer.get_node(),
+                                                     *candidate.route->parent) > candidate.get_distance();
+}
+
+bool LaneRouter::can_wait_at(const Candidate& candidate, TimePoint now) const {
+  return candidate.is_usable(now) && !candidate.is_demoted(now) && candidate.route->prospect == Prospect::kRouted &&
+         candidate.route->detour != context_.self && (candidate.is_earlier || is_importer(candidate));
+}
+
+void LaneRouter::select_parent(Urgency urgency, TimePoint now) {
+  Candidate* const planned = &candidates_.front();
+  Candidate* parent = nullptr;
+  Candidate* fallback = nullptr;
+  // Until bytes exist, a silent parent has probably just not started.
+  const bool awaits_start = urgency == Urgency::kIdle && parent_ == nullptr;
+  if (!awaits_start) add_candidates(CandidateKind::kPeer);
+  state_ = awaits_start ? State::kPending : State::kSearching;
+  for (Candidate& candidate : candidates_) {
+    if (candidate.kind != CandidateKind::kPredecessor || (awaits_start && &candidate != planned)) break;
+    if (can_wait_at(candidate, now)) {
+      parent = &candidate;
+      break;
+    }
+    if (!fallback && candidate.is_usable(now) && candidate.route->prospect != Prospect::kTrimmed &&
+        candidate.route->detour != context_.self) {
+      fallback = &candidate;
+    }
+    const bool may_be_queried = candidate.peer.get_node() != kSenderIndex || &candidate == planned;
+    if (!candidate.route && candidate.peer.is_reachable(now) && may_be_queried) {
+      state_ = State::kPending;
+      break;
+    }
+  }
+  const auto get_parent_distance = [&] { return parent ? parent->get_distance() : Distance::kSender; };
+  const Distance distance = get_parent_distance();
+  for (Candidate& candidate : candidates_) {
+    if (candidate.get_distance() >= get_parent_distance() || state_ == State::kPending) continue;
+    // Of two members that fetch across one link, the later one yields.
+    const bool is_rival = parent_ && parent_->get_distance() > candidate.get_distance() && can_wait_at(*parent_, now);
+    const bool has_priority =
+        candidate.is_earlier || !(is_rival || (parent == planned && distance > candidate.get_distance()));
+    if (has_priority && can_wait_at(candidate, now)) parent = &candidate;
+  }
+  if (parent) {
+    state_ = State::kRouted;
+  } else {
+    parent = state_ == State::kPending && parent_ && can_wait_at(*parent_, now) ? parent_ : fallback;
+  }
+  if (parent == parent_) return;
+  if (parent && (parent_ || parent != planned)) {
+    ++context_.environment.counters.parent_changes;
+    context_.write_log(LogLevel::kDebug, "the parent of stripe {} is {}{}", stripe_,
+                       context_.get_name(parent->peer.get_node()), state_ == State::kRouted ? "" : ", without a route");
+  }
+  parent_ = parent;
+  change_time_ = now;
+}
+
+void LaneRouter::poll(const Need& need, Urgency urgency, PollTimer& timer) {
+  if (std::exchange(urgency_, urgency) < Urgency::kOverdue && urgency >= Urgency::kOverdue) change_time_ = timer.now;
+  select_parent(urgency, timer.now);
+  const bool is_searching = urgency == Urgency::kStarved || (state_ == State::kSearching && urgency != Urgency::kIdle);
+  if (is_searching) add_candidates(CandidateKind::kNeighbour);
+  for (Candidate& candidate : candidates_) {
+    std::optional<Duration> interval = get_query_interval(candidate, urgency, timer.now);
+    if (!interval) continue;
+    const bool is_unanswered = candidate.query_time > candidate.reply_time;
+    if (is_unanswered && candidate.peer.is_reachable(timer.now)) timer.schedule(candidate.peer.get_silence_deadline());
+    const TimePoint query_time =
+        is_unanswered ? candidate.peer.get_retry_time(candidate.query_time) : candidate.query_time + *interval;
+    // The refreshes of all lanes fall on the same instants, so that they share datagrams and wake-ups.
+    const bool is_refresh = !is_unanswered && *interval == kRefreshInterval;
+    const Duration phase = (query_time.time_since_epoch() + context_.self * 7ms) % kRefreshInterval;
+    if (!timer.is_due(query_time - (is_refresh && phase > 0s ? phase : 0s))) continue;
+
+    const bool is_last_resort = candidate.peer.get_node() == kSenderIndex && &candidate != &candidates_.front() &&
+                                &candidate != parent_ && !candidate.is_usable(timer.now);
+    if (is_last_resort && (!timer.renew_if_due(sender_draw_time_, kOverdueDelay) || !draw_sender_query())) continue;
+    candidate.query_time = timer.now;
+    candidate.peer.add_need(need, timer.now);
+    timer.schedule(candidate.peer.get_retry_time(timer.now));
+  }
+  is_alternative_needed_ = false;
+}
+
+std::optional<Duration> LaneRouter::get_query_interval(const Candidate& candidate, Urgency urgency,
+                                                       TimePoint now) const {
+  const bool is_searching = urgency == Urgency::kStarved || (state_ == State::kSearching && urgency != Urgency::kIdle);
+  const bool is_in_use = &candidate == parent_ || &candidate == &candidates_.front() || !candidate.requested.empty();
+  if (!is_in_use && !is_searching) {
+    if (candidate.kind == CandidateKind::kNeighbour || candidate.peer.get_node() == kSenderIndex) return std::nullopt;
+    const bool is_near = parent_ && candidate.get_distance() <= parent_->get_distance();
+    const bool is_next =
+        candidate.kind == CandidateKind::kPredecessor && (state_ == State::kPending || is_alternative_needed_);
+    if (!is_next && (urgency == Urgency::kIdle || !is_near)) return std::nullopt;
+  }
+  // Answers change most just after a failure, while every member near it selects a new parent.
+  const bool is_settling = urgency >= Urgency::kOverdue || parent_ != &candidates_.front() || state_ != State::kRouted;
+  if (!is_settling) return kRefreshInterval;
+  return std::clamp((now - change_time_) / 3, kMinQueryInterval + candidate.peer.get_round_trip_time(),
+                    std::max(kRefreshInterval, kMinQueryInterval + candidate.peer.get_round_trip_time()));
+}
+
+// The Nth host of the order has a probability of about 1/N, so the sender's load grows with the logarithm of the
+// fleet's size. The first racks and sites count as first too, because all earlier hosts may have failed together.
+bool LaneRouter::draw_sender_query() const {
+  const OrderPosition position = context_.topology->plan.compute_position(stripe_, context_.self);
+  const Distance distance = candidates_.front().get_distance();
+  const uint32_t index = distance > Distance::kSite    ? position.site_index
+                         : distance == Distance::kSite ? position.rack_index
+                                                       : position.host_index;
+  return context_.environment.generate_random() % (index + 1) < kSenderQueryCount;
+}
+
+Candidate* LaneRouter::find_alternative(const Candidate& slow, Offset offset, TimePoint now) {
+  is_alternative_needed_ = true;
+  for (Candidate& candidate : candidates_) {
+    if (candidate.kind != CandidateKind::kPredecessor) break;
+    if (&candidate == &slow) continue;
+    if (can_wait_at(candidate, now) || (candidate.holds(offset, now) && !candidate.is_demoted(now))) return &candidate;
+    if (!candidate.route && candidate.peer.is_reachable(now)) break;
+  }
+  return nullptr;
+}
+
+StripeRoute LaneRouter::get_route() const {
+  if (state_ == State::kSearching) return {.prospect = Prospect::kUnrouted};
+  if (parent_ == nullptr) return {.prospect = Prospect::kRouted};
+  const MemberIndex parent = parent_->peer.get_node();
+  return {.prospect = Prospect::kRouted,
+          .parent = parent,
+          .detour = parent_->is_earlier ? parent_->route->detour : std::optional(parent)};
+}
+
+bool LaneRouter::is_data_expired(TimePoint now) const {
+  bool is_trimmed = false;
+  for (const Candidate& candidate : candidates_) {
+    if (!candidate.is_usable(now)) continue;
+    if (!candidate.held.empty() || candidate.route->prospect == Prospect::kRouted) return false;
+    is_trimmed |= candidate.route->prospect == Prospect::kTrimmed;
+  }
+  return is_trimmed && urgency_ == Urgency::kStarved;
+}
+
+}  // namespace treecast

@@ -1,0 +1,111 @@
+#pragma once
+
+#include <deque>
+
+#include "protocol/pull/credit.h"
+#include "protocol/pull/peer.h"
+
+namespace treecast {
+
+using PeerTable = std::map<MemberIndex, Peer>;
+
+/// Why a member considers a node for a stripe.
+enum class CandidateKind : uint8_t {
+  kPredecessor,  ///< The planned parent or a backup, which may be the sender.
+  kPeer,         ///< The planned parent of another stripe, or an importer.
+  kNeighbour,    ///< Is queried only in a search.
+};
+
+/// What a member knows of one node, and has requested from it, in one lane.
+struct Candidate {
+  Peer& peer;
+  CandidateKind kind = CandidateKind::kNeighbour;
+  bool is_earlier = false;  ///< In the stripe's order.
+
+  std::optional<StripeRoute> route;  ///< Unset until the node has answered.
+  Range held;                        ///< It holds the stripe's bytes in this range.
+  bool is_behind = false;            ///< At its latest answer, this member's other stripes had left it behind.
+  TimePoint query_time = kInfinitePast;
+  TimePoint reply_time = kInfinitePast;
+  TimePoint penalty_end = kInfinitePast;  ///< It has failed to deliver, so others come first until then.
+  uint32_t penalty_count = 0;
+
+  RangeSet requested;
+  TimePoint request_time;    ///< Since when `requested` is not empty.
+  uint64_t close_count = 0;  ///< Peer::get_close_count() for `requested`.
+  RangeSet delivered;        ///< Not yet verified.
+  Credit credit;
+
+  Distance get_distance() const { return peer.get_distance(); }
+  bool is_usable(TimePoint now) const { return route && route->prospect != Prospect::kNone && peer.is_reachable(now); }
+  bool holds(Offset offset, TimePoint now) const { return held.contains(offset) && is_usable(now); }
+  /// Others are preferred.
+  bool is_demoted(TimePoint now) const { return is_behind || now < penalty_end; }
+  void penalize(TimePoint now);
+};
+
+/// How much a lane needs to know about its candidates.
+enum class Urgency : uint8_t {
+  kIdle,     ///< No byte that is known to exist is missing.
+  kFlowing,  ///< Bytes arrive in step with the other stripes.
+  kOverdue,
+  kStarved,  ///< Nothing has arrived for seconds.
+};
+
+/// Selects the *parent* of one lane: the node at which its requests wait for bytes that have yet to arrive.
+///
+/// That is the first predecessor, in the plan's order of preference, that is alive, level with this member and has a
+/// route itself. A nearer *importer*, which already fetches the stripe from outside a scope that it shares with this
+/// member, takes precedence, so that one copy crosses the scope's link. No cycle forms: a request waits at a later
+/// member only inside such a scope, and that member's own requests leave the scope.
+class LaneRouter {
+ public:
+  LaneRouter(const TransferContext& context, PeerTable& peers, StripeIndex stripe);
+
+  /// Returns the node's candidate if `holdings` answers a query.
+  Candidate* handle_holdings(MemberIndex node, const StripeHoldings& holdings, TimePoint now);
+  /// Selects the parent, and sends the queries that are due.
+  void poll(const Need& need, Urgency urgency, PollTimer& timer);
+  /// Returns the candidate after `slow` that should supply what `slow` cannot, or nullptr while that is unknown.
+  Candidate* find_alternative(const Candidate& slow, Offset offset, TimePoint now);
+
+  std::deque<Candidate>& get_candidates() { return candidates_; }
+  const std::deque<Candidate>& get_candidates() const { return candidates_; }
+  Candidate* find_candidate(MemberIndex node);
+  /// May be one without a route, if there is no other.
+  Candidate* get_parent() const { return parent_; }
+  bool can_wait_at(const Candidate& candidate, TimePoint now) const;
+  /// Sets prospect, parent and detour.
+  StripeRoute get_route() const;
+  /// True if every node that answers has trimmed the needed bytes.
+  bool is_data_expired(TimePoint now) const;
+
+ private:
+  enum class State : uint8_t {
+    kPending,  ///< Awaits the answer of a candidate that would be the parent.
+    kRouted,
+    kSearching,  ///< No predecessor has a route.
+  };
+
+  void add_candidate(MemberIndex node, CandidateKind kind);
+  void add_candidates(CandidateKind kind);
+  void select_parent(Urgency urgency, TimePoint now);
+  bool is_importer(const Candidate& candidate) const;
+  /// Returns nullopt for a candidate that needs no query.
+  std::optional<Duration> get_query_interval(const Candidate& candidate, Urgency urgency, TimePoint now) const;
+  bool draw_sender_query() const;
+
+  const TransferContext& context_;
+  PeerTable& peers_;
+  const StripeIndex stripe_;
+  std::deque<Candidate> candidates_;  ///< The predecessors come first, in the order of preference.
+  std::optional<CandidateKind> added_kind_;
+  Candidate* parent_ = nullptr;
+  State state_ = State::kPending;
+  bool is_alternative_needed_ = false;     ///< Since the last poll().
+  TimePoint change_time_ = kInfinitePast;  ///< Of parent_, or when the lane became overdue.
+  Urgency urgency_ = Urgency::kIdle;
+  TimePoint sender_draw_time_ = kInfinitePast;
+};
+
+}  // namespace treecast

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <deque>
+
+#include "protocol/pull/served_log.h"
+#include "wire/pull_records.h"
+
+namespace treecast {
+
+/// A server's end of one connection: sends what the member has requested, in the order in which it became available.
+class PullClient {
+ public:
+  PullClient(const TransferContext& context, std::unique_ptr<Connection> connection, TimePoint now)
+      : context_(context), connection_(std::move(connection)), activity_time_(now), sample_time_(now) {}
+
+  /// Returns false once the connection is of no further use.
+  bool poll(const ServedLog& log, PollTimer& timer);
+  /// The member is alive.
+  void record_activity(TimePoint now) { activity_time_ = now; }
+
+  /// Unset until the first request.
+  std::optional<MemberIndex> get_member() const { return member_; }
+  bool is_fetching(StripeIndex stripe, TimePoint now) const;
+  const RangeSet& get_pending() const { return pending_; }
+  /// One past the highest offset that the member has requested.
+  Offset get_requested_end() const { return requested_end_; }
+
+ private:
+  /// Returns false for an invalid request.
+  bool handle_request(const Record& record, const ServedLog& log, TimePoint now);
+  /// Drops the requests for bytes that the member will find in the reuse map, and sends it the map.
+  void answer_skipped_ranges();
+  void queue_available_ranges(const ServedLog& log);
+  /// Returns false if the next range must be read from the disk first.
+  bool send_next_range(const ServedLog& log);
+  void update_record_size(bool is_blocked, TimePoint now);
+  void send_reply(const PullReply& reply, Payload payload = {});
+
+  const TransferContext& context_;
+  std::unique_ptr<Connection> connection_;
+  std::optional<MemberIndex> member_;
+  RangeSet pending_;         ///< Requested, and neither sent nor cancelled.
+  RangeSet waiting_;         ///< The part of pending_ that is not in ready_.
+  std::deque<Range> ready_;  ///< Each lies within a block. May have bytes that are no longer pending.
+  Offset requested_end_ = 0;
+  uint32_t group_stripes_ = 0;
+  Offset known_reuse_end_ = 0;    ///< PullRequest::reuse_end.
+  Offset checked_reuse_end_ = 0;  ///< pending_ has no skipped bytes from known_reuse_end_ up to this offset.
+  Offset sent_reuse_end_ = 0;
+  std::array<TimePoint, kMaxStripeCount> request_times_ = [] {
+    std::array<TimePoint, kMaxStripeCount> times;
+    times.fill(kInfinitePast);
+    return times;
+  }();
+  TimePoint activity_time_;
+
+  uint64_t record_size_ = kMaxRecordPayloadSize;
+  TimePoint sample_time_;
+  TimePoint block_time_ = kInfiniteFuture;  ///< Since when the connection has held back a ready range.
+  Duration blocked_duration_{};             ///< Since sample_time_.
+  uint64_t sent_size_ = 0;                  ///< Since sample_time_.
+};
+
+}  // namespace treecast

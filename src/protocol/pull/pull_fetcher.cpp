@@ -1,0 +1,323 @@
+#include "protocol/pull/pull_fetcher.h"
+
+#include <utility>
+
+namespace treecast {
+namespace {
+
+constexpr Duration kSampleInterval = 50ms;
+/// A member may exceed the sender's cap by this factor; otherwise it could never catch up.
+constexpr double kCatchUpHeadroom = 1.25;
+/// The backlog that storage has although it keeps up.
+constexpr uint64_t kStorageBatchSize = 8 * kMiB;
+/// The share of a limit that unicast may use although the group's data takes all of it.
+constexpr double kMinUnicastShare = 0.05;
+
+uint64_t compute_cycle_size(const StripeLayout& layout) { return layout.get_run_size() * layout.get_stripe_count(); }
+
+}  // namespace
+
+PullFetcher::PullFetcher(const TransferContext& context, Replica& replica, Listener listener, TimePoint now)
+    : context_(context),
+      replica_(replica),
+      listener_(std::move(listener)),
+      group_(context),
+      window_(replica, context.reuse_map,
+              std::max<uint64_t>(context.get_announcement().run_size, compute_cycle_size(context.layout) / 32)),
+      progress_(compute_cycle_size(context.layout), context.get_announcement().group.kind != GroupKind::kNone,
+                context.is_stream()),
+      missing_(context, replica),
+      losses_(context.layout.get_stripe_count()),
+      sample_time_(now) {}
+
+void PullFetcher::handle_message(const Message& message, TimePoint now) {
+  if (!puller_) return;
+  if (const auto* holdings = std::get_if<Holdings>(&message.body)) {
+    puller_->handle_holdings(*holdings, message.origin, now);
+  } else if (std::holds_alternative<Offer>(message.body) || std::holds_alternative<HoldingsQuery>(message.body)) {
+    puller_->handle_unsolicited_message(message.origin, now);
+  }
+}
+
+void PullFetcher::set_packet_size(uint32_t packet_size, bool is_final) {
+  packet_size_ = packet_size;
+  if (is_final) final_packet_size_ = packet_size;
+}
+
+StripeRoute PullFetcher::get_route(Offset offset, Offset reuse_end) const {
+  const ReplicaStatus& status = replica_.get_status();
+  const RangeSet& available = replica_.get_available();
+  if (status.failure || status.is_aborted(context_.get_announcement().phase)) return {};
+  if (offset < status.retained_begin && !available.contains_value(offset)) return {Prospect::kTrimmed};
+  const bool is_skipped = offset >= reuse_end && context_.reuse_map.get_ranges().contains_value(offset);
+  // The bytes are on this member's disk, which it verifies in the log's order.
+  if (replica_.get_received().contains_value(offset) && !available.contains_value(offset) && !is_skipped)
+    return {Prospect::kRouted, available.get_contiguous_end(status.retained_begin)};
+  if (!puller_) return {Prospect::kRouted, needs_data() ? 0 : kMaxOffset};
+  const Cursor& cursor = puller_->find_cursor(offset);
+  StripeRoute route = cursor.get_lanes()[context_.layout.get_stripe(offset)].get_router().get_route();
+  route.position = cursor.find_position();
+  route.is_backlogged = backlog_.get_duration(sample_time_) >= kOverdueDelay;
+  return route;
+}
+
+Range PullFetcher::accept_range(Range offsets) {
+  const bool is_writable = needs_data() && replica_.get_status().is_open && !context_.get_announcement().is_fenced;
+  const Range accepted = is_writable ? window_.find_acceptable(offsets) : Range{};
+  context_.environment.counters.payload_bytes_received += offsets.size();
+  context_.environment.counters.out_of_window_bytes += offsets.size() - accepted.size();
+  return accepted;
+}
+
+void PullFetcher::count_arrival(Range offsets, uint64_t new_size) {
+  context_.environment.counters.duplicate_bytes_received += offsets.size() - new_size;
+  fetched_byte_count_ += new_size;
+  arrived_size_ += new_size;
+}
+
+bool PullFetcher::handle_data(const DataHeader& header, uint64_t size, ByteView payload, TimePoint now) {
+  if (!header.is_from_group) return false;
+  context_.environment.counters.group_bytes_received += size;
+  group_.handle_data(header, size, now);
+  losses_.advance_sent_end(context_.layout.get_stripe(header.offset), header.offset + size);
+  const Range offsets = accept_range({header.offset, header.offset + size});
+  if (offsets.empty()) return false;
+  const uint64_t new_size = replica_.write(
+      offsets, payload.empty() ? payload : payload.subspan(offsets.begin - header.offset, offsets.size()));
+  count_arrival(offsets, new_size);
+  return new_size > 0;
+}
+
+void PullFetcher::handle_payload(Offset offset, const Payload& payload) {
+  const Range offsets = accept_range({offset, offset + payload.size});
+  if (offsets.empty()) return;
+  const uint64_t new_size =
+      offsets.size() == payload.size
+          ? replica_.adopt_payload(offset, payload)
+          : replica_.adopt_payload(offsets.begin, payload.slice({offsets.begin - offset, offsets.end - offset}));
+  count_arrival(offsets, new_size);
+  if (new_size > 0) listener_.handle_arrival(offsets);
+}
+
+void PullFetcher::handle_beacon(const Beacon& beacon, MemberIndex origin, TimePoint now) {
+  const uint32_t stripes = group_.handle_beacon(beacon, origin, now);
+  for (StripeIndex stripe = 0; stripe < context_.layout.get_stripe_count(); ++stripe) {
+    if ((stripes >> stripe & 1) != 0) losses_.advance_sent_end(stripe, beacon.sent_end);
+  }
+}
+
+void PullFetcher::poll(bool is_background, bool /*is_dormant*/, PollTimer& timer) {
+  if (!needs_data()) return stop(timer.now);
+  if (!puller_) puller_.emplace(context_, replica_, missing_);
+  puller_->receive_records({std::bind_front(&PullFetcher::handle_payload, this), listener_.handle_skip}, timer.now);
+  missing_.apply_skips();
+  if (timer.now >= sample_time_ + kSampleInterval) {
+    sample_progress(timer.now);
+    move_live_cursor(timer.now);
+  }
+  if (context_.get_announcement().group.kind != GroupKind::kNone) poll_group(timer);
+  poll_puller(is_background, timer);
+}
+
+void PullFetcher::stop(TimePoint now) {
+  group_.set_joined(false, now);
+  puller_.reset();
+}
+
+void PullFetcher::poll_group(PollTimer& timer) {
+  const ReplicaStatus& status = replica_.get_status();
+  is_group_oversized_ = (is_group_oversized_ || group_.is_data_blocked()) && packet_size_ < kStandardPacketSize;
+  group_.set_joined(context_.is_active() && !is_lagging() && !context_.sender.is_group_suspended, timer.now);
+  const uint64_t max_backlog_size =
+      std::min(window_.get_size() / 4, kStorageBatchSize + get_goodput().get_byte_count(kHeartbeatInterval));
+  group_.poll(status.backlog_size > max_backlog_size && status.spool_state == SpoolState::kWritable, timer.now);
+  losses_.poll(missing_, group_.get_reordering_delay(), timer);
+  if (sample_time_ != timer.now) return;
+  for (StripeIndex stripe = 0; stripe < context_.layout.get_stripe_count(); ++stripe) {
+    if (const std::optional<MemberIndex> parent = get_parent(stripe))
+      puller_->set_reception(stripe, group_.get_reception(stripe, *parent, timer.now));
+  }
+}
+
+void PullFetcher::poll_puller(bool is_background, PollTimer& timer) {
+  const Announcement& announcement = context_.get_announcement();
+  const ReplicaStatus& status = replica_.get_status();
+  const uint32_t group_stripes = get_group_stripes();
+  const Rate group_rate =
+      context_.sender.rate * (static_cast<double>(std::popcount(group_stripes)) / context_.layout.get_stripe_count());
+  const auto subtract_group_rate = [&](Rate limit) {
+    return limit >= kUnlimitedRate ? kUnlimitedRate
+                                   : std::max(limit - group_rate, limit * (kMinUnicastShare + 2 * group_.get_loss()));
+  };
+  // The caps count whole IP packets, and requests count payload.
+  const uint32_t packet_size = std::min(announcement.max_packet_size, final_packet_size_.value_or(kMaxPacketSize));
+  const double payload_share =
+      static_cast<double>(compute_payload_size(packet_size, announcement.sender_address.get_header_size())) /
+      packet_size;
+  const Rate cap =
+      std::min(announcement.max_rate * kCatchUpHeadroom, is_background ? announcement.catch_up_rate : kUnlimitedRate);
+
+  CursorDemand live{.window = status.is_open && !status.is_publishable ? get_live_window() : Range{},
+                    .known_end = get_known_end(timer.now),
+                    .group_stripes = group_stripes,
+                    .lost_ends = losses_.get_lost_ends(),
+                    .max_rate = group_stripes == context_.layout.get_stripe_mask() ? cap : subtract_group_rate(cap),
+                    .max_site_rate = announcement.max_site_rate < kUnlimitedRate
+                                         ? subtract_group_rate(announcement.max_site_rate * payload_share)
+                                         : kUnlimitedRate,
+                    .is_backlogged = backlog_.get_duration(timer.now) > 0s};
+  CursorDemand backfill = live;
+  backfill.window = window_.get_backfill_window();
+  backfill.known_end = kMaxOffset;
+  backfill.group_stripes = 0;
+  backfill.max_rate = subtract_group_rate(cap);
+  // The group has no congestion control for one member, so back-fill takes only what it leaves.
+  if (!group_rate.is_zero()) {
+    backfill.max_rate = std::min({backfill.max_rate, progress_.get_spare_rate(),
+                                  std::max(subtract_group_rate(group_.get_estimate().rate), kProgressRate)});
+  }
+  puller_->poll(live, backfill, timer);
+}
+
+bool PullFetcher::needs_data() const {
+  const ReplicaStatus& status = replica_.get_status();
+  return !status.published_digest && !status.withheld_digest && !status.failure &&
+         !status.is_aborted(context_.get_announcement().phase);
+}
+
+uint32_t PullFetcher::get_group_stripes() const {
+  uint32_t stripes = 0;
+  for (StripeIndex stripe = 0; stripe < context_.layout.get_stripe_count(); ++stripe)
+    stripes |= uint32_t{group_.is_receiving(stripe)} << stripe;
+  return stripes;
+}
+
+Offset PullFetcher::get_known_end(TimePoint now) const {
+  // After the verdict the whole log has been sent, wherever it ends.
+  const Offset received_end = replica_.get_received().get_upper_bound();
+  return std::max(group_.get_sent_end(now), context_.is_active() ? received_end : kMaxOffset);
+}
+
+std::optional<MemberIndex> PullFetcher::get_parent(StripeIndex stripe) const {
+  const Candidate* const parent =
+      puller_ ? puller_->get_live_cursor().get_lanes()[stripe].get_router().get_parent() : nullptr;
+  return parent ? std::optional(parent->peer.get_node()) : std::nullopt;
+}
+
+RateEstimate PullFetcher::get_estimate() const {
+  const RateEstimate& backlog = progress_.get_backlog_limit();
+  const uint32_t group_stripes = get_group_stripes();
+  // Unicast finds its own rate, so a member without the group only asks the sender to stay near it.
+  const RateEstimate network =
+      group_stripes == 0 ? RateEstimate{std::max(get_goodput() * 2, kInitialRate)} : group_.get_estimate();
+  const bool is_partial = group_stripes != 0 && group_stripes != context_.layout.get_stripe_mask();
+  const double share = static_cast<double>(std::popcount(group_stripes)) / context_.layout.get_stripe_count();
+  const Rate rate = is_partial ? network.rate * (1 / share) : network.rate;
+  if (rate <= backlog.rate) return {rate, network.cause};
+  const bool is_own_path = backlog.cause == RateLimitCause::kUpstream && is_slow();
+  return {backlog.rate, is_own_path ? std::max(network.cause, RateLimitCause::kQueueing) : backlog.cause};
+}
+
+bool PullFetcher::has_small_path() const {
+  return final_packet_size_.value_or(kMaxPacketSize) < context_.get_announcement().max_packet_size;
+}
+
+// Smaller packets cost all members, so unfinished probes are no reason for them. For less than the standard size, lost
+// probes are none either: the group's packets must have failed to arrive.
+uint32_t PullFetcher::get_group_packet_size() const {
+  if (is_group_oversized_) return packet_size_;
+  return std::max(is_lagging() ? kMaxPacketSize : final_packet_size_.value_or(packet_size_), kStandardPacketSize);
+}
+
+uint64_t PullFetcher::count_obtainable_bytes(const Cursor& cursor, Distance distance, TimePoint now) const {
+  std::vector<uint64_t> sizes;
+  for (const Lane& lane : cursor.get_lanes())
+    sizes.push_back(
+        context_.reuse_map.count_transmitted({lane.get_needed_offset(), lane.find_held_end(distance, now)}));
+  const auto median = sizes.begin() + std::ssize(sizes) / 2;
+  std::ranges::nth_element(sizes, median);
+  return *median;
+}
+
+Distance PullFetcher::find_reference_distance(TimePoint now) const {
+  Distance distance = Distance::kSender;
+  for (const Lane& lane : puller_->get_first_cursor().get_lanes()) {
+    for (const Candidate& candidate : lane.get_router().get_candidates()) {
+      if (candidate.is_usable(now) && candidate.get_distance() >= Distance::kRack)
+        distance = std::min(distance, candidate.get_distance());
+    }
+  }
+  return distance > Distance::kSite ? Distance::kSender : distance;
+}
+
+void PullFetcher::sample_progress(TimePoint now) {
+  const Cursor& cursor = puller_->get_live_cursor();
+  Duration min_round_trip_time = Duration::max();
+  Duration max_round_trip_time{};
+  for (const Lane& lane : cursor.get_lanes()) {
+    const Candidate* const parent = lane.get_router().get_parent();
+    const Duration round_trip_time = parent ? parent->peer.get_round_trip_time() : 0s;
+    min_round_trip_time = std::min(min_round_trip_time, round_trip_time);
+    max_round_trip_time = std::max(max_round_trip_time, round_trip_time);
+  }
+  window_.resize(std::clamp(context_.sender.rate, get_goodput(), get_goodput() * 2), max_round_trip_time);
+  replica_.set_buffer_capacity(window_.get_buffer_capacity());
+
+  const ReplicaStatus& status = replica_.get_status();
+  const RangeSet& received = replica_.get_received();
+  const ReuseMap& reuse_map = context_.reuse_map;
+  const Range outstanding{get_live_window().begin, std::max(context_.sender.sent_end, received.get_upper_bound())};
+  const Range arrived{outstanding.begin, received.get_upper_bound()};
+  const uint64_t transit_size = reuse_map.count_transmitted(outstanding.intersect({arrived.end, kMaxOffset}));
+  const uint64_t partial_frame_size = std::min(kMiB, window_.get_size() / 2);
+  const uint32_t group_stripes = get_group_stripes();
+  const bool was_lagging = is_lagging();
+  const ProgressSample sample{
+      .interval = now - std::exchange(sample_time_, now),
+      .sender_rate = context_.sender.rate,
+      .round_trip_time = min_round_trip_time,
+      .is_group_path_overloaded = group_.is_path_overloaded(),
+      .group_delay = group_.get_backlog_delay(now),
+      .window_size = window_.get_size(),
+      .arrived_size = std::exchange(arrived_size_, 0),
+      .distance = reuse_map.count_transmitted(outstanding),
+      .missing_size = arrived.size() - received.count_values(arrived) + transit_size,
+      .transit_size = transit_size,
+      .queued_size = std::min(transit_size, reuse_map.count_transmitted({group_.get_sent_end(now), outstanding.end})),
+      .obtainable_size =
+          group_stripes == 0 ? std::min(count_obtainable_bytes(cursor, Distance::kSender, now), window_.get_size()) : 0,
+      .unstored_size = reuse_map.count_transmitted(
+          {outstanding.begin + partial_frame_size, received.get_contiguous_end(outstanding.begin)}),
+      .is_awaiting_local_job = status.is_awaiting_local_job};
+  progress_.add_sample(sample);
+  backlog_.update(status.backlog_size > window_.get_size() / 2, now);
+
+  const Cursor& first = puller_->get_first_cursor();
+  const uint64_t offered_size = count_obtainable_bytes(first, find_reference_distance(now), now);
+  const bool is_backfill_capped = status.live_range && !context_.sender.rate.is_zero() && group_stripes != 0;
+  is_slow_ = (offered_size > compute_cycle_size(context_.layout) && !is_backfill_capped) || progress_.is_overloaded() ||
+             backlog_.get_duration(now) > 0s ||
+             (progress_.is_slow() && progress_.get_backlog_limit().cause == RateLimitCause::kStorage);
+  is_data_expired_ =
+      std::ranges::any_of(first.get_lanes(), [&](const Lane& lane) { return lane.get_router().is_data_expired(now); });
+  if (!is_lagging() || was_lagging) return;
+  ++context_.environment.counters.group_leaves;
+  context_.write_log(LogLevel::kInfo, "{} bytes behind the sender; catching up through the tree (limit: {})",
+                     sample.distance, to_string(get_estimate().cause));
+}
+
+// Each move opens a new window, so it waits for storage to drain the previous one.
+void PullFetcher::move_live_cursor(TimePoint now) {
+  const ReplicaStatus& status = replica_.get_status();
+  const Offset frame_begin = group_.get_frame_begin(now);
+  if (get_group_stripes() == 0) {
+    if (status.live_range) replica_.set_live_cursor(std::nullopt);
+  } else if (progress_.needs_backfill() && status.is_open && status.backlog_size < window_.get_size() / 2 &&
+             context_.reuse_map.count_transmitted({get_live_window().begin, frame_begin}) > window_.get_size() / 4) {
+    context_.write_log(LogLevel::kInfo, "continuing at log offset {}, and back-filling from {}", frame_begin,
+                       status.consumed_end);
+    replica_.set_live_cursor(frame_begin);
+  }
+}
+
+}  // namespace treecast

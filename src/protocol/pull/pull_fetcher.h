@@ -1,0 +1,88 @@
+#pragma once
+
+#include "protocol/pull/loss_frontier.h"
+#include "protocol/pull/puller.h"
+#include "protocol/receiver/fetch_engine.h"
+#include "protocol/receiver/progress_monitor.h"
+#include "protocol/receiver/receive_window.h"
+
+namespace treecast {
+
+/// Takes from the group what it delivers, and pulls the rest. A member that has missed much of the group's data opens
+/// a live cursor and back-fills behind it. Without a group, it has one cursor and fetches at its own rate.
+class PullFetcher final : public FetchEngine {
+ public:
+  struct Listener {
+    std::function<void(Range offsets)> handle_arrival;  ///< Of new bytes by unicast.
+    std::function<void(const Skip& skip)> handle_skip;
+  };
+
+  PullFetcher(const TransferContext& context, Replica& replica, Listener listener, TimePoint now);
+
+  /// Takes any message of this transfer.
+  void handle_message(const Message& message, TimePoint now);
+  /// `packet_size` arrives on the binding that carries the reports. `is_final`: its probes have finished.
+  void set_packet_size(uint32_t packet_size, bool is_final);
+  /// Takes an authentic heartbeat of that binding.
+  void handle_reply(const Heartbeat& reply, MemberIndex origin, TimePoint now) {
+    group_.handle_reply(reply, origin, now);
+  }
+  /// See PullServer::RouteProvider.
+  StripeRoute get_route(Offset offset, Offset reuse_end) const;
+
+  bool handle_data(const DataHeader& header, uint64_t size, ByteView payload, TimePoint now) override;
+  void handle_beacon(const Beacon& beacon, MemberIndex origin, TimePoint now) override;
+  void poll(bool is_background, bool is_dormant, PollTimer& timer) override;
+  void stop(TimePoint now) override;
+
+  bool needs_data() const override;
+  std::optional<MemberIndex> get_parent(StripeIndex stripe) const override;
+  const GroupListener& get_group() const override { return group_; }
+  Range get_live_window() const override { return window_.get_live_window(); }
+  RateEstimate get_estimate() const override;
+  Rate get_goodput() const override { return progress_.get_goodput(); }
+  bool has_small_path() const override;
+  uint32_t get_group_packet_size() const override;
+  bool is_data_expired() const override { return is_data_expired_ && needs_data(); }
+  bool is_slow() const override { return is_slow_ && needs_data(); }
+  std::optional<Rate> get_backlogged_rate() const override { return progress_.get_backlogged_rate(); }
+  bool is_lagging() const override { return progress_.is_lagging() && needs_data(); }
+  uint64_t get_fetched_byte_count() const override { return fetched_byte_count_; }
+
+ private:
+  /// Returns the part of `offsets` that has a buffer.
+  Range accept_range(Range offsets);
+  void count_arrival(Range offsets, uint64_t new_size);
+  void handle_payload(Offset offset, const Payload& payload);
+  uint32_t get_group_stripes() const;
+  Offset get_known_end(TimePoint now) const;
+  void sample_progress(TimePoint now);
+  /// The median over the stripes of the missing bytes that nodes up to `distance` away hold, times the stripe count.
+  uint64_t count_obtainable_bytes(const Cursor& cursor, Distance distance, TimePoint now) const;
+  /// The smallest scope, but at least the rack, in which another node answers.
+  Distance find_reference_distance(TimePoint now) const;
+  void move_live_cursor(TimePoint now);
+  void poll_group(PollTimer& timer);
+  void poll_puller(bool is_background, PollTimer& timer);
+
+  const TransferContext& context_;
+  Replica& replica_;
+  Listener listener_;
+  GroupListener group_;
+  ReceiveWindow window_;
+  ProgressMonitor progress_;
+  MissingBytes missing_;
+  LossFrontier losses_;
+  std::optional<Puller> puller_;  ///< Unset if the member needs no data.
+  uint32_t packet_size_ = kMaxPacketSize;
+  std::optional<uint32_t> final_packet_size_;  ///< Outlasts a change of the parent.
+  bool is_group_oversized_ = false;
+  bool is_slow_ = false;
+  bool is_data_expired_ = false;
+  ConditionTimer backlog_;  ///< Bytes that wait for storage fill half of the window.
+  TimePoint sample_time_;
+  uint64_t arrived_size_ = 0;  ///< Since sample_time_.
+  uint64_t fetched_byte_count_ = 0;
+};
+
+}  // namespace treecast

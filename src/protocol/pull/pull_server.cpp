@@ -1,0 +1,113 @@
+#include "protocol/pull/pull_server.h"
+
+#include "protocol/distance.h"
+#include "protocol/pull/pull_service.h"
+
+namespace treecast {
+namespace {
+
+/// The sender's load must not grow with the fleet, so it refers further members to those that it serves.
+constexpr size_t kMaxSenderClientsPerStripe = 4;
+constexpr size_t kMaxImporterCount = 3;
+/// Members request what they have lost from the group within this time.
+constexpr Duration kRepairDuration = 500ms;
+
+}  // namespace
+
+PullServer::PullServer(const TransferContext& context, RouteProvider get_route)
+    : context_(context),
+      get_route_(std::move(get_route)),
+      listener_(context.environment.connector->open_listener(get_pull_service(context))) {
+  if (context.self == kSenderIndex || !context.is_active()) return;
+  for (StripeIndex stripe = 0; stripe < context.layout.get_stripe_count(); ++stripe) {
+    for (const MemberIndex child : context.topology->plan.get_children(stripe, context.self))
+      context.send(child, Holdings{});
+  }
+}
+
+void PullServer::handle_query(const HoldingsQuery& query, MemberIndex origin, TimePoint now) {
+  const Announcement& announcement = context_.get_announcement();
+  if (query.revision < announcement.get_revision()) context_.send_offer(origin);
+  if (query.revision / Announcement::kRevisionsPerGeneration != announcement.generation) return;
+  children_[origin] = {now, query.received_end, query.group};
+  for (PullClient& client : clients_) {
+    if (client.get_member() == origin) client.record_activity(now);
+  }
+  queries_.emplace_back(origin, query);
+}
+
+void PullServer::poll(const ServedLog& log, PollTimer& timer) {
+  while (std::unique_ptr<Connection> connection = listener_->accept_connection())
+    clients_.emplace_back(context_, std::move(connection), timer.now);
+  for (auto client = clients_.begin(); client != clients_.end();) {
+    const bool was_anonymous = !client->get_member();
+    if (!client->poll(log, timer)) {
+      client = clients_.erase(client);
+      continue;
+    }
+    // The member's earlier connection is that of a dead process, or one that it has given up.
+    if (was_anonymous && client->get_member()) {
+      clients_.remove_if(
+          [&](const PullClient& other) { return &other != &*client && other.get_member() == client->get_member(); });
+    }
+    requested_end_ = std::max(requested_end_, client->get_requested_end());
+    ++client;
+  }
+  for (const auto& [origin, query] : queries_) answer_query(query, origin, log, timer.now);
+  queries_.clear();
+  std::erase_if(children_,
+                [&](const auto& entry) { return timer.now - entry.second.query_time > 2 * kRefreshInterval; });
+  log.reader.set_cache_begin(find_cache_begin(log));
+}
+
+std::vector<MemberIndex> PullServer::list_clients() const {
+  std::vector<MemberIndex> members;
+  for (const PullClient& client : clients_) {
+    if (client.get_member()) members.push_back(*client.get_member());
+  }
+  return members;
+}
+
+void PullServer::answer_query(const HoldingsQuery& query, MemberIndex origin, const ServedLog& log,
+                              TimePoint now) const {
+  Holdings reply{query.token, query.timestamp};
+  for (const Need& need : query.needs) {
+    if (need.offset < kMaxOffset) reply.stripes.push_back(build_holdings(need, query.reuse_end, origin, log, now));
+  }
+  context_.send(origin, std::move(reply));
+}
+
+StripeHoldings PullServer::build_holdings(const Need& need, Offset reuse_end, MemberIndex origin, const ServedLog& log,
+                                          TimePoint now) const {
+  const StripeIndex stripe = context_.layout.get_stripe(need.offset);
+  StripeHoldings holdings{need, need.offset, get_route_(need.offset, reuse_end)};
+  const Distance distance = compute_distance(context_, origin);
+  size_t other_count = 0;
+  bool is_client = context_.topology->plan.get_parent(stripe, origin) == context_.self;
+  for (const PullClient& client : clients_) {
+    if (!client.is_fetching(stripe, now)) continue;
+    const MemberIndex member = *client.get_member();
+    is_client |= member == origin;
+    other_count += member == origin ? 0 : 1;
+    if (member != origin && compute_distance(context_.topology->roster, member, origin) < distance &&
+        holdings.importers.size() < kMaxImporterCount) {
+      holdings.importers.push_back(member);
+    }
+  }
+  if (context_.self == kSenderIndex && !is_client && other_count >= kMaxSenderClientsPerStripe) holdings.route = {};
+  if (holdings.route.prospect != Prospect::kNone)
+    holdings.held_end = log.find_held_end(context_, need.offset, reuse_end);
+  return holdings;
+}
+
+Offset PullServer::find_cache_begin(const ServedLog& log) const {
+  const Offset end = std::min(log.end, log.reader.get_available().get_upper_bound());
+  const bool has_group = context_.get_announcement().group.kind != GroupKind::kNone;
+  Offset begin = end - (has_group ? std::min(end, context_.sender.rate.get_byte_count(kRepairDuration)) : 0);
+  for (const PullClient& client : clients_) {
+    if (!client.get_pending().empty()) begin = std::min(begin, client.get_pending().get_ranges().front().begin);
+  }
+  return begin;
+}
+
+}  // namespace treecast
