@@ -93,6 +93,10 @@ int print_error(std::string_view message, int exit_code) {
   return exit_code;
 }
 
+CLI::App& add_command(CLI::App& application, const std::string& name, const std::string& description) {
+  return *application.add_subcommand(name, description);
+}
+
 void set_command_action(CLI::App& command, std::function<int()> action) {
   command.callback([run_action = std::move(action)] { throw CLI::RuntimeError(run_action()); });
 }

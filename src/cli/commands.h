@@ -12,6 +12,9 @@ constexpr int kExitFailure = 1;
 constexpr int kExitUsage = 2;
 constexpr int kExitEjected = 3;
 
+/// Calls application.add_subcommand(), which takes seconds to compile in each source file that uses it.
+CLI::App& add_command(CLI::App& application, const std::string& name, const std::string& description);
+
 /// Makes `action` run when `command` is selected, after the command line and --config are applied. It returns the exit
 /// code, or throws: UsageError exits with kExitUsage, any other exception with kExitFailure.
 void set_command_action(CLI::App& command, std::function<int()> action);

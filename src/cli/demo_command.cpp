@@ -131,7 +131,7 @@ int run_demo(DemoOptions options) {
 }  // namespace
 
 void add_demo_command(CLI::App& application) {
-  CLI::App& command = *application.add_subcommand("demo", "Push to a whole cluster on this machine, and check it");
+  CLI::App& command = add_command(application, "demo", "Push to a whole cluster on this machine, and check it");
   command.footer("Examples:\n  treecast demo\n  treecast demo ./my-data --receivers 30 --loss 5%");
   const auto options = std::make_shared<DemoOptions>();
   LocalClusterOptions& cluster = options->cluster;

@@ -14,8 +14,7 @@ struct DoctorArguments {
 }  // namespace
 
 void add_doctor_command(CLI::App& application) {
-  CLI::App& command =
-      *application.add_subcommand("doctor", "Probe the fleet, and list its problems with their remedies");
+  CLI::App& command = add_command(application, "doctor", "Probe the fleet, and list its problems with their remedies");
   command.footer(
       "Takes the options of send, and ignores those for state, reports, metrics and ejection.\n"
       "Exits with 1 if it finds a problem.\n\n"

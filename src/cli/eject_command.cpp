@@ -4,7 +4,7 @@
 namespace treecast {
 
 void add_eject_command(CLI::App& application) {
-  CLI::App& command = *application.add_subcommand("eject", "Eject a member from a running send");
+  CLI::App& command = add_command(application, "eject", "Eject a member from a running send");
   command.footer("Example:\n  treecast eject grch38 an0042");
   const auto send = std::make_shared<SendReference>();
   const auto member_name = std::make_shared<std::string>();

@@ -76,7 +76,7 @@ void add_daemon_options(CLI::App& command, FanoutOptions& options) {
 }  // namespace
 
 void add_fanout_command(CLI::App& application) {
-  CLI::App& command = *application.add_subcommand("fanout", "Emulate a lossy multicast network over UDP unicast");
+  CLI::App& command = add_command(application, "fanout", "Emulate a lossy multicast network over UDP unicast");
   command.footer(
       "Example:\n"
       "  echo 'defaults.receiver.down.loss = \"1%\"' > links.toml\n"

@@ -27,7 +27,7 @@ int run_inventory(const InventoryArguments& arguments) {
 }  // namespace
 
 void add_inventory_command(CLI::App& application) {
-  CLI::App& command = *application.add_subcommand("inventory", "Ask every member what it holds; needs no sender");
+  CLI::App& command = add_command(application, "inventory", "Ask every member what it holds; needs no sender");
   command.footer(
       "Example:\n"
       "  treecast inventory grch38 --roster roster.csv --key receiver.key --expect 2027-01-08");

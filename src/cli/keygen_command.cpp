@@ -5,7 +5,7 @@
 namespace treecast {
 
 void add_keygen_command(CLI::App& application) {
-  CLI::App& command = *application.add_subcommand("keygen", "Create a cluster's sender.key and receiver.key");
+  CLI::App& command = add_command(application, "keygen", "Create a cluster's sender.key and receiver.key");
   command.footer("Example:\n  treecast keygen --output-dir keys");
   const auto output_directory = std::make_shared<std::filesystem::path>();
   add_directory_option(command, "--output-dir", *output_directory, "Existing key files are never overwritten")

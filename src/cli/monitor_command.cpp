@@ -7,7 +7,7 @@ namespace treecast {
 
 void add_monitor_command(CLI::App& application) {
   CLI::App& command =
-      *application.add_subcommand("monitor", "Serve a page and metrics of all transfers, verdicts and the inventory");
+      add_command(application, "monitor", "Serve a page and metrics of all transfers, verdicts and the inventory");
   command.footer(
       "Run it on the sender's host, as the user of its state directory.\n\n"
       "Example:\n"

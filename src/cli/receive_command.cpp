@@ -32,7 +32,7 @@ int run_receiver(ReceiverOptions options) {
 }  // namespace
 
 void add_receive_command(CLI::App& application) {
-  CLI::App& command = *application.add_subcommand("receive", "Run the receiver daemon of this server");
+  CLI::App& command = add_command(application, "receive", "Run the receiver daemon of this server");
   command.footer(
       "The hook gets TREECAST_DATASET, TREECAST_VERSION and TREECAST_PATH in its environment.\n\n"
       "Example:\n"

@@ -30,7 +30,7 @@ int run_reports(const ReportsArguments& arguments) {
 }  // namespace
 
 void add_reports_command(CLI::App& application) {
-  CLI::App& command = *application.add_subcommand("reports", "List or print the reports of past sends");
+  CLI::App& command = add_command(application, "reports", "List or print the reports of past sends");
   command.footer(
       "Examples:\n"
       "  treecast reports grch38 --member an0042 --until 2027-01-08     # what did this host hold?\n"

@@ -4,7 +4,7 @@
 namespace treecast {
 
 void add_retire_command(CLI::App& application) {
-  CLI::App& command = *application.add_subcommand("retire", "Remove a dataset from every receiver");
+  CLI::App& command = add_command(application, "retire", "Remove a dataset from every receiver");
   command.footer(
       "Closes all its job gates at once, and deletes each version when no job holds it.\n"
       "Exit codes are those of `send`.\n\n"

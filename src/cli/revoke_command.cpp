@@ -5,7 +5,7 @@
 namespace treecast {
 
 void add_revoke_command(CLI::App& application) {
-  CLI::App& command = *application.add_subcommand("revoke", "Close the job gate of a version at every receiver");
+  CLI::App& command = add_command(application, "revoke", "Close the job gate of a version at every receiver");
   command.footer(
       "The version must not be the fleet's current one, and its label is barred for good. Running jobs keep their "
       "files.\n"

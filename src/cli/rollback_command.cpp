@@ -5,7 +5,7 @@
 namespace treecast {
 
 void add_rollback_command(CLI::App& application) {
-  CLI::App& command = *application.add_subcommand("rollback", "Make a kept version current again at every receiver");
+  CLI::App& command = add_command(application, "rollback", "Make a kept version current again at every receiver");
   command.footer(
       "Needs no source files: receivers re-verify their own copies, or fetch the version from each other.\n"
       "Exit codes are those of `send`.\n\n"

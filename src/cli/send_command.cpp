@@ -38,7 +38,7 @@ int run_preview(SenderOptions options, const DatasetInput& input) {
 }  // namespace
 
 void add_send_command(CLI::App& application) {
-  CLI::App& command = *application.add_subcommand("send", "Push a file or directory to every receiver of a roster");
+  CLI::App& command = add_command(application, "send", "Push a file or directory to every receiver of a roster");
   command.footer(
       "Exit codes: 0 delivered to all selected members, 1 failed, 2 usage error, 3 delivered but some were ejected.\n"
       "Repeating an interrupted command resumes the send.\n\n"

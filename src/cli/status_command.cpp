@@ -28,7 +28,7 @@ std::string format_status(const StatusArguments& arguments) {
 }  // namespace
 
 void add_status_command(CLI::App& application) {
-  CLI::App& command = *application.add_subcommand("status", "Show the transfers of a receiver or a sender");
+  CLI::App& command = add_command(application, "status", "Show the transfers of a receiver or a sender");
   command.footer(
       "Examples:\n"
       "  treecast status --data-dir /data/treecast --json\n"

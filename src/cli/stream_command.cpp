@@ -5,7 +5,7 @@
 namespace treecast {
 
 void add_stream_command(CLI::App& application) {
-  CLI::App& command = *application.add_subcommand("stream", "Stream a command's output, or stdin, to a roster");
+  CLI::App& command = add_command(application, "stream", "Stream a command's output, or stdin, to a roster");
   command.footer(
       "Exit codes: 0 delivered to the whole roster, 1 failed, 2 usage error, 3 some were ejected or joined late.\n\n"
       "Examples:\n"

@@ -99,7 +99,7 @@ int run_tail(const TailArguments& arguments) {
 }  // namespace
 
 void add_tail_command(CLI::App& application) {
-  CLI::App& command = *application.add_subcommand("tail", "Copy a received stream to stdout");
+  CLI::App& command = add_command(application, "tail", "Copy a received stream to stdout");
   command.footer(
       "Exit codes: 0 the stream ended normally, 1 failed, 2 usage error, 3 this receiver was ejected.\n\n"
       "Example:\n"

@@ -31,7 +31,7 @@ int run_verify(const DatasetQuery& query) {
 }  // namespace
 
 void add_verify_command(CLI::App& application) {
-  CLI::App& command = *application.add_subcommand("verify", "Re-hash a published dataset, and have damage repaired");
+  CLI::App& command = add_command(application, "verify", "Re-hash a published dataset, and have damage repaired");
   command.footer("Example:\n  treecast verify grch38 --data-dir /data/treecast");
   const auto query = std::make_shared<DatasetQuery>();
   command.add_option("NAME", query->name, "The dataset")->required()->type_name("");

@@ -74,7 +74,7 @@ int run_wait(const WaitArguments& arguments) {
 }  // namespace
 
 void add_wait_command(CLI::App& application) {
-  CLI::App& command = *application.add_subcommand("wait", "Wait until this server holds a dataset, and print its path");
+  CLI::App& command = add_command(application, "wait", "Wait until this server holds a dataset, and print its path");
   command.footer(
       "Exit codes: 0 complete and verified, 1 timed out or failed, 2 usage error, 3 this receiver was ejected.\n\n"
       "Examples:\n"
