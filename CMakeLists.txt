@@ -27,14 +27,16 @@ find_package(Threads REQUIRED)
 if(TREECAST_BUILD_TESTS)
   enable_testing()
   find_package(GTest REQUIRED)
+  include(GoogleTest)
 endif()
 
 include(cmake/precompiled_headers.cmake)
 
 # Builds the current directory as the library treecast_NAME, linked to the remaining arguments,
 # and tests/unit/NAME as the test program NAME_test. With TEST_SHARDS N, ctest divides its tests among N processes.
+# With SEPARATE_TESTS, it runs each in a process of its own, as NAME.SUITE.TEST.
 function(treecast_add_module name)
-  cmake_parse_arguments(PARSE_ARGV 1 module "" TEST_SHARDS "")
+  cmake_parse_arguments(PARSE_ARGV 1 module SEPARATE_TESTS TEST_SHARDS "")
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
   add_library(treecast_${name} STATIC ${sources})
@@ -49,7 +51,9 @@ function(treecast_add_module name)
     add_executable(${name}_test ${test_sources})
     target_link_libraries(${name}_test PRIVATE treecast_${name} GTest::gmock GTest::gtest_main rapidcheck)
     treecast_precompile_headers(${name}_test test)
-    if(module_TEST_SHARDS)
+    if(module_SEPARATE_TESTS)
+      gtest_discover_tests(${name}_test TEST_PREFIX ${name}. NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 300)
+    elseif(module_TEST_SHARDS)
       math(EXPR last_index "${module_TEST_SHARDS} - 1")
       foreach(index RANGE ${last_index})
         add_test(NAME ${name}_${index} COMMAND ${name}_test)

@@ -10,11 +10,22 @@ from tools.testbed.spec import ClusterSpec
 pytest.register_assert_rewrite("support")
 
 from browser_support import open_browser  # noqa: E402
+from scheduling import sort_longest_first  # noqa: E402
 from support import skip_if_unavailable  # noqa: E402
 
 
-def pytest_collection_modifyitems(items):
-    items.sort(key=lambda item: item.get_closest_marker("slow") is None)
+def pytest_addoption(parser):
+    parser.addini("core_files", "Test files, as shell patterns, whose tests get the mark `core`", type="linelist")
+    parser.addoption("--core-file", action="append", default=[], help="Add a test file to core_files")
+
+
+@pytest.hookimpl(tryfirst=True)  # -m evaluates the marks in the same hook.
+def pytest_collection_modifyitems(config, items):
+    patterns = [*config.getini("core_files"), *config.getoption("core_file")]
+    for item in items:
+        if any(map(item.path.match, patterns)):
+            item.add_marker("core")
+    sort_longest_first(items)
 
 
 @pytest.fixture
