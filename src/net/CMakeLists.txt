@@ -1,1 +1,1 @@
-treecast_add_module(net treecast_base treecast_wire)
+treecast_add_module(net treecast_base treecast_crypto treecast_wire)

@@ -139,7 +139,7 @@ Endpoint::Path Endpoint::select_path(const Destination& destination) const {
     if (group.is_ip_multicast()) return Path::kDirect;
     return group.kind == GroupKind::kFanout && fanout_ ? Path::kFanout : Path::kUnavailable;
   }
-  const std::optional<bool> uses_daemon = fanout_ ? fanout_->carries_unicast() : false;
+  const std::optional<bool> uses_daemon = is_unicast_carried();
   if (!uses_daemon.has_value()) return Path::kUndecided;
   return *uses_daemon ? Path::kFanout : Path::kDirect;
 }

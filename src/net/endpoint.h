@@ -67,6 +67,8 @@ class Endpoint {
   const std::optional<std::string>& get_failure() const { return failure_; }
   /// The same for EndpointOptions::interface_name.
   const std::optional<std::string>& get_group_failure() const { return group_failure_; }
+  /// Whether unicast passes through the fan-out layer; nullopt while that is unknown.
+  std::optional<bool> is_unicast_carried() const { return fanout_ ? fanout_->carries_unicast() : false; }
   /// The unicast socket, for its address and buffer sizes.
   const UdpSocket& get_socket() const { return socket_; }
   /// Totals over the unicast socket and all group sockets.

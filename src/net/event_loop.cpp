@@ -24,6 +24,13 @@ void EventLoop::watch_descriptor(int descriptor, std::function<void()> on_readab
   callbacks_[descriptor] = std::move(on_readable);
 }
 
+void EventLoop::set_descriptor_interest(int descriptor, bool is_reading, bool is_writing) {
+  const uint32_t events = (is_reading ? uint32_t{EPOLLIN} : 0) | (is_writing ? uint32_t{EPOLLOUT} : 0);
+  // epoll always reports errors. EPOLLONESHOT limits that to once.
+  epoll_event event{.events = events != 0 ? events : uint32_t{EPOLLONESHOT}, .data = {.fd = descriptor}};
+  check_system_call(epoll_ctl(epoll_.get(), EPOLL_CTL_MOD, descriptor, &event), "epoll_ctl");
+}
+
 void EventLoop::unwatch_descriptor(int descriptor) {
   epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
   callbacks_.erase(descriptor);

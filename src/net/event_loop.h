@@ -18,6 +18,8 @@ class EventLoop {
 
   /// Calls `on_readable` in every run_once() in which `descriptor` is readable (level-triggered).
   void watch_descriptor(int descriptor, std::function<void()> on_readable);
+  /// Changes the conditions under which a watched descriptor's callback runs. An error satisfies both.
+  void set_descriptor_interest(int descriptor, bool is_reading, bool is_writing);
   /// Call before closing the descriptor. Safe inside any callback.
   void unwatch_descriptor(int descriptor);
   /// Wakes the loop, which runs the posted functions in order.

@@ -18,6 +18,7 @@ namespace treecast {
   COUNTER(authentication_failures, "Datagrams that were truncated, corrupted or forged") \
   COUNTER(malformed_packets, "Authenticated datagrams that could not be decoded") \
   COUNTER(unsupported_messages, "Messages of a type that only a later release knows") \
+  COUNTER(tcp_fallbacks, "Connections that use UDP because TCP did not reach the peer") \
   COUNTER(longest_loop_turn_us, "The longest turn of the network thread, in microseconds")
 
 #define TREECAST_SOCKET_COUNTERS(COUNTER) \

@@ -10,6 +10,7 @@
 #include "fanout/fanout_client.h"
 #include "runtime/log.h"
 #include "runtime/node/datagram_connections.h"
+#include "runtime/node/tcp_connections.h"
 
 namespace treecast {
 namespace {
@@ -40,6 +41,11 @@ NodeRuntime::NodeRuntime(const EndpointOptions& options, const std::vector<Recei
   connections_ = std::make_unique<DatagramConnections>(endpoint_, transport_, key_ring_, counters_);
   environment_.connector = &connections_->get_connector();
   dispatcher_.set_connector(connections_->get_connector());
+  if (const char* engine = std::getenv("TREECAST_ENGINE"); !engine || std::string_view(engine) != "tcp") return;
+  tcp_connections_ = std::make_unique<TcpConnections>(loop_, endpoint_, key_ring_, connections_->get_connector());
+  environment_.connector = &tcp_connections_->get_connector();
+  if (const std::optional<std::string> warning = tcp_connections_->get_warning())
+    write_log(LogSeverity::kWarning, *warning);
 }
 
 NodeRuntime::~NodeRuntime() {
@@ -82,10 +88,11 @@ std::optional<TimePoint> NodeRuntime::poll_protocol(const std::function<std::opt
   if (!connections_) return poll(now);
   for (DatagramConnector& connector = connections_->get_connector();;) {
     const std::optional<TimePoint> deadline = poll(now);
+    const TimePoint tcp_deadline = tcp_connections_ ? tcp_connections_->poll(TimePoint::clock::now()) : kInfiniteFuture;
     now = TimePoint::clock::now();  // A stale send time would look like a queue on the path.
     const TimePoint connector_deadline = connector.poll(now);
     if (!deadline) return std::nullopt;
-    if (!connector.has_events()) return std::min(*deadline, connector_deadline);
+    if (!connector.has_events()) return std::min({*deadline, tcp_deadline, connector_deadline});
   }
 }
 
@@ -97,13 +104,16 @@ TimePoint NodeRuntime::flush_output(TimePoint now) {
 }
 
 CounterValues NodeRuntime::get_counters() const {
-  return collect_counters(environment_.counters, counters_, endpoint_.get_counters());
+  RuntimeCounters counters = counters_;
+  if (tcp_connections_) counters.tcp_fallbacks = tcp_connections_->get_connector().get_fallback_count();
+  return collect_counters(environment_.counters, counters, endpoint_.get_counters());
 }
 
 std::vector<std::string> NodeRuntime::get_warnings(TimePoint now) const {
   std::vector<std::string> warnings = dispatcher_.get_warnings(now);
   send_error_warning_.append_if_recent(now, warnings);
-  for (const auto& warning : {get_network_warning(), get_socket_buffer_warning()}) {
+  const std::optional<std::string> tcp_warning = tcp_connections_ ? tcp_connections_->get_warning() : std::nullopt;
+  for (const auto& warning : {get_network_warning(), get_socket_buffer_warning(), tcp_warning}) {
     if (warning) warnings.push_back(*warning);
   }
   return warnings;

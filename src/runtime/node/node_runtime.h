@@ -11,6 +11,7 @@
 namespace treecast {
 
 class DatagramConnections;
+class TcpConnections;
 
 /// What a sender and a receiver have in common: the event loop, sockets, keys, worker threads and counters.
 /// Used on one thread.
@@ -63,6 +64,7 @@ class NodeRuntime {
   SealedTransport transport_;
   Environment environment_;
   std::unique_ptr<DatagramConnections> connections_;  ///< Null unless is_pull_engine_selected().
+  std::unique_ptr<TcpConnections> tcp_connections_;   ///< Null unless TREECAST_ENGINE is tcp.
   WakeupCoalescer coalescer_{endpoint_.get_socket().get_receive_buffer_size()};
   uint64_t packet_count_ = 0;                    ///< Received. A jumbo packet counts as several standard ones.
   uint64_t active_size_ = 0;                     ///< The data received by unicast or sent, until the previous turn.

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdlib>
+
+#include "runtime/node/node_runtime.h"
+
+namespace treecast {
+
+inline ReceiverKey generate_receiver_key() { return derive_receiver_key(generate_sender_key()); }
+
+class ConnectorNode final : private PacketSink {
+ public:
+  explicit ConnectorNode(const std::vector<ReceiverKey>& keys, const char* selected_engine = "datagram",
+                         const Address& address = Address::from_ipv4(0x7f000001, 0)) {
+    const char* engine = std::getenv("TREECAST_ENGINE");
+    const std::string previous_engine = engine ? engine : "";
+    setenv("TREECAST_ENGINE", selected_engine, 1);
+    runtime = std::make_unique<NodeRuntime>(EndpointOptions{address}, keys, static_cast<PacketSink&>(*this));
+    setenv("TREECAST_ENGINE", previous_engine.c_str(), 1);
+  }
+
+  Connector& get_connector() const { return *runtime->get_environment().connector; }
+  /// Reads the socket once, and sends what is due.
+  void run_turn() const {
+    runtime->run_until(StopEvent(), [is_first = true](TimePoint now) mutable {
+      return std::exchange(is_first, false) ? std::optional(now) : std::nullopt;
+    });
+  }
+
+  std::unique_ptr<NodeRuntime> runtime;
+};
+
+inline bool run_until(std::initializer_list<const ConnectorNode*> nodes, const std::function<bool()>& condition) {
+  for (const TimePoint deadline = TimePoint::clock::now() + 60s; TimePoint::clock::now() < deadline;) {
+    if (condition()) return true;
+    for (const ConnectorNode* node : nodes) node->run_turn();
+  }
+  return false;
+}
+
+}  // namespace treecast
