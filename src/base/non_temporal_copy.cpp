@@ -30,7 +30,7 @@ void copy_non_temporal(ByteView input, uint8_t* output) {
     output += end;
   }
 #endif
-  std::ranges::copy(input, output);
+  std::copy_n(input.data(), input.size(), output);
 }
 
 }  // namespace treecast

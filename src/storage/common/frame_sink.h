@@ -46,10 +46,10 @@ class ReverificationRequest : public Error {
 ///
 /// Functions run on executors, may block, and throw Error, which fails the replica. They form three groups. Calls
 /// within the first or the second group never overlap, but the groups run concurrently:
-///   1. write, write_unseeded, flush, commit, get_content_size, get_seeded_content, get_spool_window, mark_damaged
+///   1. write, write_header, flush, commit, get_seeded_content, get_spool_window, mark_damaged
 ///   2. sync, publish
 ///   3. all others, which may also overlap each other
-/// open() overlaps only group 3, of this sink or of an earlier sink of the same name.
+/// open() overlaps only group 3 without write_content(), of this sink or of an earlier sink of the same name.
 class FrameSink {
  public:
   virtual ~FrameSink() = default;
@@ -65,18 +65,20 @@ class FrameSink {
   };
   /// Stores a verified frame, whose header and payload are the concatenation of `pieces`. Frames usually come in log
   /// order, but during re-verification, rewrites of damaged frames interleave with appends of new content frames.
+  /// A dataset's content frame must have passed write_content(), and `pieces` need only hold its header.
   /// To make room, a stream may trim frames that end at or below `release_offset`.
   virtual WriteResult write(const FrameHeader& header, std::span<const ByteView> pieces, Offset release_offset) = 0;
-  /// Like write(), for a content frame of which the disk lacks only the header and the log ranges `unseeded`. The
-  /// other bytes of `pieces` are undefined, and absent if `unseeded` is empty.
-  virtual void write_unseeded(const FrameHeader&, std::span<const ByteView> /*pieces*/, const RangeSet& /*unseeded*/) {}
-  /// Completes the preceding writes, whose `pieces` stay valid until then. Called before they are committed.
+  /// Starts to store a dataset's verified content, between the commits of the manifest and the trailer. Outside the
+  /// content offsets `changed`, the disk holds these bytes already. Concurrent calls have disjoint ranges.
+  virtual void write_content(uint64_t /*content_offset*/, std::span<const ByteView> /*pieces*/,
+                             const RangeSet& /*changed*/) {}
+  /// Like write(), for a dataset's content frame of which only the content offsets `changed` were written.
+  virtual void write_header(const FrameHeader&, std::span<const ByteView> /*pieces*/, const RangeSet& /*changed*/) {}
+  /// Completes the preceding calls of write() and write_header(). Called before their frames are committed.
   virtual void flush() {}
   /// Called once for each untrimmed frame, strictly in log order, after it was written or re-verified: the log is now
   /// correct up to the frame's end. If the frame ends a section, `section` is the section's concatenated payload.
   virtual void commit(const FrameHeader& header, ByteView section) = 0;
-  /// The size of the whole content, or 0 while it is unknown.
-  virtual uint64_t get_content_size() const { return 0; }
   /// Null for a stream, and until the manifest is committed.
   virtual std::shared_ptr<const SeededContent> get_seeded_content() const { return nullptr; }
   /// Rises while the commit of the manifest links the files of another version. May be called on any thread.

@@ -30,7 +30,7 @@ struct FileExtent {
 /// The functions that apply or compare attributes need a manifest with the published permissions.
 class ContentTree {
  public:
-  /// A tree that is changed or has a TreeSnapshot needs `link_journal`, and those uses are not thread-safe.
+  /// A tree that is changed or has a TreeSnapshot needs `link_journal`.
   ContentTree(FileSystem& file_system, Path root, std::shared_ptr<const Manifest> manifest,
               std::shared_ptr<LinkJournal> link_journal = nullptr);
 

@@ -126,30 +126,33 @@ Path DatasetSink::get_content_directory() const {
 }
 
 FrameSink::WriteResult DatasetSink::write(const FrameHeader& header, std::span<const ByteView> pieces, Offset) {
-  write_unseeded(header, pieces, {FrameLocation(header).get_content_range()});
+  write_header(header, pieces, {{header.content_offset, header.get_content_end()}});
   return {};
 }
 
-void DatasetSink::write_unseeded(const FrameHeader& header, std::span<const ByteView> pieces,
-                                 const RangeSet& unseeded) {
+void DatasetSink::write_content(uint64_t content_offset, std::span<const ByteView> pieces, const RangeSet& changed) {
+  if (!write_state_.content_writer)
+    throw Error(fmt::format("the log of dataset {} has content outside its manifest and trailer", transfer_.name));
+  mark_damaged();
+  write_state_.content_writer->write(content_offset, pieces, changed);
+}
+
+void DatasetSink::write_header(const FrameHeader& header, std::span<const ByteView> pieces, const RangeSet& changed) {
   mark_damaged();
   UnflushedFrame frame{FrameLocation(header)};
-  for (const Range range : unseeded.get_ranges()) {
-    if (!write_state_.content_writer) {
-      write_state_.content_writer = std::make_unique<ContentWriter>(get_snapshot(), *sync_group_);
-    }
-    const auto [begin, end] = convert_to_content_range(header, range);
+  for (const auto [begin, end] : changed.get_ranges())
     frame.entry_indexes.insert({manifest_->find_entry_index(begin), manifest_->find_entry_index(end - 1) + 1});
-    write_state_.content_writer->write(
-        begin, slice_pieces(pieces, {range.begin - header.log_offset, range.end - header.log_offset}));
-  }
   append_pieces(slice_pieces(pieces, {0, frame.location.get_metadata_range().size()}), frame.metadata);
   write_state_.unflushed_frames.push_back(std::move(frame));
 }
 
 // Content comes first, so that the sync which takes a frame's entry of new_frame_ranges also covers its content.
 void DatasetSink::flush() {
-  if (write_state_.content_writer) write_state_.content_writer->flush();
+  for (const UnflushedFrame& frame : write_state_.unflushed_frames) {
+    const uint64_t begin = frame.location.content_offset;
+    if (write_state_.content_writer)
+      write_state_.content_writer->flush({begin, begin + frame.location.get_content_range().size()});
+  }
   if (write_state_.unflushed_frames.empty()) return;
   sync_group_->track_write(frame_file_path_, [this] { write_frame_metadata(); });
 }
@@ -188,15 +191,15 @@ void DatasetSink::rewrite_frame(const FrameHeader& header) {
                          verify_frame_payload(header, ByteView(frame).subspan(header.get_header_size()));
   if (!is_intact) throw Error(fmt::format("the frame at log offset {} changed after a failed sync", header.log_offset));
   // No transfer writes to a hard-linked file, so none of its pages can be unsynced.
-  const Range content_range = FrameLocation(header).get_content_range();
   RangeSet unlinked;
-  const uint64_t distance = content_range.begin - header.content_offset;
   for (Range rest{header.content_offset, header.get_content_end()}; !rest.empty();) {
     const Range gap = write_state_.seeded_content->hard_linked.find_first_gap(rest);
-    unlinked.insert({gap.begin + distance, gap.end + distance});
+    unlinked.insert(gap);
     rest.begin = gap.empty() ? rest.end : gap.end;
   }
-  write_unseeded(header, std::array{ByteView(frame)}, unlinked);
+  if (!unlinked.empty())
+    write_content(header.content_offset, std::array{ByteView(frame).subspan(header.get_header_size())}, unlinked);
+  write_header(header, std::array{ByteView(frame)}, unlinked);
   write_state_.unflushed_frames.back().is_rewritten = true;
   flush();
 }
@@ -208,6 +211,7 @@ void DatasetSink::commit(const FrameHeader& header, ByteView section) {
   record.log_size = header.get_log_end();
   record.content_size = header.get_content_end();
   if (header.kind == FrameKind::kManifest && header.is_section_end) commit_manifest(section);
+  if (write_state_.content_writer) write_state_.content_writer->set_committed_end(record.content_size);
   if (header.kind == FrameKind::kContent) finish_entries(record.content_size);
   if (header.kind == FrameKind::kTrailer && header.is_section_end) commit_trailer(section);
 }
@@ -227,6 +231,7 @@ void DatasetSink::commit_manifest(ByteView section) {
     manifest_ = cached_manifest_ = tree.share_manifest();
   }
   write_state_.snapshot.emplace(tree);
+  write_state_.content_writer = std::make_unique<ContentWriter>(get_snapshot(), *sync_group_);
   const auto content = std::make_shared<SeededContent>(prepare_tree(tree));
   write_state_.seeded_content = content;
   // How much of a changed file stays shared is not known yet.
@@ -359,6 +364,7 @@ void DatasetSink::mark_damaged() {
     file_system_.create_directory(publisher_.get_staging_directory());
     throw StoredDataChangedError(frame_file_path_);
   }
+  const std::lock_guard lock(damage_mutex_);
   if (is_installed_ && !write_state_.repaired_mark_size) write_state_.repaired_mark_size = publisher_.mark_damaged();
 }
 

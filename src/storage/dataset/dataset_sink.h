@@ -23,10 +23,10 @@ class DatasetSink final : public FrameSink {
 
   StoredLog open() override;
   WriteResult write(const FrameHeader& header, std::span<const ByteView> pieces, Offset release_offset) override;
-  void write_unseeded(const FrameHeader& header, std::span<const ByteView> pieces, const RangeSet& unseeded) override;
+  void write_content(uint64_t content_offset, std::span<const ByteView> pieces, const RangeSet& changed) override;
+  void write_header(const FrameHeader& header, std::span<const ByteView> pieces, const RangeSet& changed) override;
   void flush() override;
   void commit(const FrameHeader& header, ByteView section) override;
-  uint64_t get_content_size() const override { return manifest_ ? manifest_->get_content_size() : 0; }
   std::shared_ptr<const SeededContent> get_seeded_content() const override { return write_state_.seeded_content; }
   uint64_t get_seeded_byte_count() const override { return seeded_byte_count_; }
   ChunkLocations locate_stored_chunks(const FrameHeader& header) override;
@@ -68,7 +68,7 @@ class DatasetSink final : public FrameSink {
     size_t finished_entry_count = 0;
     std::optional<TreeSnapshot> snapshot;  ///< Set from the commit of the manifest until publish().
     std::shared_ptr<const SeededContent> seeded_content;
-    std::unique_ptr<ContentWriter> content_writer;
+    std::unique_ptr<ContentWriter> content_writer;  ///< Set from the manifest until the trailer. Thread-safe.
     std::vector<UnflushedFrame> unflushed_frames;
     std::optional<uint64_t> repaired_mark_size;
     bool is_resumed = false;           ///< An earlier pass has allocated files in the staging directory.
@@ -76,10 +76,14 @@ class DatasetSink final : public FrameSink {
     uint64_t damage_count = 0;         ///< Catalog::get_damage_count() at open().
   };
 
+  uint64_t get_content_size() const { return manifest_->get_content_size(); }
   RangeSet read_log(Offset offset, MutableByteView output, OpenMode content_mode);
   void create_directories();
   /// True for an installed copy without a damage mark, which has not been written since its last successful sync.
-  bool is_known_durable() const { return is_installed_ && !write_state_.repaired_mark_size; }
+  bool is_known_durable() const {
+    const std::lock_guard lock(damage_mutex_);
+    return is_installed_ && !write_state_.repaired_mark_size;
+  }
   void evict_inherited_pages();
   void load_frame_index();
   void write_frame_metadata();
@@ -136,6 +140,7 @@ class DatasetSink final : public FrameSink {
   TrashCollector trash_collector_{file_system_, layout_};
   std::unique_ptr<SyncGroup> sync_group_;  ///< Set from open() until publish().
   WriteState write_state_;
+  mutable std::mutex damage_mutex_;  ///< Guards WriteState::repaired_mark_size against write_content().
   std::atomic<uint64_t> seeded_byte_count_ = 0;
 
   /// Held exclusively to change the members below, and shared by read() and load_base(). The other

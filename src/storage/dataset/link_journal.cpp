@@ -74,6 +74,7 @@ std::vector<PendingInode> group_by_inode(FileSystem& file_system, std::span<cons
 
 LinkVerdict LinkJournal::compare_status(uint64_t time_ns, const FileStatus& status) {
   if (static_cast<uint64_t>(status.change_time_ns) == time_ns) return LinkVerdict::kUnchanged;
+  const std::lock_guard lock(*mutex_);
   load_new_records();
   const auto entry = intervals_.find(status.inode);
   if (entry == intervals_.end()) return LinkVerdict::kChanged;
@@ -85,7 +86,7 @@ LinkVerdict LinkJournal::compare_status(uint64_t time_ns, const FileStatus& stat
 }
 
 void LinkJournal::change_links(std::span<const Path> paths, const std::function<void(size_t)>& change_link) {
-  const std::lock_guard lock(append_mutex);
+  const std::scoped_lock lock(*mutex_, append_mutex);
   // A page whose write-back has failed stays readable in the cache. Records behind it would be lost at the next mount.
   if (!std::exchange(is_disk_state_loaded_, true) && file_system_.get_status(path_)) {
     file_system_.evict_cached_files(path_);
@@ -144,7 +145,7 @@ void LinkJournal::change_links(std::span<const Path> paths, const std::function<
 }
 
 void LinkJournal::forget_inodes(std::span<const uint64_t> inodes) {
-  const std::lock_guard lock(append_mutex);
+  const std::scoped_lock lock(*mutex_, append_mutex);
   load_new_records();
   Intervals deleted;
   for (const uint64_t inode : inodes) {

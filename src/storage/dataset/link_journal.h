@@ -1,5 +1,6 @@
 #pragma once
 
+#include <mutex>
 #include <unordered_map>
 #include <unordered_set>
 
@@ -11,7 +12,7 @@ namespace treecast {
 
 /// Adding or removing a hard link advances the file's change time, which would close the gate of every version that
 /// shares the file. One journal for each dataset lists the intervals in which only the links of an inode changed.
-/// See journal/shared-storage.md. Each thread uses its own object. Functions throw Error.
+/// See journal/shared-storage.md. Thread-safe. Functions throw Error.
 class LinkJournal {
  public:
   /// The changes that share one sync of the journal.
@@ -41,6 +42,8 @@ class LinkJournal {
   void append_record(File& file, const Intervals& intervals, bool reserves_space = false);
   static Bytes encode_intervals(const Intervals& intervals);
 
+  /// Held by the public functions. A pointer, so that the object is movable.
+  std::unique_ptr<std::recursive_mutex> mutex_ = std::make_unique<std::recursive_mutex>();
   FileSystem& file_system_;
   Path path_;
   std::unique_ptr<File> loaded_file_;  ///< Stays open, so that no replacement gets its inode number.

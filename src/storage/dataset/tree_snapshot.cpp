@@ -28,7 +28,7 @@ TreeSnapshot::TreeSnapshot(ContentTree tree)
 
 void TreeSnapshot::record_entry(size_t entry_index, const FileStatus& status) {
   change_times_ns_[entry_index] = status.change_time_ns;
-  is_finished_[entry_index] = false;
+  is_finished_[entry_index] = 0;
 }
 
 void TreeSnapshot::record_all_entries() {
@@ -77,7 +77,7 @@ void TreeSnapshot::release_unwritten_blocks(size_t entry_index) {
 }
 
 void TreeSnapshot::finish_entry(size_t entry_index) {
-  if (is_finished_[entry_index]) return;
+  if (is_finished_[entry_index] != 0) return;
   const Path path = tree_.get_path(entry_index);
   std::optional<FileStatus> status = tree_.get_file_system().get_status(path);
   if (!status || (change_times_ns_[entry_index] != 0 && !has_recorded_time(entry_index, status))) {
@@ -95,7 +95,7 @@ void TreeSnapshot::finish_open_file(size_t entry_index, File& file) {
   file.set_mode(entry.mode);
   file.set_modification_time(entry.modification_time_ns);
   record_entry(entry_index, file.get_status());
-  is_finished_[entry_index] = true;
+  is_finished_[entry_index] = 1;
 }
 
 void TreeSnapshot::require_unchanged_tree() const {

@@ -8,7 +8,7 @@ namespace treecast {
 
 /// The change times (ctime) that a tree's entries had when they were last written or read for verification. The
 /// kernel advances a change time with every change, so one stat per entry finds the changes of other processes.
-/// Not thread-safe. Throws Error on I/O failures.
+/// Calls for different entries may overlap, except those that copy a file. Throws Error on I/O failures.
 class TreeSnapshot {
  public:
   /// Starts without recorded times. An entry without one counts as unchanged.
@@ -51,7 +51,7 @@ class TreeSnapshot {
   ContentTree tree_;
   bool* needs_rehash_ = nullptr;  ///< See find_changed_path(). If null, an unconfirmed entry counts as changed.
   std::vector<uint64_t> change_times_ns_;  ///< One per manifest entry; zero if none is recorded.
-  std::vector<bool> is_finished_;          ///< One per manifest entry; true if finish_open_file() recorded it last.
+  std::vector<uint8_t> is_finished_;       ///< One per manifest entry; true if finish_open_file() recorded it last.
 };
 
 /// The receiver's test: true if the snapshot closes the gate of `version` for some user, or cannot vouch for an entry.

@@ -57,9 +57,9 @@ class File {
   /// Returns the byte count, which is less than output.size() only at the end of the file.
   virtual size_t read(uint64_t offset, MutableByteView output) = 0;
   virtual void write(uint64_t offset, ByteView bytes) = 0;
-  /// Writes the concatenation of `pieces`, which will not be read soon. Large writes bypass the page cache where the
-  /// file system has direct I/O; they are copied through `aligned_buffer`, which consists of whole pages.
-  /// Long runs of zeros become holes.
+  /// Writes the concatenation of `pieces`, which will not be read soon. Large writes, and those of whole pages, bypass
+  /// the page cache where the file system has direct I/O. They are copied through `aligned_buffer`, which consists of
+  /// whole pages, unless it is empty. Long runs of zeros become holes. Concurrent calls must not share a page.
   virtual void write_uncached(uint64_t offset, std::span<const ByteView> pieces, MutableByteView aligned_buffer) = 0;
   /// Extends a file that is shorter than `size` with zeros, and allocates disk space for them.
   virtual void allocate(uint64_t size) = 0;

@@ -40,7 +40,8 @@ inline Pieces list_pieces(const Payload& payload) {
 /// `output` has room for all of `pieces`.
 inline void copy_pieces(std::span<const ByteView> pieces, MutableByteView output) {
   uint8_t* next = output.data();
-  for (const ByteView piece : pieces) next = std::ranges::copy(piece, next).out;
+  // GCC 12 compiles std::ranges::copy() from constant bytes to a loop over single bytes.
+  for (const ByteView piece : pieces) next = std::copy_n(piece.data(), piece.size(), next);
 }
 
 inline SharedBytes join_pieces(std::span<const ByteView> pieces) {

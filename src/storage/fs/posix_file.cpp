@@ -8,10 +8,10 @@
 
 #include <chrono>
 
+#include "base/buffer_pool.h"
 #include "base/non_temporal_copy.h"
 #include "storage/fs/holes.h"
 #include "storage/fs/io_error.h"
-#include "storage/fs/mapped_memory.h"
 #include "storage/fs/pieces.h"
 #include "storage/fs/pinned_pages.h"
 
@@ -21,7 +21,7 @@ namespace {
 constexpr uint64_t kDirectAlignment = 4 * kKiB;
 /// One huge page. A device takes few segments per request, so small pages would split a read into many requests.
 constexpr uint64_t kDirectReadSize = kHugePageSize;
-/// A direct write waits for the device, so smaller writes go through the page cache.
+/// A direct write waits for the device, so smaller writes with partial pages go through the page cache.
 constexpr uint64_t kMinDirectSize = 256 * kKiB;
 constexpr int64_t kMaxTimeSeconds = kUnrepresentableTimeNs / std::nano::den;
 
@@ -82,7 +82,7 @@ PosixFile::PosixFile(Path path, int flags, mode_t creation_mode)
 
 PosixFile::~PosixFile() {
   close(descriptor_);
-  if (direct_descriptor_ >= 0) close(*direct_descriptor_);
+  if (direct_descriptor_ >= 0) close(direct_descriptor_);
 }
 
 FileStatus PosixFile::get_status() {
@@ -115,12 +115,13 @@ void PosixFile::evict_range(uint64_t offset, uint64_t size) const {
 }
 
 std::optional<size_t> PosixFile::read_direct(uint64_t offset, MutableByteView output) {
-  thread_local const MappedMemory aligned_buffer(kDirectReadSize, /*prefers_huge_pages=*/true);
+  const bool is_small = output.size() + 2 * kDirectAlignment <= kMinPooledBufferSize;
+  const Buffer aligned_buffer = allocate_buffer(is_small ? kMinPooledBufferSize : kDirectReadSize);
   size_t total = 0;
   while (total < output.size()) {
     const size_t skipped_size = (offset + total) % kDirectAlignment;
     const size_t end = std::min<size_t>(skipped_size + output.size() - total, kDirectReadSize);
-    const MutableByteView buffer = aligned_buffer.get_bytes().first(end + -end % kDirectAlignment);
+    const MutableByteView buffer = aligned_buffer.bytes.first(end + -end % kDirectAlignment);
     const ssize_t count =
         TEMP_FAILURE_RETRY(pread(descriptor_, buffer.data(), buffer.size(), offset + total - skipped_size));
     if (count < 0 && errno == EINVAL) return std::nullopt;
@@ -158,7 +159,6 @@ void PosixFile::write(uint64_t offset, ByteView bytes) {
 }
 
 void PosixFile::write_uncached(uint64_t offset, std::span<const ByteView> pieces, MutableByteView aligned_buffer) {
-  const std::lock_guard lock(direct_mutex_);
   Range rest{offset, offset + count_bytes(pieces)};
   const auto write_until = [&](uint64_t end) {
     write_dense(rest.begin, slice_pieces(pieces, {rest.begin - offset, end - offset}), aligned_buffer);
@@ -199,16 +199,19 @@ bool PosixFile::try_punch_hole(Range hole) {
 }
 
 // Whole pages are written directly, and the partial pages at both ends through the page cache. The kernel keeps both
-// coherent, provided that no other write to the file is concurrent; see journal/direct-io.md.
+// coherent, provided that no concurrent write shares a page; see journal/direct-io.md.
 void PosixFile::write_dense(uint64_t offset, std::span<const ByteView> pieces, MutableByteView aligned_buffer) {
   const auto write_buffered = [&](Range range) {
+    if (range.empty()) return;
+    const std::lock_guard lock(buffered_mutex_);
     for (const ByteView piece : slice_pieces(pieces, range)) {
       write(offset + range.begin, piece);
       range.begin += piece.size();
     }
   };
   const uint64_t size = count_bytes(pieces);
-  if (size < kMinDirectSize || !prepare_direct_io()) return write_buffered({0, size});
+  const bool prefers_direct = size >= kMinDirectSize || (offset | size) % kDirectAlignment == 0;
+  if (size == 0 || aligned_buffer.empty() || !prefers_direct || !prepare_direct_io()) return write_buffered({0, size});
 
   const Range aligned{-offset % kDirectAlignment, size - (offset + size) % kDirectAlignment};
   for (uint64_t begin = aligned.begin; begin < aligned.end; begin += aligned_buffer.size()) {
@@ -287,19 +290,19 @@ uint32_t PosixFile::get_file_system_type() const {
 bool PosixFile::is_memory_backed() const { return get_file_system_type() == TMPFS_MAGIC; }
 
 bool PosixFile::prepare_direct_io() {
-  if (!direct_descriptor_) {
+  std::call_once(direct_io_flag_, [this] {
     // The file may have been renamed or unlinked since it was opened.
     const std::string link = fmt::format("/proc/self/fd/{}", descriptor_);
     // tmpfs accepts O_DIRECT since Linux 6.6, but the aligned copy would gain nothing there.
     direct_descriptor_ = is_memory_backed() ? -1 : open(link.c_str(), O_WRONLY | O_CLOEXEC);
     // An open() that refuses O_DIRECT raises IN_CLOSE_WRITE, which detect_other_writer() would report.
-    has_direct_writes_ = direct_descriptor_ >= 0 && fcntl(*direct_descriptor_, F_SETFL, O_DIRECT) == 0;
-  }
+    has_direct_writes_ = direct_descriptor_ >= 0 && fcntl(direct_descriptor_, F_SETFL, O_DIRECT) == 0;
+  });
   return has_direct_writes_;
 }
 
 void PosixFile::write_direct(uint64_t offset, ByteView bytes) {
-  const ssize_t result = TEMP_FAILURE_RETRY(pwrite(*direct_descriptor_, bytes.data(), bytes.size(), offset));
+  const ssize_t result = TEMP_FAILURE_RETRY(pwrite(direct_descriptor_, bytes.data(), bytes.size(), offset));
   // EINVAL means that the device needs a larger alignment.
   const size_t written_size = result < 0 && errno == EINVAL ? 0 : check_io_result(result, "write", path_);
   write(offset + written_size, bytes.subspan(written_size));

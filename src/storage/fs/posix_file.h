@@ -69,9 +69,11 @@ class PosixFile final : public File {
   int descriptor_;
   std::atomic<bool> reads_directly_ = false;
   std::atomic<bool> evicts_before_reads_ = false;
-  std::mutex direct_mutex_;               ///< Guards the members below.
-  std::optional<int> direct_descriptor_;  ///< Negative if it could not be opened.
+  std::once_flag direct_io_flag_;  ///< Guards the initialization of the next two members.
+  int direct_descriptor_ = -1;
   bool has_direct_writes_ = false;
+  /// The kernel serializes the buffered writes to a file, and its lock would make the waiting threads spin.
+  std::mutex buffered_mutex_;
 };
 
 }  // namespace treecast

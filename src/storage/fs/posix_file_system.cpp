@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <linux/fs.h>
-#include <sys/inotify.h>
 #include <sys/ioctl.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
@@ -13,6 +12,7 @@
 #include <future>
 
 #include <thread>
+#include "storage/fs/close_watch.h"
 #include "storage/fs/io_error.h"
 #include "storage/fs/posix_access.h"
 #include "storage/fs/posix_file.h"
@@ -46,37 +46,6 @@ struct statvfs get_file_system_status(const Path& path) {
   check_io_result(statvfs(path.c_str(), &status), "stat the file system of", path);
   return status;
 }
-
-/// An inotify watch for IN_CLOSE_WRITE on a file. Reports nullopt if the user's inotify limits are reached.
-class CloseWatch {
- public:
-  explicit CloseWatch(const Path& path) : watch_(inotify_add_watch(get_descriptor(), path.c_str(), IN_CLOSE_WRITE)) {}
-  CloseWatch(const CloseWatch&) = delete;
-  CloseWatch& operator=(const CloseWatch&) = delete;
-  ~CloseWatch() { inotify_rm_watch(get_descriptor(), watch_); }
-
-  std::optional<bool> read_close_event() const {
-    if (watch_ < 0) return std::nullopt;
-    // The events of a watched file carry no name. Those of earlier watches are skipped.
-    for (inotify_event event; ::read(get_descriptor(), &event, sizeof(event)) > 0;) {
-      if (event.wd == watch_ && (event.mask & IN_CLOSE_WRITE) != 0) return true;
-    }
-    return false;
-  }
-
- private:
-  /// One instance for each thread, because closing one waits for an RCU grace period.
-  static int get_descriptor() {
-    thread_local struct Instance {
-      int descriptor = -1;
-      ~Instance() { close(descriptor); }
-    } instance;
-    if (instance.descriptor < 0) instance.descriptor = inotify_init1(IN_NONBLOCK | IN_CLOEXEC);
-    return instance.descriptor;
-  }
-
-  int watch_;
-};
 
 class PosixFileSystem final : public FileSystem {
  public:
@@ -141,9 +110,7 @@ class PosixFileSystem final : public FileSystem {
   std::optional<uint32_t> find_group_id(const std::string& name) override { return find_posix_group_id(name); }
 
   std::optional<bool> detect_other_writer(const Path& path, const std::function<void()>& action) override {
-    const CloseWatch watch(path);
-    action();
-    return watch.read_close_event();
+    return detect_closed_writer(path, action);
   }
 
   std::unique_ptr<WriteTracker> create_write_tracker() override { return std::make_unique<PosixWriteTracker>(); }

@@ -10,6 +10,15 @@ namespace {
 /// Per stage. Enough to keep the pool's threads and the disk's queue busy between turns of the event loop.
 constexpr size_t kMaxJobCount = 48;
 
+RangeSet intersect_sets(const RangeSet& small_set, const RangeSet& large_set) {
+  RangeSet result;
+  for (Range rest : small_set.get_ranges()) {
+    for (Range range; !(range = large_set.find_first_overlap(rest)).empty(); rest.begin = range.end)
+      result.insert(range);
+  }
+  return result;
+}
+
 }  // namespace
 
 ChunkReuser::ChunkReuser(PipelineContext& context, FrameTable& table, std::shared_ptr<FrameWriter> writer,
@@ -92,42 +101,43 @@ void ChunkReuser::start_check(Frame& frame, Stage& stage) {
   const LogWindow& window = context_.window;
   const bool is_buffered = &stage == &buffered_;
   Job job{&frame, &stage};
-  Bytes& bytes = job.check->bytes;
-  bytes.resize(frame.range.size() - frame.content_range.size());
-  const size_t header_size = bytes.size();
-  if (!frame.header_digest) window.read(frame.range.begin, bytes);
-  const RangeSet& candidates = is_buffered ? window.get_unwritten() : window.get_skipped();
-  for (Range rest : frame.unverified.get_ranges()) {
-    for (Range range; !(range = candidates.find_first_overlap(rest)).empty(); rest.begin = range.end) {
-      job.ranges.insert(range);
-      if (!is_buffered) continue;
-      bytes.resize(frame.range.size());
-      window.read(range.begin, std::span(bytes).subspan(range.begin - frame.range.begin, range.size()));
-    }
-  }
+  job.check->encoded_header.resize(frame.range.size() - frame.content_range.size());
+  if (!frame.header_digest) window.read(frame.range.begin, job.check->encoded_header);
+  const RangeSet received = is_buffered ? intersect_sets(frame.unverified, window.get_unwritten()) : RangeSet();
+  for (const Range range : received.get_ranges()) job.check->received.emplace_back(range, window.share_range(range));
+  const RangeSet& unchanged = table_.get_seeded_content()->unchanged;
+  const bool is_changed = unchanged.find_first_overlap(frame.content_range).empty();
+  const bool takes_skipped = !is_buffered || (is_changed && !frame.header_digest && !received.empty());
+  const RangeSet skipped = takes_skipped ? intersect_sets(frame.unverified, window.get_skipped()) : RangeSet();
+  job.ranges = received;
+  job.ranges.insert_all(skipped);
   job.check->pending = job.ranges;
-  const bool reads_disk = std::ranges::any_of(job.ranges.get_ranges(), [&](Range range) {
+  const bool reads_unchanged = std::ranges::any_of(job.ranges.get_ranges(), [&](Range range) {
     const uint64_t distance = frame.range.end - frame.content_range.end;
-    return !is_buffered || !table_.get_seeded_content()
-                                ->unchanged.find_first_overlap({range.begin - distance, range.end - distance})
-                                .empty();
+    return !is_buffered || !unchanged.find_first_overlap({range.begin - distance, range.end - distance}).empty();
   });
-  if (reads_disk) started_content_end_ = std::max(started_content_end_, frame.content_range.end);
+  if (reads_unchanged) started_content_end_ = std::max(started_content_end_, frame.content_range.end);
   jobs_.submit(
-      reads_disk ? context_.executors.pool : context_.executors.hash,
+      job.ranges.empty() ? context_.executors.hash : context_.content_executor,
       [check = job.check, sink = context_.sink, content = table_.get_seeded_content(), base = base_, is_buffered,
-       header_size, offset = frame.range.begin, digest = frame.header_digest,
+       skipped, expects_match = expects_match_, offset = frame.range.begin, digest = frame.header_digest,
        committed_end = sync_scheduler_.get_committed_content_size(),
-       prefetched = prefetcher_.find_sequences(reads_disk ? frame.content_range : Range{})] {
-        const MutableByteView encoded_header = std::span(check->bytes).first(header_size);
+       prefetched = prefetcher_.find_sequences(reads_unchanged ? frame.content_range : Range{})] {
+        Bytes& encoded_header = check->encoded_header;
         if (digest && (!sink->read(offset, encoded_header).empty() || compute_sha256(encoded_header) != *digest))
           throw StoredDataChangedError(fmt::format("the frame header at log offset {}", offset));
         check->header = decode_frame_header(encoded_header).value();
         for (const ChunkSequence& sequence : prefetched) check->match_chunks(sequence);
-        check->verify_in_place(*sink, is_buffered ? content->unchanged : content->all, content->unchanged);
-        if (is_buffered) return check->verify_buffered(check->pending);
+        check->verify_in_place(*sink, skipped.empty() ? RangeSet(check->pending) : skipped,
+                               skipped.empty() ? content->unchanged : content->all, content->unchanged, *expects_match);
+        check->verify_received();
+        const RangeSet missing = intersect_sets(check->pending, skipped);
+        RangeSet corrupt = std::exchange(check->pending, missing);
+        corrupt.erase_all(missing);
         if (!check->pending.empty() && base.get()) check->copy_from_base(*base.get());
-        if (!check->pending.empty()) check->copy_from_log(*sink, committed_end);
+        if (is_buffered) check->deferred = std::exchange(check->pending, std::move(corrupt));
+        if (!is_buffered && !check->pending.empty()) check->copy_from_log(*sink, committed_end);
+        check->write_changes(*sink);
       },
       [this, job] { write_queue_.push_back(job); });
 }
@@ -142,12 +152,12 @@ void ChunkReuser::start_write() {
     frame->unverified.insert_all(check->pending);
     frame->unverified.insert_all(check->deferred);
     batch.push_back({.header = check->header,
-                     .bytes = {check->bytes.size(), {{check, check->bytes}}},
+                     .bytes = {check->encoded_header.size(), {{check, check->encoded_header}}},
                      .is_stored = true,
                      .is_verified = frame->unverified.empty()});
-    if (frame->header_digest && check->unwritten.empty()) continue;
-    batch.back().unseeded = check->unwritten;
-    written_size += check->header.get_header_size() + check->unwritten.count_values();
+    if (frame->header_digest && check->changed.empty()) continue;
+    batch.back().changed = check->changed;
+    written_size += check->header.get_header_size() + check->changed.count_values();
   }
   jobs_.submit(
       context_.executors.write,
@@ -168,7 +178,7 @@ void ChunkReuser::finish_job(const Job& job) {
   RangeSet verified = ranges;
   verified.erase_all(frame->unverified);
   if (unwritten_.erase(frame->range.begin) > 0) {
-    frame->header_digest = compute_sha256(ByteView(check->bytes).first(check->header.get_header_size()));
+    frame->header_digest = compute_sha256(check->encoded_header);
     verified.insert({frame->range.begin, check->header.get_payload_offset()});
   }
   for (const Range range : verified.get_ranges()) window.mark_verified(range);

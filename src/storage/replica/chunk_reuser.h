@@ -9,7 +9,8 @@
 namespace treecast {
 
 /// Completes the content frames of which the disk may hold a part. Bytes from the network are verified and written
-/// first, so that they never wait in RAM for the skipped ones, which are then verified in place or copied.
+/// first, so that they never wait in RAM for earlier frames. Skipped ones are verified in place or copied: in a changed
+/// file by that same job, which then needs one read and whole pages, and otherwise later and in log order.
 ///
 ///   buffered --written--> skipped --all found--> verified
 ///      ^                  |     ^
@@ -64,6 +65,7 @@ class ChunkReuser {
   SyncScheduler& sync_scheduler_;
   std::function<void(ByteSource)> failure_handler_;
   LazyChunkBase base_;
+  std::shared_ptr<std::atomic<bool>> expects_match_ = std::make_shared<std::atomic<bool>>();  ///< See ChunkCheck.
   std::map<Offset, Frame> frames_;  ///< By the end of their range.
   std::set<Offset> unwritten_;      ///< The begins of the frames whose headers are not written.
   Stage buffered_;

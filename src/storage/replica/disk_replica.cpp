@@ -262,7 +262,14 @@ void DiskReplica::save_neighbour_notices(const std::vector<Signed<Notice>>& noti
   jobs_.submit(context_.executors.sync, save, [] {});
 }
 
-// Passing through the write and sync executors in turn waits for all jobs of earlier pipelines that change the disk.
+void DiskReplica::await_writes(std::function<void()> completion) {
+  const auto do_nothing = [] {};
+  jobs_.submit(context_.content_executor, do_nothing, [=, this, complete = std::move(completion)] {
+    jobs_.submit(context_.executors.write, do_nothing, complete);
+  });
+}
+
+// After the writes, passing through the sync executor waits for all jobs of earlier pipelines that change the disk.
 // Only the latest call starts a pipeline, whose jobs would otherwise run during the next open().
 void DiskReplica::open_sink() {
   const auto do_nothing = [] {};
@@ -280,7 +287,7 @@ void DiskReplica::open_sink() {
     jobs_.submit(context_.executors.sync, do_nothing,
                  [this] { context_.status.stored_end = context_.status.stored_end.value_or(0); });
   };
-  jobs_.submit(context_.executors.write, do_nothing, submit_open);
+  await_writes(submit_open);
 }
 
 void DiskReplica::start_pipeline(const StoredLog& log) {
@@ -343,7 +350,7 @@ void DiskReplica::handle_job_error(const std::exception_ptr& error) {
   if (context_.transfer.kind == TransferKind::kDataset) start_fingerprint();
 }
 
-// The pending jobs of the write and sync executors may still change files.
+// The pending writes and syncs may still change files.
 void DiskReplica::start_fingerprint() {
   const auto do_nothing = [] {};
   const auto submit_fingerprint = [this] {
@@ -351,8 +358,7 @@ void DiskReplica::start_fingerprint() {
         context_.executors.background, [sink = context_.sink] { return sink->compute_change_fingerprint(); },
         [this](std::optional<uint64_t> fingerprint) { context_.status.change_fingerprint = fingerprint; });
   };
-  jobs_.submit(context_.executors.write, do_nothing,
-               [=, this] { jobs_.submit(context_.executors.sync, do_nothing, submit_fingerprint); });
+  await_writes([=, this] { jobs_.submit(context_.executors.sync, do_nothing, submit_fingerprint); });
 }
 
 void DiskReplica::collect_garbage() {

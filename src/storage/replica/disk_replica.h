@@ -67,6 +67,8 @@ class DiskReplica final : public Replica {
   void poll_label_retry(TimePoint now);
   /// Requires pipeline_.
   bool may_publish() const;
+  /// Calls `completion` once the pending jobs that write have finished, those of earlier replicas included.
+  void await_writes(std::function<void()> completion);
   void open_sink();
   void start_pipeline(const StoredLog& log);
   /// True if no pipeline is going to read stored bytes, and so find reported damage by itself.

@@ -12,7 +12,7 @@ namespace {
 
 Executors select_executors(const Executors& all, TransferKind kind) {
   if (kind == TransferKind::kDataset) return all;
-  return {.hash = all.stream,
+  return {.hash = all.hash,
           .write = all.stream,
           .sync = all.sync,
           .read = all.read,
@@ -79,8 +79,12 @@ std::unique_ptr<Replica> DiskReplicaStore::create_replica(const Signed<Announcem
                                                           std::shared_ptr<FrameSink> sink,
                                                           const std::optional<TransferRecords>& records) {
   const TransferIdentity& transfer = announcement.value.transfer;
-  PipelineContext context{transfer, get_frame_verifier(announcement.value), select_executors(executors_, transfer.kind),
-                          std::move(sink), [this, name = transfer.name] { auditor_.request_dataset_audit(name); }};
+  PipelineContext context{transfer,
+                          get_frame_verifier(announcement.value),
+                          select_executors(executors_, transfer.kind),
+                          transfer.kind == TransferKind::kDataset ? content_executor_ : executors_.hash,
+                          std::move(sink),
+                          [this, name = transfer.name] { auditor_.request_dataset_audit(name); }};
   auto replica = std::make_unique<DiskReplica>(std::move(context), announcement, records, verifier_);
   std::erase_if(replicas_, [](const std::weak_ptr<DiskReplica>& other) { return other.expired(); });
   replicas_.push_back(replica->get_weak_pointer());

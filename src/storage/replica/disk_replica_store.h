@@ -7,6 +7,7 @@
 #include "base/time.h"
 #include "protocol/state/state_store.h"
 #include "storage/common/frame_sink.h"
+#include "storage/common/ordered_executor.h"
 #include "storage/dataset/version_auditor.h"
 #include "storage/dataset/version_sweeper.h"
 #include "storage/fs/file_system.h"
@@ -55,8 +56,8 @@ class DiskReplicaStore final : public ReplicaStore, public StateStore {
   }
 
   /// Starts to verify and store the bytes written since the last call, starts the syncs that are due, and frees idle
-  /// memory. Call it after every poll of the protocol, and no later than the returned deadline. Cheap, and changes no
-  /// ReplicaStatus.
+  /// memory. Call it after every poll of the protocol, and no later than the returned deadline. Cheap. Where it finds
+  /// damage, a job's completion follows, after which the protocol is polled.
   TimePoint poll(TimePoint now);
   /// True once after each save_state(), which may have switched a `current` link.
   bool take_state_change() { return std::exchange(has_state_change_, false); }
@@ -89,6 +90,8 @@ class DiskReplicaStore final : public ReplicaStore, public StateStore {
   FileSystem& file_system_;
   ExecutorMonitor executor_monitor_;
   Executors executors_;
+  OrderedExecutor content_executor_{
+      executors_.pool};  ///< Shared, so that a replica can wait for its predecessor's jobs.
   Verifier verifier_;
   ReplicaStoreOptions options_;
   TransferRecords records_;

@@ -7,9 +7,16 @@
 namespace treecast {
 namespace {
 
-/// Hashing several frames together keeps the SIMD lanes occupied although chunk sizes differ.
-constexpr uint64_t kMaxPayloadBatchSize = 6 * kMiB;
-constexpr size_t kMaxJobCount = 6;
+/// A batch is full above this size, so that it fits a write of 4 MiB. Hashing several frames together keeps the SIMD
+/// lanes occupied although chunk sizes differ.
+constexpr uint64_t kFullBatchSize = 3 * kMiB;
+/// Bounds a job's duration when each chunk is a file of its own.
+constexpr size_t kFullBatchChunkCount = 256;
+constexpr size_t kMaxJobCount = 16;
+/// In the middle of a large dataset, a batch may take this long to fill. At 1 Gbit/s, a direct write for each frame
+/// costs half as much CPU time again (journal/receiver-write-path.md).
+constexpr Duration kMaxBatchDelay = 60ms;
+constexpr Offset kMinDelayedOffset = 32 * kMiB;
 
 }  // namespace
 
@@ -21,75 +28,88 @@ FrameVerifier::FrameVerifier(PipelineContext& context, FrameTable& frames, Heade
       failure_handler_(std::move(failure_handler)),
       jobs_(std::move(observer)) {}
 
-bool FrameVerifier::start_jobs(bool allows_partial_batch) {
-  // More threads join only if more than one batch is waiting. A stream must not queue behind a dataset's jobs.
-  const Executors& executors = context_.executors;
-  Executor& overflow = context_.transfer.kind == TransferKind::kDataset ? executors.pool : executors.hash;
-  bool may_have_backlog = !candidate_ranges_.empty();
-  for (Executor* executor = &executors.hash; start_job(*executor, allows_partial_batch); executor = &overflow) {
-    may_have_backlog = true;
+bool FrameVerifier::check_headers() {
+  if (!finder_.has_candidates({0, kMaxOffset})) return false;
+  const Offset literal_end = context_.window.get_literal_end();
+  bool has_rejection = false;
+  for (HeaderCandidate& candidate : finder_.take_candidates()) has_rejection |= !check_header(candidate);
+  // The completion makes the event loop poll the protocol, and then this object.
+  if (has_rejection || context_.window.get_literal_end() != literal_end || finder_.has_candidates({0, kMaxOffset})) {
+    const auto do_nothing = [] {};
+    jobs_.submit(context_.executors.hash, do_nothing, do_nothing);
   }
-  return may_have_backlog;
+  return true;
 }
 
-bool FrameVerifier::start_job(Executor& executor, bool allows_partial_batch) {
-  if (job_count_ == kMaxJobCount) return false;
-  Job job;
-  if (allows_partial_batch && candidate_ranges_.empty()) job.headers = finder_.take_candidates();
-  // A partial batch can grow until the pending jobs are finished.
-  const uint64_t min_size = allows_partial_batch && job_count_ == 0 ? 1 : kMaxPayloadBatchSize;
-  if (job.headers.empty() && frames_.get_ranges(FrameStage::kHash).count_values() < min_size) return false;
-  for (PendingFrame* frame = nullptr;
-       job.payload_size < kMaxPayloadBatchSize && (frame = frames_.find_first_frame(FrameStage::kHash));) {
+TimePoint FrameVerifier::start_jobs(TimePoint now) {
+  while (job_count_ < kMaxJobCount && start_job(now)) continue;
+  return job_count_ == 0 ? batch_deadline_ : kInfiniteFuture;
+}
+
+bool FrameVerifier::needs_write(const PendingFrame& frame) const {
+  return context_.transfer.kind == TransferKind::kDataset && frame.header.kind == FrameKind::kContent &&
+         !context_.window.get_stored().contains(frame.range);
+}
+
+bool FrameVerifier::start_job(TimePoint now) {
+  std::vector<PendingFrame*> frames;
+  uint64_t size = 0;
+  size_t chunk_count = 0;
+  for (Range rest{0, kMaxOffset}; size <= kFullBatchSize && chunk_count < kFullBatchChunkCount;) {
+    PendingFrame* const frame = frames_.find_first_frame(FrameStage::kHash, rest);
+    if (!frame) {
+      batch_deadline_ = frames.empty() ? kInfiniteFuture : std::min(batch_deadline_, now + kMaxBatchDelay);
+      if (frames.empty() || job_count_ > 0) return false;
+      const bool may_wait = !has_trailer_ && frames.front()->range.begin >= kMinDelayedOffset &&
+                            needs_write(*frames.front()) && context_.window.get_skipped().empty();
+      if (may_wait && now < batch_deadline_) return false;
+      break;
+    }
+    frames.push_back(frame);
+    size += frame->range.size();
+    chunk_count += frame->header.chunks.size();
+    rest.begin = frame->range.end;
+  }
+  batch_deadline_ = kInfiniteFuture;
+  Batch batch;
+  for (PendingFrame* frame : frames) {
     frames_.set_stage(*frame, FrameStage::kRunning);
-    add_payload_check(*frame, job);
+    const Range range = frame->get_payload_range();
+    batch.push_back({range, frame->header.chunks, context_.window.share_range(range)});
+    if (needs_write(*frame)) batch.back().content_offset = frame->header.content_offset;
   }
-  for (const HeaderCandidate& candidate : job.headers) {
-    candidate_ranges_.insert(candidate.frame ? candidate.frame->range : candidate.get_range());
-    if (!candidate.frame || job.payload_size >= kMaxPayloadBatchSize) continue;
-    if (frames_.select_stage(*candidate.frame) == FrameStage::kHash) add_payload_check(*candidate.frame, job);
-  }
-  const bool is_full = job.payload_size >= kMaxPayloadBatchSize;
   ++job_count_;
   jobs_.submit(
-      executor,
-      [batch = std::move(job), id = context_.transfer.id, verifier = context_.verifier]() mutable {
-        for (HeaderCandidate& candidate : batch.headers) {
-          if (!verify_frame_header(candidate.bytes, id, candidate.offset, verifier)) candidate.frame.reset();
-        }
-        hash_payloads(batch.payloads);
-        return std::move(batch);
+      context_.content_executor,
+      [checks = std::move(batch), sink = context_.sink]() mutable {
+        hash_payloads(checks);
+        write_payloads(checks, *sink);
+        return std::move(checks);
       },
-      [this](Job batch) { finish_job(std::move(batch)); });
-  return is_full;
+      [this](const Batch& checks) {
+        --job_count_;
+        for (const PayloadCheck& check : checks)
+          finish_payload_check(*frames_.find_frame(check.range.begin), check.failed);
+      });
+  return true;
 }
 
-void FrameVerifier::add_payload_check(const PendingFrame& frame, Job& job) const {
-  const Range range = frame.get_payload_range();
-  job.payloads[frame.range.begin] = {range, frame.header.chunks, context_.window.share_range(range)};
-  job.payload_size += range.size();
-}
-
-void FrameVerifier::hash_payloads(std::map<Offset, PayloadCheck>& checks) {
+void FrameVerifier::hash_payloads(Batch& batch) {
   std::vector<ByteView> inputs;
-  std::deque<Bytes> joined_chunks;  // Copies of the chunks that lie in several pieces.
-  for (auto& [frame_begin, check] : checks) {
+  std::vector<SharedBytes> joined_chunks;  // Copies of the chunks that lie in several pieces.
+  for (PayloadCheck& check : batch) {
     check.bytes = join_small_pieces(check.bytes);
     const Pieces payload = list_pieces(check.bytes);
     uint64_t offset = 0;
     for (const Chunk& chunk : check.chunks) {
       offset += chunk.size;
       const Pieces pieces = slice_pieces(payload, {offset - chunk.size, offset});
-      if (pieces.size() > 1) {
-        joined_chunks.emplace_back().reserve(chunk.size);
-        append_pieces(pieces, joined_chunks.back());
-      }
-      inputs.push_back(pieces.size() > 1 ? joined_chunks.back() : pieces.front());
+      inputs.push_back(pieces.size() > 1 ? joined_chunks.emplace_back(join_pieces(pieces)).bytes : pieces.front());
     }
   }
   const std::vector<Digest> digests = compute_sha256_batch(inputs);
   auto digest = digests.begin();
-  for (auto& [frame_begin, check] : checks) {
+  for (PayloadCheck& check : batch) {
     Offset offset = check.range.begin;
     for (const Chunk& chunk : check.chunks) {
       if (*digest++ != chunk.digest) check.failed.insert({offset, offset + chunk.size});
@@ -98,36 +118,43 @@ void FrameVerifier::hash_payloads(std::map<Offset, PayloadCheck>& checks) {
   }
 }
 
-void FrameVerifier::finish_job(Job job) {
-  --job_count_;
-  if (!job.headers.empty()) candidate_ranges_.clear();
-  for (HeaderCandidate& candidate : job.headers) {
-    PendingFrame* const frame = finish_header_check(candidate);
-    if (!frame || !context_.window.is_resident(frame->range)) job.payloads.erase(candidate.offset);
-    if (frame && !job.payloads.contains(candidate.offset)) frames_.route_frame(*frame);
+void FrameVerifier::write_payloads(const Batch& batch, FrameSink& sink) {
+  Range content_range;
+  Payload content;
+  const auto write_content = [&] {
+    if (content.size > 0) sink.write_content(content_range.begin, list_pieces(content), {content_range});
+    content = {};
+  };
+  for (const PayloadCheck& check : batch) {
+    if (!check.content_offset || !check.failed.empty()) continue;
+    if (check.content_offset != content_range.end) write_content();
+    if (content.size == 0) content_range.begin = *check.content_offset;
+    append_payload(check.bytes, content);
+    content_range.end = content_range.begin + content.size;
   }
-  for (const auto& [frame_begin, check] : job.payloads) {
-    finish_payload_check(*frames_.find_frame(frame_begin), check.failed);
-  }
+  write_content();
 }
 
-PendingFrame* FrameVerifier::finish_header_check(HeaderCandidate& candidate) {
+bool FrameVerifier::check_header(HeaderCandidate& candidate) {
   // The rejection of an earlier candidate may have discarded this one's bytes.
-  if (!context_.window.is_resident(candidate.get_range())) return nullptr;
-  if (!candidate.frame) {
+  if (!context_.window.is_resident(candidate.get_range())) return false;
+  if (!candidate.frame ||
+      !verify_frame_header(candidate.bytes, context_.transfer.id, candidate.offset, context_.verifier)) {
     if (const std::optional<ByteSource> source = finder_.reject_candidate(candidate)) failure_handler_(*source);
-    return nullptr;
+    return false;
   }
   const Range range = candidate.frame->range;
   if (finder_.find_unframed_end(range.begin) < range.end) {
     // Signed frames overlap only if they belong to different branches of a stream. A new pass forgets both.
     const auto fail = [range] { throw StoredDataChangedError(fmt::format("the frame at log offset {}", range.begin)); };
     jobs_.submit(context_.executors.hash, fail, [] {});
-    return nullptr;
+    return false;
   }
   PendingFrame& frame = frames_.add_frame(std::move(*candidate.frame));
+  has_trailer_ |= frame.header.kind == FrameKind::kTrailer;
   finder_.handle_frame(frame);
-  return &frame;
+  frames_.route_frame(frame);
+  return true;
 }
 
 void FrameVerifier::finish_payload_check(PendingFrame& frame, const RangeSet& failed) {

@@ -6,7 +6,8 @@
 namespace treecast {
 
 /// Verifies resident headers and payloads, in any order. A verified header adds a frame to the table, and a verified
-/// payload moves it to FrameStage::kWrite. Bytes that fail are discarded.
+/// payload moves it to FrameStage::kWrite. Bytes that fail are discarded. The job that hashes a dataset's content also
+/// writes it, while it is in the CPU's cache.
 class FrameVerifier {
  public:
   /// Called for each frame that failed verification.
@@ -15,41 +16,40 @@ class FrameVerifier {
   FrameVerifier(PipelineContext& context, FrameTable& frames, HeaderFinder& finder, JobScope::Observer observer,
                 FailureHandler failure_handler);
 
-  /// Without `allows_partial_batch`, it starts only full batches of payloads, and no check of headers.
-  /// Returns true if complete frames may have to wait for a pending job.
-  bool start_jobs(bool allows_partial_batch);
-  /// The bytes that the pending check of headers uses, although they are in no frame of the table.
-  const RangeSet& get_candidate_ranges() const { return candidate_ranges_; }
+  /// Checks some headers on the event loop, which costs less than a job's two wake-ups. Returns false if there were
+  /// none.
+  bool check_headers();
+  /// A batch of payloads that is not full waits while any job is pending, and so grows with the load. Returns the time
+  /// at which to call again.
+  TimePoint start_jobs(TimePoint now);
 
  private:
   struct PayloadCheck {
     Range range;
     std::vector<Chunk> chunks;
     Payload bytes;
+    std::optional<uint64_t> content_offset;  ///< Set if the job must write the payload.
     RangeSet failed;
   };
-  /// A payload is hashed together with its header if both are resident, which saves a hand-over between threads.
-  struct Job {
-    std::vector<HeaderCandidate> headers;
-    std::map<Offset, PayloadCheck> payloads;  ///< By the start of their frame.
-    uint64_t payload_size = 0;
-  };
+  using Batch = std::vector<PayloadCheck>;
 
-  /// Returns true if it started a full batch.
-  bool start_job(Executor& executor, bool allows_partial_batch);
-  void add_payload_check(const PendingFrame& frame, Job& job) const;
-  static void hash_payloads(std::map<Offset, PayloadCheck>& checks);
-  void finish_job(Job job);
-  /// Returns the new frame, or nullptr.
-  PendingFrame* finish_header_check(HeaderCandidate& candidate);
+  /// Returns false if no batch is due.
+  bool start_job(TimePoint now);
+  /// True if the job that verifies `frame` writes its payload.
+  bool needs_write(const PendingFrame& frame) const;
+  static void hash_payloads(Batch& batch);
+  static void write_payloads(const Batch& batch, FrameSink& sink);
+  /// Returns false if the candidate is not a frame of this log.
+  bool check_header(HeaderCandidate& candidate);
   void finish_payload_check(PendingFrame& frame, const RangeSet& failed);
 
   PipelineContext& context_;
   FrameTable& frames_;
   HeaderFinder& finder_;
   FailureHandler failure_handler_;
-  RangeSet candidate_ranges_;
   size_t job_count_ = 0;
+  bool has_trailer_ = false;
+  TimePoint batch_deadline_ = kInfiniteFuture;  ///< Of the batch that is not full.
   JobScope jobs_;
 };
 

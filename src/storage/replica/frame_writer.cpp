@@ -11,11 +11,11 @@ namespace treecast {
 FrameWriter::Result FrameWriter::write_batch(const std::vector<Frame>& frames, Offset release_offset) {
   if (std::exchange(has_incomplete_batch_, true)) throw Error("an earlier batch of frames could not be written");
   Result result;
-  std::vector<Payload> written_payloads;  // Valid until the flush.
   for (const Frame& frame : frames) {
-    const Pieces pieces = list_pieces(written_payloads.emplace_back(join_small_pieces(frame.bytes)));
-    if (frame.unseeded) {
-      sink_->write_unseeded(frame.header, pieces, *frame.unseeded);
+    const Payload bytes = join_small_pieces(frame.bytes);
+    const Pieces pieces = list_pieces(bytes);
+    if (frame.changed) {
+      sink_->write_header(frame.header, pieces, *frame.changed);
     } else if (!frame.is_stored) {
       const FrameSink::WriteResult written = sink_->write(frame.header, pieces, release_offset);
       if (!written.trimmed.empty()) result.trimmed = written.trimmed;
@@ -48,7 +48,6 @@ FrameWriter::Result FrameWriter::write_batch(const std::vector<Frame>& frames, O
       uncommitted_.add_frame(frame.header, slice_pieces(pieces, {0, frame.header.get_header_size()}));
     }
   }
-  result.content_size = sink_->get_content_size();
   result.seeded_content = sink_->get_seeded_content();
   result.spool_window = sink_->get_spool_window();
   has_incomplete_batch_ = false;

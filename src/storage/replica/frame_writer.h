@@ -10,17 +10,16 @@ class FrameWriter {
  public:
   struct Frame {
     FrameHeader header;
-    Payload bytes;                     ///< The header, and the payload unless it is content that the sink holds.
-    bool is_stored = false;            ///< The sink already holds the frame.
-    std::optional<RangeSet> unseeded;  ///< Set if the sink holds a part; see FrameSink::write_unseeded().
-    bool is_verified = true;           ///< False if some chunks are not; the frame is then passed again.
+    Payload bytes;                    ///< The header, and the payload unless it is content that the sink holds.
+    bool is_stored = false;           ///< The sink already holds the frame.
+    std::optional<RangeSet> changed;  ///< Set if the sink held a part; see FrameSink::write_header().
+    bool is_verified = true;          ///< False if some chunks are not; the frame is then passed again.
   };
   struct Result {
     size_t frame_count = 0;  ///< Less than the batch's size if the spool is full.
     bool is_spool_unread = false;
     std::optional<uint64_t> spool_window;
     Range trimmed;
-    uint64_t content_size = 0;  ///< See FrameSink::get_content_size().
     std::shared_ptr<const SeededContent> seeded_content;
     std::optional<FrameHeader> last_committed;
     std::optional<Digest> checksum;  ///< Set if the batch completed the log.

@@ -3,7 +3,8 @@
 namespace treecast {
 namespace {
 
-constexpr size_t kMaxCandidateCount = 128;
+/// The event loop checks this many signatures in one turn, in less than a millisecond.
+constexpr size_t kMaxCandidateCount = 12;
 /// Under memory pressure, an aligned range of this size is scanned once it is resident, unless a frame overlaps it.
 constexpr uint64_t kScanCellSize = 256 * kKiB;
 constexpr uint64_t kScanStepSize = 64 * kKiB;

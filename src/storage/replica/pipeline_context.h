@@ -10,8 +10,10 @@ namespace treecast {
 struct PipelineContext {
   TransferIdentity transfer;
   Verifier verifier;
-  /// For a stream, `hash` and `write` both refer to the stream executor.
+  /// For a stream, `write` refers to the stream executor.
   Executors executors;
+  /// Verifies payloads, and completes its jobs in order. A dataset's jobs run concurrently, and write the content too.
+  Executor& content_executor;
   std::shared_ptr<FrameSink> sink;
   /// Called if content that other versions may hold or share fails verification.
   std::function<void()> request_audit;

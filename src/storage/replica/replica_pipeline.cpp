@@ -5,15 +5,6 @@
 #include "base/check.h"
 
 namespace treecast {
-namespace {
-
-/// A dataset's received bytes accumulate up to either limit before they wake the workers (journal/storage-cpu.md).
-constexpr uint64_t kMaxDeferredSize = 4 * kMiB;
-constexpr Duration kMaxDeferral = 60ms;
-/// While the rate first rises, the receive window is so small that deferred bytes would count as a storage backlog.
-constexpr Offset kMinDeferredOffset = 32 * kMiB;
-
-}  // namespace
 
 ReplicaPipeline::ReplicaPipeline(PipelineContext& context, const StoredLog& log, ErrorHandler error_handler)
     : context_(context),
@@ -55,14 +46,7 @@ uint64_t ReplicaPipeline::adopt_payload(Offset offset, const Payload& payload) {
   TREECAST_CHECK(offset == range.end);
   if (new_byte_count == 0) return 0;
   unrouted_.insert(range);
-  deferred_size_ += new_byte_count;
-  if (!verifier_.get_candidate_ranges().empty() && !frames_.get_ranges().contains(range)) {
-    unframed_size_ += new_byte_count;
-  }
-  // A log is longer than its content, so the bytes that complete it are never deferred.
-  const Range deferrable{kMinDeferredOffset, write_scheduler_.get_content_size()};
-  const bool may_defer = deferrable.contains(context_.window.get_received().get_upper_bound());
-  if (!may_defer || deferred_size_ >= kMaxDeferredSize) end_deferral();
+  has_changed_ = true;
   // The new bytes may reveal that the rest of their header was skipped.
   if (!context_.window.get_skipped().empty()) update_state();
   return new_byte_count;
@@ -83,18 +67,16 @@ void ReplicaPipeline::set_live_cursor(std::optional<Offset> frame_begin) {
 TimePoint ReplicaPipeline::poll(TimePoint now, Offset release_offset, bool may_publish) {
   context_.status.seeded_byte_count = context_.sink->get_seeded_byte_count();
   context_.window.evict_cache(now);
-  if (deferred_size_ > 0) deferral_deadline_ = std::min(deferral_deadline_, now + kMaxDeferral);
-  if (now >= deferral_deadline_) end_deferral();
-  if (has_changed_ || now >= write_retry_time_) {
-    start_jobs();
+  if (has_changed_ || now >= retry_time_) {
+    const TimePoint batch_deadline = start_jobs(now);
     // Frames that are not yet re-verified and durable must not be trimmed.
-    write_retry_time_ =
-        write_scheduler_.start_jobs(now, std::min(release_offset, context_.status.durable_end), reuser_.get_begin());
+    const Offset trim_limit = std::min(release_offset, context_.status.durable_end);
+    retry_time_ = std::min(batch_deadline, write_scheduler_.start_jobs(now, trim_limit, reuser_.get_begin()));
     update_backlog_size();
   }
   const bool has_damaged_content = is_damage_marked_ && context_.transfer.kind == TransferKind::kDataset;
   const TimePoint check_time = has_damaged_content ? partial_checker_.poll(now) : kInfiniteFuture;
-  return std::min({write_retry_time_, deferral_deadline_, check_time, sync_scheduler_.start_jobs(now, may_publish)});
+  return std::min({retry_time_, check_time, sync_scheduler_.start_jobs(now, may_publish)});
 }
 
 JobScope::Observer ReplicaPipeline::create_observer() {
@@ -136,7 +118,6 @@ void ReplicaPipeline::update_state() {
   status.rejected = {window.get_rejected().find_first_overlap({0, kMaxOffset}).begin,
                      window.get_rejected().get_upper_bound()};
   status.reused_byte_count = window.get_reused_byte_count();
-  if (verifier_.get_candidate_ranges().empty()) unframed_size_ = 0;
   update_backlog_size();
   has_changed_ = true;
 }
@@ -159,9 +140,7 @@ void ReplicaPipeline::move_live_cursor(std::optional<Offset> frame_begin) {
 }
 
 void ReplicaPipeline::drop_abandoned_bytes() {
-  const auto has_unknown_frames = [&](Range range) {
-    return finder_.has_candidates(range) || !verifier_.get_candidate_ranges().find_first_overlap(range).empty();
-  };
+  const auto has_unknown_frames = [&](Range range) { return finder_.has_candidates(range); };
   if (abandoned_.empty() || std::ranges::any_of(abandoned_.get_ranges(), has_unknown_frames)) return;
   RangeSet dropped = abandoned_;
   for (Range bounds : abandoned_.get_ranges()) {
@@ -179,10 +158,7 @@ void ReplicaPipeline::drop_abandoned_bytes() {
 }
 
 void ReplicaPipeline::update_backlog_size() {
-  uint64_t size = frames_.get_backlog_size() + unframed_size_;
-  for (const Range range : verifier_.get_candidate_ranges().get_ranges()) {
-    size += context_.window.get_available().count_values(range);
-  }
+  const uint64_t size = frames_.get_backlog_size();
   ReplicaStatus& status = context_.status;
   const PendingFrame* const next = frames_.find_frame(status.consumed_end);
   status.is_awaiting_local_job = context_.transfer.kind == TransferKind::kDataset && next &&
@@ -190,21 +166,14 @@ void ReplicaPipeline::update_backlog_size() {
   status.backlog_size = status.is_awaiting_local_job ? 0 : Range{write_scheduler_.count_blocked_bytes(), size}.size();
 }
 
-void ReplicaPipeline::end_deferral() {
-  deferred_size_ = 0;
-  deferral_deadline_ = kInfiniteFuture;
-  is_verification_due_ = has_changed_ = true;
-}
-
-void ReplicaPipeline::start_jobs() {
-  // A finished job does not end the deferral: the few bytes that arrived meanwhile would make another small job.
-  if (is_verification_due_ || !loader_.is_finished() || !context_.window.get_skipped().empty()) end_deferral();
-  has_changed_ = false;
+TimePoint ReplicaPipeline::start_jobs(TimePoint now) {
   route_new_bytes();
+  if (verifier_.check_headers()) update_state();
+  has_changed_ = false;
   if (!loader_.is_finished()) loader_.start_jobs(find_readable_end());
   context_.status.is_loading = loader_.has_jobs();
   reuser_.start_jobs();
-  is_verification_due_ &= verifier_.start_jobs(/*allows_partial_batch=*/deferred_size_ == 0);
+  return sync_scheduler_.is_backlogged() ? kInfiniteFuture : verifier_.start_jobs(now);
 }
 
 Offset ReplicaPipeline::find_readable_end() {

@@ -46,8 +46,8 @@ class ReplicaPipeline {
   void move_live_cursor(std::optional<Offset> frame_begin);
   void drop_abandoned_bytes();
   void update_backlog_size();
-  void end_deferral();
-  void start_jobs();
+  /// Returns the time at which to call again.
+  TimePoint start_jobs(TimePoint now);
   /// The end of the stored bytes that the sink can read, which excludes the content until the manifest is committed.
   Offset find_readable_end();
 
@@ -63,16 +63,12 @@ class ReplicaPipeline {
   PartialFrameChecker partial_checker_{context_.window, frames_, [this] { update_state(); }};
 
   std::optional<Offset> live_begin_;
-  RangeSet abandoned_;  ///< Left by the live cursor. Its incomplete frames are dropped once the others are found.
-  RangeSet unrouted_;   ///< The bytes that were received, loaded or skipped since route_new_bytes().
-  uint64_t unframed_size_ = 0;  ///< The bytes that were received outside all frames during the pending header check.
-  bool has_changed_ = true;     ///< Since the last start_jobs().
+  RangeSet abandoned_;       ///< Left by the live cursor. Its incomplete frames are dropped once the others are found.
+  RangeSet unrouted_;        ///< The bytes that were received, loaded or skipped since route_new_bytes().
+  bool has_changed_ = true;  ///< Since the last start_jobs().
   bool is_damage_marked_ = false;
   bool is_audit_requested_ = false;
-  bool is_verification_due_ = false;  ///< The verifier has yet to take bytes whose deferral has ended.
-  uint64_t deferred_size_ = 0;        ///< The bytes received since end_deferral().
-  TimePoint deferral_deadline_ = kInfiniteFuture;
-  TimePoint write_retry_time_ = kInfiniteFuture;
+  TimePoint retry_time_ = kInfiniteFuture;  ///< Of start_jobs().
   JobScope jobs_;
 };
 

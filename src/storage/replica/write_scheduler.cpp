@@ -79,7 +79,7 @@ uint64_t WriteScheduler::count_bytes_to_write(const PendingFrame& frame) const {
 
 FrameWriter::Frame WriteScheduler::prepare_write(const PendingFrame& frame) const {
   FrameWriter::Frame result{.header = frame.header, .is_stored = context_.window.get_stored().contains(frame.range)};
-  const bool needs_payload = frame.header.kind != FrameKind::kContent || !result.is_stored;
+  const bool needs_payload = frame.header.kind != FrameKind::kContent || (is_stream() && !result.is_stored);
   result.bytes = context_.window.share_range(
       {frame.range.begin, needs_payload ? frame.range.end : frame.header.get_payload_offset()});
   return result;
@@ -121,7 +121,6 @@ void WriteScheduler::finish_job(std::span<PendingFrame* const> frames, const Fra
     }
   }
   context_.window.mark_trimmed(result.trimmed);
-  content_size_ = result.content_size;
   status.spool_window = result.spool_window;
   if (result.seeded_content && !frames_.get_seeded_content()) frames_.set_seeded_content(result.seeded_content);
 }

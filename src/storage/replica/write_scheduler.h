@@ -8,8 +8,9 @@ namespace treecast {
 
 /// Passes the frames of FrameStage::kWrite to the FrameWriter, and removes the stored ones from the table.
 ///
-/// A dataset's content is written in any order. A stream's frame beyond a gap must be written twice, so it waits in RAM
-/// unless it continues the live range or memory is short. A manifest or trailer waits for the preceding commit.
+/// A dataset's content is already written, so its headers are stored in any order. A stream's frame beyond a gap must
+/// be written twice, so it waits in RAM unless it continues the live range or memory is short. A manifest or trailer
+/// waits for the preceding commit.
 class WriteScheduler {
  public:
   WriteScheduler(PipelineContext& context, FrameTable& frames, SyncScheduler& sync_scheduler, Offset log_begin,
@@ -20,8 +21,6 @@ class WriteScheduler {
   const std::shared_ptr<FrameWriter>& get_writer() const { return writer_; }
   /// The size of the verified frames that wait for missing bytes.
   uint64_t count_blocked_bytes() const;
-  /// See FrameSink::get_content_size().
-  uint64_t get_content_size() const { return content_size_; }
 
  private:
   struct Batch {
@@ -44,7 +43,6 @@ class WriteScheduler {
   SyncScheduler& sync_scheduler_;
   std::shared_ptr<FrameWriter> writer_;
   size_t job_count_ = 0;
-  uint64_t content_size_ = 0;
   Offset refused_begin_ = kMaxOffset;  ///< The lowest frame for which the spool had no room, until retry_time_.
   TimePoint retry_time_ = kInfiniteFuture;
   JobScope jobs_;

@@ -97,8 +97,9 @@ TEST_F(ExternalChangeTest, WriterFindsATruncationDuringItsWrite) {
   });
   const std::unique_ptr<SyncGroup> sync_group = snapshot.get_tree().get_file_system().create_sync_group("/");
   ContentWriter writer(snapshot, *sync_group);
-  writer.write(0, std::array{ByteView(dataset.content)});
-  EXPECT_THROW(writer.flush(), StoredDataChangedError);
+  const Range range{0, dataset.content.size()};
+  EXPECT_THROW((writer.write(0, std::array{ByteView(dataset.content)}, {range}), writer.flush(range)),
+               StoredDataChangedError);
 }
 
 TEST_F(ExternalChangeTest, WriterFindsAChangeElsewhereInASmallFileDuringItsWrite) {
@@ -108,8 +109,8 @@ TEST_F(ExternalChangeTest, WriterFindsAChangeElsewhereInASmallFileDuringItsWrite
     const std::unique_ptr<SyncGroup> sync_group = snapshot.get_tree().get_file_system().create_sync_group("/");
     ContentWriter writer(snapshot, *sync_group);
     const auto write_part = [&](uint64_t offset) {
-      writer.write(offset, std::array{ByteView(dataset.content).subspan(offset, 1000)});
-      writer.flush();
+      writer.write(offset, std::array{ByteView(dataset.content).subspan(offset, 1000)}, {{0, kMaxOffset}});
+      writer.flush({offset, offset + 1000});
     };
     write_part(1000);
     write_part(2000);

@@ -65,7 +65,7 @@ TEST_F(ReplicaReceptionTest, StoresTheFramesBehindALostHeaderButClaimsOnlyThePre
   const Offset lost_offset = transfer.get_frame_begin(1);
   process.deliver({0, lost_offset});
   process.deliver({lost_offset + 1, transfer.log.size()});
-  process.run_step();
+  while (process.run_step() && process.get_status().is_awaiting_local_job) continue;
   EXPECT_GT(process.get_status().backlog_size, 2'500'000U);
   process.run_until_idle();
   const RangeSet expected{{0, lost_offset}, {transfer.get_frame_begin(2), transfer.content_ranges.get_upper_bound()}};
@@ -220,13 +220,13 @@ TEST_F(ReplicaReceptionTest, FinishedJobStartsNoJobForAFewDeferredBytes) {
   }
   process.run_until_idle();
 
-  deliver_frames(140, 160);  // More than 4 MiB.
+  deliver_frames(140, 153);  // A full batch.
   ASSERT_TRUE(process.run_step());
-  deliver_frames(160, 162);
+  deliver_frames(153, 155);
   process.run_jobs();
-  EXPECT_EQ(process.get_status().consumed_end, large.get_frame_begin(160));
+  EXPECT_EQ(process.get_status().consumed_end, large.get_frame_begin(153));
   process.run_until_idle();
-  EXPECT_EQ(process.get_status().consumed_end, large.get_frame_begin(162));
+  EXPECT_EQ(process.get_status().consumed_end, large.get_frame_begin(155));
 }
 
 TEST_F(ReplicaReceptionTest, PredecessorOnAFullDiskKeepsTheLogOfTheCancelledTransfer) {

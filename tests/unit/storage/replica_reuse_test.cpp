@@ -31,6 +31,40 @@ TEST_F(ReplicaReuseTest, FetchesOnlyTheChunksThatTheBaseLacks) {
   }
 }
 
+TEST_F(ReplicaReuseTest, ScatteredChangesTakeOneReadAndOneWriteForEachFrame) {
+  constexpr uint32_t kChunkSize = 50'001;
+  const Transfer first(Dataset().add_file("large", generate_bytes(40 * 4 * kChunkSize, 1)), 1, "v1", kChunkSize);
+  Dataset changed = first.dataset;
+  ++changed.manifest.entries[0].modification_time_ns;
+  for (size_t index = 0; index < 40; ++index) changed.content[(4 * index + 1) * kChunkSize + 20'000] ^= 1;
+  const Transfer second(changed, 2, "v2", kChunkSize);
+  for (const StorageSharing sharing : {StorageSharing::kHardLinks, StorageSharing::kReflinks}) {
+    MemoryFileSystem disk;
+    disk.set_storage_sharing(sharing);
+    Process process(disk);
+    process.receive(first);
+    std::map<FileOperation, size_t> counts;
+    disk.set_fault_injector([&](FileOperation operation, const Path& path) {
+      if (path.filename() == "large") ++counts[operation];
+      return false;
+    });
+    process.open_transfer(second);
+    for (const Range payload : second.content_ranges.get_ranges()) {
+      process.get_replica().skip({payload.begin, payload.begin + kChunkSize});
+      process.get_replica().skip({payload.begin + 2 * kChunkSize, payload.end});
+    }
+    process.deliver(second.get_range());
+    process.run_until_idle();
+
+    EXPECT_EQ(process.get_status().reused_byte_count, 40 * 3 * kChunkSize);
+    EXPECT_EQ(counts[FileOperation::kRead], 40U);
+    // A copy also has some partial pages, and both have attributes.
+    EXPECT_LE(counts[FileOperation::kWrite], sharing == StorageSharing::kReflinks ? 45U : 60U);
+    expect_published(disk, second);
+    expect_published(disk, first);
+  }
+}
+
 TEST_F(ReplicaReuseTest, FindsAllMissingChunksBeforeTheFirstIsFetched) {
   Process process(file_system_);
   process.receive(transfer_);
