@@ -3,6 +3,7 @@
 
 #include "sim/fuzz/fuzz_command.h"
 #include "sim/scale/decisions_command.h"
+#include "sim/scale/reads_command.h"
 #include "sim/scale/run_command.h"
 #include "sim/score/score_command.h"
 
@@ -13,6 +14,7 @@ int main(int argc, char** argv) {
   int exit_code = 0;
   treecast::sim::add_run_command(application, exit_code);
   treecast::sim::add_decisions_command(application, exit_code);
+  treecast::sim::add_reads_command(application, exit_code);
   treecast::sim::add_score_command(application, exit_code);
   treecast::sim::add_fuzz_command(application, exit_code);
   try {

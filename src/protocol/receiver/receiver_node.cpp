@@ -28,6 +28,15 @@ void ReceiverNode::handle_message(const Message& message, const Address& source_
       open_slot(offer->kind, offer->name).get_follower().handle_offer(*offer, source_address, now);
     return;
   }
+  if (const ReadScope* scope = find_read_scope(message)) {
+    if (is_valid_label(scope->name))
+      open_slot(scope->kind, scope->name).get_follower().handle_read_message(message, source_address, now);
+    return;
+  }
+  if (is_read_reply(message)) {
+    for (TransferSlot& slot : slots_) slot.get_follower().handle_read_message(message, source_address, now);
+    return;
+  }
   if (const auto* query = std::get_if<ObjectQuery>(&message.body); query && message.transfer_id == 0) {
     for (TransferSlot& slot : slots_) {
       if (supply_object(context_.environment, slot.get_follower().find_object(query->object.digest), message,

@@ -168,7 +168,7 @@ void TransferSlot::poll(size_t name_count, PollTimer& timer) {
   // A member that no version selects has no publication that would confirm its record.
   const bool is_confirming = transfers_.empty() && follower_.needs_confirmation() &&
                              !follower_.get_state().announcements.empty() && list_targets().empty();
-  if (is_confirming) follower_.poll_refresh(nullptr, /*allows_sample=*/true, timer);
+  if (is_confirming) follower_.poll_refresh(nullptr, timer);
   const bool is_refreshing = block_unconfirmed_publications(timer) || is_confirming;
   if (!stop_abandoned_run(has_sender, timer) && !is_refreshing) follower_.stop_refresh();
 }
@@ -199,7 +199,7 @@ bool TransferSlot::stop_abandoned_run(bool has_sender, PollTimer& timer) {
   const bool hides_retirement =
       goal_.retirement_generation > (committed == stored->committed_generations.end() ? 0 : committed->second);
   if (!hides_target && !hides_retirement) return false;
-  if (!follower_.poll_refresh(main_->get_context(), /*allows_sample=*/true, timer)) return true;
+  if (!follower_.poll_refresh(main_->get_context(), timer)) return true;
   stop_transfers([&](const HeldTransfer& transfer) { return &transfer == main_; }, timer.now);
   reconciled_inputs_.reset();
   timer.schedule(timer.now);
@@ -226,9 +226,7 @@ bool TransferSlot::block_unconfirmed_publications(PollTimer& timer) {
       const Signed<Decision>* retirement = follower_.get_state().find_retirement();
       const bool may_be_retired = retirement && !follower_.has_roster(retirement->value.roster) &&
                                   retirement->value.generation > announcement.generation;
-      // Only a whole majority shows that a run without a verdict was not cancelled.
-      const bool allows_sample = announcement.phase != TransferPhase::kActive;
-      is_confirmed = follower_.poll_refresh(transfer.get_context(), allows_sample, timer) && !may_be_retired &&
+      is_confirmed = follower_.poll_refresh(transfer.get_context(), timer) && !may_be_retired &&
                      !follower_.get_state().find_cancellation(announcement);
     }
     // A publication reads the revocations from the stored record, which the first saves restore.

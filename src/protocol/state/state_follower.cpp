@@ -10,6 +10,10 @@ namespace {
 
 constexpr size_t kMaxMergedReferenceCount = 8;
 constexpr Duration kSaveRetryInterval = 1s;
+/// A member that may have lost its record counts towards a majority after this time, the default of --eject-after.
+constexpr Duration kUnconfirmedTimeout = 60s;
+/// Limits the memory that entries without a valid signature can occupy.
+constexpr uint64_t kMaxUnverifiedSize = 4 * kMiB;
 
 /// Moves the decisions that satisfy `predicate` from `state` to the result.
 DesiredState extract_decisions(DesiredState& state, const auto& predicate) {
@@ -31,10 +35,25 @@ std::set<Address> list_neighbours(const Roster& roster, MemberIndex self) {
   return addresses;
 }
 
+ReadRoster get_read_roster(const TransferContext& transfer) {
+  const ObjectReference& announced = transfer.get_announcement().roster;
+  const bool is_announced = transfer.roster_tag == 0 && announced.size > 0;
+  return {is_announced ? announced : ObjectReference::compute(transfer.topology->encoded_roster), transfer.topology,
+          transfer.self};
+}
+
 }  // namespace
 
 StateFollower::StateFollower(const Inputs& inputs, DesiredState stored)
-    : inputs_(inputs), untrusted_records_(std::exchange(stored.untrusted_records, {})), copy_(inputs.environment, {}) {
+    : inputs_(inputs),
+      untrusted_records_(std::exchange(stored.untrusted_records, {})),
+      copy_(inputs.environment, {}),
+      unverified_(inputs.environment, {}),
+      reader_({inputs.environment, copy_, unverified_},
+              {std::bind_front(&StateFollower::find_topology, this), std::bind_front(&StateFollower::is_merged, this),
+               [this](const ObjectReference& reference, const Address& supplier, TimePoint now) {
+                 fetcher_.start_fetch(reference, supplier, copy_.dscp, now);
+               }}) {
   copy_.is_unconfirmed =
       std::exchange(stored.is_unconfirmed, false) || (stored.kind == TransferKind::kDataset && stored.empty());
   copy_.assign(std::move(stored));
@@ -79,7 +98,13 @@ void StateFollower::remove_untrusted_entries() {
   copy_.assign(std::move(trusted));
   pending_proposals_ = {};
   record_change({});
+  clear_merged_records();
+}
+
+void StateFollower::clear_merged_records() {
   merged_references_.clear();
+  unverified_.assign({get_state().kind, get_state().name});
+  reader_.clear();
 }
 
 void StateFollower::handle_offer(const StateOffer& offer, const Address& source_address, TimePoint now) {
@@ -92,9 +117,15 @@ void StateFollower::handle_offer(const StateOffer& offer, const Address& source_
   if (offer.needs_reply || (has_other_record && !offer.is_reply)) copy_.send_reply(source_address, offer.token);
 }
 
-bool StateFollower::poll_refresh(const TransferContext* transfer, bool allows_sample, PollTimer& timer) {
+void StateFollower::handle_read_message(const Message& message, const Address& source_address, TimePoint now) {
+  if (const ReadScope* scope = find_read_scope(message); scope && get_state().empty()) copy_.dscp = scope->dscp;
+  reader_.handle_message(message, source_address, now);
+}
+
+bool StateFollower::poll_refresh(const TransferContext* transfer, PollTimer& timer) {
   if (!refresh_) {
     refresh_.emplace(inputs_.environment.generate_random() | 1, timer.now);
+    refresh_start_time_ = timer.now;
     if (transfer) {
       for (const Address& address : list_neighbours(transfer->topology->roster, transfer->self))
         refresh_->add_neighbour(address);
@@ -104,38 +135,36 @@ bool StateFollower::poll_refresh(const TransferContext* transfer, bool allows_sa
   // An entry takes effect only with its roster, which the neighbours' further offers supply.
   const auto is_usable = [this](const ObjectReference& reference) { return is_merged(reference) && has_all_rosters(); };
   const auto request_offer = [this](const Address& address, uint64_t token) { copy_.request_offer(address, token); };
-  const auto is_read = std::bind_front(&StateFollower::is_merged, this);
-  const auto [topology, self] = find_refresh_roster(transfer);
-  const bool is_sampled = topology && allows_sample && topology->roster.members.size() > kMaxSampleSize;
-  bool has_ended = false;
-  if (is_sampled) {
-    has_ended = (refresh_->has_timed_out(timer) &&
-                 refresh_->poll_sample(topology->roster, self, copy_.is_unconfirmed, timer, is_read)) ||
-                refresh_->poll(timer, is_usable, request_offer);
-  } else if (refresh_->poll(timer, is_usable, request_offer) || refresh_->has_timed_out(timer)) {
-    has_ended =
-        !topology || refresh_->poll_majority(topology, self, copy_.is_unconfirmed, timer, is_read, request_offer);
+  if (!refresh_->poll(timer, is_usable, request_offer)) return false;
+  std::optional<ReadRoster> roster = find_refresh_roster();
+  if (!roster && transfer) roster = get_read_roster(*transfer);
+  if (roster && !reader_.poll_own_read(*roster, /*counts_unconfirmed=*/false, timer) &&
+      !(timer.is_due(refresh_start_time_ + kUnconfirmedTimeout) &&
+        reader_.poll_own_read(*roster, /*counts_unconfirmed=*/true, timer))) {
+    return false;
   }
-  if (has_ended) confirm_record();
-  return has_ended && !is_loading_ && !has_changed_ && !needs_save_ && !is_saving_;
+  confirm_record();
+  return !is_loading_ && !has_changed_ && !needs_save_ && !is_saving_;
 }
 
-std::pair<std::shared_ptr<const Topology>, MemberIndex> StateFollower::find_refresh_roster(
-    const TransferContext* transfer) const {
+void StateFollower::stop_refresh() {
+  refresh_.reset();
+  reader_.cancel_own_reads();
+}
+
+std::optional<ReadRoster> StateFollower::find_refresh_roster() const {
   const std::vector<ObjectReference> rosters = get_state().list_voting_rosters();
-  if (const std::optional<MemberIndex> self = rosters.empty() ? std::nullopt : find_own_index(rosters.back());
-      self && has_roster(rosters.back())) {
-    return {rosters_.at(rosters.back()).load->topology, *self};
-  }
-  if (transfer == nullptr) return {};
-  return {transfer->topology, transfer->self};
+  const std::optional<MemberIndex> self = rosters.empty() ? std::nullopt : find_own_index(rosters.back());
+  if (!self || !has_roster(rosters.back())) return std::nullopt;
+  return ReadRoster{rosters.back(), find_topology(rosters.back()), *self};
 }
 
 const Bytes* StateFollower::find_object(const Digest& digest) const {
   for (const auto& [reference, roster] : rosters_) {
     if (reference.digest == digest && roster.load->topology) return &roster.load->topology->encoded_roster;
   }
-  return copy_.find_encoding(digest);
+  const Bytes* record = copy_.find_encoding(digest);
+  return record ? record : unverified_.find_encoding(digest);
 }
 
 bool StateFollower::poll(Duration offer_interval, PollTimer& timer) {
@@ -150,6 +179,7 @@ bool StateFollower::poll(Duration offer_interval, PollTimer& timer) {
     accept_object(object);
     timer.schedule(timer.now);
   }
+  reader_.poll(timer);
   if (!neighbours_.empty() && !is_loading_) {
     size_t offer_count = std::min(std::exchange(urgent_offer_count_, 0), neighbours_.size());
     if (timer.is_due(offer_time_)) {
@@ -258,8 +288,11 @@ std::vector<std::string> StateFollower::list_fleet_labels() const {
   return labels;
 }
 
-bool StateFollower::has_roster(const ObjectReference& roster) const {
-  return rosters_.contains(roster) && rosters_.at(roster).load->topology;
+bool StateFollower::has_roster(const ObjectReference& roster) const { return find_topology(roster) != nullptr; }
+
+std::shared_ptr<const Topology> StateFollower::find_topology(const ObjectReference& roster) const {
+  const auto entry = rosters_.find(roster);
+  return entry != rosters_.end() ? entry->second.load->topology : nullptr;
 }
 
 bool StateFollower::has_all_rosters() const {
@@ -308,11 +341,14 @@ void StateFollower::accept_object(const FetchedObject& object) {
     urgent_offer_count_ = kMaxMemberCount;
     return;
   }
+  if (unverified_.get_reference().size > kMaxUnverifiedSize) clear_merged_records();
   record_merged(object.reference);
   const std::optional<DesiredState> fetched = decode_tagged<DesiredState>(object.bytes);
   if (!fetched || fetched->get_slot_name() != get_state().get_slot_name()) return;
-  DesiredState added = get_state().find_missing_entries(*fetched);
+  DesiredState missing = get_state().find_missing_entries(*fetched);
+  DesiredState added = missing;
   added.remove_invalid_entries(inputs_.verifier);
+  unverified_.merge(added.find_missing_entries(std::move(missing)));
   if (!added.revocation_proposals.empty()) {
     DesiredState merged = get_state();
     merged.merge(added);

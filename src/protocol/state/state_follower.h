@@ -4,7 +4,8 @@
 
 #include "protocol/receiver/receiver_name.h"
 #include "protocol/state/digest_fetcher.h"
-#include "protocol/state/record_refresh.h"
+#include "protocol/state/majority_reader.h"
+#include "protocol/state/neighbour_read.h"
 #include "protocol/state/state_copy.h"
 #include "protocol/state/state_store.h"
 #include "protocol/transfer_context.h"
@@ -42,6 +43,8 @@ class StateFollower {
   /// Keeps revocations, which outlive their key. Restores the announcements and decisions whose key is trusted again.
   void remove_untrusted_entries();
   void handle_offer(const StateOffer& offer, const Address& source_address, TimePoint now);
+  /// See MajorityReader::handle_message().
+  void handle_read_message(const Message& message, const Address& source_address, TimePoint now);
   /// Returns the encoded record or roster with this digest, or nullptr.
   const Bytes* find_object(const Digest& digest) const;
   void send_offer(const Address& address) const { copy_.send_offer(address); }
@@ -49,13 +52,13 @@ class StateFollower {
   bool poll(Duration offer_interval, PollTimer& timer);
   /// Completes `goal` with the record's labels and generations, applies it and stores the record.
   void save_state(VersionGoal goal);
-  /// Starts or continues a RecordRefresh, which includes the neighbours in the roster of `transfer` unless that is
-  /// null. Returns true once it has ended, and its result is applied. With `allows_sample`, the neighbours or a sample
-  /// may stand for the majority of a roster of over kMaxSampleSize members.
-  bool poll_refresh(const TransferContext* transfer, bool allows_sample, PollTimer& timer);
-  void stop_refresh() { refresh_.reset(); }
+  /// Starts or continues a refresh, which reads the neighbours' records and then those of a majority. It includes the
+  /// neighbours in the roster of `transfer` unless that is null. Returns true once it has ended, and its result is
+  /// applied.
+  bool poll_refresh(const TransferContext* transfer, PollTimer& timer);
+  void stop_refresh();
   /// True while Vote::is_unconfirmed is set, and a refresh in the recorded roster could clear it.
-  bool needs_confirmation() const { return copy_.is_unconfirmed && find_refresh_roster(nullptr).first != nullptr; }
+  bool needs_confirmation() const { return copy_.is_unconfirmed && find_refresh_roster().has_value(); }
   /// Clears Vote::is_unconfirmed.
   void confirm_record() {
     if (std::exchange(copy_.is_unconfirmed, false)) request_save();
@@ -89,9 +92,11 @@ class StateFollower {
     std::optional<MemberIndex> self;
   };
 
-  /// Returns the recorded roster, or that of `transfer` if the recorded one lacks this member, with this member's
-  /// index. The roster is null if there is neither.
-  std::pair<std::shared_ptr<const Topology>, MemberIndex> find_refresh_roster(const TransferContext* transfer) const;
+  /// Returns the recorded roster, unless it is unknown or lacks this member.
+  std::optional<ReadRoster> find_refresh_roster() const;
+  std::shared_ptr<const Topology> find_topology(const ObjectReference& roster) const;
+  /// Forgets which records are merged, so that they are fetched again.
+  void clear_merged_records();
   /// Returns the trusted announcements and decisions of `entries`, and adds the others to untrusted_records_.
   DesiredState separate_untrusted_entries(DesiredState entries);
   /// See DesiredState::fleet_labels.
@@ -108,6 +113,7 @@ class StateFollower {
   std::vector<Bytes> untrusted_records_;  ///< See DesiredState.
   DesiredState untrusted_entries_;        ///< The union of those.
   StateCopy copy_;
+  StateCopy unverified_;  ///< The rejected entries of the merged records. See ReadResult.
   DigestFetcher fetcher_{inputs_.environment};
   std::deque<ObjectReference> merged_references_;  ///< Recent records that have nothing new for this member.
   std::map<ObjectReference, KnownRoster> rosters_;
@@ -120,7 +126,9 @@ class StateFollower {
   size_t next_neighbour_index_ = inputs_.environment.generate_random();
   size_t urgent_offer_count_ = 3;  ///< A member that starts asks several neighbours, because some may be down.
   TimePoint offer_time_ = kInfinitePast;
-  std::optional<RecordRefresh> refresh_;
+  std::optional<NeighbourRead> refresh_;
+  TimePoint refresh_start_time_;
+  MajorityReader reader_;
 
   std::optional<WithdrawalNotice> notice_;
   bool has_changed_ = true;

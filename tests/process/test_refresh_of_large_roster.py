@@ -11,7 +11,6 @@ from decision_support import (
     wait_for_current_label,
     wait_for_equal_records,
 )
-from known_bugs import expect_bug, mark_open_bug
 from support import DATASET, start_operation
 from test_verdict_of_large_roster import MEMBER_COUNT, SAMPLE_SIZE
 
@@ -25,7 +24,7 @@ SMALL_MEMBER_COUNT = 20
 
 
 def list_sampled_members(cluster):
-    """With the first member, these are a majority of its sample."""
+    """With the first member, these are a majority of SAMPLE_SIZE evenly spaced members."""
     return [cluster.receivers[index * MEMBER_COUNT // SAMPLE_SIZE] for index in range(1, SAMPLE_SIZE // 2 + 1)]
 
 
@@ -85,7 +84,6 @@ def test_member_does_not_publish_a_version_whose_cancellation_a_majority_has_sto
 def test_member_publishes_an_interrupted_push_once_a_bare_majority_runs(start_cluster):
     cluster = start_without_first_member(start_cluster, MEMBER_COUNT)
     start_unfinished_push(cluster).terminate()
-    # The first member asks the running ones last.
     majority_begin = MEMBER_COUNT // 2
     kill_receivers(cluster.receivers[1:majority_begin])
 
@@ -95,10 +93,7 @@ def test_member_publishes_an_interrupted_push_once_a_bare_majority_runs(start_cl
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    "member_count",
-    [SMALL_MEMBER_COUNT, pytest.param(MEMBER_COUNT, marks=mark_open_bug("sampled-refresh-misses-revocation"))],
-)
+@pytest.mark.parametrize("member_count", [SMALL_MEMBER_COUNT, MEMBER_COUNT])
 def test_member_does_not_publish_a_canary_whose_revocation_a_majority_has_stored(start_cluster, member_count):
     cluster = start_without_first_member(start_cluster, member_count)
     stale_receivers = list_neighbours(cluster)
@@ -112,5 +107,4 @@ def test_member_does_not_publish_a_canary_whose_revocation_a_majority_has_stored
 
     replace_running_members(cluster, stale_receivers)
 
-    with expect_bug():
-        assert_labels_remain(cluster.receivers[:1], ["v1"], PUBLICATION_DURATION_S)
+    assert_labels_remain(cluster.receivers[:1], ["v1"], PUBLICATION_DURATION_S)
