@@ -241,7 +241,7 @@ void Node::dispatch_batch(const PacketBatch& batch, TimePoint local_time) {
   header.timestamp += batch.first_index + batch.count - 1;
   const ByteView payload = run.payload.empty() ? ByteView() : ByteView(run.payload).subspan(run_offset, size);
   if (environment_.object_router.handle_data(header, size, payload, local_time)) return;
-  process_->handle_data(header, size, payload, local_time);
+  process_->handle_data(header, payload.empty() ? Payload{size} : Payload{size, {{nullptr, payload}}}, local_time);
 }
 
 void Node::send_message(const Destination& destination, const Message& message) {

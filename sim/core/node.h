@@ -19,7 +19,7 @@ class Process {
   virtual ~Process() = default;
 
   virtual void handle_message(const Message& message, const Address& source_address, TimePoint now) = 0;
-  virtual void handle_data(const DataHeader& /*header*/, uint64_t /*size*/, ByteView /*payload*/, TimePoint /*now*/) {}
+  virtual void handle_data(const DataHeader& /*header*/, const Payload& /*payload*/, TimePoint /*now*/) {}
   /// Returns the next deadline.
   virtual TimePoint poll(TimePoint now) = 0;
 };

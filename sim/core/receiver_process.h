@@ -18,8 +18,8 @@ class ReceiverProcess final : public Process {
   void handle_message(const Message& message, const Address& source_address, TimePoint now) override {
     receiver_.handle_message(message, source_address, now);
   }
-  void handle_data(const DataHeader& header, uint64_t size, ByteView payload, TimePoint now) override {
-    receiver_.handle_data(header, size, payload, now);
+  void handle_data(const DataHeader& header, const Payload& payload, TimePoint now) override {
+    receiver_.handle_data(header, payload, now);
   }
   TimePoint poll(TimePoint now) override {
     const TimePoint deadline = receiver_.poll(now);

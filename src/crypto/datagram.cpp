@@ -4,6 +4,7 @@
 #include <boost/multi_index/key.hpp>
 #include <boost/multi_index/sequenced_index.hpp>
 #include <boost/multi_index_container.hpp>
+#include <functional>
 
 #include "base/check.h"
 #include "base/codec.h"
@@ -22,7 +23,6 @@ using SessionId = std::array<uint8_t, kCounterOffset - kSessionIdOffset>;
 using ShortId = uint32_t;
 using Nonce = std::array<uint8_t, kGcmNonceSize>;
 
-constexpr uint8_t kShortHeaderFlag = 0x80;
 constexpr size_t kShortIdOffset = 1;                                   ///< In a short header.
 constexpr size_t kShortIdIndex = sizeof(SessionId) - sizeof(ShortId);  ///< In a session id.
 
@@ -68,7 +68,7 @@ GcmMessage split_datagram(MutableByteView datagram, HeaderForm form, const Nonce
           .tag = datagram.last<kGcmTagSize>()};
 }
 
-bool decrypt_datagram(AesGcm& cipher, const SessionId& session_id, MutableByteView datagram, HeaderForm form) {
+bool decrypt_datagram(MutableByteView datagram, HeaderForm form, AesGcm& cipher, const SessionId& session_id) {
   const Nonce nonce = build_nonce(session_id, datagram.first(get_header_size(form)));
   const GcmMessage message = split_datagram(datagram, form, nonce);
   if (cipher.decrypt(message)) return true;
@@ -135,15 +135,15 @@ class DatagramOpener::SessionCache {
 
   explicit SessionCache(size_t capacity) : capacity_(capacity) {}
 
-  /// Makes `session` the most recently used if `datagram` is authentic under it.
-  bool decrypt(const ClusterKey& key, const Session& session, MutableByteView datagram, HeaderForm form) {
+  /// Makes `session` the most recently used if `decrypt` succeeds with its cipher and id.
+  bool try_session(const ClusterKey& key, const Session& session, const auto& decrypt) {
     if (const auto position = find_entry(session); position != entries_.end()) {
-      if (!decrypt_datagram(position->cipher, session.id, datagram, form)) return false;
+      if (!decrypt(position->cipher, session.id)) return false;
       entries_.relocate(entries_.begin(), position);
       return true;
     }
     AesGcm cipher(derive_session_key(key, session.id));
-    if (!decrypt_datagram(cipher, session.id, datagram, form)) return false;
+    if (!decrypt(cipher, session.id)) return false;
     entries_.push_front({std::move(cipher), session, get_short_id(session.id)});
     if (entries_.size() > capacity_) entries_.pop_back();
     return true;
@@ -194,10 +194,28 @@ DatagramOpener::DatagramOpener(DatagramOpener&&) noexcept = default;
 DatagramOpener& DatagramOpener::operator=(DatagramOpener&&) noexcept = default;
 DatagramOpener::~DatagramOpener() = default;
 
+OpenResult DatagramOpener::find_short_session(ByteView datagram, const auto& decrypt) {
+  const auto decrypt_in_session = [&](const SessionCache::Session& session) {
+    return cache_->try_session(keys_[session.key_index], session, decrypt);
+  };
+  const auto decrypt_in_next_session = [&](const SessionCache::Session& session) {
+    return decrypt_in_session({compute_next_session_id(session.id), session.key_index});
+  };
+  const auto short_id = load_little_endian<ShortId>(&datagram[kShortIdOffset]);
+  std::optional<SessionCache::Session> session = cache_->find_session(short_id, decrypt_in_session);
+  if (!session) session = cache_->find_session(short_id - 1, decrypt_in_next_session);
+  if (!session) return {cache_->contains(short_id) ? OpenStatus::kAuthenticationFailed : OpenStatus::kUnknownSession};
+  return {OpenStatus::kOk, session->key_index};
+}
+
 OpenResult DatagramOpener::open(MutableByteView datagram) {
-  const bool is_short = !datagram.empty() && datagram[0] == (kWireVersion | kShortHeaderFlag);
+  const bool is_short = has_short_header(datagram);
   if (datagram.size() < (is_short ? kShortDatagramOverhead : kDatagramOverhead)) return {OpenStatus::kTruncated};
-  if (is_short) return open_short(datagram);
+  if (is_short) {
+    OpenResult result = find_short_session(datagram, std::bind_front(decrypt_datagram, datagram, HeaderForm::kShort));
+    result.plaintext = get_payload(datagram, HeaderForm::kShort);
+    return result;
+  }
   if (datagram[0] == kWireVersion || datagram[0] == kInventoryVersion) return open_long(datagram);
   const bool has_known_key = std::ranges::count(key_ids_, load_little_endian<uint16_t>(&datagram[kKeyIdOffset])) > 0;
   return {has_known_key ? OpenStatus::kUnknownVersion : OpenStatus::kAuthenticationFailed};
@@ -208,10 +226,11 @@ OpenResult DatagramOpener::open_long(MutableByteView datagram) {
   SessionId session_id;
   std::copy_n(&datagram[kSessionIdOffset], session_id.size(), session_id.begin());
 
+  const auto decrypt = std::bind_front(decrypt_datagram, datagram, HeaderForm::kLong);
   OpenStatus failure = OpenStatus::kUnknownKey;
   for (size_t key_index = 0; key_index < keys_.size(); ++key_index) {
     if (key_ids_[key_index] != key_id) continue;
-    if (cache_->decrypt(keys_[key_index], {session_id, key_index}, datagram, HeaderForm::kLong)) {
+    if (cache_->try_session(keys_[key_index], {session_id, key_index}, decrypt)) {
       return {OpenStatus::kOk, key_index, get_payload(datagram, HeaderForm::kLong)};
     }
     failure = OpenStatus::kAuthenticationFailed;
@@ -219,18 +238,14 @@ OpenResult DatagramOpener::open_long(MutableByteView datagram) {
   return {failure};
 }
 
-OpenResult DatagramOpener::open_short(MutableByteView datagram) {
-  const auto decrypt_in_session = [&](const SessionCache::Session& session) {
-    return cache_->decrypt(keys_[session.key_index], session, datagram, HeaderForm::kShort);
-  };
-  const auto decrypt_in_next_session = [&](const SessionCache::Session& session) {
-    return decrypt_in_session({compute_next_session_id(session.id), session.key_index});
-  };
-  const auto short_id = load_little_endian<ShortId>(&datagram[kShortIdOffset]);
-  std::optional<SessionCache::Session> session = cache_->find_session(short_id, decrypt_in_session);
-  if (!session) session = cache_->find_session(short_id - 1, decrypt_in_next_session);
-  if (!session) return {cache_->contains(short_id) ? OpenStatus::kAuthenticationFailed : OpenStatus::kUnknownSession};
-  return {OpenStatus::kOk, session->key_index, get_payload(datagram, HeaderForm::kShort)};
+OpenResult DatagramOpener::open_short(ByteView datagram, MutableByteView prefix, MutableByteView rest) {
+  TREECAST_CHECK(has_short_header(datagram) && datagram.size() == kShortDatagramOverhead + prefix.size() + rest.size());
+  const ByteView header = datagram.first(kShortDatagramHeaderSize);
+  const std::array pieces{GcmPiece{datagram.subspan(header.size(), prefix.size()), prefix.data()},
+                          GcmPiece{datagram.subspan(header.size() + prefix.size(), rest.size()), rest.data()}};
+  return find_short_session(datagram, [&](AesGcm& cipher, const SessionId& session_id) {
+    return cipher.decrypt({build_nonce(session_id, header), header, pieces}, datagram.last<kGcmTagSize>());
+  });
 }
 
 size_t DatagramOpener::get_cached_session_count() const { return cache_->size(); }

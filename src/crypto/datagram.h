@@ -24,6 +24,7 @@ constexpr uint8_t kInventoryVersion = 127;
 constexpr size_t kDatagramHeaderSize = 19;
 constexpr size_t kDatagramTagSize = 16;
 constexpr uint32_t kDatagramOverhead = kDatagramHeaderSize + kDatagramTagSize;
+constexpr uint8_t kShortHeaderFlag = 0x80;
 constexpr size_t kShortDatagramHeaderSize = 9;
 constexpr uint32_t kShortDatagramOverhead = kShortDatagramHeaderSize + kDatagramTagSize;
 
@@ -35,6 +36,10 @@ enum class HeaderForm : uint8_t {
 
 constexpr size_t get_header_size(HeaderForm form) {
   return form == HeaderForm::kShort ? kShortDatagramHeaderSize : kDatagramHeaderSize;
+}
+
+inline bool has_short_header(ByteView datagram) {
+  return !datagram.empty() && datagram[0] == (kWireVersion | kShortHeaderFlag);
 }
 
 /// 2^32 AES blocks per key keep the distinguishing advantage below 2^-60.
@@ -90,13 +95,18 @@ class DatagramOpener {
   /// Opens `datagram` in place. A failure leaves it unchanged. Allocates only for an uncached session.
   [[nodiscard]] OpenResult open(MutableByteView datagram);
 
+  /// Opens a datagram with a short header. The first bytes of its plaintext go to `prefix`, and the others to `rest`.
+  /// Their sizes must add up to the plaintext's. A failure leaves garbage in them.
+  [[nodiscard]] OpenResult open_short(ByteView datagram, MutableByteView prefix, MutableByteView rest);
+
   size_t get_cached_session_count() const;
 
  private:
   class SessionCache;
 
   OpenResult open_long(MutableByteView datagram);
-  OpenResult open_short(MutableByteView datagram);
+  /// `decrypt` takes a session's cipher and id, and returns whether the datagram is authentic.
+  OpenResult find_short_session(ByteView datagram, const auto& decrypt);
 
   std::vector<ClusterKey> keys_;
   std::vector<uint16_t> key_ids_;

@@ -75,15 +75,16 @@ void PullFetcher::count_arrival(Range offsets, uint64_t new_size) {
   arrived_size_ += new_size;
 }
 
-bool PullFetcher::handle_data(const DataHeader& header, uint64_t size, ByteView payload, TimePoint now) {
+bool PullFetcher::handle_data(const DataHeader& header, const Payload& payload, TimePoint now) {
+  const uint64_t size = payload.size;
   if (!header.is_from_group) return false;
   context_.environment.counters.group_bytes_received += size;
   group_.handle_data(header, size, now);
   losses_.advance_sent_end(context_.layout.get_stripe(header.offset), header.offset + size);
   const Range offsets = accept_range({header.offset, header.offset + size});
   if (offsets.empty()) return false;
-  const uint64_t new_size = replica_.write(
-      offsets, payload.empty() ? payload : payload.subspan(offsets.begin - header.offset, offsets.size()));
+  const uint64_t new_size = replica_.adopt_payload(
+      offsets.begin, payload.slice({offsets.begin - header.offset, offsets.end - header.offset}));
   count_arrival(offsets, new_size);
   return new_size > 0;
 }

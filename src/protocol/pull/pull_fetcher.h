@@ -30,7 +30,7 @@ class PullFetcher final : public FetchEngine {
   /// See PullServer::RouteProvider.
   StripeRoute get_route(Offset offset, Offset reuse_end) const;
 
-  bool handle_data(const DataHeader& header, uint64_t size, ByteView payload, TimePoint now) override;
+  bool handle_data(const DataHeader& header, const Payload& payload, TimePoint now) override;
   void handle_beacon(const Beacon& beacon, MemberIndex origin, TimePoint now) override;
   void poll(bool is_background, bool is_dormant, PollTimer& timer) override;
   void stop(TimePoint now) override;

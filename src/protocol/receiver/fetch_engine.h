@@ -11,7 +11,7 @@ class FetchEngine {
   virtual ~FetchEngine() = default;
 
   /// Returns true if any of the bytes were new.
-  virtual bool handle_data(const DataHeader& header, uint64_t size, ByteView payload, TimePoint now) = 0;
+  virtual bool handle_data(const DataHeader& header, const Payload& payload, TimePoint now) = 0;
   virtual void handle_beacon(const Beacon& beacon, MemberIndex origin, TimePoint now) = 0;
   /// `is_background`: the member catches up outside the transfer, at the catch-up rate at most.
   virtual void poll(bool is_background, bool is_dormant, PollTimer& timer) = 0;

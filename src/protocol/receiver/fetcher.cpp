@@ -56,7 +56,8 @@ void Fetcher::handle_offer(MemberIndex origin) {
   visit_uplinks([&](Uplink& uplink) { uplink.handle_offer(origin); });
 }
 
-bool Fetcher::handle_data(const DataHeader& header, uint64_t size, ByteView payload, TimePoint now) {
+bool Fetcher::handle_data(const DataHeader& header, const Payload& payload, TimePoint now) {
+  const uint64_t size = payload.size;
   ProtocolCounters& counters = context_.environment.counters;
   counters.payload_bytes_received += size;
   if (header.is_from_group) {
@@ -76,8 +77,8 @@ bool Fetcher::handle_data(const DataHeader& header, uint64_t size, ByteView payl
   if (offsets.empty()) return false;
   const ReplicaStatus& status = replica_.get_status();
   const bool is_live = offsets.begin >= (status.live_range ? status.live_range->begin : status.consumed_end);
-  const uint64_t new_size = replica_.write(
-      offsets, payload.empty() ? payload : payload.subspan(offsets.begin - header.offset, offsets.size()));
+  const uint64_t new_size = replica_.adopt_payload(
+      offsets.begin, payload.slice({offsets.begin - header.offset, offsets.end - header.offset}));
   counters.duplicate_bytes_received += offsets.size() - new_size;
   fetched_byte_count_ += new_size;
   arrived_size_ += new_size;

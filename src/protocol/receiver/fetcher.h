@@ -17,7 +17,7 @@ class Fetcher final : public FetchEngine {
   Fetcher(const TransferContext& context, Replica& replica, TimePoint now);
 
   void handle_offer(MemberIndex origin);
-  bool handle_data(const DataHeader& header, uint64_t size, ByteView payload, TimePoint now) override;
+  bool handle_data(const DataHeader& header, const Payload& payload, TimePoint now) override;
   /// Returns true if the heartbeat is authentic.
   bool handle_heartbeat(const Heartbeat& heartbeat, MemberIndex origin, TimePoint now);
   /// Yields --max-site-rate to a replacement entry that has yet to reach this member's live cursor.

@@ -123,9 +123,9 @@ void HeldTransfer::handle_message(const Message& message, const Address& source_
   session_->handle_message(message, source_address, now);
 }
 
-bool HeldTransfer::handle_data(const DataHeader& header, uint64_t size, ByteView payload, TimePoint now) {
+bool HeldTransfer::handle_data(const DataHeader& header, const Payload& payload, TimePoint now) {
   if (announcement_.value.get_data_tag() != header.transfer_tag) return false;
-  if (session_) session_->handle_data(header, size, payload, now);
+  if (session_) session_->handle_data(header, payload, now);
   return true;
 }
 

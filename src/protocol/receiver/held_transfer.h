@@ -40,7 +40,7 @@ class HeldTransfer {
   bool has_session(const SessionKey& key) const;
   void handle_message(const Message& message, const Address& source_address, TimePoint now);
   /// Returns false if the packet belongs to another transfer.
-  bool handle_data(const DataHeader& header, uint64_t size, ByteView payload, TimePoint now);
+  bool handle_data(const DataHeader& header, const Payload& payload, TimePoint now);
   /// Finished transfers share one poll rate among `name_count` names.
   void poll(size_t name_count, PollTimer& timer);
   /// Call before destroying a transfer that the process outlives.

@@ -89,16 +89,16 @@ void MemberSession::handle_message(const Message& message, const Address& source
   }
 }
 
-void MemberSession::handle_data(const DataHeader& header, uint64_t size, ByteView payload, TimePoint now) {
-  if (const uint64_t run_size = context_.layout.get_run_end(header.offset) - header.offset; size > run_size) {
+void MemberSession::handle_data(const DataHeader& header, const Payload& payload, TimePoint now) {
+  if (const uint64_t run_size = context_.layout.get_run_end(header.offset) - header.offset; payload.size > run_size) {
     DataHeader rest = header;
     rest.offset += run_size;
-    handle_data(header, run_size, payload.first(std::min<size_t>(run_size, payload.size())), now);
-    return handle_data(rest, size - run_size, payload.subspan(std::min<size_t>(run_size, payload.size())), now);
+    handle_data(header, payload.slice({0, run_size}), now);
+    return handle_data(rest, payload.slice({run_size, payload.size}), now);
   }
-  if (context_.get_announcement().is_fenced || !fetcher_.handle_data(header, size, payload, now)) return;
-  parent_role_.head.handle_arrival({header.offset, header.offset + size});
-  if (!header.is_from_group) forward_to_gateway({header.offset, header.offset + size});
+  if (context_.get_announcement().is_fenced || !fetcher_.handle_data(header, payload, now)) return;
+  parent_role_.head.handle_arrival({header.offset, header.offset + payload.size});
+  if (!header.is_from_group) forward_to_gateway({header.offset, header.offset + payload.size});
 }
 
 void MemberSession::forward_to_gateway(Range offsets) {

@@ -33,7 +33,7 @@ class MemberSession {
   void update_announcement(const Signed<Announcement>& announcement);
   /// Takes any message of this transfer. A Notice must be verified, and for another member.
   void handle_message(const Message& message, const Address& source_address, TimePoint now);
-  void handle_data(const DataHeader& header, uint64_t size, ByteView payload, TimePoint now);
+  void handle_data(const DataHeader& header, const Payload& payload, TimePoint now);
   void poll(PollTimer& timer, bool makes_offers);
   /// Call before destroying a session that the process outlives.
   void stop(TimePoint now);

@@ -56,10 +56,10 @@ void ReceiverNode::handle_message(const Message& message, const Address& source_
   for (TransferSlot& slot : slots_) slot.request_standby(message.transfer_id);
 }
 
-void ReceiverNode::handle_data(const DataHeader& header, uint64_t size, ByteView payload, TimePoint now) {
+void ReceiverNode::handle_data(const DataHeader& header, const Payload& payload, TimePoint now) {
   for (TransferSlot& slot : slots_) {
     for (HeldTransfer& transfer : slot.get_transfers()) {
-      if (transfer.handle_data(header, size, payload, now)) return;
+      if (transfer.handle_data(header, payload, now)) return;
     }
   }
 }

@@ -21,9 +21,8 @@ class ReceiverNode {
   ReceiverNode& operator=(const ReceiverNode&) = delete;
 
   void handle_message(const Message& message, const Address& source_address, TimePoint now);
-  /// Takes `size` log bytes at header.offset: one packet, or consecutive packets with the last one's timestamp.
-  /// `payload` holds the bytes, and is empty only with the simulator's virtual payloads.
-  void handle_data(const DataHeader& header, uint64_t size, ByteView payload, TimePoint now);
+  /// Takes the log bytes at header.offset: one packet, or consecutive packets with the last one's timestamp.
+  void handle_data(const DataHeader& header, const Payload& payload, TimePoint now);
   /// Sends what is due and returns the next deadline. Also call after each batch of datagrams or completions.
   TimePoint poll(TimePoint now);
 

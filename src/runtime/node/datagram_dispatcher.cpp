@@ -8,38 +8,24 @@
 namespace treecast {
 namespace {
 
-/// A batch stays in the CPU's cache.
+/// The protocol learns of new bytes at least this often.
 constexpr size_t kMaxBatchPayloadSize = 64 * kKiB;
-/// Copying a larger payload costs more than the sink's work per call.
-constexpr size_t kMaxCollectedPayloadSize = 8 * kKiB;
 
 }  // namespace
 
 void DatagramDispatcher::dispatch_datagram(const Address& source_address, MutableByteView datagram, TimePoint now,
                                            Duration input_delay) {
   ++counters_.packets_received;
+  if (has_short_header(datagram) && datagram.size() >= kDataPacketOverhead) {
+    return dispatch_data(source_address, datagram, now, input_delay);
+  }
   const OpenResult opened = key_ring_.open_datagram(datagram);
-  if (opened.status == OpenStatus::kUnknownKey) {
-    ++counters_.wrong_key_packets;
-    wrong_key_warning_.record(
-        now, fmt::format("wrong key: {} sends datagrams under a cluster key that is not in this host's --key file; "
-                         "sender.key and receiver.key must come from the same keygen run",
-                         source_address.to_string()));
-  } else if (opened.status == OpenStatus::kUnknownVersion) {
-    ++counters_.wrong_version_packets;
-    wrong_version_warning_.record(now, fmt::format("version mismatch: {} uses wire version {} and this host uses {}; "
-                                                   "upgrade treecast on the host with the lower one",
-                                                   source_address.to_string(), datagram[0], kWireVersion));
-  } else if (opened.status == OpenStatus::kUnknownSession) {
-    ++counters_.unknown_session_packets;
-  } else if (opened.status != OpenStatus::kOk) {
-    ++counters_.authentication_failures;
+  if (opened.status != OpenStatus::kOk) {
+    count_failure(opened.status, source_address, datagram, now);
   } else if (datagram[0] == kInventoryVersion) {
     const auto message = decode_tagged<InventoryMessage>(opened.plaintext);
     if (message) return sink_.handle_inventory_message(*message, source_address, opened.key_index, now);
     ++counters_.malformed_packets;
-  } else if (const std::optional<DataHeader> header = decode_data_header(opened.plaintext)) {
-    collect_data(*header, opened.plaintext.subspan(kDataHeaderSize), now, input_delay);
   } else {
     flush_data();
     environment_.input_delay = input_delay;
@@ -51,26 +37,58 @@ void DatagramDispatcher::dispatch_datagram(const Address& source_address, Mutabl
   }
 }
 
-void DatagramDispatcher::collect_data(const DataHeader& header, ByteView payload, TimePoint now, Duration input_delay) {
+void DatagramDispatcher::count_failure(OpenStatus status, const Address& source_address, ByteView datagram,
+                                       TimePoint now) {
+  if (status == OpenStatus::kUnknownKey) {
+    ++counters_.wrong_key_packets;
+    wrong_key_warning_.record(
+        now, fmt::format("wrong key: {} sends datagrams under a cluster key that is not in this host's --key file; "
+                         "sender.key and receiver.key must come from the same keygen run",
+                         source_address.to_string()));
+  } else if (status == OpenStatus::kUnknownVersion) {
+    ++counters_.wrong_version_packets;
+    wrong_version_warning_.record(now, fmt::format("version mismatch: {} uses wire version {} and this host uses {}; "
+                                                   "upgrade treecast on the host with the lower one",
+                                                   source_address.to_string(), datagram[0], kWireVersion));
+  } else if (status == OpenStatus::kUnknownSession) {
+    ++counters_.unknown_session_packets;
+  } else {
+    ++counters_.authentication_failures;
+  }
+}
+
+// The payload is opened behind the previous packet's, which it most likely continues.
+void DatagramDispatcher::dispatch_data(const Address& source_address, ByteView datagram, TimePoint now,
+                                       Duration input_delay) {
+  const size_t size = datagram.size() - kDataPacketOverhead;
+  if (buffers_.get_batch_size() + size > kMaxBatchPayloadSize || !buffers_.has_room(size)) flush_data();
+  std::array<uint8_t, kDataHeaderSize> header_bytes{};
+  const MutableByteView payload = buffers_.reserve_bytes(size);
+  const OpenStatus status = key_ring_.open_short_datagram(datagram, header_bytes, payload).status;
+  if (status != OpenStatus::kOk) return count_failure(status, source_address, datagram, now);
+  const std::optional<DataHeader> header = decode_data_header(header_bytes);
+  if (!header) {
+    ++counters_.malformed_packets;
+    return;
+  }
+
   DataHeader continuation = batch_header_;
-  continuation.offset += batch_payload_.size();
+  continuation.offset += buffers_.get_batch_size();
   ++continuation.timestamp;
-  const bool is_large = payload.size() > kMaxCollectedPayloadSize;
-  if (is_large || header != continuation || batch_payload_.size() + payload.size() > kMaxBatchPayloadSize) flush_data();
+  if (*header != continuation) flush_data();
   environment_.input_delay = input_delay;
-  if (is_large) return sink_.handle_data(header, payload, now);
-  if (batch_payload_.empty()) batch_header_ = header;
-  batch_header_.timestamp = header.timestamp;
+  if (buffers_.get_batch_size() == 0) batch_header_ = *header;
+  batch_header_.timestamp = header->timestamp;
   batch_time_ = now;
-  batch_payload_.insert(batch_payload_.end(), payload.begin(), payload.end());
+  buffers_.commit_bytes(size, header->transfer_tag);
 }
 
 void DatagramDispatcher::flush_data() {
-  if (!batch_payload_.empty() &&
-      !environment_.object_router.handle_data(batch_header_, batch_payload_.size(), batch_payload_, batch_time_)) {
-    sink_.handle_data(batch_header_, batch_payload_, batch_time_);
-  }
-  batch_payload_.clear();
+  if (buffers_.get_batch_size() == 0) return;
+  Payload payload;
+  payload.append(buffers_.take_batch());
+  if (environment_.object_router.handle_data(batch_header_, payload.size, payload.pieces[0].bytes, batch_time_)) return;
+  sink_.handle_data(batch_header_, payload, batch_time_);
 }
 
 void DatagramDispatcher::dispatch_message(const Address& source_address, ByteView plaintext, TimePoint now) {

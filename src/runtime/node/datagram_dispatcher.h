@@ -5,6 +5,7 @@
 #include "protocol/environment.h"
 #include "runtime/node/counter_table.h"
 #include "runtime/node/key_ring.h"
+#include "runtime/node/payload_buffers.h"
 #include "runtime/node/recent_warning.h"
 #include "wire/inventory.h"
 #include "wire/message.h"
@@ -20,7 +21,7 @@ class PacketSink {
 
   virtual void handle_message(const Message&, const Address& /*source_address*/, TimePoint) {}
   /// Takes one packet, or consecutive packets with the timestamp and the arrival time of the last.
-  virtual void handle_data(const DataHeader&, ByteView /*payload*/, TimePoint) {}
+  virtual void handle_data(const DataHeader&, const Payload&, TimePoint) {}
   virtual void handle_inventory_message(const InventoryMessage&, const Address& /*source_address*/,
                                         size_t /*key_index*/, TimePoint) {}
   /// See SendErrorHandler.
@@ -33,7 +34,7 @@ class DatagramDispatcher {
   DatagramDispatcher(KeyRing& key_ring, RuntimeCounters& counters, Environment& environment, PacketSink& sink)
       : key_ring_(key_ring), counters_(counters), environment_(environment), sink_(sink) {}
 
-  /// Decrypts `datagram` in place. A data packet waits for those that continue it, at most until flush_data().
+  /// May overwrite `datagram`. A data packet waits for those that continue it, at most until flush_data().
   /// `input_delay` is in the environment while the sink handles this datagram.
   void dispatch_datagram(const Address& source_address, MutableByteView datagram, TimePoint now, Duration input_delay);
   void flush_data();
@@ -43,7 +44,8 @@ class DatagramDispatcher {
   std::vector<std::string> get_warnings(TimePoint now) const;
 
  private:
-  void collect_data(const DataHeader& header, ByteView payload, TimePoint now, Duration input_delay);
+  void dispatch_data(const Address& source_address, ByteView datagram, TimePoint now, Duration input_delay);
+  void count_failure(OpenStatus status, const Address& source_address, ByteView datagram, TimePoint now);
   void dispatch_message(const Address& source_address, ByteView plaintext, TimePoint now);
 
   KeyRing& key_ring_;
@@ -52,7 +54,7 @@ class DatagramDispatcher {
   PacketSink& sink_;
   DatagramConnector* connector_ = nullptr;
   DataHeader batch_header_;
-  Bytes batch_payload_;
+  PayloadBuffers buffers_;
   TimePoint batch_time_;
   RecentWarning wrong_key_warning_;
   RecentWarning wrong_version_warning_;

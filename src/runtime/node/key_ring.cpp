@@ -36,8 +36,7 @@ void KeyRing::replace_keys(const std::vector<ReceiverKey>& keys) {
   *this = std::move(next);
 }
 
-OpenResult KeyRing::open_datagram(MutableByteView datagram) {
-  const OpenResult result = opener_.open(datagram);
+OpenResult KeyRing::record_result(const OpenResult& result) {
   if (result.status == OpenStatus::kOk) latest_key_index_ = result.key_index;
   return result;
 }

@@ -19,7 +19,11 @@ class KeyRing {
   void replace_keys(const std::vector<ReceiverKey>& keys);
 
   /// Decrypts in place.
-  [[nodiscard]] OpenResult open_datagram(MutableByteView datagram);
+  [[nodiscard]] OpenResult open_datagram(MutableByteView datagram) { return record_result(opener_.open(datagram)); }
+  /// See DatagramOpener::open_short().
+  [[nodiscard]] OpenResult open_short_datagram(ByteView datagram, MutableByteView prefix, MutableByteView rest) {
+    return record_result(opener_.open_short(datagram, prefix, rest));
+  }
   /// Call it for each opened control datagram.
   void record_peer_key(const Address& peer, size_t key_index, TimePoint now);
   /// Encrypts in place. A transfer without an assigned key uses the key that `peer` has just used, or else that of the
@@ -49,6 +53,7 @@ class KeyRing {
     TimePoint expiry_time;
   };
 
+  OpenResult record_result(const OpenResult& result);
   size_t select_peer_key(const Address& peer) const;
   size_t select_key_index(TransferId transfer_id, const Address& peer) const;
 

@@ -167,8 +167,8 @@ class Receiver::Implementation final : private PacketSink {
     node_.handle_message(message, source_address, now);
   }
 
-  void handle_data(const DataHeader& header, ByteView payload, TimePoint now) override {
-    node_.handle_data(header, payload.size(), payload, now);
+  void handle_data(const DataHeader& header, const Payload& payload, TimePoint now) override {
+    node_.handle_data(header, payload, now);
   }
 
   void handle_inventory_message(const InventoryMessage& message, const Address& source_address, size_t key_index,

@@ -37,7 +37,7 @@ class SendRun final : private PacketSink {
 
  private:
   void handle_message(const Message& message, const Address& source_address, TimePoint now) override;
-  void handle_data(const DataHeader&, ByteView, TimePoint) override {}
+  void handle_data(const DataHeader&, const Payload&, TimePoint) override {}
 
   std::unique_ptr<SendInput> create_input(const InputFactory& open_input, const SenderOptions& options,
                                           const StopEvent& stop_event);

@@ -4,6 +4,8 @@
 
 #include <thread>
 
+#include "storage/fs/pieces.h"
+
 namespace treecast {
 namespace {
 
@@ -33,10 +35,11 @@ struct RecordingNode final : PacketSink {
     ++message_count;
     on_message();
   }
-  void handle_data(const DataHeader& header, ByteView payload, TimePoint now) override {
+  void handle_data(const DataHeader& header, const Payload& payload, TimePoint now) override {
     headers.push_back(header);
     arrival_times.push_back(now - runtime.get_environment().input_delay);
-    bytes.insert(bytes.end(), payload.begin(), payload.end());
+    append_pieces(list_pieces(payload), bytes);
+    payloads.push_back(payload);
   }
 
   /// Flushes the send queue, and runs until `packet_count` datagrams have arrived in total.
@@ -60,6 +63,7 @@ struct RecordingNode final : PacketSink {
   std::vector<DataHeader> headers;
   std::vector<TimePoint> arrival_times;
   Bytes bytes;
+  std::vector<Payload> payloads;
 };
 
 ReceiverKey generate_receiver_key() { return derive_receiver_key(generate_sender_key()); }
@@ -108,6 +112,35 @@ TEST(NodeRuntime, JoinsOnlyPacketsThatContinueEachOther) {
   receiver.receive_packets(1 + headers.size());
   EXPECT_THAT(receiver.headers, testing::ElementsAre(DataHeader{.timestamp = 2}, headers[2], headers[3], headers[4]));
   EXPECT_EQ(receiver.bytes.size(), 50);
+}
+
+TEST(NodeRuntime, KeptPayloadsStayIntactAndTransfersShareNoBuffer) {
+  constexpr uint32_t kPayloadSize = 9000;
+  constexpr uint32_t kPacketCount = 200;
+  const ReceiverKey key = generate_receiver_key();
+  RecordingNode sender({key});
+  RecordingNode receiver({key});
+  PatternLog log;
+  sender.send_message(receiver, 0);
+  for (uint32_t index = 0; index < kPacketCount; ++index) {
+    const DataHeader header{
+        .transfer_tag = index * index / 700 % 7, .timestamp = index, .offset = index * kPayloadSize};
+    ASSERT_TRUE(sender.runtime.get_environment().transport.send_data({.address = receiver.runtime.get_local_address()},
+                                                                     header, kPayloadSize, kPayloadSize, log));
+    sender.receive_packets(0);
+    if (index % 5 == 4) receiver.receive_packets(2 + index);
+  }
+
+  EXPECT_EQ(receiver.bytes.size(), kPacketCount * kPayloadSize);
+  std::map<const void*, uint32_t> tags_by_owner;
+  for (size_t index = 0; index < receiver.payloads.size(); ++index) {
+    const DataHeader& header = receiver.headers[index];
+    const SharedBytes& piece = receiver.payloads[index].pieces.at(0);
+    Bytes expected(piece.bytes.size());
+    log.read(header.offset, expected);
+    EXPECT_TRUE(std::ranges::equal(piece.bytes, expected)) << index;
+    EXPECT_EQ(tags_by_owner.emplace(piece.owner.get(), header.transfer_tag).first->second, header.transfer_tag);
+  }
 }
 
 TEST(NodeRuntime, CollectedPacketKeepsItsOwnArrivalTime) {

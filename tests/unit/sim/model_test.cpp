@@ -20,7 +20,8 @@ struct Recorder final : Process {
 
   explicit Recorder(Node& own_node) : node(own_node) {}
   void handle_message(const Message&, const Address&, TimePoint) override {}
-  void handle_data(const DataHeader& header, uint64_t size, ByteView, TimePoint now) override {
+  void handle_data(const DataHeader& header, const Payload& payload, TimePoint now) override {
+    const uint64_t size = payload.size;
     const Range packets{header.offset / kPayloadSize, (header.offset + size) / kPayloadSize};
     receptions.push_back({now, now - node.get_environment().input_delay});
     received_packets.insert(packets);
