@@ -9,6 +9,8 @@
 #include <string>
 #include <vector>
 
+#include "treecast/status.h"
+
 namespace treecast {
 
 struct InventoryOptions {
@@ -60,6 +62,7 @@ struct MemberInventory {
   std::vector<DatasetInventory> datasets;
   std::vector<StreamInventory> streams;
   std::vector<DatasetInventory> retired_datasets;  ///< Those of which no version remains.
+  std::optional<AuditStatus> audit;                ///< Unset before release 0.5.0.
 };
 
 struct FleetInventory {

@@ -38,6 +38,9 @@ struct ReceiverOptions {
   /// If set, called on the network thread every `watchdog_interval`, which proves that the thread is not blocked.
   std::function<void()> on_watchdog;
   std::chrono::nanoseconds watchdog_interval = std::chrono::seconds(10);
+
+  /// All kept versions are hashed again this often, so that corruption is found and repaired. Zero disables that.
+  std::chrono::nanoseconds audit_interval = std::chrono::hours(7 * 24);
 };
 
 /// A resident receiver: accepts every transfer that names it, and serves its neighbours in the trees.

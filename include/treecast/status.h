@@ -53,6 +53,15 @@ struct WithdrawalEjection {
   std::string reason;
 };
 
+/// The periodic re-hash of all kept versions. The re-hash after a restart counts as one.
+struct AuditStatus {
+  /// "scheduled", "running", "overdue" (running for more than the interval), "disabled" or "stopped" (no receiver).
+  std::string state = "stopped";
+  std::optional<uint64_t> finished_at_s;  ///< Unix time of the latest audit's end.
+  std::optional<uint64_t> due_at_s;       ///< Unix time of the next one's start, while "scheduled".
+  uint64_t damage_count = 0;              ///< The damaged versions that periodic audits have ever found here.
+};
+
 struct ReceiverStatus {
   std::string name;
   bool running = false;  ///< False if no daemon answered, and the status was read from the data directory.
@@ -61,6 +70,8 @@ struct ReceiverStatus {
   CounterValues counters;
   std::vector<FailedHook> failed_hooks;
   std::vector<WithdrawalEjection> withdrawal_ejections;  ///< Empty unless `running`.
+  bool rehashing = false;  ///< The versions are being hashed again, after a restart or because of damage.
+  AuditStatus audit;
 };
 
 /// The sender's knowledge of one roster member.

@@ -43,6 +43,13 @@ std::string describe_stream(const std::string& name, const MemberInventory& memb
   return stream->base ? stream->state + ", base " + *stream->base : stream->state;
 }
 
+std::string describe_audit(const MemberInventory& member) {
+  if (!member.audit) return "none";
+  const std::string& state = member.audit->state;
+  return (state == "scheduled" || state == "running" ? "on schedule" : state) +
+         (member.audit->damage_count > 0 ? ", has found damage" : "");
+}
+
 /// Maps each heading of the summary to its classifier.
 std::map<std::string, Classifier> list_subjects(const FleetInventory& inventory, const std::string& name,
                                                 const std::string& expected_label) {
@@ -66,6 +73,7 @@ std::map<std::string, Classifier> list_subjects(const FleetInventory& inventory,
     }
   }
   if (subjects.size() == 1 && !name.empty()) subjects[name] = std::bind_front(describe_dataset, name);
+  if (name.empty()) subjects["treecast audit"] = describe_audit;
   return subjects;
 }
 

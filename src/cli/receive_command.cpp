@@ -53,6 +53,8 @@ void add_receive_command(CLI::App& application) {
   command.add_flag_callback(
       "--no-hard-links", [options] { options->uses_hard_links = false; },
       "Copy unchanged files, so that a push changes no ctime of a kept version");
+  add_duration_option(command, "--audit-interval", options->audit_interval,
+                      "Hash the kept versions again this often; 0s disables it (default: 7d)");
   add_size_option(command, "--stream-spool", options->stream_spool_size, "Disk space per stream (default: 16GB)");
   add_parsed_option(
       command, "--stream-retention",

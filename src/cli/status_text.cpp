@@ -1,5 +1,6 @@
 #include "cli/status_text.h"
 
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -61,6 +62,18 @@ std::string format_transfer(const TransferStatus& transfer) {
                             format_rate({transfer.rate_bps}), describe_limit({transfer.limit_cause}),
                             transfer.lagging ? ", catching up" : "", transfer.relayed_stripes,
                             format_names(transfer.parents), format_names(transfer.children));
+}
+
+std::string format_audit(const ReceiverStatus& status) {
+  const AuditStatus& audit = status.audit;
+  const auto format_time = [](uint64_t time_s) {
+    return fmt::format("{:%F %R} UTC", fmt::gmtime(static_cast<time_t>(time_s)));
+  };
+  std::string text = "audit: " + (status.rehashing ? "hashing the versions again" : escape_text(audit.state));
+  if (audit.due_at_s) text += ", next at " + format_time(*audit.due_at_s);
+  if (audit.finished_at_s) text += ", last finished at " + format_time(*audit.finished_at_s);
+  if (audit.damage_count > 0) text += fmt::format(", has found {} damaged version(s)", audit.damage_count);
+  return text + "\n";
 }
 
 }  // namespace
@@ -136,7 +149,7 @@ std::string format_status_text(const ReceiverStatus& status) {
                         escape_text(hook.detail), hook.will_rerun ? "; it will run again" : "");
   }
   for (const TransferStatus& transfer : status.transfers) text += format_transfer(transfer);
-  return status.transfers.empty() ? text + "no transfers\n" : text;
+  return text + (status.transfers.empty() ? "no transfers\n" : format_audit(status));
 }
 
 std::string format_result_line(const SendReport& report) {

@@ -28,8 +28,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TransferStatus, kind, name, vers
                                                 generation, partial, will_retry)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FailedHook, dataset, version, detail, will_rerun)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(WithdrawalEjection, name, operation, version, reason)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AuditStatus, state, finished_at_s, due_at_s, damage_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReceiverStatus, name, running, transfers, warnings, counters,
-                                                failed_hooks, withdrawal_ejections)
+                                                failed_hooks, withdrawal_ejections, rehashing, audit)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberStatus, name, site, rack, state, confirmed_offset, completion_s,
                                                 ejection_reason, conditions, address, silent_s, first_offset)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StreamBuffer, used_bytes, total_bytes)
@@ -63,7 +64,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatasetInventory, name, current, checksum, ga
                                    fleet_generation, predecessor_generation, predecessor_partial)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StreamInventory, name, state, durable_offset, base, generation)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberInventory, name, address, site, rack, reachable, error, software_version,
-                                   datasets, streams, retired_datasets)
+                                   datasets, streams, retired_datasets, audit)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FleetInventory, duration_s, members)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DoctorFinding, problem, detail)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberDiagnosis, name, address, site, rack, findings, software_version, round_trip_s,

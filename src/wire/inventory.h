@@ -37,6 +37,16 @@ struct InventoryEntry {
   }
 };
 
+/// See AuditStatus.
+struct InventoryAudit {
+  std::string state;
+  std::optional<uint64_t> finished_at_s;
+  std::optional<uint64_t> due_at_s;
+  uint64_t damage_count = 0;
+
+  void visit_fields(auto& visit) { visit(state, finished_at_s, due_at_s, damage_count); }
+};
+
 /// What a member held at one moment after the first request of a query.
 struct Inventory {
   std::string member_name;
@@ -45,8 +55,11 @@ struct Inventory {
   std::vector<InventoryEntry> streams;
   std::vector<InventoryEntry> retired_datasets;
   bool is_host_name = false;  ///< `member_name` was not configured; see ReceiverName.
+  std::optional<InventoryAudit> audit;
 
-  void visit_fields(auto& visit) { visit(member_name, error, datasets, streams, retired_datasets, is_host_name); }
+  void visit_fields(auto& visit) {
+    visit(member_name, error, datasets, streams, retired_datasets, is_host_name, audit);
+  }
 };
 
 /// Asks for a part of the encoded Inventory.

@@ -182,6 +182,8 @@ void MemoryFileSystem::set_storage_sharing(StorageSharing sharing) { disk_->shar
 
 void MemoryFileSystem::advance_clock(int64_t duration_ns) { disk_->clock_ns += duration_ns; }
 
+int64_t MemoryFileSystem::read_clock_ns() { return disk_->clock_ns; }
+
 void MemoryFileSystem::set_durable_size(const Path& path, uint64_t size) {
   disk_->inodes.at(find_inode(*disk_, path)).durable.contents.resize(size);
 }

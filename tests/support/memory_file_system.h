@@ -53,6 +53,7 @@ class MemoryFileSystem : public FileSystem {
   std::optional<FileStatus> get_status(const Path& path) override;
   std::vector<std::string> list_directory(const Path& path) override;
   std::string read_symlink(const Path& path) override;
+  int64_t read_clock_ns() override;
   uint64_t get_free_space(const Path& path) override;
   bool create_directory(const Path& path) override;
   void create_symlink(const std::string& target, const Path& path) override;

@@ -1,12 +1,13 @@
 #include <fmt/format.h>
 
 #include "base/units.h"
-#include "runtime/client/damage_finder.h"
 #include "runtime/client/directory_watcher.h"
 #include "runtime/client/receiver_query.h"
+#include "runtime/client/shared_rehash.h"
 #include "runtime/control/control_client.h"
 #include "runtime/log.h"
 #include "runtime/naming.h"
+#include "storage/dataset/boot_id.h"
 #include "storage/dataset/catalog.h"
 #include "storage/dataset/dataset_layout.h"
 #include "storage/dataset/label_register.h"
@@ -23,7 +24,7 @@ constexpr Duration kFirstLogDelay = 1s;
 constexpr Duration kLogInterval = 60s;
 /// A version conflict is followed by the sender's ejection notice, which is the more exact result.
 constexpr Duration kEjectionNoticeTimeout = 2s;
-/// After a reboot, a running receiver gets this long to re-hash a version, so that not every waiting job does.
+/// A running receiver gets this long to begin the re-hash of a version, or to store its result.
 constexpr Duration kReceiverRehashTimeout = 60s;
 /// A read error may be transient. The delay doubles after each failed re-hash.
 constexpr Duration kFirstRehashRetryDelay = 2s;
@@ -34,6 +35,7 @@ struct RehashState {
   std::optional<TransferId> failed_id;  ///< Its re-hash has failed, and is repeated at `retry_time`.
   TimePoint retry_time;
   Duration retry_delay = kFirstRehashRetryDelay;
+  bool is_left_to_receiver = false;  ///< The latest check found the receiver's re-hash running in place of this one.
 };
 
 std::string describe_transfer(const DatasetQuery& query, const std::optional<TransferStatus>& transfer) {
@@ -64,7 +66,7 @@ bool selects_transfer(const Catalog& catalog, const DatasetQuery& query, const T
 bool try_rehash_version(const DatasetQuery& query, const PublishedVersion& version, RehashState& rehash) {
   if (rehash.failed_id == version.record.transfer.id && TimePoint::clock::now() < rehash.retry_time) return false;
   if (TimePoint::clock::now() < rehash.start_time && is_control_socket_open(query.data_directory)) return false;
-  if (find_damage(VersionChecker(get_posix_file_system(), query.data_directory, version)).empty()) return true;
+  if (run_shared_rehash(query.data_directory, version)) return true;
   rehash.failed_id = version.record.transfer.id;
   rehash.retry_time = TimePoint::clock::now() + std::exchange(rehash.retry_delay, 2 * rehash.retry_delay);
   return false;
@@ -72,12 +74,24 @@ bool try_rehash_version(const DatasetQuery& query, const PublishedVersion& versi
 
 WaitResult check_held_version(const DatasetQuery& query, VersionHold hold, RehashState& rehash) {
   const PublishedVersion version = hold.version;
+  const TransferIdentity& transfer = version.record.transfer;
+  const DatasetLayout layout(query.data_directory, query.name);
+  const std::string subject = fmt::format("dataset {} version {} is not complete", query.name, transfer.version);
+  const auto leave_rehash_to_receiver = [&] {
+    // For a user who could not hash the version, the timeout applies.
+    rehash.is_left_to_receiver = can_read_digests(layout, transfer.id);
+    return WaitResult{.message = subject + ": the receiver is hashing it again after a restart"};
+  };
+  // Waiting jobs must not compete with that re-hash by testing every file again and again.
+  if (!is_verified_since_boot(get_posix_file_system(), layout, transfer.id) &&
+      is_receiver_rehashing(query.data_directory))
+    return leave_rehash_to_receiver();
   GateCheck gate = check_gate(get_posix_file_system(), query.data_directory, version);
-  if (gate.needs_rehash && !gate.changed_path && try_rehash_version(query, version, rehash)) {
-    gate = {check_gate(get_posix_file_system(), query.data_directory, version).changed_path};
+  if (gate.needs_rehash && !gate.changed_path) {
+    if (is_receiver_rehashing(query.data_directory)) return leave_rehash_to_receiver();
+    if (try_rehash_version(query, version, rehash))
+      gate = {check_gate(get_posix_file_system(), query.data_directory, version).changed_path};
   }
-  const std::string subject =
-      fmt::format("dataset {} version {} is not complete", query.name, version.record.transfer.version);
   if (gate.changed_path) {
     query_control_socket(query.data_directory, {"check_files"});
     return {.message = fmt::format("{}: {:?} changed or was deleted after the receiver verified it", subject,
@@ -161,11 +175,13 @@ WaitResult wait_for_dataset(const DatasetQuery& query, std::optional<Duration> t
   while (true) {
     const TimePoint now = TimePoint::clock::now();
     bool will_retry = false;
+    rehash.is_left_to_receiver = false;
     WaitResult result = check_dataset(catalog, query, rehash, will_retry);
     if (result.outcome == WaitOutcome::kPublished) return result;
     // An ejected receiver catches up by itself.
     if (result.outcome != WaitOutcome::kFailed || will_retry) last_healthy_time = now;
-    const Duration remaining_time = timeout.value_or(Duration::max()) - (now - start_time);
+    const Duration remaining_time =
+        rehash.is_left_to_receiver ? kStatusInterval : timeout.value_or(Duration::max()) - (now - start_time);
     if (remaining_time <= 0s || now - last_healthy_time >= kEjectionNoticeTimeout) return result;
     if (now >= next_log_time && result.message != logged_message) {
       write_log(LogSeverity::kInfo, "waiting: " + result.message);

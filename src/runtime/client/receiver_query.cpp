@@ -1,6 +1,7 @@
 #include "runtime/client/receiver_query.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <boost/algorithm/hex.hpp>
 
@@ -53,6 +54,11 @@ std::optional<TransferStatus> find_transfer_status(const std::filesystem::path& 
   return std::nullopt;
 }
 
+bool is_receiver_rehashing(const std::filesystem::path& data_directory) {
+  const std::optional<std::string> reply = query_control_socket(data_directory, {"status"});
+  return reply && parse_receiver_status(*reply).rehashing;
+}
+
 std::string describe_missing_transfer(const std::filesystem::path& data_directory, TransferKind kind) {
   const std::optional<ReceiverStatus> status = find_receiver_status(data_directory);
   if (!status) return fmt::format("no receiver has used --data-dir {:?}", data_directory.string());
@@ -62,6 +68,11 @@ std::string describe_missing_transfer(const std::filesystem::path& data_director
   }
   return fmt::format("{} has no transfer of it{}{}{}", data_directory.string(), names.empty() ? "" : ", only of ",
                      fmt::join(names, ", "), status->running ? "" : "; its receiver is not running");
+}
+
+bool can_read_digests(const DatasetLayout& layout, TransferId transfer_id) {
+  const Path path = DatasetLayout::get_frame_file_path(layout.get_log_directory(transfer_id));
+  return euidaccess(path.c_str(), R_OK) == 0 || errno != EACCES;
 }
 
 std::optional<Digest> parse_checksum(const DatasetQuery& query) {

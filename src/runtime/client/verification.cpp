@@ -23,8 +23,7 @@ PublishedVersion find_version(const Catalog& catalog, const DatasetQuery& query)
 
 /// Without this check, a missing permission would be reported as damage.
 void require_read_access(const DatasetQuery& query, TransferId transfer_id) {
-  const Path log_directory = DatasetLayout(query.data_directory, query.name).get_log_directory(transfer_id);
-  if (euidaccess(DatasetLayout::get_frame_file_path(log_directory).c_str(), R_OK) == 0 || errno != EACCES) return;
+  if (can_read_digests({query.data_directory, query.name}, transfer_id)) return;
   throw Error(fmt::format("this user may not read all of {}; verify it as the receiver's user", describe_query(query)));
 }
 
@@ -45,8 +44,7 @@ void require_uncached_reads(const DatasetQuery& query, const PublishedVersion& v
   const VersionChecker checker(file_system, query.data_directory, version);
   for (size_t index = 0; checker.get_tree() && index < checker.get_tree()->get_manifest().entries.size(); ++index) {
     const Path path = checker.get_tree()->get_path(index);
-    if (checker.get_tree()->get_manifest().entries[index].size > 0 &&
-        file_system.open_file(path, OpenMode::kReadUncached)->has_pinned_pages()) {
+    if (checker.get_tree()->get_manifest().entries[index].size > 0 && file_system.has_pinned_pages(path)) {
       throw Error(fmt::format("cannot verify {:?}: a process has mapped it, and its file system has no direct I/O",
                               path.string()));
     }

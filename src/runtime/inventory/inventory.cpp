@@ -88,6 +88,8 @@ MemberInventory convert_result(const Roster& roster, MemberIndex index, const In
   if (!output.reachable) return output;
   std::ranges::transform(inventory.datasets, std::back_inserter(output.datasets), convert_dataset);
   std::ranges::transform(inventory.retired_datasets, std::back_inserter(output.retired_datasets), convert_dataset);
+  if (const auto& audit = inventory.audit)
+    output.audit = {audit->state, audit->finished_at_s, audit->due_at_s, audit->damage_count};
   for (const InventoryEntry& stream : inventory.streams) {
     output.streams.push_back(
         {stream.name, stream.transfer_state, stream.durable_offset, stream.base, stream.transfer_generation});

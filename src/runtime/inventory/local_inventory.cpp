@@ -66,6 +66,7 @@ Inventory collect_local_inventory(const std::filesystem::path& data_directory, c
                                   const std::string& name) {
   const auto is_selected = [&](const std::string& candidate) { return name.empty() || candidate == name; };
   Inventory inventory{status.name};
+  inventory.audit = {status.audit.state, status.audit.finished_at_s, status.audit.due_at_s, status.audit.damage_count};
   std::map<std::string, InventoryEntry> datasets;
   for (const TransferStatus& transfer : status.transfers) {
     if (!is_selected(transfer.name)) continue;

@@ -47,6 +47,11 @@ std::string format_metrics(const ReceiverStatus& status) {
   add_counter_metrics(status.counters, labels, metrics);
   metrics.add_gauge("warnings", "Problems that `treecast status` lists", labels, status.warnings.size());
   metrics.add_gauge("failed_hooks", "Datasets whose latest hook failed", labels, status.failed_hooks.size());
+  metrics.add_gauge("audit_state", "1 for the audit's state", append_label(labels, "state", status.audit.state), 1);
+  metrics.add_gauge("audit_finished_timestamp_seconds", "The end of the latest audit", labels,
+                    status.audit.finished_at_s.value_or(0));
+  metrics.add_gauge("audit_damaged_versions", "Damaged versions that audits have ever found", labels,
+                    status.audit.damage_count);
   for (const TransferStatus& transfer : status.transfers) {
     add_transfer_metrics(transfer, {labels.front(), {"kind", transfer.kind}, {"name", transfer.name}}, metrics);
   }

@@ -22,8 +22,10 @@
 #include "runtime/receiver/hook_runner.h"
 #include "runtime/receiver/kept_log_server.h"
 #include "runtime/receiver/keyed_replica_store.h"
+#include "runtime/receiver/periodic_audit.h"
 #include "runtime/receiver/status_file.h"
 #include "runtime/system_errors.h"
+#include "storage/fs/io_error.h"
 #include "storage/fs/posix_file_system.h"
 #include "storage/replica/disk_replica_store.h"
 #include "treecast/data_directory.h"
@@ -52,6 +54,8 @@ ReceiverOptions normalize_options(ReceiverOptions options) {
   if (options.data_directory.empty()) throw UsageError("--data-dir is empty");
   if (options.kept_version_count == 0) throw UsageError("--keep-versions must be at least 1");
   if (options.stream_spool_size == 0) throw UsageError("--stream-spool must be above 0");
+  if (options.audit_interval != 0s && options.audit_interval < 1s)
+    throw UsageError("--audit-interval must be 0s or at least 1s");
   if (options.listen_address.empty()) options.listen_address = ReceiverOptions{}.listen_address;
   options.data_directory = std::filesystem::absolute(options.data_directory);
   return options;
@@ -97,6 +101,12 @@ TransferStatus convert_snapshot(const TransferSnapshot& snapshot) {
       .generation = snapshot.announcement.generation,
       .partial = !snapshot.announcement.is_fleet_wide(),
       .will_retry = will_retry(snapshot)};
+}
+
+AuditStatus load_audit_status(const Path& data_directory) try {
+  return load_stored_status(get_posix_file_system(), data_directory).value_or(ReceiverStatus()).audit;
+} catch (const IoError&) {
+  return {};  // The next write replaces the unreadable block.
 }
 
 /// An ejected member may still be catching up.
@@ -186,9 +196,15 @@ class Receiver::Implementation final : private PacketSink {
     if (damage_check_timer_.restart_if_due(now)) maintain_storage();
     if (watchdog_timer_.restart_if_due(now) && options_.on_watchdog) options_.on_watchdog();
     if (disk_store_.take_state_change()) hook_runner_.request_scan();
-    return std::min({node_.poll(now), disk_store_.poll(now), refresh_status(now), hook_runner_.poll(now),
-                     control_server_.poll(now), doctor_responder_.poll(now), damage_check_timer_.get_deadline(),
-                     watchdog_timer_.get_deadline()});
+    return std::min({node_.poll(now), disk_store_.poll(now), audit_.poll(now, disk_store_.is_rehashing()),
+                     refresh_status(now), hook_runner_.poll(now), control_server_.poll(now),
+                     doctor_responder_.poll(now), damage_check_timer_.get_deadline(), watchdog_timer_.get_deadline()});
+  }
+
+  void handle_damage_report(const std::string& name) {
+    disk_store_.handle_damage_report(name);
+    node_.apply_desired_states();
+    disk_store_.check_damage_marks();
   }
 
   void maintain_storage() {
@@ -216,6 +232,8 @@ class Receiver::Implementation final : private PacketSink {
 
   ReceiverStatus get_transfer_statuses(TimePoint now) const {
     ReceiverStatus status{.name = options_.name, .running = true, .failed_hooks = hook_runner_.get_failed_hooks()};
+    status.rehashing = disk_store_.is_rehashing();
+    status.audit = audit_.get_status();
     for (const TransferSnapshot& snapshot : node_.get_snapshots(now)) {
       status.transfers.push_back(convert_snapshot(snapshot));
     }
@@ -236,9 +254,7 @@ class Receiver::Implementation final : private PacketSink {
       respond(format_json(status));
     };
     const auto handle_damage_check = [this](const ControlRequest& request, const ControlResponder& respond) {
-      disk_store_.handle_damage_report(/*name=*/request.member);
-      node_.apply_desired_states();
-      disk_store_.check_damage_marks();
+      handle_damage_report(/*name=*/request.member);
       respond(kEmptyControlReply);
     };
     const auto handle_file_check = [this](const ControlRequest&, const ControlResponder& respond) {
@@ -301,6 +317,8 @@ class Receiver::Implementation final : private PacketSink {
                                            std::bind_front(&Implementation::collect_inventory, this)}};
   InventoryCollector inventory_collector_{runtime_.get_loop(), options_.data_directory, is_named_after_host_};
   KeptLogServer kept_log_server_{runtime_.get_environment(), executors_.read, options_.data_directory};
+  PeriodicAudit audit_{runtime_.get_loop(), options_, load_audit_status(options_.data_directory),
+                       std::bind_front(&Implementation::handle_damage_report, this)};
   ReceiverNode node_;  ///< Constructed last, because it submits the first jobs.
   IntervalTimer refresh_timer_{kRefreshInterval};
   IntervalTimer idle_refresh_timer_{kIdleRefreshInterval};

@@ -16,6 +16,7 @@ constexpr char kFileName[] = "receiver.status";
 
 std::string format_stored_status(const ReceiverStatus& status) {
   ReceiverStatus stored{.name = status.name, .failed_hooks = status.failed_hooks};
+  stored.audit = {.finished_at_s = status.audit.finished_at_s, .damage_count = status.audit.damage_count};
   for (const TransferStatus& transfer : status.transfers) {
     stored.transfers.push_back({.kind = transfer.kind,
                                 .name = transfer.name,

@@ -8,15 +8,15 @@ namespace {
 constexpr char kKernelBootIdPath[] = "/proc/sys/kernel/random/boot_id";
 constexpr size_t kBootIdSize = 36;
 
-/// read_file() does not suit procfs, whose files report a size of zero.
+}  // namespace
+
+// read_file() does not suit procfs, whose files report a size of zero.
 std::optional<Bytes> read_boot_id(FileSystem& file_system) {
   if (!file_system.get_status(kKernelBootIdPath)) return std::nullopt;
   Bytes boot_id(kBootIdSize);
   file_system.open_file(kKernelBootIdPath, OpenMode::kRead)->read(0, boot_id);
   return boot_id;
 }
-
-}  // namespace
 
 // Only the file's existence must be durable, because any stale contents cause a re-hash. It is overwritten in place,
 // which needs no free space on most file systems.

@@ -7,6 +7,9 @@
 
 namespace treecast {
 
+/// Returns nullopt without procfs.
+std::optional<Bytes> read_boot_id(FileSystem& file_system);
+
 /// Records that the whole content of the log `id` has just been verified.
 void save_verification_boot_id(FileSystem& file_system, const DatasetLayout& layout, TransferId id);
 /// Also true for a log without a stored boot ID, as releases before 0.4.0 left it.

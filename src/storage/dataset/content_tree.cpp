@@ -62,16 +62,16 @@ std::vector<Path> ContentTree::list_sync_paths(const RangeSet& entry_indexes) co
 }
 
 RangeSet ContentTree::read(uint64_t content_offset, MutableByteView output, OpenMode mode) const {
+  std::vector<FileRead> reads;
+  for (const auto& [index, file_offset, range] : find_extents({content_offset, content_offset + output.size()})) {
+    reads.push_back({root_.native() + '/' + manifest_->entries[index].path, file_offset,
+                     output.subspan(range.begin - content_offset, range.size())});
+  }
+  file_system_->read_files(reads, mode);
   RangeSet unreadable{{0, output.size()}};
-  for (const FileExtent& extent : find_extents({content_offset, content_offset + output.size()})) {
-    const uint64_t begin = extent.content_range.begin - content_offset;
-    try {
-      const std::unique_ptr<File> file = file_system_->open_file(get_path(extent.entry_index), mode);
-      unreadable.erase(
-          {begin, begin + file->read(extent.file_offset, output.subspan(begin, extent.content_range.size()))});
-    } catch (const Error& error) {
-      if (is_resource_error(error)) throw;  // Otherwise the extent stays in `unreadable`.
-    }
+  for (const FileRead& read : reads) {
+    const uint64_t begin = read.output.data() - output.data();
+    unreadable.erase({begin, begin + read.read_size});
   }
   return unreadable;
 }
@@ -120,9 +120,9 @@ std::vector<TreeDifference> ContentTree::find_differences() const {
 }
 
 size_t ContentTree::count_stored_entries() const {
-  size_t entry_count = file_system_->list_directory(root_).size();
+  size_t entry_count = file_system_->count_directory_entries(root_);
   for (const ManifestEntry& entry : manifest_->entries) {
-    if (entry.type == EntryType::kDirectory) entry_count += file_system_->list_directory(root_ / entry.path).size();
+    if (entry.type == EntryType::kDirectory) entry_count += file_system_->count_directory_entries(root_ / entry.path);
   }
   return entry_count;
 }

@@ -34,7 +34,7 @@ bool copy_and_rename(const ContentTree& tree, const ManifestEntry& entry, uint64
 }
 
 bool has_pinned_pages(FileSystem& file_system, const Path& path) try {
-  return file_system.open_file(path, OpenMode::kReadUncached)->has_pinned_pages();
+  return file_system.has_pinned_pages(path);
 } catch (const IoError&) {
   return false;  // The verification reports the file.
 }

@@ -22,11 +22,15 @@ class VersionAuditor {
     kReportedVersions,  ///< After a user's report. Damage also makes staged trees verify again.
   };
   enum class ReplicaState : uint8_t { kAbsent, kVerifying, kVerified };
-  using ReplicaQuery = std::function<ReplicaState(const TransferIdentity& transfer)>;
+  struct ReplicaProgress {
+    ReplicaState state = ReplicaState::kAbsent;
+    Offset verified_end = 0;
+  };
+  using ReplicaQuery = std::function<ReplicaProgress(const TransferIdentity& transfer)>;
 
   /// Calls `handle_damage` after it has marked a version.
   VersionAuditor(FileSystem& file_system, Path data_directory, const Executors& executors,
-                 ReplicaQuery get_replica_state, std::function<void()> handle_damage);
+                 ReplicaQuery get_replica_progress, std::function<void()> handle_damage);
 
   /// Requests that arrive during a pass are merged into one further pass.
   void request_pass(Scope scope);
@@ -38,20 +42,28 @@ class VersionAuditor {
   void retry_audits();
   /// Makes retry_audits() look for marks that this object has not stored.
   void record_possible_mark() { has_marked_version_ = true; }
-  /// Starts the audits that were left to a replica which has since been closed before it finished.
+  /// Starts the audits that were left to a replica which has since finished or been closed, and those behind them.
   void resume_deferred_audits();
+  /// True while versions are being re-hashed whether or not they have changed, as after a restart.
+  bool is_rehashing() const;
 
  private:
   class Audit;
 
+  /// Returns false if `audit` is dropped, or left to a replica.
+  bool select_audit(Audit& audit);
   void start_next_job();
+  void start_audit_step(const std::shared_ptr<Audit>& audit);
+  void finish_job(const std::exception_ptr& error);
+  /// True while a replica that makes progress verifies a version of a pass.
+  bool is_awaiting_replica() const { return !deferred_audits_.empty() && !are_replicas_stalled_; }
   void start_pass(Scope scope);
   void finish_audit(const Audit& audit);
 
   FileSystem& file_system_;
   Path data_directory_;
   Executors executors_;
-  ReplicaQuery get_replica_state_;
+  ReplicaQuery get_replica_progress_;
   std::function<void()> handle_damage_;
   std::map<std::string, size_t> report_counts_;  ///< By dataset, since the last retry_audits().
   std::set<std::string> reported_datasets_;      ///< Among suspect_datasets_.
@@ -62,8 +74,14 @@ class VersionAuditor {
   std::optional<Scope> requested_scope_;
   std::set<std::string> suspect_datasets_;      ///< For the next pass.
   std::vector<std::shared_ptr<Audit>> audits_;  ///< The rest of the pass. The last one is in progress.
+  std::optional<Scope> listed_scope_;           ///< Of the pass whose versions are being listed.
   std::map<TransferId, std::shared_ptr<Audit>> deferred_audits_;
-  bool is_job_pending_ = false;
+  /// Of versions that are not current. They leave the disk to the current ones, and then omit what those share.
+  std::vector<std::shared_ptr<Audit>> postponed_audits_;
+  std::optional<Offset> verified_size_;  ///< Of the replicas of deferred_audits_, at the last retry_audits().
+  bool are_replicas_stalled_ = false;
+  size_t pending_job_count_ = 0;
+  bool has_job_error_ = false;  ///< Among the jobs that were submitted together.
   JobScope jobs_;
 };
 

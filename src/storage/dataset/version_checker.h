@@ -1,7 +1,7 @@
 #pragma once
 
 #include "storage/dataset/catalog.h"
-#include "storage/dataset/content_tree.h"
+#include "storage/dataset/verified_storage.h"
 
 namespace treecast {
 
@@ -17,7 +17,9 @@ struct Damage {
 /// Reads the disk, not the page cache. Throws Error if the process lacks descriptors or memory.
 class VersionChecker {
  public:
-  VersionChecker(FileSystem& file_system, const Path& data_directory, const PublishedVersion& version);
+  /// With `verified`, the pieces omit the storage that the check of another version has read.
+  VersionChecker(FileSystem& file_system, const Path& data_directory, const PublishedVersion& version,
+                 const VerifiedStorage* verified = nullptr);
 
   /// Finds damaged metadata, and entries that are missing, extra, resized or of another type or link target.
   std::vector<Damage> check_structure() const;
@@ -27,15 +29,24 @@ class VersionChecker {
   size_t get_piece_count() const;
   /// Re-hashes one piece. Thread-safe. Several pieces may report the same Damage.
   std::vector<Damage> check_piece(size_t piece_index) const;
+  /// For VerifiedStorage::add_segments(), once every piece has passed. Empty without `verified`.
+  std::span<const StorageSegment> get_shared_segments() const { return shared_segments_; }
 
  private:
+  struct Piece {
+    Range file_range;  ///< Of the content headers in the frame file.
+    Range content_range;
+  };
+
   /// Throws Error if the frame file does not match the version's record.
-  void load_metadata(FileSystem& file_system, const PublishedVersion& version);
+  void load_metadata(FileSystem& file_system, const PublishedVersion& version, const VerifiedStorage* verified);
 
   std::unique_ptr<File> frame_file_;
   std::optional<ContentTree> tree_;
   std::string metadata_error_;
-  std::vector<Range> pieces_;  ///< Ranges of the frame file that hold content headers.
+  std::vector<Piece> pieces_;
+  std::vector<StorageSegment> shared_segments_;
+  RangeSet skipped_content_;
 };
 
 }  // namespace treecast

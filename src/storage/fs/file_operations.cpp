@@ -17,6 +17,26 @@ uint32_t compute_crc(ByteView bytes) {
   return crc.checksum();
 }
 
+struct RecordHeader {
+  std::array<uint8_t, 4> magic{};
+  uint32_t crc = 0;
+  Range body;
+};
+
+std::optional<RecordHeader> read_record_header(File& file, uint64_t offset) {
+  std::array<uint8_t, 18> bytes{};
+  const ByteView input = ByteView(bytes).first(file.read(offset, bytes));
+  RecordHeader header;
+  uint32_t body_size = 0;
+  Decoder decoder(input);
+  decoder(header.magic, Fixed{header.crc}, body_size);
+  if (!decoder.is_valid() || !std::equal(kRecordMagic.begin(), kRecordMagic.end() - 1, header.magic.begin()))
+    return std::nullopt;
+  header.body.begin = offset + input.size() - decoder.get_remaining().size();
+  header.body.end = header.body.begin + body_size;
+  return header;
+}
+
 Path get_parent_directory(const Path& path) { return path.has_parent_path() ? path.parent_path() : Path("."); }
 
 }  // namespace
@@ -120,6 +140,24 @@ Bytes wrap_record(ByteView body) {
   Encoder{record}(kRecordMagic, Fixed{crc}, body.size());
   record.insert(record.end(), body.begin(), body.end());
   return record;
+}
+
+std::optional<uint64_t> read_record_size(File& file, uint64_t offset) {
+  const std::optional<RecordHeader> header = read_record_header(file, offset);
+  return header ? std::optional(header->body.end - offset) : std::nullopt;
+}
+
+std::optional<Range> find_record_body(File& file) {
+  const std::optional<RecordHeader> header = read_record_header(file, 0);
+  if (!header || header->magic != kRecordMagic) return std::nullopt;
+  boost::crc_32_type crc;
+  Bytes buffer;
+  for (Range rest = header->body; !rest.empty(); rest.begin += buffer.size()) {
+    buffer.resize(std::min<uint64_t>(rest.size(), kMiB));
+    if (file.read(rest.begin, buffer) < buffer.size()) return std::nullopt;
+    crc.process_bytes(buffer.data(), buffer.size());
+  }
+  return crc.checksum() == ~header->crc ? std::optional(header->body) : std::nullopt;
 }
 
 std::optional<RecordBody> unwrap_record(ByteView bytes, const Path& path) {

@@ -51,6 +51,11 @@ Bytes wrap_record(ByteView body);
 /// Throws UnknownFormatError.
 [[nodiscard]] std::optional<RecordBody> unwrap_record(ByteView bytes, const Path& path);
 
+/// Returns the size that the record at `offset` claims, or nullopt if none starts there. Checks no CRC.
+std::optional<uint64_t> read_record_size(File& file, uint64_t offset);
+/// For a record too large to load: returns the range of its body, if it is intact and of the present version.
+std::optional<Range> find_record_body(File& file);
+
 /// Returns the stored form of a struct.
 Bytes encode_record(const auto& value) { return wrap_record(encode_tagged(value)); }
 

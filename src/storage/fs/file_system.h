@@ -65,6 +65,8 @@ class File {
   virtual void allocate(uint64_t size) = 0;
   /// The ranges that read as zeros because they were never written, whether or not they are allocated.
   virtual std::vector<Range> list_holes() { return {}; }
+  /// Describes where the bytes of `range` are on the device, if reflinks share them all. Otherwise returns nothing.
+  virtual Bytes describe_shared_extents(Range /*range*/) { return {}; }
   /// Makes `hole` read as zeros, and frees its blocks. Returns false if that is refused for any reason.
   [[nodiscard]] virtual bool try_punch_hole(Range /*hole*/) { return false; }
   virtual void resize(uint64_t size) = 0;
@@ -88,12 +90,20 @@ class File {
   virtual bool has_record_lock() = 0;
 };
 
+/// One element of FileSystem::read_files().
+struct FileRead {
+  std::string path;
+  uint64_t offset = 0;
+  MutableByteView output;
+  size_t read_size = 0;  ///< The result: the number of bytes read.
+};
+
 /// Syncs the writes to many files of one file system, which need not stay open until then.
 class SyncGroup {
  public:
   virtual ~SyncGroup() = default;
 
-  /// Runs `write`, which writes to the existing file `path`. Calls must not overlap each other.
+  /// Runs `write`, which writes to the existing file `path`. Calls may be concurrent.
   virtual void track_write(const Path& path, const std::function<void()>& write) = 0;
   /// Makes the contents, attributes and entries of the given files and directories durable. Far cheaper than one sync
   /// for each. Fails if the write-back of a completed track_write() failed, even if another process saw that first.
@@ -121,6 +131,15 @@ class FileSystem {
   virtual std::vector<std::string> list_directory(const Path& path) = 0;
   /// Like list_directory(), but no error counts as an empty directory.
   virtual std::vector<std::string> list_existing_directory(const Path& path) { return list_directory(path); }
+  /// The size of list_directory(), in constant memory.
+  virtual size_t count_directory_entries(const Path& path) { return list_directory(path).size(); }
+  /// Opens and reads each file; with OpenMode::kReadUncached, many at once. A file that cannot be opened or read keeps
+  /// a `read_size` of 0. Throws only if the process lacks descriptors or memory.
+  virtual void read_files(std::span<FileRead> reads, OpenMode mode);
+  /// See File::has_pinned_pages().
+  virtual bool has_pinned_pages(const Path& path) {
+    return open_file(path, OpenMode::kReadUncached)->has_pinned_pages();
+  }
   virtual std::string read_symlink(const Path& path) = 0;
   /// The bytes that can still be allocated on the file system that holds `path`.
   virtual uint64_t get_free_space(const Path& path) = 0;
@@ -141,11 +160,16 @@ class FileSystem {
     action();
     return false;
   }
+  /// A cheap clock that advances like the one that supplies change times. A file server's may have an offset from it.
+  virtual int64_t read_clock_ns();
   virtual std::unique_ptr<WriteTracker> create_write_tracker() { return std::make_unique<WriteTracker>(); }
-  /// Calls `action` with each index below `count`, on several threads if there are many, and rethrows one exception.
-  virtual void run_concurrently(size_t count, const std::function<void(size_t index)>& action) {
+  /// Calls `action` with each index below `count`, on up to `max_thread_count` threads, and rethrows one exception.
+  virtual void run_in_parallel(size_t count, size_t /*max_thread_count*/,
+                               const std::function<void(size_t index)>& action) {
     for (size_t index = 0; index < count; ++index) action(index);
   }
+  /// The same for one short operation on each entry of a tree.
+  void run_concurrently(size_t count, const std::function<void(size_t index)>& action);
 
   /// Returns false if `path` exists. The parent must exist.
   virtual bool create_directory(const Path& path) = 0;

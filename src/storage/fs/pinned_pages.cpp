@@ -35,12 +35,22 @@ bool has_pinned_page(int descriptor, const Path& path, Range window) {
   return true;
 }
 
+bool lacks_direct_io(const struct statx& status) {
+  return (status.stx_mask & STATX_DIOALIGN) != 0 && status.stx_dio_offset_align == 0;
+}
+
 }  // namespace
+
+bool lacks_direct_io(const Path& path) {
+  struct statx status {};
+  check_io_result(statx(AT_FDCWD, path.c_str(), 0, STATX_DIOALIGN, &status), "stat", path);
+  return lacks_direct_io(status);
+}
 
 bool detect_pinned_pages(int descriptor, const Path& path) {
   struct statx status {};
   check_io_result(statx(descriptor, "", AT_EMPTY_PATH, STATX_DIOALIGN | STATX_UID | STATX_SIZE, &status), "stat", path);
-  if ((status.stx_mask & STATX_DIOALIGN) == 0 || status.stx_dio_offset_align != 0) return false;
+  if (!lacks_direct_io(status)) return false;
   // mincore() reports every page of another user's file as cached.
   if (geteuid() != 0 && geteuid() != status.stx_uid) return false;
   for (Range rest{0, status.stx_size}; !rest.empty(); rest.begin += kWindowSize) {

@@ -14,6 +14,7 @@
 #include "storage/fs/io_error.h"
 #include "storage/fs/pieces.h"
 #include "storage/fs/pinned_pages.h"
+#include "storage/fs/shared_extents.h"
 
 namespace treecast {
 namespace {
@@ -185,6 +186,8 @@ std::vector<Range> PosixFile::list_holes() {
   }
   return holes;
 }
+
+Bytes PosixFile::describe_shared_extents(Range range) { return encode_shared_extents(descriptor_, range); }
 
 bool PosixFile::try_punch_hole(Range hole) {
   // Only whole blocks are freed, so the hole grows to the block boundaries if the file has zeros there.

@@ -43,6 +43,7 @@ class PosixFile final : public File {
   void write_uncached(uint64_t offset, std::span<const ByteView> pieces, MutableByteView aligned_buffer) override;
   void allocate(uint64_t size) override;
   std::vector<Range> list_holes() override;
+  Bytes describe_shared_extents(Range range) override;
   bool try_punch_hole(Range hole) override;
   bool has_pinned_pages() override;
   void resize(uint64_t size) override;

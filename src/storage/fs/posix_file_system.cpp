@@ -1,5 +1,6 @@
 #include "storage/fs/posix_file_system.h"
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <linux/fs.h>
 #include <sys/ioctl.h>
@@ -7,13 +8,14 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <atomic>
 #include <climits>
-#include <future>
 
 #include <thread>
+#include "storage/fs/batch_read.h"
 #include "storage/fs/close_watch.h"
 #include "storage/fs/io_error.h"
+#include "storage/fs/parallel_loop.h"
+#include "storage/fs/pinned_pages.h"
 #include "storage/fs/posix_access.h"
 #include "storage/fs/posix_file.h"
 #include "storage/fs/posix_sync_group.h"
@@ -22,21 +24,27 @@
 namespace treecast {
 namespace {
 
-/// Threads take long slices of a tree, so that they seldom wait for the lock of the same directory.
-constexpr size_t kSliceSize = 1024;
-constexpr size_t kMaxThreadCount = 8;
 constexpr std::chrono::milliseconds kReleasePollInterval{100};
 constexpr int kMaxReleasePollCount = 50;
 
 bool is_missing_error(int error_number) { return error_number == ENOENT || error_number == ENOTDIR; }
 
+void visit_entry_names(const Path& path, bool may_be_missing, const std::function<void(std::string_view)>& visit) {
+  const int descriptor = open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  const std::unique_ptr<DIR, int (*)(DIR*)> directory(descriptor < 0 ? nullptr : fdopendir(descriptor), closedir);
+  if (descriptor >= 0 && !directory) close(descriptor);
+  while (directory) {
+    errno = 0;
+    const dirent* entry = readdir(directory.get());
+    if (entry == nullptr) break;
+    if (const std::string_view name = entry->d_name; name != "." && name != "..") visit(name);
+  }
+  if (errno != 0 && !(may_be_missing && errno == ENOENT)) throw_io_error("list", path, errno);
+}
+
 std::vector<std::string> read_entry_names(const Path& path, bool may_be_missing) {
   std::vector<std::string> names;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end; entry.increment(error)) {
-    names.push_back(entry->path().filename());
-  }
-  if (error && !(may_be_missing && error.value() == ENOENT)) throw_io_error("list", path, error.value());
+  visit_entry_names(path, may_be_missing, [&](std::string_view name) { names.emplace_back(name); });
   std::sort(names.begin(), names.end());
   return names;
 }
@@ -73,6 +81,23 @@ class PosixFileSystem final : public FileSystem {
 
   std::vector<std::string> list_existing_directory(const Path& path) override {
     return read_entry_names(path, /*may_be_missing=*/false);
+  }
+
+  size_t count_directory_entries(const Path& path) override {
+    size_t count = 0;
+    visit_entry_names(path, /*may_be_missing=*/true, [&](std::string_view) { ++count; });
+    return count;
+  }
+
+  void read_files(std::span<FileRead> reads, OpenMode mode) override {
+    if (mode == OpenMode::kReadUncached) read_files_directly(reads);
+    for (FileRead& read : reads) {
+      if (read.read_size == 0) FileSystem::read_files({&read, 1}, mode);
+    }
+  }
+
+  bool has_pinned_pages(const Path& path) override {
+    return lacks_direct_io(path) && FileSystem::has_pinned_pages(path);
   }
 
   std::string read_symlink(const Path& path) override {
@@ -115,19 +140,8 @@ class PosixFileSystem final : public FileSystem {
 
   std::unique_ptr<WriteTracker> create_write_tracker() override { return std::make_unique<PosixWriteTracker>(); }
 
-  void run_concurrently(size_t count, const std::function<void(size_t)>& action) override {
-    std::atomic<size_t> next_index = 0;
-    const auto run_slices = [&] {
-      for (size_t begin = 0; (begin = next_index.fetch_add(kSliceSize)) < count;) {
-        for (size_t index = begin; index < std::min(begin + kSliceSize, count); ++index) action(index);
-      }
-    };
-    // The default launch policy defers the call if no thread can be started.
-    std::vector<std::future<void>> workers;
-    while (workers.size() + 1 < std::min(count / kSliceSize, kMaxThreadCount))
-      workers.push_back(std::async(run_slices));
-    run_slices();
-    for (std::future<void>& worker : workers) worker.get();
+  void run_in_parallel(size_t count, size_t max_thread_count, const std::function<void(size_t)>& action) override {
+    run_on_threads(count, max_thread_count, action);
   }
 
   bool create_directory(const Path& path) override {

@@ -2,38 +2,60 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <sys/resource.h>
 #include <sys/utsname.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstring>
+#include <fstream>
 #include <utility>
 
-#include <algorithm>
 #include "storage/fs/io_error.h"
+#include "storage/fs/parallel_loop.h"
 
 namespace treecast {
 namespace {
 
-/// Each fsync() flushes the device's cache. Above this many files, one syncfs() is used, although it also waits for
-/// other processes' dirty pages and reports their errors.
+/// This many files are always synced separately, because syncfs() also reports other processes' errors.
 constexpr size_t kMaxSeparateSyncCount = 32;
+constexpr size_t kMaxDescriptorCount = 1024;
+/// The kernel merges the writes of a syncfs(). A disk writes about this much in the time of one separate request.
+constexpr uint64_t kRequestCostSize = 32 * kKiB;
+/// An idle host has up to this many dirty bytes.
+constexpr uint64_t kNegligibleDirtySize = 4 * kMiB;
+/// Larger files are written with direct I/O.
+constexpr uint64_t kMaxBufferedSize = 256 * kKiB;
+/// Concurrent calls of fsync() share journal commits and flushes of the device's cache.
+constexpr size_t kFilesPerThread = 8;
+constexpr size_t kMaxThreadCount = 64;
 
 /// syncfs() reports write-back errors since Linux 5.8, but not those of a lower layer, as below overlayfs or FUSE.
-bool can_syncfs_report_errors(const PosixFile& file) {
+bool can_syncfs_report_errors(uint32_t type) {
   utsname system{};
   if (uname(&system) != 0 || strverscmp(system.release, "5.8") < 0) return false;
-  const uint32_t type = file.get_file_system_type();
   return type == EXT4_SUPER_MAGIC || type == XFS_SUPER_MAGIC || type == BTRFS_SUPER_MAGIC || type == TMPFS_MAGIC;
+}
+
+size_t compute_max_descriptor_count() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return std::clamp<size_t>(limit.rlim_cur / 32, kMaxSeparateSyncCount, kMaxDescriptorCount);
+}
+
+/// The bytes that the host has yet to write. Linux has no such count for one file system.
+uint64_t read_dirty_size() {
+  uint64_t total_size = 0;
+  std::ifstream input("/proc/meminfo");
+  std::string name;
+  for (uint64_t size_kib = 0; input >> name >> size_kib; input.ignore(kKiB, '\n')) {
+    if (name == "Dirty:" || name == "Writeback:") total_size += size_kib * kKiB;
+  }
+  return total_size;
 }
 
 void apply_sync(const PosixFile& file, int (*sync_descriptor)(int)) {
   check_io_result(sync_descriptor(file.get_descriptor()), "sync", file.get_path());
-}
-
-/// A symbolic link cannot be opened for fsync(), so only syncfs() makes its attributes durable.
-bool is_symbolic_link(const Path& path) {
-  struct stat status {};
-  return lstat(path.c_str(), &status) == 0 && S_ISLNK(status.st_mode);
 }
 
 int start_write_back(int descriptor) {
@@ -43,7 +65,11 @@ int start_write_back(int descriptor) {
 }  // namespace
 
 PosixSyncGroup::PosixSyncGroup(const Path& directory)
-    : directory_(directory, O_RDONLY), can_syncfs_report_errors_(can_syncfs_report_errors(directory_)) {}
+    : directory_(directory, O_RDONLY),
+      file_system_type_(directory_.get_file_system_type()),
+      can_syncfs_report_errors_(can_syncfs_report_errors(file_system_type_)),
+      max_descriptor_count_(file_system_type_ == TMPFS_MAGIC ? kMaxSeparateSyncCount : compute_max_descriptor_count()) {
+}
 
 void PosixSyncGroup::track_write(const Path& path, const std::function<void()>& write) {
   std::unique_lock lock(mutex_);
@@ -51,16 +77,16 @@ void PosixSyncGroup::track_write(const Path& path, const std::function<void()>& 
   lock.unlock();
   auto file = needs_descriptor ? std::make_unique<PosixFile>(path, O_RDONLY) : nullptr;
   write();
-
   lock.lock();
-  if (file) add_file(written_files_, std::move(file));
-  if (needs_descriptor && written_files_.size() <= kMaxSeparateSyncCount) return;
-  if (can_syncfs_report_errors_) {
+  if (file) written_.add_file(std::move(file));
+  const size_t file_count = written_.files_by_inode.size();
+  if (needs_descriptor && file_count <= max_descriptor_count_) return;
+  if (!needs_descriptor || (can_syncfs_report_errors_ && prefers_syncfs(file_count, written_.buffered_size))) {
     needs_syncfs_ = true;
     return;
   }
   try {
-    sync_files(std::exchange(written_files_, {}));
+    sync_separately(std::exchange(written_, {}), {});
   } catch (const Error&) {
     error_ = std::current_exception();
   }
@@ -69,41 +95,82 @@ void PosixSyncGroup::track_write(const Path& path, const std::function<void()>& 
 void PosixSyncGroup::sync(std::span<const Path> paths) {
   std::unique_lock lock(mutex_);
   if (error_) std::rethrow_exception(error_);
-  FilesByInode files = std::exchange(written_files_, {});
-  const bool uses_syncfs = std::exchange(needs_syncfs_, false) || paths.size() > kMaxSeparateSyncCount;
+  const WrittenFiles written = std::exchange(written_, {});
+  const bool needs_syncfs = std::exchange(needs_syncfs_, false);
   lock.unlock();
 
-  if (uses_syncfs || std::ranges::any_of(paths, is_symbolic_link)) {
-    apply_sync(directory_, syncfs);
-    // Before Linux 5.17, syncfs() ignores a failed journal commit.
-    apply_sync(directory_, fsync);
-    if (can_syncfs_report_errors_) return;
-  } else {
-    for (const Path& path : paths) add_file(files, std::make_unique<PosixFile>(path, O_RDONLY));
+  if (needs_syncfs || prefers_syncfs(paths.size(), written.buffered_size)) {
+    sync_file_system();
+    if (!can_syncfs_report_errors_) sync_separately(written, {});
+  } else if (!sync_separately(written, paths)) {
+    sync_symbolic_links();
   }
-  sync_files(files);
 }
 
-void PosixSyncGroup::add_file(FilesByInode& files, std::unique_ptr<PosixFile> file) {
+void PosixSyncGroup::WrittenFiles::add_file(std::unique_ptr<PosixFile> file) {
   struct stat status {};
   check_io_result(fstat(file->get_descriptor(), &status), "stat", file->get_path());
-  files.try_emplace({status.st_dev, status.st_ino}, std::move(file));
+  if (files_by_inode.try_emplace({status.st_dev, status.st_ino}, std::move(file)).second)
+    buffered_size += std::min<uint64_t>(status.st_size, kMaxBufferedSize);
 }
 
-void PosixSyncGroup::sync_files(const FilesByInode& files) {
+bool PosixSyncGroup::prefers_syncfs(size_t file_count, uint64_t buffered_size) const {
+  return file_count > kMaxSeparateSyncCount &&
+         (file_system_type_ == TMPFS_MAGIC ||
+          read_dirty_size() <= buffered_size + file_count * kRequestCostSize + kNegligibleDirtySize);
+}
+
+bool PosixSyncGroup::sync_separately(const WrittenFiles& written, std::span<const Path> paths) {
+  std::mutex error_mutex;
   std::exception_ptr first_error;
-  // Writing all data out first lets one journal commit cover every file.
-  for (const auto sync_descriptor : {start_write_back, fsync}) {
-    for (const auto& entry : files) {
-      try {
-        apply_sync(*entry.second, sync_descriptor);
-      } catch (const Error&) {
-        // A file keeps its write-back error until a sync reports it, so each skipped file could fail another retry.
-        if (!first_error) first_error = std::current_exception();
-      }
+  // A file keeps its write-back error until a sync reports it, so each skipped file could fail another retry.
+  const auto try_action = [&](const auto& action) {
+    try {
+      action();
+    } catch (const Error&) {
+      const std::lock_guard lock(error_mutex);
+      if (!first_error) first_error = std::current_exception();
     }
+  };
+  // Writing all data out first lets one journal commit cover every file.
+  std::vector<const PosixFile*> files;
+  for (const auto& entry : written.files_by_inode) {
+    files.push_back(entry.second.get());
+    try_action([&] { apply_sync(*files.back(), start_write_back); });
   }
+  std::atomic<bool> has_symbolic_link = false;
+  const auto sync_path = [&](const Path& path) {
+    struct stat status {};
+    check_io_result(lstat(path.c_str(), &status), "stat", path);
+    if (S_ISLNK(status.st_mode)) {
+      has_symbolic_link = true;
+    } else if (!written.files_by_inode.contains({status.st_dev, status.st_ino})) {
+      apply_sync(PosixFile(path, O_RDONLY), fsync);
+    }
+  };
+  const size_t thread_count = std::max(files.size(), paths.size()) / kFilesPerThread;
+  run_on_threads(files.size() + paths.size(), std::min(thread_count, kMaxThreadCount), [&](size_t index) {
+    try_action(
+        [&] { index < files.size() ? apply_sync(*files[index], fsync) : sync_path(paths[index - files.size()]); });
+  });
   if (first_error) std::rethrow_exception(first_error);
+  return !has_symbolic_link;
+}
+
+// A link cannot be opened for fsync(). The journals of ext4 and XFS commit in order, so a later change covers it.
+void PosixSyncGroup::sync_symbolic_links() const {
+  const std::array<timespec, 2> times{{{0, UTIME_NOW}, {0, UTIME_OMIT}}};
+  const bool has_ordered_journal = file_system_type_ == EXT4_SUPER_MAGIC || file_system_type_ == XFS_SUPER_MAGIC;
+  if (has_ordered_journal && futimens(directory_.get_descriptor(), times.data()) == 0) {
+    apply_sync(directory_, fsync);
+  } else {
+    sync_file_system();
+  }
+}
+
+void PosixSyncGroup::sync_file_system() const {
+  apply_sync(directory_, syncfs);
+  apply_sync(directory_, fsync);  // Before Linux 5.17, syncfs() ignores a failed journal commit.
 }
 
 }  // namespace treecast

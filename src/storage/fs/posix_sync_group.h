@@ -1,15 +1,18 @@
 #pragma once
 
-#include <exception>
+#include <sys/types.h>
+
 #include <map>
+#include <mutex>
 
 #include "storage/fs/posix_file.h"
 
 namespace treecast {
 
 /// Linux reports a write-back error for certain only to descriptors that were open when it occurred. This class keeps
-/// one for each of a few written files, and one for the whole file system. journal/write-back-errors.md has the
-/// details.
+/// one for each of the written files, up to a limit, and one for the whole file system. It syncs many files by one
+/// syncfs() unless that would wait for other programs' dirty pages. journal/write-back-errors.md and
+/// journal/small-files.md have the details.
 class PosixSyncGroup final : public SyncGroup {
  public:
   explicit PosixSyncGroup(const Path& directory);
@@ -19,19 +22,30 @@ class PosixSyncGroup final : public SyncGroup {
   void sync(std::span<const Path> paths) override;
 
  private:
-  /// Read-only, because detect_other_writer() would report the closing of a writable descriptor.
-  using FilesByInode = std::map<std::pair<dev_t, ino_t>, std::unique_ptr<PosixFile>>;
+  struct WrittenFiles {
+    /// Read-only, because detect_other_writer() would report the closing of a writable descriptor.
+    std::map<std::pair<dev_t, ino_t>, std::unique_ptr<PosixFile>> files_by_inode;
+    uint64_t buffered_size = 0;  ///< An estimate of their dirty pages.
 
-  /// Keeps the older descriptor if `files` has one for the same inode.
-  static void add_file(FilesByInode& files, std::unique_ptr<PosixFile> file);
-  static void sync_files(const FilesByInode& files);
+    /// Keeps the older descriptor if there is one for the same inode.
+    void add_file(std::unique_ptr<PosixFile> file);
+  };
+
+  bool prefers_syncfs(size_t file_count, uint64_t buffered_size) const;
+  /// Syncs `written`, and those of `paths` that are other inodes. Returns false if one of them is a symbolic link.
+  static bool sync_separately(const WrittenFiles& written, std::span<const Path> paths);
+  /// Makes the attributes of all symbolic links durable.
+  void sync_symbolic_links() const;
+  void sync_file_system() const;
 
   const PosixFile directory_;
+  const uint32_t file_system_type_;
   const bool can_syncfs_report_errors_;
+  const size_t max_descriptor_count_;
 
   std::mutex mutex_;  ///< Guards the members below.
-  FilesByInode written_files_;
-  bool needs_syncfs_ = false;  ///< A file that was written since the last sync is not in written_files_.
+  WrittenFiles written_;
+  bool needs_syncfs_ = false;  ///< A file that was written since the last sync is not in written_.
   std::exception_ptr error_;   ///< From a sync in track_write().
 };
 

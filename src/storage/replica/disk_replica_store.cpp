@@ -31,7 +31,7 @@ DiskReplicaStore::DiskReplicaStore(FileSystem& file_system, const Executors& exe
       options_(std::move(options)),
       records_(file_system, options_.data_directory),
       auditor_(file_system, options_.data_directory, executors,
-               std::bind_front(&DiskReplicaStore::get_replica_state, this), [this] { check_damage_marks(); }) {}
+               std::bind_front(&DiskReplicaStore::get_replica_progress, this), [this] { check_damage_marks(); }) {}
 
 std::vector<StoredTransfer> DiskReplicaStore::load_transfers() {
   std::vector<StoredTransfer> transfers = records_.load_all();
@@ -173,14 +173,14 @@ void DiskReplicaStore::check_files() {
   auditor_.request_pass(VersionAuditor::Scope::kChangedVersions);
 }
 
-VersionAuditor::ReplicaState DiskReplicaStore::get_replica_state(const TransferIdentity& transfer) const {
+VersionAuditor::ReplicaProgress DiskReplicaStore::get_replica_progress(const TransferIdentity& transfer) const {
   using enum VersionAuditor::ReplicaState;
   for (const std::weak_ptr<DiskReplica>& entry : replicas_) {
     const auto replica = entry.lock();
     if (replica && replica->is_publishing(transfer) && !replica->get_status().failure)
-      return replica->get_status().published_digest ? kVerified : kVerifying;
+      return {replica->get_status().published_digest ? kVerified : kVerifying, replica->get_status().durable_end};
   }
-  return kAbsent;
+  return {};
 }
 
 std::shared_ptr<FrameSink> DiskReplicaStore::create_sink(const Announcement& announcement) const {

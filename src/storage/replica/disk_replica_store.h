@@ -73,6 +73,7 @@ class DiskReplicaStore final : public ReplicaStore, public StateStore {
   void check_files();
   /// Re-hashes, in the background, the published versions that have no replica. Call it once the replicas are opened.
   void audit_versions() { auditor_.request_pass(VersionAuditor::Scope::kAllVersions); }
+  bool is_rehashing() const { return auditor_.is_rehashing(); }
 
  private:
   std::unique_ptr<Replica> create_replica(const Signed<Announcement>& announcement, std::shared_ptr<FrameSink> sink,
@@ -80,7 +81,7 @@ class DiskReplicaStore final : public ReplicaStore, public StateStore {
   /// If the announced transfer may lack space, deletes the staged files of abandoned transfers in the background.
   void reclaim_space(const Announcement& announcement);
   RunningLabels list_running_labels() const;
-  VersionAuditor::ReplicaState get_replica_state(const TransferIdentity& transfer) const;
+  VersionAuditor::ReplicaProgress get_replica_progress(const TransferIdentity& transfer) const;
   std::shared_ptr<FrameSink> create_sink(const Announcement& announcement) const;
   Verifier get_frame_verifier(const Announcement& announcement) const {
     return announcement.log_key ? Verifier({*announcement.log_key})
