@@ -31,7 +31,7 @@
 
 namespace {
 
-constexpr int kMaxDescriptorCount = 256;
+constexpr int kMaxDescriptorCount = 4096;
 std::atomic<bool> has_file_error[kMaxDescriptorCount];
 std::atomic<bool> has_file_system_error[kMaxDescriptorCount];
 

@@ -246,11 +246,7 @@ void DatasetSink::commit_manifest(ByteView section) {
 SeededContent DatasetSink::prepare_tree(const ContentTree& tree) try {
   const bool is_rebuild = !is_installed_ && publisher_.is_rebuild_requested();
   if (!is_installed_ && !is_rebuild && file_system_.list_directory(tree.get_root()).empty()) {
-    std::optional<ChunkPredictor> predictor = seed_tree(tree, bases_, uses_hard_links_, seeded_byte_count_);
-    if (!predictor) return {};
-    SeededContent content = find_seeded_ranges(tree);
-    content.predict_chunks = std::move(*predictor);
-    return content;
+    return seed_empty_tree(get_snapshot(), bases_, uses_hard_links_, seeded_byte_count_);
   }
   if (!is_read_only_) tree.prepare_repair(/*is_damaged=*/write_state_.repaired_mark_size.has_value());
   if (const std::vector<TreeDifference> differences = tree.find_differences(); !differences.empty()) {
@@ -312,16 +308,18 @@ void DatasetSink::finish_entries(uint64_t content_end) {
   TreeSnapshot& snapshot = get_snapshot();
   const std::vector<ManifestEntry>& entries = manifest_->entries;
   size_t& index = write_state_.finished_entry_count;
-  const size_t first_index = index;
+  RangeSet dirty_indexes;
   for (; index < entries.size() && entries[index].get_content_end() <= content_end; ++index) {
     // Zeros that were verified in an allocated file were never written, and only a write makes holes.
     if (write_state_.is_resumed && entries[index].size >= kMinAllocatedFileSize)
       snapshot.release_unwritten_blocks(index);
+    // A finished file was written whole, or is a hard link that only its directory's sync has to store.
+    if (!snapshot.is_finished(index)) dirty_indexes.insert_value(index);
     if (entries[index].type != EntryType::kDirectory) snapshot.finish_entry(index);
   }
-  const bool has_partial_file = index < entries.size() && entries[index].content_offset < content_end;
+  if (index < entries.size() && entries[index].content_offset < content_end) dirty_indexes.insert_value(index);
   const std::lock_guard lock(state_mutex_);
-  dirty_.entry_indexes.insert({first_index, index + (has_partial_file ? 1 : 0)});
+  dirty_.entry_indexes.insert_all(dirty_indexes);
 }
 
 void DatasetSink::commit_trailer(ByteView section) {
@@ -354,8 +352,7 @@ void DatasetSink::mark_directories_dirty() {
   for (size_t index = 0; index < manifest_->entries.size(); ++index) {
     if (manifest_->entries[index].type == EntryType::kDirectory) dirty_.entry_indexes.insert_value(index);
   }
-  // The root is synced as the parent of the first entry, if there is one.
-  if (manifest_->entries.empty()) dirty_.directories.push_back(get_content_directory());
+  dirty_.directories.push_back(get_content_directory());
 }
 
 void DatasetSink::mark_damaged() {

@@ -32,4 +32,11 @@ struct LinkHistory {
   }
 };
 
+/// The journal is a sequence of these. A history supersedes the earlier ones of its inode.
+struct LinkRecord {
+  std::vector<LinkHistory> intervals;
+
+  void visit_fields(auto& visit) { visit(intervals); }
+};
+
 }  // namespace treecast

@@ -19,12 +19,6 @@ constexpr size_t kMinCompactionCount = 512;
 constexpr size_t kReservedMargin = 64;
 constexpr int kMaxReadCount = 3;
 
-struct LinkRecord {
-  std::vector<LinkHistory> intervals;
-
-  void visit_fields(auto& visit) { visit(intervals); }
-};
-
 /// Only the receiver appends, but from several threads.
 std::mutex append_mutex;
 
@@ -34,32 +28,15 @@ uint64_t read_file_system_clock(File& file) {
   return file.get_status().change_time_ns;
 }
 
-/// Records that fail repeatedly with EIO count as torn.
-Bytes read_records(File& file, uint64_t offset) {
-  Bytes bytes(Range{offset, file.get_status().size}.size());
-  for (int count = 0; count < kMaxReadCount; ++count) {
-    try {
-      bytes.resize(file.read(offset, bytes));
-      return bytes;
-    } catch (const IoError& error) {
-      if (error.error_number != EIO) throw;
-    }
-  }
-  return {};
-}
-
 struct PendingInode {
   LinkHistory history;
   std::vector<size_t> path_indexes;  ///< Of the links that are still to be changed.
 };
 
-std::vector<PendingInode> group_by_inode(FileSystem& file_system, std::span<const Path> paths) {
-  std::vector<std::optional<FileStatus>> statuses(paths.size());
-  file_system.run_concurrently(paths.size(),
-                               [&](size_t index) { statuses[index] = file_system.get_status(paths[index]); });
+std::vector<PendingInode> group_by_inode(std::span<const std::optional<FileStatus>> statuses) {
   std::vector<PendingInode> inodes;
   std::unordered_map<uint64_t, size_t> inode_indexes;
-  for (size_t index = 0; index < paths.size(); ++index) {
+  for (size_t index = 0; index < statuses.size(); ++index) {
     const std::optional<FileStatus>& status = statuses[index];
     if (!status) continue;
     const uint64_t time_ns = status->change_time_ns;
@@ -72,6 +49,24 @@ std::vector<PendingInode> group_by_inode(FileSystem& file_system, std::span<cons
 
 }  // namespace
 
+void retry_after_read_error(const std::function<void()>& read) {
+  for (int count = 0; count < kMaxReadCount; ++count) {
+    try {
+      return read();
+    } catch (const IoError& error) {
+      if (error.error_number != EIO) throw;
+    }
+  }
+}
+
+Bytes read_link_records(File& file, Range range) {
+  Bytes bytes(range.size());
+  size_t size = 0;
+  retry_after_read_error([&] { size = file.read(range.begin, bytes); });
+  bytes.resize(size);
+  return bytes;
+}
+
 LinkVerdict LinkJournal::compare_status(uint64_t time_ns, const FileStatus& status) {
   if (static_cast<uint64_t>(status.change_time_ns) == time_ns) return LinkVerdict::kUnchanged;
   const std::lock_guard lock(*mutex_);
@@ -79,13 +74,22 @@ LinkVerdict LinkJournal::compare_status(uint64_t time_ns, const FileStatus& stat
   const auto entry = intervals_.find(status.inode);
   if (entry == intervals_.end()) return LinkVerdict::kChanged;
   const LinkVerdict verdict = entry->second.compare_times(time_ns, status.change_time_ns, /*is_linking=*/false);
-  if (verdict != LinkVerdict::kUnconfirmed || !announced_inodes_.contains(status.inode)) return verdict;
+  if (verdict != LinkVerdict::kUnconfirmed || !std::ranges::binary_search(announced_inodes_, status.inode))
+    return verdict;
   if (loaded_file_->has_record_lock()) return entry->second.compare_times(time_ns, status.change_time_ns, true);
   // The change of links may have finished since the records were loaded.
   return file_system_.get_status(path_) == loaded_status_ ? verdict : compare_status(time_ns, status);
 }
 
 void LinkJournal::change_links(std::span<const Path> paths, const std::function<void(size_t)>& change_link) {
+  std::vector<std::optional<FileStatus>> statuses(paths.size());
+  file_system_.run_concurrently(paths.size(),
+                                [&](size_t index) { statuses[index] = file_system_.get_status(paths[index]); });
+  change_links(paths, statuses, change_link);
+}
+
+void LinkJournal::change_links(std::span<const Path> paths, std::span<std::optional<FileStatus>> statuses,
+                               const std::function<void(size_t)>& change_link) {
   const std::scoped_lock lock(*mutex_, append_mutex);
   // A page whose write-back has failed stays readable in the cache. Records behind it would be lost at the next mount.
   if (!std::exchange(is_disk_state_loaded_, true) && file_system_.get_status(path_)) {
@@ -94,25 +98,36 @@ void LinkJournal::change_links(std::span<const Path> paths, const std::function<
     loaded_status_.reset();
   }
   const std::unique_ptr<File> journal = open_for_appending();
-  std::vector<PendingInode> inodes = group_by_inode(file_system_, paths);
+  std::vector<PendingInode> inodes = group_by_inode(statuses);
   for (PendingInode& pending : inodes) {
     const auto previous = intervals_.find(pending.history.inode);
-    if (previous != intervals_.end()) pending.history = previous->second.continue_from(pending.history.times.begin);
+    if (previous == intervals_.end()) continue;
+    // Another thread may have changed the links since the status was read, which was before the lock.
+    uint64_t time_ns = pending.history.times.begin;
+    if (time_ns + 1 != previous->second.times.end) {
+      const std::optional<FileStatus> status = file_system_.get_status(paths[pending.path_indexes.front()]);
+      if (status && status->inode == pending.history.inode) time_ns = status->change_time_ns;
+    }
+    pending.history = previous->second.continue_from(time_ns);
   }
   // Tells readers that the announcement below is going to be replaced by the exact times.
   std::ignore = journal->try_lock_record(LockMode::kShared);
   const uint64_t start_time_ns = read_file_system_clock(*journal);
 
   uint64_t deadline_ns = 0;
-  const auto has_remaining_time = [&] { return read_file_system_clock(*journal) + kMinRemainingTimeNs < deadline_ns; };
+  // Reading the file system's clock changes an inode, which is too slow for each link.
+  const uint64_t clock_offset_ns = start_time_ns - file_system_.read_clock_ns();
+  const auto has_remaining_time = [&] {
+    return file_system_.read_clock_ns() + clock_offset_ns + kMinRemainingTimeNs < deadline_ns;
+  };
   const auto append_intervals = [&](uint64_t announced_end_ns) {
-    Intervals intervals;
+    LinkRecord record;
     for (const auto& [history, path_indexes] : inodes) {
-      LinkHistory& entry = intervals[history.inode] = history;
+      LinkHistory& entry = record.intervals.emplace_back(history);
       if (announced_end_ns > 0 && !path_indexes.empty())
         entry.announced_times = {std::min(history.times.end, start_time_ns), announced_end_ns};
     }
-    append_record(*journal, intervals, /*reserves_space=*/announced_end_ns > 0);
+    append_record(*journal, record, /*reserves_space=*/announced_end_ns > 0);
   };
   const auto change_inode = [&](size_t inode_index) {
     auto& [history, path_indexes] = inodes[inode_index];
@@ -120,8 +135,10 @@ void LinkJournal::change_links(std::span<const Path> paths, const std::function<
       const std::unique_ptr<File> file = file_system_.open_file(paths[path_indexes.back()], OpenMode::kStatus);
       const FileStatus status = file->get_status();
       change_link(path_indexes.back());
-      if (status.inode != history.inode) continue;
       const FileStatus new_status = file->get_status();
+      std::optional<FileStatus>& result = statuses[path_indexes.back()];
+      result = result == status ? std::optional(new_status) : std::nullopt;
+      if (status.inode != history.inode) continue;
       if (history.times.contains(status.change_time_ns)) history.append_time(new_status.change_time_ns);
       if (new_status.link_count == 0) history = {history.inode};
     }
@@ -147,11 +164,11 @@ void LinkJournal::change_links(std::span<const Path> paths, const std::function<
 void LinkJournal::forget_inodes(std::span<const uint64_t> inodes) {
   const std::scoped_lock lock(*mutex_, append_mutex);
   load_new_records();
-  Intervals deleted;
+  LinkRecord deleted;
   for (const uint64_t inode : inodes) {
-    if (intervals_.contains(inode)) deleted[inode] = {inode};
+    if (intervals_.contains(inode)) deleted.intervals.push_back({inode});
   }
-  if (!deleted.empty()) append_record(*open_for_appending(), deleted);
+  if (!deleted.intervals.empty()) append_record(*open_for_appending(), deleted);
 }
 
 void LinkJournal::load_new_records() {
@@ -165,20 +182,29 @@ void LinkJournal::load_new_records() {
     announced_inodes_.clear();
   }
   if (!status) return;
-  const Bytes bytes = read_records(*loaded_file_, loaded_size_);
-  for (ByteView rest = bytes; const std::optional<RecordBody> body = unwrap_record(rest, path_);) {
-    announced_inodes_.clear();
-    for (const LinkHistory& history : decode_record<LinkRecord>(*body, path_).value_or(LinkRecord{}).intervals) {
-      intervals_[history.inode] = history;
-      if (history.times.end == 0) intervals_.erase(history.inode);
-      if (!history.announced_times.empty()) announced_inodes_.insert(history.inode);
-      ++loaded_interval_count_;
-    }
-    const size_t record_size = body->bytes.data() + body->bytes.size() - rest.data();
-    loaded_size_ += record_size;
-    rest = rest.subspan(record_size);
+  const uint64_t file_size = loaded_file_->get_status().size;
+  while (loaded_size_ < file_size) {
+    std::optional<uint64_t> size;
+    retry_after_read_error([&] { size = read_record_size(*loaded_file_, loaded_size_); });
+    const Bytes bytes =
+        read_link_records(*loaded_file_, {loaded_size_, std::min(loaded_size_ + size.value_or(0), file_size)});
+    const std::optional<RecordBody> body = unwrap_record(bytes, path_);
+    if (!body) break;
+    apply_record(decode_record<LinkRecord>(*body, path_).value_or(LinkRecord{}));
+    loaded_size_ += bytes.size();
   }
   loaded_status_ = status;
+}
+
+void LinkJournal::apply_record(const LinkRecord& record) {
+  announced_inodes_.clear();
+  for (const LinkHistory& history : record.intervals) {
+    intervals_[history.inode] = history;
+    if (history.times.end == 0) intervals_.erase(history.inode);
+    if (!history.announced_times.empty()) announced_inodes_.push_back(history.inode);
+  }
+  std::ranges::sort(announced_inodes_);
+  loaded_interval_count_ += record.intervals.size();
 }
 
 std::unique_ptr<File> LinkJournal::open_for_appending() {
@@ -186,27 +212,35 @@ std::unique_ptr<File> LinkJournal::open_for_appending() {
   // A new file also drops a torn record.
   if (!loaded_file_ || loaded_file_->get_status().size != loaded_size_ ||
       loaded_interval_count_ > 3 * intervals_.size() + kMinCompactionCount) {
-    replace_file(file_system_, path_, encode_intervals(intervals_));
+    replace_file(file_system_, path_, encode_intervals());
     load_new_records();
   }
   return file_system_.open_file(path_, OpenMode::kWrite);
 }
 
-void LinkJournal::append_record(File& file, const Intervals& intervals, bool reserves_space) {
-  const Bytes bytes = encode_intervals(intervals);
+void LinkJournal::append_record(File& file, const LinkRecord& record, bool reserves_space) {
+  const Bytes bytes = encode_record(record);
   const uint64_t size = loaded_size_ + bytes.size() + (reserves_space ? bytes.size() + kReservedMargin : 0);
   // Readers notice a record by the file's size, which the last step therefore always changes.
   if (reserves_space) file.write(loaded_size_, Bytes(size + 1 - loaded_size_));
   file.write(loaded_size_, bytes);
   if (file.get_status().size > size) file.resize(size);
+  apply_record(record);
+  loaded_size_ += bytes.size();
   loaded_status_.reset();
-  load_new_records();
 }
 
-Bytes LinkJournal::encode_intervals(const Intervals& intervals) {
-  LinkRecord record;
-  for (const auto& [inode, history] : intervals) record.intervals.push_back(history);
-  return encode_record(record);
+Bytes LinkJournal::encode_intervals() const {
+  Bytes bytes;
+  auto entry = intervals_.begin();
+  do {
+    LinkRecord record;
+    for (; entry != intervals_.end() && record.intervals.size() < kMaxBatchSize; ++entry)
+      record.intervals.push_back(entry->second);
+    const Bytes encoded = encode_record(record);
+    bytes.insert(bytes.end(), encoded.begin(), encoded.end());
+  } while (entry != intervals_.end());
+  return bytes;
 }
 
 }  // namespace treecast

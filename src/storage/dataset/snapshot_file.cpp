@@ -12,28 +12,16 @@
 namespace treecast {
 namespace {
 
-std::vector<Path> list_partial_paths(FileSystem& file_system, const Path& path) {
-  std::vector<Path> paths;
-  for (const std::string& name : file_system.list_directory(path.parent_path())) {
-    if (name.starts_with(path.filename().string() + ".")) paths.push_back(path.parent_path() / name);
-  }
-  return paths;
-}
-
-Path get_public_path(const Path& path) { return path.string() + ".other"; }
-
-Path get_group_path(const Path& path, uint32_t group_id) { return fmt::format("{}.group-{}", path.string(), group_id); }
-
 /// One partial snapshot for every user, and one for each group of a directory that cannot read the whole snapshot.
 std::map<Path, GroupIndex> plan_partial_snapshots(const Path& path, const Manifest& manifest,
                                                   std::optional<GroupIndex> whole_readers) {
   if (whole_readers == kNoGroup) return {};
-  std::map<Path, GroupIndex> readers_by_path{{get_public_path(path), kNoGroup}};
+  std::map<Path, GroupIndex> readers_by_path{{get_public_snapshot_path(path), kNoGroup}};
   const auto add_group = [&](const ManifestEntry& entry) {
     if (entry.type != EntryType::kDirectory || entry.group_index == kNoGroup || entry.group_index == whole_readers) {
       return;
     }
-    readers_by_path[get_group_path(path, manifest.groups[entry.group_index].id)] = entry.group_index;
+    readers_by_path[get_group_snapshot_path(path, manifest.groups[entry.group_index].id)] = entry.group_index;
   };
   add_group(manifest.get_root_entry());
   std::ranges::for_each(manifest.entries, add_group);
@@ -71,7 +59,7 @@ void save_snapshot(FileSystem& file_system, const Path& path, const Manifest& ma
     save_snapshot_file(file_system, partial_path, partial.manifest, partial.change_times_ns, readers, group_ids);
   }
   save_snapshot_file(file_system, path, manifest, change_times_ns, whole_readers);
-  for (const Path& partial_path : list_partial_paths(file_system, path)) {
+  for (const Path& partial_path : list_partial_snapshot_paths(file_system, path)) {
     if (!readers_by_path.contains(partial_path)) file_system.remove(partial_path);
   }
 }
@@ -85,9 +73,7 @@ std::optional<StoredSnapshot> load_snapshot(FileSystem& file_system, const Path&
   for (size_t index = 0; index < manifest->groups.size(); ++index) {
     manifest->groups[index].id = record->group_ids[index];
   }
-  const bool is_partial = path.has_extension();
-  return StoredSnapshot{std::move(*manifest), std::move(record->change_times_ns), is_partial,
-                        !is_partial || record->has_root_mode_if_partial, std::move(record->partial_group_ids)};
+  return StoredSnapshot{std::move(*manifest), std::move(record->change_times_ns)};
 }
 
 bool has_partial_snapshots(FileSystem& file_system, const Path& path) {
@@ -98,25 +84,18 @@ bool has_partial_snapshots(FileSystem& file_system, const Path& path) {
                              [&](const auto& entry) { return load_snapshot(file_system, entry.first).has_value(); });
 }
 
-std::vector<StoredSnapshot> load_readable_snapshots(FileSystem& file_system, const Path& path) {
-  std::vector<Path> paths = list_partial_paths(file_system, path);
-  std::erase(paths, get_public_path(path));
-  paths.insert(paths.begin(), {path, get_public_path(path)});
-  std::vector<StoredSnapshot> snapshots;
-  for (const Path& candidate : paths) {
-    try {
-      std::optional<StoredSnapshot> snapshot = load_snapshot(file_system, candidate);
-      const auto is_missing = [&](uint32_t group_id) {
-        return std::ranges::count(paths, get_group_path(path, group_id)) == 0;
-      };
-      if (!snapshot || std::ranges::any_of(snapshot->partial_group_ids, is_missing)) return {};
-      snapshots.push_back(std::move(*snapshot));
-      if (candidate == path) break;
-    } catch (const IoError& error) {
-      if (error.error_number != EACCES || (snapshots.empty() && candidate == paths.back())) throw;
-    }
+std::vector<Path> list_partial_snapshot_paths(FileSystem& file_system, const Path& path) {
+  std::vector<Path> paths;
+  for (const std::string& name : file_system.list_directory(path.parent_path())) {
+    if (name.starts_with(path.filename().string() + ".")) paths.push_back(path.parent_path() / name);
   }
-  return snapshots;
+  return paths;
+}
+
+Path get_public_snapshot_path(const Path& path) { return path.string() + ".other"; }
+
+Path get_group_snapshot_path(const Path& path, uint32_t group_id) {
+  return fmt::format("{}.group-{}", path.string(), group_id);
 }
 
 }  // namespace treecast

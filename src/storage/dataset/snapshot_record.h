@@ -4,7 +4,7 @@
 
 namespace treecast {
 
-/// The stored form of a TreeSnapshot.
+/// The stored form of a TreeSnapshot. SnapshotReader finds the first two fields by their numbers.
 struct SnapshotRecord {
   Bytes encoded_manifest;
   std::vector<uint64_t> change_times_ns;

@@ -15,13 +15,17 @@ std::pair<uint64_t, int64_t> get_size_and_time(const auto& file) { return {file.
 
 struct UnchangedFile {
   const ManifestEntry* predecessor = nullptr;  ///< Null if the file has changed or can share no storage.
-  bool needs_link = false;
+  std::optional<FileStatus> link_status;       ///< Of `source`, if that is to be linked.
+  Path source;
+  bool has_final_attributes = false;
 };
 
 class TreeSeeder {
  public:
-  TreeSeeder(const ContentTree& tree, Path base_root, Manifest base, bool can_link)
+  /// With `snapshot`, `tree` is empty.
+  TreeSeeder(const ContentTree& tree, TreeSnapshot* snapshot, Path base_root, Manifest base, bool can_link)
       : tree_(tree),
+        snapshot_(snapshot),
         file_system_(tree.get_file_system()),
         base_root_(std::move(base_root)),
         base_(std::move(base)),
@@ -66,35 +70,43 @@ class TreeSeeder {
       if (entries[index].size > 0 && (can_clone_ || can_link_)) files[index] = try_clone_predecessor(entries[index]);
     });
     std::vector<Path> link_sources;
-    std::vector<std::string_view> link_targets;
+    std::vector<std::optional<FileStatus>> link_statuses;
+    std::vector<size_t> link_indexes;  // Into `entries`.
     for (size_t index = 0; index < entries.size(); ++index) {
-      const auto [predecessor, needs_link] = files[index];
+      const ManifestEntry* predecessor = files[index].predecessor;
       if (!predecessor) continue;
-      if (needs_link) {
+      if (files[index].link_status) {
         // Within one version, no two entries share an inode.
         const size_t base_index = predecessor - base_.entries.data();
         if (is_linked_[base_index]) continue;
         is_linked_[base_index] = true;
-        link_sources.push_back(base_root_ / predecessor->path);
-        link_targets.push_back(entries[index].path);
+        link_sources.push_back(std::move(files[index].source));
+        link_statuses.push_back(files[index].link_status);
+        link_indexes.push_back(index);
       }
       inherited_files_.push_back(
           {{predecessor->content_offset, predecessor->get_content_end()}, entries[index].content_offset});
     }
     if (link_sources.empty()) return;
-    tree_.get_link_journal().change_links(link_sources, [&](size_t index) {
+    tree_.get_link_journal().change_links(link_sources, link_statuses, [&](size_t index) {
       // A file that cannot be linked is copied later.
-      std::ignore = file_system_.try_create_hard_link(link_sources[index], tree_.get_root() / link_targets[index]);
+      if (!file_system_.try_create_hard_link(link_sources[index], tree_.get_root() / entries[link_indexes[index]].path))
+        files[link_indexes[index]].has_final_attributes = false;
     });
+    const size_t first_index = entries.data() - tree_.get_manifest().entries.data();
+    for (size_t index = 0; snapshot_ && index < link_indexes.size(); ++index) {
+      if (link_statuses[index] && files[link_indexes[index]].has_final_attributes)
+        snapshot_->record_finished_entry(first_index + link_indexes[index], *link_statuses[index]);
+    }
   }
 
   UnchangedFile try_clone_predecessor(const ManifestEntry& entry) {
     const ManifestEntry* predecessor = find_predecessor(entry);
     if (!predecessor) return {};
-    const Path source = base_root_ / predecessor->path;
-    const Path target = tree_.get_root() / entry.path;
+    Path source = base_root_ / predecessor->path;
+    const Path target = can_clone_ || !snapshot_ ? tree_.get_root() / entry.path : Path();
     const std::optional<FileStatus> status = find_base_status(source);
-    if (!status || status->type != FileType::kRegular || file_system_.get_status(target)) return {};
+    if (!status || status->type != FileType::kRegular || (!snapshot_ && file_system_.get_status(target))) return {};
     const bool is_unchanged = get_size_and_time(*status) == get_size_and_time(entry);
     bool is_cloned = false;
     try {
@@ -110,14 +122,14 @@ class TreeSeeder {
     }
     can_clone_ = false;
     const bool may_link = can_link_ && is_unchanged && tree_.has_published_access(entry, *status);
-    return {may_link && can_verify_on_disk(source) ? predecessor : nullptr, true};
-  }
-
-  /// False if the verification would read the page cache, and so miss corrupt blocks. A copy has none of them.
-  bool can_verify_on_disk(const Path& path) const try {
-    return !file_system_.open_file(path, OpenMode::kReadUncached)->has_pinned_pages();
-  } catch (const IoError&) {
-    return false;
+    try {
+      // The verification of a pinned file would read the page cache, and so miss corrupt blocks. A copy has none.
+      if (!may_link || file_system_.has_pinned_pages(source)) return {};
+      const bool has_final_attributes = status->mode == entry.mode && !file_system_.has_acl(source);
+      return {predecessor, status, std::move(source), has_final_attributes};
+    } catch (const IoError&) {
+      return {};
+    }
   }
 
   /// A base that is inaccessible only costs time.
@@ -129,6 +141,7 @@ class TreeSeeder {
   }
 
   const ContentTree& tree_;
+  TreeSnapshot* snapshot_;
   FileSystem& file_system_;
   const Path base_root_;
   const Manifest base_;
@@ -145,14 +158,13 @@ std::optional<StoredSnapshot> find_base_snapshot(FileSystem& file_system, const 
   return std::nullopt;
 }
 
-}  // namespace
-
-std::optional<ChunkPredictor> seed_tree(const ContentTree& tree, const std::vector<BaseVersion>& bases,
-                                        bool uses_hard_links, std::atomic<uint64_t>& seeded_byte_count) {
+std::optional<ChunkPredictor> seed_from_first_base(const ContentTree& tree, TreeSnapshot* empty_snapshot,
+                                                   const std::vector<BaseVersion>& bases, bool uses_hard_links,
+                                                   std::atomic<uint64_t>& seeded_byte_count) {
   for (const BaseVersion& base : bases) {
     if (std::optional<StoredSnapshot> snapshot = find_base_snapshot(tree.get_file_system(), base)) {
       std::vector<InheritedFile> files =
-          TreeSeeder(tree, base.content_directory, std::move(snapshot->manifest), uses_hard_links)
+          TreeSeeder(tree, empty_snapshot, base.content_directory, std::move(snapshot->manifest), uses_hard_links)
               .seed_entries(seeded_byte_count);
       return create_chunk_predictor(tree.get_file_system(), DatasetLayout::get_frame_file_path(base.log_directory),
                                     std::move(files));
@@ -161,12 +173,13 @@ std::optional<ChunkPredictor> seed_tree(const ContentTree& tree, const std::vect
   return std::nullopt;
 }
 
-SeededContent find_seeded_ranges(const ContentTree& tree) {
-  SeededContent content;
+/// Adds the files for whose index `is_selected` returns true.
+void add_seeded_ranges(const ContentTree& tree, const auto& is_selected, SeededContent& content) {
   std::mutex content_mutex;
   tree.get_file_system().run_concurrently(tree.get_manifest().entries.size(), [&](size_t index) {
     const ManifestEntry& entry = tree.get_manifest().entries[index];
-    const std::optional<FileStatus> status = entry.size > 0 ? tree.get_status(index) : std::nullopt;
+    const std::optional<FileStatus> status =
+        entry.size > 0 && is_selected(index) ? tree.get_status(index) : std::nullopt;
     if (!status) return;
     const Range range{entry.content_offset, entry.content_offset + std::min(entry.size, status->size)};
     const bool is_hard_linked = status->link_count > 1;
@@ -175,6 +188,37 @@ SeededContent find_seeded_ranges(const ContentTree& tree) {
     if (is_hard_linked) content.hard_linked.insert(range);
     if (is_hard_linked || get_size_and_time(*status) == get_size_and_time(entry)) content.unchanged.insert(range);
   });
+}
+
+}  // namespace
+
+void seed_tree(const ContentTree& tree, const std::vector<BaseVersion>& bases, bool uses_hard_links,
+               std::atomic<uint64_t>& seeded_byte_count) {
+  seed_from_first_base(tree, nullptr, bases, uses_hard_links, seeded_byte_count);
+}
+
+SeededContent seed_empty_tree(TreeSnapshot& snapshot, const std::vector<BaseVersion>& bases, bool uses_hard_links,
+                              std::atomic<uint64_t>& seeded_byte_count) {
+  const ContentTree& tree = snapshot.get_tree();
+  std::optional<ChunkPredictor> predictor =
+      seed_from_first_base(tree, &snapshot, bases, uses_hard_links, seeded_byte_count);
+  if (!predictor) return {};
+  SeededContent content{.predict_chunks = std::move(*predictor)};
+  const std::vector<ManifestEntry>& entries = tree.get_manifest().entries;
+  for (size_t index = 0; index < entries.size(); ++index) {
+    if (snapshot.is_finished(index))
+      content.all.insert({entries[index].content_offset, entries[index].get_content_end()});
+  }
+  content.hard_linked = content.unchanged = content.all;
+  add_seeded_ranges(
+      tree, [&](size_t index) { return !snapshot.is_finished(index); }, content);
+  return content;
+}
+
+SeededContent find_seeded_ranges(const ContentTree& tree) {
+  SeededContent content;
+  add_seeded_ranges(
+      tree, [](size_t) { return true; }, content);
   return content;
 }
 

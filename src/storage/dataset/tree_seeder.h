@@ -7,14 +7,20 @@
 
 #include "storage/common/local_content.h"
 #include "storage/dataset/chunk_index.h"
+#include "storage/dataset/tree_snapshot.h"
 
 namespace treecast {
 
 /// Creates the directories of `tree`, and those of its missing files that can share storage with the first of `bases`
-/// that has a snapshot. `tree` has no entry of a wrong type. Returns nullopt if it did nothing, and otherwise a
-/// SeededContent::predict_chunks. Adds the size of each file that it examines to `seeded_byte_count`. Throws Error.
-std::optional<ChunkPredictor> seed_tree(const ContentTree& tree, const std::vector<BaseVersion>& bases,
-                                        bool uses_hard_links, std::atomic<uint64_t>& seeded_byte_count);
+/// that has a snapshot. `tree` has no entry of a wrong type. Adds the size of each file that it examines to
+/// `seeded_byte_count`. Throws Error.
+void seed_tree(const ContentTree& tree, const std::vector<BaseVersion>& bases, bool uses_hard_links,
+               std::atomic<uint64_t>& seeded_byte_count);
+
+/// seed_tree() and find_seeded_ranges() for the empty tree of `snapshot`, in which it records the hard links that have
+/// their final attributes. No later step then needs to examine those files one by one.
+SeededContent seed_empty_tree(TreeSnapshot& snapshot, const std::vector<BaseVersion>& bases, bool uses_hard_links,
+                              std::atomic<uint64_t>& seeded_byte_count);
 
 /// Describes the files that `tree` has now. Throws Error.
 SeededContent find_seeded_ranges(const ContentTree& tree);

@@ -3,6 +3,7 @@
 #include "storage/common/frame_sink.h"
 #include "storage/dataset/entry_access.h"
 #include "storage/dataset/hard_link_breaker.h"
+#include "storage/dataset/snapshot_comparison.h"
 #include "storage/dataset/snapshot_file.h"
 #include "storage/fs/io_error.h"
 
@@ -31,9 +32,14 @@ void TreeSnapshot::record_entry(size_t entry_index, const FileStatus& status) {
   is_finished_[entry_index] = 0;
 }
 
+void TreeSnapshot::record_finished_entry(size_t entry_index, const FileStatus& status) {
+  record_entry(entry_index, status);
+  is_finished_[entry_index] = 1;
+}
+
 void TreeSnapshot::record_all_entries() {
   tree_.get_file_system().run_concurrently(change_times_ns_.size(), [this](size_t index) {
-    const std::optional<FileStatus> status = tree_.get_status(index);
+    const std::optional<FileStatus> status = is_finished(index) ? std::nullopt : tree_.get_status(index);
     if (status && status->type == FileType::kRegular) change_times_ns_[index] = status->change_time_ns;
   });
 }
@@ -94,13 +100,21 @@ void TreeSnapshot::finish_open_file(size_t entry_index, File& file) {
   tree_.get_file_system().remove_acl(tree_.get_path(entry_index));
   file.set_mode(entry.mode);
   file.set_modification_time(entry.modification_time_ns);
-  record_entry(entry_index, file.get_status());
-  is_finished_[entry_index] = 1;
+  record_finished_entry(entry_index, file.get_status());
 }
 
 void TreeSnapshot::require_unchanged_tree() const {
+  std::vector<uint8_t> needs_journal(change_times_ns_.size());
+  tree_.get_file_system().run_concurrently(change_times_ns_.size(), [&](size_t index) {
+    const std::optional<FileStatus> status = tree_.get_status(index);
+    if (!has_expected_attributes(index, status)) throw StoredDataChangedError(tree_.get_path(index));
+    needs_journal[index] = static_cast<uint64_t>(status->change_time_ns) != change_times_ns_[index];
+  });
   for (size_t index = 0; index < change_times_ns_.size(); ++index) {
-    if (is_entry_changed(index)) throw StoredDataChangedError(tree_.get_path(index));
+    const bool needs_time =
+        tree_.get_manifest().entries[index].type == EntryType::kFile || change_times_ns_[index] != 0;
+    if (needs_journal[index] != 0 && needs_time && !has_recorded_time(index, tree_.get_status(index)))
+      throw StoredDataChangedError(tree_.get_path(index));
   }
   if (tree_.count_stored_entries() != change_times_ns_.size()) throw StoredDataChangedError(tree_.get_root());
 }
@@ -115,51 +129,14 @@ std::optional<Path> TreeSnapshot::find_changed_path(FileSystem& file_system, con
   const TransferIdentity& transfer = version.record.transfer;
   const DatasetLayout layout(data_directory, transfer.name);
   const Path path = layout.get_snapshot_path(transfer.id);
-  const auto journal = std::make_shared<LinkJournal>(file_system, layout.get_link_journal_path());
-  std::vector<StoredSnapshot> stored_snapshots = load_readable_snapshots(file_system, path);
-  if (stored_snapshots.empty()) return path;
-  for (StoredSnapshot& stored : stored_snapshots) {
-    TreeSnapshot snapshot(
-        {file_system, version.directory, std::make_shared<Manifest>(std::move(stored.manifest)), journal});
-    snapshot.change_times_ns_ = std::move(stored.change_times_ns);
-    snapshot.needs_rehash_ = needs_rehash ? needs_rehash : &is_unconfirmed;
-    if (auto changed_path = snapshot.find_change(stored.is_partial, stored.has_root_mode)) return changed_path;
-  }
-  return std::nullopt;
-}
-
-std::optional<Path> TreeSnapshot::find_change(bool is_partial, bool has_root_mode) const {
-  const std::vector<ManifestEntry>& entries = tree_.get_manifest().entries;
-  const std::optional<FileStatus> root_status = tree_.get_file_system().get_status(tree_.get_root());
-  if (!root_status ||
-      (has_root_mode && !tree_.has_published_access(tree_.get_manifest().get_root_entry(), *root_status))) {
-    return tree_.get_root();
-  }
-  // Children come first, because a directory also changes with them.
-  for (size_t index = entries.size(); index-- > 0;) {
-    try {
-      const bool is_changed = is_entry_changed(index);
-      if (entries[index].type == EntryType::kDirectory && (is_changed || change_times_ns_[index] == 0)) {
-        const std::string prefix = entries[index].path + "/";
-        const bool has_children = index + 1 < entries.size() && entries[index + 1].path.starts_with(prefix);
-        if (auto path = has_children || !is_partial ? find_extra_child(prefix) : std::nullopt) return path;
-      }
-      if (is_changed) return tree_.get_path(index);
-    } catch (const IoError& error) {
-      // After EACCES, a job of this user cannot open the entry either, and a changed ancestor is found later.
-      if (error.error_number != EACCES) return tree_.get_path(index);
+  const std::vector<std::unique_ptr<SnapshotReader>> snapshots = open_readable_snapshots(file_system, path);
+  if (snapshots.empty()) return path;
+  for (const std::unique_ptr<SnapshotReader>& snapshot : snapshots) {
+    if (auto changed_path =
+            compare_with_snapshot(file_system, version.directory, *snapshot, layout.get_link_journal_path(),
+                                  needs_rehash ? *needs_rehash : is_unconfirmed)) {
+      return changed_path;
     }
-  }
-  return !entries.empty() || !is_partial ? find_extra_child("") : std::nullopt;
-}
-
-std::optional<Path> TreeSnapshot::find_extra_child(const std::string& prefix) const {
-  try {
-    for (const std::string& name : tree_.get_file_system().list_directory(tree_.get_root() / prefix)) {
-      if (!tree_.get_manifest().find_entry(prefix + name)) return tree_.get_root() / (prefix + name);
-    }
-  } catch (const IoError& error) {
-    if (error.error_number != EACCES) return tree_.get_root() / prefix;
   }
   return std::nullopt;
 }
@@ -168,19 +145,12 @@ bool TreeSnapshot::has_recorded_time(size_t entry_index, const std::optional<Fil
   if (!status) return false;
   if (static_cast<uint64_t>(status->change_time_ns) == change_times_ns_[entry_index]) return true;
   if (status->modification_time_ns != tree_.get_manifest().entries[entry_index].modification_time_ns) return false;
-  const LinkVerdict verdict = tree_.get_link_journal().compare_status(change_times_ns_[entry_index], *status);
-  if (verdict != LinkVerdict::kUnconfirmed || !needs_rehash_) return verdict == LinkVerdict::kUnchanged;
-  *needs_rehash_ = true;
-  return true;
+  return tree_.get_link_journal().is_unchanged_since(change_times_ns_[entry_index], *status);
 }
 
-bool TreeSnapshot::is_entry_changed(size_t entry_index) const {
-  const std::optional<FileStatus> status = tree_.get_status(entry_index);
+bool TreeSnapshot::has_expected_attributes(size_t entry_index, const std::optional<FileStatus>& status) const {
   const ManifestEntry& entry = tree_.get_manifest().entries[entry_index];
-  if (tree_.compare_entry(entry, status) || !tree_.has_published_access(entry, *status)) return true;
-  // Release 0.1.0 recorded only files.
-  const bool needs_time = entry.type == EntryType::kFile || change_times_ns_[entry_index] != 0;
-  return needs_time && !has_recorded_time(entry_index, status);
+  return !tree_.compare_entry(entry, status) && tree_.has_published_access(entry, *status);
 }
 
 bool needs_new_snapshot(FileSystem& file_system, const Path& data_directory, const PublishedVersion& version) {

@@ -16,7 +16,12 @@ class TreeSnapshot {
 
   const ContentTree& get_tree() const { return tree_; }
   void record_entry(size_t entry_index, const FileStatus& status);
+  /// Omits the finished ones.
   void record_all_entries();
+  /// Records an entry that has its final attributes. finish_entry() then skips it.
+  void record_finished_entry(size_t entry_index, const FileStatus& status);
+  /// True if record_finished_entry() or finish_open_file() recorded the entry last.
+  bool is_finished(size_t entry_index) const { return is_finished_[entry_index] != 0; }
   /// Throws StoredDataChangedError if the file changed or disappeared after it was recorded.
   void require_unchanged_entry(size_t entry_index) const;
   /// Calls break_hard_link() for a recorded file. Throws StoredDataChangedError if the copy needs re-verification.
@@ -41,17 +46,13 @@ class TreeSnapshot {
                                                const PublishedVersion& version, bool* needs_rehash = nullptr);
 
  private:
-  /// See StoredSnapshot for the arguments.
-  std::optional<Path> find_change(bool is_partial, bool has_root_mode) const;
-  std::optional<Path> find_extra_child(const std::string& prefix) const;
   bool has_recorded_time(size_t entry_index, const std::optional<FileStatus>& status) const;
-  /// Also compares the entry, which is complete, with the manifest.
-  bool is_entry_changed(size_t entry_index) const;
+  /// Compares the entry, which is complete, with the manifest.
+  bool has_expected_attributes(size_t entry_index, const std::optional<FileStatus>& status) const;
 
   ContentTree tree_;
-  bool* needs_rehash_ = nullptr;  ///< See find_changed_path(). If null, an unconfirmed entry counts as changed.
   std::vector<uint64_t> change_times_ns_;  ///< One per manifest entry; zero if none is recorded.
-  std::vector<uint8_t> is_finished_;       ///< One per manifest entry; true if finish_open_file() recorded it last.
+  std::vector<uint8_t> is_finished_;       ///< One per manifest entry; see is_finished().
 };
 
 /// The receiver's test: true if the snapshot closes the gate of `version` for some user, or cannot vouch for an entry.

@@ -20,10 +20,6 @@ namespace {
 /// This many files are always synced separately, because syncfs() also reports other processes' errors.
 constexpr size_t kMaxSeparateSyncCount = 32;
 constexpr size_t kMaxDescriptorCount = 1024;
-/// The kernel merges the writes of a syncfs(). A disk writes about this much in the time of one separate request.
-constexpr uint64_t kRequestCostSize = 32 * kKiB;
-/// An idle host has up to this many dirty bytes.
-constexpr uint64_t kNegligibleDirtySize = 4 * kMiB;
 /// Larger files are written with direct I/O.
 constexpr uint64_t kMaxBufferedSize = 256 * kKiB;
 /// Concurrent calls of fsync() share journal commits and flushes of the device's cache.
@@ -100,7 +96,9 @@ void PosixSyncGroup::sync(std::span<const Path> paths) {
   lock.unlock();
 
   if (needs_syncfs || prefers_syncfs(paths.size(), written.buffered_size)) {
+    const TimePoint start_time = TimePoint::clock::now();
     sync_file_system();
+    policy_.record_syncfs(paths.size(), TimePoint::clock::now() - start_time, read_dirty_size());
     if (!can_syncfs_report_errors_) sync_separately(written, {});
   } else if (!sync_separately(written, paths)) {
     sync_symbolic_links();
@@ -114,13 +112,13 @@ void PosixSyncGroup::WrittenFiles::add_file(std::unique_ptr<PosixFile> file) {
     buffered_size += std::min<uint64_t>(status.st_size, kMaxBufferedSize);
 }
 
-bool PosixSyncGroup::prefers_syncfs(size_t file_count, uint64_t buffered_size) const {
+bool PosixSyncGroup::prefers_syncfs(size_t file_count, uint64_t buffered_size) {
   return file_count > kMaxSeparateSyncCount &&
-         (file_system_type_ == TMPFS_MAGIC ||
-          read_dirty_size() <= buffered_size + file_count * kRequestCostSize + kNegligibleDirtySize);
+         (file_system_type_ == TMPFS_MAGIC || policy_.prefers_syncfs(file_count, buffered_size, read_dirty_size()));
 }
 
 bool PosixSyncGroup::sync_separately(const WrittenFiles& written, std::span<const Path> paths) {
+  const TimePoint start_time = TimePoint::clock::now();
   std::mutex error_mutex;
   std::exception_ptr first_error;
   // A file keeps its write-back error until a sync reports it, so each skipped file could fail another retry.
@@ -154,6 +152,8 @@ bool PosixSyncGroup::sync_separately(const WrittenFiles& written, std::span<cons
         [&] { index < files.size() ? apply_sync(*files[index], fsync) : sync_path(paths[index - files.size()]); });
   });
   if (first_error) std::rethrow_exception(first_error);
+  if (const size_t file_count = std::max(files.size(), paths.size()); file_count > kMaxSeparateSyncCount)
+    policy_.record_separate_syncs(file_count, TimePoint::clock::now() - start_time);
   return !has_symbolic_link;
 }
 

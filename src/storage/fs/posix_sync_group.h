@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "storage/fs/posix_file.h"
+#include "storage/fs/sync_policy.h"
 
 namespace treecast {
 
@@ -31,9 +32,9 @@ class PosixSyncGroup final : public SyncGroup {
     void add_file(std::unique_ptr<PosixFile> file);
   };
 
-  bool prefers_syncfs(size_t file_count, uint64_t buffered_size) const;
+  bool prefers_syncfs(size_t file_count, uint64_t buffered_size);
   /// Syncs `written`, and those of `paths` that are other inodes. Returns false if one of them is a symbolic link.
-  static bool sync_separately(const WrittenFiles& written, std::span<const Path> paths);
+  bool sync_separately(const WrittenFiles& written, std::span<const Path> paths);
   /// Makes the attributes of all symbolic links durable.
   void sync_symbolic_links() const;
   void sync_file_system() const;
@@ -43,6 +44,7 @@ class PosixSyncGroup final : public SyncGroup {
   const bool can_syncfs_report_errors_;
   const size_t max_descriptor_count_;
 
+  SyncPolicy policy_;
   std::mutex mutex_;  ///< Guards the members below.
   WrittenFiles written_;
   bool needs_syncfs_ = false;  ///< A file that was written since the last sync is not in written_.

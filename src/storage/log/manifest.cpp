@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "storage/log/manifest_reader.h"
 
 namespace treecast {
 namespace {
@@ -26,6 +27,9 @@ struct EncodedEntry {
     if (type == EntryType::kSymlink) visit(link_target);
   }
 };
+
+/// Above the encoding of an entry, and of the manifest's header.
+constexpr size_t kMaxEncodedEntrySize = 2 * kMaxEntryPathSize + 64;
 
 struct GroupTable {
   std::vector<std::string> names;
@@ -175,6 +179,42 @@ std::optional<Manifest> decode_manifest(ByteView bytes) {
   if (!decoder.is_valid() || !decoder.get_remaining().empty()) return std::nullopt;
   if (!manifest.list_escaping_links().empty()) return std::nullopt;
   return manifest;
+}
+
+ManifestReader::ManifestReader(const ByteSupplier& supplier, Range range)
+    : entry_decoder_(supplier, range), group_decoder_(entry_decoder_) {
+  uint8_t version = 0;
+  entry_decoder_.decode_values(kMaxEncodedEntrySize, version, root_.root_mode, remaining_count_);
+  is_valid_ = version == kFormatVersion && remaining_count_ <= kMaxManifestEntryCount;
+  group_decoder_ = entry_decoder_;
+  EncodedEntry encoded;
+  for (size_t index = 0; is_valid() && index < remaining_count_; ++index)
+    group_decoder_.decode_values(kMaxEncodedEntrySize, encoded);
+  if (!is_valid() || group_decoder_.get_remaining_range().empty()) return;
+  for (uint64_t count = group_decoder_.decode_varint(); count > 0 && is_valid(); --count)
+    group_decoder_.decode_values(kMaxEncodedEntrySize, root_.groups.emplace_back().name);
+  is_valid_ = group_decoder_.decode_varint() == remaining_count_ + 1;
+  root_.root_group_index = read_group_index();
+}
+
+void ManifestReader::read_entries(size_t max_count, std::vector<ManifestEntry>& entries) {
+  entries.resize(std::min(max_count, remaining_count_));
+  remaining_count_ -= entries.size();
+  const ManifestEntry* previous = &previous_;
+  for (ManifestEntry& entry : entries) {
+    EncodedEntry encoded;
+    entry_decoder_.decode_values(kMaxEncodedEntrySize, encoded);
+    entry = expand_entry(encoded, *previous);
+    entry.group_index = read_group_index();
+    previous = &entry;
+  }
+  previous_ = *previous;
+}
+
+GroupIndex ManifestReader::read_group_index() {
+  const uint64_t number = root_.groups.empty() ? 0 : group_decoder_.decode_varint();
+  is_valid_ &= number <= root_.groups.size();
+  return static_cast<GroupIndex>(number - 1);
 }
 
 }  // namespace treecast
