@@ -7,7 +7,7 @@
   Nothing covered that interval for small files.
 - **Fix:** After it has recorded the ctime, the writer reads the whole file back and compares it with the expected bytes. For a partial write, it
   reads the other bytes before it checks the ctime. After a difference or a read error, the transfer is re-hashed before its publication.
-  [Large files, and the setting of attributes](open-writer-of-large-file-is-missed.md), remain open.
+  [Large files, and the setting of attributes](open-writer-of-large-file-is-missed.md), are left to the periodic audit.
 - **Cost:** One read from the page cache for each write to a small file, and two for a partial one. In one run each on a loaded machine, the
   receiver's CPU time went from 5.6 to 6.4 s for 4,000 files of 100 kB, and from 8.8 to 8.5 s for 50,000 files of 1 kB.
 - **Test:** `tests/process/test_coinciding_writes.py::test_write_during_the_receivers_own_is_repaired`, whose two cases with a small file fail without

@@ -1,6 +1,6 @@
 # A receiver can publish a wrong byte if root or its own user changes an unpublished file during the receiver's write to a file of 256 KiB or more, and keeps it open
 
-- **Status:** open
+- **Status:** a documented limit. The periodic audit ([audits.md](../audits.md)) finds and repairs the byte, as it does corruption below the file system
 - **Found by:** the manual tester, a model
 - **Symptom:** `send` exits with 0, and `wait` opens the gate on a file that differs from the source. Only the next re-hash finds it. The staging
   directory admits only root and the receiver's user. By the code, `TreeSnapshot::finish_entry` has the same interval while it sets the attributes of a

@@ -16,17 +16,21 @@ struct BaseVersion {
 /// Finds chunks by digest in other versions of a dataset.
 class ChunkIndex final : public ChunkBase {
  public:
-  /// Reads the versions' frame files, and skips what is damaged. Earlier versions are preferred.
-  ChunkIndex(FileSystem& file_system, const std::vector<BaseVersion>& versions);
+  /// A smaller frame file is scanned for each push.
+  static constexpr uint64_t kMinStoredFrameFileSize = 4 * kMiB;
 
-  ChunkLocations locate_chunks(const FrameHeader& header) const override { return locator_.locate_chunks(header); }
+  /// Scans the frame files that have no stored index yet, and skips what is damaged. Earlier versions are preferred.
+  ChunkIndex(FileSystem& file_system, const std::vector<BaseVersion>& versions,
+             uint64_t min_stored_frame_file_size = kMinStoredFrameFileSize);
+  ~ChunkIndex() override;
+
+  ChunkLocations locate_chunks(const FrameHeader& header) const override;
   void read(ChunkLocation location, MutableByteView output) const override;
 
  private:
-  void add_version(FileSystem& file_system, const BaseVersion& version);
+  class VersionIndex;
 
-  ChunkLocator locator_;
-  std::vector<std::optional<ContentTree>> trees_;  ///< By log index. Unset if the manifest is damaged.
+  std::vector<std::unique_ptr<VersionIndex>> versions_;  ///< By log index.
 };
 
 /// Finds chunks by digest in the beginning of a growing frame file. Indexes nothing until it is asked.

@@ -1,5 +1,6 @@
 #include "storage/log/chunk_locator.h"
 
+#include <bit>
 #include <set>
 #include <unordered_map>
 #include <utility>
@@ -11,6 +12,20 @@ namespace treecast {
 namespace {
 
 uint32_t get_key(const Chunk& chunk) { return load_little_endian<uint32_t>(chunk.digest.data()); }
+
+template <typename T>
+T read_value(File& file, uint64_t offset) {
+  std::array<uint8_t, sizeof(T)> bytes{};
+  if (file.read(offset, bytes) < bytes.size()) throw Error("the stored chunk index is truncated");
+  return std::bit_cast<T>(bytes);
+}
+
+template <typename T>
+void append_values(std::span<const T> values, Bytes& output) {
+  static_assert(std::endian::native == std::endian::little && std::has_unique_object_representations_v<T>);
+  const auto* bytes = reinterpret_cast<const uint8_t*>(values.data());
+  output.insert(output.end(), bytes, bytes + values.size_bytes());
+}
 
 /// Collects the locations of one frame's chunks.
 class ChunkSearch {
@@ -63,33 +78,63 @@ std::vector<std::optional<ChunkLocation>> ChunkLocator::locate_chunks(const Fram
   ChunkSearch search(header.chunks);
   std::set<size_t> searched_frames;
   const auto search_frame = [&](size_t frame_index) {
-    if (frame_index >= frames_.size() || !searched_frames.insert(frame_index).second) return;
-    const Frame& frame = frames_[frame_index];
+    if (frame_index >= get_sizes().frame_count || !searched_frames.insert(frame_index).second) return;
+    const Frame frame = get_frame(frame_index);
     if (frame.file_offset >= end_file_offset) return;
     if (const std::optional<FrameHeader> stored = read_header(frame)) search.search_frame(frame.log_index, *stored);
   };
   for (size_t index = 0; index < header.chunks.size(); ++index) {
     if (search.locations[index]) continue;
-    const Slot& slot = slots_[find_slot_index(get_key(header.chunks[index]))];
+    const Slot slot = get_slot(find_slot_index(get_key(header.chunks[index])));
     if (slot.chunk_number == 0) continue;
     const size_t frame_index = find_frame_index(slot.chunk_number);
     search_frame(frame_index);
-    if (sampling_interval_ == 1) continue;
+    if (get_sizes().sampling_interval == 1) continue;
     if (frame_index > 0) search_frame(frame_index - 1);
     search_frame(frame_index + 1);
   }
   return std::move(search.locations);
 }
 
+Bytes ChunkLocator::encode_table() const {
+  Bytes bytes;
+  append_values<TableSizes>(std::array{get_sizes()}, bytes);
+  append_values<Slot>(slots_, bytes);
+  append_values<Frame>(frames_, bytes);
+  return bytes;
+}
+
+void ChunkLocator::use_stored_table(std::shared_ptr<File> file, Range range) {
+  const auto sizes = read_value<TableSizes>(*file, range.begin);
+  stored_ = {std::move(file), range.begin + sizeof(TableSizes), sizes};
+  slots_ = std::vector<Slot>();
+  frames_ = std::vector<Frame>();
+}
+
+ChunkLocator::Slot ChunkLocator::get_slot(size_t index) const {
+  return stored_ ? read_value<Slot>(*stored_->file, stored_->slots_offset + index * sizeof(Slot)) : slots_[index];
+}
+
+ChunkLocator::Frame ChunkLocator::get_frame(size_t index) const {
+  if (!stored_) return frames_[index];
+  const uint64_t frames_offset = stored_->slots_offset + stored_->sizes.slot_count * sizeof(Slot);
+  return read_value<Frame>(*stored_->file, frames_offset + index * sizeof(Frame));
+}
+
 size_t ChunkLocator::find_slot_index(uint32_t key) const {
-  const size_t mask = slots_.size() - 1;
-  size_t index = key & mask;
-  while (slots_[index].chunk_number != 0 && slots_[index].key != key) index = (index + 1) & mask;
-  return index;
+  const size_t mask = get_sizes().slot_count - 1;
+  for (size_t index = key & mask;; index = (index + 1) & mask) {
+    if (const Slot slot = get_slot(index); slot.chunk_number == 0 || slot.key == key) return index;
+  }
 }
 
 size_t ChunkLocator::find_frame_index(uint32_t chunk_number) const {
-  return std::ranges::upper_bound(frames_, chunk_number, {}, &Frame::first_chunk_number) - frames_.begin() - 1;
+  Range indexes{0, get_sizes().frame_count};
+  while (indexes.size() > 1) {
+    const uint64_t middle = indexes.begin + indexes.size() / 2;
+    (get_frame(middle).first_chunk_number <= chunk_number ? indexes.begin : indexes.end) = middle;
+  }
+  return indexes.begin;
 }
 
 void ChunkLocator::rebuild_table() {

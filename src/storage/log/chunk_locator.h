@@ -31,6 +31,12 @@ class ChunkLocator {
   std::vector<std::optional<ChunkLocation>> locate_chunks(const FrameHeader& header,
                                                           uint64_t end_file_offset = kMaxOffset) const;
 
+  /// The hash table and the list of frames.
+  Bytes encode_table() const;
+  /// Frees the table. From now on, it is read from `range` of `file`, which holds the result of encode_table() for the
+  /// same logs. No frame may be added. locate_chunks() then throws Error if `file` cannot be read, as does this call.
+  void use_stored_table(std::shared_ptr<File> file, Range range);
+
  private:
   /// Chunks are numbered from 1 in the order of their addition.
   struct Slot {
@@ -43,6 +49,23 @@ class ChunkLocator {
     uint32_t first_chunk_number = 0;
   };
 
+  struct TableSizes {
+    uint64_t slot_count = 0;
+    uint64_t frame_count = 0;
+    uint64_t sampling_interval = 0;
+  };
+  /// The file holds the sizes, the slots and the frames, each as in memory.
+  struct StoredTable {
+    std::shared_ptr<File> file;
+    uint64_t slots_offset = 0;
+    TableSizes sizes;
+  };
+
+  TableSizes get_sizes() const {
+    return stored_ ? stored_->sizes : TableSizes{slots_.size(), frames_.size(), sampling_interval_};
+  }
+  Slot get_slot(size_t index) const;
+  Frame get_frame(size_t index) const;
   /// The slot that holds `key`, or else the empty one that would.
   size_t find_slot_index(uint32_t key) const;
   size_t find_frame_index(uint32_t chunk_number) const;
@@ -52,6 +75,7 @@ class ChunkLocator {
 
   size_t max_slot_count_;
   std::vector<std::shared_ptr<File>> header_files_;
+  std::optional<StoredTable> stored_;
   std::vector<Frame> frames_;
   std::vector<Slot> slots_ = std::vector<Slot>(4);
   size_t used_slot_count_ = 0;

@@ -39,6 +39,28 @@ class FileSystemTest : public testing::TestWithParam<bool> {
 INSTANTIATE_TEST_SUITE_P(, FileSystemTest, testing::Bool(),
                          [](const auto& test) { return test.param ? "Posix" : "Memory"; });
 
+TEST_P(FileSystemTest, ReadsManyFilesAtOnce) {
+  std::vector<Bytes> contents;
+  std::vector<Bytes> outputs(300);
+  std::vector<FileRead> reads;
+  for (size_t index = 0; index < outputs.size(); ++index) {
+    contents.push_back(generate_bytes(index == 7 ? 3 * kMiB : index * 211 + 1, index));
+    const Path path = root_ / std::to_string(index);
+    if (index != 5) file_system_.open_file(path, OpenMode::kWrite)->write(0, contents.back());
+    const size_t offset = index * 37;
+    outputs[index].resize(contents.back().size() - offset + (index == 9 ? 10 : 0));
+    contents.back().erase(contents.back().begin(), contents.back().begin() + offset);
+    reads.push_back({path, offset, outputs[index]});
+  }
+  contents[5].clear();
+  file_system_.read_files(reads, OpenMode::kReadUncached);
+  for (size_t index = 0; index < outputs.size(); ++index) {
+    outputs[index].resize(reads[index].read_size);
+    EXPECT_TRUE(outputs[index] == contents[index]) << index;
+  }
+  EXPECT_EQ(file_system_.count_directory_entries(root_), outputs.size() - 1);
+}
+
 TEST_P(FileSystemTest, UncachedWritesNeedNoAlignment) {
   const Bytes bytes = generate_bytes(3 * kMiB + 17, 1);
   const Pieces pieces{ByteView(bytes).first(1'000'001), ByteView(bytes).subspan(1'000'001)};
