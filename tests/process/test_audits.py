@@ -79,7 +79,8 @@ def test_jobs_share_one_rehash_after_a_reboot(create_cluster, has_receiver):
     if has_receiver:
         receiver.start(wrapper=wrapper)
         receiver.wait_until_ready()
-    command = [*wrapper, get_binary_path(), "wait", DATASET, "--data-dir", receiver.data_directory, "--timeout", "0s"]
+    command = [*wrapper, get_binary_path(), "wait", DATASET, "--data-dir", receiver.data_directory]
+    command += ["--version", "v1", "--timeout", "0s"]
     jobs = [cluster.start_process(f"wait{index}", command) for index in range(8)]
     read_bytes = 0
     for job in jobs:

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 from storage_support import mount_data_disk, requires_root
-from support import MB, push_dataset
+from support import DATASET, MB, check_delivery, push_dataset
 
 from tools.testbed.datasets import write_seeded_file
 from tools.testbed.spec import DataPath
@@ -51,9 +51,11 @@ def test_unchanged_small_files_are_read_once_in_merged_requests(create_cluster, 
     push_dataset(cluster, source, "--version", "v1")
     write_seeded_file(source / "0/0000", 10_000, "changed")
     counters = DiskCounters(cluster.receivers[0].data_directory)
-    push_dataset(cluster, source, "--version", "v2")
+    sender = cluster.start_send(source, DATASET, "--version", "v2")
+    sender.wait_for_report()
     assert 1999 * 12_288 <= counters.count_read_bytes() < 1.2 * 2000 * 12_288
     assert counters.count_read_requests() < 1500
+    check_delivery(cluster, sender, source)
 
 
 @requires_root
