@@ -313,8 +313,10 @@ void DatasetSink::finish_entries(uint64_t content_end) {
     // Zeros that were verified in an allocated file were never written, and only a write makes holes.
     if (write_state_.is_resumed && entries[index].size >= kMinAllocatedFileSize)
       snapshot.release_unwritten_blocks(index);
-    // A finished file was written whole, or is a hard link that only its directory's sync has to store.
-    if (!snapshot.is_finished(index)) dirty_indexes.insert_value(index);
+    // The sync of its directory stores a new hard link that needs no other change.
+    const bool is_final_link = snapshot.is_finished(index) &&
+                               write_state_.seeded_content->hard_linked.contains_value(entries[index].content_offset);
+    if (!is_final_link) dirty_indexes.insert_value(index);
     if (entries[index].type != EntryType::kDirectory) snapshot.finish_entry(index);
   }
   if (index < entries.size() && entries[index].content_offset < content_end) dirty_indexes.insert_value(index);
