@@ -41,10 +41,11 @@ def measure_inventory(cluster: Cluster) -> None:
     logs_directory = cluster.receivers[0].data_directory / "datasets" / DATASET_NAME / "logs"
     wait_until(lambda: any(logs_directory.glob("*/staging/*")), "the receiver links files", TIMEOUT_SECONDS)
     key_path = cluster.key_directory / "receiver.key"
-    inventory = json.loads(run_treecast("inventory", "--roster", cluster.roster_path, "--key", key_path, "--json").stdout)
+    result = run_treecast("inventory", "--roster", cluster.roster_path, "--key", key_path, "--json")
+    inventory = json.loads(result.stdout)
     (member,) = inventory["members"]
-    result = member["error"] or f"gate_open={member['datasets'][0]['gate_open']}"
-    print(f"inventory during the push: {inventory['duration_s']:.1f} s, {result}", flush=True)
+    state = member["error"] or f"gate_open={member['datasets'][0]['gate_open']}"
+    print(f"inventory during the push: {inventory['duration_s']:.1f} s, {state}", flush=True)
 
 
 def measure_push(cluster: Cluster, source: Path, version: str, queries_inventory: bool = False) -> None:
