@@ -30,7 +30,9 @@ void Processor::submit_job(Job job) {
 TimePoint Processor::charge(Duration cost) {
   if (!is_modelled() || cost == 0ns) return shard_.get_time();
   TimePoint& idle_time = find_first_idle_time();
-  idle_time = std::max(idle_time, shard_.get_time()) + scale_duration(cost, 1 / options_.speed);
+  const Duration duration = scale_duration(cost, 1 / options_.speed);
+  busy_time_ += duration;
+  idle_time = std::max(idle_time, shard_.get_time()) + duration;
   return idle_time;
 }
 
@@ -46,7 +48,9 @@ void Processor::submit_work(Duration cost, std::function<void(TimePoint)> handle
 
 TimePoint Processor::charge_link_traffic(uint64_t byte_count, uint64_t packet_count) {
   apply_pauses();
+  const Duration previous_busy_time = busy_time_;
   link_ready_time_ = std::max(link_ready_time_, charge(options_.link_cost.compute_duration(byte_count, packet_count)));
+  link_time_ += busy_time_ - previous_busy_time;
   return link_ready_time_;
 }
 

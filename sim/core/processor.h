@@ -67,6 +67,8 @@ class Processor {
   /// The cost that fills a time slice.
   Duration get_slice_cost() const { return scale_duration(kTimeSlice, options_.speed); }
   Duration draw_scheduling_delay();
+  /// The CPU time that the host's processes have used, without link costs and pauses.
+  Duration get_process_time() const { return busy_time_ - link_time_; }
 
  private:
   /// Adds the pauses that have begun to the times below.
@@ -81,6 +83,8 @@ class Processor {
   std::deque<Job> jobs_;
   TimePoint next_pause_time_ = kInfiniteFuture;
   TimePoint link_ready_time_;
+  Duration busy_time_{};
+  Duration link_time_{};  ///< Part of busy_time_.
 };
 
 }  // namespace treecast::sim

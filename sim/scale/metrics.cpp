@@ -165,6 +165,7 @@ Json Metrics::build_result() const {
                  {"sender", describe_sender()},
                  {"direct_feedback_model", model_direct_feedback()},
                  {"busiest_head", describe_busiest_head()},
+                 {"receiver_cpu_s_per_gb", describe_receiver_cpu()},
                  {"links", describe_links()}});
   result.update(describe_totals());
   return result;
@@ -246,6 +247,17 @@ Json Metrics::describe_busiest_head() const {
   }
   return {{"wire_bytes_sent_over_size", divide_by_content_size(wire_byte_count)},
           {"messages_received_per_s", divide(message_count, to_seconds(cluster_.get_time()))}};
+}
+
+Json Metrics::describe_receiver_cpu() const {
+  std::vector<double> costs;
+  for (const Domain& host : cluster_.get_network().get_domains(Level::kHost)) {
+    const Processor& processor = cluster_.get_node(host.nodes.begin).get_processor();
+    if (host.nodes.begin >= cluster_.get_receiver_count() || !processor.is_modelled()) continue;
+    const double gigabytes = static_cast<double>(host.nodes.size() * transfer_.options.content_size) / 1e9;
+    costs.push_back(divide(to_seconds(processor.get_process_time()), gigabytes));
+  }
+  return describe_distribution(costs);
 }
 
 Json Metrics::describe_links() const {

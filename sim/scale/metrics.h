@@ -53,6 +53,7 @@ class Metrics {
   Json describe_sender() const;
   Json describe_busiest_head() const;
   Json describe_links() const;
+  Json describe_receiver_cpu() const;
   Json describe_totals() const;
   Json model_direct_feedback() const;
   double get_t1() const;

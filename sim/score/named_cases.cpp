@@ -69,6 +69,25 @@ void add_busy_host_cases(CaseList& list) {
   list.add_case("one-core-hosts-relay", format_arguments(1) + " --size 2GB --data-path relay");
 }
 
+/// Costs that match real receivers at 20 to 800 Mbit/s. journal/simulator-wakeups.md has the calibration.
+void add_wakeup_cost_cases(CaseList& list) {
+  constexpr std::string_view kCosts = "--coalesce 1500us --wakeup-cost 160us --storage-cost 700ms,150us";
+  const std::string one_machine =
+      fmt::format("{} --racks 12 --rack-rtt 20us --link-rate 50gbit --mtu 9000 --data-path relay", kCosts);
+  list.add_case("cpu-at-80mbit", one_machine + " --size 100MB --max-rate 80mbit");
+  list.add_case("cpu-at-800mbit", one_machine + " --size 400MB --max-rate 800mbit");
+
+  // Four-core virtual machines with 13% steal time. One has 40% of the speed, and half of its time is stolen.
+  const std::string small_hosts = fmt::format(
+      "{} --racks 3/3/3 --receivers-per-host 10 --size 1300MB --site-rtt 12ms,68ms --mtu 59900 --queue 4MB "
+      "--allocation-cost 8s,0s --scheduling-delay 300us --host-pauses 4ms,30ms "
+      "--fault 0s:host-pauses:node=40:10ms,20ms 0s:cpu-speed:node=40:40%",
+      kCosts);
+  // The link cost includes the fan-out daemon, where there is one.
+  list.add_case("starved-host-group", small_hosts + " --link-cost 11s,10us --loss 0.1%");
+  list.add_case("starved-host-relay", small_hosts + " --link-cost 2s,10us --data-path relay");
+}
+
 /// Two-core machines at a forced rate, of which three lack CPU time for 4 s.
 void add_overload_cases(CaseList& list) {
   std::string arguments =
@@ -134,6 +153,7 @@ void add_head_failure_cases(CaseList& list) {
 std::vector<ScoreCase> list_named_cases() {
   CaseList list;
   add_busy_host_cases(list);
+  add_wakeup_cost_cases(list);
   add_overload_cases(list);
   add_noise_cases(list);
   add_slow_member_cases(list);

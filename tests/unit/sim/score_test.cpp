@@ -96,6 +96,16 @@ TEST(Score, LastingClockSlewCostsLittle) {
   EXPECT_LT(score_scenario(parse_scenario(std::string(kModelArguments) + arguments), 4).verdict_ratio, 1.07);
 }
 
+TEST(Score, ReceiverCpuTimeCountsWakeupsButNotLinkCosts) {
+  const auto measure_cost = [](const std::string& arguments) -> double {
+    const std::string common_arguments = "--racks 2 --size 10MB --cores 4 --receive-cost 1s,0s --storage-cost 2s,0s ";
+    return run_scenario(parse_scenario(common_arguments + arguments))["receiver_cpu_s_per_gb"]["max"];
+  };
+  EXPECT_NEAR(measure_cost("--wakeup-cost 0s --link-cost 5s,0s"), 3, 0.3);
+  EXPECT_NEAR(measure_cost("--wakeup-cost 0s --cpu-speed 50%"), 6, 0.6);
+  EXPECT_GT(measure_cost("--wakeup-cost 160us --max-rate 20mbit"), 6);
+}
+
 TEST(Score, UndeliveredRunCountsWithItsTimeLimit) {
   const Score score = score_scenario(parse_scenario(kBaseArguments + "--wakeup-latency 1m"), 2);
   EXPECT_FALSE(score.is_delivered);
