@@ -14,6 +14,8 @@ export CCACHE_DEPEND := 1
 CONFIGURE := cmake -S . -G Ninja --log-level=WARNING -DCMAKE_BUILD_TYPE=RelWithDebInfo
 CONFIGURE_BUILD := $(CONFIGURE) -DTREECAST_PRECOMPILE_HEADERS=ON -DCMAKE_CXX_COMPILER_LAUNCHER=ccache \
   -DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold
+# Options for a new ./build. Line tables suffice for backtraces and profiles, and compile much faster than -g.
+initial_options = $(if $(wildcard build/build.ninja),,-DCMAKE_CXX_FLAGS_RELWITHDEBINFO='-O2 -g1 -DNDEBUG' $(1))
 # Usage: $(call run_ctest,BUILD_DIRECTORY,OPTIONS). ctest starts the tests in the order of its cost data.
 run_ctest = install -D --mode 644 tests/unit/durations.txt $(1)/Testing/Temporary/CTestCostData.txt && \
   ctest --output-on-failure --no-tests=error --parallel $(JOBS) --test-dir $(1) $(2)
@@ -37,7 +39,7 @@ SANITIZED_SCENARIOS := uneven-directory-fanout receiver-restart-relay stream-sen
 
 # Leaves the tests enabled in a build directory that `make test` has configured.
 build: build-packages
-	$(CONFIGURE_BUILD) -B build $(if $(wildcard build/build.ninja),,-DTREECAST_BUILD_TESTS=OFF)
+	$(CONFIGURE_BUILD) -B build $(call initial_options,-DTREECAST_BUILD_TESTS=OFF)
 	cmake --build build --parallel $(JOBS) --target treecast
 
 demo: build
@@ -60,7 +62,7 @@ check: build-tests lint test-unit test-core
 test: test-unit test-process test-exclusive
 
 build-tests: test-packages
-	$(CONFIGURE_BUILD) -B build -DTREECAST_BUILD_TESTS=ON
+	$(CONFIGURE_BUILD) -B build $(call initial_options) -DTREECAST_BUILD_TESTS=ON
 	cmake --build build --parallel $(JOBS)
 
 test-unit: build-tests

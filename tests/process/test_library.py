@@ -60,7 +60,7 @@ def test_project_fetches_library_from_git_url(cluster):
     # A new repository, so that the test covers uncommitted changes and does not need .git.
     repository = cluster.directory / "repository"
     repository.mkdir()
-    run_command("cp", "--recursive", "CMakeLists.txt", "include", "src", repository, cwd=REPOSITORY_ROOT)
+    run_command("cp", "--recursive", "CMakeLists.txt", "cmake", "include", "src", repository, cwd=REPOSITORY_ROOT)
     transfer_ownership(cluster.directory)
     git = [*build_user_wrapper(repository), "git", "-c", "user.name=test", "-c", "user.email=test@localhost"]
     run_command(*git, "init", "--initial-branch", "main")
