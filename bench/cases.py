@@ -57,6 +57,11 @@ class Case:
 _SLOW_LINKS = Case(32, 100 * MBIT, 250 * MB, cpu_count=8)
 _FAST_LINKS = Case(8, GBIT, 2500 * MB, cpu_count=10)
 _UNSHAPED = Case(4, None, 2 * GB, offloads=Offloads.ON, cpu_count=16)
+_UNSHAPED_CHAIN = Case(3, None, 4 * GB, run_count=1, offloads=Offloads.ON, cpu_count=12)
+_FAST_CASES = {
+    "fast-relay": replace(_UNSHAPED_CHAIN, tools=("treecast-relay", "mbuffer")),
+    "fast-multicast": replace(_UNSHAPED_CHAIN, tools=("treecast-multicast", "mbuffer")),
+}
 _HEAD_KILL_TOOLS = tuple(f"{tool}:kill-head-at=0.4" for tool in TREECAST)
 
 CASES: dict[str, Case] = {
@@ -69,6 +74,12 @@ CASES: dict[str, Case] = {
     "unshaped": _UNSHAPED,
     "unshaped-8gb": replace(_UNSHAPED, size_bytes=8 * GB, tools=(*TREECAST, "libtorrent"), cpu_count=24),
     "unshaped-jumbo": replace(_UNSHAPED, size_bytes=8 * GB, tools=TREECAST[:1], file_count=16, mtu=9000, cpu_count=24),
+    **_FAST_CASES,
+    "fast-peers": replace(_UNSHAPED_CHAIN, tools=("mbuffer", "mpi")),
+    **{
+        f"{name}-no-gro": replace(case, size_bytes=GB, offloads=Offloads.TRANSMIT) for name, case in _FAST_CASES.items()
+    },
+    **{f"{name}-disk": replace(case, size_bytes=2 * GB, stores_on_disk=True) for name, case in _FAST_CASES.items()},
     "cpu-per-byte": replace(_UNSHAPED, rate=GBIT, tools=TREECAST, stores_on_disk=True, cpu_count=8),
     "change-2-percent": Case(
         3, GBIT, 4 * GB, 0, (TREECAST[0], "uftp", "rsync"), file_count=64, changed_fraction=0.02, cpu_count=7

@@ -20,12 +20,14 @@ from bench.cases import CASES, Case
 from bench.drivers import DRIVERS
 from bench.operations import OPERATIONS, run_operation
 from bench.results import CaseResult, write_result
+from bench.scenarios import SCENARIOS
 from bench.tables import format_case, format_headline
 from bench.transfers import run_case
 from tools.testbed.namespaces import Offloads, get_unavailable_reason
 from tools.testbed.processes import REPOSITORY_ROOT
 
 ALL_CASES = CASES | {name: operation.case for name, operation in OPERATIONS.items()}
+ALL_CASES |= {name: scenario.case for name, scenario in SCENARIOS.items()}
 
 
 def parse_tool(text: str) -> str:
@@ -38,10 +40,21 @@ def is_peer(tool: str) -> bool:
     return tool.partition(":")[0] in DRIVERS and not tool.startswith("treecast")
 
 
+def expand_variants(tools: tuple[str, ...], variants: list[str]) -> tuple[str, ...]:
+    return tuple(
+        tool + ("," if ":" in tool else ":") + variant if variant else tool
+        for tool in tools
+        for variant in (variants if tool.startswith("treecast") else [""])
+    )
+
+
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m bench.compare", description=__doc__)
     parser.add_argument("case", choices=ALL_CASES, metavar="CASE", help=", ".join(ALL_CASES))
     parser.add_argument("--binary", type=Path, help="the treecast binary (default: build/treecast)")
+    parser.add_argument(
+        "--variants", nargs="+", metavar="K=V,...", help="run each treecast tool with each of these lists of settings"
+    )
     parser.add_argument("--cpus", type=parse_cpus, help="run all processes and packet handling on these, such as 0-7")
     parser.add_argument("--timeout", type=float, help="seconds per run (default: 3 T1, and at least 60)")
     parser.add_argument("--output-directory", type=Path, default=DEFAULT_OUTPUT_DIRECTORY)
@@ -92,12 +105,12 @@ def create_result(name: str, case: Case) -> CaseResult:
     commit = subprocess.run(["git", "describe", "--always", "--dirty"], cwd=REPOSITORY_ROOT, capture_output=True)
     return CaseResult(
         name,
-        describe_case(case),
+        describe_case(case) + (f"; {SCENARIOS[name].describe_conditions()}" if name in SCENARIOS else ""),
         command=f"python3 -m bench.compare {shlex.join(sys.argv[1:])}",
         machine=f"{len(os.sched_getaffinity(0))} of {os.cpu_count()} CPUs, {processor}, Linux {platform.release()}",
         commit=commit.stdout.decode().strip(),
         size_bytes=case.size_bytes if name in CASES else None,
-        t1_seconds=case.t1_seconds,
+        t1_seconds=None if name in SCENARIOS else case.t1_seconds,
     )
 
 
@@ -115,6 +128,7 @@ def main() -> int:
         if not tools:
             sys.exit(f"--no-peers or --only-peers excludes every tool of {arguments.case}: {', '.join(case.tools)}")
         case = dataclasses.replace(case, tools=tools)
+    case = dataclasses.replace(case, tools=expand_variants(case.tools, arguments.variants or [""]))
     log_directory = arguments.output_directory.resolve() / "logs" / arguments.case
     log_directory.mkdir(parents=True, exist_ok=True)
     result = create_result(arguments.case, case)
@@ -122,7 +136,8 @@ def main() -> int:
         if arguments.case in OPERATIONS:
             runs = run_operation(OPERATIONS[arguments.case], case, Path(work_directory), log_directory)
         else:
-            runs = run_case(case, Path(work_directory), log_directory, arguments.timeout or case.timeout_seconds)
+            timeout_seconds = arguments.timeout or case.timeout_seconds
+            runs = run_case(case, Path(work_directory), log_directory, timeout_seconds, SCENARIOS.get(arguments.case))
         with contextlib.closing(runs):
             for run in runs:
                 print(f"{run.tool}: {run.status} {run.detail or f'in {run.seconds:.3f} s'}", file=sys.stderr)

@@ -18,7 +18,6 @@ from tools.testbed.hashing import hash_files
 from tools.testbed.namespaces import Host
 
 POLL_SECONDS = 0.01
-USAGE_SAMPLE_SECONDS = 0.1
 STALL_BYTES_PER_SECOND = 100_000
 HEAD_SENT_FRACTION = 0.25  # A receiver that sends more than this fraction of the data counts as a relaying head.
 
@@ -74,8 +73,7 @@ class Measurement:
         if self._result.seconds is None:
             self._record_timeout(timeout_seconds)
             return
-        if self._driver.has_verdict:
-            self._record_usage(traffic[1:])
+        self._record_usage(traffic[1:])
         self._record_breakdowns(samplers, self._result.seconds)
         self._verify_copies()
 
@@ -100,11 +98,8 @@ class Measurement:
 
     def _wait_for_completion(self, timeout_seconds: float) -> float | None:
         """Returns the elapsed time, or None after `timeout_seconds`."""
-        next_sample_seconds = 0.0
         while (elapsed_seconds := time.monotonic() - self._start_time) < timeout_seconds:
-            if elapsed_seconds >= next_sample_seconds:
-                self._sender_usage.take_sample()
-                next_sample_seconds = elapsed_seconds + min(USAGE_SAMPLE_SECONDS, elapsed_seconds / 20)
+            self._sender_usage.take_sample()
             has_sender_exited = not self._sender.is_running()
             if has_sender_exited and self._sender.wait_for_exit() != 0:
                 self._result.ejection_count = self._driver.count_ejections()
@@ -141,15 +136,20 @@ class Measurement:
             self._result.queue_drop_count = sum(host["queue_drops"] for host in traffic)
 
     def _record_usage(self, receiver_traffic: list[Counter[str]]) -> None:
-        usage_by_role = defaultdict(list, sender=[self._sender_usage])
+        indices_by_role = defaultdict(list, sender=[0])
         for index in self._copy_seconds:
-            usage = self._receiver_usages[index]
-            usage.take_sample()
             is_head = receiver_traffic[index]["sent_bytes"] > HEAD_SENT_FRACTION * self._case.size_bytes
-            usage_by_role["head" if is_head else "leaf"].append(usage)
-        for role, usages in usage_by_role.items():
-            self._result.cpu_seconds[role] = statistics.median(usage.cpu_seconds for usage in usages)
-            self._result.peak_memory_bytes[role] = max(usage.peak_memory_bytes for usage in usages)
+            indices_by_role["head" if is_head else "leaf"].append(index + 1)
+        cpu_seconds = self._driver.read_cpu_seconds()
+        if self._driver.has_verdict:
+            for usage in self._receiver_usages:
+                usage.take_sample()
+            usages = [self._sender_usage, *self._receiver_usages]
+            cpu_seconds = [usage.cpu_seconds for usage in usages]
+            for role, indices in indices_by_role.items():
+                self._result.peak_memory_bytes[role] = max(usages[index].peak_memory_bytes for index in indices)
+        for role, indices in indices_by_role.items() if cpu_seconds else ():
+            self._result.cpu_seconds[role] = statistics.median(cpu_seconds[index] for index in indices)
 
     def _verify_copies(self) -> None:
         """Real receivers would sync and hash at the same time, so a peer is charged for one copy, the fastest."""

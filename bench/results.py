@@ -31,6 +31,7 @@ class RunResult:
     peak_memory_bytes: dict[str, int] = field(default_factory=dict)  # Maximum of each role's processes.
     busy_cpu_count: float | None = None  # Mean load of the benchmark's CPUs, the network and other programs included.
     breakdowns: dict[str, dict[str, float]] = field(default_factory=dict)  # For each link, the parts of `seconds`.
+    figures: dict[str, float] = field(default_factory=dict)  # Those of a scenario, by column title.
 
 
 Runs = Generator[RunResult, None, None]

@@ -29,7 +29,7 @@ def format_run(run: RunResult, size_bytes: int) -> str:
     }
     words += [f"{tag}{value:.3g}" for tag, value in values.items() if value]
     for role, cpu_seconds in run.cpu_seconds.items():
-        words.append(f"{ROLE_TAGS[role]}{cpu_seconds:.3g}/{run.peak_memory_bytes[role] / MIB:.0f}")
+        words.append(f"{ROLE_TAGS[role]}{cpu_seconds:.3g}/{run.peak_memory_bytes.get(role, 0) / MIB:.0f}")
     for link, parts in run.breakdowns.items():
         words.append(LINK_TAGS[link] + "/".join(str(round(parts[part] * 1000)) for part in PARTS))
     if run.status == "failed":

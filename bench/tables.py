@@ -49,11 +49,13 @@ def _make_time_row(result: CaseResult, tool: str, all_runs: list[RunResult]) -> 
     runs = select_successful(all_runs)
     unit = get_unit(result)
     bulk_bytes = get_bulk_bytes(result)
+    figure_names = dict.fromkeys(name for run in result.runs for name in run.figures)
     wire_unit, wire_divisor = ("x data", bulk_bytes) if bulk_bytes else ("kB", 1000)
     return {
         "Tool": tool,
         "Runs": ", ".join(f"{count} {status}" for status, count in Counter(run.status for run in all_runs).items()),
         "Seconds": _format_range((run.seconds for run in runs), precision=3 if unit == "s" else 2),
+        **{name: _format_range(run.figures.get(name) for run in runs) for name in figure_names},
         unit: "" if unit == "s" else _format_range(convert_times(result, (run.seconds for run in runs))),
         f"With sync and SHA-256 ({unit})": _format_range(convert_times(result, (run.verified_seconds for run in runs))),
         f"Sender sent ({wire_unit})": _format_range((run.sender_wire_bytes for run in runs), wire_divisor),
@@ -73,7 +75,7 @@ def _make_usage_rows(result: CaseResult, tool: str, all_runs: list[RunResult]) -
             "Role": role,
             "CPU (s)": _format_range(cpu_seconds),
             "CPU (s/GB)": _format_range(cpu_seconds, bulk_bytes / 1e9) if bulk_bytes else "",
-            "Peak memory (MiB)": _format_range((run.peak_memory_bytes[role] for run in runs), 1 << 20, 0),
+            "Peak memory (MiB)": _format_range((run.peak_memory_bytes.get(role) for run in runs), 1 << 20, 0),
         }
 
 

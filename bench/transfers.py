@@ -11,8 +11,11 @@ from pathlib import Path
 from bench.cases import Case
 from bench.drivers import create_driver
 from bench.drivers.base import Driver, Trial
+from bench.drivers.treecast import DATASET_NAME, TreecastDriver
 from bench.measurement import Measurement
 from bench.results import RunResult, Runs
+from bench.scenarios import Push, Scenario
+from bench.usage import count_busy_cpus
 from bench.workloads import change_dataset, create_source
 from tools.testbed.layout import SENDER_NAME, place_receivers
 from tools.testbed.namespaces import HostSpec, Network
@@ -39,7 +42,19 @@ def _prepare_change(driver: Driver, changed_bytes: int, seed: int) -> None:
     change_dataset(driver.trial.source_directory, changed_bytes, seed)
 
 
-def _run_trial(tool: str, trial: Trial, seed: int, timeout_seconds: float) -> RunResult:
+def _run_scenario(scenario: Scenario, driver: Driver, timeout_seconds: float, result: RunResult) -> None:
+    if not isinstance(driver, TreecastDriver) or not driver.uses_network:
+        raise RuntimeError(f"a scenario needs treecast-relay or treecast-multicast, not {result.tool}")
+    push = Push(driver, timeout_seconds)
+    count_busy_cpus()
+    result.seconds, result.figures = scenario.run_push(push)
+    result.busy_cpu_count = count_busy_cpus()
+    wrong_copies = driver.cluster.find_wrong_copies(push.source_directory, DATASET_NAME, list(push.completion_seconds))
+    result.status = "wrong copy" if wrong_copies else "ok"
+    result.detail = ", ".join(wrong_copies)
+
+
+def _run_trial(tool: str, trial: Trial, seed: int, timeout_seconds: float, scenario: Scenario | None) -> RunResult:
     result = RunResult(tool, "failed")
     try:
         with trial.resources:
@@ -48,13 +63,18 @@ def _run_trial(tool: str, trial: Trial, seed: int, timeout_seconds: float) -> Ru
             receivers = driver.start_receivers()
             if trial.case.changed_fraction:
                 _prepare_change(driver, int(trial.case.changed_fraction * trial.case.size_bytes), seed)
-            Measurement(driver, [receiver.pid for receiver in receivers], result).measure_transfer(timeout_seconds)
+            if scenario:
+                _run_scenario(scenario, driver, timeout_seconds, result)
+            else:
+                Measurement(driver, [receiver.pid for receiver in receivers], result).measure_transfer(timeout_seconds)
     except (RuntimeError, TimeoutError) as error:
         result.status, result.detail = "failed", str(error)
     return result
 
 
-def run_case(case: Case, work_directory: Path, log_directory: Path, timeout_seconds: float) -> Runs:
+def run_case(
+    case: Case, work_directory: Path, log_directory: Path, timeout_seconds: float, scenario: Scenario | None = None
+) -> Runs:
     """Each round has new data, and each run has empty directories. Keeps the logs of unsuccessful runs."""
     mount = mount_tmpfs(work_directory / "memory", case.tmpfs_bytes, case.has_huge_pages)
     with mount as tmpfs, create_network(case) as network:
@@ -68,7 +88,7 @@ def run_case(case: Case, work_directory: Path, log_directory: Path, timeout_seco
                 logs = Path(tempfile.mkdtemp(prefix=re.sub(r"\W", "-", f"{tool}-{round_index}-"), dir=log_directory))
                 with tempfile.TemporaryDirectory(dir=work_directory if case.stores_on_disk else tmpfs) as directory:
                     trial = Trial(case, network, source_directory, Path(directory), logs, contextlib.ExitStack())
-                    result = _run_trial(tool, trial, seed, timeout_seconds)
+                    result = _run_trial(tool, trial, seed, timeout_seconds, scenario)
                 if result.status == "ok":
                     shutil.rmtree(logs)
                 if round_index >= 0 or result.status != "ok":

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from functools import partial
 
 from bench.drivers.base import Driver, Trial
+from bench.drivers.chains import MbufferDriver, MpiDriver
 from bench.drivers.peers import LibtorrentDriver, NormDriver, RsyncDriver, UdpcastDriver, UftpDriver
 from bench.drivers.treecast import TreecastDriver
 from tools.testbed.spec import DataPath
@@ -17,6 +18,8 @@ DRIVERS: dict[str, Callable[[Trial, dict[str, str]], Driver]] = {
     "norm": NormDriver,
     "libtorrent": LibtorrentDriver,
     "rsync": RsyncDriver,
+    "mbuffer": MbufferDriver,
+    "mpi": MpiDriver,
 }
 
 

@@ -64,6 +64,10 @@ class Driver(abc.ABC):
         """Applies the faults that are due. Returns the indices of all receivers killed so far."""
         return set()
 
+    def read_cpu_seconds(self) -> list[float]:
+        """Returns the CPU time of the sender and of each receiver, if the tool reports them when it is complete."""
+        return []
+
     def count_ejections(self) -> int | None:
         """Returns the ejection count of the sender's verdict, or None without a verdict."""
         return None

@@ -45,16 +45,19 @@ class SharedNetworkCluster(Cluster):
 
 
 class TreecastDriver(Driver):
-    """Settings: `binary`; `kill-head-at`, a fraction of T1; any other becomes --NAME=VALUE of `treecast send`."""
+    """Settings: `binary`; `kill-head-at`, a fraction of T1; a name in capitals, which is an environment variable of
+    every node. Any other becomes --NAME=VALUE of `treecast send`."""
 
     has_verdict = True
 
     def __init__(self, data_path: DataPath, trial: Trial, settings: dict[str, str]) -> None:
         super().__init__(trial, settings)
         self.uses_network = data_path.uses_namespaces()
-        options = dict(settings)
+        options = {name: value for name, value in settings.items() if not name.isupper()}
+        variables = {name: value for name, value in settings.items() if name.isupper()}
         if binary := options.pop("binary", None):
-            trial.resources.enter_context(mock.patch.dict(os.environ, TREECAST_BINARY=binary))
+            variables["TREECAST_BINARY"] = binary
+        trial.resources.enter_context(mock.patch.dict(os.environ, variables))
         self._kill_seconds = float(options.pop("kill-head-at", "inf")) * (self.case.t1_seconds or 1)
         self._killed_indices: set[int] = set()
         spec = ClusterSpec(
@@ -68,19 +71,19 @@ class TreecastDriver(Driver):
             sender_options=tuple(f"--{name}={value}" for name, value in options.items()),
         )
         cluster = SharedNetworkCluster(spec, trial.network, trial.directory, trial.log_directory)
-        self._cluster = trial.resources.enter_context(cluster)
+        self.cluster = trial.resources.enter_context(cluster)
         if self.case.slow_receiver_rate and not data_path.uses_namespaces():
             cluster.fabric.set_rate(cluster.receivers[-1].name, self.case.slow_receiver_rate)
 
     def start_receivers(self) -> list[Process]:
-        self._cluster.start_receivers()
-        return [receiver.process for receiver in self._cluster.receivers]
+        self.cluster.start_receivers()
+        return [receiver.process for receiver in self.cluster.receivers]
 
     def install_previous_version(self) -> None:
-        self._cluster.start_send(self.trial.source_directory, DATASET_NAME, "--version", "previous").wait_for_report()
+        self.cluster.start_send(self.trial.source_directory, DATASET_NAME, "--version", "previous").wait_for_report()
 
     def start_sender(self) -> Process:
-        self._sender = self._cluster.start_send(self.trial.source_directory, DATASET_NAME, "--version", "timed")
+        self._sender = self.cluster.start_send(self.trial.source_directory, DATASET_NAME, "--version", "timed")
         return self._sender
 
     def is_copy_complete(self, index: int) -> bool:
@@ -89,11 +92,11 @@ class TreecastDriver(Driver):
         return self.get_copy_directory(index).exists()
 
     def get_copy_directory(self, index: int) -> Path:
-        return self._cluster.receivers[index].get_current_directory(DATASET_NAME)
+        return self.cluster.receivers[index].get_current_directory(DATASET_NAME)
 
     def inject_faults(self, elapsed_seconds: float) -> set[int]:
         if elapsed_seconds >= self._kill_seconds and not self._killed_indices:
-            receivers = self._cluster.receivers
+            receivers = self.cluster.receivers
             child_counts = [len(receiver.get_transfer(DATASET_NAME).get("children", [])) for receiver in receivers]
             if not any(child_counts):
                 raise RuntimeError(f"no receiver has children after {elapsed_seconds:.1f} s")

@@ -296,6 +296,11 @@ class Network:
         """Limits each direction of the link that all hosts of `site` share. None removes the limit."""
         self._switch.run_script(*(_format_shaper(tap, rate, queue_seconds) for tap in self._get_taps(site)))
 
+    def read_site_input_bytes(self, site: str) -> int:
+        """Returns the total that the link of `site` has carried into it, with Ethernet headers."""
+        device = self._get_taps(site)[1]
+        return int(self._switch.run_script(f"cat /sys/class/net/{device}/statistics/tx_bytes"))
+
     def close(self) -> None:
         """May be called more than once."""
         atexit.unregister(self.close)
