@@ -40,3 +40,36 @@ The upgrade tests share one port, and workers waited for it for up to 29 s each.
 With the tests of 0.4.0, a run took 46 to 50 minutes, of which the four shards of the simulations took 27 under TSan while most cores
 were idle. There are now 16, and 8 for the storage tests. The two simulations of 5,000 members took 222 s of `make test` on two cores,
 so they run beside the process tests.
+
+## Thirty minutes
+
+A run took 40 to 43 minutes. No stage times of it were kept, so this budget is estimated from samples on a busy machine.
+
+| Work | CPU minutes | Source |
+| --- | --- | --- |
+| Three builds and the fuzzers | 185 | One build at -O2 without debug information takes 47 |
+| clang-tidy | 110 | 7 to 22 s for each of five files |
+| Simulations and seeds under TSan; under ASan | 180; 105 | 3.4 minutes of simulations and 0.7 s a seed, times 20 and 8, which follow from the shard times above |
+| The process tests | 48 | Measured on 1,496 of them. They last 166 minutes in total, or 10.4 with 16 workers |
+
+So the CPU-bound stages need 18 minutes of 32 cores, and the suite then leaves five sixths of the cores idle for 11 more.
+
+| Change | Gain |
+| --- | --- |
+| clang-tidy and the ASan simulations run on half of the CPUs, and the real-time stages on the other half | 7 minutes, estimated |
+| Each simulation, and each batch of 10 seeds, is a test of its own, and the longest start first | The tail is the longest test, about 8 minutes under TSan, instead of the longest shard. `sim_fuzz` no longer waits for 15 free slots |
+| The later builds run at nice 19 | They fill that tail instead of stretching it |
+| Precompiled system headers and `-g1` | A build with `-g` and without them took 83 CPU minutes, and one with them and no debug information 47 |
+| mold | Linking `treecast` took 8 s |
+| The fuzzers are built early, and run in parallel | Their build no longer waits for a single last file, and 33 s become 3 |
+| `add_command()` | 20 source files no longer compile `CLI::App`, which took 8 of `keygen_command.cpp`'s 12 s |
+
+Running beside the suite was rejected above, because load exposed races. Disjoint affinity masks keep the load away, and the two stages write nothing to disk.
+As a check, the 1,496 tests ran with four workers on two CPUs, beside simulations: twice the workers for each CPU that CI now has. None failed.
+
+| Tried or considered | Outcome |
+| --- | --- |
+| The project's own common headers in each target's precompiled header | 37 instead of 47 CPU minutes, but rejected. ccache 4.7.5 missed when another checkout built the same header, probably because it hashes the previous `.gch`, and every object of the target then misses too. Using them only in CI would let a name clash pass locally and fail there; the first build found one |
+| Unity builds, for the compiler or for clang-tidy | Not tried, for the same reason: many files have equal names in anonymous namespaces. Several of clang-tidy's checks also see only the main file |
+| Lighter headers | The codec is not the cost: `tagged_codec.h` takes 0.05 of `member_session.cpp`'s 4.2 s in clang's front end. The largest item is the move constructor of `MessageBody`, 0.5 s in each file that includes `transfer_context.h` |
+| Under TSan, only the one simulation that starts a thread | Would save about 5 minutes. Kept for the case that the run still exceeds 30 |
