@@ -1,6 +1,7 @@
 #include <CLI/CLI.hpp>
 #include <iostream>
 
+#include "sim/connection/connections_command.h"
 #include "sim/fuzz/fuzz_command.h"
 #include "sim/scale/decisions_command.h"
 #include "sim/scale/reads_command.h"
@@ -17,6 +18,7 @@ int main(int argc, char** argv) {
   treecast::sim::add_reads_command(application, exit_code);
   treecast::sim::add_score_command(application, exit_code);
   treecast::sim::add_fuzz_command(application, exit_code);
+  treecast::sim::add_connections_command(application);
   try {
     application.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

@@ -28,9 +28,8 @@ class ArrivalHistory {
   RangeSet numbers_;
   PacketNumber forgotten_end_ = 0;
   TimePoint highest_arrival_time_;
-  /// For the next feedback and the preceding ones: the lowest packet that it is the first to cover.
-  std::array<PacketNumber, kRepeatCount> lowest_new_numbers_{kMaxOffset, kMaxOffset, kMaxOffset, kMaxOffset};
-  uint32_t new_gap_count_ = 0;
+  /// What the next feedback is the first to cover, and then the same for the preceding ones.
+  std::array<RangeSet, kRepeatCount> new_numbers_;
   bool is_feedback_due_ = false;
 };
 

@@ -1,29 +1,29 @@
 #pragma once
 
+#include <memory>
+
 #include "base/rate.h"
-#include "protocol/connection/loss_recovery.h"
+#include "protocol/connection/queue_estimator.h"
 
 namespace treecast {
 
-/// A congestion window in stream bytes, which shrinks for a loss by as much as the queue has grown.
+struct PathState {
+  Duration round_trip{};
+  uint64_t in_flight_size = 0;
+  uint32_t segment_size = 0;
+};
+
 class CongestionController {
  public:
-  /// `is_window_limited` is true if more could have been sent.
-  void handle_sent(bool is_window_limited, TimePoint now);
-  void handle_outcomes(const PacketOutcomes& outcomes, TimePoint now);
-
-  uint64_t get_window() const { return static_cast<uint64_t>(window_); }
-  /// The most that should leave at once.
-  uint64_t get_burst_size() const { return get_window() / 2; }
-  Rate get_pacing_rate(Duration round_trip) const;
-
- private:
-  double window_ = 64 * kKiB;
-  bool is_in_slow_start_ = true;
-  Duration min_round_trip_ = 1h;
-  Duration latest_round_trip_ = 1h;
-  TimePoint limited_time_ = kInfinitePast;
-  TimePoint reduction_time_ = kInfinitePast;
+  virtual ~CongestionController() = default;
+  virtual void start(Duration, TimePoint) {}
+  virtual void handle_sent(const PathState& path, bool is_drained, TimePoint now) = 0;
+  virtual void handle_outcomes(const PacketOutcomes& outcomes, const PathState& path, TimePoint now) = 0;
+  virtual uint64_t get_window() const = 0;
+  virtual uint64_t get_burst_size(const PathState& path) const = 0;
+  virtual Rate get_pacing_rate(Duration round_trip) const = 0;
 };
+
+std::unique_ptr<CongestionController> create_controller();
 
 }  // namespace treecast

@@ -193,7 +193,7 @@ void DatagramConnector::handle_accept(Entry& entry, const ConnectionSignal& acce
   entry.phase = entry.path->accept_hello(accept.hello) ? Phase::kOpen : Phase::kClosed;
   const uint64_t elapsed_ns = now.time_since_epoch().count() - accept.timestamp;
   const Duration round_trip(std::min<uint64_t>(elapsed_ns, kSilenceTimeout.count()));
-  entry.session->start(ConnectionEnd::kInitiator, entry.peer_id, round_trip);
+  entry.session->start(ConnectionEnd::kInitiator, entry.peer_id, round_trip, now);
   entry.wake();
 }
 
@@ -218,7 +218,7 @@ void DatagramConnector::handle_packets(const ConnectionPackets& packets, TimePoi
   if (entry && entry->phase == Phase::kHalfOpen) {
     --half_open_count_;
     entry->phase = Phase::kOpen;
-    entry->session->start(ConnectionEnd::kAcceptor, entry->peer_id, now - entry->accept_time);
+    entry->session->start(ConnectionEnd::kAcceptor, entry->peer_id, now - entry->accept_time, now);
     ServiceListener* listener = find_listener(entry->peer.channel.id, entry->session_tag);
     entry->is_released = listener == nullptr;
     if (listener) listener->add_connection(*entry);

@@ -19,7 +19,7 @@ class DatagramSession {
   DatagramSession(PacketPath& path, uint32_t max_packet_size, uint32_t ip_header_size);
 
   /// Call it once `path` has its keys. An initiator then sends a packet, which proves that it holds them.
-  void start(ConnectionEnd end, ConnectionId peer_id, Duration round_trip);
+  void start(ConnectionEnd end, ConnectionId peer_id, Duration round_trip, TimePoint now);
 
   void send_record(Record record) { send_stream_.append_record(std::move(record)); }
   bool is_writable() const;
@@ -46,6 +46,7 @@ class DatagramSession {
   Range expand_stream_range(uint32_t stream_offset, uint32_t size) const;
   void handle_feedback(const Feedback& feedback, TimePoint arrival_time, TimePoint now);
   void apply_outcomes(TimePoint now);
+  PathState get_path_state() const;
   bool has_sendable_data() const;
   bool is_feedback_due() const;
   Duration get_probe_interval() const;
@@ -64,7 +65,7 @@ class DatagramSession {
   ReceiveStream receive_stream_;
   ArrivalHistory arrivals_;
   LossRecovery recovery_{100ms};
-  CongestionController controller_;
+  std::unique_ptr<CongestionController> controller_ = create_controller();
   MtuDiscovery mtu_;
   ConnectionPackets packets_;  ///< Reused for each transmission.
   PacketOutcomes outcomes_;    ///< Reused for each feedback.

@@ -11,7 +11,7 @@ void PacketOutcomes::clear() {
   acknowledged.clear();
   lost.clear();
   late.clear();
-  network_round_trip.reset();
+  delay.reset();
 }
 
 void LossRecovery::record_sent(const SentPackets& packets) {
@@ -35,7 +35,8 @@ void LossRecovery::handle_feedback(const Feedback& feedback, TimePoint arrival_t
     round_trip_.add_sample(now - send_time);
     const Duration elapsed = arrival_time - send_time;
     if (std::cmp_less(feedback.delay_us, elapsed / 1us)) {
-      outcomes.network_round_trip = elapsed - static_cast<int64_t>(feedback.delay_us) * 1us;
+      outcomes.delay = {elapsed - static_cast<int64_t>(feedback.delay_us) * 1us,
+                        feedback.arrival_time_us - static_cast<uint32_t>(send_time.time_since_epoch() / 1us)};
     }
   }
   for (const SentPackets& packets : outcomes.late) {

@@ -16,13 +16,18 @@ struct SentPackets {
   TimePoint send_time;
 };
 
+/// The delays of one packet, without the time that it and its feedback waited in the hosts' sockets.
+struct DelaySample {
+  Duration round_trip{};
+  uint32_t one_way_us = 0;  ///< Includes the offset between the two clocks, modulo 2^32.
+};
+
 /// What a feedback or a timeout has revealed. An entry may be a part of what left together.
 struct PacketOutcomes {
   std::vector<SentPackets> acknowledged;
   std::vector<SentPackets> lost;
   std::vector<SentPackets> late;  ///< Acknowledged after they were declared lost.
-  /// The round trip of the highest packet, without the time that it and the feedback waited in the hosts.
-  std::optional<Duration> network_round_trip;
+  std::optional<DelaySample> delay;
 
   void clear();
 };

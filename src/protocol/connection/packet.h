@@ -38,12 +38,15 @@ struct PacketHeader {
 
 /// Acknowledges packets, and grants credit.
 struct Feedback {
-  RangeSet packet_numbers;    ///< Those that arrived since a few feedbacks ago.
-  uint64_t delay_us = 0;      ///< Since the arrival of the highest of them.
-  uint64_t received_end = 0;  ///< The stream has no gap below this offset.
-  uint64_t stream_limit = 0;  ///< The peer must not send bytes at or above this offset.
+  RangeSet packet_numbers;       ///< Those that arrived since a few feedbacks ago.
+  uint32_t arrival_time_us = 0;  ///< Of the highest of them, on the recipient's clock, modulo 2^32.
+  uint64_t delay_us = 0;         ///< Since then.
+  uint64_t received_end = 0;     ///< The stream has no gap below this offset.
+  uint64_t stream_limit = 0;     ///< The peer must not send bytes at or above this offset.
 
-  void visit_fields(auto& visit) { visit(packet_numbers, delay_us, received_end, stream_limit); }
+  void visit_fields(auto& visit) {
+    visit(packet_numbers, Fixed{arrival_time_us}, delay_us, received_end, stream_limit);
+  }
 };
 
 /// Consecutive bytes of the stream. `data` is empty for a virtual payload, and has no owner if it is valid only

@@ -1,0 +1,10 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+namespace treecast::sim {
+
+/// Adds `connections`, which measures datagram connections on a list of paths.
+void add_connections_command(CLI::App& application);
+
+}  // namespace treecast::sim
