@@ -22,7 +22,8 @@ class TrafficProcess final : public Process {
       : connector_(*node.get_environment().connector),
         traffic_(traffic),
         latencies_(latencies),
-        service_{.max_packet_size = traffic.link.mtu},
+        service_{.max_packet_size = traffic.link.mtu,
+                 .sibling_count = traffic.flow_count == 0 ? kMeshHostCount - 1 : traffic.flow_count},
         listener_(connector_.open_listener(service_)) {}
 
   void add_flow(const Node& server) { flows.push_back({connector_.open_connection(server.get_address(), service_)}); }

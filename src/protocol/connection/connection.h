@@ -49,6 +49,7 @@ struct Service {
   Channel channel;
   uint64_t session_tag = 0;  ///< Both ends must agree on it and on channel.id.
   uint32_t max_packet_size = kStandardPacketSize;
+  uint32_t sibling_count = 1;  ///< About so many connections share a link. Together they should compete like one.
 };
 
 /// Connections to a service are refused unless its listener exists.

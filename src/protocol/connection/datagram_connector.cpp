@@ -115,7 +115,7 @@ DatagramConnector::Entry& DatagramConnector::add_entry(const Address& address, c
   entry.peer = {.address = address, .channel = service.channel};
   entry.session_tag = service.session_tag;
   entry.path = network_.create_path(entry.peer, end, id);
-  entry.session.emplace(*entry.path, service.max_packet_size, address.get_header_size());
+  entry.session.emplace(*entry.path, service, address.get_header_size());
   return entry;
 }
 

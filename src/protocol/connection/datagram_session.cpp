@@ -13,20 +13,20 @@ constexpr uint64_t kMaxUnrequestedSize = 256 * kKiB;
 
 }  // namespace
 
-DatagramSession::DatagramSession(PacketPath& path, uint32_t max_packet_size, uint32_t ip_header_size)
-    : path_(path), mtu_(max_packet_size, ip_header_size) {}
+DatagramSession::DatagramSession(PacketPath& path, const Service& service, uint32_t ip_header_size)
+    : path_(path), controller_(service.sibling_count), mtu_(service.max_packet_size, ip_header_size) {}
 
 void DatagramSession::start(ConnectionEnd end, ConnectionId peer_id, Duration round_trip, TimePoint now) {
-  controller_->start(round_trip, now);
+  controller_.start(round_trip, now);
   peer_id_ = peer_id;
   recovery_ = LossRecovery(round_trip);
   must_prove_keys_ = end == ConnectionEnd::kInitiator;
 }
 
 bool DatagramSession::is_writable() const {
-  const Rate rate = controller_->get_pacing_rate(recovery_.get_round_trip().get_smoothed());
+  const Rate rate = controller_.get_pacing_rate();
   const uint64_t size = std::max<uint64_t>(rate.get_byte_count(kQueueDuration), kMaxBatchByteCount);
-  return send_stream_.get_unsent_size() < std::min(size, controller_->get_window());
+  return send_stream_.get_unsent_size() < std::min(size, controller_.get_window());
 }
 
 Range DatagramSession::expand_stream_range(uint32_t stream_offset, uint32_t size) const {
@@ -75,7 +75,8 @@ void DatagramSession::apply_outcomes(TimePoint now) {
   for (const SentPackets& packets : outcomes_.late) send_stream_.mark_acknowledged(packets.stream_range);
   for (const SentPackets& packets : outcomes_.lost) send_stream_.mark_lost(packets.stream_range);
   mtu_.handle_outcomes(outcomes_, now);
-  controller_->handle_outcomes(outcomes_, get_path_state(), now);
+  controller_.handle_outcomes(outcomes_, recovery_.get_round_trip().get_smoothed(),
+                              mtu_.get_segment_size(mtu_.get_packet_size()), now);
   outcomes_.clear();
 }
 
@@ -91,13 +92,8 @@ void DatagramSession::poll(TimePoint now) {
   if (is_feedback_due()) send_feedback(now);
 }
 
-PathState DatagramSession::get_path_state() const {
-  return {recovery_.get_round_trip().get_smoothed(), recovery_.get_in_flight_size(),
-          mtu_.get_segment_size(mtu_.get_packet_size())};
-}
-
 bool DatagramSession::has_sendable_data() const {
-  return !send_stream_.get_next_range().empty() && recovery_.get_in_flight_size() < controller_->get_window();
+  return !send_stream_.get_next_range().empty() && recovery_.get_in_flight_size() < controller_.get_window();
 }
 
 SendResult DatagramSession::send_batch(TimePoint now) {
@@ -106,14 +102,14 @@ SendResult DatagramSession::send_batch(TimePoint now) {
   Range range = send_stream_.get_next_range();
   if (range.size() > segment_size) send_mtu_probes(now);
   const uint32_t max_count = std::min(kMaxBatchByteCount / (segment_size + kPacketOverhead), kMaxBatchPacketCount);
-  const uint64_t burst_size = controller_->get_burst_size(get_path_state());
+  const uint64_t burst_size = controller_.get_burst_size();
   const uint64_t max_size = std::min<uint64_t>(burst_size, uint64_t{max_count} * segment_size);
   if (range.size() > max_size) {
     range.end = range.begin + (max_size < segment_size ? max_size : max_size - max_size % segment_size);
   }
   prepare_packets(range, segment_size);
 
-  const uint64_t window = controller_->get_window();
+  const uint64_t window = controller_.get_window();
   const uint64_t in_flight_size = recovery_.get_in_flight_size() + range.size();
   const bool is_last = send_stream_.is_last_range(range);
   packets_.header.requests_feedback = is_last || in_flight_size >= window ||
@@ -124,8 +120,8 @@ SendResult DatagramSession::send_batch(TimePoint now) {
   }
   if (!path_.send_data(packets_)) return SendResult::kBlocked;
   record_sent(range, now);
-  controller_->handle_sent(get_path_state(), is_last, now);
-  const Rate rate = controller_->get_pacing_rate(recovery_.get_round_trip().get_smoothed());
+  controller_.handle_sent(in_flight_size, now);
+  const Rate rate = controller_.get_pacing_rate();
   pacing_time_ = std::max(pacing_time_, now - kPacingSlack) + rate.get_transmission_time(range.size());
   return SendResult::kSent;
 }

@@ -16,7 +16,7 @@ enum class SendResult : uint8_t { kSent, kNothingDue, kBlocked };
 class DatagramSession {
  public:
   /// `path` must outlive the session.
-  DatagramSession(PacketPath& path, uint32_t max_packet_size, uint32_t ip_header_size);
+  DatagramSession(PacketPath& path, const Service& service, uint32_t ip_header_size);
 
   /// Call it once `path` has its keys. An initiator then sends a packet, which proves that it holds them.
   void start(ConnectionEnd end, ConnectionId peer_id, Duration round_trip, TimePoint now);
@@ -46,7 +46,6 @@ class DatagramSession {
   Range expand_stream_range(uint32_t stream_offset, uint32_t size) const;
   void handle_feedback(const Feedback& feedback, TimePoint arrival_time, TimePoint now);
   void apply_outcomes(TimePoint now);
-  PathState get_path_state() const;
   bool has_sendable_data() const;
   bool is_feedback_due() const;
   Duration get_probe_interval() const;
@@ -65,7 +64,7 @@ class DatagramSession {
   ReceiveStream receive_stream_;
   ArrivalHistory arrivals_;
   LossRecovery recovery_{100ms};
-  std::unique_ptr<CongestionController> controller_ = create_controller();
+  CongestionController controller_;
   MtuDiscovery mtu_;
   ConnectionPackets packets_;  ///< Reused for each transmission.
   PacketOutcomes outcomes_;    ///< Reused for each feedback.

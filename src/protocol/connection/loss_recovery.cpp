@@ -7,6 +7,14 @@ constexpr uint64_t kPacketThreshold = 3;
 
 }  // namespace
 
+double sum_sizes(const std::vector<SentPackets>& packets, TimePoint start_time, TimePoint end_time) {
+  uint64_t size = 0;
+  for (const SentPackets& entry : packets) {
+    if (entry.send_time > start_time && entry.send_time <= end_time) size += entry.stream_range.size();
+  }
+  return static_cast<double>(size);
+}
+
 void PacketOutcomes::clear() {
   acknowledged.clear();
   lost.clear();

@@ -16,6 +16,9 @@ struct SentPackets {
   TimePoint send_time;
 };
 
+/// The stream bytes of those `packets` that were sent after `start_time` and no later than `end_time`.
+double sum_sizes(const std::vector<SentPackets>& packets, TimePoint start_time, TimePoint end_time = kInfiniteFuture);
+
 /// The delays of one packet, without the time that it and its feedback waited in the hosts' sockets.
 struct DelaySample {
   Duration round_trip{};

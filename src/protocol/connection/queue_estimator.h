@@ -14,7 +14,7 @@ class QueueEstimator {
   }
   void add_sample(const DelaySample& sample, Duration smoothed_round_trip, TimePoint now);
 
-  /// The lowest of the samples of the last round trip or two, which filters out jitter and bursts.
+  /// The lowest of the samples of the last half round trip or so, which filters out jitter and bursts.
   Duration get_queue_delay() const { return queue_delay_.get_minimum(); }
   /// The highest sample of the last minute or so.
   Duration get_peak_delay() const { return -negated_peak_delay_.get_minimum(); }
