@@ -123,7 +123,7 @@ All of them pass at af83d33. A fix moves rare failures to other seeds.
 | 11005756 | [A member replaced its desired state during a long read error](bugs/long-read-error-erases-retirement.md) |
 | 11002639 | [A failed retirement outranked a later push](bugs/failed-retirement-outranks-later-push.md) |
 | 11010985 | [`retire` ignored an unfinished push of an earlier key](bugs/retire-misses-unfinished-push-of-earlier-key.md) |
-| 11002867 | [An open bug](bugs/fast-clock-undoes-push-after-wipe.md), which the model exempts. After a wipe, no running member knew of a canary from a host whose clock was 50 hours ahead, and it outranked the next push |
+| 11002867 | [A fast clock](bugs/fast-clock-undoes-push-after-wipe.md). After a wipe, no running member knew of a canary from a host whose clock was 50 hours ahead, and it outranked the next push |
 | 11001618 | A wrong check. It let a take-over skip a frame only if a reply showed damage, but a fenced member has not verified its frames. The disks now decide |
 | 11019462, 11019818 | A wrong check. After three read errors, the receiver replaces the link journal, which closes gates until a `wait` has them re-hashed. The check now requests that re-hash, and demands that the gates open |
 | 11008486 | A wrong check. A member without a fault was ahead of a restored sender, which ejected it. It joined the new branch late, and its reader reported the gap, as it must |
@@ -172,5 +172,5 @@ A seed's schedule changes with the code.
 | --- | --- | --- |
 | 10007665 | Unknown | Reported as failing before 355d5a2. It passes there, at 2fbb7a2 and at af83d33, and its report was not kept, so it is not diagnosed |
 | 11002088 | 4016297 | [A removed member keeps a gate closed](bugs/removed-member-keeps-gate-closed.md) |
-| 11005948 | 65c5f3b | Probably a wrong check. A canary failed after its member had published it, and was then revoked. The member went to the fleet's version, as the manual says, but the model expects the earlier canary, because it counts only delivered ones |
+| 11005948 | 65c5f3b | A wrong check, since corrected. A canary failed after its member had stored the verdict, and was then revoked. The member went to the fleet's version, as the manual says, but the model expected the earlier canary. It now counts a failed canary whose verdict was on a disk, and still demands the fleet's version |
 | 11014753 | 65c5f3b | [A canary of another transfer is not supplied](bugs/canary-of-another-transfer-is-not-supplied.md) |

@@ -46,6 +46,7 @@ struct ClusterOptions {
   uint32_t unicast_rack_count = 0;  ///< This many racks, the last ones, have no multicast.
   PlanParameters plan;
   bool has_independent_sites = false;  ///< See SenderOptions.
+  Duration receiver_clock_offset{};    ///< The lead of the receivers' wall clocks over the virtual time.
   NodeOptions node;
   ProcessorOptions processor;  ///< Of each host. The sender's has speed 1, no pauses and no link cost.
 

@@ -12,7 +12,10 @@ class ReceiverProcess final : public Process {
   ReceiverProcess(Node& node, Cluster& cluster, auto&... arguments)
       : storage_(node, arguments...),
         receiver_(node.get_environment(),
-                  {node.get_name(), cluster.get_receiver_verifier(), storage_.get_store(), storage_.get_store()},
+                  {node.get_name(), cluster.get_receiver_verifier(), storage_.get_store(), storage_.get_store(),
+                   [&node, &offset = cluster.get_options().receiver_clock_offset] {
+                     return (node.get_virtual_time().time_since_epoch() + offset) / 1us;
+                   }},
                   node.get_local_time()) {}
 
   void handle_message(const Message& message, const Address& source_address, TimePoint now) override {

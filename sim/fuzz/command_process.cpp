@@ -31,17 +31,23 @@ CommandProcess::CommandProcess(Node& node, World& world, Machine& machine, Comma
                                        .signer = signer_,
                                        .earlier_keys = world.get_cluster().list_earlier_keys(),
                                        .is_forced = command_.forces_roster,
-                                       .eject_after = world.get_options().policy.eject_after}),
-      transfer_(open_transfer(source_path)) {
-  start_operation(machine.get_wall_time());
-}
+                                       .eject_after = world.get_options().policy.eject_after,
+                                       .start_time = start_time_}),
+      transfer_(open_transfer(source_path)),
+      clock_survey_(node.get_environment(), quorum_.get_whole_roster(), 0, start_time_, machine.get_wall_time()) {}
 
 void CommandProcess::handle_message(const Message& message, const Address& source_address, TimePoint now) {
+  if (!operation_) return clock_survey_.handle_message(message, now);
   if (!is_finished()) operation_->handle_message(message, source_address, now);
 }
 
 TimePoint CommandProcess::poll(TimePoint now) {
   if (is_finished()) return kInfiniteFuture;
+  if (!operation_) {
+    PollTimer timer(now);
+    has_read_clocks_ = has_read_clocks_ || clock_survey_.poll(timer);
+    return timer.get_next_deadline();
+  }
   if (reloaded_roster_ && !operation_->get_verdict()) poll_reload(now);
   const TimePoint deadline = operation_->poll(now);
   operation_->take_events();
@@ -51,6 +57,11 @@ TimePoint CommandProcess::poll(TimePoint now) {
   }
   if (quorum_.is_roster_final() && quorum_.get_state().list_voting_rosters() != stored_rosters_) save_desired_state();
   return std::min(deadline, now + 200ms);
+}
+
+void CommandProcess::start_first_operation() {
+  start_operation(clock_survey_.compute_start_time_us());
+  node_.schedule(node_.get_virtual_time(), [] {});  // Causes a poll.
 }
 
 void CommandProcess::cancel() {
@@ -89,6 +100,7 @@ void CommandProcess::store_outcome() {
 }
 
 std::optional<CommandResult> CommandProcess::get_result() const {
+  if (!operation_) return std::nullopt;
   const std::optional<Verdict>& verdict = operation_->get_verdict();
   if (!verdict || (verdict->is_unconfirmed && !is_finished())) return std::nullopt;
   CommandResult result{verdict->is_delivered, verdict->is_usage_error, verdict->failure, command_.roster};

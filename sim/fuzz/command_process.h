@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/sender/sender_session.h"
+#include "protocol/state/clock_survey.h"
 #include "sim/fuzz/operator_command.h"
 #include "sim/fuzz/virtual_executors.h"
 #include "sim/fuzz/world.h"
@@ -18,6 +19,9 @@ class CommandProcess final : public Process {
   void handle_message(const Message& message, const Address& source_address, TimePoint now) override;
   TimePoint poll(TimePoint now) override;
 
+  bool has_read_clocks() const { return has_read_clocks_; }
+  /// Call once, after has_read_clocks() has become true. Only then does a sender accept `cancel` and `reload`.
+  void start_first_operation();
   void cancel();
   /// Returns false if `reload` would have no effect or be refused at once.
   bool request_reload(NodeSet roster);
@@ -29,7 +33,7 @@ class CommandProcess final : public Process {
   std::optional<CommandResult> get_result() const;
   bool has_announced_delivery() const;
   uint64_t get_generation() const { return generation_; }
-  bool is_finished() const { return operation_->is_finished(); }
+  bool is_finished() const { return operation_ && operation_->is_finished(); }
 
  private:
   SenderTransfer<SenderSource> open_transfer(const Path& source_path);
@@ -43,14 +47,17 @@ class CommandProcess final : public Process {
   Node& node_;
   World& world_;
   Command command_;
+  const TimePoint start_time_ = node_.get_local_time();
   const Signer& signer_ = world_.get_cluster().get_signer();
   VirtualExecutors executors_;
   SenderStore state_;
   RosterQuorum quorum_;
   SenderTransfer<SenderSource> transfer_;
+  ClockSurvey clock_survey_;
+  bool has_read_clocks_ = false;
   std::shared_ptr<const Topology> topology_;
-  std::unique_ptr<SenderOperation> operation_;
-  SenderSession* session_ = nullptr;  ///< operation_, unless that is a withdrawal.
+  std::unique_ptr<SenderOperation> operation_;  ///< Null until start_first_operation().
+  SenderSession* session_ = nullptr;            ///< operation_, unless that is a withdrawal.
   std::optional<NodeSet> reloaded_roster_;
   TimePoint reload_deadline_;
   std::vector<ObjectReference> stored_rosters_;

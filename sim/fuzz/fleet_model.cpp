@@ -192,6 +192,11 @@ bool FleetModel::must_know(size_t index, size_t earlier_index) const {
   return binds_label ? informed_nodes.any() : run.rosters.size() == 1 && informed_nodes == run.command.roster;
 }
 
+std::optional<Duration> FleetModel::Run::find_clock_offset() const {
+  if (host.clock_offset > host.member_clock_offset && reachable_nodes.count() < 2) return std::nullopt;
+  return std::min(host.clock_offset, host.member_clock_offset);
+}
+
 bool FleetModel::is_outranked(size_t index, size_t earlier_index) const {
   const Run& run = runs_[index];
   const Run& earlier = runs_[earlier_index];
@@ -201,7 +206,9 @@ bool FleetModel::is_outranked(size_t index, size_t earlier_index) const {
     if (run.reachable_nodes[node] && run.stored_generations[node] >= earlier.generation) return false;
   }
   // A generation may derive from the clock of any earlier command.
-  const auto has_other_clock = [&](const Run& other) { return other.host.clock_offset != run.host.clock_offset; };
+  const auto has_other_clock = [&](const Run& other) {
+    return !other.find_clock_offset() || other.find_clock_offset() != run.find_clock_offset();
+  };
   const auto forces_roster = [](const Run& other) { return other.command.forces_roster; };
   return std::ranges::any_of(std::span(runs_).first(earlier_index + 1), has_other_clock) &&
          (earlier.wiped_generation >= earlier.generation ||
@@ -333,9 +340,12 @@ std::optional<size_t> FleetModel::find_due_command(size_t node, const IndexSet& 
   bool has_withdrawn_canary = false;
   for (size_t index = runs_.size(); index-- > 0;) {
     const Command& command = runs_[index].command;
-    if (!runs_[index].is_delivered || command.kind == CommandKind::kRevoke || !command.get_targets()[node]) continue;
-    has_withdrawn_canary |= may_be_withdrawn(command.label);
-    if (has_withdrawn_canary && command.selection) continue;
+    if (command.kind == CommandKind::kRevoke || !command.get_targets()[node]) continue;
+    // A canary fails if too few members confirm its verdict in time, but the members that have stored it follow it.
+    const bool has_canary_verdict =
+        command.selection && runs_[index].may_have_verdict && stored_verdicts_.contains(runs_[index].generation);
+    if (runs_[index].is_delivered || has_canary_verdict) has_withdrawn_canary |= may_be_withdrawn(command.label);
+    if (!runs_[index].is_delivered || (has_withdrawn_canary && command.selection)) continue;
     const NodeSet suppliers = connected_nodes & command.get_targets();
     bool is_available = command.kind == CommandKind::kRetire;
     for (size_t holder = 0; holder < members_.size(); ++holder) {

@@ -21,6 +21,7 @@ struct MemberView {
 struct SenderHost {
   size_t state_id = 0;  ///< Differs between hosts, and changes with each restore from a backup.
   Duration clock_offset{};
+  Duration member_clock_offset{};
 };
 
 /// What the manual promises about one dataset, given only the operator's commands, their reports and the faults. It
@@ -76,6 +77,9 @@ class FleetModel {
     uint64_t wiped_generation = 0;             ///< The highest one that a wipe has erased since the start.
     /// The earlier deliveries for which is_outranked() is true.
     IndexSet outranking_indexes;
+
+    /// Of the clock that gives the run its start time. Unset if the members may have failed to lower a fast one.
+    std::optional<Duration> find_clock_offset() const;
   };
   struct Member {
     MemberView view;

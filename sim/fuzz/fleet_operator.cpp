@@ -124,8 +124,12 @@ std::optional<std::string> FleetOperator::start_command(size_t host, Command com
     model_.record_stored_generation(node, read_stored_generation(world_.get_receiver(node)));
   }
   const size_t state_id = machine.get_data_loss_count() * kHostCount + host;
-  hosts_[host].command_index = model_.start_command(command, reachable_nodes, {state_id, machine.wall_clock_offset});
+  hosts_[host].command_index = model_.start_command(
+      command, reachable_nodes,
+      {state_id, machine.wall_clock_offset, world_.get_cluster().get_options().receiver_clock_offset});
   write_log(fmt::format("command {} on host {}: {}", *hosts_[host].command_index, host, describe_command(command)));
+  while (!get_process(host)->has_read_clocks()) run_step();
+  get_process(host)->start_first_operation();
   return command.label;
 }
 
@@ -157,6 +161,11 @@ void FleetOperator::restore_host(size_t host, const MemoryFileSystem& backup) {
 void FleetOperator::set_clock_offset(size_t host, Duration offset) {
   write_log(fmt::format("sets the clock of host {} {:.3f} s ahead", host, to_seconds(offset)));
   hosts_[host].machine.wall_clock_offset = offset;
+}
+
+void FleetOperator::set_member_clock_offset(Duration offset) {
+  write_log(fmt::format("sets the members' clocks {:.3f} s ahead", to_seconds(offset)));
+  world_.get_cluster().get_options().receiver_clock_offset = offset;
 }
 
 void FleetOperator::set_host_isolated(size_t host, bool is_isolated) {

@@ -27,6 +27,7 @@ class FleetOperator {
   void restore_host(size_t host, const MemoryFileSystem& backup);
   /// The model orders commands by their starts, which overlapping commands keep only with equal offsets.
   void set_clock_offset(size_t host, Duration offset);
+  void set_member_clock_offset(Duration offset);
   void set_host_isolated(size_t host, bool is_isolated);
   /// Starts the receivers of `nodes`, and cuts the power of all others.
   void set_running_nodes(NodeSet nodes);

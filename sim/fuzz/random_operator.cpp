@@ -23,6 +23,7 @@ class RandomOperator {
         throw Violation("failure: a send failed without a fault: {}", result.failure);
       }
     }
+    if (has_unequal_clocks_) fleet_.set_member_clock_offset(draw_clock_offset(random_));
     for (uint64_t count = random_.draw_integer(2, 10); count > 0; --count) {
       change_members();
       if (edits_roster_ && random_.draw_boolean(0.3)) edit_roster();

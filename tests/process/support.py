@@ -5,6 +5,7 @@ import fcntl
 import os
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -100,6 +101,13 @@ def wait_for_version(receiver, version):
 
 def get_ejections(report):
     return {entry["name"]: entry["reason"] for entry in report["ejected"]}
+
+
+def build_fast_clock_wrapper(*libraries, **variables):
+    """Like build_preload_wrapper(), with a wall clock that is 120 s ahead. `libraries` include system_call_faults."""
+    faketime = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+    variables |= {"FAKETIME": "+120", "FAKETIME_DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"}
+    return build_preload_wrapper(":".join(map(str, [*libraries, faketime])), **variables)
 
 
 def build_preload_wrapper(libraries, **variables):

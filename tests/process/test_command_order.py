@@ -2,14 +2,12 @@
 
 import os
 import time
-from pathlib import Path
 
 import pytest
 from decision_support import (
     EJECT_SOON,
     assert_labels_remain,
     generate_small_source,
-    get_current_label,
     kill_receivers,
     list_current_labels,
     push_versions,
@@ -19,8 +17,7 @@ from decision_support import (
     wait_for_equal_records,
     wipe_receivers,
 )
-from known_bugs import expect_bug, mark_open_bug
-from support import DATASET, build_preload_wrapper, start_operation
+from support import DATASET, build_fast_clock_wrapper, start_operation
 
 from tools.testbed.layout import SENDER_NAME
 from tools.testbed.nodes import run_treecast
@@ -29,10 +26,13 @@ from tools.testbed.polling import wait_until
 
 @pytest.fixture
 def send_with_fast_clock(system_call_faults):
-    def send(cluster, *options, expected_exit_code=0):
-        library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
-        variables = {"FAKETIME": "+120", "FAKETIME_DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"}
-        wrapper = build_preload_wrapper(f"{system_call_faults}:{library}", **variables)
+    def send(cluster, *options, expected_exit_code=0, fast_receivers=()):
+        """The generation is ahead of other senders' clocks only if `fast_receivers` are a majority."""
+        wrapper = build_fast_clock_wrapper(system_call_faults)
+        for receiver in fast_receivers:
+            receiver.kill()
+            receiver.start(wrapper=wrapper)
+            receiver.wait_until_ready()
         arguments = ["send", generate_small_source(cluster, 2), "--dataset", DATASET, "--version", "v2", *options]
         sender = cluster.start_sender(DATASET, arguments, state_directory=cluster.directory / "fast", wrapper=wrapper)
         sender.wait_for_report(expected_exit_code)
@@ -121,13 +121,13 @@ def test_retire_exceeds_a_generation_that_it_learns_late(cluster, send_with_fast
     push_versions(cluster, 1)
     *informed, uninformed = cluster.receivers
     uninformed.kill()
-    send_with_fast_clock(cluster, *EJECT_SOON, expected_exit_code=3)
+    send_with_fast_clock(cluster, *EJECT_SOON, expected_exit_code=3, fast_receivers=informed)
     for receiver in informed:
         receiver.process.pause()
     cluster.start_receivers([uninformed])
 
     sender = start_operation(cluster, "retire")
-    time.sleep(1.5)  # The duration of the fault.
+    time.sleep(2.5)  # The duration of the fault, which outlasts the survey of the clocks.
     for receiver in informed:
         receiver.process.resume()
 
@@ -169,7 +169,7 @@ def test_paused_revoke_does_not_revoke_a_version_that_was_promoted_meanwhile(clu
 def test_fleet_wide_push_outranks_a_canary_from_a_fast_clock(cluster, send_with_fast_clock):
     push_versions(cluster, 1)
     canary = cluster.receivers[2]
-    send_with_fast_clock(cluster, *select_members(canary))
+    send_with_fast_clock(cluster, *select_members(canary), fast_receivers=cluster.receivers)
     wait_for_equal_records(cluster.receivers)
     canary.kill()
 
@@ -191,9 +191,7 @@ def test_revoke_does_not_eject_the_member_that_answered_first(cluster):
     assert cluster.receivers[2].name in revocation.read_report()["delivered"]
 
 
-@pytest.mark.parametrize(
-    "is_clock_fast", [False, pytest.param(True, marks=mark_open_bug("fast-clock-undoes-push-after-wipe"))]
-)
+@pytest.mark.parametrize("is_clock_fast", [False, True])
 def test_push_that_a_wipe_has_hidden_does_not_undo_a_later_one(cluster, send_with_fast_clock, is_clock_fast):
     push_versions(cluster, 1)
     wiped, informed, uninformed = cluster.receivers
@@ -212,8 +210,4 @@ def test_push_that_a_wipe_has_hidden_does_not_undo_a_later_one(cluster, send_wit
     cluster.start_receivers([informed])
 
     wait_until(lambda: len(set(list_current_labels(cluster.receivers))) == 1, "the members have one current version")
-    label = get_current_label(informed)
-    run_operation(cluster, "send", *options[:3])
     assert list_current_labels(cluster.receivers) == ["v3"] * 3
-    with expect_bug():
-        assert label == "v3"

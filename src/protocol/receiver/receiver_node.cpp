@@ -6,7 +6,8 @@ namespace treecast {
 
 ReceiverNode::ReceiverNode(Environment& environment, const Inputs& inputs, TimePoint now)
     : name_(inputs.name, inputs.is_host_name, inputs.states.load_namesakes()),
-      context_{{environment, name_, inputs.verifier, inputs.states}, inputs.replicas} {
+      context_{{environment, name_, inputs.verifier, inputs.states}, inputs.replicas},
+      get_wall_time_us_(inputs.get_wall_time_us) {
   for (DesiredState& state : inputs.states.load_states()) slots_.emplace_back(context_, std::move(state));
   for (const StoredTransfer& stored : inputs.replicas.load_transfers()) {
     const TransferIdentity& transfer = stored.announcement.value.transfer;
@@ -23,6 +24,10 @@ void ReceiverNode::handle_message(const Message& message, const Address& source_
     return answer_vote_request(*request, source_address);
   if (const auto* query = std::get_if<RetirementQuery>(&message.body))
     return answer_retirement_query(*query, source_address);
+  if (const auto* query = std::get_if<ClockQuery>(&message.body)) {
+    return context_.environment.transport.send_message({.address = source_address, .channel = {.dscp = query->dscp}},
+                                                       {ClockReply{query->token, get_wall_time_us_()}});
+  }
   if (const auto* offer = std::get_if<StateOffer>(&message.body)) {
     if (is_valid_label(offer->name))
       open_slot(offer->kind, offer->name).get_follower().handle_offer(*offer, source_address, now);

@@ -12,7 +12,8 @@ class ReceiverNode {
     const Verifier& verifier;
     ReplicaStore& replicas;
     StateStore& states;
-    bool is_host_name = false;  ///< See ReceiverName.
+    std::function<uint64_t()> get_wall_time_us;  ///< See ClockReply.
+    bool is_host_name = false;                   ///< See ReceiverName.
   };
 
   /// Resumes the stored transfers.
@@ -55,6 +56,7 @@ class ReceiverNode {
 
   ReceiverName name_;
   const ReceiverContext context_;
+  const std::function<uint64_t()> get_wall_time_us_;
   std::list<TransferSlot> slots_;
   bool is_idle_ = false;  ///< At the latest poll.
 };

@@ -4,7 +4,7 @@
 
 namespace treecast {
 
-/// Where polling a whole roster is too expensive, a majority is counted among this many evenly spaced members.
+/// Where polling a whole roster is too expensive, a sender asks this many members.
 constexpr size_t kMaxSampleSize = 64;
 
 /// True if `members` is over half of the roster, or exactly half with its first name. Of a set and its complement,

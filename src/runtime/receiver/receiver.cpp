@@ -140,7 +140,9 @@ class Receiver::Implementation final : private PacketSink {
         control_server_(runtime_.get_loop(), options_.data_directory, kControlSocketMode, create_control_handlers()),
         doctor_responder_(runtime_.get_environment(), create_doctor_inputs()),
         node_(runtime_.get_environment(),
-              {options_.name, runtime_.get_key_ring().get_verifier(), keyed_store_, disk_store_, is_named_after_host_},
+              {options_.name, runtime_.get_key_ring().get_verifier(), keyed_store_, disk_store_,
+               [] { return static_cast<uint64_t>(std::chrono::system_clock::now().time_since_epoch() / 1us); },
+               is_named_after_host_},
               TimePoint::clock::now()) {
     disk_store_.audit_versions();
     reload_event_.watch(runtime_.get_loop(), [this] { reload_keys(); });

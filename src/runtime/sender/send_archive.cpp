@@ -103,6 +103,13 @@ void SendArchive::save_first_attempt(const std::string& label, uint64_t generati
   save_record(get_posix_file_system(), get_directory() / kFirstAttemptFileName, FirstAttemptRecord{label, generation});
 }
 
+void SendArchive::lower_first_attempt(const std::string& label) const {
+  const auto record =
+      load_record_if_readable<FirstAttemptRecord>(get_posix_file_system(), get_directory() / kFirstAttemptFileName);
+  if (record && record->generation > generation_)
+    save_first_attempt(record->label, record->label == label ? generation_ : generation_ - 1);
+}
+
 LabelBinding SendArchive::find_sent_contents(const std::string& label) const {
   const SentLabel sent = load_sent_label(get_posix_file_system(), get_directory(), label).value_or(SentLabel{});
   return {.checksum = sent.checksum,

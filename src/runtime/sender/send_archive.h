@@ -38,6 +38,9 @@ class SendArchive {
   /// Returns the generation of the first of the consecutive attempts to push `label` that have failed temporarily.
   std::optional<uint64_t> load_first_attempt(const std::string& label) const;
   void save_first_attempt(const std::string& label, uint64_t generation) const;
+  /// Call after begin_run() for `label`. A first attempt is saved with this host's clock, which may be ahead of the
+  /// run's generation. It must not seem to have begun after the run.
+  void lower_first_attempt(const std::string& label) const;
   /// True if this state has sent `label`, or if that is empty the dataset.
   bool has_sent(const std::string& label) const;
   /// See SenderPolicy::find_sent_contents.

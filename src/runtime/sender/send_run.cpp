@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "crypto/random.h"
+#include "protocol/state/clock_survey.h"
 #include "runtime/log.h"
 #include "runtime/metrics/status_page.h"
 #include "runtime/naming.h"
@@ -20,6 +21,7 @@
 namespace treecast {
 namespace {
 
+constexpr Duration kMinLoggedClockLead = 1s;
 constexpr mode_t kControlSocketMode = 0600;
 /// How long a reload waits for its majorities.
 constexpr Duration kReloadTimeout = 10s;
@@ -105,8 +107,25 @@ SendRun::SendRun(const SenderOptions& options, SendConfiguration configuration, 
   announcement_.requires_label_vote = kind == TransferKind::kDataset;
   announcement_.scope = options.selectors.empty() ? TransferScope::kFleet : TransferScope::kPartial;
   announcement_.sender_address.port = runtime_.get_local_address().port;
-  // The wall clock puts a sender that has lost its state above its earlier generations.
-  start_session(static_cast<uint64_t>(start_wall_time_.time_since_epoch() / 1us));
+  start_session(generation_floor_);
+}
+
+// The wall clock puts a sender that has lost its state above its earlier generations.
+uint64_t SendRun::find_generation_floor() {
+  const auto wall_time_us = static_cast<uint64_t>(start_wall_time_.time_since_epoch() / 1us);
+  if (archive_.get_store().get_kind() == TransferKind::kStream) return wall_time_us;
+  // The start time has given the first run its generation, and would now be raised by a whole period.
+  if (configuration_.is_input_reopened) return 0;
+  ClockSurvey survey(runtime_.get_environment(), configuration_.whole_topology->roster,
+                     configuration_.announcement.dscp, start_time_, wall_time_us);
+  exchange_.run_session(survey);
+  const uint64_t start_time_us = survey.compute_start_time_us();
+  if (const Duration lead = std::chrono::microseconds(wall_time_us - start_time_us); lead >= kMinLoggedClockLead) {
+    write_log(LogSeverity::kWarning,
+              fmt::format("this host's clock is {:.0f} s ahead of the members'; their time orders this command",
+                          to_seconds(lead)));
+  }
+  return start_time_us;
 }
 
 std::unique_ptr<SendInput> SendRun::create_input(const InputFactory& open_input, const SenderOptions& options,
@@ -210,6 +229,7 @@ void SendRun::handle_message(const Message& message, const Address& source_addre
 
 void SendRun::start_session(uint64_t generation_floor) {
   announcement_.generation = archive_.begin_run(input_->is_withdrawal(), generation_floor);
+  archive_.lower_first_attempt(announcement_.transfer.version);
   if (input_->is_withdrawal()) archive_.save_withdrawal_status(input_->get_operation(), announcement_.transfer.version);
   if (input_->get_operation() == "rollback") announcement_.verification_generation = announcement_.generation;
   if (is_repeated_on_failure_ && !input_->is_withdrawal() && superseding_generations_.empty()) {

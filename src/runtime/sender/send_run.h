@@ -43,6 +43,8 @@ class SendRun final : private PacketSink {
                                           const StopEvent& stop_event);
   /// Runs on the thread of an InputWatchdog.
   void report_blocked_scan(const SenderOptions& options, const std::string& version, bool is_interrupted) const;
+  /// Returns the start time, which a ClockSurvey may lower, or 0 to continue from the stored generation.
+  uint64_t find_generation_floor();
   void start_session(uint64_t generation_floor);
   /// The selected members and their suppliers. Sets Announcement::suppliers.
   std::shared_ptr<const Topology> add_suppliers();
@@ -84,6 +86,7 @@ class SendRun final : private PacketSink {
   std::unique_ptr<SenderHttpServer> http_server_;  ///< Null without --metrics.
   MemberHistory history_{runtime_, exchange_, configuration_, archive_.get_store()};
   bool is_running_ = false;  ///< Opening the input may receive messages before the later members exist.
+  const uint64_t generation_floor_ = find_generation_floor();
   std::unique_ptr<SendInput> input_;
   std::optional<ControlServer> control_server_;  ///< Unset once the loop has ended, so that requests fail at once.
   WorkerThread status_worker_;                   ///< Formats status replies, whose size grows with the roster.

@@ -81,6 +81,8 @@ TEST_F(FleetModelTest, HigherGenerationOutranksALaterDeliveryOnlyIfAWipeHasHidde
   EXPECT_THROW(return_to_first_version(0b100, 0b100, other_host), Violation);
   EXPECT_THROW(return_to_first_version(0b001, 0b101, {.state_id = 1}), Violation);
   EXPECT_THROW(return_to_first_version(0b001, 0b101, {.clock_offset = -1h}), Violation);
+  // Two members lower a fast clock.
+  EXPECT_THROW(return_to_first_version(0b001, 0b101, {.state_id = 1, .clock_offset = 1h}), Violation);
 }
 
 TEST_F(FleetModelTest, RevokedContentsAreBarredOnceTheFleetHasOthers) {
@@ -101,6 +103,29 @@ TEST_F(FleetModelTest, VerdictThatNoDiskHasExcusesNoLossOfTheFleetVersion) {
   run_command(create_send("v3", 3), {.generation = 8, .has_announced_delivery = true});
 
   EXPECT_THROW(model.check_view(0, {"v3", {{"v3", 3}}}), Violation);
+}
+
+TEST_F(FleetModelTest, FailedCanaryWhoseVerdictIsStoredReturnsItsMemberToTheFleetVersionOnceRevoked) {
+  const auto settle_on = [&](const std::string& label, const std::set<uint64_t>& stored_verdicts) {
+    model = FleetModel(3);
+    run_command(create_send("v1", 1), delivery);
+    Command canary = create_send("v2", 2);
+    canary.selection = 0b011;
+    run_command(canary, {.is_delivered = true, .roster = kAllNodes, .confirmed_nodes = 0b011, .generation = 8});
+    canary = create_send("v3", 3);
+    canary.selection = 0b001;
+    run_command(canary, {.generation = 9, .has_announced_delivery = true});
+    run_command({.kind = CommandKind::kRevoke, .label = "v3", .roster = kAllNodes}, delivery);
+    model.record_stored_verdicts(stored_verdicts);
+    model.check_view(0, label.empty() ? MemberView() : MemberView{label, {{"v1", 1}}});
+    model.check_view(1, {"v2", {{"v1", 1}, {"v2", 2}}});
+    model.check_view(2, {"v1", {{"v1", 1}}});
+    return model.settle_decisions(stored_verdicts);
+  };
+
+  EXPECT_EQ(settle_on("v1", {7, 8, 9}), "");
+  EXPECT_NE(settle_on("", {7, 8, 9}), "");
+  EXPECT_NE(settle_on("v1", {7, 8}), "");
 }
 
 TEST_F(FleetModelTest, VerdictIsDueWhileADiskHasIt) {

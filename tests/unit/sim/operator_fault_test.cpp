@@ -8,12 +8,28 @@ namespace {
 
 TEST_F(Operator, RetirementWithANewKeyPassesAGenerationThatIsAheadOfItsClock) {
   fleet.set_clock_offset(0, 5h);
+  fleet.set_member_clock_offset(5h);
   deliver_command(create_send(1));
   fleet.rotate_key();
 
   deliver_command({.kind = CommandKind::kRetire, .roster = kAllNodes}, 1);
 
   EXPECT_TRUE(fleet.get_view(0).open_gates.empty());
+}
+
+TEST_F(Operator, PushFromAFastClockThatAWipeHasHiddenDoesNotUndoALaterOne) {
+  fleet.set_clock_offset(0, 50h);
+  deliver_command(create_send(1), 1);
+  fleet.set_running_nodes(0b011);
+  deliver_command(create_send(2));
+  fleet.set_running_nodes(0b100);
+  fleet.wipe_member(0);
+  fleet.set_running_nodes(0b101);
+  deliver_command(create_send(3), 1);
+
+  fleet.run_until_settled();
+
+  for (const size_t node : {0, 1, 2}) EXPECT_EQ(fleet.get_view(node).current_label, "v3");
 }
 
 TEST_F(Operator, UnreadableRecordOfACanaryDoesNotMakeTheFleetVersionCurrent) {

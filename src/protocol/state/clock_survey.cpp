@@ -1,0 +1,56 @@
+#include "protocol/state/clock_survey.h"
+
+#include "protocol/state/voter_list.h"
+
+namespace treecast {
+namespace {
+
+constexpr Duration kRetransmissionInterval = 100ms;
+constexpr size_t kMaxRoundCount = 10;
+
+}  // namespace
+
+ClockSurvey::ClockSurvey(Environment& environment, const Roster& roster, uint8_t dscp, TimePoint start_time,
+                         uint64_t wall_time_us)
+    : environment_(environment), dscp_(dscp), start_time_(start_time), wall_time_us_(wall_time_us) {
+  const size_t sample_size = std::min(kMaxSampleSize, roster.members.size());
+  for (size_t index = 0; index < sample_size; ++index) {
+    const Member& member = roster.members[index * roster.members.size() / sample_size];
+    if (member.has_address()) sample_.push_back(member.address);
+  }
+}
+
+// The member has read its clock after the query's round, so a delay can only raise the result.
+void ClockSurvey::handle_message(const Message& message, TimePoint /*now*/) {
+  const auto* reply = std::get_if<ClockReply>(&message.body);
+  if (reply == nullptr) return;
+  const uint64_t number = reply->token - base_token_;
+  if (number >= round_times_.size() * sample_.size()) return;
+  const auto elapsed_us = static_cast<uint64_t>((round_times_[number / sample_.size()] - start_time_) / 1us);
+  // A generation floor of zero has another meaning.
+  start_times_us_.try_emplace(number % sample_.size(), std::max(reply->wall_time_us, elapsed_us + 1) - elapsed_us);
+}
+
+bool ClockSurvey::poll(PollTimer& timer) {
+  // A single answer cannot outvote the sender's clock.
+  if (sample_.size() < 2 || 2 * start_times_us_.size() > sample_.size()) return true;
+  if (!timer.renew_if_due(next_round_time_, kRetransmissionInterval)) return false;
+  if (round_times_.size() == kMaxRoundCount) return true;
+  const uint64_t first_token = base_token_ + round_times_.size() * sample_.size();
+  round_times_.push_back(timer.now);
+  for (size_t index = 0; index < sample_.size(); ++index) {
+    if (start_times_us_.contains(index)) continue;
+    environment_.transport.send_message({.address = sample_[index], .channel = {.dscp = dscp_}},
+                                        {ClockQuery{first_token + index, dscp_}, 0, kSenderIndex});
+  }
+  return false;
+}
+
+uint64_t ClockSurvey::compute_start_time_us() const {
+  std::vector<uint64_t> times_us{wall_time_us_};
+  for (const auto& [index, time_us] : start_times_us_) times_us.push_back(time_us);
+  std::ranges::sort(times_us);
+  return std::min(wall_time_us_, times_us[times_us.size() / 2]);
+}
+
+}  // namespace treecast
