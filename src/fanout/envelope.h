@@ -21,8 +21,12 @@ struct FanoutHello {
   bool is_wildcard = false;  ///< The endpoint listens on all addresses, so only its port identifies it.
   std::vector<TransferId> groups;
   uint16_t group_port = 0;  ///< Receives the packets of `groups`, at the IP address that sent this envelope.
+  uint64_t mailbox_id = 0;  ///< Of the DescriptorMailbox to which the daemon may send its PacketRing, or 0.
+  uint64_t ring_id = 0;     ///< Of the PacketRing that the endpoint has opened, or 0.
 
-  void visit_fields(auto& visit) { visit(Fixed{token}, is_wildcard, groups, Fixed{group_port}); }
+  void visit_fields(auto& visit) {
+    visit(Fixed{token}, is_wildcard, groups, Fixed{group_port}, Fixed{mailbox_id}, Fixed{ring_id});
+  }
 };
 
 /// The reply to each FanoutHello.
@@ -49,6 +53,28 @@ struct EndpointData {
   bool requests_credit = false;
 
   void visit_fields(auto& visit) { visit(scope, Fixed{group}, peer, segment_size, requests_credit); }
+};
+
+/// A batch of group packets that waits in the daemon's PacketRing.
+struct RingBatch {
+  uint64_t position = 0;
+  uint32_t size = 0;
+  uint32_t segment_size = 0;
+  uint64_t packet_mask = 0;  ///< Bit i is set if packet i has reached this receiver.
+  Address source;
+  uint64_t arrival_time_ns = 0;  ///< On the machine's monotonic clock.
+
+  void visit_fields(auto& visit) { visit(position, size, segment_size, packet_mask, source, arrival_time_ns); }
+};
+
+constexpr size_t kMaxRingNoticeBatchCount = 32;
+
+/// Daemon to receiver.
+struct RingNotice {
+  uint64_t ring_id = 0;
+  std::vector<RingBatch> batches;
+
+  void visit_fields(auto& visit) { visit(Fixed{ring_id}, batches); }
 };
 
 /// Between two daemons: one fragment of a batch of group packets. Fragments are cut to the network's MTU, without
@@ -86,7 +112,7 @@ struct ForestHeartbeat {
 };
 
 using Envelope = std::variant<FanoutHello, FanoutWelcome, FanoutCredit, EndpointData, ForestData, ForestSubscription,
-                              ForestHeartbeat>;
+                              ForestHeartbeat, RingNotice>;
 
 struct DecodedEnvelope {
   Envelope envelope;

@@ -51,6 +51,7 @@ FanoutClient::FanoutClient(const Address& daemon_address, const Address& local_a
 }
 
 void FanoutClient::join_group(TransferId group, uint16_t port) {
+  if (!ring_reader_) hello_.mailbox_id = ring_reader_.emplace().get_mailbox_id();
   hello_.group_port = port;
   std::erase(hello_.groups, group);
   hello_.groups.push_back(group);
@@ -92,14 +93,20 @@ MutableByteView FanoutClient::allocate_message(const Destination& destination, u
   return write_header(send_queue_.allocate_message(daemon_, header_.size() + size));
 }
 
-void FanoutClient::handle_datagram(const Address& source, MutableByteView datagram, const DatagramHandler& handler) {
+size_t FanoutClient::handle_datagram(const Address& source, MutableByteView datagram, const DatagramHandler& handler) {
   const auto decoded = source.port == reply_address_.port ? decode_envelope(datagram) : std::nullopt;
   const auto* const welcome = decoded ? std::get_if<FanoutWelcome>(&decoded->envelope) : nullptr;
   const auto* const data = decoded ? std::get_if<EndpointData>(&decoded->envelope) : nullptr;
+  const auto* const notice = decoded ? std::get_if<RingNotice>(&decoded->envelope) : nullptr;
+  if (notice && ring_reader_ && source == reply_address_) return ring_reader_->read_batches(*notice, handler);
   if (welcome && welcome->token == hello_.token) {
     reply_address_ = source;
     carries_unicast_ = welcome->carries_unicast;
     unanswered_hello_count_ = 0;
+    if (ring_reader_ && ring_reader_->receive_ring(hello_.token)) {
+      hello_.ring_id = ring_reader_->get_ring_id();
+      send_hello();
+    }
   } else if (decoded && std::holds_alternative<FanoutCredit>(decoded->envelope) && source == reply_address_) {
     if (pending_credit_count_ > 0) --pending_credit_count_;
   } else if (data && source == reply_address_) {
@@ -107,6 +114,7 @@ void FanoutClient::handle_datagram(const Address& source, MutableByteView datagr
   } else {
     handler(source, datagram);
   }
+  return 0;
 }
 
 void FanoutClient::send_hello() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "fanout/envelope.h"
+#include "fanout/ring_reader.h"
 #include "net/overlay_client.h"
 
 namespace treecast {
@@ -20,7 +21,10 @@ class FanoutClient final : public OverlayClient {
   /// Group data is also refused while a live daemon is 1 MB behind.
   MutableByteView allocate_data(const Destination& destination, uint32_t size, uint32_t segment_size) override;
   MutableByteView allocate_message(const Destination& destination, uint32_t size) override;
-  void handle_datagram(const Address& source, MutableByteView datagram, const DatagramHandler& handler) override;
+  size_t handle_datagram(const Address& source, MutableByteView datagram, const DatagramHandler& handler) override;
+  std::optional<TimePoint> get_arrival_time() const override {
+    return ring_reader_ ? ring_reader_->get_arrival_time() : std::nullopt;
+  }
 
  private:
   void send_hello();
@@ -30,6 +34,7 @@ class FanoutClient final : public OverlayClient {
   SendOptions daemon_;
   SendQueue& send_queue_;
   FanoutHello hello_;
+  std::optional<RingReader> ring_reader_;  ///< Set from the first join on.
   Address reply_address_;  ///< Differs from the daemon's configured address if it listens on a wildcard.
   std::optional<bool> carries_unicast_;
   uint32_t unanswered_hello_count_ = 0;

@@ -9,6 +9,8 @@ namespace treecast {
 namespace {
 
 constexpr size_t kMaxDeferredMessageCount = 256;
+/// A datagram of the fan-out layer stands for about four full batches.
+constexpr int kMaxFanoutReadCount = 16;
 
 /// `buffer` is empty if the queue was full.
 void fill_buffer(MutableByteView buffer, ByteView datagram) {
@@ -177,12 +179,20 @@ void Endpoint::send_deferred_messages() {
 }
 
 std::optional<TimePoint> Endpoint::read_socket(UdpSocket& socket) {
-  return reader_.read_datagrams(socket, [&](const Address& source, MutableByteView datagram) {
+  const auto handle_datagram = [&](const Address& source, MutableByteView datagram) {
     if (&socket == &socket_) silent_peer_sender_.record_arrival(source);
     if (!fanout_) return handler_(source, datagram);
-    fanout_->handle_datagram(source, datagram, handler_);
+    counters_.kernel_drops += fanout_->handle_datagram(source, datagram, handler_);
     send_deferred_messages();
-  });
+  };
+  if (&socket == &socket_ || !fanout_) return reader_.read_datagrams(socket, handle_datagram);
+  return reader_.read_datagrams(socket, handle_datagram, kMaxFanoutReadCount);
+}
+
+TimePoint Endpoint::get_arrival_time() const {
+  const TimePoint time = reader_.get_arrival_time();
+  const std::optional<TimePoint> overlay_time = fanout_ ? fanout_->get_arrival_time() : std::nullopt;
+  return std::min(time, overlay_time.value_or(time));
 }
 
 }  // namespace treecast

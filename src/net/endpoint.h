@@ -51,7 +51,7 @@ class Endpoint {
   /// True if a socket was not read to its end since the last call.
   bool take_unread_flag() { return reader_.take_unread_flag(); }
   /// See DatagramReader.
-  TimePoint get_arrival_time() const { return reader_.get_arrival_time(); }
+  TimePoint get_arrival_time() const;
 
   /// Does nothing if the channel's kind of group is not available here. Throws Error if the kernel refuses.
   /// The group is joined again whenever another interface leads to it, also after a refusal.

@@ -22,8 +22,11 @@ class OverlayClient {
   /// As in SendQueue.
   virtual MutableByteView allocate_data(const Destination& destination, uint32_t size, uint32_t segment_size) = 0;
   virtual MutableByteView allocate_message(const Destination& destination, uint32_t size) = 0;
-  /// Passes `handler` the packets in a datagram from the daemon, and any other datagram unchanged.
-  virtual void handle_datagram(const Address& source, MutableByteView datagram, const DatagramHandler& handler) = 0;
+  /// Passes `handler` the packets in a datagram from the daemon, and any other datagram unchanged. Returns
+  /// the number of batches that it announced in shared memory, and that have been overwritten.
+  virtual size_t handle_datagram(const Address& source, MutableByteView datagram, const DatagramHandler& handler) = 0;
+  /// While `handler` runs, the arrival time of its packet, if that was before the datagram's.
+  virtual std::optional<TimePoint> get_arrival_time() const = 0;
 };
 
 using OverlayFactory = std::unique_ptr<OverlayClient> (*)(const Address& daemon_address, const Address& local_address,

@@ -10,6 +10,7 @@ struct FanoutCounters {
   std::atomic<uint64_t> overload_drops = 0;
   std::atomic<uint64_t> max_send_delay_us = 0;
   uint64_t delayed_credits = 0;
+  uint64_t shared_deliveries = 0;
   uint64_t invalid_datagrams = 0;
   uint64_t unroutable_packets = 0;
   uint64_t config_errors = 0;

@@ -14,6 +14,8 @@ constexpr uint32_t kSendBufferSize = 32 * kMiB;
 constexpr int kMaxDatagramsPerTurn = 1024;
 constexpr Duration kExpiryInterval = 1s;
 constexpr Duration kCreditCheckInterval = 250us;
+/// Small beside the forest's own delays. A single daemon adds nothing to those of its links.
+constexpr Duration kForestNoticeInterval = 4ms;
 
 uint32_t find_sender_site(const Roster& roster, const std::optional<std::string>& name) {
   if (!name) return 0;
@@ -67,6 +69,8 @@ FanoutDaemon::FanoutDaemon(EventLoop& loop, const Roster& roster, const FanoutOp
       socket_({options.listen_address, kReceiveBufferSize, kSendBufferSize, /*allows_fragmentation=*/true},
               socket_counters_),
       outputs_(socket_, options.thread_count, counters_),
+      ring_writer_(options.ring_capacity, options.uses_forest ? kForestNoticeInterval : 0s,
+                   std::bind_front(&OutputPool::add_output, &outputs_)),
       router_(tree_, options.seed, counters_, std::bind_front(&FanoutDaemon::deliver_packets, this)) {
   if (options.uses_forest) start_forest(roster, options);
   loop_.watch_descriptor(socket_.get_descriptor(), [this] { read_socket(); });
@@ -88,8 +92,9 @@ TimePoint FanoutDaemon::poll(TimePoint now) {
   const Duration clock_lead = forest_ ? forest_->get_clock_lead() : 0ns;
   const TimePoint router_deadline = router_.poll(now + clock_lead) - clock_lead;
   const TimePoint credit_deadline = grant_credits(now);
+  const TimePoint notice_deadline = ring_writer_.poll(now);
   outputs_.flush();
-  return std::min({forest_deadline, router_deadline, credit_deadline, next_expiry_time_});
+  return std::min({forest_deadline, router_deadline, credit_deadline, notice_deadline, next_expiry_time_});
 }
 
 FanoutStatistics FanoutDaemon::collect_statistics(TimePoint now) const {
@@ -100,6 +105,7 @@ FanoutStatistics FanoutDaemon::collect_statistics(TimePoint now) const {
                          {"send_errors", socket_counters_.send_errors + socket_counters_.oversized_sends},
                          {"max_send_delay_us", counters_.max_send_delay_us},
                          {"delayed_credits", counters_.delayed_credits},
+                         {"shared_deliveries", counters_.shared_deliveries},
                          {"invalid_datagrams", counters_.invalid_datagrams},
                          {"unroutable_packets", counters_.unroutable_packets},
                          {"config_errors", counters_.config_errors},
@@ -162,6 +168,9 @@ bool FanoutDaemon::handle_hello(TimePoint now, const Address& source, const Fano
   const LocalEndpoint* const endpoint = endpoints_.register_endpoint(now, source, hello);
   if (!endpoint) return false;
   if (endpoint->node != tree_.sender_node) set_groups(endpoint->node, hello.groups);
+  if (const PacketRing& ring = ring_writer_.get_ring(); hello.mailbox_id != 0 && hello.ring_id != ring.get_id()) {
+    mailbox_.send_descriptor(hello.mailbox_id, hello.token, ring.get_descriptor());
+  }
   outputs_.add_output(make_control_output(source, FanoutWelcome{hello.token, carries_unicast_}));
   return true;
 }
@@ -201,8 +210,12 @@ TimePoint FanoutDaemon::grant_credits(TimePoint now) {
 }
 
 void FanoutDaemon::deliver_packets(NodeIndex node, const SharedBatch& batch, PacketMask mask) {
-  const bool is_unicast = batch->route.scope == FanoutScope::kUnicast;
-  outputs_.add_output({is_unicast ? batch->route.destination : endpoints_.get_group_address(node), batch, mask});
+  if (batch->route.scope == FanoutScope::kUnicast) return outputs_.add_output({batch->route.destination, batch, mask});
+  const Address destination = endpoints_.get_group_address(node);
+  if (endpoints_.get_ring_id(node) != ring_writer_.get_ring().get_id())
+    return outputs_.add_output({destination, batch, mask});
+  ring_writer_.deliver_packets(destination, *batch, mask, std::chrono::steady_clock::now());
+  ++counters_.shared_deliveries;
 }
 
 void FanoutDaemon::set_groups(NodeIndex node, const std::vector<TransferId>& groups) {

@@ -1,7 +1,9 @@
 #pragma once
 
 #include "fanout/daemon/endpoint_table.h"
+#include "fanout/daemon/ring_writer.h"
 #include "fanout/daemon/statistics.h"
+#include "fanout/descriptor_mailbox.h"
 #include "fanout/forest/forest.h"
 #include "net/datagram_reader.h"
 #include "net/event_loop.h"
@@ -18,6 +20,7 @@ struct FanoutOptions {
   uint32_t thread_count = 0;
   uint32_t forest_mtu = 0;  ///< 0 selects the MTU of the route to another machine.
   Duration resequencing_timeout = ForestParameters{}.resequencing_timeout;
+  uint64_t ring_capacity = PacketRing::kDefaultCapacity;
 };
 
 /// The fan-out daemon: joins the socket, the endpoints, the router and the forest. Use it on the event loop's thread.
@@ -61,7 +64,9 @@ class FanoutDaemon {
   EndpointTable endpoints_;
   UdpSocket socket_;
   DatagramReader reader_;
+  DescriptorMailbox mailbox_;
   OutputPool outputs_;
+  RingWriter ring_writer_;
   std::vector<Address> credit_requests_;
   Router router_;
   std::optional<Forest> forest_;

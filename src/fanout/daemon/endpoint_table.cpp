@@ -15,7 +15,8 @@ EndpointTable::EndpointTable(const Roster& roster, const LinkTree& tree, const s
     : sender_node_(tree.sender_node),
       machine_address_(machine_address),
       socket_addresses_by_node_(tree.nodes.size()),
-      group_ports_by_node_(tree.nodes.size()) {
+      group_ports_by_node_(tree.nodes.size()),
+      ring_ids_by_node_(tree.nodes.size()) {
   for (const MemberIndex member : local_members) {
     const Address& address = roster.members[member].address;
     member_nodes_.emplace(address, tree.member_nodes[member]);
@@ -32,6 +33,7 @@ const LocalEndpoint* EndpointTable::register_endpoint(TimePoint now, const Addre
   socket_addresses_[endpoint.public_address] = socket_address;
   socket_addresses_by_node_[endpoint.node] = socket_address;
   group_ports_by_node_[endpoint.node] = hello.group_port;
+  ring_ids_by_node_[endpoint.node] = hello.ring_id;
   return &endpoint;
 }
 

@@ -35,6 +35,8 @@ class EndpointTable {
   Address get_group_address(NodeIndex node) const {
     return {socket_addresses_by_node_[node].ip, group_ports_by_node_[node]};
   }
+  /// See FanoutHello.
+  uint64_t get_ring_id(NodeIndex node) const { return ring_ids_by_node_[node]; }
   size_t get_endpoint_count() const { return endpoints_.size(); }
 
  private:
@@ -48,6 +50,7 @@ class EndpointTable {
   std::unordered_map<Address, Address, AddressHash> socket_addresses_;  ///< By public address.
   std::vector<Address> socket_addresses_by_node_;
   std::vector<uint16_t> group_ports_by_node_;
+  std::vector<uint64_t> ring_ids_by_node_;
 };
 
 }  // namespace treecast

@@ -34,6 +34,8 @@ struct PacketBatch {
   PacketMask missing_mask = 0;
   /// If set, the links' random decisions depend on this value instead of on earlier batches.
   std::optional<uint64_t> seed;
+  /// Of the latest copy in the daemon's PacketRing. Used on the event loop only.
+  mutable std::optional<uint64_t> ring_position;
 
   uint32_t get_packet_count() const { return (packets.size() + segment_size - 1) / segment_size; }
   ByteView get_packets(size_t first_index, size_t count) const {

@@ -45,6 +45,18 @@ class DaemonTest : public testing::Test {
     ASSERT_TRUE(network_.run_until([&] { return get_statistic(pointer) == expected; })) << pointer;
   }
 
+  /// Sends batches of one packet until one has reached each of `receivers` through shared memory.
+  void wait_for_shared_delivery(TestEndpoint& sender, const std::vector<TestEndpoint*>& receivers) {
+    wait_for_statistic("/group_members", receivers.size());
+    for (int attempt = 0; attempt < 10'000; ++attempt) {
+      const uint64_t count = get_statistic("/counters/shared_deliveries");
+      sender.send_to_group(channel_, 0, 1);
+      for (TestEndpoint* receiver : receivers) ASSERT_THAT(network_.wait_for_packets(*receiver, 1), ElementsAre(0));
+      if (get_statistic("/counters/shared_deliveries") == count + receivers.size()) return;
+    }
+    FAIL() << "a receiver has not opened the shared memory";
+  }
+
   Roster roster_ = make_test_roster(1, 1, 3);
   FanoutOptions options_;
   Address sender_address_;
@@ -68,6 +80,63 @@ TEST_F(DaemonTest, ThreadsDeliverExactlyTheCountedPacketsInOrder) {
   EXPECT_LT(delivered_count, 128);
   EXPECT_EQ(numbers.size(), delivered_count);
   EXPECT_TRUE(std::is_sorted(numbers.begin(), numbers.end()) && numbers.back() < 128);
+}
+
+TEST_F(DaemonTest, EachReceiverOfASharedBatchHasItsOwnLosses) {
+  FanoutDaemon& daemon = start_daemon();
+  TestEndpoint& receiver = add_group_member(roster_.members[0].address);
+  TestEndpoint& lossy_receiver = add_group_member(roster_.members[1].address);
+  TestEndpoint& sender = add_endpoint(sender_address_);
+  wait_for_shared_delivery(sender, {&receiver, &lossy_receiver});
+  const std::string pointer = "/links/receiver/m1/down/group/delivered_packets";
+  const uint64_t earlier_count = get_statistic(pointer);
+  daemon.set_link_config("receiver.m1.loss = 0.5");
+  sender.send_to_group(channel_, 0, 64);
+
+  EXPECT_EQ(network_.wait_for_packets(receiver, 64), make_number_range(0, 64));
+  EXPECT_EQ(receiver.last_source, sender_address_);
+  const uint64_t delivered_count = get_statistic(pointer) - earlier_count;
+  EXPECT_LT(delivered_count, 64);
+  EXPECT_EQ(network_.wait_for_packets(lossy_receiver, delivered_count).size(), delivered_count);
+}
+
+TEST_F(DaemonTest, PausedReceiverLosesOnlyItsOwnPacketsInOneRange) {
+  constexpr uint32_t kBatchSize = 10;
+  options_.ring_capacity = 16 * kBatchSize * TestEndpoint::kPacketSize + 1;
+  start_daemon();
+  TestEndpoint& receiver = add_group_member(roster_.members[0].address);
+  TestEndpoint& paused_receiver = add_group_member(roster_.members[1].address);
+  TestEndpoint& sender = add_endpoint(sender_address_);
+  wait_for_shared_delivery(sender, {&receiver, &paused_receiver});
+  GroupSockets& sockets = paused_receiver.endpoint.get_group_sockets();
+  const auto send_while_paused = [&](uint32_t batch_count) {
+    sockets.set_paused(channel_.id, true);
+    for (uint32_t number = 0; number < batch_count * kBatchSize; number += kBatchSize) {
+      sender.send_to_group(channel_, number, kBatchSize);
+      EXPECT_EQ(network_.wait_for_packets(receiver, kBatchSize), make_number_range(number, number + kBatchSize));
+    }
+    EXPECT_TRUE(paused_receiver.received.empty());
+    sockets.set_paused(channel_.id, false);
+    EXPECT_LT(sockets.get_backlog_time(channel_.id), kInfiniteFuture);
+    EXPECT_TRUE(network_.run_until([&] { return sockets.get_backlog_time(channel_.id) == kInfiniteFuture; }));
+    return std::exchange(paused_receiver.received, {});
+  };
+
+  EXPECT_EQ(send_while_paused(15), make_number_range(0, 15 * kBatchSize));
+  const PacketNumbers numbers = send_while_paused(40);
+  ASSERT_THAT(numbers.size(), testing::AllOf(testing::Ge(2 * kBatchSize), testing::Le(4 * kBatchSize)));
+  EXPECT_EQ(numbers, make_number_range(40 * kBatchSize - numbers.size(), 40 * kBatchSize));
+  EXPECT_EQ(paused_receiver.endpoint.get_counters().kernel_drops, 40 - numbers.size() / kBatchSize);
+}
+
+TEST_F(DaemonTest, ReceiverOpensTheSharedMemoryOfARestartedDaemon) {
+  start_daemon();
+  TestEndpoint& receiver = add_group_member(roster_.members[0].address);
+  wait_for_shared_delivery(add_endpoint(sender_address_), {&receiver});
+  network_.endpoints.pop_back();
+  network_.daemons.clear();
+  start_daemon();
+  wait_for_shared_delivery(add_endpoint(sender_address_), {&receiver});
 }
 
 TEST_F(DaemonTest, UnicastWaitsForALateDaemonInsteadOfBypassingIt) {

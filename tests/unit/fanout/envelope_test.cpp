@@ -30,6 +30,13 @@ TEST(Envelope, FragmentLiesInsideItsBatch) {
   EXPECT_FALSE(is_decodable(ForestData{.origin_time_ns = ~0UL, .segment_size = 1, .batch_size = 1}, 1));
 }
 
+TEST(Envelope, PacketMaskLiesInsideItsBatch) {
+  EXPECT_TRUE(is_decodable(RingNotice{1, {{.size = 21, .segment_size = 10, .packet_mask = 0b101}}}, 0));
+  EXPECT_FALSE(is_decodable(RingNotice{1, {{.size = 20, .segment_size = 10, .packet_mask = 0b101}}}, 0));
+  EXPECT_FALSE(is_decodable(RingNotice{1, {{.size = 20, .segment_size = 10}}}, 0));
+  EXPECT_FALSE(is_decodable(RingNotice{1, {{.size = 70'000, .segment_size = 10'000, .packet_mask = 1}}}, 0));
+}
+
 TEST(Envelope, ControlMessageHasExactSize) {
   for (const ptrdiff_t extra_size : {-1, 0, 1}) {
     EXPECT_EQ(is_decodable(FanoutHello{.groups = {1, 2}}, extra_size), extra_size == 0);

@@ -1,0 +1,68 @@
+#include "fanout/packet_ring.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "crypto/random.h"
+#include "treecast/error.h"
+
+namespace treecast {
+namespace {
+
+constexpr size_t kHeaderSize = 4 * kKiB;
+
+}  // namespace
+
+std::unique_ptr<PacketRing> PacketRing::create_ring(uint64_t capacity) {
+  std::unique_ptr<PacketRing> ring(new PacketRing(memfd_create("treecast-fanout", MFD_CLOEXEC | MFD_ALLOW_SEALING)));
+  ring->capacity_ = capacity;
+  check_system_call(ftruncate(ring->get_descriptor(), kHeaderSize + capacity), "cannot size shared memory");
+  ring->map_memory(kHeaderSize + capacity, PROT_READ | PROT_WRITE);
+  ring->header_->id = generate_random<uint64_t>() | 1;
+  // No receiver can then crash the daemon or, from Linux 5.1 on, damage the packets of the others.
+  fcntl(ring->get_descriptor(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW);
+  fcntl(ring->get_descriptor(), F_ADD_SEALS, F_SEAL_FUTURE_WRITE);
+  return ring;
+}
+
+std::unique_ptr<PacketRing> PacketRing::open_ring(int descriptor) {
+  std::unique_ptr<PacketRing> ring(new PacketRing(descriptor));
+  const off_t size = lseek(descriptor, 0, SEEK_END);
+  if (size <= static_cast<off_t>(kHeaderSize)) throw Error("the shared memory is too small");
+  ring->capacity_ = size - kHeaderSize;
+  ring->map_memory(kHeaderSize, PROT_READ);
+  return ring;
+}
+
+PacketRing::~PacketRing() {
+  if (header_) munmap(header_, mapped_size_);
+}
+
+void PacketRing::map_memory(size_t size, int protection) {
+  void* const address = mmap(nullptr, size, protection, MAP_SHARED, get_descriptor(), 0);
+  check_system_call(address == MAP_FAILED ? -1 : 0, "cannot map shared memory");
+  header_ = static_cast<Header*>(address);
+  mapped_size_ = size;
+}
+
+uint64_t PacketRing::append_bytes(ByteView bytes) {
+  TREECAST_CHECK(bytes.size() <= capacity_ && mapped_size_ > kHeaderSize);
+  uint64_t position = header_->end_position;
+  if (position % capacity_ + bytes.size() > capacity_) position += capacity_ - position % capacity_;
+  header_->end_position = position + bytes.size();
+  std::copy_n(bytes.data(), bytes.size(), reinterpret_cast<uint8_t*>(header_) + kHeaderSize + position % capacity_);
+  return position;
+}
+
+// A mapping would save a little time, but count the whole ring in the resident size of every receiver.
+bool PacketRing::read_bytes(uint64_t position, MutableByteView output) const {
+  if (get_age(position) > capacity_) return false;
+  const ssize_t size = pread(get_descriptor(), output.data(), output.size(), kHeaderSize + position % capacity_);
+  return size == std::ssize(output) && get_age(position) <= capacity_;
+}
+
+}  // namespace treecast
