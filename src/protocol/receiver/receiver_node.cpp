@@ -8,7 +8,7 @@ ReceiverNode::ReceiverNode(Environment& environment, const Inputs& inputs, TimeP
     : name_(inputs.name, inputs.is_host_name, inputs.states.load_namesakes()),
       context_{{environment, name_, inputs.verifier, inputs.states}, inputs.replicas},
       get_wall_time_us_(inputs.get_wall_time_us) {
-  for (DesiredState& state : inputs.states.load_states()) slots_.emplace_back(context_, std::move(state));
+  for (DesiredState& state : inputs.states.load_states()) add_slot(std::move(state));
   for (const StoredTransfer& stored : inputs.replicas.load_transfers()) {
     const TransferIdentity& transfer = stored.announcement.value.transfer;
     open_slot(transfer.kind, transfer.name).resume_stored_transfer(stored, now);
@@ -52,9 +52,8 @@ void ReceiverNode::handle_message(const Message& message, const Address& source_
   }
   const auto* offer = std::get_if<Offer>(&message.body);
   if (offer != nullptr && !accept_offer(*offer, message.origin, source_address, now)) return;
-  for (TransferSlot& slot : slots_) {
-    if (slot.handle_message(message, source_address, now)) return;
-  }
+  if (Slot* slot = find_transfer_slot(message.transfer_id); slot && slot->handle_message(message, source_address, now))
+    return;
   if (!std::holds_alternative<Request>(message.body) && !std::holds_alternative<Probe>(message.body) &&
       !std::holds_alternative<HoldingsQuery>(message.body))
     return;
@@ -62,8 +61,8 @@ void ReceiverNode::handle_message(const Message& message, const Address& source_
 }
 
 void ReceiverNode::handle_data(const DataHeader& header, const Payload& payload, TimePoint now) {
-  for (TransferSlot& slot : slots_) {
-    for (HeldTransfer& transfer : slot.get_transfers()) {
+  for (Slot* slot : active_slots_) {
+    for (HeldTransfer& transfer : slot->get_transfers()) {
       if (transfer.handle_data(header, payload, now)) return;
     }
   }
@@ -72,11 +71,27 @@ void ReceiverNode::handle_data(const DataHeader& header, const Payload& payload,
 TimePoint ReceiverNode::poll(TimePoint now) {
   PollTimer timer(now);
   is_idle_ = true;
-  for (TransferSlot& slot : slots_) {
-    slot.poll(slots_.size(), timer);
-    for (const HeldTransfer& transfer : slot.get_transfers()) is_idle_ = is_idle_ && transfer.is_idle(now);
+  if (sweep_timer_.start_poll(slots_.size(), now)) {
+    active_slots_.clear();
+    for (Slot& slot : slots_) {
+      slot.is_active = poll_slot(slot, timer);
+      if (slot.is_active) active_slots_.push_back(&slot);
+    }
+  } else {
+    for (Slot* slot : active_slots_) poll_slot(*slot, timer);
   }
-  return timer.get_next_deadline();
+  return std::min(timer.get_next_deadline(), sweep_timer_.get_deadline());
+}
+
+bool ReceiverNode::poll_slot(Slot& slot, PollTimer& timer) {
+  if (std::exchange(slot.is_used, false)) slot.use_time = timer.now;
+  PollTimer own_timer(timer.now);
+  slot.poll(slots_.size(), own_timer);
+  timer.schedule(own_timer.get_next_deadline());
+  const bool is_idle = std::ranges::all_of(slot.get_transfers(),
+                                           [&](const HeldTransfer& transfer) { return transfer.is_idle(timer.now); });
+  is_idle_ = is_idle_ && is_idle;
+  return !is_idle || sweep_timer_.must_stay_active(own_timer.get_next_deadline(), slot.use_time);
 }
 
 void ReceiverNode::stop_untrusted_transfers(TimePoint now) {
@@ -95,6 +110,14 @@ std::vector<TransferSnapshot> ReceiverNode::get_snapshots(TimePoint now) const {
   std::vector<TransferSnapshot> snapshots;
   for (const TransferSlot& slot : slots_) {
     if (!slot.get_transfers().empty()) snapshots.push_back(slot.get_transfers().front().get_snapshot(now));
+  }
+  return snapshots;
+}
+
+std::vector<TransferSnapshot> ReceiverNode::get_active_snapshots(TimePoint now) const {
+  std::vector<TransferSnapshot> snapshots;
+  for (const Slot* slot : active_slots_) {
+    if (!slot->get_transfers().empty()) snapshots.push_back(slot->get_transfers().front().get_snapshot(now));
   }
   return snapshots;
 }
@@ -208,24 +231,41 @@ void ReceiverNode::resume_recorded_stream(const std::string& name, const std::op
   slot->accept_offer(offer, MemberIndex{kMaxMemberCount}, {}, now);
 }
 
-TransferSlot* ReceiverNode::find_slot(TransferKind kind, const std::string& name) {
-  for (TransferSlot& slot : slots_) {
-    const DesiredState& state = slot.get_follower().get_state();
-    if (state.kind == kind && state.name == name) return &slot;
+ReceiverNode::Slot& ReceiverNode::add_slot(DesiredState state) {
+  Slot*& entry = slots_by_name_[{state.kind, state.name}];
+  entry = &slots_.emplace_back(context_, std::move(state));
+  return activate_slot(*entry);
+}
+
+ReceiverNode::Slot& ReceiverNode::activate_slot(Slot& slot) {
+  slot.is_used = true;
+  if (!std::exchange(slot.is_active, true)) active_slots_.push_back(&slot);
+  return slot;
+}
+
+ReceiverNode::Slot* ReceiverNode::find_transfer_slot(TransferId id) {
+  for (Slot* slot : active_slots_) {
+    if (slot->find_transfer(id)) return &activate_slot(*slot);
+  }
+  for (Slot& slot : slots_) {
+    if (!slot.is_active && slot.find_transfer(id)) return &activate_slot(slot);
   }
   return nullptr;
+}
+
+TransferSlot* ReceiverNode::find_slot(TransferKind kind, const std::string& name) {
+  const auto entry = slots_by_name_.find({kind, name});
+  return entry == slots_by_name_.end() ? nullptr : &activate_slot(*entry->second);
 }
 
 TransferSlot& ReceiverNode::open_slot(TransferKind kind, const std::string& name) {
   TransferSlot* slot = find_slot(kind, name);
-  return slot ? *slot : slots_.emplace_back(context_, DesiredState{kind, name});
+  return slot ? *slot : add_slot({kind, name});
 }
 
 HeldTransfer* ReceiverNode::find_transfer(TransferId id) {
-  for (TransferSlot& slot : slots_) {
-    if (HeldTransfer* transfer = slot.find_transfer(id)) return transfer;
-  }
-  return nullptr;
+  Slot* slot = find_transfer_slot(id);
+  return slot ? slot->find_transfer(id) : nullptr;
 }
 
 }  // namespace treecast

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/receiver/transfer_slot.h"
+#include "protocol/sweep_timer.h"
 
 namespace treecast {
 
@@ -35,11 +36,28 @@ class ReceiverNode {
 
   /// One for each name that has a running transfer.
   std::vector<TransferSnapshot> get_snapshots(TimePoint now) const;
+  /// The same without the dormant names, whose snapshots do not change.
+  std::vector<TransferSnapshot> get_active_snapshots(TimePoint now) const;
+  size_t get_dormant_count() const { return slots_.size() - active_slots_.size(); }
   std::vector<WithdrawalNotice> list_withdrawal_notices() const;
   /// True if every transfer is finished and serves nobody.
   bool is_idle() const { return is_idle_; }
 
  private:
+  /// A slot that is not active is dormant, and only a sweep polls it.
+  struct Slot : TransferSlot {
+    using TransferSlot::TransferSlot;
+
+    bool is_active = false;
+    bool is_used = false;  ///< By a message, since the last poll.
+    TimePoint use_time = kInfinitePast;
+  };
+
+  Slot& add_slot(DesiredState state);
+  Slot& activate_slot(Slot& slot);
+  /// Returns whether the slot stays active.
+  bool poll_slot(Slot& slot, PollTimer& timer);
+  Slot* find_transfer_slot(TransferId id);
   /// See TransferSlot::accept_offer().
   bool accept_offer(const Offer& offer, MemberIndex origin, const Address& source_address, TimePoint now);
   void answer_retirement_query(const RetirementQuery& query, const Address& source_address);
@@ -50,6 +68,7 @@ class ReceiverNode {
   /// if it is readable now. Otherwise the one in the stream's desired-state record is used.
   void resume_recorded_stream(const std::string& name, const std::optional<Signed<Announcement>>& stored,
                               TimePoint now);
+  /// These activate the slot.
   TransferSlot* find_slot(TransferKind kind, const std::string& name);
   TransferSlot& open_slot(TransferKind kind, const std::string& name);
   HeldTransfer* find_transfer(TransferId id);
@@ -57,7 +76,10 @@ class ReceiverNode {
   ReceiverName name_;
   const ReceiverContext context_;
   const std::function<uint64_t()> get_wall_time_us_;
-  std::list<TransferSlot> slots_;
+  std::list<Slot> slots_;
+  std::map<std::pair<TransferKind, std::string>, Slot*> slots_by_name_;
+  std::vector<Slot*> active_slots_;
+  SweepTimer sweep_timer_;
   bool is_idle_ = false;  ///< At the latest poll.
 };
 

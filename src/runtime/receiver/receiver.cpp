@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sys/utsname.h>
 
+#include <set>
 #include <utility>
 
 #include "protocol/doctor/doctor_responder.h"
@@ -37,6 +38,8 @@ namespace {
 constexpr Duration kRefreshInterval = 100ms;
 /// While the transfers are idle, only the result of a hook can change the status.
 constexpr Duration kIdleRefreshInterval = 5s;
+/// The status file lists every name, so the more there are, the less often it follows a transfer's progress.
+constexpr Duration kRefreshDelayPerDormantName = 10ms;
 /// `verify` requests a check through the control socket; the timer covers a request that was lost.
 constexpr Duration kDamageCheckInterval = 30s;
 /// Jobs of every user run `wait`. No request changes stored data.
@@ -107,6 +110,12 @@ AuditStatus load_audit_status(const Path& data_directory) try {
   return load_stored_status(get_posix_file_system(), data_directory).value_or(ReceiverStatus()).audit;
 } catch (const IoError&) {
   return {};  // The next write replaces the unreadable block.
+}
+
+using TransferSummary = std::array<std::string, 3>;
+
+TransferSummary summarize_transfer(const TransferStatus& transfer) {
+  return {transfer.name, transfer.version, transfer.state};
 }
 
 /// An ejected member may still be catching up.
@@ -222,14 +231,20 @@ class Receiver::Implementation final : private PacketSink {
   TimePoint refresh_status(TimePoint now) {
     IntervalTimer& timer = node_.is_idle() ? idle_refresh_timer_ : refresh_timer_;
     if (!timer.restart_if_due(now)) return timer.get_deadline();
+    if (now < full_refresh_time_ && !has_active_transfer_changed(now)) return full_refresh_time_;
+    full_refresh_time_ = now + static_cast<int64_t>(node_.get_dormant_count()) * kRefreshDelayPerDormantName;
     const ReceiverStatus status = get_transfer_statuses(now);
     status_file_.save_in_background(status, executors_.background);
-    std::vector<std::array<std::string, 3>> states;
-    for (const TransferStatus& transfer : status.transfers) {
-      states.push_back({transfer.name, transfer.version, transfer.state});
-    }
+    std::multiset<TransferSummary> states;
+    for (const TransferStatus& transfer : status.transfers) states.insert(summarize_transfer(transfer));
     if (std::exchange(transfer_states_, states) != states) hook_runner_.request_scan();
     return kInfiniteFuture;
+  }
+
+  bool has_active_transfer_changed(TimePoint now) const {
+    return std::ranges::any_of(node_.get_active_snapshots(now), [&](const TransferSnapshot& snapshot) {
+      return !transfer_states_.contains(summarize_transfer(convert_snapshot(snapshot)));
+    });
   }
 
   ReceiverStatus get_transfer_statuses(TimePoint now) const {
@@ -326,8 +341,9 @@ class Receiver::Implementation final : private PacketSink {
   IntervalTimer idle_refresh_timer_{kIdleRefreshInterval};
   IntervalTimer damage_check_timer_{kDamageCheckInterval};
   IntervalTimer watchdog_timer_{options_.watchdog_interval};
-  std::vector<std::string> storage_warnings_;                ///< Those that were logged.
-  std::vector<std::array<std::string, 3>> transfer_states_;  ///< Name, version and state at the latest refresh.
+  std::vector<std::string> storage_warnings_;       ///< Those that were logged.
+  std::multiset<TransferSummary> transfer_states_;  ///< At the latest full refresh.
+  TimePoint full_refresh_time_ = kInfinitePast;
 };
 
 Receiver::Receiver(ReceiverOptions options)

@@ -34,6 +34,13 @@ std::vector<StoredTransfer> TransferRecords::load_all() const {
   return transfers;
 }
 
+std::optional<StoredTransfer> TransferRecords::load_transfer(TransferKind kind, const std::string& name) const {
+  const Path path = get_path({.kind = kind, .name = name});
+  const std::optional<ReceiverTransferRecord> record = load_transfer_record(file_system_, path);
+  if (!record || get_path(record->announcement.value.transfer) != path) return std::nullopt;
+  return *record;
+}
+
 bool TransferRecords::has_other_transfer(const TransferIdentity& transfer) const {
   const std::optional<ReceiverTransferRecord> record = load_transfer_record(file_system_, get_path(transfer));
   return record && record->announcement.value.transfer.id != transfer.id;

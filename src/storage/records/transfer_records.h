@@ -18,6 +18,8 @@ class TransferRecords {
 
   /// Omits damaged records; the transfer resumes when it is offered again.
   std::vector<StoredTransfer> load_all() const;
+  /// Returns nullopt if the name has no transfer, or its record is damaged.
+  std::optional<StoredTransfer> load_transfer(TransferKind kind, const std::string& name) const;
   /// True if the current transfer of this name is readable, and is another than `transfer`.
   bool has_other_transfer(const TransferIdentity& transfer) const;
   /// The rosters of the current transfers and their predecessors.

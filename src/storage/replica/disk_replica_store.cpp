@@ -88,6 +88,7 @@ std::unique_ptr<Replica> DiskReplicaStore::create_replica(const Signed<Announcem
   auto replica = std::make_unique<DiskReplica>(std::move(context), announcement, records, verifier_);
   std::erase_if(replicas_, [](const std::weak_ptr<DiskReplica>& other) { return other.expired(); });
   replicas_.push_back(replica->get_weak_pointer());
+  active_replicas_.push_back(replicas_.back());
   return replica;
 }
 
@@ -99,12 +100,17 @@ TimePoint DiskReplicaStore::poll(TimePoint now) {
   auditor_.resume_deferred_audits();
   failed_transfer_ids_.clear();
   const Duration stall_time = executor_monitor_.update_stall_time(now);
-  TimePoint deadline = kInfiniteFuture;
-  for (const std::weak_ptr<DiskReplica>& entry : replicas_) {
+  const bool is_sweep = sweep_timer_.start_poll(replicas_.size(), now);
+  if (is_sweep) active_replicas_.clear();
+  TimePoint deadline = sweep_timer_.get_deadline();
+  for (const std::weak_ptr<DiskReplica>& entry : is_sweep ? replicas_ : active_replicas_) {
     const auto replica = entry.lock();
     if (!replica) continue;
     replica->set_storage_stall_time(stall_time);
-    deadline = std::min(deadline, replica->poll(now));
+    const TimePoint replica_deadline = replica->poll(now);
+    deadline = std::min(deadline, replica_deadline);
+    const bool is_idle = replica->get_status().published_digest && !replica->get_status().failure;
+    if (is_sweep && (!is_idle || sweep_timer_.must_stay_active(replica_deadline))) active_replicas_.push_back(entry);
     if (replica->get_transfer().kind == TransferKind::kDataset && !replica->get_status().published_digest)
       unpublished_replicas_.push_back(entry);
     if (replica->get_status().failure) failed_transfer_ids_.insert(replica->get_transfer().id);

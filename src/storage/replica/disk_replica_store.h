@@ -1,6 +1,7 @@
 #pragma once
 
 #include <utility>
+#include "protocol/sweep_timer.h"
 #include "storage/common/executor_monitor.h"
 
 #include "base/executor.h"
@@ -99,6 +100,8 @@ class DiskReplicaStore final : public ReplicaStore, public StateStore {
   StateRecords states_{file_system_, options_.data_directory, executors_, records_};
   RosterCache rosters_{file_system_, options_.data_directory, executors_, verifier_};
   std::vector<std::weak_ptr<DiskReplica>> replicas_;
+  std::vector<std::weak_ptr<DiskReplica>> active_replicas_;  ///< The others are published, and only a sweep polls them.
+  SweepTimer sweep_timer_;
   std::vector<std::weak_ptr<DiskReplica>> unpublished_replicas_;  ///< Of datasets, at the last poll().
   VersionAuditor auditor_;
   VersionSweeper sweeper_{file_system_, options_.data_directory, executors_};

@@ -155,11 +155,7 @@ std::optional<SpoolReadResult> SpoolReader::find_interruption(const StoredTransf
 std::optional<StoredTransfer> SpoolReader::load_current_transfer() const {
   // Also keeps TransferRecords from creating directories before the receiver has.
   if (!file_system_.get_status(spool_directory_)) return std::nullopt;
-  for (const StoredTransfer& stored : TransferRecords(file_system_, data_directory_).load_all()) {
-    const TransferIdentity& transfer = stored.announcement.value.transfer;
-    if (transfer.kind == TransferKind::kStream && transfer.name == name_) return stored;
-  }
-  return std::nullopt;
+  return TransferRecords(file_system_, data_directory_).load_transfer(TransferKind::kStream, name_);
 }
 
 std::optional<SpoolReadResult> SpoolReader::read_frames() try {
