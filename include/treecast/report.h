@@ -14,7 +14,7 @@ std::string to_string(SendResult result);
 struct ReportedFile {
   std::string path;
   uint64_t bytes = 0;
-  std::optional<std::string> sha256;  ///< In hexadecimal. Unset if the send ended before the dataset was read.
+  std::optional<std::string> sha256;  ///< In hexadecimal. docs/sources.md lists when it is unset.
 };
 
 struct ReportedEjection {

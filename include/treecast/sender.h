@@ -85,6 +85,10 @@ struct DatasetInput {
   std::vector<std::vector<std::string>> exclude_lists{};
   bool ignores_parent_modes = false;  ///< The copies also admit the users whom only a parent of the source denies.
   bool allows_revoked = false;        ///< Accepts a source that has the contents of a revoked version.
+  /// Leaves ReportedFile::sha256 unset. That saves a third of the sender's CPU time, and the wait for the digests of
+  /// large files after the verdict. Off by default, so that a report can be checked with sha256sum; see
+  /// journal/file-digests.md.
+  bool omits_file_digests = false;
 };
 
 struct PreviewedFile {

@@ -62,6 +62,8 @@ void add_send_command(CLI::App& application) {
   command.add_flag("--allow-revoked", input->allows_revoked, "Accept a source that has a revoked version's contents");
   command.add_flag("--ignore-parent-modes", input->ignores_parent_modes,
                    "Also admit the users whom only a parent directory of the source denies");
+  command.add_flag("--no-file-digests", input->omits_file_digests,
+                   "Omit each file's SHA-256 from the report, which saves CPU time; copies are verified as before");
   const std::shared_ptr<const SenderOptions> options = add_send_action(
       command, [input](Sender& sender) { return sender.send_dataset(*input); }, /*has_selectors=*/true);
   command

@@ -28,6 +28,13 @@ void print_result(const SendArguments& arguments, const SendReport& report) {
   (arguments.events_file == "-" ? std::cerr : std::cout) << format_result_line(report) << std::flush;
 }
 
+int select_exit_code(const SendArguments& arguments, const SendReport& report) {
+  if (report.is_failure_permanent) return arguments.permanent_failure_exit_code;
+  if (report.is_stopped) return arguments.stop_exit_code;
+  if (report.result == SendResult::kFailed) return kExitFailure;
+  return report.result == SendResult::kDelivered ? kExitSuccess : kExitEjected;
+}
+
 SendReport send_with_progress(const SendArguments& arguments, const SendFunction& send) {
   SenderOptions options = arguments.options;
   const TimePoint start_time = TimePoint::clock::now();
@@ -47,7 +54,7 @@ SendReport send_with_progress(const SendArguments& arguments, const SendFunction
   options.on_blocked_input = [&](const SendReport& report) {
     finish_events();
     print_result(arguments, report);
-    std::_Exit(kExitFailure);
+    std::_Exit(select_exit_code(arguments, report));
   };
   ProgressDisplay display;
   options.on_progress = std::bind_front(&ProgressDisplay::update, &display);
@@ -74,10 +81,7 @@ int run_send(const SendArguments& arguments, const SendFunction& send) {
   std::signal(SIGPIPE, SIG_IGN);  // A closed log or event pipe must not stop the send.
   const SendReport report = send_with_progress(arguments, send);
   print_result(arguments, report);
-  if (report.is_failure_permanent) return arguments.permanent_failure_exit_code;
-  if (report.is_stopped) return arguments.stop_exit_code;
-  if (report.result == SendResult::kFailed) return kExitFailure;
-  return report.result == SendResult::kDelivered ? kExitSuccess : kExitEjected;
+  return select_exit_code(arguments, report);
 }
 
 }  // namespace

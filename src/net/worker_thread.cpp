@@ -7,6 +7,8 @@ namespace {
 
 /// Longer than a job, so that a burst which the running threads absorb starts no other.
 constexpr Duration kMaxBacklogAge = 10ms;
+/// The backlog is checked only when a job arrives or ends, so a single thread's long job would hold up all others.
+constexpr size_t kEagerThreadCount = 2;
 
 }  // namespace
 
@@ -25,7 +27,7 @@ void WorkerThread::start_thread_if_needed() {
   if (threads_.size() == max_thread_count_) return;
   const std::lock_guard lock(mutex_);
   const TimePoint now = TimePoint::clock::now();
-  if (pending_jobs_.empty() || (!threads_.empty() && now - backlog_time_ < kMaxBacklogAge)) return;
+  if (pending_jobs_.empty() || (threads_.size() >= kEagerThreadCount && now - backlog_time_ < kMaxBacklogAge)) return;
   backlog_time_ = now;
   threads_.emplace_back([this] { run_jobs(); });
 }

@@ -64,6 +64,9 @@ class LogSource : public LogReader {
   virtual const SourceStatus& get_status() const = 0;
   /// A dataset source produces frames until produced_end reaches `offset`. Never decreases.
   virtual void set_read_ahead_end(Offset offset) = 0;
+  /// Most members hold the bytes below `offset`, which may exceed produced_end. A resumed dataset source then
+  /// advances to it without reading the source first.
+  virtual void set_resume_offset(Offset /*offset*/) {}
   /// The produced chunks that an earlier version, or an earlier frame, has too.
   virtual const RangeSet& get_reusable() const {
     static const RangeSet no_ranges;

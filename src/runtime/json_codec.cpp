@@ -52,10 +52,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReportedFile, path, bytes, sha256)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReportedEjection, name, reason, detail, durable_offset, notice_acknowledged)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RepairOrigins, sender_repair_bytes, head_repair_bytes, head_relay_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReportedLateJoin, name, first_offset)
+// format_json() and parse_send_report() add `files`.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SendReport, result, error, kind, dataset, version, bytes, checksum,
-                                                started_at, finished_at, duration_s, files, delivered, ejected,
-                                                unconfirmed, completion_s, conditions, repair_origins, counters,
-                                                operation, not_selected, joined_late, base, removed, forced_roster,
+                                                started_at, finished_at, duration_s, delivered, ejected, unconfirmed,
+                                                completion_s, conditions, repair_origins, counters, operation,
+                                                not_selected, joined_late, base, removed, forced_roster,
                                                 missed_previous_end)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SendEvent, time, event, dataset, version, member, reason, elapsed_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VersionInventory, version, checksum, gate_open)
@@ -73,6 +74,15 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DoctorReport, software_version, mtu, has_grou
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ControlRequest, command, member)
 
 namespace {
+
+struct ReportDocument {
+  SendReport report;
+};
+
+void from_json(const json& document, ReportDocument& result) {
+  document.get_to(result.report);
+  result.report.files = document.value("files", std::vector<ReportedFile>());
+}
 
 std::string format_document(const json& document) {
   return document.dump(-1, ' ', false, json::error_handler_t::replace);
@@ -105,7 +115,6 @@ std::string format_json(const ReceiverStatus& status) { return format_document(s
 std::string format_json(const FailedHook& hook) { return format_document(hook); }
 std::string format_json(const SendStatus& status) { return format_document(status); }
 std::string format_json(const std::vector<SendStatus>& statuses) { return format_document({{"transfers", statuses}}); }
-std::string format_json(const SendReport& report) { return format_document(report); }
 std::string format_json(const SendEvent& event) { return format_document(event); }
 std::string format_json(const FleetInventory& inventory) { return format_document(inventory); }
 std::string format_json(const DoctorReport& report) { return format_document(report); }
@@ -116,7 +125,27 @@ ControlRequest parse_control_request(std::string_view text) { return parse_docum
 ReceiverStatus parse_receiver_status(std::string_view text) { return parse_status<ReceiverStatus>(text); }
 FailedHook parse_failed_hook(std::string_view text) { return parse_document<FailedHook>(text); }
 SendStatus parse_send_status(std::string_view text) { return parse_status<SendStatus>(text); }
-SendReport parse_send_report(std::string_view text) { return parse_document<SendReport>(text, "result"); }
+SendReport parse_send_report(std::string_view text) {
+  ReportDocument document = parse_document<ReportDocument>(text, "result");
+  return std::move(document.report);
+}
+
+// A document of millions of files would take ten times the memory of its text.
+std::string format_json(const SendReport& report) {
+  std::string text = format_document(report);
+  constexpr size_t kMaxAttributeSize = 128;
+  size_t size = text.size() + kMaxAttributeSize;
+  for (const ReportedFile& file : report.files) size += file.path.size() + kMaxAttributeSize;
+  text.reserve(size);
+  text.pop_back();
+  text += R"(,"files":[)";
+  for (const ReportedFile& file : report.files) {
+    if (&file != &report.files.front()) text += ',';
+    text += format_document(file);
+  }
+  text += "]}";
+  return text;
+}
 
 void check_control_reply(std::string_view text) {
   const auto reply = parse_document<std::map<std::string, std::string>>(text);

@@ -5,6 +5,8 @@
 //   FAULT_REMOVED_NAME     removes the empty directories with this name just before their lstat.
 //   FAULT_BLOCKED_LSTAT    blocks lstat of the entries with this name forever, as a hard NFS mount does.
 //   FAULT_BLOCKED_READ     does the same to pread of the files with this name.
+//   FAULT_SLOW_PREFIX      delays pread and fstatfs of the files whose names start with it, and logs their overlap.
+//   FAULT_LONG_HASH_RELEASE   blocks the hashing of inputs that are longer than any chunk until this file exists.
 //   FAULT_NFS4_ACL_DIRECTORY  has the attribute "system.nfs4_acl" of each entry, in a file with the entry's name.
 
 #undef _FORTIFY_SOURCE  // It defines pread as an inline function.
@@ -15,9 +17,11 @@
 #include <grp.h>
 #include <netdb.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cerrno>
 #include <cstdio>
 #include <cstdlib>
@@ -45,6 +49,14 @@ void block_if_selected(const char* variable, const std::filesystem::path& path) 
   if (!is_selected(variable, path)) return;
   std::fputs("the call is blocked\n", stderr);
   while (true) pause();
+}
+
+void delay_if_selected(const char* function_name, int descriptor, std::atomic<int>& call_count) {
+  const char* prefix = std::getenv("FAULT_SLOW_PREFIX");
+  if (prefix == nullptr || get_path(descriptor).filename().string().rfind(prefix, 0) != 0) return;
+  std::fprintf(stderr, "%d calls of %s overlap\n", ++call_count, function_name);
+  usleep(50'000);
+  --call_count;
 }
 
 }  // namespace
@@ -90,5 +102,20 @@ extern "C" int lstat(const char* path, struct stat* status) noexcept {
 
 extern "C" ssize_t pread(int descriptor, void* output, size_t size, off_t offset) {
   block_if_selected("FAULT_BLOCKED_READ", get_path(descriptor));
+  static std::atomic<int> call_count;
+  delay_if_selected("pread", descriptor, call_count);
   return find_next_definition(pread, "pread")(descriptor, output, size, offset);
+}
+
+extern "C" int fstatfs(int descriptor, struct statfs* status) noexcept {
+  static std::atomic<int> call_count;
+  delay_if_selected("fstatfs", descriptor, call_count);
+  return find_next_definition(fstatfs, "fstatfs")(descriptor, status);
+}
+
+extern "C" int EVP_DigestUpdate(void* context, const void* input, size_t size) {
+  const char* release_path = size > 65'536 ? std::getenv("FAULT_LONG_HASH_RELEASE") : nullptr;
+  while (release_path != nullptr && access(release_path, F_OK) != 0) usleep(10'000);
+  static auto* const update = find_next_definition(EVP_DigestUpdate, "EVP_DigestUpdate");
+  return update(context, input, size);
 }

@@ -110,4 +110,7 @@ def test_reported_digest_is_that_of_the_copies_while_a_byte_alternates(cluster):
                 assert 'mapped" changed' in sender.read_report()["error"]
                 continue
             digests = {file["path"]: file["sha256"] for file in sender.read_report()["files"]}
-            assert digests == hash_files(cluster.receivers[0].get_current_directory(DATASET))
+            if 'mapped" changed' in sender.read_log():  # The digest's read came after the trailer.
+                assert digests == {"mapped": None}
+            else:
+                assert digests == hash_files(cluster.receivers[0].get_current_directory(DATASET))

@@ -65,6 +65,7 @@ void Transmitter::skip_held_bytes() {
   std::ranges::sort(held_ends);
   const Offset limit = context_.is_stream() ? source_.get_status().produced_end : kMaxOffset;
   resume_offset_ = std::max(resume_offset_, std::min(held_ends[held_ends.size() / 2], limit));
+  source_.set_resume_offset(resume_offset_);
 }
 
 void Transmitter::poll(const RateGovernor::Decision& decision, uint32_t min_packet_size, PollTimer& timer) {

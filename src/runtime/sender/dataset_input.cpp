@@ -69,14 +69,18 @@ class DatasetSendInput : public SendInput {
   TimePoint poll(TimePoint) override { return kInfiniteFuture; }
   uint64_t get_content_size() const override { return source_.get_manifest().get_content_size(); }
 
+  bool is_hashing_files() const override { return source_.is_hashing_files(); }
+
   std::vector<ReportedFile> list_files() const override {
-    const std::vector<Digest>& digests = source_.get_file_digests();
     std::vector<ReportedFile> files;
+    files.reserve(source_.get_manifest().count_files());
     for (const ManifestEntry& entry : source_.get_manifest().entries) {
       if (entry.type != EntryType::kFile) continue;
-      files.push_back({entry.path, entry.size});
-      if (!digests.empty()) files.back().sha256 = format_digest(digests.at(files.size() - 1));
+      const std::optional<Digest> digest = source_.find_file_digest(files.size());
+      files.push_back({entry.path, entry.size, digest ? std::optional(format_digest(*digest)) : std::nullopt});
     }
+    if (const std::optional<std::string> error = source_.get_digest_error())
+      write_log(LogSeverity::kWarning, "cannot compute or store the SHA-256 of every file: " + *error);
     return files;
   }
 
@@ -239,7 +243,8 @@ DatasetRequest create_dataset_request(const DatasetInput& input, const MemberHis
           .log_warning = [](const std::string& message) { write_log(LogSeverity::kWarning, message); },
           .previous_version = history.get_median_log(),
           .allows_revoked = input.allows_revoked,
-          .imported_log = std::move(imported_log)};
+          .imported_log = std::move(imported_log),
+          .omits_file_digests = input.omits_file_digests};
 }
 
 std::vector<TransferId> start_base_imports(MemberHistory& history, const TransferRecord& record) {

@@ -155,6 +155,12 @@ void SendArchive::restore_withdrawal_status() const try {
   write_log(LogSeverity::kWarning, std::string("cannot restore the status in the state directory: ") + error.what());
 }
 
+void SendArchive::record_delivery(bool is_partial) try {
+  store_.record_outcome(TransferOutcome::kDelivered, is_partial);
+} catch (const Error& error) {
+  write_log(LogSeverity::kWarning, std::string("cannot store the verdict in the state directory: ") + error.what());
+}
+
 void SendArchive::end_run(const SendReport& report, const Verdict& verdict, const std::string& report_text,
                           SendStatus status, bool is_repeated_on_failure) {
   status.running = false;

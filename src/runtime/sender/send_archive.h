@@ -23,6 +23,8 @@ class SendArchive {
   void save_withdrawal_status(const std::string& operation, const std::string& version);
   /// Undoes save_withdrawal_status() for a run that was refused, and so stores no report.
   void restore_withdrawal_status() const;
+  /// Stores a dataset's verdict ahead of end_run(), so that it survives a crash. A failure is only logged.
+  void record_delivery(bool is_partial);
   /// Stores the outcome, the report and the final status. A failure is only logged: it does not change the verdict.
   /// Only a run that `is_repeated_on_failure` ends its supervisor's attempts, which may continue after a manual push.
   void end_run(const SendReport& report, const Verdict& verdict, const std::string& report_text, SendStatus status,

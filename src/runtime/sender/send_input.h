@@ -39,6 +39,8 @@ class SendInput {
   /// A dataset's size, or a stream's spooled offset.
   virtual uint64_t get_content_size() const = 0;
   virtual std::optional<StreamBuffer> get_buffer() const { return std::nullopt; }
+  /// True while list_files() lacks digests that are being computed.
+  virtual bool is_hashing_files() const { return false; }
   virtual std::vector<ReportedFile> list_files() const = 0;
   /// See SendReport::operation.
   virtual std::string get_operation() const { return "send"; }

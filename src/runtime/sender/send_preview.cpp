@@ -80,8 +80,9 @@ class PreviewRun final : private PacketSink {
     if (has_answer) read_member_records(stop_event);
     const SenderRecord sender_record(runtime_.get_environment(), signer_, {}, merge_records());
     const DesiredState& state = sender_record.get_state();
-    const SenderTransfer<DatasetSource> transfer =
-        open_dataset_transfer(archive_.get_store(), request, create_dataset_request(input, history_, imported_log));
+    DatasetRequest dataset = create_dataset_request(input, history_, imported_log);
+    dataset.omits_file_digests = true;
+    const SenderTransfer<DatasetSource> transfer = open_dataset_transfer(archive_.get_store(), request, dataset);
     const TransferRecord& record = archive_.get_store().get_transfer().value();
     const std::vector<TransferId> base_ids = has_answer ? start_base_imports(history_, record) : record.list_base_ids();
     history_.wait_for_imports();

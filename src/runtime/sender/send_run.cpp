@@ -183,7 +183,11 @@ SendReport SendRun::run(const StopEvent& stop_event) {
   const bool needs_drain = !verdict.is_delivered && !verdict.is_state_stale && (!session_ || session_->accepts_input());
   const std::string drain_failure = needs_drain ? drain_input(*input_, runtime_) : "";
   verdict.failure += drain_failure;
-  const bool may_block = transfer.kind == TransferKind::kDataset && !verdict.is_delivered;
+  SendSnapshot snapshot = take_snapshot();
+  snapshot.verdict = verdict;
+  if (verdict.is_delivered && input_->is_hashing_files()) wait_for_file_digests(snapshot, stop_event);
+  const bool may_block =
+      transfer.kind == TransferKind::kDataset && (!verdict.is_delivered || input_->is_hashing_files());
   const bool is_blocked =
       may_block && !runtime_.get_workers().try_stop_until(TimePoint::clock::now() + kBlockedInputTimeout);
   if (!is_blocked) runtime_.get_workers().stop();
@@ -194,8 +198,6 @@ SendReport SendRun::run(const StopEvent& stop_event) {
   }
   archive_.save_desired_state(quorum_.get_record().build_stored_record());
 
-  SendSnapshot snapshot = take_snapshot();
-  snapshot.verdict = verdict;
   observer_.report_progress(snapshot);
   const SendStatus final_status = build_send_status(snapshot);
   if (http_server_) http_server_->set_final_status(final_status);
@@ -209,6 +211,12 @@ SendReport SendRun::run(const StopEvent& stop_event) {
     return configuration_.whole_topology->roster.find_member(name).has_value();
   });
   const bool is_last_run = input_->complete_report(report);
+  if (transfer.kind == TransferKind::kDataset && !is_blocked) {
+    // With millions of files, the source's manifest and the report's text each take hundreds of megabytes.
+    session_ = nullptr;
+    operation_.reset();
+    input_.reset();
+  }
   const std::string report_text = format_json(report) + "\n";
   archive_.end_run(report, verdict, report_text, final_status, is_repeated_on_failure_);
   if (is_last_run && !configuration_.report_file.empty()) write_report_file(configuration_.report_file, report_text);
@@ -217,6 +225,20 @@ SendReport SendRun::run(const StopEvent& stop_event) {
   if (is_blocked && on_blocked_input_) on_blocked_input_(report);
   if (verdict.is_usage_error) throw UsageError(verdict.failure);
   return report;
+}
+
+// A source that hangs now can delay only the report, so a stop request or --deadline keeps the verdict.
+void SendRun::wait_for_file_digests(const SendSnapshot& snapshot, const StopEvent& stop_event) {
+  archive_.save_desired_state(quorum_.get_record().build_stored_record());
+  archive_.record_delivery(!list_unselected_members(configuration_).empty());
+  observer_.report_progress(snapshot);
+  write_log(LogSeverity::kInfo, "delivered; the report waits for the files' SHA-256, which --no-file-digests omits");
+  const std::optional<Duration>& timeout = configuration_.policy.deadline;
+  const TimePoint deadline = timeout ? start_time_ + *timeout : kInfiniteFuture;
+  runtime_.run_until(stop_event, [&](TimePoint now) -> std::optional<TimePoint> {
+    if (!input_->is_hashing_files() || now >= deadline) return std::nullopt;
+    return std::min(deadline, control_server_->poll(now));
+  });
 }
 
 void SendRun::handle_message(const Message& message, const Address& source_address, TimePoint now) {

@@ -54,6 +54,7 @@ class SendRun final : private PacketSink {
   /// Continues the transfer in a new generation. See RosterReloader::Applier.
   bool switch_configuration(const SendConfiguration& next);
   Verdict run_sessions(const StopEvent& stop_event);
+  void wait_for_file_digests(const SendSnapshot& snapshot, const StopEvent& stop_event);
   std::optional<TimePoint> poll(TimePoint now);
   /// Returns the input's next deadline.
   TimePoint poll_input(bool checks_progress, TimePoint now);

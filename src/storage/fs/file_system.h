@@ -110,7 +110,7 @@ class SyncGroup {
   virtual void sync(std::span<const Path> paths) = 0;
 };
 
-/// Detects other processes' writes to files, those through shared mappings included. Not thread-safe.
+/// Detects other processes' writes to files, those through shared mappings included.
 class WriteTracker {
  public:
   virtual ~WriteTracker() = default;

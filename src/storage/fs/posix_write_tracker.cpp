@@ -81,6 +81,7 @@ bool PosixWriteTracker::expose_file_writes(PosixFile& file, const FileStatus& st
 }
 
 bool PosixWriteTracker::may_have_closed_writer(const Path& path) {
+  const std::lock_guard lock(inotify_mutex_);
   if (inotify_descriptor_ < 0) inotify_descriptor_ = inotify_init1(IN_NONBLOCK | IN_CLOEXEC);
   const int watch = inotify_add_watch(inotify_descriptor_, path.c_str(), IN_CLOSE_WRITE);
   // The events of a watched file carry no name.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <mutex>
 #include <unordered_set>
 
 #include "storage/fs/posix_file.h"
@@ -21,6 +22,7 @@ class PosixWriteTracker final : public WriteTracker {
   /// Watches `path`. Returns true if that fails, or if a writable descriptor was closed since the first call.
   bool may_have_closed_writer(const Path& path);
 
+  std::mutex inotify_mutex_;
   int inotify_descriptor_ = -1;                ///< Opened on first use.
   std::unordered_set<int> triggered_watches_;  ///< Holds -1 after an overflow of the event queue.
 };

@@ -12,4 +12,19 @@ Bytes read_header_bytes(File& file, uint64_t file_offset) {
   return bytes;
 }
 
+std::optional<FrameHeader> HeaderScanner::read_next_header() {
+  constexpr size_t kReadSize = 256 * kKiB;
+  static_assert(kReadSize >= compute_header_size(kMaxFrameChunkCount, true));
+  std::optional<FrameHeader> header = decode_frame_header(ByteView(buffer_).subspan(header_.end));
+  if (!header) {
+    file_offset_ += header_.end;
+    header_ = {};
+    buffer_.resize(kReadSize);
+    buffer_.resize(file_.read(file_offset_, buffer_));
+    header = decode_frame_header(buffer_);
+  }
+  if (header) header_ = {header_.end, header_.end + header->get_header_size()};
+  return header;
+}
+
 }  // namespace treecast

@@ -115,6 +115,23 @@ bool is_valid_next_entry(const Manifest& manifest, const ManifestEntry& entry) {
   return count_shared_prefix(ancestors, entry.path) >= name_offset && is_path_before(previous.path, entry.path);
 }
 
+Bytes encode_entries(const Manifest& manifest, bool has_times) {
+  Bytes bytes;
+  Encoder encoder(bytes);
+  encoder(kFormatVersion, manifest.root_mode, manifest.entries.size());
+  const ManifestEntry root;
+  const ManifestEntry* previous = &root;
+  for (const ManifestEntry& entry : manifest.entries) {
+    EncodedEntry encoded = compress_entry(entry, *previous);
+    if (!has_times) encoded.time_difference = 0;
+    encoder(encoded);
+    previous = &entry;
+  }
+  // Without groups, the bytes and thus the dataset's checksum are those of release 0.1.0.
+  if (!manifest.groups.empty()) encoder(build_group_table(manifest));
+  return bytes;
+}
+
 }  // namespace
 
 size_t Manifest::count_files() const {
@@ -134,20 +151,9 @@ const ManifestEntry* Manifest::find_entry(std::string_view path) const {
   return entry != entries.end() && entry->path == path ? &*entry : nullptr;
 }
 
-Bytes encode_manifest(const Manifest& manifest) {
-  Bytes bytes;
-  Encoder encoder(bytes);
-  encoder(kFormatVersion, manifest.root_mode, manifest.entries.size());
-  const ManifestEntry root;
-  const ManifestEntry* previous = &root;
-  for (const ManifestEntry& entry : manifest.entries) {
-    encoder(compress_entry(entry, *previous));
-    previous = &entry;
-  }
-  // Without groups, the bytes and thus the dataset's checksum are those of release 0.1.0.
-  if (!manifest.groups.empty()) encoder(build_group_table(manifest));
-  return bytes;
-}
+Bytes encode_manifest(const Manifest& manifest) { return encode_entries(manifest, /*has_times=*/true); }
+
+Bytes encode_manifest_without_times(const Manifest& manifest) { return encode_entries(manifest, /*has_times=*/false); }
 
 std::optional<Manifest> decode_manifest(ByteView bytes) {
   Decoder decoder(bytes);

@@ -71,6 +71,8 @@ struct Manifest {
 };
 
 Bytes encode_manifest(const Manifest& manifest);
+/// The encoding of `manifest` with every modification time set to 0.
+Bytes encode_manifest_without_times(const Manifest& manifest);
 
 /// `bytes` is the concatenated payload of the manifest frames. In the result, paths are unique, every parent is a
 /// directory entry, and no path or link leaves the root.

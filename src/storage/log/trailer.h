@@ -8,7 +8,8 @@ namespace treecast {
 struct Trailer {
   /// See extend_checksum. It is the sender's final_digest and a receiver's published_digest.
   Digest checksum{};
-  /// The SHA-256 of each regular file, empty ones included, in manifest order. Empty for a stream.
+  /// The SHA-256 of each regular file, empty ones included, in manifest order. Only releases before 0.5.0
+  /// wrote them, and only for a dataset.
   std::vector<Digest> file_digests;
 
   bool operator==(const Trailer&) const = default;

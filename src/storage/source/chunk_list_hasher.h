@@ -16,12 +16,12 @@ class ChunkListHasher {
     std::vector<EntryDigest> results;
     for (const Chunk& chunk : chunks) {
       if (content_offset_ >= manifest_.get_content_size()) break;
-      const size_t entry_index = manifest_.find_entry_index(content_offset_);
-      const ManifestEntry& entry = manifest_.entries[entry_index];
+      while (manifest_.entries[entry_index_].get_content_end() <= content_offset_) ++entry_index_;
+      const ManifestEntry& entry = manifest_.entries[entry_index_];
       content_offset_ += chunk.size;
       if (entry.size < min_file_size_) continue;
       hash_.update(chunk.digest);
-      if (content_offset_ >= entry.get_content_end()) results.push_back({entry_index, hash_.finish()});
+      if (content_offset_ >= entry.get_content_end()) results.push_back({entry_index_, hash_.finish()});
     }
     return results;
   }
@@ -30,6 +30,7 @@ class ChunkListHasher {
   const Manifest& manifest_;
   uint64_t min_file_size_;
   uint64_t content_offset_ = 0;
+  size_t entry_index_ = 0;  ///< Of the latest chunk.
   Sha256 hash_;
 };
 

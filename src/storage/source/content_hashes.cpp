@@ -5,9 +5,8 @@
 
 namespace treecast {
 
-uint64_t compute_layout_hash(Manifest manifest) {
-  for (ManifestEntry& entry : manifest.entries) entry.modification_time_ns = 0;
-  return load_little_endian<uint64_t>(compute_sha256(encode_manifest(manifest)).data());
+uint64_t compute_layout_hash(const Manifest& manifest) {
+  return load_little_endian<uint64_t>(compute_sha256(encode_manifest_without_times(manifest)).data());
 }
 
 uint64_t finish_data_hash(Sha256& hasher) { return load_little_endian<uint64_t>(hasher.finish().data()); }
@@ -24,11 +23,10 @@ ContentHashes recover_content_hashes(const SenderStore& state, const Digest& che
     const std::optional<Manifest> manifest = decode_manifest(summary->encoded_manifest);
     const std::unique_ptr<File> file = file_system.open_file(path, OpenMode::kRead);
     Sha256 hasher;
-    uint64_t file_offset = 0;
+    HeaderScanner scanner(*file);
     uint64_t content_size = 0;
-    while (const std::optional<FrameHeader> header = decode_frame_header(read_header_bytes(*file, file_offset))) {
+    while (const std::optional<FrameHeader> header = scanner.read_next_header()) {
       for (const Chunk& chunk : header->chunks) hasher.update(chunk.digest);
-      file_offset += header->get_header_size();
       content_size += header->get_payload_size();
     }
     if (manifest && manifest->get_content_size() == content_size)

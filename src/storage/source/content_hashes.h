@@ -8,7 +8,7 @@
 
 namespace treecast {
 
-uint64_t compute_layout_hash(Manifest manifest);
+uint64_t compute_layout_hash(const Manifest& manifest);
 /// `hasher` has received the digest of each content chunk, in log order.
 uint64_t finish_data_hash(Sha256& hasher);
 /// Reads the frame headers of a delivered transfer with `checksum`. Returns zeros if `state` has no intact ones.

@@ -2,12 +2,19 @@
 
 #include <fmt/format.h>
 
+#include <atomic>
+
 #include "storage/fs/bad_blocks.h"
 #include "storage/log/header_file.h"
 #include "storage/source/reuse_index.h"
 #include "storage/source/source_cache.h"
 
 namespace treecast {
+namespace {
+
+constexpr size_t kMaxThreadCount = 8;
+
+}  // namespace
 
 ContentLog::ContentLog(FileSystem& file_system, const SourceTree& tree, const Path& header_path,
                        const FrameBuilder& builder, Offset begin)
@@ -40,35 +47,68 @@ Bytes ContentLog::append_header(const FrameHeader& header) {
     if (stored) check_chunks(header.content_offset, header.chunks, stored->chunks);
   }
   if (stored_bytes != bytes) header_file_->write(file_offset, bytes);
-  locator_.add_frame(0, file_offset, header);
+  append_stored_header(header);
+  return bytes;
+}
+
+std::vector<FrameHeader> ContentLog::load_stored_headers(Offset end, size_t max_count) const {
+  LogPosition position = find_frame(kMaxOffset).second;
+  HeaderScanner scanner(*header_file_, get_header_file_offset(position));
+  std::vector<FrameHeader> headers;
+  std::vector<Bytes> encodings;
+  while (headers.size() < max_count) {
+    std::optional<FrameHeader> header = scanner.read_next_header();
+    if (!header || get_begin_position(*header) != position || header->get_log_end() > end) break;
+    position = get_end_position(*header);
+    encodings.emplace_back(scanner.get_header_bytes().begin(), scanner.get_header_bytes().end());
+    headers.push_back(std::move(*header));
+  }
+  // Signatures are deterministic, and signing takes less time than verifying.
+  std::vector<uint8_t> is_intact(headers.size());
+  file_system_.run_in_parallel(headers.size(), kMaxThreadCount, [&](size_t index) {
+    is_intact[index] = sign_frame_header(headers[index], builder_.transfer_id, builder_.signer) == encodings[index];
+  });
+  headers.resize(std::ranges::find(is_intact, 0) - is_intact.begin());
+  return headers;
+}
+
+void ContentLog::append_stored_header(const FrameHeader& header) {
+  locator_.add_frame(0, get_header_file_offset(get_begin_position(header)), header);
   const std::lock_guard lock(boundaries_mutex_);
   boundaries_.push_back(get_end_position(header));
-  return bytes;
 }
 
 void ContentLog::read(Offset offset, MutableByteView output) {
   ContentReader reader(file_system_, tree_);
-  for (Offset next_offset = offset; next_offset < offset + output.size();) {
-    const auto [frame_begin, frame_end] = find_frame(next_offset);
-    const Bytes header_bytes = read_header_bytes(*header_file_, get_header_file_offset(frame_begin));
-    const std::optional<FrameHeader> header = decode_frame_header(header_bytes);
-    if (!header || get_end_position(*header) != frame_end) {
-      throw Error(fmt::format("{:?} is damaged at log offset {}", header_path_.string(), frame_begin.log_offset));
-    }
-    copy_overlap(header->log_offset, header_bytes, offset, output);
-    read_payload(reader, *header, offset, output);
-    next_offset = frame_end.log_offset;
+  FrameHeader header;
+  for (Offset next_offset = offset; next_offset < offset + output.size(); next_offset = header.get_log_end()) {
+    const Bytes header_bytes = read_header(find_frame(next_offset), header);
+    copy_overlap(header.log_offset, header_bytes, offset, output);
+    read_payload(reader, header, offset, output);
   }
 }
 
-void ContentLog::read_content(uint64_t content_offset, MutableByteView output) {
-  while (!output.empty()) {
-    const Offset offset = find_log_offset(content_offset);
-    const size_t size = std::min<uint64_t>(output.size(), find_frame(offset).second.log_offset - offset);
-    read(offset, output.first(size));
-    content_offset += size;
-    output = output.subspan(size);
+ContentPiece ContentLog::read_content(Range content) {
+  const Buffer buffer = allocate_buffer(content.size());
+  ContentReader reader(file_system_, tree_);
+  FrameHeader header;
+  for (Range rest = content; !rest.empty(); rest.begin = header.get_content_end()) {
+    read_header(find_content_frame(rest.begin), header);
+    const Range part = rest.intersect({0, header.get_content_end()});
+    read_payload(reader, header, header.get_payload_offset() + (part.begin - header.content_offset),
+                 buffer.bytes.subspan(part.begin - content.begin, part.size()));
   }
+  return {content, buffer.share()};
+}
+
+Bytes ContentLog::read_header(std::pair<LogPosition, LogPosition> boundaries, FrameHeader& header) const {
+  Bytes bytes = read_header_bytes(*header_file_, get_header_file_offset(boundaries.first));
+  std::optional<FrameHeader> decoded = decode_frame_header(bytes);
+  if (!decoded || std::pair(get_begin_position(*decoded), get_end_position(*decoded)) != boundaries) {
+    throw Error(fmt::format("{:?} is damaged at log offset {}", header_path_.string(), boundaries.first.log_offset));
+  }
+  header = std::move(*decoded);
+  return bytes;
 }
 
 void ContentLog::read_payload(ContentReader& reader, const FrameHeader& header, Offset offset, MutableByteView output) {
@@ -83,13 +123,17 @@ void ContentLog::read_payload(ContentReader& reader, const FrameHeader& header, 
       expected.push_back(chunk);
     }
   }
+  if (covered.empty()) return;
   const uint64_t content_offset = header.content_offset + (covered.begin - header.get_payload_offset());
-  Bytes content(covered.size());
-  reader.read(content_offset, content);
+  // Only whole chunks can be verified, so a range that cuts one is read through a copy.
+  const bool is_in_place = covered.begin >= offset && covered.end <= offset + output.size();
+  const Buffer copy = is_in_place ? Buffer() : allocate_buffer(covered.size());
+  const MutableByteView bytes = is_in_place ? output.subspan(covered.begin - offset, covered.size()) : copy.bytes;
+  reader.read(content_offset, bytes);
   std::vector<Chunk> actual = expected;
-  hash_chunks(content, actual);
+  hash_chunks(bytes, actual);
   check_chunks(content_offset, actual, expected);
-  copy_overlap(covered.begin, content, offset, output);
+  if (!is_in_place) copy_overlap(covered.begin, bytes, offset, output);
 }
 
 void ContentLog::check_chunks(uint64_t content_offset, const std::vector<Chunk>& actual,
@@ -108,11 +152,10 @@ uint64_t ContentLog::get_content_offset(Offset log_offset) const {
   return interpolate_content_offset(frame_begin, frame_end, log_offset);
 }
 
-Offset ContentLog::find_log_offset(uint64_t content_offset) const {
+std::pair<LogPosition, LogPosition> ContentLog::find_content_frame(uint64_t content_offset) const {
   const std::lock_guard lock(boundaries_mutex_);
-  const LogPosition frame_end =
-      *std::ranges::upper_bound(boundaries_, content_offset, {}, &LogPosition::content_offset);
-  return frame_end.log_offset - (frame_end.content_offset - content_offset);
+  const auto next = std::ranges::upper_bound(boundaries_, content_offset, {}, &LogPosition::content_offset);
+  return {*std::prev(next), *next};
 }
 
 std::pair<LogPosition, LogPosition> ContentLog::find_frame(Offset log_offset) const {
@@ -126,19 +169,22 @@ bool matches_stored_headers(FileSystem& file_system, const SourceTree& tree, con
   if (!file_system.get_status(header_path)) return true;
   replace_if_unreadable(file_system, header_path);
   const std::unique_ptr<File> file = file_system.open_file(header_path, OpenMode::kRead);
-  ContentReader reader(file_system, tree);
-  Bytes content;
-  uint64_t file_offset = 0;
-  while (const std::optional<FrameHeader> header = decode_frame_header(read_header_bytes(*file, file_offset))) {
-    if (header->get_content_end() > tree.manifest.get_content_size()) return false;
-    content.resize(header->get_content_end() - header->content_offset);
-    reader.read(header->content_offset, content);
-    std::vector<Chunk> chunks = header->chunks;
-    hash_chunks(content, chunks);
-    if (chunks != header->chunks) return false;
-    file_offset += header->get_header_size();
+  constexpr size_t kBatchSize = 256;
+  HeaderScanner scanner(*file);
+  std::atomic<bool> is_equal = true;
+  for (std::vector<FrameHeader> headers(kBatchSize); is_equal && headers.size() == kBatchSize;) {
+    headers.clear();
+    for (std::optional<FrameHeader> header; headers.size() < kBatchSize && (header = scanner.read_next_header());) {
+      if (header->get_content_end() > tree.manifest.get_content_size()) return false;
+      headers.push_back(std::move(*header));
+    }
+    file_system.run_in_parallel(headers.size(), kMaxThreadCount, [&](size_t index) {
+      const Buffer buffer = allocate_buffer(headers[index].get_content_end() - headers[index].content_offset);
+      ContentReader(file_system, tree).read(headers[index].content_offset, buffer.bytes);
+      if (!verify_frame_payload(headers[index], buffer.bytes)) is_equal = false;
+    });
   }
-  return true;
+  return is_equal;
 }
 
 }  // namespace treecast

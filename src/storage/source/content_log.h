@@ -1,10 +1,11 @@
 #pragma once
 
+#include <deque>
 #include <mutex>
 
 #include "storage/log/chunk_locator.h"
 #include "storage/log/frame_builder.h"
-#include "storage/source/content_reader.h"
+#include "storage/source/content_block.h"
 
 namespace treecast {
 
@@ -20,11 +21,16 @@ class ContentLog {
   RangeSet find_repeated_ranges(const FrameHeader& header) const;
   /// Signs, stores and returns the next frame's header. Throws SourceChangedError if an earlier run signed another.
   Bytes append_header(const FrameHeader& header);
+  /// Returns consecutive headers that an earlier run has stored from the end of the appended frames on: at most
+  /// `max_count`, whose frames end at or below `end`. Verifies their signatures, and appends nothing.
+  std::vector<FrameHeader> load_stored_headers(Offset end, size_t max_count) const;
+  /// Appends a frame whose header is in the file already.
+  void append_stored_header(const FrameHeader& header);
   void sync() { header_file_->sync(); }
   /// Reads log bytes of appended frames. Throws SourceChangedError unless the chunks have their signed digests.
   void read(Offset offset, MutableByteView output);
   /// Reads appended content again. Throws SourceChangedError unless its chunks have their signed digests.
-  void read_content(uint64_t content_offset, MutableByteView output);
+  ContentPiece read_content(Range content);
   /// The number of appended content bytes below `log_offset`. Does not block.
   uint64_t get_content_offset(Offset log_offset) const;
   /// See LogSource. Does not block.
@@ -33,10 +39,12 @@ class ContentLog {
  private:
   /// The boundaries around `log_offset`. Beyond the last frame, both are its end.
   std::pair<LogPosition, LogPosition> find_frame(Offset log_offset) const;
-  /// The log offset of an appended content byte.
-  Offset find_log_offset(uint64_t content_offset) const;
+  /// The boundaries around an appended content byte.
+  std::pair<LogPosition, LogPosition> find_content_frame(uint64_t content_offset) const;
   uint64_t get_header_file_offset(LogPosition frame) const { return frame.log_offset - begin_ - frame.content_offset; }
-  /// Reads the part of `output` that lies in the frame's payload.
+  /// Returns the encoded header of the frame between `boundaries`, and decodes it into `header`.
+  Bytes read_header(std::pair<LogPosition, LogPosition> boundaries, FrameHeader& header) const;
+  /// Reads the part of `output`, which starts at the log offset `offset`, that lies in the frame's payload.
   void read_payload(ContentReader& reader, const FrameHeader& header, Offset offset, MutableByteView output);
   /// Throws SourceChangedError, naming the file, unless the chunks that start at `content_offset` are equal.
   void check_chunks(uint64_t content_offset, const std::vector<Chunk>& actual,
@@ -50,7 +58,7 @@ class ContentLog {
   std::shared_ptr<File> header_file_;
   ChunkLocator locator_;
   mutable std::mutex boundaries_mutex_;
-  std::vector<LogPosition> boundaries_;
+  std::deque<LogPosition> boundaries_;
 };
 
 /// True if the content of `tree` has the chunk digests of all intact headers in the file `header_path`. Blocks.

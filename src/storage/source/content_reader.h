@@ -10,10 +10,13 @@ class ContentReader {
  public:
   ContentReader(FileSystem& file_system, const SourceTree& tree) : file_system_(file_system), tree_(tree) {}
 
-  /// Fills `output`, which may span files. Returns false if a file's status change time differs from the scan.
+  /// Fills `output`, which may span files; many files are read on several threads. Returns false if a file's status
+  /// change time differs from the scan.
   bool read(uint64_t content_offset, MutableByteView output);
 
  private:
+  bool read_serially(uint64_t content_offset, MutableByteView output);
+
   FileSystem& file_system_;
   const SourceTree& tree_;
   std::unique_ptr<File> file_;

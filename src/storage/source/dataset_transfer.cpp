@@ -197,6 +197,8 @@ bool is_resumable(const SenderStore& state, const TransferRecord& record) {
   if (!stored || stored->identity.version != record.identity.version) return false;
   if (stored->configuration_digest != record.configuration_digest) return false;
   if (stored->source.manifest_digest != record.source.manifest_digest) return false;
+  // Members may hold a trailer with file digests, which only the summary can reproduce.
+  if (is_log_summary_damaged(state.get_file_system(), state.get_directory(), stored->identity.id)) return false;
   if (stored->outcome != TransferOutcome::kUnfinished) return stored->outcome == TransferOutcome::kDelivered;
   // Members may hold frames whose headers a power loss took from the state. Only `change_digest` shows that the source
   // still matches them; otherwise a new transfer reuses the chunks.
@@ -260,7 +262,7 @@ SenderTransfer<DatasetSource> open_dataset_transfer(SenderStore& state, const Tr
   }
   return {.identity = state.get_transfer()->identity,
           .is_resumed = is_resumed,
-          .source = std::make_unique<DatasetPipeline>(state, request, std::move(tree)),
+          .source = std::make_unique<DatasetPipeline>(state, request, std::move(tree), dataset.omits_file_digests),
           .journal = std::make_unique<NoticeJournal>(state, request.executors.sync),
           .known_binding = load_conflicting_binding(state.get_file_system(), state.get_directory(),
                                                     state.get_transfer()->identity.version),

@@ -15,8 +15,13 @@ class DatasetSource : public SenderSource {
   virtual bool has_unnamed_groups() const { return false; }
   /// Manifest::get_content_size() is the dataset's size.
   virtual const Manifest& get_manifest() const = 0;
-  /// The SHA-256 of each regular file, in manifest order. Empty until SourceStatus::final_digest is set.
-  virtual const std::vector<Digest>& get_file_digests() const = 0;
+  /// The SHA-256 of the manifest's regular file with this index, if it is known. Unknown until
+  /// SourceStatus::final_digest is set, which does not wait for it.
+  virtual std::optional<Digest> find_file_digest(size_t file_index) const = 0;
+  /// True from SourceStatus::final_digest until find_file_digest() has its final results.
+  virtual bool is_hashing_files() const { return false; }
+  /// Explains why a file's digest is unknown, or was not stored. It does not fail the send.
+  virtual std::optional<std::string> get_digest_error() const { return std::nullopt; }
 };
 
 /// A log of the requested label that was copied from the members into the state.
@@ -35,6 +40,7 @@ struct DatasetRequest {
   std::optional<KeptLog> previous_version;  ///< The members' current version. Default: the last one that was delivered.
   bool allows_revoked = false;              ///< --allow-revoked.
   std::optional<ImportedLog> imported_log;
+  bool omits_file_digests = false;  ///< --no-file-digests.
 };
 
 /// The version that `state` delivered last. Returns nullopt if there is none, or if its summary is lost or damaged.

@@ -41,9 +41,19 @@ std::vector<TransferId> list_transfer_ids(const SenderStore& state) {
   return ids;
 }
 
-Bytes encode_without_times(Manifest manifest) {
-  for (ManifestEntry& entry : manifest.entries) entry.modification_time_ns = 0;
-  return encode_manifest(manifest);
+/// True if the manifests differ at most in the times of directories.
+bool has_same_entries(const Manifest& left, const Manifest& right) {
+  const auto has_same_time = [](const ManifestEntry& left_entry, const ManifestEntry& right_entry) {
+    return left_entry.type == EntryType::kDirectory ||
+           left_entry.modification_time_ns == right_entry.modification_time_ns;
+  };
+  return std::ranges::equal(left.entries, right.entries, has_same_time) &&
+         encode_manifest_without_times(left) == encode_manifest_without_times(right);
+}
+
+void assign_times(const Manifest& stored, Manifest& manifest) {
+  for (size_t index = 0; index < manifest.entries.size(); ++index)
+    manifest.entries[index].modification_time_ns = stored.entries[index].modification_time_ns;
 }
 
 }  // namespace
@@ -70,14 +80,8 @@ void save_transfer_manifest(FileSystem& file_system, const Path& directory, cons
 
 bool copy_directory_times(const SenderStore& state, const TransferIdentity& transfer, Manifest& manifest) {
   const std::optional<Manifest> stored = load_transfer_manifest(state, transfer.id, transfer.version);
-  if (!stored || stored->entries.size() != manifest.entries.size()) return false;
-  Manifest restored = manifest;
-  for (size_t index = 0; index < restored.entries.size(); ++index) {
-    ManifestEntry& entry = restored.entries[index];
-    if (entry.type == EntryType::kDirectory) entry.modification_time_ns = stored->entries[index].modification_time_ns;
-  }
-  if (encode_manifest(restored) != encode_manifest(*stored)) return false;
-  manifest = std::move(restored);
+  if (!stored || !has_same_entries(*stored, manifest)) return false;
+  assign_times(*stored, manifest);
   return true;
 }
 
@@ -87,12 +91,9 @@ void restore_directory_times(const SenderStore& state, const std::string& label,
   if (current->identity.version != label && !load_sent_label(state.get_file_system(), state.get_directory(), label))
     return;
   for (const TransferId id : list_transfer_ids(state)) {
-    Manifest restored = manifest;
-    if (!copy_directory_times(state, {.id = id, .version = label}, restored) ||
-        !may_define_label(state, label, id, restored))
-      continue;
-    manifest = std::move(restored);
-    return;
+    const std::optional<Manifest> stored = load_transfer_manifest(state, id, label);
+    if (stored && has_same_entries(*stored, manifest) && may_define_label(state, label, id, *stored))
+      return assign_times(*stored, manifest);
   }
 }
 
@@ -100,7 +101,7 @@ bool differs_only_in_times(const SenderStore& state, const std::string& label, c
   return state.get_transfer() && std::ranges::any_of(list_transfer_ids(state), [&](TransferId id) {
            const std::optional<Manifest> stored = load_transfer_manifest(state, id, label);
            return stored && may_define_label(state, label, id, *stored) &&
-                  encode_without_times(*stored) == encode_without_times(manifest);
+                  encode_manifest_without_times(*stored) == encode_manifest_without_times(manifest);
          });
 }
 

@@ -1,132 +1,149 @@
 #include "storage/source/file_digester.h"
 
-#include <utility>
-
 #include "storage/source/dataset_log.h"
 
 namespace treecast {
 namespace {
 
-/// Bounds the blocks that all tasks queue, and the size of a job. Large jobs amortize the wait for the event loop.
-constexpr size_t kMaxBlockCount = 16;
+/// Bounds the pieces that all tasks queue.
+constexpr size_t kMaxQueuedPieceCount = 16;
+/// Amortizes a job's wait for the event loop, and still lets the pool read blocks for sending in between.
+constexpr size_t kPiecesPerReadJob = 4;
 
 }  // namespace
 
-FileDigester::FileDigester(DatasetLog& log, uint64_t block_size, Executor& pool,
-                           std::optional<std::string>& first_error, std::function<void()> on_progress)
+FileDigester::FileDigester(DatasetLog& log, KnownFiles known_files, uint64_t piece_size, Executor& pool,
+                           Observer observer)
     : log_(log),
-      tree_(log.get_tree()),
-      block_size_(block_size),
+      entries_(log.get_tree().manifest.entries),
+      known_files_(std::move(known_files)),
+      piece_size_(piece_size),
       pool_(pool),
-      on_progress_(std::move(on_progress)),
-      digests_(tree_.manifest.entries.size(), compute_sha256({})),
-      jobs_(first_error) {}
-
-void FileDigester::add_block(const std::shared_ptr<const ContentBlock>& block,
-                             std::span<const EntryDigest> chunk_lists) {
-  const Range content = block->get_chunk_range();
-  if (content.empty()) return;
-  // Only the first and the last file can span blocks.
-  std::set entry_indexes{tree_.manifest.find_entry_index(content.begin),
-                         tree_.manifest.find_entry_index(content.end - 1)};
-  for (const EntryDigest& file : block->get_file_digests()) {
-    digests_[file.entry_index] = file.digest;
-    entry_indexes.erase(file.entry_index);
+      observer_(std::move(observer)),
+      digests_(entries_.size()) {
+  const Digest empty_digest = compute_sha256({});
+  for (uint32_t index = 0; index < entries_.size(); ++index) {
+    if (entries_[index].type == EntryType::kFile) file_entry_indexes_.push_back(index);
+    if (entries_[index].size == 0) digests_[index] = empty_digest;
   }
-  for (const EntryDigest& chunk_list : chunk_lists) {
-    if (!reuse_digest(chunk_list)) continue;
-    tasks_.erase(chunk_list.entry_index);
-    entry_indexes.erase(chunk_list.entry_index);
-  }
-  for (const size_t entry_index : entry_indexes) extend_task(entry_index, block);
 }
 
-void FileDigester::add_untracked_content(const RangeSet& content) {
-  untracked_content_.insert_all(content);
-  for (const size_t entry_index : std::exchange(unverified_entries_, {})) {
-    const ManifestEntry& entry = tree_.manifest.entries[entry_index];
-    if (content.contains_value(entry.content_offset)) {
-      start_job(entry_index, tasks_[entry_index] = {.pending = {entry.content_offset, entry.get_content_end()}});
-    } else {
-      unverified_entries_.insert(entry_index);
+void FileDigester::add_chunk_lists(const FramedChunks& framed) {
+  listed_end_ = framed.content.end;
+  for (const auto& [entry_index, chunk_list] : framed.chunk_lists) {
+    if (const auto known = known_files_.digests.find(chunk_list); known != known_files_.digests.end()) {
+      digests_[entry_index] = known->second;
+    } else if (const auto [first, is_first] = first_entries_.emplace(chunk_list, entry_index); !is_first) {
+      original_entries_[entry_index] = first->second;
     }
+    if (is_resolved(entry_index)) tasks_.erase(entry_index);
   }
 }
 
-std::vector<Digest> FileDigester::collect_digests() const {
-  std::vector<Digest> digests;
-  for (size_t index = 0; index < digests_.size(); ++index) {
-    if (tree_.manifest.entries[index].type != EntryType::kFile) continue;
-    const auto original = original_entries_.find(index);
-    digests.push_back(digests_[original == original_entries_.end() ? index : original->second]);
+void FileDigester::add_piece(const ContentPiece& piece, std::span<const EntryDigest> contained_files) {
+  if (piece.content.empty()) return;
+  for (const EntryDigest& file : contained_files) digests_[file.entry_index] = file.digest;
+  // Only the first and the last file can span pieces.
+  const Manifest& manifest = log_.get_tree().manifest;
+  for (const size_t entry_index :
+       std::set{manifest.find_entry_index(piece.content.begin), manifest.find_entry_index(piece.content.end - 1)}) {
+    if (!is_resolved(entry_index)) extend_task(entry_index, piece);
   }
-  return digests;
 }
 
-void FileDigester::extend_task(size_t entry_index, const std::shared_ptr<const ContentBlock>& block) {
-  const ManifestEntry& entry = tree_.manifest.entries[entry_index];
+std::optional<Digest> FileDigester::find_digest(size_t file_index) const {
+  const size_t entry_index = file_entry_indexes_.at(file_index);
+  const auto original = original_entries_.find(entry_index);
+  const Digest& digest = digests_[original == original_entries_.end() ? entry_index : original->second];
+  return digest == Digest{} ? std::nullopt : std::optional(digest);
+}
+
+bool FileDigester::is_resolved(size_t entry_index) const {
+  return digests_[entry_index] != Digest{} || original_entries_.contains(entry_index) ||
+         failed_entries_.contains(entry_index);
+}
+
+bool FileDigester::is_deferred(size_t entry_index) const {
+  const ManifestEntry& entry = entries_[entry_index];
+  return entry.get_content_end() > listed_end_ &&
+         known_files_.stamps.contains({entry.size, entry.modification_time_ns});
+}
+
+void FileDigester::extend_task(size_t entry_index, const ContentPiece& piece) {
+  const Range file{entries_[entry_index].content_offset, entries_[entry_index].get_content_end()};
   const auto [position, is_new] = tasks_.try_emplace(entry_index);
   Task& task = position->second;
   if (is_new) {
-    task.pending = {entry.content_offset, entry.content_offset};
-    task.is_deferred = known_files_.stamps.contains({entry.size, entry.modification_time_ns});
+    task.rest = file;
+    task.verifies_reads = log_.get_tree().untracked_content.contains_value(file.begin);
   }
-  size_t block_count = 0;
-  for (const auto& other : tasks_) block_count += other.second.blocks.size();
-  const uint64_t queued_end = task.blocks.empty() ? task.pending.begin : task.blocks.back()->get_chunk_range().end;
-  if (!task.is_deferred && queued_end == task.pending.end && block_count < kMaxBlockCount) task.blocks.push_back(block);
-  task.pending.end = std::min(block->get_chunk_range().end, entry.get_content_end());
-  if (task.pending.end == entry.get_content_end()) task.is_deferred = false;
+  const Range part = piece.content.intersect(file);
+  task.added.insert(part);
+  size_t queued_count = 0;
+  for (const auto& other : tasks_) queued_count += other.second.pieces.size();
+  const bool is_needed_soon = part.begin < task.rest.begin + kMaxQueuedPieceCount * piece_size_;
+  if (is_needed_soon && queued_count < kMaxQueuedPieceCount && !is_deferred(entry_index))
+    task.pieces[part.begin] = {part, piece.slice(part)};
   start_job(entry_index, task);
 }
 
-bool FileDigester::reuse_digest(const EntryDigest& chunk_list) {
-  if (const auto known = known_files_.digests.find(chunk_list.digest); known != known_files_.digests.end()) {
-    digests_[chunk_list.entry_index] = known->second;
-    return true;
-  }
-  const auto [first, is_first] = first_entries_.emplace(chunk_list.digest, chunk_list.entry_index);
-  if (!is_first) original_entries_[chunk_list.entry_index] = first->second;
-  return !is_first;
-}
-
 void FileDigester::start_job(size_t entry_index, Task& task) {
-  if (task.is_deferred || task.is_running || task.pending.empty()) return;
-  const uint64_t max_end = task.blocks.empty() ? task.pending.begin + kMaxBlockCount * block_size_
-                                               : task.blocks.back()->get_chunk_range().end;
-  const Range content = task.pending.intersect({0, max_end});
-  task.pending.begin = content.end;
+  if (task.is_running || !task.added.contains_value(task.rest.begin) || is_deferred(entry_index)) return;
+  std::vector<ContentPiece> pieces;
+  while (task.pieces.contains(task.rest.begin))
+    task.rest.begin = pieces.emplace_back(std::move(task.pieces.extract(task.rest.begin).mapped())).content.end;
+  Range unread;
+  if (pieces.empty()) {
+    unread = {task.rest.begin, std::min({task.added.get_contiguous_end(task.rest.begin),
+                                         task.rest.begin + kPiecesPerReadJob * piece_size_,
+                                         task.pieces.empty() ? kMaxOffset : task.pieces.begin()->first})};
+    task.rest.begin = unread.end;
+    task.has_unverified_read |= !task.verifies_reads;
+  }
   task.is_running = true;
-  const bool is_tracked = !untracked_content_.contains_value(content.begin);
-  if (is_tracked && task.blocks.empty()) unverified_entries_.insert(entry_index);
-  jobs_.submit(
-      pool_,
-      [this, content, is_tracked, hash = task.hash, blocks = std::exchange(task.blocks, {})] {
-        if (blocks.empty()) hash_from_disk(content, is_tracked, *hash);
-        for (const auto& block : blocks) hash->update(block->get_bytes(content));
-      },
-      [this, entry_index] { finish_job(entry_index); });
+  const bool checks_status = task.rest.empty() && task.has_unverified_read;
+  const auto hash_part = [this, entry_index, unread, checks_status, verifies_reads = task.verifies_reads,
+                          hash = task.hash, pieces = std::move(pieces)]() -> JobResult {
+    try {
+      for (const ContentPiece& piece : pieces) hash->update(piece.memory.bytes);
+      hash_from_disk(unread, verifies_reads, *hash);
+      return {.needs_verified_reads = checks_status && !log_.is_file_unwritten(entry_index)};
+    } catch (const std::exception& error) {
+      return {.error = error.what()};
+    }
+  };
+  jobs_.submit(pool_, hash_part, [this, entry_index](const JobResult& result) { finish_job(entry_index, result); });
 }
 
-void FileDigester::finish_job(size_t entry_index) {
+void FileDigester::finish_job(size_t entry_index, const JobResult& result) {
   const auto position = tasks_.find(entry_index);
   if (position == tasks_.end()) return;
   Task& task = position->second;
   task.is_running = false;
-  if (task.pending.begin < tree_.manifest.entries[entry_index].get_content_end()) return start_job(entry_index, task);
-  digests_[entry_index] = task.hash->finish();
+  if (result.needs_verified_reads)
+    task = {.rest = task.added.get_ranges().front(), .added = task.added, .verifies_reads = true};
+  if (result.error) {
+    failed_entries_.insert(entry_index);
+  } else if (task.rest.empty()) {
+    digests_[entry_index] = task.hash->finish();
+  } else {
+    return start_job(entry_index, task);
+  }
   tasks_.erase(position);
-  on_progress_();
+  observer_(result.error);
 }
 
-void FileDigester::hash_from_disk(Range content, bool is_tracked, Sha256& hash) const {
+void FileDigester::hash_from_disk(Range content, bool verifies_reads, Sha256& hash) const {
+  if (content.empty()) return;
+  if (verifies_reads) return hash.update(log_.reread_content(content).memory.bytes);
   constexpr uint64_t kReadSize = 256 * kKiB;  // Stays in the processor's cache.
+  const Buffer buffer = allocate_buffer(std::min(kReadSize, content.size()));
   ContentReader reader = log_.create_reader();
-  for (Bytes buffer; !content.empty(); content.begin += buffer.size()) {
-    buffer.resize(std::min(kReadSize, content.size()));
-    if (!is_tracked || !reader.read(content.begin, buffer))
-      buffer = log_.reread_content({content.begin, content.begin + buffer.size()});
-    hash.update(buffer);
+  while (!content.empty()) {
+    const MutableByteView bytes = buffer.bytes.first(std::min(kReadSize, content.size()));
+    reader.read(content.begin, bytes);
+    hash.update(bytes);
+    content.begin += bytes.size();
   }
 }
 

@@ -8,27 +8,28 @@
 namespace treecast {
 
 void index_stored_transfer(FileSystem& file_system, const Path& directory, TransferId transfer_id,
-                           uint64_t min_file_size, ChunkLocator& locator, KnownFiles& known_files) try {
+                           uint64_t min_file_size, ChunkLocator& locator, KnownFiles* known_files) try {
   const Path path = get_header_path(directory, transfer_id);
   if (!file_system.get_status(path)) return;
-  const LogSummary summary = load_log_summary(file_system, directory, transfer_id).value_or(LogSummary{});
-  const Manifest manifest = decode_manifest(summary.encoded_manifest).value_or(Manifest{});
+  const auto summary = known_files ? load_log_summary(file_system, directory, transfer_id) : std::nullopt;
+  const auto digests = summary ? load_file_digests(file_system, directory, *summary) : std::vector<Digest>();
+  const Manifest manifest =
+      digests.empty() ? Manifest{} : decode_manifest(summary->encoded_manifest).value_or(Manifest{});
   ChunkListHasher hasher(manifest, min_file_size);
   size_t entry_index = 0;
   size_t file_index = 0;  // The number of files before entry_index.
 
   const std::shared_ptr<File> file = file_system.open_file(path, OpenMode::kRead);
   const size_t log_index = locator.add_log(file);
-  uint64_t file_offset = 0;
-  while (const std::optional<FrameHeader> header = decode_frame_header(read_header_bytes(*file, file_offset))) {
-    locator.add_frame(log_index, file_offset, *header);
-    file_offset += header->get_header_size();
+  HeaderScanner scanner(*file);
+  while (const std::optional<FrameHeader> header = scanner.read_next_header()) {
+    locator.add_frame(log_index, scanner.get_header_offset(), *header);
     for (const EntryDigest& chunk_list : hasher.add_chunks(header->chunks)) {
       while (entry_index < chunk_list.entry_index)
         file_index += manifest.entries[entry_index++].type == EntryType::kFile;
       const ManifestEntry& entry = manifest.entries[entry_index];
-      known_files.digests.emplace(chunk_list.digest, summary.trailer.file_digests.at(file_index));
-      known_files.stamps.emplace(entry.size, entry.modification_time_ns);
+      known_files->digests.emplace(chunk_list.digest, digests.at(file_index));
+      known_files->stamps.emplace(entry.size, entry.modification_time_ns);
     }
   }
 } catch (const IoError& error) {

@@ -14,8 +14,9 @@ namespace {
 /// A log that is complete and released, so that the sender transmits none of it and members look elsewhere.
 class RollbackSource final : public EmptyLog<DatasetSource> {
  public:
-  explicit RollbackSource(LogSummary summary)
+  RollbackSource(const SenderStore& state, LogSummary summary)
       : summary_(std::move(summary)),
+        file_digests_(load_file_digests(state.get_file_system(), state.get_directory(), summary_)),
         manifest_(decode_manifest(summary_.encoded_manifest).value()),
         status_{.produced_end = summary_.log_size,
                 .release_offset = summary_.log_size,
@@ -27,10 +28,13 @@ class RollbackSource final : public EmptyLog<DatasetSource> {
     return interpolate_content_offset(summary_.content_begin, summary_.content_end, log_offset);
   }
   const Manifest& get_manifest() const override { return manifest_; }
-  const std::vector<Digest>& get_file_digests() const override { return summary_.trailer.file_digests; }
+  std::optional<Digest> find_file_digest(size_t file_index) const override {
+    return file_index < file_digests_.size() ? std::optional(file_digests_[file_index]) : std::nullopt;
+  }
 
  private:
   const LogSummary summary_;
+  const std::vector<Digest> file_digests_;
   const Manifest manifest_;
   const SourceStatus status_;
 };
@@ -88,7 +92,7 @@ SenderTransfer<DatasetSource> open_rollback_transfer(SenderStore& state, const T
                         .delivered_ids = delivered_ids});
   return {.identity = summary.identity,
           .is_resumed = true,
-          .source = std::make_unique<RollbackSource>(std::move(summary)),
+          .source = std::make_unique<RollbackSource>(state, std::move(summary)),
           .journal = std::make_unique<NoticeJournal>(state, request.executors.sync),
           .known_binding = load_conflicting_binding(state.get_file_system(), state.get_directory(), version),
           .log_key = log_key,

@@ -40,8 +40,8 @@ void check_groups_resolve(FileSystem& file_system, const SourceTree& tree, const
   }
 }
 
-Access SourceAccessReader::read_access(const Path& path, const FileStatus& status) {
-  const uint32_t mask = status.type == FileType::kSymlink ? 0777 : file_system_.read_acl_mode_mask(path);
+Access read_source_access(FileSystem& file_system, const Path& path, const FileStatus& status) {
+  const uint32_t mask = status.type == FileType::kSymlink ? 0777 : file_system.read_acl_mode_mask(path);
   return {static_cast<uint16_t>(status.mode & mask), status.group_id};
 }
 
@@ -65,7 +65,7 @@ Access SourceAccessReader::restrict_by_ancestors(Access access, const Path& path
     if (std::ranges::mismatch(directory, copied_path).in1 == directory.end()) break;
     const std::optional<FileStatus> status = file_system_.get_status(directory);
     if (!status) throw SourceChangedError(directory);
-    restrict_by(directory, read_access(directory, *status));
+    restrict_by(directory, read_source_access(file_system_, directory, *status));
   }
   return access;
 }

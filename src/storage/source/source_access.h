@@ -23,8 +23,6 @@ class SourceAccessReader {
   /// Appends to the groups and the restricting directories of `tree`.
   SourceAccessReader(FileSystem& file_system, SourceTree& tree) : file_system_(file_system), tree_(tree) {}
 
-  /// `status` is that of `path`.
-  Access read_access(const Path& path, const FileStatus& status);
   /// Removes from `access` the users who cannot search every ancestor of the canonical form of `path`. Skips
   /// `copied_directory` and its ancestors, whose restrictions the copy already has.
   Access restrict_by_ancestors(Access access, const Path& path, const std::optional<Path>& copied_directory = {});
@@ -35,5 +33,8 @@ class SourceAccessReader {
   SourceTree& tree_;
   std::map<uint32_t, GroupIndex> indexes_by_group_id_;
 };
+
+/// `status` is that of `path`. Throws Error.
+SourceAccessReader::Access read_source_access(FileSystem& file_system, const Path& path, const FileStatus& status);
 
 }  // namespace treecast

@@ -2,12 +2,13 @@
 
 #include <utility>
 
+#include "storage/fs/pieces.h"
+
 namespace treecast {
 namespace {
 
-// Sizes in units of max_payload_size, which is 1 MiB in production.
-constexpr uint64_t kLatestCapacity = 96;
-constexpr uint64_t kReadCacheCapacity = 32;
+/// In units of max_payload_size, which is 1 MiB in production. Holds the read-ahead of eight children.
+constexpr uint64_t kReadCacheCapacity = 64;
 
 /// Holds many runs even if frames are smaller than a run.
 constexpr uint64_t kMinReadCacheCapacity = 4 * kMiB;
@@ -21,9 +22,10 @@ void copy_overlap(Offset input_offset, ByteView input, Offset output_offset, Mut
   std::copy_n(&input[overlap.begin - input_offset], overlap.size(), &output[overlap.begin - output_offset]);
 }
 
-SourceCache::SourceCache(Executor& read_executor, uint32_t max_payload_size, ReadCache::Loader loader,
-                         ReadCache::ErrorHandler error_handler)
+SourceCache::SourceCache(Executor& read_executor, uint32_t max_payload_size, size_t frame_count,
+                         ReadCache::Loader loader, ReadCache::ErrorHandler error_handler)
     : max_payload_size_(max_payload_size),
+      latest_capacity_(frame_count * max_payload_size_),
       read_cache_(read_executor, std::max(kReadCacheCapacity * max_payload_size_, kMinReadCacheCapacity),
                   std::move(loader), std::move(error_handler)) {}
 
@@ -31,16 +33,16 @@ void SourceCache::append(Offset offset, Bytes bytes) {
   // The capacity limit counts log bytes, so a small frame must not occupy a larger buffer.
   if (bytes.size() < bytes.capacity() / 4 * 3) bytes.shrink_to_fit();
   const auto buffer = std::make_shared<const Bytes>(std::move(bytes));
-  append(offset, *buffer, buffer);
+  append(offset, SharedBytes{buffer, *buffer});
 }
 
-void SourceCache::append(Offset offset, ByteView bytes, std::shared_ptr<const void> buffer) {
-  const Offset end = offset + bytes.size();
-  available_.insert({offset, end});
-  latest_buffers_.push_back({offset, bytes, std::move(buffer)});
-  latest_size_ += latest_ranges_.insert({offset, end});
-  while (latest_size_ - latest_buffers_.front().bytes.size() >= kLatestCapacity * max_payload_size_) {
-    set_cache_begin(latest_buffers_.front().get_end());
+void SourceCache::append(Offset offset, SharedBytes memory) {
+  if (memory.bytes.empty()) return;
+  const Range range = latest_pieces_.emplace_back(Piece{offset, std::move(memory)}).get_range();
+  available_.insert(range);
+  latest_size_ += latest_ranges_.insert(range);
+  while (latest_size_ - latest_pieces_.front().get_range().size() >= latest_capacity_) {
+    set_cache_begin(latest_pieces_.front().get_range().end);
   }
 }
 
@@ -52,21 +54,29 @@ bool SourceCache::prefetch(Range range) {
 }
 
 void SourceCache::read(Offset offset, MutableByteView output) const {
-  const Range old_part = get_old_part({offset, offset + output.size()});
-  if (!old_part.empty()) read_cache_.read(offset, output.first(old_part.size()));
-  auto buffer = std::partition_point(latest_buffers_.begin(), latest_buffers_.end(),
-                                     [&](const Buffer& candidate) { return candidate.get_end() <= offset; });
-  for (; buffer != latest_buffers_.end() && buffer->offset < offset + output.size(); ++buffer) {
-    copy_overlap(buffer->offset, buffer->bytes, offset, output);
+  copy_pieces(list_pieces(share_payload({offset, offset + output.size()})), output);
+}
+
+Payload SourceCache::share_payload(Range range) const {
+  const Range old_part = get_old_part(range);
+  Payload payload = read_cache_.share_range(old_part);
+  range.begin = old_part.end;
+  auto piece = std::partition_point(latest_pieces_.begin(), latest_pieces_.end(),
+                                    [&](const Piece& candidate) { return candidate.get_range().end <= range.begin; });
+  for (; !range.empty(); ++piece) {
+    const Range part = range.intersect(piece->get_range());
+    payload.append(piece->memory.slice({part.begin - piece->offset, part.end - piece->offset}));
+    range.begin = part.end;
   }
+  return payload;
 }
 
 void SourceCache::set_cache_begin(Offset offset) {
-  while (!latest_buffers_.empty() && latest_buffers_.front().get_end() <= offset) {
-    latest_size_ -= latest_buffers_.front().bytes.size();
-    latest_buffers_.pop_front();
+  while (!latest_pieces_.empty() && latest_pieces_.front().get_range().end <= offset) {
+    latest_size_ -= latest_pieces_.front().get_range().size();
+    latest_pieces_.pop_front();
   }
-  latest_ranges_.erase({0, latest_buffers_.empty() ? kMaxOffset : latest_buffers_.front().offset});
+  latest_ranges_.erase({0, latest_pieces_.empty() ? kMaxOffset : latest_pieces_.front().offset});
 }
 
 Range SourceCache::get_old_part(Range range) const {

@@ -20,6 +20,16 @@ Path get_summary_path(const Path& directory, TransferId transfer_id) {
   return get_transfer_directory(directory, transfer_id) / "summary";
 }
 
+Path get_digests_path(const Path& directory, TransferId transfer_id) {
+  return get_transfer_directory(directory, transfer_id) / "digests";
+}
+
+struct FileDigestsRecord {
+  std::vector<Digest> digests;
+
+  void visit_fields(auto& visit) { visit(digests); }
+};
+
 }  // namespace
 
 std::optional<SentLabel> load_sent_label(FileSystem& file_system, const Path& directory, const std::string& label) {
@@ -88,6 +98,22 @@ void save_log_summary(FileSystem& file_system, const Path& directory, const LogS
 
 std::optional<LogSummary> load_log_summary(FileSystem& file_system, const Path& directory, TransferId transfer_id) {
   return load_record_if_readable<LogSummary>(file_system, get_summary_path(directory, transfer_id));
+}
+
+bool is_log_summary_damaged(FileSystem& file_system, const Path& directory, TransferId transfer_id) {
+  return read_record_if_readable<LogSummary>(file_system, get_summary_path(directory, transfer_id)).is_damaged;
+}
+
+void save_file_digests(FileSystem& file_system, const Path& directory, TransferId transfer_id,
+                       std::vector<Digest> digests) {
+  save_record(file_system, get_digests_path(directory, transfer_id), FileDigestsRecord{std::move(digests)});
+}
+
+std::vector<Digest> load_file_digests(FileSystem& file_system, const Path& directory, const LogSummary& summary) {
+  if (!summary.trailer.file_digests.empty()) return summary.trailer.file_digests;
+  return load_record_if_readable<FileDigestsRecord>(file_system, get_digests_path(directory, summary.identity.id))
+      .value_or(FileDigestsRecord{})
+      .digests;
 }
 
 bool is_dataset_signed_by(const SenderStore& state, TransferId transfer_id, const PublicKey& key) {

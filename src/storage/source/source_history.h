@@ -65,6 +65,14 @@ Path get_header_path(const Path& directory, TransferId transfer_id);
 
 void save_log_summary(FileSystem& file_system, const Path& directory, const LogSummary& summary);
 std::optional<LogSummary> load_log_summary(FileSystem& file_system, const Path& directory, TransferId transfer_id);
+/// True if the transfer's summary exists, but cannot be read.
+bool is_log_summary_damaged(FileSystem& file_system, const Path& directory, TransferId transfer_id);
+
+/// Stores the SHA-256 of each regular file of a complete log, in manifest order.
+void save_file_digests(FileSystem& file_system, const Path& directory, TransferId transfer_id,
+                       std::vector<Digest> digests);
+/// Returns those digests, or else the ones in the log's trailer. Empty if neither has them.
+std::vector<Digest> load_file_digests(FileSystem& file_system, const Path& directory, const LogSummary& summary);
 /// True if `key` has signed the frame headers that `state` stores for a transfer.
 bool is_dataset_signed_by(const SenderStore& state, TransferId transfer_id, const PublicKey& key);
 /// The keys with which `state` has signed its delivered transfers of `label`.

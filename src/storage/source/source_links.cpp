@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <deque>
+#include <utility>
 
 #include "storage/fs/io_error.h"
 
@@ -12,12 +13,13 @@ namespace {
 /// The kernel's limit on the links that it follows for one path.
 constexpr int kMaxLinkDepth = 40;
 
-void relocate_link(FileSystem& file_system, const Path& canonical_root, ManifestEntry& link) {
+std::optional<std::string> find_inner_target(FileSystem& file_system, const Path& canonical_root,
+                                             const ManifestEntry& link) {
   const Path link_path = canonical_root / link.path;
   const std::optional<Path> referent = canonicalize_path(file_system, link_path);
-  if (!referent || *referent->lexically_relative(canonical_root).begin() == "..") return;
+  if (!referent || *referent->lexically_relative(canonical_root).begin() == "..") return std::nullopt;
   const std::string target = referent->lexically_relative(link_path.parent_path());
-  if (target.size() <= kMaxEntryPathSize) link.link_target = target;
+  return target.size() <= kMaxEntryPathSize ? std::optional(target) : std::nullopt;
 }
 
 }  // namespace
@@ -54,23 +56,27 @@ std::optional<LinkReferent> find_link_referent(FileSystem& file_system, Path pat
   return std::nullopt;
 }
 
-void relocate_links(FileSystem& file_system, const Path& root, Manifest& manifest) {
-  if (manifest.list_escaping_links().empty()) return;
+std::map<size_t, std::string> relocate_links(FileSystem& file_system, const Path& root, Manifest& manifest) {
+  std::map<size_t, std::string> replaced_targets;
+  if (manifest.list_escaping_links().empty()) return replaced_targets;
   if (const std::optional<Path> canonical_root = canonicalize_path(file_system, root)) {
+    const auto relocate_link = [&](size_t index) {
+      ManifestEntry& link = manifest.entries[index];
+      if (const std::optional<std::string> target = find_inner_target(file_system, *canonical_root, link))
+        replaced_targets.emplace(index, std::exchange(link.link_target, *target));
+    };
     // Absolute links first, so that relative links that lead through them keep their targets.
-    for (ManifestEntry& entry : manifest.entries) {
-      if (entry.link_target.starts_with('/')) relocate_link(file_system, *canonical_root, entry);
+    for (size_t index = 0; index < manifest.entries.size(); ++index) {
+      if (manifest.entries[index].link_target.starts_with('/')) relocate_link(index);
     }
-    for (const size_t index : manifest.list_escaping_links()) {
-      relocate_link(file_system, *canonical_root, manifest.entries[index]);
-    }
+    for (const size_t index : manifest.list_escaping_links()) relocate_link(index);
   }
   std::vector<std::string> descriptions;
   for (const size_t index : manifest.list_escaping_links()) {
     const ManifestEntry& link = manifest.entries[index];
     descriptions.push_back(fmt::format("{:?} -> {:?}", (root / link.path).string(), link.link_target));
   }
-  if (descriptions.empty()) return;
+  if (descriptions.empty()) return replaced_targets;
   throw UsageError(
       fmt::format("cannot send a symbolic link that leaves the dataset; use --copy-links to send the files that links "
                   "refer to, or --exclude. Found {}: {}",

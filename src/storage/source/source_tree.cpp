@@ -11,6 +11,10 @@ SourceChangedError::SourceChangedError(const Path& path)
                         "if this one is refused",
                         path.string())) {}
 
+void refuse_path(const Path& path, std::string_view reason) {
+  throw UsageError(fmt::format("cannot send {:?}: {}", path.string(), reason));
+}
+
 SourceTree::ChangeStamp SourceTree::ChangeStamp::from_status(const FileStatus& status) {
   if (status.type != FileType::kRegular) return {};
   return {status.inode, static_cast<uint64_t>(status.change_time_ns)};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "storage/fs/file_system.h"
@@ -14,6 +15,9 @@ class SourceChangedError : public Error {
  public:
   explicit SourceChangedError(const Path& path);
 };
+
+/// Throws UsageError.
+[[noreturn]] void refuse_path(const Path& path, std::string_view reason);
 
 /// How the source's permissions become those of the manifest.
 enum class AccessRules : uint8_t {
@@ -50,7 +54,8 @@ struct SourceTree {
   Manifest manifest;
   std::vector<ChangeStamp> change_stamps;  ///< One per manifest entry; zero except for files.
   RangeSet untracked_content;              ///< The content ranges of the files whose status may not show a write.
-  std::vector<Path> skipped_directories;   ///< Unreadable directories named "lost+found".
+  std::map<size_t, std::string> source_link_targets;  ///< By entry index, where the manifest has another target.
+  std::vector<Path> skipped_directories;              ///< Unreadable directories named "lost+found".
   std::set<Path> restricting_directories;  ///< Ancestors of the root or of a link's referent that narrowed a mode.
   std::set<uint32_t> unnamed_group_ids;    ///< Groups that a mode depends on, and that the group database lacks.
 

@@ -23,6 +23,7 @@ constexpr Duration kMaxCommitInterval = 40ms;
 constexpr Duration kMinTrimInterval = 200ms;
 /// In frames: the input that collects during one slow sync.
 constexpr uint64_t kMaxPendingFrameCount = 8;
+constexpr size_t kCachedFrameCount = 96;
 /// At least ten minutes of commits for get_content_offset().
 constexpr size_t kMaxCommitEndCount = 65'536;
 
@@ -50,7 +51,7 @@ SpoolSource::SpoolSource(std::shared_ptr<Spool> spool, bool has_ended, const Dig
       buffer_size_(stream.buffer_size),
       has_stored_trailer_(has_ended),
       earlier_stream_(std::move(earlier_stream)),
-      cache_(request.executors.read, builder_.max_payload_size, create_loader(spool_),
+      cache_(request.executors.read, builder_.max_payload_size, kCachedFrameCount, create_loader(spool_),
              [this](Range range, const std::string& message) {
                // A load fails harmlessly if its segment was trimmed in the meantime.
                if (range.intersect(spool_->get_trimmed()).empty()) status_.error = message;

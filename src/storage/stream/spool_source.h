@@ -19,6 +19,7 @@ class SpoolSource final : public StreamSource {
   const RangeSet& get_available() const override { return cache_.get_available(); }
   bool prefetch(Range range) override { return cache_.prefetch(range); }
   void read(Offset offset, MutableByteView output) override { cache_.read(offset, output); }
+  Payload share_payload(Range range) override { return cache_.share_payload(range); }
   void set_cache_begin(Offset offset) override { cache_.set_cache_begin(offset); }
   void release(Offset offset) override;
   const SourceStatus& get_status() const override { return status_; }

@@ -27,7 +27,7 @@ class DatasetFramingTest : public testing::Test {
     file_system_.set_fault_injector({});
     std::vector<Digest> expected_digests;
     for (const Bytes& file : files_) expected_digests.push_back(compute_sha256(file));
-    EXPECT_EQ(source.get_file_digests(), expected_digests) << seed;
+    EXPECT_EQ(list_file_digests(source), expected_digests) << seed;
     sender_->store.record_outcome(TransferOutcome::kDelivered);
     return read_count;
   }

@@ -53,9 +53,9 @@ TEST(DatasetLogTest, HoldsAnyFilesAndIsTheSameWhenReadAgain) {
     }
     RC_ASSERT(extract_section(log, FrameKind::kContent) == content);
     RC_ASSERT(decode_manifest(extract_section(log, FrameKind::kManifest)) == source.get_manifest());
-    RC_ASSERT(decode<Trailer>(extract_section(log, FrameKind::kTrailer)) == (Trailer{checksum, digests}));
+    RC_ASSERT(decode<Trailer>(extract_section(log, FrameKind::kTrailer)) == Trailer{checksum});
     RC_ASSERT(sender.get_status().final_digest == checksum);
-    RC_ASSERT(source.get_file_digests() == digests);
+    RC_ASSERT(list_file_digests(source) == digests);
     source.set_cache_begin(seed % (log.size() + 1000));
     RC_ASSERT(sender.read_log() == log);
   }));

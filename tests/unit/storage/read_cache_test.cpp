@@ -65,7 +65,7 @@ TEST_F(ReadCacheTest, SourceLoadsRunsForOneStripeAndBlocksForAll) {
       ++load_count;
       loaded_size_ += output.size();
     };
-    SourceCache cache(executors_.get_executors().read, 1'000, count_load, nullptr);
+    SourceCache cache(executors_.get_executors().read, 1'000, 96, count_load, nullptr);
     cache.get_available().insert({0, kLogSize});
     for (Offset offset = 0; offset < kLogSize; offset += stride) {
       while (!cache.prefetch({offset, offset + kRunSize})) run_jobs();

@@ -40,6 +40,14 @@ Bytes extract_section(ByteView log, FrameKind kind) {
   return section;
 }
 
+std::vector<Digest> list_file_digests(const DatasetSource& source) {
+  std::vector<Digest> digests;
+  for (size_t index = 0, count = source.get_manifest().count_files(); index < count; ++index) {
+    if (const std::optional<Digest> digest = source.find_file_digest(index)) digests.push_back(*digest);
+  }
+  return digests;
+}
+
 SenderProcess::SenderProcess(FileSystem& file_system, TransferKind kind, uint64_t seed)
     : executors(seed), store(file_system, "/state", kind, "genome") {}
 
@@ -59,8 +67,12 @@ Source& SenderProcess::adopt_transfer(SenderTransfer<Source> transfer) {
 }
 
 DatasetSource& SenderProcess::open_dataset(std::optional<std::string> version, const Path& path) {
-  DatasetSource& result = adopt_transfer(
-      open_dataset_transfer(store, build_request(), {path, std::move(version), "today", {}, /*allows_shrink=*/true}));
+  const DatasetRequest dataset{.source_path = path,
+                               .version = std::move(version),
+                               .default_version = "today",
+                               .allows_shrink = true,
+                               .omits_file_digests = omits_file_digests};
+  DatasetSource& result = adopt_transfer(open_dataset_transfer(store, build_request(), dataset));
   result.start_production(store.get_transfer()->list_base_ids());
   return result;
 }

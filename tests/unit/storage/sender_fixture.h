@@ -20,6 +20,8 @@ void write_file(FileSystem& file_system, const Path& path, ByteView contents);
 /// Splits a log into its frames, expecting each to be valid.
 std::vector<FrameHeader> verify_log(ByteView log, TransferId transfer_id);
 Bytes extract_section(ByteView log, FrameKind kind);
+/// The known digests of the source's files, in manifest order.
+std::vector<Digest> list_file_digests(const DatasetSource& source);
 
 /// A sender's storage and a stand-in for its event loop. Destroying it kills the process.
 class SenderProcess {
@@ -45,6 +47,7 @@ class SenderProcess {
   SenderStore store;
   TimePoint now;
   TransferIdentity identity;
+  bool omits_file_digests = false;  ///< For open_dataset().
   bool is_resumed = false;
   std::unique_ptr<SenderSource> source;
   std::unique_ptr<MembershipJournal> journal;
