@@ -33,7 +33,7 @@ groups:
         for: 3m
         labels: {severity: warning}
         annotations:
-          summary: "The socket buffer of {{ $labels.instance }} overflows. Check net.core.rmem_max and the CPU load."
+          summary: "The kernel of {{ $labels.instance }} drops packets. Check net.core.rmem_max, the CPU load and UdpInCsumErrors."
 
   - name: treecast-sender
     rules:

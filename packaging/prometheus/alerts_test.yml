@@ -71,7 +71,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: overloaded}
             exp_annotations:
-              summary: The socket buffer of overloaded overflows. Check net.core.rmem_max and the CPU load.
+              summary: The kernel of overloaded drops packets. Check net.core.rmem_max, the CPU load and UdpInCsumErrors.
 
   - interval: 30s
     input_series:

@@ -70,7 +70,7 @@ void Endpoint::send_message(const Destination& destination, ByteView datagram) {
 
 void Endpoint::send_direct_message(const SendOptions& options, ByteView datagram) {
   const bool may_be_unresolved =
-      silent_peer_sender_.is_silent(options.destination) && monitor_.get_interfaces().is_on_link(options.destination);
+      silent_peer_sender_.is_silent(options.destination) && routes_.is_on_link(options.destination);
   if (may_be_unresolved && silent_peer_sender_.send_datagram(options, datagram)) return;
   fill_buffer(send_queue_.allocate_message(options, datagram.size()), datagram);
 }

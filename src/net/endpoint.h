@@ -9,6 +9,7 @@
 #include "net/group_sockets.h"
 #include "net/network_monitor.h"
 #include "net/overlay_client.h"
+#include "net/route_table.h"
 #include "net/silent_peer_sender.h"
 
 namespace treecast {
@@ -93,6 +94,7 @@ class Endpoint {
   DatagramHandler handler_;
   std::string interface_name_;
   NetworkMonitor monitor_;
+  RouteTable routes_;
   SocketCounters counters_;
   UdpSocket socket_;
   SendQueue send_queue_;

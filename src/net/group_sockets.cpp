@@ -61,9 +61,13 @@ void GroupSockets::update_watch(const std::shared_ptr<Group>& group) {
 
 void GroupSockets::read_group(Group& group) {
   UdpSocket& socket = group.socket;
-  if (!group.is_draining && socket.get_receive_queue().drop_count != group.drop_count) {
-    group.is_draining = true;
-    socket.set_receive_buffer_size(0);
+  if (!group.is_draining) {
+    // The counter also has drops of other causes. A queue that has overflowed since the previous read began is still
+    // more than half full, although the kernel frees the memory of read datagrams in steps of up to a quarter.
+    const ReceiveQueue queue = socket.get_receive_queue();
+    const bool has_drops = std::exchange(group.drop_count, queue.drop_count) != queue.drop_count;
+    group.is_draining = has_drops && queue.size > queue.capacity / 2;
+    if (group.is_draining) socket.set_receive_buffer_size(0);
   }
   group.backlog_time = read_socket_(socket).value_or(kInfiniteFuture);
   // A read that reaches its limit with the last datagram is not followed by another.

@@ -48,7 +48,7 @@ class GroupSockets {
     std::map<uint64_t, bool> pause_flags;  ///< By subscriber.
     bool is_watched = false;
     bool is_draining = false;
-    uint32_t drop_count = 0;  ///< At the end of the latest drain.
+    uint32_t drop_count = 0;  ///< Before the latest read, or at the end of the latest drain.
     TimePoint backlog_time = kInfiniteFuture;
   };
 

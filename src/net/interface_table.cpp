@@ -21,13 +21,6 @@ std::optional<Address> convert_address(const sockaddr* address) {
   return copy.to_address();
 }
 
-bool is_in_subnet(const Address& address, const Address& member, const Address& netmask) {
-  for (size_t index = 0; index < address.ip.size(); ++index) {
-    if (((address.ip[index] ^ member.ip[index]) & netmask.ip[index]) != 0) return false;
-  }
-  return address.is_ipv4() == member.is_ipv4();
-}
-
 }  // namespace
 
 InterfaceTable::InterfaceTable() {
@@ -38,8 +31,7 @@ InterfaceTable::InterfaceTable() {
     const auto has_flag = [&](unsigned flag) { return (entry->ifa_flags & flag) != 0; };
     entries_.push_back({{entry->ifa_name, has_flag(IFF_UP), has_flag(IFF_RUNNING)},
                         has_flag(IFF_LOOPBACK),
-                        convert_address(entry->ifa_addr),
-                        convert_address(entry->ifa_netmask).value_or(Address{})});
+                        convert_address(entry->ifa_addr)});
   }
 }
 
@@ -55,12 +47,6 @@ const NetworkInterface* InterfaceTable::find_by_name(const std::string& name) co
   const auto entry =
       std::ranges::find_if(entries_, [&](const Entry& candidate) { return candidate.interface.name == name; });
   return entry == entries_.end() ? nullptr : &entry->interface;
-}
-
-bool InterfaceTable::is_on_link(const Address& address) const {
-  return find_by_address(address) == nullptr && std::ranges::any_of(entries_, [&](const Entry& entry) {
-           return entry.address && !entry.is_loopback && is_in_subnet(address, *entry.address, entry.netmask);
-         });
 }
 
 }  // namespace treecast

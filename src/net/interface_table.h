@@ -21,15 +21,12 @@ class InterfaceTable {
   /// Returns the interface that holds the IP address of `address`, or nullptr.
   const NetworkInterface* find_by_address(const Address& address) const;
   const NetworkInterface* find_by_name(const std::string& name) const;
-  /// True for another host on one of this host's subnets, which the kernel finds by ARP or neighbour discovery.
-  bool is_on_link(const Address& address) const;
 
  private:
   struct Entry {
     NetworkInterface interface;
     bool is_loopback = false;
     std::optional<Address> address;  ///< Each interface also has one entry without.
-    Address netmask;
   };
 
   std::vector<Entry> entries_;

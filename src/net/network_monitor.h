@@ -14,7 +14,6 @@ class NetworkMonitor {
 
   /// Call in every loop turn. Returns the next deadline.
   TimePoint poll(TimePoint now);
-  const InterfaceTable& get_interfaces() const { return interfaces_; }
   /// Says why a socket that is bound to `local_address` cannot reach `peer`, if the cause is on this host.
   std::optional<std::string> find_failure(const Address& local_address, const std::optional<Address>& peer) const;
   /// Says why the interface `name` is unusable.

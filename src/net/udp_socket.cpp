@@ -250,7 +250,7 @@ ReceiveQueue UdpSocket::get_receive_queue() const {
   std::array<uint32_t, SK_MEMINFO_VARS> values{};
   socklen_t size = sizeof values;
   check_system_call(getsockopt(get_descriptor(), SOL_SOCKET, SO_MEMINFO, values.data(), &size), "SO_MEMINFO");
-  return {values[SK_MEMINFO_RMEM_ALLOC], values[SK_MEMINFO_DROPS]};
+  return {values[SK_MEMINFO_RMEM_ALLOC], values[SK_MEMINFO_DROPS], values[SK_MEMINFO_RCVBUF]};
 }
 
 }  // namespace treecast

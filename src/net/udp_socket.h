@@ -47,7 +47,7 @@ struct SocketCounters {
   std::atomic<uint64_t> blocked_sends = 0;        ///< Calls that met EAGAIN or ENOBUFS.
   std::atomic<uint64_t> send_queue_drops = 0;     ///< Control messages dropped because the send queue was full.
   std::atomic<uint64_t> gso_failures = 0;         ///< Batches that the kernel accepted only as single datagrams.
-  std::atomic<uint64_t> kernel_drops = 0;         ///< Receive buffer overflows (SO_RXQ_OVFL); a GRO batch counts once.
+  std::atomic<uint64_t> kernel_drops = 0;         ///< See ReceiveQueue::drop_count; a GRO batch counts once.
   std::atomic<uint64_t> truncated_datagrams = 0;  ///< Received, but larger than the buffer.
 };
 
@@ -65,8 +65,10 @@ struct SocketOptions {
 };
 
 struct ReceiveQueue {
-  uint32_t size = 0;        ///< Includes the kernel's overhead.
-  uint32_t drop_count = 0;  ///< Since the socket was opened.
+  uint32_t size = 0;  ///< Includes the kernel's overhead.
+  uint32_t drop_count =
+      0;                  ///< Since the socket was opened. Overflows, but also wrong checksums and IPsec policy drops.
+  uint32_t capacity = 0;  ///< In the units of `size`.
 };
 
 /// A bound, non-blocking UDP socket with GRO enabled. DatagramReader reads from it.

@@ -72,12 +72,18 @@ def add_dead_members(cluster, count):
     write_roster(cluster, [*read_roster(cluster), *rows])
 
 
-def test_doctor_is_right_with_2000_dead_neighbours_on_a_default_kernel(cluster, system_call_faults):
+@pytest.mark.parametrize("prefix_length", [16, 32])
+def test_doctor_is_right_with_2000_dead_neighbours_on_a_default_kernel(cluster, system_call_faults, prefix_length):
+    host, unresolved_counts = cluster.get_network()["sender"], []
+    host.run_script(
+        "ip address flush dev eth0",
+        f"ip address add {host.address}/{prefix_length} dev eth0",
+        "ip route replace 10.201.0.0/16 dev eth0",
+    )
     add_dead_members(cluster, 2000)
     wrapper = build_preload_wrapper(system_call_faults, FAULT_SOCKET_BUFFER_LIMIT=212992)
     options = ["--json", "--min-free-space", "100MB", "--min-disk-rate", "1mbit"]
     doctor = cluster.start_sender(DATASET, ["doctor", *options], wrapper=wrapper)
-    host, unresolved_counts = cluster.get_network()["sender"], []
     while doctor.is_running():
         unresolved_counts.append(host.run_script("ip neighbour show nud incomplete").count("\n"))
         time.sleep(0.2)

@@ -22,7 +22,7 @@ namespace treecast {
   COUNTER(longest_loop_turn_us, "The longest turn of the network thread, in microseconds")
 
 #define TREECAST_SOCKET_COUNTERS(COUNTER) \
-  COUNTER(kernel_drops, "Datagrams or GRO batches dropped because the socket's receive buffer was full") \
+  COUNTER(kernel_drops, "Datagrams or GRO batches dropped by a full receive buffer or for a wrong checksum") \
   COUNTER(truncated_datagrams, "Datagrams larger than the receive buffer") \
   COUNTER(blocked_sends, "Send calls that met a full socket buffer") \
   COUNTER(send_errors, "Batches dropped because of a send error") \

@@ -4,7 +4,7 @@
 
 #include <fstream>
 
-#include "net/interface_table.h"
+#include "net/route_table.h"
 #include "runtime/log.h"
 
 namespace treecast {
@@ -20,12 +20,12 @@ size_t read_table_limit(std::string_view family) {
 }  // namespace
 
 NeighbourBudget find_neighbour_budget(const Roster& roster) {
-  const InterfaceTable interfaces;
+  const RouteTable routes;
   NeighbourBudget budget;
   std::set<Address> hosts;
   for (MemberIndex index = 0; index < roster.members.size(); ++index) {
     const Address host{roster.members[index].address.ip};
-    if (interfaces.is_on_link(host) && hosts.insert(host).second) budget.members.insert_value(index);
+    if (routes.is_on_link(host) && hosts.insert(host).second) budget.members.insert_value(index);
   }
   if (hosts.empty()) return budget;
   const std::string_view family = hosts.begin()->is_ipv4() ? "ipv4" : "ipv6";

@@ -1,6 +1,8 @@
 #include "net/group_sockets.h"
 
 #include <gtest/gtest.h>
+#include <linux/filter.h>
+#include <sys/socket.h>
 
 #include <cstring>
 
@@ -30,6 +32,7 @@ struct GroupSocketsTest : testing::Test {
       std::memcpy(&number, datagram.data(), sizeof number);
       received.insert_value(number);
     };
+    group_socket = &socket;
     return reader.read_datagrams(socket, record_number, 16);
   }
 
@@ -45,6 +48,7 @@ struct GroupSocketsTest : testing::Test {
   UdpSocket source{{loopback}, counters};
   GroupSockets groups{loop, counters, std::bind_front(&GroupSocketsTest::read_socket, this)};
   const Address destination{loopback.ip, groups.join_group(1, {loopback})};
+  UdpSocket* group_socket = nullptr;  ///< Set by the first read.
   uint64_t sent_count = 0;
   RangeSet received;
 };
@@ -60,6 +64,27 @@ TEST_F(GroupSocketsTest, OverflowDropsOneRangeUntilTheQueueIsEmpty) {
   send_datagrams(1);
   read_all();
   EXPECT_EQ(received, (RangeSet{{0, queued_count}, {sent_count - 1, sent_count}}));
+}
+
+// The kernel counts a filtered datagram as it counts one with a wrong checksum.
+TEST_F(GroupSocketsTest, DropWithoutAnOverflowLosesNoOtherDatagram) {
+  send_datagrams(1);
+  read_all();
+  sock_filter reject_all{.code = BPF_RET | BPF_K, .k = 0};
+  const sock_fprog program{1, &reject_all};
+  const int descriptor = group_socket->get_descriptor();
+  ASSERT_EQ(setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program), 0);
+  send_datagrams(1);
+  ASSERT_EQ(setsockopt(descriptor, SOL_SOCKET, SO_DETACH_FILTER, &program, sizeof program), 0);
+  ASSERT_EQ(group_socket->get_receive_queue().drop_count, 1);
+  if (group_socket->get_receive_buffer_size() < kMinReceiveBufferSize) GTEST_SKIP() << "net.core.rmem_max is too low";
+
+  send_datagrams(24);
+  loop.run_once(kInfinitePast);
+  send_datagrams(8);
+  read_all();
+
+  EXPECT_EQ(received, (RangeSet{{0, 1}, {2, sent_count}}));
 }
 
 TEST_F(GroupSocketsTest, SharedSocketIsPausedOnlyByAllOfItsSubscribers) {
