@@ -1,41 +1,67 @@
-"""An operator's ejection lasts until the push is delivered, whichever members a resumed run selects."""
+"""An ejection lasts until the push is delivered, whichever members a resumed run selects."""
 
 import pytest
 from decision_support import push_versions, select_members
-from known_bugs import expect_bug, mark_open_bug
 from support import DATASET, generate_source, get_ejections, start_operation
 
 from tools.testbed.nodes import run_treecast
 from tools.testbed.polling import wait_until
 from tools.testbed.spec import DataPath
 
-OPEN_BUG = mark_open_bug("partial-resume-ends-operator-ejection")
 
-
-def wait_for_joined_member(sender):
-    wait_until(lambda: sender.get_status().get("joined_count", 0) > 0, "a member has joined")
-
-
-@pytest.mark.parametrize("is_member_selected", [True, pytest.param(False, marks=OPEN_BUG)])
-def test_operator_ejection_survives_a_resume_with_only(start_cluster, is_member_selected):
+@pytest.fixture
+def cluster(start_cluster):
     cluster = start_cluster(5, data_path=DataPath.LOOPBACK)
     push_versions(cluster, 1)
-    *others, member = cluster.receivers
-    options = (generate_source(cluster, 2_000_000, 2), "--version", "v2")
-    sender = start_operation(cluster, "send", *options, "--max-rate=100kbit")
-    wait_for_joined_member(sender)
+    generate_source(cluster, 2_000_000, 2)
+    return cluster
+
+
+def start_push(cluster, *options):
+    return start_operation(cluster, "send", cluster.directory / "source2", "--version", "v2", *options)
+
+
+def start_slow_run(cluster, *options):
+    sender = start_push(cluster, "--max-rate=100kbit", *options)
+    wait_until(lambda: sender.get_status().get("joined_count", 0) > 0, "a member has joined")
+    return sender
+
+
+def eject_and_interrupt(cluster, member):
+    sender = start_slow_run(cluster)
     run_treecast("eject", DATASET, member.name, "--state-dir", sender.state_directory).check_returncode()
     wait_until(lambda: member.get_transfer(DATASET).get("ejection_reason") == "operator", "the notice has arrived")
     assert sender.terminate() == 1
+
+
+@pytest.mark.parametrize("is_member_selected", [True, False])
+def test_operator_ejection_survives_a_resume_with_only(cluster, is_member_selected):
+    *others, member = cluster.receivers
+    eject_and_interrupt(cluster, member)
     selection = select_members(*others[:2], member if is_member_selected else others[2])
-    sender = start_operation(cluster, "send", *options, *selection, "--max-rate=100kbit")
-    wait_for_joined_member(sender)
-    assert sender.terminate() == 1
+    assert start_slow_run(cluster, *selection).terminate() == 1
 
-    sender = start_operation(cluster, "send", *options)
+    report = start_push(cluster).wait_for_report(3, 60)
 
-    exit_code = sender.wait_for_exit(60)
-    assert exit_code in (0, 3), sender.describe_log()
-    ejections = get_ejections(sender.read_report())
-    with expect_bug():
-        assert ejections == {member.name: "operator"}
+    assert get_ejections(report) == {member.name: "operator"}
+    assert report["delivered"] == [other.name for other in others]
+    wait_until(lambda: member.get_transfer(DATASET).get("ejection_reason") == "operator", "the member shows it")
+
+
+def test_operator_ejection_survives_alternating_selections(cluster):
+    *others, member = cluster.receivers
+    eject_and_interrupt(cluster, member)
+    for selected in others[:3], others[1:], [*others[:2], member], others:
+        assert start_slow_run(cluster, *select_members(*selected)).terminate() == 1
+
+    assert get_ejections(start_push(cluster).wait_for_report(3, 60)) == {member.name: "operator"}
+
+
+def test_removal_from_the_roster_ends_an_operator_ejection(cluster):
+    *others, member = cluster.receivers
+    eject_and_interrupt(cluster, member)
+    cluster.write_roster(others)
+    assert start_slow_run(cluster).terminate() == 1
+    cluster.write_roster(cluster.receivers)
+
+    assert member.name in start_push(cluster).wait_for_report(0, 60)["delivered"]

@@ -1,5 +1,6 @@
 #include "protocol/sender/membership.h"
 
+#include <map>
 #include <utility>
 
 namespace treecast {
@@ -20,7 +21,8 @@ bool Membership::eject(const Fault& fault) {
   if (is_pending(fault.member)) return true;
   if (!can_eject({fault})) return false;
   ejected_members_.insert(fault.member);
-  append_notice(fault.member, fault.reason, fault.detail.substr(0, kMaxDetailSize));
+  append_notice(fault.member, fault.reason, fault.detail.substr(0, kMaxDetailSize),
+                members_[fault.member].confirmed_end);
   return true;
 }
 
@@ -35,13 +37,11 @@ bool Membership::can_eject(const std::vector<Fault>& faults) const {
 void Membership::readmit(MemberIndex member) {
   if (is_pending(member)) return;
   ejected_members_.erase(member);
-  append_notice(member, std::nullopt, "");
+  append_notice(member, std::nullopt, "", members_[member].confirmed_end);
 }
 
 std::vector<Notice> Membership::record_roster_change(const Roster& whole_roster) {
-  for (MemberIndex member = 0; member < members_.size(); ++member) {
-    if (members_[member].is_ejected() && members_[member].notice->reason == EjectionReason::kRemoved) readmit(member);
-  }
+  restore_returning_members();
   const Topology& topology = *context_.topology;
   if (journal_.get_recorded_roster() == topology.encoded_roster) return {};
   std::vector<Notice> replacements;
@@ -80,6 +80,26 @@ std::vector<Notice> Membership::record_roster_change(const Roster& whole_roster)
   return replacements;
 }
 
+// --only neither starts nor ends an ejection. A removal from the roster ends it.
+void Membership::restore_returning_members() {
+  std::map<std::string, Notice, std::less<>> earlier_notices;
+  for (const Notice& notice : journal_.get_durable_notices()) {
+    if (!notice.is_deselection) earlier_notices[notice.member_name] = notice;
+  }
+  for (MemberIndex member = 0; member < members_.size(); ++member) {
+    const std::optional<Notice>& latest = members_[member].notice;
+    if (!latest || latest->reason != EjectionReason::kRemoved) continue;
+    const Notice& earlier = earlier_notices[latest->member_name];
+    const bool has_moved = latest->address != context_.get_address(member);
+    if (earlier.reason == EjectionReason::kOperator ||
+        (earlier.reason && earlier.reason != EjectionReason::kRemoved && !has_moved)) {
+      append_notice(member, earlier.reason, earlier.detail, earlier.durable_offset);
+    } else {
+      readmit(member);
+    }
+  }
+}
+
 std::span<const Notice> Membership::apply_durable_notices() {
   const std::vector<Notice>& notices = journal_.get_durable_notices();
   const auto new_notices = std::span(notices).subspan(std::exchange(applied_count_, notices.size()));
@@ -102,11 +122,12 @@ std::span<const Notice> Membership::apply_durable_notices() {
   return new_notices;
 }
 
-void Membership::append_notice(MemberIndex member, std::optional<EjectionReason> reason, std::string detail) {
+void Membership::append_notice(MemberIndex member, std::optional<EjectionReason> reason, std::string detail,
+                               Offset durable_offset) {
   pending_members_.insert_value(member);
   ++notice_count_;
   journal_.append({context_.get_announcement().transfer.id, std::string(context_.get_name(member)), ++sequence_number_,
-                   reason, members_[member].confirmed_end, std::move(detail)});
+                   reason, durable_offset, std::move(detail)});
 }
 
 }  // namespace treecast

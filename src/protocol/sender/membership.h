@@ -37,7 +37,10 @@ class Membership {
   }
 
  private:
-  void append_notice(MemberIndex member, std::optional<EjectionReason> reason, std::string detail);
+  /// Replaces the removal notice of each member that the roster or the selection includes again.
+  void restore_returning_members();
+  void append_notice(MemberIndex member, std::optional<EjectionReason> reason, std::string detail,
+                     Offset durable_offset);
 
   const TransferContext& context_;
   MembershipJournal& journal_;
