@@ -1,19 +1,26 @@
-"""A `rollback` that lacks the key of the current version leaves that version's gates open."""
+"""A `rollback` whose `sender.key` lacks the key of the current version leaves that version's gates open."""
 
 import pytest
 from decision_support import push_versions, run_operation
-from known_bugs import expect_bug, mark_open_bug
+from stored_release import encode_record, encode_varints, read_record
 from support import probe_gate, start_operation, wait_for_version
 from test_upgrade_after_rotation import restart_receivers
 
 from tools.testbed.nodes import run_treecast
 from tools.testbed.spec import DataPath
 
-OPEN_BUG = mark_open_bug("repeated-rollback-closes-gates-after-rotation", strict=False)
+
+def remove_signing_keys(state_directory):
+    """Rewrites the summary of an imported log as release 0.4.0 stored it: without its last field, the 32-byte key."""
+    (path,) = state_directory.rglob("summary")
+    body, field_header = read_record(path), encode_varints(8 << 3 | 2, 32)
+    assert body[:-32].endswith(field_header)
+    path.write_bytes(encode_record(body[:-32].removesuffix(field_header)))
 
 
-@pytest.mark.parametrize("removes_old_key", [False, pytest.param(True, marks=OPEN_BUG)])
-def test_repeated_rollback_from_another_state_keeps_the_gates_open(start_cluster, removes_old_key):
+@pytest.mark.parametrize("is_key_unrecorded", [False, True])
+@pytest.mark.parametrize("removes_old_key", [False, True])
+def test_repeated_rollback_from_another_state_keeps_the_gates_open(start_cluster, removes_old_key, is_key_unrecorded):
     cluster = start_cluster(3, data_path=DataPath.LOOPBACK)
     push_versions(cluster, 1)
     new_directory = cluster.directory / "new-keys"
@@ -27,8 +34,13 @@ def test_repeated_rollback_from_another_state_keeps_the_gates_open(start_cluster
     if removes_old_key:
         sender_key_path.write_text(new_key)
 
-    start_operation(cluster, "rollback", "--version", "v1", "--deadline=3s", state_name="other-state").wait_for_exit(60)
+    if is_key_unrecorded:
+        remove_signing_keys(cluster.directory / "other-state")
 
+    sender = start_operation(cluster, "rollback", "--version", "v1", "--deadline=20s", state_name="other-state")
+
+    is_refused = removes_old_key and is_key_unrecorded
+    assert sender.wait_for_exit(60) == (2 if is_refused else 0), sender.describe_log()
+    assert ("sent with another --key" in sender.read_log()) == is_refused
     exit_codes = [probe_gate(receiver, "v1") for receiver in cluster.receivers]
-    with expect_bug():
-        assert exit_codes == [0, 0, 0]
+    assert exit_codes == [0, 0, 0]

@@ -56,9 +56,8 @@ std::optional<LabelSearch::Result> MemberHistory::import_label(const std::string
 }
 
 void MemberHistory::start_import(const CommonLog& log, const Digest& configuration_digest) {
-  if (log.holders.empty() || load_log_summary(store_.get_file_system(), store_.get_directory(), log.log.identity.id)) {
-    return;
-  }
+  const auto summary = load_log_summary(store_.get_file_system(), store_.get_directory(), log.log.identity.id);
+  if (log.holders.empty() || (summary && can_identify_signing_key(store_, *summary))) return;
   configuration_digest_ = configuration_digest;
   imports_.push_back(log);
 }
@@ -173,7 +172,7 @@ void MemberHistory::finish_download() {
       runtime_.get_workers().get_executors().write,
       [this, identity = imports_.front().log.identity, keys] {
         import_frame_file(store_.get_file_system(), store_.get_directory(), *download_file_, identity,
-                          configuration_digest_, Verifier(keys));
+                          configuration_digest_, keys);
       },
       [this] {
         download_file_.reset();

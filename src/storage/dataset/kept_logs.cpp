@@ -21,15 +21,18 @@ uint64_t get_frame_file_size(FileSystem& file_system, const Path& log_directory)
 /// Collects the summary of a log from its frames.
 class SummaryBuilder {
  public:
-  SummaryBuilder(LogSummary summary, const Verifier& verifier) : summary_(std::move(summary)), verifier_(verifier) {}
+  SummaryBuilder(LogSummary summary, const std::vector<PublicKey>& keys) : summary_(std::move(summary)), keys_(keys) {}
 
   void add_frame(const FrameHeader& header, ByteView bytes) {
     checksum_ = extend_checksum(checksum_, header);
     // The trailer's checksum covers the content headers, which spares a signature check for each.
     if (header.kind != FrameKind::kManifest && header.kind != FrameKind::kTrailer) return;
     const ByteView payload = bytes.subspan(header.get_header_size());
-    is_valid_ = is_valid_ && verify_frame_header(bytes, summary_.identity.id, header.log_offset, verifier_) &&
-                verify_frame_payload(header, payload);
+    const auto key = std::ranges::find_if(keys_, [&](const PublicKey& candidate) {
+      return verify_frame_header(bytes, summary_.identity.id, header.log_offset, Verifier({candidate})).has_value();
+    });
+    if (key != keys_.end()) summary_.signing_key = *key;
+    is_valid_ = is_valid_ && key != keys_.end() && verify_frame_payload(header, payload);
     if (header.kind == FrameKind::kManifest) summary_.content_begin = get_end_position(header);
     if (encoded_trailer_.empty()) summary_.content_end = get_begin_position(header);
     summary_.log_size = header.get_log_end();
@@ -48,12 +51,14 @@ class SummaryBuilder {
       return std::nullopt;
     }
     summary_.trailer = std::move(*trailer);
+    // A `send` can resume only a log that has its own key.
+    if (summary_.signing_key != keys_.back()) summary_.configuration_digest = {};
     return std::move(summary_);
   }
 
  private:
   LogSummary summary_;
-  const Verifier& verifier_;
+  const std::vector<PublicKey>& keys_;
   Digest checksum_{};
   Bytes encoded_trailer_;
   bool is_valid_ = true;
@@ -106,10 +111,11 @@ std::map<Offset, Bytes> read_frame_file(FileSystem& file_system, const Path& dat
 }
 
 void import_frame_file(FileSystem& file_system, const Path& state_directory, File& frame_file,
-                       const TransferIdentity& identity, const Digest& configuration_digest, const Verifier& verifier) {
+                       const TransferIdentity& identity, const Digest& configuration_digest,
+                       const std::vector<PublicKey>& keys) {
   const auto header_file = file_system.open_file(get_header_path(state_directory, identity.id), OpenMode::kWrite);
   uint64_t header_file_size = 0;
-  SummaryBuilder builder({identity, configuration_digest}, verifier);
+  SummaryBuilder builder({identity, configuration_digest}, keys);
   scan_frame_file(frame_file, [&](const FrameHeader& header, ByteView bytes) {
     builder.add_frame(header, bytes);
     if (header.kind != FrameKind::kContent) return;

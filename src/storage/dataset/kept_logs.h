@@ -16,8 +16,10 @@ std::map<Offset, Bytes> read_frame_file(FileSystem& file_system, const Path& dat
 
 /// Stores the content headers of `frame_file` as those of a transfer in `state_directory`, which is
 /// SenderStore::get_directory(). Also stores its LogSummary if a signed trailer confirms the manifest and every header,
-/// or else its manifest if `identity` has a label.
+/// or else its manifest if `identity` has a label. The signer must be one of `keys`, and `configuration_digest` belongs
+/// to the last of them.
 void import_frame_file(FileSystem& file_system, const Path& state_directory, File& frame_file,
-                       const TransferIdentity& identity, const Digest& configuration_digest, const Verifier& verifier);
+                       const TransferIdentity& identity, const Digest& configuration_digest,
+                       const std::vector<PublicKey>& keys);
 
 }  // namespace treecast

@@ -64,7 +64,13 @@ PublicKey find_signing_key(const SenderStore& state, const TransferRequest& requ
   for (const PublicKey& key : keys) {
     if (is_dataset_signed_by(state, summary.identity.id, key)) return key;
   }
-  if (summary.configuration_digest == request.build_record(state).configuration_digest) return keys.back();
+  // Only for a log that this state has signed does the configuration show the key. A wrong key would verify no frame,
+  // so the members would close the version's gate.
+  if (!can_identify_signing_key(state, summary) &&
+      load_sent_label(state.get_file_system(), state.get_directory(), summary.identity.version) &&
+      summary.configuration_digest == request.build_record(state).configuration_digest) {
+    return keys.back();
+  }
   throw UsageError(fmt::format(
       "cannot roll back to version {:?}: it was sent with another --key; append that key's line to the file",
       summary.identity.version));

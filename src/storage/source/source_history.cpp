@@ -30,6 +30,12 @@ struct FileDigestsRecord {
   void visit_fields(auto& visit) { visit(digests); }
 };
 
+Bytes read_first_header(const SenderStore& state, TransferId transfer_id) {
+  const Path path = get_header_path(state.get_directory(), transfer_id);
+  if (!state.get_file_system().get_status(path)) return {};
+  return read_header_bytes(*state.get_file_system().open_file(path, OpenMode::kRead), 0);
+}
+
 }  // namespace
 
 std::optional<SentLabel> load_sent_label(FileSystem& file_system, const Path& directory, const std::string& label) {
@@ -117,11 +123,13 @@ std::vector<Digest> load_file_digests(FileSystem& file_system, const Path& direc
 }
 
 bool is_dataset_signed_by(const SenderStore& state, TransferId transfer_id, const PublicKey& key) {
-  const Path path = get_transfer_directory(state.get_directory(), transfer_id) / "headers";
-  if (!state.get_file_system().get_status(path)) return false;
-  const Bytes bytes = read_header_bytes(*state.get_file_system().open_file(path, OpenMode::kRead), 0);
+  const Bytes bytes = read_first_header(state, transfer_id);
   const std::optional<FrameHeader> header = decode_frame_header(bytes);
   return header && verify_frame_header(bytes, transfer_id, header->log_offset, Verifier({key}));
+}
+
+bool can_identify_signing_key(const SenderStore& state, const LogSummary& summary) {
+  return summary.signing_key || decode_frame_header(read_first_header(state, summary.identity.id));
 }
 
 std::vector<PublicKey> list_signing_keys(const SenderStore& state, const std::string& label) {

@@ -52,7 +52,7 @@ struct LogSummary {
   LogPosition content_begin;
   LogPosition content_end;
   Offset log_size = 0;
-  std::optional<PublicKey> signing_key;  ///< Unset if this sender did not sign the log, or did so as release 0.1.0.
+  std::optional<PublicKey> signing_key;  ///< Unset if release 0.1.0 signed the log, or one before 0.5.0 imported it.
 
   bool decode_version1(ByteView body);
   void visit_fields(auto& visit) {
@@ -75,7 +75,9 @@ void save_file_digests(FileSystem& file_system, const Path& directory, TransferI
 std::vector<Digest> load_file_digests(FileSystem& file_system, const Path& directory, const LogSummary& summary);
 /// True if `key` has signed the frame headers that `state` stores for a transfer.
 bool is_dataset_signed_by(const SenderStore& state, TransferId transfer_id, const PublicKey& key);
-/// The keys with which `state` has signed its delivered transfers of `label`.
+/// True if `summary` names its key, or is_dataset_signed_by() has a header to check. Empty files have none.
+bool can_identify_signing_key(const SenderStore& state, const LogSummary& summary);
+/// The keys that have signed the transfers of `label` that `state` has delivered.
 std::vector<PublicKey> list_signing_keys(const SenderStore& state, const std::string& label);
 
 /// Records that a transfer's source changed, which its fingerprint may not show.
