@@ -9,7 +9,6 @@ import struct
 import subprocess
 
 import pytest
-from known_bugs import expect_bug, mark_open_bug
 from installation import JOB_USER_ID, SERVICE_USER_ID
 from storage_support import copy_binary, get_version_directory, requires_root, run_as_user, start_as_service_user
 from support import DATASET, MB, push_dataset, wait_for_version
@@ -152,29 +151,32 @@ def create_earlier_label(cluster, release, mode):
     return source
 
 
-@mark_open_bug("earlier-label-keeps-wider-permissions")
-def test_label_of_an_earlier_release_admits_no_user_whom_a_parent_denies(start_cluster):
+@pytest.mark.parametrize("release, mode", [("0.1.0", 0o750), ("0.2.0", 0o755)])
+def test_label_of_an_earlier_release_admits_no_user_whom_a_parent_denies(start_cluster, release, mode):
     cluster = start_cluster(1, data_path=DataPath.LOOPBACK)
-    source = create_earlier_label(cluster, "0.2.0", 0o755)
+    source = create_earlier_label(cluster, release, mode)
     os.utime(source / "data", (0, 0))
-    cluster.start_send(source, DATASET, "--version", "v1").wait_for_report()
-    mode = get_version_directory(cluster.receivers[0], "v1").stat().st_mode & 0o777
-    with expect_bug():
-        assert mode == 0o500
+
+    sender = cluster.start_send(source, DATASET, "--version", "v1")
+
+    assert sender.wait_for_exit(60) == 2
+    assert f'"{source.parent}" denies; send the source with a new --version' in sender.read_log()
+    assert not get_version_directory(cluster.receivers[0], "v1").exists()
+    push_dataset(cluster, source, "--version", "v2")
+    assert get_version_directory(cluster.receivers[0], "v2").stat().st_mode & 0o777 == 0o500
 
 
 @pytest.mark.parametrize("release, mode", [("0.1.0", 0o750), ("0.2.0", 0o755)])
 def test_label_of_an_earlier_release_accepts_its_unchanged_source(start_cluster, release, mode):
     cluster = start_cluster(1, data_path=DataPath.LOOPBACK)
     source = create_earlier_label(cluster, release, mode)
-    assert cluster.start_send(source, DATASET, "--version", "v1").wait_for_exit(60) == 2
+    options = ["--version", "v1", "--ignore-parent-modes"]
+    assert cluster.start_send(source, DATASET, *options).wait_for_exit(60) == 2
 
     os.utime(source / "data", (0, 0))
-    sender = cluster.start_send(source, DATASET, "--version", "v1")
+    sender = cluster.start_send(source, DATASET, *options)
     sender.wait_for_report()
-    assert "keeps the permissions that an earlier release sent" in sender.read_log()
-    push_dataset(cluster, source, "--version", "v2")
-    assert get_version_directory(cluster.receivers[0], "v2").stat().st_mode & 0o777 == 0o500
+    assert ("keeps the permissions that an earlier release sent" in sender.read_log()) == (release == "0.1.0")
 
 
 def test_gate_of_each_group_covers_its_directories(start_cluster):

@@ -53,25 +53,41 @@ SourceTree scan_continued_source(const SenderStore& state, const DatasetRequest&
   return tree;
 }
 
-/// A version keeps the permissions that an earlier release gave it, because its checksum covers them.
+/// Returns the source as release 0.2.0 or earlier scanned it, if the label that `dataset` continues needs that in place
+/// of `tree`: a checksum covers the permissions. Throws UsageError if those admit a user whom a parent directory
+/// denies.
+std::optional<SourceTree> scan_earlier_source(const SenderStore& state, const DatasetRequest& dataset,
+                                              const SourceTree& tree) {
+  const std::optional<Digest> earlier_digest = find_earlier_manifest(state, dataset);
+  if (!earlier_digest || earlier_digest == tree.compute_fingerprint().manifest_digest) return std::nullopt;
+  for (const AccessRules rules : {AccessRules::kRelease020, AccessRules::kRelease010}) {
+    SourceOptions options = dataset.source_options;
+    options.access_rules = rules;
+    SourceTree earlier_tree = scan_continued_source(state, dataset, options);
+    if (earlier_digest != earlier_tree.compute_fingerprint().manifest_digest) continue;
+    if (tree.restricting_directories.empty()) return earlier_tree;
+    // As for any changed source, the send generates another label.
+    if (!dataset.version && state.get_transfer()->identity.has_generated_label) break;
+    throw UsageError(
+        fmt::format("an earlier release began version {:?} with permissions that admit users whom the parent directory "
+                    "{:?} denies; "
+                    "send the source with a new --version, or keep those permissions with --ignore-parent-modes",
+                    dataset.version ? *dataset.version : state.get_transfer()->identity.version,
+                    tree.restricting_directories.begin()->string()));
+  }
+  return std::nullopt;
+}
+
 SourceTree scan_version_source(const SenderStore& state, const DatasetRequest& dataset) {
-  SourceOptions options = dataset.source_options;
-  SourceTree tree = scan_continued_source(state, dataset, options);
+  SourceTree tree = scan_continued_source(state, dataset, dataset.source_options);
   for (const Path& path : tree.skipped_directories) {
     dataset.log_warning(fmt::format("skipping the unreadable directory {:?}", path.string()));
   }
-  const std::optional<Digest> earlier_digest = find_earlier_manifest(state, dataset);
-  if (earlier_digest && earlier_digest != tree.compute_fingerprint().manifest_digest) {
-    for (const AccessRules rules : {AccessRules::kRelease020, AccessRules::kRelease010}) {
-      options.access_rules = rules;
-      SourceTree earlier_tree = scan_continued_source(state, dataset, options);
-      if (earlier_digest != earlier_tree.compute_fingerprint().manifest_digest) continue;
-      dataset.log_warning(
-          fmt::format("this version keeps the permissions that an earlier release sent, which ignore {}; a new "
-                      "--version applies them",
-                      rules == AccessRules::kRelease020 ? "parent directories" : "groups and parent directories"));
-      return earlier_tree;
-    }
+  if (std::optional<SourceTree> earlier_tree = scan_earlier_source(state, dataset, tree)) {
+    dataset.log_warning(
+        "this version keeps the permissions that an earlier release sent, which give a group no access "
+        "of its own; a new --version does");
+    return std::move(*earlier_tree);
   }
   for (const uint32_t group_id : tree.unnamed_group_ids) {
     if (const std::optional<TransferRecord>& previous = state.get_transfer()) {
