@@ -160,7 +160,7 @@ seeds are from another range.
 | Seeds | Diagnosis |
 | --- | --- |
 | 11001474, 11003638 | [A discarded chunk was never requested](bugs/failed-chunk-is-never-requested.md) |
-| 11002088 | [An open bug](bugs/removed-member-keeps-gate-closed.md): a removed member's repair never ends |
+| 11002088 | [A bug](bugs/removed-member-keeps-gate-closed.md): a removed member's repair never ends |
 | 12001381 | A wrong check. After a read error, a dataset's source releases its log so that the members fetch from each other, and a reload announces that |
 | 12001615 | A wrong simulation. A failed start had recorded another transfer of the stream's name, so readers must name theirs, as with `tail --transfer` |
 

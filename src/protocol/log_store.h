@@ -225,6 +225,8 @@ class Replica : public LogReader {
   virtual void save_announcement(const Signed<Announcement>& announcement) = 0;
   /// A blocked replica stays at ReplicaStatus::is_publishable.
   virtual void set_publication_blocked(bool /*is_blocked*/) {}
+  /// No bytes arrive for a stopped replica, so it leaves a version that it cannot publish to the store's audits.
+  virtual void set_stopped(bool /*is_stopped*/) {}
   /// Stores this receiver's latest notice.
   virtual void save_notice(const Signed<Notice>& notice) = 0;
   /// Replaces StoredTransfer::neighbour_notices. A storage error is ignored.

@@ -206,6 +206,7 @@ void HeldTransfer::poll_session(PollTimer& timer) {
     roster_fetcher_->poll(timer);
     if (recorded_topology_ || roster_fetcher_->get_topology()) start_session(timer.now);
   }
+  replica_->set_stopped(!session_ && (is_absent_from_roster_ || is_session_blocked()));
   // An interrupted run that a later one has stopped is repaired and served, but must not spread to further members.
   const bool is_stopped = phase == TransferPhase::kActive && (is_superseded_ || is_removed());
   if (session_) session_->poll(timer, /*makes_offers=*/!is_stopped);

@@ -90,7 +90,18 @@ void DiskReplica::check_files() {
 bool DiskReplica::is_publishing(const TransferIdentity& transfer) const {
   // Without a commit, a verified log may wait forever.
   if (pipeline_ && pipeline_->get_checksum() && !may_publish()) return false;
-  return transfer == context_.transfer && !context_.status.is_aborted(announcement_.value.phase);
+  return transfer == context_.transfer && !context_.status.is_aborted(announcement_.value.phase) && !is_stalled();
+}
+
+bool DiskReplica::is_stalled() const {
+  return is_stopped_ && pipeline_ && !pipeline_->has_unloaded_bytes() &&
+         (!context_.status.is_publishable || is_publication_blocked_);
+}
+
+void DiskReplica::set_stopped(bool is_stopped) {
+  // An audit may have reopened the version's gate, so the pipeline must not continue its repair.
+  if (!is_stopped && is_stalled() && context_.transfer.kind == TransferKind::kDataset) restart_verification();
+  is_stopped_ = is_stopped;
 }
 
 bool DiskReplica::may_publish() const {

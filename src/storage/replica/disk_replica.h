@@ -27,6 +27,8 @@ class DiskReplica final : public Replica {
   void load_label(const std::string& dataset);
   /// True if this replica re-verifies and publishes `transfer`.
   bool is_publishing(const TransferIdentity& transfer) const;
+  /// True if a stopped replica has read what is stored, and cannot publish it.
+  bool is_stalled() const;
   const TransferIdentity& get_transfer() const { return context_.transfer; }
   /// True if this replica's staged files may be deleted for `other`. Call restart_verification() after that.
   bool yields_space_to(const Announcement& other) const;
@@ -57,6 +59,7 @@ class DiskReplica final : public Replica {
   void set_live_cursor(std::optional<Offset> frame_begin) override;
   void save_announcement(const Signed<Announcement>& announcement) override;
   void set_publication_blocked(bool is_blocked) override { is_publication_blocked_ = is_blocked; }
+  void set_stopped(bool is_stopped) override;
   void save_notice(const Signed<Notice>& notice) override;
   void save_neighbour_notices(const std::vector<Signed<Notice>>& notices) override;
 
@@ -93,6 +96,7 @@ class DiskReplica final : public Replica {
   size_t change_restart_count_ = 0;  ///< Restarts for StoredDataChangedError since the last publication.
   Offset release_offset_ = 0;
   bool is_publication_blocked_ = false;
+  bool is_stopped_ = false;
   bool is_damage_check_deferred_ = false;
   bool is_read_cache_used_ = false;  ///< Since the last free_idle_memory().
   bool may_hold_memory_ = false;

@@ -93,9 +93,9 @@ std::unique_ptr<Replica> DiskReplicaStore::create_replica(const Signed<Announcem
 }
 
 TimePoint DiskReplicaStore::poll(TimePoint now) {
-  // A replica marks its version during a repair, and may be closed before it has finished.
-  if (std::ranges::any_of(unpublished_replicas_, [](const auto& entry) { return entry.expired(); }))
-    auditor_.record_possible_mark();
+  // A replica marks its version during a repair, and may be closed or stopped before it has finished.
+  const auto has_given_up = [](const auto& entry) { return entry.expired() || entry.lock()->is_stalled(); };
+  if (std::ranges::any_of(unpublished_replicas_, has_given_up)) auditor_.record_possible_mark();
   unpublished_replicas_.clear();
   auditor_.resume_deferred_audits();
   failed_transfer_ids_.clear();
@@ -111,7 +111,8 @@ TimePoint DiskReplicaStore::poll(TimePoint now) {
     deadline = std::min(deadline, replica_deadline);
     const bool is_idle = replica->get_status().published_digest && !replica->get_status().failure;
     if (is_sweep && (!is_idle || sweep_timer_.must_stay_active(replica_deadline))) active_replicas_.push_back(entry);
-    if (replica->get_transfer().kind == TransferKind::kDataset && !replica->get_status().published_digest)
+    if (replica->get_transfer().kind == TransferKind::kDataset && !replica->get_status().published_digest &&
+        !replica->is_stalled())
       unpublished_replicas_.push_back(entry);
     if (replica->get_status().failure) failed_transfer_ids_.insert(replica->get_transfer().id);
   }

@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "known_bugs.h"
 #include "operator_fixture.h"
 #include "storage/dataset/catalog.h"
 #include "storage/dataset/version_checker.h"
@@ -42,7 +41,8 @@ TEST_F(Operator, VersionReopensAfterALaterCommandHasEndedTheRepairOfItsUnreadabl
   fleet.run_until_exit(0);
   ASSERT_TRUE(fleet.get_result(0).is_delivered);
 
-  expect_open_bug("removed-member-keeps-gate-closed", "missed", [&] { fleet.run_until_settled(); });
+  fleet.run_until_settled();
+  EXPECT_TRUE(Catalog(machine.file_system, kDataDirectory).find_usable_version(kDatasetName, "v1"));
 }
 
 TEST_F(Operator, VersionThatHasReplacedACopyKeepsItsLogWhileItsRecordIsUnreadable) {
