@@ -7,6 +7,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "treecast/error.h"
 
@@ -41,6 +42,9 @@ struct ReceiverOptions {
 
   /// All kept versions are hashed again this often, so that corruption is found and repaired. Zero disables that.
   std::chrono::nanoseconds audit_interval = std::chrono::hours(7 * 24);
+  /// If set, called at each reload, which applies only the keys. Returns the names of the other settings that have
+  /// changed in their source, such as a configuration file. The reload names them, or the Error that this throws.
+  std::function<std::vector<std::string>()> list_changed_settings;
 };
 
 /// A resident receiver: accepts every transfer that names it, and serves its neighbours in the trees.

@@ -71,6 +71,9 @@ struct SenderOptions {
   /// A supervisor repeats the push after a temporary failure. The repetition is then superseded by every command that
   /// began after the first attempt.
   bool is_repeated_on_failure = false;
+  /// If set, called at each reload, which applies only the roster. Returns the names of the other settings that have
+  /// changed in their source, such as a configuration file. The reload names them, or the Error that this throws.
+  std::function<std::vector<std::string>()> list_changed_settings;
 };
 
 struct DatasetInput {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
+#include <filesystem>
 #include <set>
 
 #include "base/bytes.h"
@@ -119,16 +120,39 @@ void apply_settings(CLI::App& command, const Settings& settings, AssignedOptions
   }
 }
 
-void apply_config_file(CLI::App& command, const std::string& path, AssignedOptions& assigned) {
-  const toml::table document = parse_config_file(path);
-  Settings top_level = normalize_keys(document);
-  validate_keys(*command.get_parent(), top_level);
-  const auto section = top_level.find(command.get_name());
-  if (section != top_level.end() && section->second->is_table()) {
-    apply_settings(command, normalize_keys(*section->second->as_table()), assigned);
+/// Calls `visit` with each table that applies to `command`, from the highest precedence to the lowest.
+void visit_settings(CLI::App& command, const std::vector<std::string>& paths,
+                    const std::function<void(const Settings&)>& visit) {
+  for (auto path = paths.rbegin(); path != paths.rend(); ++path) {
+    const toml::table document = parse_config_file(*path);
+    Settings top_level = normalize_keys(document);
+    validate_keys(*command.get_parent(), top_level);
+    const auto section = top_level.find(command.get_name());
+    if (section != top_level.end() && section->second->is_table()) visit(normalize_keys(*section->second->as_table()));
+    std::erase_if(top_level, [](const auto& setting) { return setting.second->is_table(); });
+    visit(top_level);
   }
-  std::erase_if(top_level, [](const auto& setting) { return setting.second->is_table(); });
-  apply_settings(command, top_level, assigned);
+}
+
+using ArgumentsByKey = std::map<std::string, std::vector<std::string>>;
+
+/// Returns what `paths` supply to `command`, without the options that its command line overrides.
+ArgumentsByKey read_arguments(CLI::App& command, const std::vector<std::string>& paths) {
+  const auto is_on_command_line = [&](const CLI::Option* option) {
+    return std::ranges::count(command.parse_order(), option) > 0;
+  };
+  ArgumentsByKey arguments;
+  visit_settings(command, paths, [&](const Settings& settings) {
+    for (const auto& [key, value] : settings) {
+      const CLI::Option* option = find_option(command, key);
+      if (option == nullptr) continue;
+      const bool is_overridden = arguments.contains(key) || is_on_command_line(option) ||
+                                 std::ranges::any_of(option->get_excludes(), is_on_command_line);
+      if (is_overridden && key != kCumulativeKey) continue;
+      std::ranges::move(format_arguments(*option, *value), std::back_inserter(arguments[key]));
+    }
+  });
+  return arguments;
 }
 
 }  // namespace
@@ -138,7 +162,7 @@ void add_config_option(CLI::App& command) {
   // it checks required options.
   const auto apply_files = [&command](const std::vector<std::string>& paths) {
     AssignedOptions assigned;
-    for (auto path = paths.rbegin(); path != paths.rend(); ++path) apply_config_file(command, *path, assigned);
+    visit_settings(command, paths, [&](const Settings& settings) { apply_settings(command, settings, assigned); });
   };
   command
       .add_option_function<std::vector<std::string>>(
@@ -148,6 +172,19 @@ void add_config_option(CLI::App& command) {
       ->allow_extra_args(false)
       ->configurable(false)
       ->type_name("FILE");
+}
+
+std::function<std::vector<std::string>()> watch_config_files(CLI::App& command) {
+  std::vector<std::string> paths = command.get_option("--config")->results();
+  std::erase_if(paths, [](const std::string& path) { return !std::filesystem::is_regular_file(path); });
+  return [&command, paths, initial = read_arguments(command, paths)] {
+    ArgumentsByKey differences;
+    std::ranges::set_symmetric_difference(initial, read_arguments(command, paths),
+                                          std::inserter(differences, differences.end()));
+    std::vector<std::string> keys;
+    for (const auto& entry : differences) keys.push_back(entry.first);
+    return keys;
+  };
 }
 
 }  // namespace treecast

@@ -8,4 +8,8 @@ namespace treecast {
 /// subcommand's section, then from the top level. An invalid file makes parsing throw UsageError with the line number.
 void add_config_option(CLI::App& command);
 
+/// Reads the --config files of the parsed `command`, which must outlive the result. That function reads them again, and
+/// returns the keys whose value for `command` has changed. Both throw UsageError. A pipe is not read again.
+std::function<std::vector<std::string>()> watch_config_files(CLI::App& command);
+
 }  // namespace treecast

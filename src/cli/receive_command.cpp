@@ -2,6 +2,7 @@
 #include <systemd/sd-daemon.h>
 
 #include "cli/commands.h"
+#include "cli/config_file.h"
 #include "cli/options.h"
 #include "cli/signal_handler.h"
 #include "treecast/receiver.h"
@@ -63,7 +64,10 @@ void add_receive_command(CLI::App& application) {
       ->type_name("SIZE");
   command.add_flag("--public-streams", options->has_public_streams,
                    "Let all local users read streams, not only the receiver's group");
-  set_command_action(command, [options] { return run_receiver(*options); });
+  set_command_action(command, [&command, options] {
+    options->list_changed_settings = watch_config_files(command);
+    return run_receiver(*options);
+  });
 }
 
 }  // namespace treecast

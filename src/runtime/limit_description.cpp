@@ -10,6 +10,7 @@ std::string describe_limit_cause(const std::string& cause) {
       {"storage", "disk or hashing"},
       {"upstream", "slow parents"},
       {"max_rate", "--max-rate"},
+      {"max_site_rate", "--max-site-rate"},
       {"min_rate", "members below --min-rate"},
       {"source", "the source"},
       {"buffer_full", "the full --buffer"},

@@ -91,9 +91,14 @@ bool Announcement::is_valid() const {
 std::string_view to_string(EjectionReason reason) {
   constexpr std::array kNames{"below_rate_floor", "unreachable",  "never_seen",       "storage_error",
                               "spool_full",       "data_expired", "version_conflict", "wrong_name",
-                              "operator",         "removed",      "unknown"};
+                              "operator",         "removed",      "wrong_version",    "unknown"};
   static_assert(kNames.size() == static_cast<size_t>(EjectionReason::kMaxValue) + 1);
   return kNames.at(static_cast<size_t>(reason));
+}
+
+bool is_absence(EjectionReason reason) {
+  return reason == EjectionReason::kUnreachable || reason == EjectionReason::kNeverSeen ||
+         reason == EjectionReason::kWrongVersion;
 }
 
 }  // namespace treecast

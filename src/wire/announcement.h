@@ -106,13 +106,17 @@ struct LabelBinding {
   uint64_t generation = 0;
   Digest checksum{};  ///< A revocation has all zeros unless it also bars these contents under other labels.
   ContentHashes content_hashes;
+  /// Keeps what the binding that this one replaces has shown; see may_be_dropped_fleet_version().
+  bool precedes_canaries = false;
 
   /// Also true if only modification times differ.
   bool has_contents(const Digest& other_checksum, const ContentHashes& other_hashes) const {
     return checksum == other_checksum || (content_hashes.data != 0 && content_hashes == other_hashes);
   }
   bool is_final() const { return state != BindingState::kProposed; }
-  void visit_fields(auto& visit) { visit(Fixed{label_hash}, state, generation, checksum, content_hashes); }
+  void visit_fields(auto& visit) {
+    visit(Fixed{label_hash}, state, generation, checksum, content_hashes, precedes_canaries);
+  }
 };
 
 /// Orders the bindings of one label by state and then by generation. A missing binding has the lowest rank.
@@ -220,13 +224,16 @@ enum class EjectionReason : uint8_t {
   kVersionConflict,  ///< The receiver holds different contents under the same version label.
   kWrongName,        ///< The roster address answers with another name.
   kOperator,
-  kRemoved,  ///< The roster no longer lists the member.
-  kUnknown,  ///< A reason that only a later release knows.
+  kRemoved,       ///< The roster no longer lists the member.
+  kWrongVersion,  ///< The member runs a release with another wire version.
+  kUnknown,       ///< A reason that only a later release knows.
   kMaxValue = kUnknown
 };
 
 /// The name used in reports, such as "below_rate_floor".
 std::string_view to_string(EjectionReason reason);
+/// True for the reasons of a member that was ejected because none of its reports arrived.
+bool is_absence(EjectionReason reason);
 
 /// A change of membership.
 struct Notice {

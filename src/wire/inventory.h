@@ -76,8 +76,9 @@ struct InventoryReply {
   uint64_t snapshot_id = 0;  ///< Random. Names one encoded Inventory; 0 while the member still collects it.
   uint64_t total_size = 0;
   Bytes part;
+  uint8_t wire_version = 0;  ///< 0 before release 0.5.0.
 
-  void visit_fields(auto& visit) { visit(software_version, Fixed{snapshot_id}, total_size, part); }
+  void visit_fields(auto& visit) { visit(software_version, Fixed{snapshot_id}, total_size, part, wire_version); }
 };
 
 /// A reply repeats the request's other fields.

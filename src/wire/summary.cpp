@@ -3,9 +3,10 @@
 namespace treecast {
 
 std::string_view to_string(RateLimitCause cause) {
-  constexpr std::array kNames{"probing",      "queueing", "loss",          "storage",      "upstream",
-                              "max_rate",     "min_rate", "source",        "buffer_full",  "no_feedback",
-                              "spool_window", "majority", "local_network", "spool_unread", "unknown"};
+  constexpr std::array kNames{"probing",       "queueing",     "loss",          "storage",
+                              "upstream",      "max_rate",     "min_rate",      "source",
+                              "buffer_full",   "no_feedback",  "spool_window",  "majority",
+                              "local_network", "spool_unread", "max_site_rate", "unknown"};
   static_assert(kNames.size() == static_cast<size_t>(RateLimitCause::kMaxValue) + 1);
   return kNames.at(static_cast<size_t>(cause));
 }

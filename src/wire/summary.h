@@ -60,10 +60,14 @@ enum class RateLimitCause : uint8_t {
   kMajority,     ///< Publication waits for a majority of the roster to accept the label.
   kLocalNetwork,
   kSpoolUnread,  ///< A stream spool is full of data that no reader has read. Also arises at a receiver.
-  kUnknown,      ///< A cause that only a later release knows.
+  kMaxSiteRate,
+  kUnknown,  ///< A cause that only a later release knows.
   kMaxValue = kUnknown
 };
 
+constexpr bool is_rate_cap(RateLimitCause cause) {
+  return cause == RateLimitCause::kMaxRate || cause == RateLimitCause::kMaxSiteRate;
+}
 /// The name used in status output, such as "max_rate".
 std::string_view to_string(RateLimitCause cause);
 

@@ -55,3 +55,14 @@ def test_later_push_does_not_wait_for_an_unselected_member(start_cluster, is_mem
 
     exit_code = sender.wait_for_exit(60)
     assert exit_code == 0, sender.describe_log()
+
+
+@pytest.mark.parametrize("command", ["send", "rollback"])
+def test_canary_that_is_selected_again_can_be_revoked(start_cluster, command):
+    cluster = start_cluster(MEMBER_COUNT, data_path=DataPath.LOOPBACK)
+    selection, source = select_members(*cluster.receivers[:2]), generate_small_source(cluster, 1)
+    run_operation(cluster, "send", source, "--version", "v1", *selection)
+    send_version(cluster, 2, *selection).wait_for_report()
+    run_operation(cluster, command, *([source] if command == "send" else []), "--version", "v1", *selection)
+
+    run_operation(cluster, "revoke", "--version", "v1")

@@ -1,5 +1,7 @@
 #include "protocol/inventory/inventory_responder.h"
 
+#include "crypto/datagram.h"
+
 namespace treecast {
 namespace {
 
@@ -11,7 +13,7 @@ constexpr size_t kMaxPartSize = 1100;
 std::optional<InventoryMessage> InventoryResponder::handle_message(const InventoryMessage& message) {
   const auto* request = std::get_if<InventoryRequest>(&message.body);
   if (request == nullptr) return std::nullopt;
-  InventoryReply reply{inputs_.software_version};
+  InventoryReply reply{.software_version = inputs_.software_version, .wire_version = kWireVersion};
   const Snapshot* snapshot = request->max_size > 0 ? find_or_start_snapshot(message.query_id, request->name) : nullptr;
   if (snapshot != nullptr) {
     reply.snapshot_id = snapshot->id;

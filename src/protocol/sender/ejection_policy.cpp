@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "protocol/sender/absence.h"
+
 namespace treecast {
 namespace {
 
@@ -108,9 +110,8 @@ void EjectionPolicy::evaluate_faults(Decisions& decisions, TimePoint now) {
     const bool has_expired = reason == EjectionReason::kDataExpired && record.is_ejected() &&
                              record.notice->reason != reason && record.notice->reason != EjectionReason::kOperator &&
                              record.notice->reason != EjectionReason::kBelowRateFloor;
-    const bool has_returned_with_conflict =
-        reason == EjectionReason::kVersionConflict && context_.is_stream() && record.is_ejected() &&
-        (record.notice->reason == EjectionReason::kNeverSeen || record.notice->reason == EjectionReason::kUnreachable);
+    const bool has_returned_with_conflict = reason == EjectionReason::kVersionConflict && context_.is_stream() &&
+                                            record.is_ejected() && is_absence(*record.notice->reason);
     if (!record.is_ejected() || has_expired || has_returned_with_conflict)
       decisions.ejections.push_back(reported.fault);
   }
@@ -245,9 +246,10 @@ void EjectionPolicy::evaluate_readmissions(const SourceStatus& source, Offset ma
 Fault EjectionPolicy::describe_absence(MemberIndex member) const {
   const std::map<MemberIndex, std::string>& address_errors = context_.topology->roster.address_errors;
   if (address_errors.contains(member)) return {member, EjectionReason::kNeverSeen, address_errors.at(member)};
-  return {member, members_[member].was_seen() ? EjectionReason::kUnreachable : EjectionReason::kNeverSeen,
-          fmt::format("no report from {} for {:.1f} s", context_.get_address(member).to_string(),
-                      to_seconds(timers_[member].silence))};
+  const Address& address = context_.get_address(member);
+  return build_absence_fault(
+      policy_, member, members_[member], address,
+      fmt::format("no report from {} for {:.1f} s", address.to_string(), to_seconds(timers_[member].silence)));
 }
 
 }  // namespace treecast

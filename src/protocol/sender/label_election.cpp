@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "protocol/sender/dropped_fleet_version.h"
 #include "protocol/sender/revoked_contents.h"
 
 namespace treecast {
@@ -93,8 +94,10 @@ Signed<LabelBinding> LabelElection::sign_binding(BindingState state) const {
   // A rollback reads no content, and its binding replaces the earlier one.
   const ContentHashes hashes =
       source_.content_hashes.data != 0 ? source_.content_hashes : find_content_hashes(quorum_, *source_.final_digest);
-  return Signed<LabelBinding>::create(
-      {label_hash_, state, context_.get_announcement().generation, *source_.final_digest, hashes}, signer_);
+  const Announcement& run = context_.get_announcement();
+  return Signed<LabelBinding>::create({label_hash_, state, run.generation, *source_.final_digest, hashes,
+                                       should_mark_binding(quorum_, run, *source_.final_digest)},
+                                      signer_);
 }
 
 std::string LabelElection::describe_wait() const {

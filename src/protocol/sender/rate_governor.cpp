@@ -84,13 +84,15 @@ void RateGovernor::update(const SubtreeStatistics& statistics, Duration feedback
   const Rate site_cap =
       statistics.has_capped_gap ? announcement.max_site_rate * kLiveSiteShare : announcement.max_site_rate;
   const Rate cap = std::min(announcement.max_rate, has_remote_site ? site_cap : kUnlimitedRate);
-  if (decision_.rate > cap * payload_share) decision_ = {cap * payload_share + Rate{1}, RateLimitCause::kMaxRate};
+  const RateLimitCause cap_cause =
+      cap < announcement.max_rate ? RateLimitCause::kMaxSiteRate : RateLimitCause::kMaxRate;
+  if (decision_.rate > cap * payload_share) decision_ = {cap * payload_share + Rate{1}, cap_cause};
   const Rate rate = capacity_limiter_.limit_rate(std::max(announcement.min_rate, kLowestRate), decision_.rate,
                                                  statistics.backlogged_rates, now);
   if (const auto& bucket = capacity_limiter_.get_limiting_bucket(); bucket && rate < decision_.rate)
     decision_ = describe_bucket(*bucket, rate);
   // In an uncapped group, the minority is mostly hosts that have just paused, and the capacity limit covers the others.
-  if (decision_.cause == RateLimitCause::kMaxRate || announcement.group.kind == GroupKind::kNone)
+  if (is_rate_cap(decision_.cause) || announcement.group.kind == GroupKind::kNone)
     apply_minority_limit(statistics.rates);
   if (lacks_feedback) decision_ = {std::min(decision_.rate * 0.1 + Rate{1}, kLowestRate), RateLimitCause::kNoFeedback};
   decision_.max_rate = announcement.max_rate * payload_share + Rate{1};

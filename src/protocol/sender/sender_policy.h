@@ -35,6 +35,10 @@ struct SenderPolicy {
   std::function<LabelBinding(const std::string& label)> find_sent_contents = [](const std::string&) {
     return LabelBinding();
   };
+  /// The release of the silent member at an address, if that is known to have another wire version.
+  std::function<std::optional<std::string>(const Address&)> find_incompatible_release = [](const Address&) {
+    return std::nullopt;
+  };
 };
 
 }  // namespace treecast

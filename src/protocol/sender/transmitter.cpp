@@ -107,7 +107,7 @@ void Transmitter::update_fallback(const RateGovernor::Decision& decision, Rate s
                     .is_send_blocked = std::exchange(is_send_blocked_, false),
                     .cause = decision.cause,
                     .is_group_policed = is_group_policed(role_.head.get_bindings(), now),
-                    .is_demand_met = is_idle_ || decision.cause == RateLimitCause::kMaxRate},
+                    .is_demand_met = is_idle_ || is_rate_cap(decision.cause)},
                    now);
 }
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "protocol/sender/absence.h"
+#include "protocol/sender/dropped_fleet_version.h"
 #include "protocol/sender/revoked_contents.h"
 
 namespace treecast {
@@ -13,17 +15,6 @@ constexpr Duration kAnswerTimeout = 400ms;
 /// A member may still report an earlier storage error while it applies the new entry.
 constexpr Duration kFaultTimeout = 2s;
 constexpr Duration kMaxLingerTime = 2s;
-
-/// Release 0.3.0 dropped the fleet's entry with its key. That version is older than the record's canaries.
-bool may_precede_canaries(const DesiredState& state, const std::string& label) {
-  if (state.announcements.empty()) return false;
-  const auto has_label = [&](const auto& entry) { return entry.value.transfer.version == label; };
-  const auto is_later_binding = [&](const LabelEntry& entry) {
-    return entry.label == label && entry.value.generation > state.announcements.back().value.generation;
-  };
-  return std::ranges::none_of(state.announcements, has_label) && std::ranges::none_of(state.cancellations, has_label) &&
-         std::ranges::none_of(state.labels, is_later_binding);
-}
 
 }  // namespace
 
@@ -189,10 +180,8 @@ std::optional<std::string> WithdrawalSession::check_revocation() const {
   if (state.is_revoked(inputs_.label)) return std::nullopt;
   const size_t current_count = std::ranges::count_if(
       quorum_.get_answers(), [](const VotePoller::Answer& answer) { return answer.reply && answer.reply->is_current; });
-  const std::string fleet_label = find_fleet_label(quorum_);
-  const bool may_be_fleet_version =
-      fleet_label.empty() && current_count > 0 && may_precede_canaries(state, inputs_.label);
-  if (2 * current_count > quorum_.get_answers().size() || fleet_label == inputs_.label || may_be_fleet_version) {
+  if (2 * current_count > quorum_.get_answers().size() || find_fleet_label(quorum_) == inputs_.label ||
+      (current_count > 0 && may_be_dropped_fleet_version(quorum_, inputs_.label))) {
     return fmt::format("cannot revoke version {:?}, which is the current one; roll back or send another first",
                        inputs_.label);
   }
@@ -293,8 +282,9 @@ void WithdrawalSession::update_members(TimePoint now) {
 }
 
 Fault WithdrawalSession::describe_absence(MemberIndex member, Duration silence) const {
-  return {member, members_[member].was_seen() ? EjectionReason::kUnreachable : EjectionReason::kNeverSeen,
-          fmt::format("no reply from {} for {:g} s", roster_.members[member].address.to_string(), to_seconds(silence))};
+  const Address& address = roster_.members[member].address;
+  return build_absence_fault(inputs_.policy, member, members_[member], address,
+                             fmt::format("no reply from {} for {:g} s", address.to_string(), to_seconds(silence)));
 }
 
 bool WithdrawalSession::eject_members(const std::vector<Fault>& faults) {

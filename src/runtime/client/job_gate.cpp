@@ -40,6 +40,12 @@ struct RehashState {
 
 std::string describe_transfer(const DatasetQuery& query, const std::optional<TransferStatus>& transfer) {
   const std::string subject = describe_query(query) + " is not complete";
+  if (!transfer && find_transfer_status(query.data_directory, TransferKind::kStream, query.name)) {
+    return fmt::format(
+        "{0} is a stream, and no dataset has that name: `wait` gates only datasets; "
+        "read the stream with `treecast tail {0}`",
+        query.name);
+  }
   if (!transfer) return subject + ": " + describe_missing_transfer(query.data_directory, TransferKind::kDataset);
   std::string state = transfer->state;
   if (transfer->state == "ejected") state += fmt::format(" ({})", transfer->ejection_reason.value_or(""));

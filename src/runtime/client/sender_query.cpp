@@ -38,7 +38,7 @@ SendStatus query_send_status(const SenderStateSummary& summary) {
   if (const auto reply = query_control_socket(summary.directory, {"status"})) return parse_send_status(*reply);
   const std::optional<SendStatus> withdrawal = load_interrupted_withdrawal(summary);
   SendStatus status = withdrawal ? *withdrawal : load_final_status(summary);
-  if (status.state == "interrupted" && is_control_socket_open(summary.directory)) {
+  if (status.state == "interrupted" && !status.finished_at && is_control_socket_open(summary.directory)) {
     status.state = "unresponsive";
   } else if (!withdrawal) {
     apply_revocation(summary, status);

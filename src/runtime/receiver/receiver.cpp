@@ -26,6 +26,7 @@
 #include "runtime/receiver/periodic_audit.h"
 #include "runtime/receiver/status_file.h"
 #include "runtime/system_errors.h"
+#include "runtime/unapplied_settings.h"
 #include "storage/fs/io_error.h"
 #include "storage/fs/posix_file_system.h"
 #include "storage/replica/disk_replica_store.h"
@@ -180,6 +181,7 @@ class Receiver::Implementation final : private PacketSink {
     } catch (const Error& error) {
       write_log(LogSeverity::kError, fmt::format("keeping the previous keys: {}", error.what()));
     }
+    report_unapplied_settings(options_.list_changed_settings);
   }
 
   void handle_message(const Message& message, const Address& source_address, TimePoint now) override {

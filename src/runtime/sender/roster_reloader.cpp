@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "runtime/log.h"
+#include "runtime/unapplied_settings.h"
 #include "topology/roster_change.h"
 
 namespace treecast {
@@ -13,6 +14,10 @@ namespace {
 
 /// The time that a producer may need to exit after a hang-up.
 constexpr Duration kHangUpWindow = 60s;
+
+std::string format_reply(const char* key, const std::string& text) {
+  return nlohmann::json{{key, text}}.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
 
 }  // namespace
 
@@ -40,6 +45,7 @@ void RosterReloader::poll(const Applier& apply) {
   if (waiting_responders_.empty()) return;
   reload_ = Reload{std::exchange(waiting_responders_, {}), configuration_, event_.get_signal_count()};
   const auto load_roster = [this] {
+    reload_->warning = report_unapplied_settings(options_.list_changed_settings);
     try {
       reload_->configuration = reload_send_roster(options_, reload_->configuration);
     } catch (const Error& error) {
@@ -52,7 +58,7 @@ void RosterReloader::poll(const Applier& apply) {
 std::optional<std::string> RosterReloader::finish_reload(const Applier& apply) const {
   const auto refuse_reload = [](const char* key, const std::string& cause) {
     write_log(LogSeverity::kError, "keeping the previous roster: " + cause);
-    return nlohmann::json{{key, cause}}.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+    return format_reply(key, cause);
   };
   if (reload_->error) return refuse_reload("roster_error", *reload_->error);
   const Topology& previous = *configuration_.whole_topology;
@@ -66,7 +72,7 @@ std::optional<std::string> RosterReloader::finish_reload(const Applier& apply) c
   const std::string summary = fmt::format("{} members: {} added, {} removed, {} moved", next.roster.members.size(),
                                           change.added_count, change.removed_count, change.moved_count);
   write_log(LogSeverity::kInfo, "reloaded the roster with " + summary);
-  return nlohmann::json{{"summary", summary}}.dump();
+  return format_reply("summary", reload_->warning ? summary + "; " + *reload_->warning : summary);
 }
 
 }  // namespace treecast

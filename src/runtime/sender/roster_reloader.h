@@ -31,6 +31,7 @@ class RosterReloader {
     SendConfiguration configuration;
     uint32_t signal_count = 0;
     std::optional<std::string> error;
+    std::optional<std::string> warning;
     bool is_loaded = false;
   };
 

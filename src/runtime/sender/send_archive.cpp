@@ -231,7 +231,8 @@ void SendArchive::update_absent_members(const SendReport& report) const {
   for (const ReportedEjection& ejection : report.ejected) {
     names.erase(ejection.name);
     if (ejection.reason == to_string(EjectionReason::kUnreachable) ||
-        ejection.reason == to_string(EjectionReason::kNeverSeen)) {
+        ejection.reason == to_string(EjectionReason::kNeverSeen) ||
+        ejection.reason == to_string(EjectionReason::kWrongVersion)) {
       names.insert(ejection.name);
     }
   }

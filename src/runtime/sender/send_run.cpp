@@ -47,6 +47,18 @@ std::string get_event_name(MemberEvent::Kind kind, const SendInput& input) {
   return kEventNames.at(static_cast<size_t>(kind));
 }
 
+ReleaseProber::Inputs build_prober_inputs(NodeRuntime& runtime, const SenderPolicy& policy) {
+  // The answer must arrive before the member is ejected.
+  return {.min_silence = std::clamp<Duration>(policy.eject_after / 2, kHeartbeatInterval, 2s),
+          .generate_random = generate_random<uint64_t>,
+          .find_neighbour_budget = find_neighbour_budget,
+          .send_request =
+              [&runtime](const InventoryMessage& request, const Address& address) {
+                runtime.send_inventory_message(request, address, /*key_index=*/0);
+              },
+          .log_warning = [](const std::string& text) { write_log(LogSeverity::kWarning, text); }};
+}
+
 /// A failure does not change the verdict, but an earlier run's report must not pass for this one's.
 void write_report_file(const Path& path, const std::string& text) try {
   replace_file(get_posix_file_system(), path, as_bytes(text));
@@ -82,6 +94,7 @@ SendRun::SendRun(const SenderOptions& options, SendConfiguration configuration, 
           {archive_.get_record(), apply_stored_rosters(archive_.get_record(), options, configuration_, quorum_runner_),
            signer_, configuration_.earlier_keys, options.forces_roster, configuration_.announcement.dscp,
            find_neighbour_budget, configuration_.policy.eject_after, start_time_, archive_.get_own_proposal()}),
+      release_prober_(build_prober_inputs(runtime_, configuration_.policy)),
       forces_roster_(options.forces_roster),
       is_repeated_on_failure_(options.is_repeated_on_failure && kind == TransferKind::kDataset),
       on_blocked_input_(options.on_blocked_input),
@@ -176,6 +189,8 @@ SendReport SendRun::run(const StopEvent& stop_event) {
                         announcement_.max_packet_size));
   Verdict verdict = run_sessions(stop_event);
   if (!verdict.is_delivered) verdict.failure = input_->describe_failure(verdict.failure);
+  if (const auto note = release_prober_.describe_incompatible_members(); note && !verdict.is_delivered)
+    verdict.failure += "; " + *note;
   if (!verdict.is_delivered && has_written_withdrawal_) {
     verdict.failure +=
         fmt::format("; `{}` had already written its entry, which still takes effect", input_->get_operation());
@@ -199,13 +214,15 @@ SendReport SendRun::run(const StopEvent& stop_event) {
   archive_.save_desired_state(quorum_.get_record().build_stored_record());
 
   observer_.report_progress(snapshot);
-  const SendStatus final_status = build_send_status(snapshot);
+  const bool is_stopped = verdict.is_stopped && drain_failure.empty();
+  SendStatus final_status = build_send_status(snapshot);
+  if (is_stopped && transfer.kind == TransferKind::kStream) final_status.state = "interrupted";
   if (http_server_) http_server_->set_final_status(final_status);
   SendReport report = build_send_report(snapshot);
   report.not_selected = list_unselected_members(configuration_);
   report.files = input_->list_files();
   report.forced_roster = forces_roster_;
-  report.is_stopped = verdict.is_stopped && drain_failure.empty();
+  report.is_stopped = is_stopped;
   if (session_) report.removed = session_->list_removed_names();
   std::erase_if(report.removed, [&](const std::string& name) {
     return configuration_.whole_topology->roster.find_member(name).has_value();
@@ -332,6 +349,7 @@ void SendRun::create_session(const std::optional<SenderSession::Handover>& hando
   policy.superseding_generations = superseding_generations_;
   policy.allows_revoked_contents = input_->allows_revoked_contents();
   policy.find_sent_contents = std::bind_front(&SendArchive::find_sent_contents, &archive_);
+  policy.find_incompatible_release = std::bind_front(&ReleaseProber::find_incompatible_release, &release_prober_);
   const SenderTransfer<SenderSource>& transfer = input_->get_transfer();
   const std::string& label = transfer.identity.version;
   topology_ = add_suppliers();
@@ -410,7 +428,8 @@ std::optional<TimePoint> SendRun::poll(TimePoint now) {
   // The input follows the session, whose release of data makes room in a stream's buffer.
   const bool is_progress_due = progress_timer_.restart_if_due(now);
   const TimePoint deadline =
-      std::min({operation_->poll(now), poll_input(is_progress_due, now), control_server_->poll(now)});
+      std::min({operation_->poll(now), poll_input(is_progress_due, now), control_server_->poll(now),
+                release_prober_.poll(topology_, operation_->get_members(), now)});
   archive_.save_own_proposal(quorum_.get_own_proposal());
   check_input_reopening(now);
   if (is_progress_due) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/inventory/release_prober.h"
 #include "protocol/sender/sender_session.h"
 #include "protocol/sender/withdrawal_session.h"
 #include "runtime/control/control_server.h"
@@ -38,6 +39,9 @@ class SendRun final : private PacketSink {
  private:
   void handle_message(const Message& message, const Address& source_address, TimePoint now) override;
   void handle_data(const DataHeader&, const Payload&, TimePoint) override {}
+  void handle_inventory_message(const InventoryMessage& message, const Address&, size_t, TimePoint now) override {
+    release_prober_.handle_message(message, now);
+  }
 
   std::unique_ptr<SendInput> create_input(const InputFactory& open_input, const SenderOptions& options,
                                           const StopEvent& stop_event);
@@ -81,6 +85,7 @@ class SendRun final : private PacketSink {
   MemberExchange exchange_;
   QuorumRunner quorum_runner_;
   RosterQuorum quorum_;
+  ReleaseProber release_prober_;
   const bool forces_roster_;
   const bool is_repeated_on_failure_;
   const std::function<void(const SendReport&)> on_blocked_input_;

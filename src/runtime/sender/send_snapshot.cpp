@@ -62,10 +62,7 @@ std::vector<std::string> find_racks_in_relay(const SendSnapshot& snapshot) {
 }
 
 /// Returns false if a member that was ejected for `reason` has stopped fetching.
-bool allows_catch_up(EjectionReason reason) {
-  return reason == EjectionReason::kUnreachable || reason == EjectionReason::kNeverSeen ||
-         reason == EjectionReason::kBelowRateFloor;
-}
+bool allows_catch_up(EjectionReason reason) { return is_absence(reason) || reason == EjectionReason::kBelowRateFloor; }
 
 std::string format_verdict_time(const SendSnapshot& snapshot) {
   return format_timestamp(snapshot.start_wall_time + (snapshot.verdict->time - snapshot.start_time));

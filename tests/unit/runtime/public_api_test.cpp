@@ -3,10 +3,12 @@
 
 #include <fstream>
 #include <future>
+#include <list>
 #include <thread>
 
 #include "net/udp_socket.h"
 #include "runtime/input_file.h"
+#include "runtime/node/node_runtime.h"
 #include "storage/source/sender_state.h"
 #include "temporary_directory.h"
 #include "treecast/data_directory.h"
@@ -30,6 +32,30 @@ class RunningReceiver {
 
  private:
   Receiver receiver_;
+  std::jthread thread_;
+};
+
+/// Answers only the inventory exchange, as a release with another wire version does.
+class InventoryOnlyMember final : private PacketSink {
+ public:
+  InventoryOnlyMember(const Path& key_file, InventoryReply reply)
+      : reply_(std::move(reply)),
+        runtime_({Address::from_ipv4(0x7f000001, 0)}, parse_receiver_keys(read_input_file(key_file)), *this),
+        thread_([this] { runtime_.run_until(stop_event_, [](TimePoint) { return kInfiniteFuture; }); }) {}
+  ~InventoryOnlyMember() override { stop_event_.set(); }
+
+  std::string get_address() const { return runtime_.get_local_address().to_string(); }
+
+ private:
+  void handle_inventory_message(const InventoryMessage& request, const Address& source_address, size_t key_index,
+                                TimePoint) override {
+    runtime_.send_inventory_message({reply_, request.query_id, request.member, request.sequence_number}, source_address,
+                                    key_index);
+  }
+
+  const InventoryReply reply_;
+  StopEvent stop_event_;
+  NodeRuntime runtime_;
   std::jthread thread_;
 };
 
@@ -92,6 +118,38 @@ TEST_F(PublicApiTest, GateAndStatusWorkAfterBothProcessesStop) {
   EXPECT_EQ(status.transfers.at(0).state, "complete");
   EXPECT_EQ(status.transfers.at(0).durable_offset, content.size());
   EXPECT_EQ(get_send_statuses(send.state_directory).at(0).members.at(0).confirmed_offset, content.size());
+}
+
+TEST_F(PublicApiTest, MemberOfAnotherWireVersionIsEjectedWithItsRelease) {
+  const InventoryOnlyMember outdated(receiver_options.key_file, {.software_version = "0.4.0"});
+  const InventoryOnlyMember compatible(receiver_options.key_file,
+                                       {.software_version = "0.5.9", .wire_version = kWireVersion});
+  std::ofstream roster(sender_options.roster_file, std::ios::app);
+  roster << "compatible," << compatible.get_address() << "\noutdated," << outdated.get_address() << "\n";
+  std::list<RunningReceiver> receivers;
+  receivers.emplace_back(receiver_options);
+  for (const std::string name : {"b", "c"}) {
+    const std::string address = UdpSocket(loopback, counters).get_local_address().to_string();
+    receivers.emplace_back(ReceiverOptions{name, address, receiver_options.key_file, directory / name});
+    roster << name << "," << address << std::endl;
+  }
+  sender_options.eject_after = 4s;
+  Sender sender(sender_options);
+
+  for (const SendReport& report : {sender.send_dataset(dataset), sender.retire_dataset(dataset.name)}) {
+    ASSERT_EQ(report.ejected.size(), 2) << report.operation;
+    EXPECT_EQ(report.ejected[0].reason, "never_seen");
+    EXPECT_EQ(report.ejected[1].reason, "wrong_version");
+    EXPECT_THAT(report.ejected[1].detail, HasSubstr("treecast 0.4.0"));
+  }
+}
+
+TEST_F(PublicApiTest, FailureNamesTheReleaseOfAFleetWithAnotherWireVersion) {
+  const InventoryOnlyMember outdated(receiver_options.key_file, {.software_version = "0.3.0"});
+  std::ofstream(sender_options.roster_file) << "name,address\noutdated," << outdated.get_address() << "\n";
+  sender_options.eject_after = 4s;
+
+  EXPECT_THAT(Sender(sender_options).send_dataset(dataset).error.value(), HasSubstr("outdated with treecast 0.3.0"));
 }
 
 TEST_F(PublicApiTest, DamageClosesTheGateWithoutReceiver) {
