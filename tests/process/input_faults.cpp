@@ -113,6 +113,7 @@ extern "C" int fstatfs(int descriptor, struct statfs* status) noexcept {
   return find_next_definition(fstatfs, "fstatfs")(descriptor, status);
 }
 
+// NOLINTNEXTLINE(readability-identifier-naming): the name is OpenSSL's.
 extern "C" int EVP_DigestUpdate(void* context, const void* input, size_t size) {
   const char* release_path = size > 65'536 ? std::getenv("FAULT_LONG_HASH_RELEASE") : nullptr;
   while (release_path != nullptr && access(release_path, F_OK) != 0) usleep(10'000);

@@ -56,7 +56,7 @@ class Walker {
       create_children(*child++, batch);
     while (directory.created_child_count < directory.child_names.size() && batch.size() < kBatchSize) {
       std::string name = std::move(directory.child_names[directory.created_child_count++]);
-      if (directory.parent) name = directory.relative_path + '/' + name;
+      if (directory.parent) name.insert(0, directory.relative_path + '/');
       batch.push_back(&directory.children.emplace_back(Node{.parent = &directory, .relative_path = std::move(name)}));
     }
   }
