@@ -21,7 +21,7 @@ void ArrivalHistory::record_packets(const ConnectionPackets& packets, TimePoint 
   numbers_.insert(numbers);
   new_numbers_[0].insert(numbers);
   if (numbers.end > expected) highest_arrival_time_ = arrival_time;
-  is_feedback_due_ |= packets.header.requests_feedback || (numbers.begin != expected && packets.stream_size > 0);
+  is_feedback_due_ |= packets.header.requests_feedback || (numbers.begin < expected && packets.stream_size > 0);
   if (numbers_.get_ranges().size() <= 2 * kMaxHistoryRangeCount) return;
   forgotten_end_ = numbers_.get_ranges()[kMaxHistoryRangeCount].end;
   numbers_.erase({0, forgotten_end_});
@@ -48,7 +48,7 @@ Feedback ArrivalHistory::create_feedback(TimePoint now) const {
 }
 
 void ArrivalHistory::mark_feedback_sent() {
-  std::ranges::rotate(new_numbers_, new_numbers_.end() - 1);
+  std::rotate(new_numbers_.begin(), new_numbers_.end() - 1, new_numbers_.end());
   new_numbers_[0].clear();
   is_feedback_due_ = false;
 }

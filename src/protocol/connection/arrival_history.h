@@ -5,7 +5,7 @@
 
 namespace treecast {
 
-/// The packets that a datagram connection has received, and when to acknowledge them: on request, or after a gap.
+/// The packets that a datagram connection has received, and when to acknowledge them: on request, or after reordering.
 /// The sender asks whenever it needs an answer, so no acknowledgment waits for a timer.
 class ArrivalHistory {
  public:

@@ -15,20 +15,19 @@ constexpr double kMinDelayScale = 12;
 constexpr double kRoundTripShare = 1.0 / 16;
 /// Of the longest queue. Bounds the target on a path that loses packets, whose queue may hold no more.
 constexpr double kPeakDelayShare = 1.0 / 3;
-constexpr Duration kLossMemory = 30s;
 /// The window changes by at most kMaxGain in a round trip or in this time, so that bursts and pauses average out.
 constexpr Duration kMinRoundDuration = 100ms;
 constexpr double kMaxGain = 0.5;
 constexpr double kMinGain = 1.0 / 256;
 constexpr double kDecreaseFactor = 0.85;
-constexpr double kPacingGain = 1.1;
+constexpr double kPacingGain = 1.05;
 
 }  // namespace
 
 void CongestionController::start(Duration handshake_round_trip, TimePoint now) {
   round_trip_ = std::max<Duration>(handshake_round_trip, 1us);
   queue_.start(round_trip_, now);
-  update_target_delay(now);
+  update_target_delay();
 }
 
 void CongestionController::handle_sent(uint64_t in_flight_size, TimePoint now) {
@@ -39,8 +38,8 @@ void CongestionController::handle_outcomes(const PacketOutcomes& outcomes, Durat
                                            TimePoint now) {
   round_trip_ = round_trip;
   if (outcomes.delay) queue_.add_sample(*outcomes.delay, round_trip, now);
-  if (phase_ != Phase::kSlowStart && sum_sizes(outcomes.lost, kInfinitePast) > 0) loss_time_ = now;
-  update_target_delay(now);
+  has_lost_data_ |= sum_sizes(outcomes.lost, kInfinitePast) > 0;
+  update_target_delay();
 
   // Packets that were sent before a reduction say nothing about its effect.
   const double acknowledged_size = sum_sizes(outcomes.acknowledged, reduction_time_);
@@ -58,7 +57,7 @@ void CongestionController::handle_outcomes(const PacketOutcomes& outcomes, Durat
     plateau_ = phase_ == Phase::kSlowStart ? window_ / 2 : window_;
     window_ = plateau_ * kDecreaseFactor;
     phase_ = Phase::kSearching;
-    loss_time_ = reduction_time_ = now;
+    reduction_time_ = now;
   } else if (excess > 0) {
     plateau_ = window_ *= 1 - kMaxGain * std::min(excess, 1.0) * count_rounds(acknowledged_size);
     phase_ = Phase::kTrackingDelay;
@@ -70,10 +69,10 @@ void CongestionController::handle_outcomes(const PacketOutcomes& outcomes, Durat
   window_ = std::max(window_, cubic_.get_size());
 }
 
-void CongestionController::update_target_delay(TimePoint now) {
+void CongestionController::update_target_delay() {
   const double inverse_rate = to_seconds(round_trip_) / window_;
   double seconds = std::sqrt(kDelayScale * inverse_rate) + kRoundTripShare * to_seconds(queue_.get_base_round_trip());
-  if (now - loss_time_ < kLossMemory)
+  if (has_lost_data_ && phase_ != Phase::kSlowStart)
     seconds = std::min(seconds, kPeakDelayShare * to_seconds(queue_.get_peak_delay()));
   target_delay_ = from_seconds(seconds + std::sqrt(kMinDelayScale * inverse_rate));
 }
@@ -85,8 +84,9 @@ double CongestionController::compute_growth_gain(double excess) const {
 
 uint64_t CongestionController::get_window() const { return std::max<uint64_t>(window_, kStandardPacketSize); }
 
+// A burst queues behind itself, so it takes only half of the target delay.
 uint64_t CongestionController::get_burst_size() const {
-  const double share = std::min(to_seconds(target_delay_) / to_seconds(round_trip_), 0.5);
+  const double share = std::min(to_seconds(target_delay_) / to_seconds(round_trip_), 1.0) / 2;
   return std::max<uint64_t>(share * window_, kStandardPacketSize);
 }
 

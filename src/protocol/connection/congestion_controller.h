@@ -38,7 +38,7 @@ class CongestionController {
     kSearching,  ///< After congestive loss. Approaches the plateau, and then leaves it, as BIC does.
   };
 
-  void update_target_delay(TimePoint now);
+  void update_target_delay();
   /// `excess` is the share of the round trip by which the queue exceeds its target.
   double compute_growth_gain(double excess) const;
 
@@ -51,7 +51,7 @@ class CongestionController {
   Duration round_trip_ = 100ms;
   Duration target_delay_ = 100ms;
   TimePoint limited_time_ = kInfinitePast;  ///< When at least half of the window was last in use.
-  TimePoint loss_time_ = kInfinitePast;
+  bool has_lost_data_ = false;
   TimePoint reduction_time_ = kInfinitePast;
 };
 

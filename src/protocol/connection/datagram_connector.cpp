@@ -1,6 +1,7 @@
 #include "protocol/connection/datagram_connector.h"
 
 #include <cstdlib>
+#include <utility>
 
 namespace treecast {
 namespace {

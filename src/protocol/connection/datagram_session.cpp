@@ -9,7 +9,11 @@ constexpr Duration kMaxProbeInterval = 500ms;
 constexpr Duration kPacingSlack = 1ms;
 /// The queue lasts this long, so that it does not run dry between two turns of the event loop.
 constexpr Duration kQueueDuration = 2ms;
-constexpr uint64_t kMaxUnrequestedSize = 256 * kKiB;
+
+/// The bytes between two requests for feedback. Bytes that await one take up a part of the window.
+uint64_t compute_feedback_spacing(uint64_t window) {
+  return std::min(window / 4, std::clamp(window / 16, 64 * kKiB, 256 * kKiB));
+}
 
 }  // namespace
 
@@ -65,7 +69,7 @@ void DatagramSession::handle_feedback(const Feedback& feedback, TimePoint arriva
     probe_count_ = 0;
     silence_duration_ = 0ns;
     probe_start_time_ = now;
-    must_prove_keys_ = false;
+    is_awaiting_feedback_ = must_prove_keys_ = false;
   }
   apply_outcomes(now);
 }
@@ -84,6 +88,7 @@ void DatagramSession::poll(TimePoint now) {
   if (recovery_.get_loss_time() <= now) {
     recovery_.detect_losses(now, outcomes_);
     apply_outcomes(now);
+    is_awaiting_feedback_ &= recovery_.has_packets_in_flight();
   }
   receive_stream_.tune_window(now, recovery_.get_round_trip().get_smoothed());
   if (get_probe_time() <= now) send_probe(now);
@@ -112,8 +117,8 @@ SendResult DatagramSession::send_batch(TimePoint now) {
   const uint64_t window = controller_.get_window();
   const uint64_t in_flight_size = recovery_.get_in_flight_size() + range.size();
   const bool is_last = send_stream_.is_last_range(range);
-  packets_.header.requests_feedback = is_last || in_flight_size >= window ||
-                                      unrequested_size_ + range.size() >= std::min(window / 4, kMaxUnrequestedSize);
+  packets_.header.requests_feedback =
+      is_last || in_flight_size >= window || unrequested_size_ + range.size() >= compute_feedback_spacing(window);
   if (is_feedback_due() && range.size() < segment_size) {
     packets_.feedback = create_feedback(now);
     if (range.size() + compute_feedback_size(*packets_.feedback) > segment_size) packets_.feedback.reset();
@@ -155,6 +160,7 @@ void DatagramSession::send_probe(TimePoint now) {
   if (next_number_ > 0) {
     silence_duration_ += get_probe_interval();
     ++probe_count_;
+    probe_start_time_ = now;
   } else if (send_batch(now) == SendResult::kSent) {
     return;
   }
@@ -215,7 +221,9 @@ void DatagramSession::record_sent(Range range, TimePoint now, uint32_t probed_pa
   if (!range.empty()) send_stream_.mark_sent(range);
   recovery_.record_sent({numbers, range, packets_.segment_size, probed_packet_size, now});
   unrequested_size_ = packets_.header.requests_feedback ? 0 : unrequested_size_ + range.size();
-  probe_start_time_ = now;
+  // A steady trickle of small records must not postpone the probes.
+  if (!is_awaiting_feedback_) probe_start_time_ = now;
+  is_awaiting_feedback_ |= packets_.header.requests_feedback;
 }
 
 }  // namespace treecast

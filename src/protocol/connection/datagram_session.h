@@ -72,7 +72,8 @@ class DatagramSession {
   uint64_t advertised_limit_ = kInitialReceiveWindow;
   uint64_t unrequested_size_ = 0;  ///< Sent since the latest request for feedback.
   TimePoint pacing_time_ = kInfinitePast;
-  TimePoint probe_start_time_ = kInfinitePast;  ///< Of the latest packet or acknowledgment.
+  TimePoint probe_start_time_ = kInfinitePast;  ///< Of the latest acknowledgment, probe or first request for one.
+  bool is_awaiting_feedback_ = false;
   uint32_t probe_count_ = 0;
   Duration silence_duration_{};
   bool must_prove_keys_ = false;  ///< Until the initiator has an acknowledgment.

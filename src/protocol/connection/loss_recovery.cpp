@@ -1,5 +1,7 @@
 #include "protocol/connection/loss_recovery.h"
 
+#include <utility>
+
 namespace treecast {
 namespace {
 

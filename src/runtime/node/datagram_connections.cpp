@@ -1,5 +1,7 @@
 #include "runtime/node/datagram_connections.h"
 
+#include <utility>
+
 #include "base/tagged_codec.h"
 #include "protocol/connection/packet_sealer.h"
 #include "wire/capabilities.h"

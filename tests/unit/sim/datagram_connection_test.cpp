@@ -148,6 +148,17 @@ TEST(DatagramConnectionTest, IsResetByARestartedPeer) {
   EXPECT_TRUE(restarted.peers.empty());
 }
 
+TEST(DatagramConnectionTest, IsResetByARestartedPeerDuringATrickleOfRecords) {
+  ConnectedPair pair;
+  pair.deliver_records(1, 100);
+  pair.server_node.start<ConnectionProcess>();
+  for (int index = 0; index < 100; ++index) {
+    pair.connection.send_record({{1}});
+    pair.run_for(2ms);
+  }
+  EXPECT_EQ(pair.connection.get_state(), ConnectionState::kClosed);
+}
+
 TEST(DatagramConnectionTest, ResumesAfterAnOutageAndFailsAfterALongOne) {
   ConnectedPair pair;
   pair.deliver_records(1, kMiB);
